@@ -32,6 +32,8 @@ whether a higher card is believed.
   its successor's card, and it passes that on to whoever still deals with it.
 - **Briefing the newcomer.** Two machines that rejoin at once don't have each other's addresses. They used to ask for them only after a lease had run out, and the
   informant could be dead by then. Neighbours now send a newcomer every card that has moved, as soon as they have accepted it.
+- **Telling the zombie unasked.** Two zombies that each met the other's successor first had no reason to talk again, and they were the only bridge between the
+  successors (2 seeds in 1.3 million). An agent that accepts a card now tells the address of the one that it replaces.
 
 ## What is left
 

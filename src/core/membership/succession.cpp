@@ -14,7 +14,11 @@ bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
   }
   const auto challenged_at = for_us ? herald_.challenge_time(beat.echo) : std::nullopt;
   if (challenged_at && environment_.now - *challenged_at < Lease::suspicion_age) {
+    const wire::Card predecessor = machine.card;
     links_.replace(machine, beat.sender);
+    // It may be a zombie that will never challenge this agent again, and the only one to know
+    // others.
+    if (predecessor.address != beat.sender.address) turn_away(predecessor, machine);
     if (machine.neighbour) brief(machine);
     return true;
   }

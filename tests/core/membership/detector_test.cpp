@@ -184,6 +184,26 @@ TEST(Detector, TwoSuccessorsFindEachOtherThroughTheirZombies) {
   resume_and_talk(world, 0, 1);
 }
 
+TEST(Detector, ZombiesThatEachMeetTheOthersSuccessorFirstStillIntroduceThem) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Simulated world({.machines = 2, .seed = seed});
+    world.run_for(1s);
+    Agent& first = world.agent(0);
+    Agent& second = world.agent(1);
+    // With their clocks stopped, neither has a challenge due when it wakes.
+    world.run_for(seed * 25ms);
+    world.pause(0, false);
+    world.pause(1, false);
+    world.restart(0, second.current_table(), true).attach({0});
+    world.restart(1, first.current_table(), true).attach({0});
+    world.run_for(5s);
+    world.wake(first);
+    world.wake(second);
+    world.run_for(5s);
+    resume_and_talk(world, 0, 1);
+  }
+}
+
 TEST(Detector, MachinesThatAreCutOffTogetherStillLearnOfEachOthersLosses) {
   // Machines 0 and 5 are not neighbours, so no news can pass between them.
   Simulated world({.machines = 16});
