@@ -91,9 +91,7 @@ void Sessions::tick(Instant now) {
     if (session.ended || session.endpoint == nullptr) continue;
 
     if (settings_.allow_stopped) continue;
-    const Duration before = session.pulse.silence();
-    engine_.rank_watched(*session.endpoint, before,
-                         session.pulse.feel(session.channel.rank_pulse, now));
+    engine_.rank_watched(*session.endpoint, session.pulse.feel(session.channel.rank_pulse, now));
   }
 }
 

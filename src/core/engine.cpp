@@ -50,21 +50,8 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                   generation > 0 || !card.original()};
 }
 
-void Engine::rank_watched(Endpoint& endpoint, Duration before, Duration silence) {
-  // A machine that can't reach this one takes a lease to find that out. If it began only when the
-  // rank is given up, it would report the loss too late.
-  constexpr Duration forewarning = 1500ms;
-  if (before < forewarning && silence >= forewarning && directory_.is_rank(endpoint.id))
-    detector_.ask_to_be_looked_at();
-  if (silence >= lease_duration) {
-    tenancy_.stop(endpoint);
-  } else if (before >= lease_duration) {
-    rank_resumed(endpoint);
-  }
-}
-
-void Engine::rank_resumed(Endpoint& endpoint) {
-  tenancy_.resume(endpoint);
+void Engine::rank_watched(Endpoint& endpoint, Duration silence) {
+  if (!tenancy_.watch(endpoint, silence)) return;
   while (read_own_stream()) continue;
 }
 
@@ -120,6 +107,14 @@ void Engine::link_opening(Machine& machine) {
   tenancy_.write_roster(machine);
   // The first windows are sized by the round trip, so it can't wait for the next tick.
   if (machine.lease.round_trip() == 0ns) detector_.challenge(machine);
+}
+
+void Engine::link_forsook(Machine& machine, const wire::Hello& hello) {
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (!hello.forsaken.contains(endpoint.id.slot)) return;
+    tenancy_.stop_if_was_overdue(endpoint);
+    losses_.fence(endpoint, machine, hello.acknowledged);
+  });
 }
 
 void Engine::link_interrupted(Machine& machine) {

@@ -48,8 +48,8 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that shows it the coming commands has them matched sooner in deep queues.
   Lookahead& lookahead() { return lookahead_; }
-  /// At each tick, with the length of the rank's Silence at the last tick and at this one.
-  void rank_watched(Endpoint& endpoint, Duration before, Duration silence);
+  /// At each tick, with the length of the rank's Silence.
+  void rank_watched(Endpoint& endpoint, Duration silence);
 
   void rank_died(Endpoint& endpoint) { tenancy_.die(endpoint); }
   void rank_exited(const wire::RankExit& exit) { tenancy_.miss(exit.slot, exit.clean != 0); }
@@ -102,7 +102,6 @@ class Engine final : LinkObserver {
  private:
   void tick();
   bool read_own_stream();
-  void rank_resumed(Endpoint& endpoint);
 
   // commands.cpp
   template <typename Command>
@@ -132,6 +131,8 @@ class Engine final : LinkObserver {
   void link_greeted(Machine& machine, std::uint64_t acknowledged) override {
     losses_.fence(machine, acknowledged);
   }
+  void link_forsook(Machine& machine, const wire::Hello& hello) override;
+  void member_forsaken(wire::PeerId member) override { losses_.forsake(member); }
   void link_interrupted(Machine& machine) override;
   void link_lost(Machine& machine, Cause cause) override;
   void link_needs_dial(Machine& machine) override { detector_.challenge(machine); }

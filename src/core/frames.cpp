@@ -26,6 +26,7 @@ bool has_known_outcome(const Frame& frame) {
 std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   Machine& sender = directory_[machine];
   if (sender.link.connection != ConnectionState::up) return 0;
+  if (!bytes.empty()) sender.link.forsaken = {};
   const std::size_t offered = bytes.size();
   Reading reading = Reading::taken;
   // A lone frame has nothing to overlap with, so the first is never looked at ahead.

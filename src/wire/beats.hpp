@@ -1,8 +1,8 @@
-// The datagram that keeps leases and spreads news: a Beat, and any Notices.
+// The datagram that keeps leases and spreads news: a Beat, perhaps a SlotSet, and any Notices.
 // It may be lost, repeated or replayed, and says nothing that is harmful when it is old.
 #pragma once
 
-#include "wire/identity.hpp"
+#include "wire/slot_set.hpp"
 
 namespace orrery::wire {
 
@@ -14,7 +14,10 @@ struct Beat {
   Duration job_age{};            ///< As in the JobTable. The receiver adopts it if its own is less.
   std::uint32_t epoch = 0;       ///< Of the link between the two.
   std::uint32_t connection = 0;  ///< The last that the sender had.
-  std::uint32_t roster_version = 0;  ///< Rises when one of the sender's ranks fails or returns.
+  std::uint8_t roster_changed = 0;  ///< Not 0 once one of the sender's ranks has failed.
+  /// Not 0 if a SlotSet follows: those that have been silent for longer than is harmless.
+  std::uint8_t lists_overdue = 0;
+  std::uint16_t silence_ms = 0;  ///< The longest of any other endpoint of the sender.
   /// How many machines in a row, starting with the sender, have finished or are lost.
   std::uint16_t finished = 0;
   std::uint8_t wants_connection = 0;
@@ -40,6 +43,7 @@ struct Notice {
 
 /// Keeps a datagram within the smallest IPv6 packet.
 inline constexpr std::size_t notices_per_beat = 19;
-inline constexpr std::size_t beat_limit = sizeof(Beat) + notices_per_beat * sizeof(Notice);
+inline constexpr std::size_t beat_limit =
+    sizeof(Beat) + sizeof(SlotSet) + notices_per_beat * sizeof(Notice);
 
 }  // namespace orrery::wire

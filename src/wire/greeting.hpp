@@ -1,7 +1,7 @@
 // What the dialler of a TCP connection says once both sides have proved the secret.
 #pragma once
 
-#include "wire/identity.hpp"
+#include "wire/slot_set.hpp"
 
 namespace orrery::wire {
 
@@ -21,6 +21,9 @@ struct Hello {
   std::uint64_t epoch_start = 0;   ///< Where the speaker's stream began in this epoch.
   std::uint64_t acknowledged = 0;  ///< How far the speaker has seen its stream acknowledged.
   std::uint64_t received = 0;      ///< How far the speaker has read the other's stream.
+  /// The hearer's endpoints that the speaker has given up while out of touch. It has failed all
+  /// that it sent them past `acknowledged`.
+  SlotSet forsaken;
 };
 
 /// Only `control` and `bulk` use more than the purpose.

@@ -111,6 +111,7 @@ class Script {
                             .dialler = rig_.engine.directory()[machine].card,
                             .wanted = Rig::card_of(Rig::self).incarnation,
                             .hello = rig_.hello_from(machine)};
+    if (input_.one_in(4)) greeting.hello.forsaken = forge_.some_slots();
     switch (input_.below(5)) {
       case 0: return open_link(machine);
       case 1: return rig_.engine.connection_broke(machine);
@@ -133,8 +134,8 @@ class Script {
       return;
     }
     switch (input_.below(5)) {
-      case 0: return rig_.engine.rank_watched(*process.endpoint, lease_duration, {});
-      case 1: return rig_.engine.rank_watched(*process.endpoint, {}, lease_duration);
+      case 0: return rig_.engine.rank_watched(*process.endpoint, {});
+      case 1: return rig_.engine.rank_watched(*process.endpoint, input_.below(5) * 1200ms);
       case 2: return rig_.kill(process);
       case 3: rig_.host.sessions[process.session].unmapped ^= true; return;
       default: rig_.engine.finish(); return void(rig_.engine.may_exit());

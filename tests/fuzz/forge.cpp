@@ -187,17 +187,30 @@ Record Forge::answer(MachineId machine) {
   }
 }
 
+SlotSet Forge::some_slots() {
+  SlotSet slots;
+  do slots.insert({input_.below<std::uint16_t>(4)});
+  while (input_.one_in(2));
+  return slots;
+}
+
 Record Forge::datagram(MachineId machine) {
   Beat beat = rig_.beat_from(machine);
   if (input_.one_in(4)) {
     if (input_.one_in(2)) beat.sender = card();
     beat.stamp = input_.below(2);
     beat.epoch += input_.one_in(4);
-    beat.roster_version = input_.below<std::uint32_t>(3);
+    beat.roster_changed = input_.one_in(2);
+    beat.lists_overdue = input_.one_in(2);
+    beat.silence_ms = input_.below<std::uint16_t>(4) * 800;
     beat.finished = input_.below<std::uint16_t>(4);
     beat.wants_connection = input_.one_in(2);
   }
   Record record = record_of(beat);
+  if (beat.lists_overdue != 0) {
+    const SlotSet overdue = some_slots();
+    record.insert(record.end(), bytes_of(overdue).begin(), bytes_of(overdue).end());
+  }
   while (record.size() < beat_limit && input_.one_in(4)) {
     const Notice notice{.kind = input_.below<NoticeKind>(3),
                         .hops_left = input_.below<std::uint8_t>(3),

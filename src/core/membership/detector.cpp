@@ -24,6 +24,20 @@ constexpr std::size_t least_ticks_between_turns = 8;
 constexpr std::size_t most_ticks_between_turns = 64;
 constexpr Duration restart_retry_interval = 1s;
 
+void note_silences(Machine& machine, Instant challenged_at, Duration silence,
+                   const wire::SlotSet& overdue) {
+  if (challenged_at < machine.gossip.answered_for) return;
+  machine.gossip.answered_for = challenged_at;
+  const bool had_one = std::exchange(machine.has_silent_member, silence >= notable_silence);
+  if (!had_one && overdue.empty()) return;
+  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
+    Member& member = machine.members[slot.value];
+    member.overdue =
+        overdue.contains(slot) && member.can_be_lost() && challenged_at > member.changed_at;
+    machine.has_silent_member |= member.overdue;
+  }
+}
+
 }  // namespace
 
 Detector::Detector(Environment& environment, Directory& directory, Links& links)
@@ -45,6 +59,8 @@ Detector::Detector(Environment& environment, Directory& directory, Links& links)
 void Detector::receive(ByteView datagram) {
   const auto beat = take<wire::Beat>(datagram);
   if (!beat) return;
+  const auto overdue = beat->lists_overdue != 0 ? take<wire::SlotSet>(datagram) : wire::SlotSet{};
+  if (!overdue) return;
   const wire::Card& own = directory_.self().card;
   if (beat->sender.job != own.job && beat->wanted != own.incarnation) return;
   if (beat->sender.job == own.job) {
@@ -55,7 +71,7 @@ void Detector::receive(ByteView datagram) {
   if (machine == nullptr || directory_.is_self(*machine) ||
       !succession_.settle_identity(*machine, *beat))
     return;
-  hear(*machine, *beat);
+  hear(*machine, *beat, *overdue);
   while (const auto notice = take<wire::Notice>(datagram)) hear(*machine, *notice);
   ending_.count_finished();
 }
@@ -90,17 +106,17 @@ void Detector::tick() {
 
 void Detector::announce_roster_change(bool overdue) {
   roster_changed_at_ = environment_.now;
-  ++herald_.tidings.roster_version;
+  herald_.tidings.roster_changed = true;
   flood(directory_.self(), ++news_version_, hop_limit, overdue);
 }
 
-void Detector::ask_to_be_looked_at() {
+void Detector::ask_to_be_looked_at(bool overdue) {
   Machine& self = directory_.self();
   if (environment_.now - self.gossip.forwarded_at >= warning_interval)
-    flood(self, ++news_version_, hop_limit);
+    flood(self, ++news_version_, hop_limit, overdue);
 }
 
-void Detector::hear(Machine& machine, const wire::Beat& beat) {
+void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSet& overdue) {
   Link& link = machine.link;
   if (beat.epoch > link.epoch || (beat.stamp != 0 && beat.echo != 0)) {
     machine.gossip.doubted_us_at = environment_.now;
@@ -112,7 +128,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat) {
     wire::Beat answer = herald_.beat_for(machine);
     answer.echo = beat.stamp;
     // A sign of life from a silent machine is the moment to challenge it in turn.
-    const bool doubted = link.state == LinkState::lost || machine.lease.suspect(environment_.now);
+    const bool doubted = machine.is_silent(environment_.now);
     // At leisure, one exchange of three datagrams renews the leases at both ends.
     const bool ageing = machine.leased_at_leisure() && machine.lease.ageing(environment_.now);
     if ((doubted || ageing) && beat.echo == 0) answer.stamp = herald_.stamp();
@@ -120,10 +136,10 @@ void Detector::hear(Machine& machine, const wire::Beat& beat) {
   }
   if (beat.epoch != link.epoch) return;
   if (const auto challenged_at = herald_.challenge_time(beat.echo))
-    confirm(machine, *challenged_at);
+    confirm(machine, *challenged_at, beat.silence_ms * 1ms, overdue);
 
   // Rosters travel only in streams, which keep them in order with messages.
-  if (beat.wants_connection != 0 || (beat.roster_version != 0 && directory_.in_job(machine.id))) {
+  if (beat.wants_connection != 0 || (beat.roster_changed != 0 && directory_.in_job(machine.id))) {
     links_.want(machine);
   }
   const bool half_open = beat.wants_connection != 0 && link.connection == ConnectionState::up &&
@@ -131,13 +147,16 @@ void Detector::hear(Machine& machine, const wire::Beat& beat) {
   if (half_open) links_.reconnect(machine);
 }
 
-void Detector::confirm(Machine& machine, Instant challenged_at) {
-  machine.lease.confirm(challenged_at, environment_.now);
+void Detector::confirm(Machine& machine, Instant challenged_at, Duration silence,
+                       const wire::SlotSet& overdue) {
+  machine.lease.confirm(challenged_at, environment_.now, silence);
+  note_silences(machine, challenged_at, silence, overdue);
   if (environment_.now - challenged_at >= Lease::suspicion_age) return;
-  if (machine.link.state == LinkState::lost) {
-    links_.open(machine);
-  } else if (machine.link.state == LinkState::dormant && !machine.neighbour && !isolated_ &&
-             !neighbourhood_.unwatched(machine.id)) {
+  if (machine.link.state == LinkState::lost) links_.open(machine);
+  // The lease is all that will tell of that member's loss, if the machine fails before it can.
+  if (machine.has_silent_member) return;
+  if (machine.link.state == LinkState::dormant && !machine.neighbour && !isolated_ &&
+      !neighbourhood_.unwatched(machine.id)) {
     // After a long silence its neighbours may have given it up, and would not report the next.
     if (environment_.now - machine.gossip.raised_at >= news_lifetime) machine.lease.stop();
   }
@@ -178,7 +197,7 @@ void Detector::hear(Machine& sender, const wire::Notice& notice) {
 bool Detector::may_miss_news(std::size_t unheard) const {
   // After a pause that stopped the clock, the neighbours' doubts are the only sign of it.
   const auto silent = std::ranges::count_if(neighbours_, [&](const Machine* machine) {
-    return machine->link.state == LinkState::lost || machine->lease.suspect(environment_.now) ||
+    return machine->is_silent(environment_.now) ||
            environment_.now - machine->gossip.doubted_us_at < news_interval;
   });
   // A rack that is cut off still has most of its neighbours, but suspects much of the job.
@@ -202,8 +221,7 @@ void Detector::look_at_everyone() {
 
 /// A silent machine brings no news of its neighbours. One that has few others left is watched here.
 void Detector::stand_in_for(Machine& machine) {
-  const bool silent =
-      machine.link.state == LinkState::lost || machine.lease.suspect(environment_.now);
+  const bool silent = machine.is_silent(environment_.now);
   if (std::exchange(machine.gossip.counted_silent, silent) == silent) return;
   neighbourhood_.note_silence(machine.id, silent);
   neighbourhood_.for_each_neighbour(machine.id, [&](wire::MachineId id) {
@@ -217,6 +235,7 @@ void Detector::watch(Machine& machine) {
     machine.gossip.expired_at = now;
     links_.give_up(machine);
   }
+  if (machine.has_silent_member && machine.lease.suspect(now)) links_.forsake_overdue(machine);
   const bool lost = machine.link.state == LinkState::lost;
   if (lost && !directory_.in_job(machine.id) && !machine.has_live_members()) {
     return await_restarts(machine);
@@ -267,7 +286,9 @@ void Detector::raise_suspicion(Machine& machine) {
   }
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;
   if (machine.neighbour && news && environment_.now - gossip.forwarded_at >= news_memory) {
-    flood(machine, 0, hop_limit, lost || machine.lease.age(environment_.now) >= overdue_age);
+    const bool overdue =
+        lost || machine.has_silent_member || machine.lease.age(environment_.now) >= overdue_age;
+    flood(machine, 0, hop_limit, overdue);
   }
 }
 

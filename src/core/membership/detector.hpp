@@ -12,6 +12,9 @@
 
 namespace orrery::core {
 
+/// An endpoint that is silent for this long is unusual, and every beat tells of it.
+inline constexpr Duration notable_silence = 500ms;
+
 class Detector {
  public:
   Detector(Environment& environment, Directory& directory, Links& links);
@@ -27,7 +30,12 @@ class Detector {
   /// It is `overdue` if finding that out has taken a lease.
   void announce_roster_change(bool overdue);
   /// One of them may be about to.
-  void ask_to_be_looked_at();
+  void ask_to_be_looked_at(bool overdue);
+  /// For every beat to say: the endpoints that are overdue, and the longest silence of the others.
+  void tell_of_silences(const wire::SlotSet& overdue, Duration longest) {
+    herald_.tidings.overdue = overdue;
+    herald_.tidings.silence = longest;
+  }
 
   [[nodiscard]] Duration job_age() const { return herald_.job_age(); }
   [[nodiscard]] const std::optional<wire::Card>& successor() const {
@@ -38,8 +46,9 @@ class Detector {
   [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }
 
  private:
-  void hear(Machine& machine, const wire::Beat& beat);
-  void confirm(Machine& machine, Instant challenged_at);
+  void hear(Machine& machine, const wire::Beat& beat, const wire::SlotSet& overdue);
+  void confirm(Machine& machine, Instant challenged_at, Duration silence,
+               const wire::SlotSet& overdue);
   void hear(Machine& sender, const wire::Notice& notice);
 
   [[nodiscard]] bool may_miss_news(std::size_t unheard) const;

@@ -37,7 +37,9 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
           .job_age = job_age(),
           .epoch = link.epoch,
           .connection = link.connection_number,
-          .roster_version = tidings.roster_version,
+          .roster_changed = tidings.roster_changed,
+          .lists_overdue = !tidings.overdue.empty(),
+          .silence_ms = static_cast<std::uint16_t>(tidings.silence / 1ms),
           .finished = static_cast<std::uint16_t>(tidings.finished),
           .wants_connection = link.wanted() && link.connection == ConnectionState::none,
           .roll_call = tidings.roll_call};
@@ -46,10 +48,13 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
 void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,
                   std::span<const wire::Notice> notices) {
   std::array<std::byte, wire::beat_limit> datagram;
-  copy_bytes(datagram.data(), bytes_of(beat));
-  copy_bytes(datagram.data() + sizeof(beat), std::as_bytes(notices));
-  environment_.host.send_datagram(address,
-                                  ByteView{datagram}.first(sizeof(beat) + notices.size_bytes()));
+  std::size_t length = 0;
+  const ByteView overdue = beat.lists_overdue != 0 ? bytes_of(tidings.overdue) : ByteView{};
+  for (const ByteView part : {bytes_of(beat), overdue, std::as_bytes(notices)}) {
+    copy_bytes(datagram.data() + length, part);
+    length += part.size();
+  }
+  environment_.host.send_datagram(address, ByteView{datagram}.first(length));
 }
 
 void Herald::challenge(Machine& machine) {

@@ -17,7 +17,9 @@ class Herald {
  public:
   /// What every beat says of this machine. The fields are as in a Beat.
   struct Tidings {
-    std::uint32_t roster_version = 0;
+    bool roster_changed = false;
+    wire::SlotSet overdue;
+    Duration silence{};
     std::size_t finished = 0;
     bool roll_call = false;
   };

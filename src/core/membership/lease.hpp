@@ -43,8 +43,11 @@ class Lease {
     ++unanswered_;
   }
 
-  void confirm(Instant challenged_at, Instant now) {
-    confirmed_at_ = std::max(confirmed_at_, challenged_at);
+  /// A rank there may have stopped `rank_silence` ago. Should its machine fail before it can say
+  /// so, the lease must end within the deadline of that stop. It still outlasts a harmless silence.
+  void confirm(Instant challenged_at, Instant now, Duration rank_silence = {}) {
+    const Duration doubt = std::clamp(rank_silence - silence_afforded, Duration{}, most_doubt);
+    confirmed_at_ = std::max(confirmed_at_, challenged_at - doubt);
     unanswered_ = 0;
     hurried_ = false;
     // The least of recent samples, since a sample can only be too long.
@@ -85,6 +88,9 @@ class Lease {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
+  static constexpr Duration silence_afforded = 1250ms;
+  static constexpr Duration most_doubt = 950ms;
+
   Instant confirmed_at_{-1h};
   Instant challenged_at_{-1h};
   Duration round_trip_{};

@@ -48,10 +48,22 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   disconnect(machine);
   link.epoch = next_epoch;
   link.greeted = false;
+  link.forsaken = {};
   link.acknowledgement = Urgency::none;
   link.stream.start_epoch();
   machine.lease.start(environment_.now);
   observer_.link_lost(machine, cause);
+}
+
+void Links::forsake_overdue(Machine& machine) {
+  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
+    const Member& member = machine.members[slot.value];
+    if (!member.overdue || !member.can_be_lost()) continue;
+    want(machine);
+    disconnect(machine);
+    machine.link.forsaken.insert(slot);
+    observer_.member_forsaken({machine.id, slot});
+  }
 }
 
 void Links::replace(Machine& machine, const wire::Card& successor) {
@@ -92,7 +104,8 @@ wire::Greeting Links::greeting_for(const Machine& machine, wire::Purpose purpose
                     .connection = link.connection_number,
                     .epoch_start = link.stream.epoch_start(),
                     .acknowledged = link.stream.acknowledged(),
-                    .received = link.received}};
+                    .received = link.received,
+                    .forsaken = link.forsaken}};
 }
 
 Machine* Links::accept(const wire::Greeting& greeting) {
@@ -148,16 +161,11 @@ bool Links::dials(const Machine& machine) const {
 void Links::list_or_defer(Machine& machine) {
   Link& link = machine.link;
   if (link.deferred) return;
-  if (directory_.is_self(machine) || link.connection != ConnectionState::up ||
-      link.stream.awaits_acknowledgement()) {
-    list(machine);
-  } else if (directory_.met().size() <= few_machines || machine.neighbour) {
-    list(machine);
-  } else {
-    if (deferred_.empty()) ticks_to_wait_ = ticks_before_turns;
-    link.deferred = true;
-    deferred_.push_back(&machine);
-  }
+  const bool idle = link.connection == ConnectionState::up && !link.stream.awaits_acknowledgement();
+  if (!idle || machine.neighbour || directory_.met().size() <= few_machines) return list(machine);
+  if (deferred_.empty()) ticks_to_wait_ = ticks_before_turns;
+  link.deferred = true;
+  deferred_.push_back(&machine);
 }
 
 void Links::give_turns() {
@@ -195,6 +203,7 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
     link.received = link.reported = hello.epoch_start;
     observer_.link_greeted(machine, hello.acknowledged);
   }
+  if (!hello.forsaken.empty()) observer_.link_forsook(machine, hello);
   link.connection = ConnectionState::up;
   ++environment_.statistics.connected_machines;
   list(machine);

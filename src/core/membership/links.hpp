@@ -21,6 +21,10 @@ class LinkObserver {
   virtual void link_opening(Machine& machine) = 0;
   /// An epoch's first hello: the machine never saw its stream acknowledged past this position.
   virtual void link_greeted(Machine& machine, std::uint64_t acknowledged) = 0;
+  /// A hello says that the machine has given these endpoints up.
+  virtual void link_forsook(Machine& machine, const wire::Hello& hello) = 0;
+  /// The member is given up, with the connection down. The epoch goes on.
+  virtual void member_forsaken(wire::PeerId member) = 0;
   /// The host has dropped the machine's slice jobs. The epoch goes on.
   virtual void link_interrupted(Machine& machine) = 0;
   virtual void link_lost(Machine& machine, Cause cause) = 0;
@@ -43,6 +47,8 @@ class Links {
   /// Ends the epoch, and goes on to `next_epoch`.
   void give_up(Machine& machine, std::uint32_t next_epoch, Cause cause = Cause::peer_unreachable);
   void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }
+  /// Gives up its overdue members alone. The next hello says so, before any frame can pass.
+  void forsake_overdue(Machine& machine);
   /// A successor has taken the machine's place.
   void replace(Machine& machine, const wire::Card& successor);
 

@@ -5,6 +5,7 @@
 
 #include "core/membership/lease.hpp"
 #include "core/membership/stream.hpp"
+#include "wire/slot_set.hpp"
 
 namespace orrery::core {
 
@@ -15,6 +16,13 @@ struct Member {
   wire::MemberState state = wire::MemberState::unknown;
   Cause lost = Cause::none;
   bool vouched = false;  ///< By its own agent. Until then, all this is presumed from the table.
+  /// Silent for longer than is harmless, so that it may be given up without its agent's word.
+  bool overdue = false;
+  Instant changed_at{-1h};  ///< The echo of an earlier challenge may be about another life.
+
+  [[nodiscard]] bool can_be_lost() const {
+    return state == wire::MemberState::present && lost == Cause::none;
+  }
 };
 
 ///   dormant --> opening --> open
@@ -61,6 +69,7 @@ struct Link {
   std::uint64_t received = 0;
   std::uint64_t reported = 0;  ///< How much of that has been acknowledged.
   Stream stream;
+  wire::SlotSet forsaken;  ///< As in a Hello, until a frame shows that it has been heard.
 
   Stall stall;
   std::uint64_t acknowledged_at_tick = 0;
@@ -81,6 +90,7 @@ struct Gossip {
   std::uint32_t forwarded_version = 0;
   Instant raised_at{-1h};
   Instant expired_at{-1h};
+  Instant answered_for{-1h};    ///< When the latest challenge that it has echoed was sent.
   Instant doubted_us_at{-1h};   ///< When it last showed that it had been missing this machine.
   bool counted_silent = false;  ///< In the Neighbourhood.
 };
@@ -92,12 +102,16 @@ struct Machine {
   Link link;
   Lease lease;
   Gossip gossip;
-  bool neighbour = false;  ///< Watched even without business.
+  bool neighbour = false;          ///< Watched even without business.
+  bool has_silent_member = false;  ///< By its last echo.
   std::uint16_t finished = 0;
 
   /// Only this machine's own errors wait for such a lease, and no news, so it is renewed less
   /// often.
   [[nodiscard]] bool leased_at_leisure() const { return !neighbour && link.wanted(); }
+  [[nodiscard]] bool is_silent(Instant now) const {
+    return link.state == LinkState::lost || lease.suspect(now);
+  }
   /// The Detector has nothing to do about it, as is true of most machines at most ticks.
   [[nodiscard]] bool is_calm(Instant now) const {
     return !lease.due(now) && !lease.ignored() && link.state != LinkState::lost &&

@@ -15,6 +15,8 @@ namespace orrery::core {
 struct Seat {
   wire::MemberFrame member;
   std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left.
+  Duration silence{};
+  bool was_overdue = false;  ///< In this life.
 };
 
 /// Why an operation with an endpoint in this state fails.

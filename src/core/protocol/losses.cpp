@@ -5,15 +5,17 @@ namespace {
 
 using wire::MemberState;
 
-bool can_be_lost(const Member& member) {
-  return member.state == MemberState::present && member.lost == Cause::none;
-}
-
 template <typename Wanted>
 void collect(const Machine& machine, std::vector<wire::PeerId>& peers, Wanted wanted) {
   for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
-    if (wanted(machine.members[slot.value])) peers.push_back({machine.id, slot});
+    if (std::invoke(wanted, machine.members[slot.value])) peers.push_back({machine.id, slot});
   }
+}
+
+auto sent_past(const Machine& machine, std::uint64_t position) {
+  return [source = machine.id, position](const Envelope& envelope) {
+    return envelope.source.machine == source && envelope.ticket.value > position;
+  };
 }
 
 Member& make_member(Machine& machine, wire::Slot slot) {
@@ -58,11 +60,17 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   const bool away = now.state == MemberState::stopped || now.state == MemberState::dead;
   const Cause cause =
       succeeded || now.state == MemberState::dead ? Cause::peer_died : Cause::peer_stopped;
-  const bool lost_anew = member.lost == Cause::none || succeeded;
+  // One that was forsaken may have gone on sending until its agent heard of that.
+  const bool forsaken = member.state == MemberState::present && member.lost == Cause::peer_stopped;
+  const bool lost_anew = member.lost == Cause::none || succeeded || forsaken;
   if (lost_anew && (away || succeeded || now.life != member.life)) lose(peer, cause);
-  member = now;
+  // A roster that tells nothing new leaves the last echo's word standing.
+  if (succeeded || now.life != member.life || now.state != member.state) {
+    member = now;
+    member.changed_at = environment_.now;
+  }
   member.vouched = true;
-  if (away) member.lost = cause;
+  member.lost = away ? cause : Cause::none;
 
   if (now.state == MemberState::left) {
     outbox_.abort(peer, Cause::peer_left);
@@ -93,7 +101,7 @@ void Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation
 
 void Losses::lose(Machine& machine, Cause cause) {
   std::vector<wire::PeerId> peers;
-  collect(machine, peers, can_be_lost);
+  collect(machine, peers, &Member::can_be_lost);
   for (const wire::PeerId peer : peers) machine.members[peer.slot.value].lost = cause;
   endpoints_.for_each([&](Endpoint& endpoint) {
     endpoint.declined.erase(machine.id);
@@ -104,15 +112,23 @@ void Losses::lose(Machine& machine, Cause cause) {
   puller_.abort(machine, cause);
 }
 
+void Losses::forsake(wire::PeerId peer) {
+  lose(peer, Cause::peer_stopped);
+  outbox_.forsake(peer);
+  puller_.forsake(peer);
+}
+
 void Losses::fence(const Machine& machine, std::uint64_t acknowledged) {
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    for (auto entry = endpoint.estranged.lower_bound({machine.id, {}});
-         entry != endpoint.estranged.end() && entry->first.machine == machine.id; ++entry) {
-      drop_set_aside(
-          endpoint, entry->second, Cause::peer_unreachable,
-          [&](const Envelope& envelope) { return envelope.ticket.value > acknowledged; });
-    }
-  });
+  endpoints_.for_each(
+      [&](Endpoint& endpoint) { fence_set_aside(endpoint, machine, acknowledged); });
+}
+
+void Losses::fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged) {
+  fence_set_aside(endpoint, machine, acknowledged);
+  for (auto& [context, queues] : endpoint.contexts) {
+    for (const Envelope& envelope : queues.unexpected.take_if(sent_past(machine, acknowledged)))
+      admission_.drop(endpoint, envelope, Cause::peer_unreachable);
+  }
 }
 
 void Losses::brief(Endpoint& endpoint) {
@@ -137,7 +153,7 @@ void Losses::brief(Endpoint& endpoint) {
 void Losses::estrange_from_all(Endpoint& endpoint, Cause cause) {
   directory_.meet_whole_job();
   std::vector<wire::PeerId> peers;
-  for (const Machine* machine : directory_.met()) collect(*machine, peers, can_be_lost);
+  for (const Machine* machine : directory_.met()) collect(*machine, peers, &Member::can_be_lost);
   estrange(endpoint, peers, cause);
 }
 
@@ -211,6 +227,15 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
     }
   }
   inbox_.fail_hopeless_receives(endpoint);
+}
+
+void Losses::fence_set_aside(Endpoint& endpoint, const Machine& machine,
+                             std::uint64_t acknowledged) {
+  for (auto entry = endpoint.estranged.lower_bound({machine.id, {}});
+       entry != endpoint.estranged.end() && entry->first.machine == machine.id; ++entry) {
+    drop_set_aside(endpoint, entry->second, Cause::peer_unreachable,
+                   sent_past(machine, acknowledged));
+  }
 }
 
 void Losses::set_messages_aside(Endpoint& endpoint, Cause cause) {

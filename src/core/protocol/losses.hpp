@@ -23,9 +23,13 @@ class Losses {
   /// An address has named an endpoint before any roster has.
   void presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void lose(Machine& machine, Cause cause);
+  /// The peer has stopped, and its agent is out of touch, so nothing waits for an answer.
+  void forsake(wire::PeerId peer);
   /// Drops what the machine sent past the last acknowledgement that it saw. It has failed those
   /// sends, so they must not take effect once the two sides resume.
   void fence(const Machine& machine, std::uint64_t acknowledged);
+  /// The same for one endpoint that the machine has forsaken, which may have resumed by itself.
+  void fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
 
   /// Tells a newly attached endpoint of the losses so far.
   void brief(Endpoint& endpoint);
@@ -39,6 +43,7 @@ class Losses {
  private:
   void lose(wire::PeerId peer, Cause cause);
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
+  void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
   void set_messages_aside(Endpoint& endpoint, Cause cause);
   template <typename Dropped>
   void drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause, Dropped dropped);

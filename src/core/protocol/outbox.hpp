@@ -59,6 +59,8 @@ class Outbox {
   void abort(const Endpoint& endpoint, Cause cause);
   /// The peer's agent has forgotten what it held back or declined.
   void abort(wire::PeerId peer, Cause cause);
+  /// After `abort`, with the lanes closed: what waits for the peer's answer ends without it.
+  void forsake(wire::PeerId peer);
   /// No answer will come for anything sent to this machine.
   void abort(Machine& machine, Cause cause);
 
@@ -78,7 +80,7 @@ class Outbox {
 
   struct Outgoing {
     std::variant<wire::EnvelopeFrame, wire::AccessFrame> frame;
-    Endpoint* endpoint = nullptr;
+    Endpoint* endpoint = nullptr;  ///< Null if it has been forsaken, and only holds its place.
     wire::CompletionReport report;
     wire::Extent buffer;
     wire::Ticket ticket;

@@ -114,6 +114,20 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
   give_turn(directory_[peer.machine], route, line);
 }
 
+void Outbox::forsake(wire::PeerId peer) {
+  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+    Outgoing& operation = operations_[index];
+    if (operation.report.peer != peer || operation.endpoint == nullptr) continue;
+    if (operation.stage == Stage::parked) {
+      operation.lent = false;
+      abort_one(index, Cause::peer_stopped);
+    } else if (operation.stage == Stage::sent) {
+      endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request,
+                      Cause::peer_stopped, peer);
+    }
+  }
+}
+
 void Outbox::abort(Machine& machine, Cause cause) {
   if (machine.id.value >= routes_.size() || !routes_[machine.id.value]) return;
   Route& route = route_to(machine.id);
@@ -207,7 +221,8 @@ void Outbox::finish(PoolIndex index, Cause cause, ByteView payload) {
   operation.report.cause = cause;
   operation.stage = operation.loans > 0 ? Stage::draining : Stage::ended;
   if (operation.stage == Stage::draining) return;
-  endpoints_.complete(*operation.endpoint, operation.report, payload);
+  if (operation.endpoint != nullptr)
+    endpoints_.complete(*operation.endpoint, operation.report, payload);
   operations_.remove(index);
 }
 

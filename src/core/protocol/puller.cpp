@@ -119,6 +119,15 @@ void Puller::abort_if(const std::function<bool(const Pull&)>& affected, Cause ca
   for (const PoolIndex index : aborted) review(index);
 }
 
+void Puller::forsake(wire::PeerId source) {
+  Route& route = route_from(source.machine);
+  for (auto next = route.slices.begin(); next != route.slices.end();) {
+    const auto& [id, slice] = *next++;
+    if (transfers_[slice.transfer].pull.report.peer == source)
+      settle(route, id, Cause::peer_stopped);
+  }
+}
+
 void Puller::abort(Machine& machine, Cause cause) {
   const auto found = routes_.find(machine.id);
   if (found == routes_.end()) return;

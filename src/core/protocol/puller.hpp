@@ -51,6 +51,8 @@ class Puller {
   void interrupt(Machine& machine);
   /// The affected pulls fail as soon as the source has answered what it was asked.
   void abort_if(const std::function<bool(const Pull&)>& affected, Cause cause);
+  /// After `abort_if` and `interrupt`: its pulls end without the answers that are still due.
+  void forsake(wire::PeerId source);
   /// No answer will come from this machine.
   void abort(Machine& machine, Cause cause);
   /// If its process dies now, with slices still to be read, there will be no news of that.

@@ -4,6 +4,16 @@ namespace orrery::core {
 
 using wire::MemberState;
 
+namespace {
+
+/// Machines without a lease on this one take one at each multiple of this. If they began only when
+/// the rank is given up, or this machine is missed, they would report the loss too late.
+constexpr Duration forewarning = 1100ms;
+/// The 2 s that must cause no error, and the time between two pulses.
+constexpr Duration overdue_silence = 2200ms;
+
+}  // namespace
+
 Tenancy::Tenancy(Environment& environment, Directory& directory, Links& links, Detector& detector,
                  Endpoints& endpoints, Holders holders)
     : environment_(environment),
@@ -42,20 +52,29 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot) {
   return seat.endpoint.get();
 }
 
-void Tenancy::stop(Endpoint& endpoint) {
+bool Tenancy::watch(Endpoint& endpoint, Duration silence) {
   Seat& seat = endpoints_.seat_of(endpoint);
-  if (seat.endpoint.get() != &endpoint || seat.member.state != MemberState::present) return;
-  ++seat.member.life.value;
-  change(seat, MemberState::stopped);
-  holders_.losses.estrange_from_all(endpoint, Cause::self_stopped);
-  abort_transfers(endpoint, Cause::self_stopped);
+  if (seat.endpoint.get() != &endpoint) return false;
+  const Duration before = std::exchange(seat.silence, silence);
+  if (std::max(before, silence) >= notable_silence) tell_of_silences();
+  if (seat.member.state == MemberState::stopped) {
+    if (silence >= notable_silence) return false;
+    change(seat, MemberState::present);
+    holders_.losses.reconcile(endpoint);
+    return true;
+  }
+  seat.was_overdue |= silence >= overdue_silence;
+  if (silence >= lease_duration) {
+    stop(seat);
+  } else if (silence / forewarning > before / forewarning && directory_.is_rank(endpoint.id)) {
+    detector_.ask_to_be_looked_at(silence >= overdue_silence);
+  }
+  return false;
 }
 
-void Tenancy::resume(Endpoint& endpoint) {
+void Tenancy::stop_if_was_overdue(Endpoint& endpoint) {
   Seat& seat = endpoints_.seat_of(endpoint);
-  if (seat.endpoint.get() != &endpoint || seat.member.state != MemberState::stopped) return;
-  change(seat, MemberState::present);
-  holders_.losses.reconcile(endpoint);
+  if (seat.was_overdue) stop(seat);
 }
 
 void Tenancy::leave(Endpoint& endpoint, wire::RequestId request) {
@@ -90,6 +109,27 @@ Seat& Tenancy::add_seat() {
                                       environment_.settings.unexpected_bytes)});
 }
 
+void Tenancy::stop(Seat& seat) {
+  seat.was_overdue = false;
+  ++seat.member.life.value;
+  change(seat, MemberState::stopped);
+  holders_.losses.estrange_from_all(*seat.endpoint, Cause::self_stopped);
+  abort_transfers(*seat.endpoint, Cause::self_stopped);
+}
+
+void Tenancy::tell_of_silences() {
+  wire::SlotSet overdue;
+  Duration longest{};
+  for (const Seat& seat : endpoints_.seats()) {
+    if (seat.silence >= overdue_silence) {
+      overdue.insert(seat.member.slot);
+    } else if (seat.silence >= notable_silence) {
+      longest = std::max(longest, seat.silence);
+    }
+  }
+  detector_.tell_of_silences(overdue, longest);
+}
+
 void Tenancy::change(Seat& seat, MemberState state) {
   seat.member.state = state;
   // Leaving fails no wildcard, so it is told only to those who ask, and without haste.
@@ -110,6 +150,8 @@ void Tenancy::abort_transfers(Endpoint& endpoint, Cause cause) {
 
 void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   Seat& seat = endpoints_.seat_of(endpoint);
+  seat.was_overdue = false;
+  if (std::exchange(seat.silence, {}) >= notable_silence) tell_of_silences();
   change(seat, state);
   abort_transfers(endpoint, cause);
   holders_.inbox.close(endpoint, cause);

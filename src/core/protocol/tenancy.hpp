@@ -28,8 +28,11 @@ class Tenancy {
 
   /// Seats a process in a rank's slot, or in a new one for `no_slot`.
   tl::expected<Endpoint*, wire::AttachRefusal> seat(wire::Slot slot);
-  void stop(Endpoint& endpoint);
-  void resume(Endpoint& endpoint);
+  /// At each tick. True if the endpoint has just resumed.
+  bool watch(Endpoint& endpoint, Duration silence);
+  /// Another machine has given it up. Unless a new life has begun already, one must, since that is
+  /// what tells both sides to forget what was under way.
+  void stop_if_was_overdue(Endpoint& endpoint);
   void leave(Endpoint& endpoint, wire::RequestId request);
   /// From now on the host hears nothing of the session but its release.
   void die(Endpoint& endpoint);
@@ -45,6 +48,8 @@ class Tenancy {
 
  private:
   Seat& add_seat();
+  void stop(Seat& seat);
+  void tell_of_silences();
   void change(Seat& seat, wire::MemberState state);
   void abort_transfers(Endpoint& endpoint, Cause cause);
   void depart(Endpoint& endpoint, wire::MemberState state, Cause cause);

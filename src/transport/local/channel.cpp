@@ -19,7 +19,7 @@ Duration PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant now) 
     const std::uint64_t age = static_cast<std::uint64_t>(now.time_since_epoch().count()) - time;
     silence_.begins(elapsed, Duration(static_cast<Duration::rep>(age)));
   }
-  return silence();
+  return silence_.length();
 }
 
 void sleep_on(std::atomic<std::uint32_t>& word, std::uint32_t value, Duration timeout) {

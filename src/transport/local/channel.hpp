@@ -71,7 +71,6 @@ class PulseWatch {
 
   /// Returns the length of the silence.
   Duration feel(const std::atomic<std::uint64_t>& pulse, Instant now);
-  [[nodiscard]] Duration silence() const { return silence_.length(); }
 
  private:
   Silence silence_;

@@ -210,14 +210,14 @@ void Agent::watch_ranks() {
     Process& process = *sessions_[session];
     if (process.released || process.state == Process::State::dead) continue;
     Silence& silence = silences_[session];
-    const Duration before = silence.length();
+
     if (process.state != Process::State::stopped || std::exchange(process.has_run, false)) {
       const bool runs = process.state != Process::State::stopped;
       silence.begins(elapsed, runs ? 0ns : world_.now() - process.changed_at);
     } else {
       silence.continues(elapsed);
     }
-    engine_->rank_watched(process.endpoint(), before, silence.length());
+    engine_->rank_watched(process.endpoint(), silence.length());
   }
 }
 

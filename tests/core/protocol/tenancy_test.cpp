@@ -1,0 +1,128 @@
+// A rank stops, and its machine goes out of reach before it can say so.
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+/// Long enough for the stop to be no longer harmless, and for the others to have heard of that.
+constexpr Duration overdue = 2900ms;
+
+/// Of machine 0, machine 1 is a neighbour, 3 has business with it, and 5 is neither.
+bool all_fail_in_time(Duration stop_at, Duration death_after) {
+  Simulated world({.machines = 12});
+  Process& sleeper = world.rank(0);
+  world.talk(world.rank(3), sleeper);
+  world.run_for(stop_at);
+  world.stop(sleeper);
+  const std::array waiting{&world.rank(1).receive(wire::any_peer, {}),
+                           &world.rank(3).send(sleeper.id(), {.length = mebibyte}),
+                           &world.rank(5).receive(wire::any_peer, {})};
+  world.run_for(death_after);
+  world.crash(0, false);
+  world.run_for(5s - death_after);
+  return std::ranges::all_of(waiting, &Operation::done);
+}
+
+TEST(Tenancy, AStopIsReportedInTimeWheneverItsMachineDies) {
+  for (Duration stop_at = 1s; stop_at < 2s; stop_at += 130ms) {
+    for (Duration delay = 0s; delay < 4s; delay += 70ms)
+      EXPECT_TRUE(all_fail_in_time(stop_at, delay)) << stop_at / 1ms << ", " << delay / 1ms;
+  }
+}
+
+TEST(Tenancy, ItsFellowRanksStillRideOutAHarmlessCut) {
+  for (Duration delay = 0s; delay < 4s; delay += 70ms) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2});
+    Process& sender = world.rank(2);
+    Process& fellow = world.rank(1);
+    world.talk(sender, fellow);
+    world.stop(world.rank(0));
+    const Operation& doomed = sender.receive(world.rank(0).id(), {});
+    world.run_for(delay);
+    Outage& cut = world.cut({0});
+    const Operation& block = fellow.receive(sender.id(), {.length = mebibyte});
+    sender.send(fellow.id(), {.length = mebibyte});
+    const Operation& halo = fellow.send(sender.id(), {});
+    world.run_for(2s);
+    world.heal(cut);
+    EXPECT_EQ(world.outcome(block), Cause::none) << delay / 1ms;
+    EXPECT_EQ(world.outcome(halo), Cause::none) << delay / 1ms;
+    EXPECT_EQ(world.outcome(doomed), Cause::peer_stopped) << delay / 1ms;
+    EXPECT_LE(doomed.took(), 5s) << delay / 1ms;
+  }
+}
+
+TEST(Tenancy, AHarmlessStopAndThenAHarmlessCutCauseNoError) {
+  for (Duration delay = 1500ms; delay < 3s; delay += 50ms) {
+    Simulated world({.machines = 2});
+    world.talk(world.rank(1), world.rank(0));
+    world.stop(world.rank(0));
+    world.timeline.after(2s, [&] { world.resume(world.rank(0)); });
+    world.run_for(delay);
+    Outage& cut = world.cut({0});
+    world.run_for(2s);
+    world.heal(cut);
+    world.run_for(5s);
+    EXPECT_TRUE(world.rank(1).reports.empty()) << delay / 1ms;
+  }
+}
+
+TEST(Tenancy, WhatWaitsForTheAnswerOfAForsakenRankEndsWithoutIt) {
+  Simulated world({.machines = 2, .network = {.bytes_per_microsecond = 125}});
+  Process& sleeper = world.rank(0);
+  Process& other = world.rank(1);
+  world.talk(other, sleeper);
+  Region* region = sleeper.expose(64).region;
+  sleeper.send(other.id(), {.length = 64, .protocol = Protocol::pipeline});
+  sleeper.receive(other.id(), {.length = 4 * mebibyte});
+  world.stop(sleeper);
+  world.run_for(overdue);
+  const Operation& lent = other.send(sleeper.id(), {.length = 4 * mebibyte});
+  world.run_for(10ms);
+  world.cut({0});
+  const std::array waiting{&lent, &std::as_const(other.access(sleeper.id(), region, {})),
+                           &std::as_const(other.receive(sleeper.id(), {.length = 64}))};
+  world.run_for(5s - overdue - 10ms);
+  for (const Operation* operation : waiting)
+    EXPECT_TRUE(operation->ended_with(Cause::peer_stopped));
+}
+
+/// The message arrives, but not its acknowledgement. The receiver runs again at `resumes_after`.
+void fail_a_message_that_has_arrived(Duration resumes_after) {
+  Simulated world({.machines = 2});
+  Process& sleeper = world.rank(0);
+  Process& sender = world.rank(1);
+  world.talk(sender, sleeper);
+  world.stop(sleeper);
+  world.timeline.after(resumes_after, [&] { world.resume(sleeper); });
+  world.run_for(overdue);
+  const Operation& failed = sender.send(sleeper.id(), {.tag = {1}});
+  const auto arrived = [&] { return sleeper.agent().engine().statistics().waiting_envelopes > 0; };
+  ASSERT_TRUE(world.run_until(arrived, 1ms, 1us));
+  Outage& cut = world.cut({0});
+  world.run_for(1900ms);
+  ASSERT_TRUE(failed.ended_with(Cause::peer_stopped));
+  catch_up(sleeper);
+
+  world.heal(cut);
+  world.run_for(1s);
+  ASSERT_FALSE(sleeper.reports.empty());
+  EXPECT_EQ(sleeper.reports.front().cause, Cause::self_stopped);
+  EXPECT_EQ(sender.reports.back().change, PeerChange::resumed);
+  catch_up(sleeper);
+  catch_up(sender);
+  EXPECT_EQ(world.outcome(sleeper.receive(sender.id(), {.tag = {1}, .waits = false})),
+            Cause::no_message);
+  world.talk(sender, sleeper);
+}
+
+TEST(Tenancy, ARankThatRanAgainInTimeIsFencedAllTheSameIfItWasForsaken) {
+  fail_a_message_that_has_arrived(3200ms);
+}
+
+TEST(Tenancy, SoIsOneThatHasResumedWithEverybodyMeanwhile) {
+  fail_a_message_that_has_arrived(4s);
+}
+
+}  // namespace
+}  // namespace orrery::sim
