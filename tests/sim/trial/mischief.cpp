@@ -118,6 +118,9 @@ void Mischief::stop_rank(Site site) {
   Process* process = running_process(site);
   if (process == nullptr) return;
   world_.stop(*process);
+  // Its agent takes a lease to tell of this, and may fail at any point of that.
+  if (random_.one_in(2))
+    world_.timeline.after(random_.between(0s, 4s), [this, site] { strike(site); });
   undo_after(some_length(), [this, process] { world_.resume(*process); });
 }
 
@@ -169,7 +172,7 @@ void Mischief::restart_machine(Site site, bool as_zombie) {
       return;
     }
     const bool new_address = predecessor.alive() || random_.one_in(2);
-    populate(world_.restart(site, other->current_table(), new_address), predecessor, {});
+    populate(world_.restart(site, table_for(site, *other), new_address), predecessor, {});
   });
 }
 
@@ -190,12 +193,27 @@ void Mischief::populate(Agent& successor, const Agent& predecessor,
   }
 }
 
+/// As a launcher does, this asks the witnesses too, wherever the informant thinks that they are.
+wire::JobTable Mischief::table_for(Site site, Agent& informant) {
+  wire::JobTable table = informant.current_table();
+  for (const wire::Card& witness : table.witnesses_for(world_.agent(site).card().machine)) {
+    for (Agent& agent : world_.agents) {
+      if (agent.card().address == witness.address && answers(agent, site))
+        table.catch_up_with(agent.current_table());
+    }
+  }
+  return table;
+}
+
+bool Mischief::answers(const Agent& agent, Site caller) {
+  return agent.state() == Agent::State::running &&
+         agent.card().job == world_.agent(caller).card().job &&
+         !world_.outages.separate(caller, agent.site());
+}
+
 Agent* Mischief::informant(Site site) {
   Agent& other = world_.agent(another_site(site));
-  const bool answers = other.state() == Agent::State::running &&
-                       other.card().job == world_.agent(site).card().job &&
-                       !world_.outages.separate(site, other.site());
-  return answers ? &other : nullptr;
+  return answers(other, site) ? &other : nullptr;
 }
 
 }  // namespace orrery::sim

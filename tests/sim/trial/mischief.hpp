@@ -36,6 +36,8 @@ class Mischief {
   void restart_machine(Site site, bool as_zombie);
   void populate(Agent& successor, const Agent& predecessor, const std::set<wire::Slot>& survivors);
   Agent* informant(Site site);
+  wire::JobTable table_for(Site site, Agent& informant);
+  bool answers(const Agent& agent, Site caller);
 
   World& world_;
   Workload& workload_;
