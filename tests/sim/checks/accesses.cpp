@@ -126,7 +126,7 @@ void AccessCheck::check_applicable(const Effect& effect) {
   timeline.require(operation.access_mode != AccessMode::compare_swap ||
                        effect.found == narrowed(operation.expected, operation),
                    "promise 3: {} swapped without finding what it expected", operation);
-  const bool fenced = operation.ended_with(Cause::peer_unreachable) &&
+  const bool fenced = operation.lost_its_peer() &&
                       operation.owner->standings[operation.peer].returned_after(
                           operation.region->owner->incarnation(), operation.completed.step);
   timeline.require(!fenced, "promise 4: {} failed, and took effect after the two resumed",

@@ -89,30 +89,34 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
   }
 }
 
-FailureCheck::Obstacle FailureCheck::obstacle_to(Process& process, wire::PeerId peer) {
-  Agent& here = process.agent();
-  if (!here.alive() || world_.superseded(here) || hears_zombie(here, peer.machine))
-    return Obstacle::none;
-  Agent& there = world_.agent_named(here, peer.machine);
-  if (&there != &here && (there.state() != Agent::State::running ||
-                          world_.outages.separate(here.site(), there.site()))) {
-    return Obstacle::machine;
-  }
-  const Process* other = there.occupant(peer.slot);
-  const bool away = other != nullptr && other != &process && other->state != State::running;
-  return away ? Obstacle::rank : Obstacle::none;
+Agent* FailureCheck::agent_awaited(Agent& here, wire::PeerId peer) {
+  if (!here.alive() || world_.superseded(here) || hears_zombie(here, peer.machine)) return nullptr;
+  return &world_.agent_named(here, peer.machine);
 }
 
 void FailureCheck::time_operation(const Operation& operation) {
-  const Obstacle obstacle = obstacle_to(*operation.owner, operation.peer);
-  if (obstacle == Obstacle::none) return void(waits_.erase(&operation));
-  Wait& wait = waits_[&operation];
-  if (wait.obstacle != obstacle) wait = {obstacle, world_.now()};
   Agent& here = operation.owner->agent();
+  Agent* there = agent_awaited(here, operation.peer);
+  const Process* other = there != nullptr ? there->occupant(operation.peer.slot) : nullptr;
+  const bool out_of_reach = there != nullptr && there != &here &&
+                            (there->state() != Agent::State::running ||
+                             world_.outages.separate(here.site(), there->site()));
+  const bool away = other != nullptr && other != operation.owner && other->state != State::running;
+  if (!out_of_reach && !away) return void(waits_.erase(&operation));
+
+  Wait& wait = waits_[&operation];
+  const auto keep = [&](std::optional<Instant>& since, bool holds) {
+    since = holds ? std::optional{since.value_or(world_.now())} : std::nullopt;
+  };
+  keep(wait.for_machine, out_of_reach);
+  keep(wait.for_rank, away);
+  const Instant ridden_out = world_.outages.last_end(here.site(), there->site());
+  const Instant since = std::min(wait.for_machine.value_or(Instant::max()),
+                                 std::max(wait.for_rank.value_or(Instant::max()), ridden_out));
   // A machine that wakes answers the challenges that have waited for it, which shows that it lives.
-  const Site there = world_.agent_named(here, operation.peer.machine).site();
-  const Instant heard = world_.outages.last_passage(here.site(), there, world_.woke_at(there));
-  const Duration waited = world_.outages.time_awake(here.site(), std::max(wait.since, heard));
+  const Instant heard =
+      world_.outages.last_passage(here.site(), there->site(), world_.woke_at(there->site()));
+  const Duration waited = world_.outages.time_awake(here.site(), std::max(since, heard));
   slowest_error_ = std::max(slowest_error_, waited);
   world_.timeline.require(waited <= deadline, "promise 4: {} has waited {:.2f} s for a lost peer",
                           operation, seconds(waited));
@@ -174,8 +178,9 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since,
   if (listener.state() != Agent::State::running || listener.card().job != lost.card().job) return;
   if (hears_zombie(listener, lost.card().machine)) return;
   since = std::max({since, listener.started_at(), world_.woke_at(listener.site())});
-  if (only || world_.deals_with_zombie(listener, lost.card().machine))
+  if (world_.deals_with_zombie(listener, lost.card().machine))
     since = std::max(since, world_.outages.last_change(listener.site(), lost.site()));
+  if (only) since = std::max(since, world_.outages.last_end(listener.site(), lost.site()));
   if (world_.now() - since < deadline) return;
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
     if (only.value_or(slot) != slot) continue;

@@ -1,8 +1,8 @@
 // Promise 4: every error comes in time, and none comes without a reason.
 //
-// The 5 s run from when a machine went out of reach, whatever happens after that. But the failure
-// of a single rank is news that its machine has to bring. An outage between the two must be ridden
-// out whatever lies behind it, so it starts that clock again. An agent's own pauses are left out.
+// The 5 s run from when a machine went out of reach, or a rank failed, whatever else fails after
+// that. But a rank's failure is news that its machine has to bring, so an outage between the two
+// that ends has been ridden out, and starts that clock again. An agent's own pauses are left out.
 #pragma once
 
 #include "sim/world/world.hpp"
@@ -24,14 +24,14 @@ class FailureCheck final : public Observer {
   [[nodiscard]] Duration slowest_error() const { return slowest_error_; }
 
  private:
-  enum class Obstacle : std::uint8_t { none, machine, rank };
+  /// Since when something has kept an operation from succeeding, without a break.
   struct Wait {
-    Obstacle obstacle = Obstacle::none;
-    Instant since;  ///< Without a break.
+    std::optional<Instant> for_machine;
+    std::optional<Instant> for_rank;
   };
 
-  /// Why nothing that the process asks of the peer can succeed now.
-  Obstacle obstacle_to(Process& process, wire::PeerId peer);
+  /// Null if this agent's errors are not held to the deadline for that peer.
+  Agent* agent_awaited(Agent& here, wire::PeerId peer);
   void time_operation(const Operation& operation);
   void time_pending();
   void sweep();

@@ -82,7 +82,7 @@ void MessageCheck::check_match(Operation& receive) {
 
   timeline.require(receiver.standings[report.peer].state == Standing::State::good,
                    "promise 1: {} got {} after being told of the sender's loss", receive, message);
-  const bool fenced = message.ended_with(Cause::peer_unreachable) &&
+  const bool fenced = message.lost_its_peer() &&
                       sender.standings.at(message.peer)
                           .returned_after(receiver.incarnation(), message.completed.step);
   timeline.require(!fenced, "promise 4: {} failed, and was delivered after the two resumed",

@@ -73,6 +73,10 @@ struct Operation {
   [[nodiscard]] bool done() const { return report.has_value(); }
   [[nodiscard]] bool ended_with(Cause cause) const { return report && report->cause == cause; }
   [[nodiscard]] bool succeeded() const { return ended_with(Cause::none); }
+  /// To a silence, after which the same incarnation may return.
+  [[nodiscard]] bool lost_its_peer() const {
+    return ended_with(Cause::peer_unreachable) || ended_with(Cause::peer_stopped);
+  }
   [[nodiscard]] bool wildcard() const { return kind == Kind::receive && peer == wire::any_peer; }
   [[nodiscard]] Duration took() const { return completed.time - posted.time; }
 };

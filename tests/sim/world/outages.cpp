@@ -31,6 +31,15 @@ Instant Outages::last_change(Site one, Site other, bool resets) const {
   return last;
 }
 
+Instant Outages::last_end(Site one, Site other) const {
+  Instant last = Instant::min();
+  for (const Outage& outage : all_) {
+    if (outage.touches(one, other) && outage.kind != Outage::Kind::reset && !outage.lasts())
+      last = std::max(last, outage.end);
+  }
+  return last;
+}
+
 Duration Outages::time_awake(Site site, Instant since) const {
   Duration awake = timeline_.now() - since;
   for (const Outage& outage : all_) {
