@@ -50,7 +50,7 @@ jobs of up to 12 machines showed nothing new in 100,000 seeds. Nearly all of the
 Trying sooner first raised the cost of a machine that is only late from 27 datagrams for each machine to 41, because all who had been told to look now raised
 suspicions of their own. They wait until 2 s for that, which brought it back to 27 with four tries.
 
-**Not closed: a rank that stops, and then its machine fails.** The stop takes 3.5 s to tell, and a cut that begins just before must be ridden out for the sake of
+**Not closed then, but [later](a-stop-and-then-an-outage.md): a rank that stops, and then its machine fails.** The stop takes 3.5 s to tell, and a cut that begins just before must be ridden out for the sake of
 the machine's other ranks. Meeting both would take a lease and a fence for each rank, instead of each machine.
 
 **Where the tighter checks were wrong.** A machine that wakes from a pause answers the challenges that have waited for it, even behind a one-way cut, and so is
