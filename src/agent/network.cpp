@@ -104,7 +104,8 @@ void Network::disconnect(wire::MachineId machine) {
 }
 
 void Network::open_lanes(wire::MachineId machine) {
-  while (const auto lane = movers_.add_lane(machine, wire::slice_limit)) dial_lane(machine, *lane);
+  const core::SliceJob largest{.memory = {.length = wire::slice_limit}};
+  while (const auto lane = movers_.add_lane(machine, largest)) dial_lane(machine, *lane);
 }
 
 void Network::send_slice(wire::MachineId machine, const SliceEnd& source) {

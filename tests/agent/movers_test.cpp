@@ -102,6 +102,31 @@ TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
   EXPECT_EQ(std::memcmp(target.data(), std::vector<char>(target.size()).data(), target.size()), 0);
 }
 
+TEST(Movers, AMachineGetsTheLanesThatItIsDueFromTwoToEight) {
+  for (const auto& [due, expected] : {std::pair{0U, 2}, {5, 5}, {256, 8}}) {
+    Movers movers{{.movers = 1}, {}, false};
+    int lanes = 0;
+    while (movers.add_lane({1}, {.lanes_due = due})) ++lanes;
+    EXPECT_EQ(lanes, expected);
+  }
+}
+
+TEST(Movers, ShortSlicesShareATurn) {
+  const test::OwnMemory own;
+  const transport::RankMemory memory = own.open().value();
+  Movers movers{{.movers = 0}, {}, false};
+  const wire::Extent page{test::address_of(own.arena.bytes().data()), page_bytes};
+  for (std::uint64_t slice = 0; slice < 8; ++slice) {
+    movers.board().expect(
+        {}, {{.slice = {slice}, .memory = {page.address + page_bytes, page_bytes}}, &memory});
+    movers.send({}, {{.slice = {slice}, .memory = page}, &memory});
+  }
+  ASSERT_TRUE(movers.lend_a_hand());
+  std::vector<LaneEvent> events;
+  movers.board().take_events(events);
+  EXPECT_EQ(std::ranges::count(events, LaneEvent::Kind::sent, &LaneEvent::kind), 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Movers, Lanes,
                          testing::Combine(testing::Values(Way::local, Way::network, Way::checked),
                                           testing::Bool()));

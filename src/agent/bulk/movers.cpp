@@ -23,10 +23,10 @@ constexpr std::size_t brief_piece_bytes = 24 * kibibyte;
 /// Only a link that is fast enough for the receiver to ask for slices like this gets more lanes
 /// than the agent has threads, for guests at either end to work.
 constexpr std::size_t fast_slice_bytes = 512 * kibibyte;
-constexpr int fast_lanes = 8;
+constexpr std::size_t most_lanes = 8;
 /// Ports may be shared by connection, so a machine with many transfers needs more than one to get
 /// ahead of those that are held to a slice at a time.
-constexpr int least_lanes = 2;
+constexpr std::size_t least_lanes = 2;
 
 }  // namespace
 
@@ -47,17 +47,18 @@ std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEn
     (*shortest)->push(source);
     return std::nullopt;
   }
-  const std::optional<std::uint64_t> added = add_lane(machine, source.job.memory.length);
+  const std::optional<std::uint64_t> added = add_lane(machine, source.job);
   (added ? lanes.back() : *shortest)->push(source);
   return machine != self_ ? added : std::nullopt;
 }
 
-std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, std::uint64_t slice_bytes) {
+std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const core::SliceJob& job) {
   std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
-  const bool fast = cores_.polls && slice_bytes >= fast_slice_bytes;
-  const int threads =
-      std::max(cores_.movers + (cores_.polls ? 1 : 0), fast ? fast_lanes : least_lanes);
-  if (std::ssize(lanes) >= threads) return std::nullopt;
+  const bool fast = cores_.polls && job.memory.length >= fast_slice_bytes;
+  const std::size_t threads = cores_.movers + (cores_.polls ? 1 : 0);
+  const std::size_t useful =
+      fast ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
+  if (lanes.size() >= std::max(threads, useful)) return std::nullopt;
   const std::uint64_t number = ++lanes_opened_;
   if (machine == self_) {
     lanes.push_back(std::make_shared<CopyingLane>(board_, machine, number));

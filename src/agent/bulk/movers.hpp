@@ -32,7 +32,7 @@ class Movers {
   /// Queues a slice. Returns the number of a new lane, if one has to be dialled for it.
   std::optional<std::uint64_t> send(wire::MachineId machine, const SliceEnd& source);
   /// Adds an idle lane, to be dialled. Nothing if there are as many as are of use for such slices.
-  std::optional<std::uint64_t> add_lane(wire::MachineId machine, std::uint64_t slice_bytes);
+  std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job);
   void dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket);
   void accepted(wire::MachineId machine, Descriptor socket, bool checked);
   /// On return, no lane of that machine touches memory any more.

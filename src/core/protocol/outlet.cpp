@@ -76,13 +76,15 @@ void Outlet::send(Route& route) {
       !route.left_behind.empty() && (route.waiting.empty() || route.overtaken < most_overtaken);
   route.overtaken = overtakes && !route.waiting.empty() ? route.overtaken + 1 : 0;
   std::deque<SliceJob>& queue = overtakes ? route.left_behind : route.waiting;
-  const SliceJob job = queue.front();
+  SliceJob job = queue.front();
   queue.pop_front();
   if (!route.has_slices()) std::erase(listed_, &route);
   while (route.under_way.size() >= remembered_limit) forget_oldest(route);
   route.under_way.push_back({job.slice, job.memory.length, environment_.now});
   port_.wake(route.user, environment_.now, outbox_.round_trip_to(*route.machine));
   port_.take(route.user, job.memory.length, route.transfers, environment_.now);
+  // Those that are ahead still keep one connection busy each.
+  if (port_.is_behind(route.user)) job.lanes_due = route.transfers;
   environment_.host.send_slice(route.machine->id, job);
 }
 

@@ -43,6 +43,10 @@ bool PortWindow::is_ahead(const User& user) const {
          user.bytes_per_transfer() > neediest_->bytes_per_transfer();
 }
 
+bool PortWindow::is_behind(const User& user) const {
+  return neediest_ == &user && shared_ && user.round_trip_ < short_round_trip;
+}
+
 void PortWindow::wake(User& user, Instant now, Duration round_trip) {
   user.round_trip_ = round_trip;
   pacer_.wake(now, round_trip);

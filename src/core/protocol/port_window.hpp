@@ -46,6 +46,8 @@ class PortWindow {
   [[nodiscard]] bool has_room(const User& user) const;
   /// Whether it has more under way for each transfer than a user whose slices are late.
   [[nodiscard]] bool is_ahead(const User& user) const;
+  /// Whether it is that late user, and others share the port.
+  [[nodiscard]] bool is_behind(const User& user) const;
   [[nodiscard]] std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
 
   /// Before `take`.
