@@ -96,10 +96,13 @@ Duration ResourceCheck::wire_time(const Operation& transfer, Instant start, cons
   std::uint64_t inward = length;
   Duration latency = 0s;
   bool acquainted = false;
+  const Instant younger_start =
+      std::max(world_.agent(way.from).started_at(), world_.agent(way.to).started_at());
   for (const auto& [other, other_way] : ways_) {
     if (other->number == own_number) continue;
     if (other->done() && other->completed.time < start) {
-      acquainted |= other->succeeded() && other_way == way;
+      // A successor is a new acquaintance.
+      acquainted |= other->succeeded() && other_way == way && other->posted.time >= younger_start;
     } else if (other_way.from == way.from || other_way.to == way.to) {
       const std::uint64_t share = std::min(other->buffer.length, length);
       if (other_way.from == way.from) outward += share;
