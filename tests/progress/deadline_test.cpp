@@ -291,6 +291,35 @@ TEST(Deadline, ARoundTripThatWasMeasuredDuringASlowStartIsNotBelieved) {
   EXPECT_LE(traffic.worst_over_bound(), 1);
 }
 
+TEST(Deadline, ALongLinkThatLookedShortWhileAClockStoodStillIsFilledAgain) {
+  for (const Duration phase : {0ms, 2ms, 52ms, 502ms}) {
+    Traffic traffic(2, 10 * gigabit, 10ms);
+    traffic.send(0, 1, mebibyte);
+    traffic.world.run_for(1s + phase);
+    // The pause swallows the time of slices, and in some phases that of a challenge.
+    traffic.world.rank(1).receive(traffic.world.rank(0).id(), {.length = mebibyte});
+    traffic.world.rank(0).send(traffic.world.rank(1).id(), {.length = mebibyte});
+    traffic.world.run_for(11ms);
+    traffic.world.pause(1, false);
+    traffic.world.run_for(1s);
+    traffic.world.wake(traffic.world.agent(1));
+    traffic.world.run_for(2s);
+    traffic.send(0, 1, block);
+    traffic.allow_for_first_contact();
+    EXPECT_LE(traffic.worst_over_bound(), 1) << phase / 1ms;
+  }
+}
+
+TEST(Deadline, ALanesDiallingStartsWithTheRequestToWrite) {
+  Traffic traffic(2, 10 * gigabit, 10ms);
+  Process& target = traffic.world.rank(1);
+  Region* region = target.expose(mebibyte).region;
+  traffic.send_halos(0, 1, 200ms);
+  const Operation& write = traffic.world.rank(0).access(
+      target.id(), region, {.mode = wire::AccessMode::write, .length = mebibyte});
+  EXPECT_TRUE(traffic.world.run_until([&] { return write.succeeded(); }, 70ms));
+}
+
 TEST(Deadline, SilentSendersDoNotHoldTheMachinesWindow) {
   Traffic traffic(6);
   for (int sender = 1; sender <= 4; ++sender) traffic.send(sender, 0, block);

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/time.hpp"
+#include "core/membership/round_trip.hpp"
 
 namespace orrery::core {
 
@@ -50,9 +50,7 @@ class Lease {
     confirmed_at_ = std::max(confirmed_at_, challenged_at - doubt);
     unanswered_ = 0;
     hurried_ = false;
-    // The least of recent samples, since a sample can only be too long.
-    const Duration sample = now - challenged_at;
-    round_trip_ = round_trip_ == 0ns ? sample : std::min(sample, round_trip_ + round_trip_ / 4);
+    round_trip_.sample(challenged_at, now);
   }
 
   /// After `confirm`. Puts off the renewal and the end alike, so a silence has the same slack.
@@ -85,7 +83,7 @@ class Lease {
   }
   [[nodiscard]] bool expired(Instant now) const { return age(now) >= lease_duration; }
   /// Zero until it has been measured.
-  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_.value(); }
 
  private:
   static constexpr Duration silence_afforded = 1250ms;
@@ -93,7 +91,7 @@ class Lease {
 
   Instant confirmed_at_{-1h};
   Instant challenged_at_{-1h};
-  Duration round_trip_{};
+  RoundTrip round_trip_;
   std::uint32_t unanswered_ = 0;
   bool held_ = false;
   bool hurried_ = false;

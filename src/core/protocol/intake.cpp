@@ -13,7 +13,7 @@ constexpr std::uint64_t windows_per_round = 2;
 }  // namespace
 
 void Intake::wake(Source& source, Instant now, Duration round_trip) {
-  source.pacer_.note_round_trip(round_trip);
+  source.pacer_.note_round_trip(now, round_trip);
   source.pacer_.wake(now, source.pacer_.round_trip());
   if (!source.local_) port_.wake(source.user_, now, source.pacer_.round_trip());
 }
@@ -21,7 +21,7 @@ void Intake::wake(Source& source, Instant now, Duration round_trip) {
 bool Intake::may_ask(const Source& source) const {
   if (source.local_) return source.pacer_.has_room();
   return source.pacer_.has_room() && port_.has_room(source.user_) &&
-         !port_.is_ahead(source.user_) && (source.user_.is_idle() || !source.user_.is_silent());
+         !port_.is_ahead(source.user_) && !source.user_.is_silent();
 }
 
 bool Intake::may_overdraw(const Source& source, std::uint64_t short_bytes_under_way) const {

@@ -232,6 +232,7 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   if (const auto* access = std::get_if<wire::AccessFrame>(&operation.frame)) {
     if (!append(machine, operation, *access, copy)) return finish(index, Cause::bad_buffer);
     if (access->mode == wire::AccessMode::read) reply_bytes = access->length;
+    if (takes_lanes(access->proposal, access->length)) prepare_lanes(machine);
   } else {
     append_envelope(machine, route, line, operation, copy);
   }
@@ -239,7 +240,7 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   operation.ticket = {stream.end()};
   operation.window_share = static_cast<std::uint32_t>(stream.end() - start + reply_bytes);
   operation.sent_at = environment_.now;
-  route.window.note_round_trip(machine.lease.round_trip());
+  route.window.note_round_trip(environment_.now, machine.lease.round_trip());
   route.window.wake(environment_.now, route.window.round_trip());
   route.window.take(operation.window_share);
   route.sent.push(operations_, index);
@@ -268,7 +269,7 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
     operation.unreadable = true;
     append(machine, operation, envelope, copy);
   }
-  if (envelope.length > eager_limit && envelope.proposal != Protocol::eager) prepare_lanes(machine);
+  if (takes_lanes(envelope.proposal, envelope.length)) prepare_lanes(machine);
   line.probing = std::exchange(line.resuming, false);
   operation.carried = envelope.proposal == Protocol::eager;
 }

@@ -40,7 +40,9 @@ class Pacer {
   /// Before `take`. After a rest, others may be about to use the link too, so the window that was
   /// right for having it alone is no longer trusted.
   void wake(Instant now, Duration round_trip) {
-    if (now - std::exchange(woken_at_, now) < rest || used_bytes_ != 0) return;
+    const bool rested = has_rested(now);
+    woken_at_ = now;
+    if (!rested) return;
     window_bytes_ = std::exchange(has_run_, true)
                         ? std::min(window_bytes_, fresh_window(round_trip))
                         : fresh_window(round_trip);
@@ -49,8 +51,14 @@ class Pacer {
   void give_back(std::uint64_t bytes) { used_bytes_ -= bytes; }
 
   /// Probes wait in the queue that this window fills. Believing them would allow a longer queue,
-  /// and so on without end. A rise is real only if it outlasts the window's shrinking to nothing.
-  void note_round_trip(Duration measured) {
+  /// and so on without end. A rise is real only if it outlasts the window's shrinking to nothing,
+  /// or is great and outlasts a rest. A clock that stood still will have made a long link look
+  /// short.
+  void note_round_trip(Instant now, Duration measured) {
+    if (has_rested(now) && measured > std::max(2 * round_trip_, long_round_trip)) {
+      round_trip_ = measured;
+      has_run_ = false;
+    }
     if (measured < round_trip_ || round_trip_ == 0ns || window_bytes_ == limits_.least_bytes) {
       round_trip_ = measured;
     }
@@ -92,6 +100,9 @@ class Pacer {
   /// A long round trip may be a slow start of the job, and not a long link.
   static constexpr std::uint64_t most_on_trust = 2 * mebibyte;
 
+  [[nodiscard]] bool has_rested(Instant now) const {
+    return now - woken_at_ >= rest && used_bytes_ == 0;
+  }
   /// At 20 Gbit/s.
   static std::uint64_t on_the_wire(Duration round_trip) {
     return std::min<std::uint64_t>(round_trip / 1us * 2500, 64 * mebibyte);

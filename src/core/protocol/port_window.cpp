@@ -86,6 +86,7 @@ void PortWindow::landed(User& user, std::uint64_t bytes, Instant taken_at, Insta
 
 void PortWindow::give_back(User& user, std::uint64_t bytes) {
   user.under_way_bytes_ -= bytes;
+  if (user.is_idle()) user.silent_ = false;
   // The oldest slices are those that were let go of during a silence.
   if (user.held_bytes_ > user.under_way_bytes_) {
     let_go(user, user.held_bytes_ - user.under_way_bytes_);

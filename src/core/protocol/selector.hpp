@@ -25,6 +25,11 @@ constexpr Protocol propose(const Settings& settings, Protocol wish, std::uint64_
   return length <= limit ? Protocol::eager : Protocol::pull;
 }
 
+/// Whether the payload will come on the lanes, and not in the control stream.
+constexpr bool takes_lanes(Protocol proposal, std::uint64_t length) {
+  return proposal == Protocol::pull || (proposal == Protocol::pipeline && length > eager_limit);
+}
+
 struct LinkFacts {
   bool local = false;
   Duration round_trip{};

@@ -58,6 +58,7 @@ TEST(Lease, OnlyUnansweredChallengesCastSuspicion) {
 
 TEST(Lease, OneSlowEchoBarelyMovesTheRoundTrip) {
   Lease lease = confirmed_lease();
+  lease.confirm(start + 500ms, start + 501ms);
   lease.confirm(start + 1s, start + 2s);
   EXPECT_LT(lease.round_trip(), 2ms);
 }

@@ -40,5 +40,13 @@ TEST_F(SharedPort, NeitherIsOnALongLink) {
   EXPECT_FALSE(port.is_behind(many) || port.is_ahead(one));
 }
 
+TEST_F(SharedPort, ASilenceIsForgottenWithItsSlices) {
+  fill(100us);
+  port.expire(now + 1s);
+  ASSERT_TRUE(one.is_silent());
+  port.give_back(one, 2 * slice);
+  EXPECT_FALSE(one.is_silent());
+}
+
 }  // namespace
 }  // namespace orrery::core

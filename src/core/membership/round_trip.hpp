@@ -1,0 +1,35 @@
+// How long an echo takes on a path with no queue.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.hpp"
+
+namespace orrery::core {
+
+/// Samples are often too long, so the estimate drops at once and rises slowly. They are too short
+/// only if the clock stood still meanwhile, so the next challenge to be sent may undo a drop.
+class RoundTrip {
+ public:
+  void sample(Instant challenged_at, Instant now) {
+    if (challenged_at >= sampled_at_) {
+      const Duration usual = std::max(latest_, before_);
+      before_ = latest_;
+      latest_ = usual + usual / 4;
+    }
+    latest_ = std::min(latest_, now - challenged_at);
+    sampled_at_ = now;
+  }
+
+  /// Zero until it has been measured.
+  [[nodiscard]] Duration value() const { return latest_ == unknown ? 0ns : latest_; }
+
+ private:
+  static constexpr Duration unknown = 1h;
+
+  Duration latest_ = unknown;
+  Duration before_ = unknown;
+  Instant sampled_at_ = Instant::min();
+};
+
+}  // namespace orrery::core
