@@ -95,4 +95,29 @@ The second row starved the very payloads that had been moved, when the stream la
 lanes are the slow way for these messages. With one thread for the whole agent they still took 57 ms after a stall of 10, until a lane's
 turn was counted in bytes instead of slices (36 ms, 644bc67).
 
+## One slice at a time is still a connection's share
+
+Under `ethernet-1`, 256 messages of 64 KB beside one block got two fifths of the link, and missed: 1.01 to 1.20. The guess was that they came in the control stream. A log of
+every slice showed that they were on the lanes, with 512 KB under way on two of them, while the block, rightly held to one slice at a time, kept a third lane busy with 200 KB.
+The port took from each lane in turn.
+
+| Option | |
+|---|---|
+| Rest the machine that is ahead for as long as its slice was slowed | Beside a link of half the speed it would get a quarter of the port, where it is due half. Argued, not built. |
+| Estimate the port's rate, and give those ahead only what is left | Right in every case, once the rate is known. Finding it beside a slow link takes about 40 ms of the 50. Argued, not built. |
+| **A lane for each transfer of the machine that is behind, up to eight** | 0.60, 0.62 and 0.64. Only on short links, and only while it is late and shares the port. |
+
+## A long link that looks short
+
+Thirteen of a million simulated runs broke the bound, all on the longest link, and jitter had been blamed. With every seed put on that link there were 13 in 96,000, and none that was traced was jitter.
+
+- **A clock that stands still** while a slice or a challenge is out measures a round trip of nothing. A window only believed a rise once it had shrunk to its floor, and this one
+  settled just above, for good. A route that gets longer would do the same. It now believes a great rise after a rest. And the lease's estimate, which rose by a quarter
+  at a time and so took half a minute, lets the next challenge undo a drop. The price is that a link's second sample is believed as readily as its first.
+- **A large write** dialled its lanes only when it was fetched, a round trip later than a message does.
+- **A source that had once been silent** was asked for one slice alone, even seconds after the cut. That slice then waited for a lane to be dialled.
+- **The check** allowed a restarted machine one round trip, where the contract gives a first contact three.
+
+After that, none of 144,000 failed on that link, and the worst took 0.92 of its bound.
+
 **What still misses** is listed in [docs/deadline.md](../docs/deadline.md#limits).
