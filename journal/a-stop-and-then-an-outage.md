@@ -41,7 +41,7 @@ It now strikes the machine again within 4 s of every other stop, and no longer f
 | | Seeds |
 |---|---|
 | A roster that told nothing new wiped out the mark that an echo had just left. | 11 in 60,000, and 10 in 8,400 at 24 machines |
-| A late echo wiped it out too. This was the first guess at the row above, and mended 3 of those that had failed. | 3 in 60,000 |
+| A late echo wiped it out too. This was the first guess at the row above, and mended only its own. | 2 in 60,000 |
 
 Of eleven changes made to the code on purpose, the named tests catch ten. They miss a warning at 1.5 s, which is late only where news takes several hops.
 
