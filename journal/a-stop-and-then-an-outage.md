@@ -43,6 +43,9 @@ It now strikes the machine again within 4 s of every other stop, and no longer f
 | A roster that told nothing new wiped out the mark that an echo had just left. | 11 in 60,000, and 10 in 8,400 at 24 machines |
 | A late echo wiped it out too. This was the first guess at the row above, and mended only its own. | 2 in 60,000 |
 
+A million seeds found two more. A replayed challenge was answered once the rank was overdue, which undid the backdating and began the count of unanswered challenges again (5 seeds).
+And a machine that came back had its overdue rank reported as returned, half a second before the next echo could say otherwise (1 seed).
+
 Of eleven changes made to the code on purpose, the named tests catch ten. They miss a warning at 1.5 s, which is late only where news takes several hops.
 
 ## What is left

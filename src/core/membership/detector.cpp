@@ -26,8 +26,6 @@ constexpr Duration restart_retry_interval = 1s;
 
 void note_silences(Machine& machine, Instant challenged_at, Duration silence,
                    const wire::SlotSet& overdue) {
-  if (challenged_at < machine.gossip.answered_for) return;
-  machine.gossip.answered_for = challenged_at;
   const bool had_one = std::exchange(machine.has_silent_member, silence >= notable_silence);
   if (!had_one && overdue.empty()) return;
   for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
@@ -149,7 +147,14 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSe
 
 void Detector::confirm(Machine& machine, Instant challenged_at, Duration silence,
                        const wire::SlotSet& overdue) {
-  machine.lease.confirm(challenged_at, environment_.now, silence);
+  // A repeat, or the echo of a replayed challenge, must not undo what the first has said.
+  if (challenged_at <= machine.gossip.answered_for) return;
+  machine.gossip.answered_for = challenged_at;
+  // Who is overdue can't be told before the roster has come, so the next challenge is soon due.
+  const bool awaits_roster =
+      machine.link.state == LinkState::lost || machine.link.state == LinkState::opening;
+  machine.lease.confirm(challenged_at, environment_.now,
+                        awaits_roster && !overdue.empty() ? lease_duration : silence);
   note_silences(machine, challenged_at, silence, overdue);
   if (environment_.now - challenged_at >= Lease::suspicion_age) return;
   if (machine.link.state == LinkState::lost) links_.open(machine);
@@ -235,7 +240,9 @@ void Detector::watch(Machine& machine) {
     machine.gossip.expired_at = now;
     links_.give_up(machine);
   }
-  if (machine.has_silent_member && machine.lease.suspect(now)) links_.forsake_overdue(machine);
+  if (machine.has_silent_member &&
+      (machine.lease.suspect(now) || machine.lease.age(now) >= overdue_age))
+    links_.forsake_overdue(machine);
   const bool lost = machine.link.state == LinkState::lost;
   if (lost && !directory_.in_job(machine.id) && !machine.has_live_members()) {
     return await_restarts(machine);

@@ -30,6 +30,32 @@ TEST(Tenancy, AStopIsReportedInTimeWheneverItsMachineDies) {
   }
 }
 
+TEST(Tenancy, ChallengesThatAreReplayedDoNotPutThatOff) {
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    Simulated world({.machines = 2, .network = {.duplication = 100}, .seed = seed});
+    world.stop(world.rank(0));
+    const Operation& wildcard = world.rank(1).receive(wire::any_peer, {});
+    world.run_for(2100ms);
+    world.cut({1}, {}, true, false);
+    EXPECT_NE(world.outcome(wildcard, 2900ms), Cause::timed_out) << seed;
+  }
+}
+
+TEST(Tenancy, ARankThatIsOverdueAsItsMachineComesBackIsSoonLostAgain) {
+  Simulated world({.machines = 2});
+  const auto& reports = world.rank(1).reports;
+  Outage& cut = world.cut({0});
+  world.run_for(4s);
+  world.stop(world.rank(0));
+  world.run_for(2300ms);
+  world.heal(cut);
+  ASSERT_TRUE(world.run_until([&] { return reports.back().change == PeerChange::resumed; }, 1s));
+  world.run_for(200ms);
+  world.cut({0});
+  world.run_for(1500ms);
+  EXPECT_EQ(reports.back().change, PeerChange::lost);
+}
+
 TEST(Tenancy, ItsFellowRanksStillRideOutAHarmlessCut) {
   for (Duration delay = 0s; delay < 4s; delay += 70ms) {
     Simulated world({.machines = 2, .ranks_per_machine = 2});
