@@ -34,6 +34,8 @@ whether a higher card is believed.
   informant could be dead by then. Neighbours now send a newcomer every card that has moved, as soon as they have accepted it.
 - **Telling the zombie unasked.** Two zombies that each met the other's successor first had no reason to talk again, and they were the only bridge between the
   successors (2 seeds in 1.3 million). An agent that accepts a card now tells the address of the one that it replaces.
+- **Leaving the age with the launcher.** An agent whose clock had stood still caught up by beats, and its replacement started from the launcher's count again. That was three
+  of the four wrong orders that were traced in two million seeds. The agent now tells its launcher of each jump.
 
 ## What is left
 

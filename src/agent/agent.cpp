@@ -170,6 +170,7 @@ void Agent::tick() {
   network_.tick(now_);
   instruments_.tick();
   if (engine_.successor() && !std::exchange(warned_of_successor_, true)) warn_of_successor();
+  if (owner_) tell_owner_of_job_age();
   if (!owner_ && !finished_) {
     const bool impatient = now_ - started_at_ > attach_patience;
     const auto& seats = engine_.endpoints().seats();
@@ -188,6 +189,13 @@ void Agent::warn_of_successor() const {
              "orrery-agent: a later start at {} has taken over as machine {}, so the job ignores "
              "this one\n",
              transport::to_string(engine_.successor()->address), plan_.machine.value);
+}
+
+void Agent::tell_owner_of_job_age() {
+  const wire::JobBeginning news{now_ - engine_.job_age()};
+  if (job_began_at_ - news.at < wire::JobBeginning::least_change) return;
+  if (transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT) == sizeof(news))
+    job_began_at_ = news.at;
 }
 
 void Agent::hear_owner(std::uint32_t events) {

@@ -38,6 +38,7 @@ class Agent final : core::Host {
   void advance_clock();
   void tick();
   void warn_of_successor() const;
+  void tell_owner_of_job_age();
   void hear_owner(std::uint32_t events);
   void finish();
   SliceEnd end_of(const core::SliceJob& job) {
@@ -90,6 +91,7 @@ class Agent final : core::Host {
   const Instant started_at_ = now_;
   Poller poller_;
   core::Engine engine_;
+  Instant job_began_at_ = now_ - engine_.job_age();  ///< As the owner has it.
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;
   Movers movers_;  ///< After the sessions, so that it stops before their memory goes.

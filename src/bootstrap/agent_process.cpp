@@ -61,6 +61,17 @@ wire::Card AgentPost::new_card(wire::MachineId machine) const {
       .incarnation = random_value<Incarnation>(), .address = network.address, .machine = machine};
 }
 
+Instant OwnedAgent::job_beginning(Instant known) const {
+  for (wire::JobBeginning news;;) {
+    if (::recv(owner.get(), &news, sizeof(news), MSG_DONTWAIT) == sizeof(news)) {
+      known = std::min(known, news.at);
+    } else if (std::exchange(errno, 0) !=
+               ECONNRESET) {  // That comes first, if it left packets unread.
+      return known;
+    }
+  }
+}
+
 Outcome<OwnedAgent> start_owned_agent(const AgentStart& start) {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {

@@ -36,6 +36,9 @@ struct AgentStart {
 struct OwnedAgent {
   pid_t process = 0;
   Descriptor owner;  ///< Carries RankExits. The agent exits when it closes.
+
+  /// Takes what the agent has said of the job's beginning, which is never later than `known`.
+  [[nodiscard]] Instant job_beginning(Instant known) const;
 };
 
 Outcome<OwnedAgent> start_owned_agent(const AgentStart& start);

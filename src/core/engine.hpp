@@ -83,6 +83,7 @@ class Engine final : LinkObserver {
   /// Whether no other machine needs this agent any longer.
   [[nodiscard]] bool may_exit();
 
+  [[nodiscard]] Duration job_age() const { return detector_.job_age(); }
   /// What a machine that rejoins is given.
   [[nodiscard]] wire::JobTable current_table() const;
   /// The latest agent known to have taken this one's place, if any has.

@@ -12,8 +12,7 @@ constexpr Duration retry_pause = 10ms;
 }  // namespace
 
 Outcome<> AgentKeeper::start() {
-  const Instant now = Clock::now();
-  seat_.table.age += now - std::exchange(table_aged_at_, now);
+  seat_.table.age = Clock::now() - job_began_at_;
   auto agent = bootstrap::start_owned_agent({.post = seat_.post,
                                              .table = seat_.table,
                                              .secret = plan_.secret,

@@ -17,7 +17,7 @@ class AgentKeeper {
   /// Starts a new incarnation, and tells it of the ranks that are `over`.
   Outcome<> replace(const std::vector<wire::RankExit>& over);
   /// The agent's process has been reaped.
-  void bury() { agent_ = {}; }
+  void bury() { job_began_at_ = std::exchange(agent_, {}).job_beginning(job_began_at_); }
 
   void tell(const wire::RankExit& exit);
   /// No rank will run again. The agent exits once the other machines no longer need it.
@@ -34,7 +34,7 @@ class AgentKeeper {
   const JobPlan& plan_;
   const LocalMachine& machine_;
   Seat& seat_;
-  Instant table_aged_at_ = Clock::now();
+  Instant job_began_at_ = Clock::now() - seat_.table.age;
   bootstrap::OwnedAgent agent_;
   /// What a paused agent's socket had no room for. At most one for each slot.
   std::vector<wire::RankExit> untold_;

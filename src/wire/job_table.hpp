@@ -42,7 +42,7 @@ enum class AgentDescriptor : int {
   rank_listener,    ///< From `listen_locally`.
   stream_listener,  ///< The TCP socket at its card's address.
   datagrams,        ///< The UDP socket at its card's address.
-  owner,  ///< A SOCK_SEQPACKET socket that carries RankExits. Only if the plan is `owned`.
+  owner,  ///< A SOCK_SEQPACKET socket for RankExits and JobBeginnings, if the plan is `owned`.
 };
 
 /// An owned agent has finished when its owner shuts the socket down for writing. Any other has
@@ -57,6 +57,15 @@ struct AgentPlan {
   std::uint8_t spare_cores = 0;
 };
 static_assert(Plain<AgentPlan>);
+
+/// From the agent to its owner, whenever it finds the job older than it thought, as after a pause
+/// that stopped the machine's clock. The agent's successor must not fall behind again.
+struct JobBeginning {
+  /// Less than this is not worth telling.
+  static constexpr Duration least_change = 20ms;
+
+  Instant at;
+};
 
 /// A rank's process has ended. This matters only if it never attached to this agent.
 struct RankExit {

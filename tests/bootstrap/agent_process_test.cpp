@@ -6,6 +6,8 @@
 
 #include "bootstrap/listen_address.hpp"
 #include "transport/local/local_socket.hpp"
+#include "transport/tcp/datagrams.hpp"
+#include "wire/beats.hpp"
 
 namespace orrery::bootstrap {
 namespace {
@@ -25,6 +27,26 @@ TEST(OwnedAgent, BeginsItsLeasesAtTheStartSignalAndExitsWithItsOwner) {
 
   agent.owner = {};
   EXPECT_EQ(::waitpid(agent.process, nullptr, 0), agent.process);
+}
+
+TEST(OwnedAgent, LeavesItsOwnerTheAgeOfTheJobThatItHasLearnt) {
+  const AgentPost post = AgentPost::open(loopback_address()).value();
+  AgentPost peer = AgentPost::open(loopback_address()).value();
+  const wire::JobTable table{.machines = {post.new_card({0}), peer.new_card({1})}};
+  const OwnedAgent agent = start_owned_agent({.post = post, .table = table}).value();
+  ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
+  transport::Datagrams(std::move(peer.network.datagrams), {})
+      .send(post.network.address, bytes_of(wire::Beat{.sender = table.machines[1], .job_age = 1h}));
+  ASSERT_TRUE(transport::await(agent.owner, POLLIN, Clock::now() + 1min));
+
+  // It dies with a packet unread.
+  ::kill(agent.process, SIGSTOP);
+  ASSERT_EQ(::waitpid(agent.process, nullptr, WUNTRACED), agent.process);
+  ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
+  ::kill(agent.process, SIGKILL);
+  ASSERT_EQ(::waitpid(agent.process, nullptr, 0), agent.process);
+  const Instant beginning = agent.job_beginning(Clock::now());
+  EXPECT_GE(Clock::now() - beginning, 1h);
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ Agent::Agent(World& world, Site site, std::shared_ptr<const wire::JobTable> tabl
       own_lane_{.machine = self} {
   engine_ = std::make_unique<core::Engine>(static_cast<core::Host&>(*this), world_.settings, table_,
                                            self_, world_.now() + clock_offset_);
+  job_began_at_ = world_.now() + clock_offset_ - table_->age;
   world_.network.listen(card().address, *this);
   world_.timeline.after(world_.random().between(0ms, 1ms), [this] { keep_ticking(); });
 }
@@ -82,8 +83,8 @@ wire::JobTable Agent::current_table() {
   return engine_->current_table();
 }
 
-Duration Agent::time_since_start() const {
-  return world_.now() - started_at_ - time_missed_;
+Duration Agent::job_age_at_launcher() const {
+  return world_.now() + clock_offset_ - job_began_at_;
 }
 
 void Agent::pause(bool clock_runs) {
@@ -100,7 +101,6 @@ void Agent::wake() {
   state_ = State::running;
   if (const auto stopped_at = std::exchange(clock_stopped_at_, std::nullopt)) {
     clock_offset_ -= world_.now() - *stopped_at;
-    time_missed_ += world_.now() - *stopped_at;
   }
   // Sockets are read in any order, and before or after the ranks' queues.
   std::vector<Action> actions = std::exchange(waiting_events_, {});
@@ -225,6 +225,8 @@ void Agent::keep_ticking() {
   when_awake([this] {
     advance();
     flush(true);
+    const Duration behind = engine_->job_age() - job_age_at_launcher();
+    if (behind >= wire::JobBeginning::least_change) job_began_at_ -= behind;
     if (finished_ && engine_->may_exit()) {
       world_.timeline.trace("site {} exits", site_);
       for (Observer* observer : world_.observers) observer->exiting(*this);

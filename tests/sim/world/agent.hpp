@@ -32,8 +32,9 @@ class Agent final : core::Host, Station {
   void fill_socket();
   /// What it gives a machine that rejoins.
   wire::JobTable current_table();
-  /// By its machine's own clock.
-  [[nodiscard]] Duration time_since_start() const;
+  /// What its launcher would give a successor.
+
+  [[nodiscard]] Duration job_age_at_launcher() const;
   void wake();
   void crash(bool powered);
   /// Breaks one connection, and returns the site at its other end. That end may not be told.
@@ -123,7 +124,7 @@ class Agent final : core::Host, Station {
   wire::MachineId self_;
   Instant started_at_;
   Duration clock_offset_;
-  Duration time_missed_{};
+  Instant job_began_at_;  ///< As its launcher has it, on the machine's clock.
   State state_ = State::running;
   std::optional<Instant> clock_stopped_at_;
   bool flush_scheduled_ = false;

@@ -140,7 +140,7 @@ void World::crash(Site site, bool powered) {
 Agent& World::replace_agent(Site site) {
   const Agent& predecessor = agent(site);
   wire::JobTable table = predecessor.table();
-  table.age += predecessor.time_since_start();
+  table.age = predecessor.job_age_at_launcher();
   wire::Card& card = table.machines[predecessor.card().machine.value];
   card.incarnation = {random().next()};
   ++card.replacements;
