@@ -151,7 +151,8 @@ class Engine final : LinkObserver {
   Outlet outlet_{environment_, directory_, outbox_};
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
 
-  Admission admission_{environment_, directory_, links_, endpoints_};
+  HeadStarts head_starts_{environment_, directory_, links_};
+  Admission admission_{environment_, directory_, links_, endpoints_, head_starts_};
   Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_};
   Server server_{environment_, links_,  endpoints_, pins_, regions_,
                  outbox_,      outlet_, puller_,    inbox_};

@@ -13,11 +13,12 @@ std::uint64_t reserve_count(Directory& directory) {
 }  // namespace
 
 Admission::Admission(Environment& environment, Directory& directory, Links& links,
-                     Endpoints& endpoints)
+                     Endpoints& endpoints, HeadStarts& head_starts)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
+      head_starts_(head_starts),
       reserve_(std::max<std::uint64_t>(
           1, environment.settings.envelope_limit / 8 / reserve_count(directory))) {}
 
@@ -33,8 +34,9 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
   environment_.tracer.reached(wire::Milestone::arrived, endpoint.id, {.peer = envelope.source},
                               envelope.proposal, envelope.ticket);
   endpoint.blocked_for.erase(machine.id);
-  if (envelope.at_sender) return;
-  if (!synchronous && endpoint.payloads.fits(payload.size())) {
+  if (envelope.at_sender) return head_starts_.offer(endpoint, envelope);
+  if (!synchronous && (endpoint.payloads.fits(payload.size()) ||
+                       head_starts_.make_room(endpoint, payload.size()))) {
     envelope.payload = endpoint.payloads.store(payload);
     return;
   }
@@ -49,6 +51,7 @@ void Admission::release(Endpoint& endpoint, const Envelope& envelope, ByteSpan i
   if (--endpoint.envelopes < reserve_) --in_reserves_;
   --environment_.statistics.waiting_envelopes;
   endpoint.payloads.take(envelope.payload, into);
+  if (envelope.at_sender) head_starts_.drop(endpoint, envelope);
 
   if (!endpoint.declined.empty() && endpoint.payloads.half_free()) {
     const wire::InvitationFrame invitation{.invitation = wire::Invitation::payloads,

@@ -7,14 +7,14 @@
 // The stream is always read to its end. What is not kept is still with its sender.
 #pragma once
 
-#include "core/membership/links.hpp"
-#include "core/protocol/endpoints.hpp"
+#include "core/protocol/head_starts.hpp"
 
 namespace orrery::core {
 
 class Admission {
  public:
-  Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints);
+  Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+            HeadStarts& head_starts);
 
   /// Whether the envelope comes after one that was held, and so goes back too, to keep the order.
   bool sends_back(Endpoint& endpoint, Machine& machine, const wire::EnvelopeFrame& frame) {
@@ -26,6 +26,11 @@ class Admission {
   /// Counts the envelope, and stores the payload or leaves it with the sender.
   void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
             ByteView payload);
+  /// Before `release`. Places what has been fetched ahead of the match, and returns its length.
+  std::uint64_t place_head_start(Endpoint& endpoint, const Envelope& envelope,
+                                 wire::Extent buffer) {
+    return envelope.at_sender ? head_starts_.place(endpoint, envelope, buffer) : 0;
+  }
   /// Frees what `keep` took, copying the start of a stored payload to `into`.
   void release(Endpoint& endpoint, const Envelope& envelope, ByteSpan into = {});
   /// Releases a message that will never be received, and tells a sender that still waits.
@@ -43,6 +48,7 @@ class Admission {
   Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
+  HeadStarts& head_starts_;
   std::uint64_t reserve_;  ///< Envelopes that each endpoint may have, whatever the others do.
   std::uint64_t in_reserves_ = 0;
 };

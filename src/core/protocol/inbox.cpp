@@ -272,12 +272,13 @@ void Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Ke
   }
   gathered_.clear();
   const ByteSpan payload = gathered_.extend(envelope.at_sender ? 0 : envelope.length);
+  const std::uint64_t in_place = admission_.place_head_start(endpoint, envelope, receive.buffer);
   admission_.release(endpoint, envelope, payload);
-  deliver(endpoint, receive, envelope, payload);
+  deliver(endpoint, receive, envelope, payload, in_place);
 }
 
 void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
-                    ByteView payload) {
+                    ByteView payload, std::uint64_t in_place) {
   wire::CompletionReport report = describe(receive, envelope);
   environment_.tracer.reached(wire::Milestone::matched, endpoint.id, report, envelope.proposal,
                               envelope.ticket);
@@ -299,7 +300,8 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .endpoint = &endpoint,
                  .target = receive.buffer.part(0, length),
                  .report = report,
-                 .ticket = envelope.ticket});
+                 .ticket = envelope.ticket,
+                 .in_place = in_place});
 }
 
 /// At the cap, a held sender's next message may be just what a receive waits for, so senders are

@@ -50,7 +50,7 @@ class Inbox {
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   void hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
   void deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
-               ByteView payload);
+               ByteView payload, std::uint64_t in_place = 0);
   template <typename ObstacleTo>
   void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
   void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);

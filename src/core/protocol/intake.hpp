@@ -31,6 +31,9 @@ class Intake {
   /// Takes back what silent sources hold, so that a dead or paused peer delays nobody for long.
   void expire(Instant now) { port_.expire(now); }
 
+  /// Whether no slice is on its way here, over a port that is much slower than a copy.
+  [[nodiscard]] bool is_idle_and_slow() const;
+
   /// Before a source is asked for a slice. The round trip is the latest measured.
   void wake(Source& source, Instant now, Duration round_trip);
   [[nodiscard]] bool may_ask(const Source& source) const;
@@ -52,7 +55,12 @@ class Intake {
   void settled(Source& source, std::uint64_t bytes);
 
  private:
+  void measure(std::uint64_t bytes, Instant now);
+
   PortWindow port_;
+  Instant busy_since_;
+  std::uint64_t landed_bytes_ = 0;  ///< Since then.
+  double best_rate_ = 0;            ///< Of late, in bytes a second. 0 until it is known.
 };
 
 }  // namespace orrery::core
