@@ -1,8 +1,8 @@
 // Circular, doubly linked lists of pool indexes, with the links kept beside the pool.
 #pragma once
 
+#include <tuple>
 #include <utility>
-#include <vector>
 
 #include "base/bytes.hpp"
 #include "base/pool.hpp"
@@ -13,7 +13,7 @@ namespace orrery {
 class IndexLists {
  public:
   void append(PoolIndex& head, PoolIndex index) {
-    if (index >= links_.size()) links_.resize(index + 1);
+    links_.grow_to(index + 1);
     if (head == no_index) {
       head = index;
       links_[index] = {index, index};
@@ -54,18 +54,13 @@ class IndexLists {
     prefetch(links_[index].next);
   }
 
-  /// Gives the memory back, if it is large. Every list must be empty.
-  void trim(std::size_t entries_kept) {
-    if (links_.size() > entries_kept) *this = {};
-  }
-
  private:
   struct Links {
     PoolIndex previous;
     PoolIndex next;
   };
 
-  std::vector<Links> links_;
+  ChunkedArray<Links> links_;
 };
 
 /// One list, in the order of appending, from which any entry can be removed.
@@ -89,7 +84,6 @@ class IndexList {
   }
   void prefetch(PoolIndex index) const { links_.prefetch(index); }
   void prefetch_neighbours(PoolIndex index) const { links_.prefetch_neighbours(index); }
-  void trim(std::size_t entries_kept) { links_.trim(entries_kept); }
 
  private:
   IndexLists links_;

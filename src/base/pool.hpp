@@ -1,10 +1,10 @@
 // Objects named by small indexes, at addresses that never move.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <memory>
 #include <vector>
+
+#include "base/chunked_array.hpp"
 
 namespace orrery {
 
@@ -21,8 +21,8 @@ class Pool {
     if (!vacant_.empty()) {
       index = vacant_.back();
       vacant_.pop_back();
-    } else if (extent_++ == chunks_.size() * chunk_size) {
-      chunks_.push_back(std::make_unique<Chunk>());
+    } else {
+      objects_.grow_to(++extent_);
     }
     (*this)[index] = value;
     return index;
@@ -38,15 +38,8 @@ class Pool {
     }
   }
 
-  /// Gives the memory of a large, empty pool back.
-  void trim(std::size_t objects_kept) {
-    if (empty() && chunks_.size() * chunk_size > objects_kept) *this = {};
-  }
-
-  Value& operator[](PoolIndex index) { return (*chunks_[index / chunk_size])[index % chunk_size]; }
-  const Value& operator[](PoolIndex index) const {
-    return (*chunks_[index / chunk_size])[index % chunk_size];
-  }
+  Value& operator[](PoolIndex index) { return objects_[index]; }
+  const Value& operator[](PoolIndex index) const { return objects_[index]; }
 
   [[nodiscard]] std::size_t size() const { return extent_ - vacant_.size(); }
   [[nodiscard]] bool empty() const { return size() == 0; }
@@ -54,9 +47,7 @@ class Pool {
   [[nodiscard]] PoolIndex extent() const { return extent_; }
 
  private:
-  using Chunk = std::array<Value, chunk_size>;
-
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  ChunkedArray<Value, chunk_size> objects_;
   std::vector<PoolIndex> vacant_;
   PoolIndex extent_ = 0;
 };

@@ -39,10 +39,8 @@ TEST(Pool, ReusesAnIndexBeforeItGrows) {
 TEST(Pool, StartsOverOnceEmpty) {
   Pool<Item> pool;
   for (int value = 0; value < 200; ++value) pool.add({value});
-  pool.trim(0);
   EXPECT_EQ(pool[199].value, 199);
   for (PoolIndex index = 0; index < 200; ++index) pool.remove(index);
-  pool.trim(0);
   EXPECT_EQ(pool.add({}), 0);
 }
 

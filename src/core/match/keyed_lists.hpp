@@ -1,12 +1,13 @@
 // An index over a pool: for each key in use, its entries in the order added.
 //
-// It stores no keys, only 8 bytes of links an entry and about 13 for each distinct key, which is
-// what lets a million waiting envelopes be indexed several ways at once. The table of keys is
+// It stores no keys, only 8 bytes of links an entry and as few as 12 for each distinct key, which
+// is what lets a million waiting envelopes be indexed several ways at once. The table of keys is
 // open-addressed and keeps their hashes, so a lookup in a deep queue misses the cache once for the
 // table and once for the entry, and growing it touches no entry at all.
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "base/index_lists.hpp"
 
@@ -14,10 +15,13 @@ namespace orrery::core {
 
 class KeyedLists {
  public:
+  /// A fuller table is smaller, and slower to search.
+  explicit KeyedLists(std::size_t fullest_percent = 50) : fullest_percent_(fullest_percent) {}
+
   /// `has_key` says whether an entry has the key that `hash` is of.
   template <typename HasKey>
   void append(PoolIndex index, std::uint32_t hash, HasKey has_key) {
-    if (4 * (keys_ + 1) > 3 * places_.size()) grow();
+    if (100 * (keys_ + 1) > fullest_percent_ * places_.size()) grow();
     Place& place = places_[seek(hash, has_key)];
     if (place.head == no_index) ++keys_;
     place.hash = hash;
@@ -28,6 +32,12 @@ class KeyedLists {
   template <typename HasKey>
   [[nodiscard]] PoolIndex find(std::uint32_t hash, HasKey has_key) const {
     return keys_ == 0 ? no_index : places_[seek(hash, has_key)].head;
+  }
+
+  /// The first that is `wanted` of the entries with one key, whose oldest is `head`.
+  template <typename Wanted>
+  [[nodiscard]] PoolIndex find_among(PoolIndex head, Wanted wanted) const {
+    return lists_.find(head, wanted);
   }
 
   void remove(PoolIndex index, std::uint32_t hash) {
@@ -41,7 +51,7 @@ class KeyedLists {
   /// `visit` must not change the lists.
   template <typename Visit>
   void for_each(Visit visit) const {
-    for (const Place& place : places_) lists_.for_each(place.head, visit);
+    for (std::size_t at = 0; at < places_.size(); ++at) lists_.for_each(places_[at].head, visit);
   }
 
   /// What `find` is all but sure to give, without a look at any entry.
@@ -55,12 +65,6 @@ class KeyedLists {
     prefetch_line(&places_[std::min(home(hash) + 6, places_.size() - 1)]);
   }
   void prefetch_entry(PoolIndex index) const { lists_.prefetch(index); }
-
-  /// Gives the memory back, if it is large. It must be empty.
-  void trim(std::size_t entries_kept) {
-    lists_.trim(entries_kept);
-    if (places_.size() > entries_kept) places_ = std::vector<Place>();
-  }
 
  private:
   struct Place {
@@ -97,17 +101,33 @@ class KeyedLists {
     }
   }
 
-  void grow() {
-    const auto old = std::exchange(places_, std::vector<Place>(places_.size() * 3 / 2 + 64));
-    for (const Place& place : old) {
-      if (place.head != no_index)
-        places_[seek(place.hash, [](PoolIndex) { return false; })] = place;
-    }
+  [[nodiscard]] std::size_t vacancy_for(std::uint32_t hash) const {
+    return seek(hash, [](PoolIndex) { return false; });
   }
 
-  std::vector<Place> places_;
+  /// In place. Homes only move up, so keys are moved from the top down. The few whose search would
+  /// cross keys that have yet to move wait until the end.
+  void grow() {
+    const std::size_t old_size = places_.size();
+    places_.grow_to(old_size + old_size / 4 + 1);
+    std::vector<Place> last;
+    for (std::size_t at = old_size; at-- > 0;) {
+      const Place place = std::exchange(places_[at], {});
+      if (place.head == no_index) continue;
+      const std::size_t to = vacancy_for(place.hash);
+      if (at <= home(place.hash) && home(place.hash) <= to) {
+        places_[to] = place;
+      } else {
+        last.push_back(place);
+      }
+    }
+    for (const Place& place : last) places_[vacancy_for(place.hash)] = place;
+  }
+
+  ChunkedArray<Place> places_;
   IndexLists lists_;
   std::size_t keys_ = 0;
+  std::size_t fullest_percent_;
 };
 
 }  // namespace orrery::core

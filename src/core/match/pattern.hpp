@@ -24,6 +24,8 @@ struct Shape {
     return static_cast<std::uint32_t>(folded * 0x9e3779b97f4a7c15 >> 32);
   }
   [[nodiscard]] Pattern pattern_for(wire::PeerId source, Tag tag) const;
+  [[nodiscard]] Shape with_source() const { return {ignore, false}; }
+  [[nodiscard]] Shape without_source() const { return {ignore, true}; }
   friend bool operator==(const Shape&, const Shape&) = default;
 };
 

@@ -12,9 +12,9 @@ constexpr std::size_t envelopes_kept = 16384;
 }  // namespace
 
 void UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
-  const PoolIndex index = envelopes_.add(envelope);
+  const PoolIndex index = allocate();
+  envelopes_[index] = envelope;
   arrivals_.append(index);
-  if (index >= stamps_.size()) stamps_.resize(index + 1);
   stamps_[index] = arrived;
   for (View& view : views()) index_in(view, index);
 }
@@ -27,13 +27,13 @@ PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
   // Receives that come in the order of arrival need no view at all.
   const PoolIndex oldest = arrivals_.oldest();
   if (accepted(oldest)) return oldest;
-  const View* view = envelopes_.size() > walk_limit ? view_for(pattern.shape()) : nullptr;
-  if (view == nullptr) return arrivals_.find(accepted);
-  return view->lists.find(pattern.hash(), [&](PoolIndex index) {
-    // It is about to be taken, so its links may as well miss the cache together with it.
-    prefetch_entry(index);
-    return accepted(index);
-  });
+  if (size_ <= walk_limit) return arrivals_.find(accepted);
+  const View* view = view_of(pattern.shape());
+  if (view != nullptr) {
+    if (const auto found = search(*view, pattern)) return *found;
+  }
+  view = build_view(pattern.shape());
+  return view != nullptr ? search(*view, pattern).value_or(no_index) : arrivals_.find(accepted);
 }
 
 Envelope UnexpectedQueue::take(PoolIndex index) {
@@ -41,22 +41,18 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
   arrivals_.remove(index);
   for (View& view : views())
     view.lists.remove(index, view.shape.hash(envelope.source, envelope.tag));
-  envelopes_.remove(index);
-  if (empty()) {
-    for (; views_used_ > 0; --views_used_) views_[views_used_ - 1].lists.trim(envelopes_kept);
-    arrivals_.trim(envelopes_kept);
-    if (stamps_.size() > envelopes_kept) stamps_ = std::vector<Stamp>();
-    envelopes_.trim(envelopes_kept);
-  }
+  envelopes_[index].payload = std::exchange(vacant_, index);
+  if (--size_ == 0) start_over();
   return envelope;
 }
 
 const Envelope* UnexpectedQueue::prefetch(const Pattern& pattern, Reach reach) const {
-  const auto view = std::ranges::find(views(), pattern.shape(), &View::shape);
-  if (view == views().end()) return nullptr;
+  const View* view = view_of(pattern.shape());
+  if (view == nullptr) return nullptr;
+  const std::uint32_t hash = view->shape.hash(pattern.source, pattern.tag);
   if (reach == Reach::place) {
-    view->lists.prefetch_place(pattern.hash());
-  } else if (const PoolIndex index = view->lists.guess(pattern.hash()); index != no_index) {
+    view->lists.prefetch_place(hash);
+  } else if (const PoolIndex index = view->lists.guess(hash); index != no_index) {
     if (reach == Reach::dependants) return &prefetch_dependants(index);
     prefetch_entry(index);
   }
@@ -81,16 +77,64 @@ void UnexpectedQueue::prefetch_for_push(wire::PeerId source, Tag tag) const {
   for (const View& view : views()) view.lists.prefetch_place(view.shape.hash(source, tag));
 }
 
-UnexpectedQueue::View* UnexpectedQueue::view_for(const Shape& shape) {
-  for (View& view : views()) {
+PoolIndex UnexpectedQueue::allocate() {
+  ++size_;
+  if (vacant_ != no_index) return std::exchange(vacant_, envelopes_[vacant_].payload);
+  envelopes_.grow_to(size_);
+  stamps_.grow_to(size_);
+  return size_ - 1;
+}
+
+/// That keeps the next burst in address order, and gives back the memory of a long queue.
+void UnexpectedQueue::start_over() {
+  vacant_ = no_index;
+  views_used_ = 0;
+  if (envelopes_.size() > envelopes_kept) *this = {};
+}
+
+/// The shape's own view, or else the one that may serve it too.
+const UnexpectedQueue::View* UnexpectedQueue::view_of(const Shape& shape) const {
+  const View* wider = nullptr;
+  for (const View& view : views()) {
     if (view.shape == shape) return &view;
+    if (view.shape == shape.without_source()) wider = &view;
   }
-  if (views_used_ == view_limit) return nullptr;
-  if (views_used_ == views_.size()) views_.emplace_back();
-  View& view = views_[views_used_++];
-  view.shape = shape;
-  arrivals_.for_each([&](PoolIndex index) { index_in(view, index); });
-  return &view;
+  return wider;
+}
+
+const UnexpectedQueue::View* UnexpectedQueue::build_view(const Shape& shape) {
+  // It takes the place of the one with sources, until that proves to be needed after all.
+  const auto view = std::ranges::find(views(), shape.with_source(), &View::shape);
+  View* built = nullptr;
+  if (view != views().end()) {
+    built = &*view;
+    *built = {};
+  } else if (views_used_ < view_limit) {
+    if (views_used_ == views_.size()) views_.emplace_back();
+    built = &views_[views_used_++];
+  } else {
+    return nullptr;
+  }
+  built->shape = shape;
+  arrivals_.for_each([&](PoolIndex index) { index_in(*built, index); });
+  return built;
+}
+
+std::optional<PoolIndex> UnexpectedQueue::search(const View& view, const Pattern& pattern) const {
+  const auto accepted_by = [&](const Pattern& receive, PoolIndex index) {
+    return receive.accepts(envelopes_[index].source, envelopes_[index].tag);
+  };
+  const Pattern key = view.shape.pattern_for(pattern.source, pattern.tag);
+  const PoolIndex oldest = view.lists.find(key.hash(), [&](PoolIndex index) {
+    // It is about to be taken, so its links may as well miss the cache together with it.
+    prefetch_entry(index);
+    return accepted_by(key, index);
+  });
+  std::size_t passed = 0;
+  const PoolIndex found = view.lists.find_among(oldest, [&](PoolIndex index) {
+    return accepted_by(pattern, index) || ++passed > walk_limit;
+  });
+  return passed > walk_limit ? std::nullopt : std::optional{found};
 }
 
 void UnexpectedQueue::index_in(View& view, PoolIndex index) {

@@ -1,8 +1,9 @@
 // The messages of one context that no receive has matched yet.
 #pragma once
 
-#include <array>
+#include <optional>
 #include <tuple>
+#include <vector>
 
 #include "core/insight/stamp.hpp"
 #include "core/match/keyed_lists.hpp"
@@ -13,6 +14,9 @@ namespace orrery::core {
 
 /// The first receive of each shape builds a view: an index by just what that shape looks at. A
 /// search then costs the same at any depth. Views last until the queue is empty.
+///
+/// A view that ignores sources also serves the receives that name one, for as long as few envelopes
+/// share a tag. That is just when a second view would take the most memory.
 class UnexpectedQueue {
  public:
   /// Four masks, with and without a source. Receives of further shapes walk the queue.
@@ -49,24 +53,34 @@ class UnexpectedQueue {
   }
 
   const Envelope& operator[](PoolIndex index) const { return envelopes_[index]; }
-  [[nodiscard]] bool empty() const { return envelopes_.empty(); }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
 
  private:
   struct View {
     Shape shape;
-    KeyedLists lists;
+    KeyedLists lists{66};  ///< Any emptier, and three views would pass an envelope's budget.
   };
 
   std::span<View> views() { return std::span{views_}.first(views_used_); }
   [[nodiscard]] std::span<const View> views() const { return std::span{views_}.first(views_used_); }
   void prefetch_entry(PoolIndex index) const;
   const Envelope& prefetch_dependants(PoolIndex index) const;
-  View* view_for(const Shape& shape);
+  PoolIndex allocate();
+  void start_over();
+  [[nodiscard]] const View* view_of(const Shape& shape) const;
+  /// Null if there are too many.
+  const View* build_view(const Shape& shape);
+  /// As `find`. Nothing if too many envelopes of other sources are in the way.
+  [[nodiscard]] std::optional<PoolIndex> search(const View& view, const Pattern& pattern) const;
   void index_in(View& view, PoolIndex index);
 
-  Pool<Envelope> envelopes_;
+  /// Not a `Pool`, whose list of vacancies would add 4 bytes to each. Here they are chained through
+  /// `payload`, from `vacant_`.
+  ChunkedArray<Envelope, 64> envelopes_;
+  PoolIndex vacant_ = no_index;
+  PoolIndex size_ = 0;
   IndexList arrivals_;
-  std::vector<Stamp> stamps_;  ///< By index. Apart, as matching never looks at them.
+  ChunkedArray<Stamp> stamps_;  ///< By index. Apart, as matching never looks at them.
   std::vector<View> views_;
   std::size_t views_used_ = 0;
 };
