@@ -131,5 +131,33 @@ INSTANTIATE_TEST_SUITE_P(Movers, Lanes,
                          testing::Combine(testing::Values(Way::local, Way::network, Way::checked),
                                           testing::Bool()));
 
+/// Nothing reads the sockets here: a lane that has sent its slice may be far from delivering it.
+TEST(Movers, IdleLanesTakeTurns) {
+  const wire::MachineId machine{1};
+  const test::OwnMemory own;
+  const transport::RankMemory memory = own.open().value();
+  const wire::Extent extent{test::address_of(own.arena.bytes().data()), page_bytes};
+  const Descriptor listener =
+      transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
+  Movers movers({.movers = 3}, {}, false);
+  std::vector<Descriptor> far_ends;
+  while (const auto lane = movers.add_lane(machine, {.memory = extent})) {
+    movers.dialled(machine, *lane,
+                   transport::local_address(listener).and_then(transport::dial).value());
+    ASSERT_TRUE(transport::await(listener, POLLIN, Clock::now() + 1min));
+    far_ends.push_back(transport::accept_from(listener));
+  }
+  ASSERT_EQ(far_ends.size(), 3);
+
+  std::vector<LaneEvent> sent;
+  for (std::uint64_t slice = 0; slice < far_ends.size(); ++slice) {
+    movers.send(machine, {{.slice = {slice}, .memory = extent}, &memory});
+    while (!movers.board().has_events()) std::this_thread::yield();
+    movers.board().take_events(sent);
+  }
+  for (const Descriptor& socket : far_ends)
+    EXPECT_TRUE(transport::await(socket, POLLIN, Clock::now() + 10s));
+}
+
 }  // namespace
 }  // namespace orrery::agent

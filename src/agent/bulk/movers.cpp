@@ -43,12 +43,12 @@ Movers::~Movers() {
 std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEnd& source) {
   std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
   const auto shortest = std::ranges::min_element(lanes, {}, &SourceLane::backlog_bytes);
-  if (shortest != lanes.end() && (*shortest)->backlog_bytes() == 0) {
-    (*shortest)->push(source);
-    return std::nullopt;
-  }
-  const std::optional<std::uint64_t> added = add_lane(machine, source.job);
-  (added ? lanes.back() : *shortest)->push(source);
+  const bool idle = shortest != lanes.end() && (*shortest)->backlog_bytes() == 0;
+  const auto added = idle ? std::nullopt : add_lane(machine, source.job);
+  // Lent pages leave a lane's backlog at once, long before the other end has copied them. So among
+  // equals, the lane that has rested longest is next, or one thread there would do all the work.
+  if (!added) std::rotate(shortest, shortest + 1, lanes.end());
+  lanes.back()->push(source);
   return machine != self_ ? added : std::nullopt;
 }
 
