@@ -59,6 +59,32 @@ TEST(Lending, NothingIsLentToAFetchFromBeforeAReset) {
   }
 }
 
+/// How many slices each of that many 8 MB messages takes, on a fast link with a wide open window.
+std::uint64_t slices_for_each_of(int messages) {
+  Simulated world({.network = {.bytes_per_microsecond = 12'500, .socket_bytes = 4 * mebibyte}});
+  Process& sender = world.rank(0);
+  Process& receiver = world.rank(1);
+  const auto exchange = [&](int count) {
+    const std::uint64_t before = world.agent(1).slices_asked_for();
+    std::vector<const Operation*> receives(count);
+    for (int index = 0; index < count; ++index) {
+      sender.send(receiver.id(), {.length = 8 * mebibyte, .protocol = Protocol::pull});
+    }
+    world.run_for(1ms);
+    for (auto& receive : receives)
+      receive = &receiver.receive(sender.id(), {.length = 8 * mebibyte});
+    for (const Operation* receive : receives) EXPECT_EQ(world.outcome(*receive), Cause::none);
+    return (world.agent(1).slices_asked_for() - before) / count;
+  };
+  exchange(4);
+  return exchange(messages);
+}
+
+TEST(Puller, ALoneBlockIsSpreadOverTheLanes) {
+  EXPECT_EQ(slices_for_each_of(1), 16);
+  EXPECT_LE(slices_for_each_of(4), 8);
+}
+
 /// No news of a death follows the news that a rank has left.
 TEST(Puller, AReadEndsIfItsSourceIsKilledWhileLeaving) {
   for (Duration moment = 1ms; moment < 9ms; moment += 250us) {

@@ -51,6 +51,7 @@ class Agent final : core::Host, Station {
   [[nodiscard]] const std::vector<Process*>& processes() const { return sessions_; }
   /// The last process to have had the slot, if any.
   [[nodiscard]] Process* occupant(wire::Slot slot) const;
+  [[nodiscard]] std::uint64_t slices_asked_for() const { return slices_asked_for_; }
   /// Only while the agent is alive.
   core::Engine& engine() { return *engine_; }
   /// For weighing it, once the world has stopped for good.
@@ -141,6 +142,7 @@ class Agent final : core::Host, Station {
   std::map<wire::MachineId, Wires> wires_;
   std::vector<std::unique_ptr<Connection>> connections_;
   Connection own_lane_;
+  std::uint64_t slices_asked_for_ = 0;
 };
 
 }  // namespace orrery::sim

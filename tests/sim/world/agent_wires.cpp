@@ -129,6 +129,7 @@ void Agent::expect_slice(wire::MachineId machine, const core::SliceJob& job) {
   world_.timeline.trace("site {} asks machine {} for {} B", site_, machine.value,
                         job.memory.length);
   wires_[machine].expected.emplace(job.slice, job);
+  ++slices_asked_for_;
 }
 
 void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {
