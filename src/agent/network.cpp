@@ -31,7 +31,7 @@ bool Network::on_event(Token token, std::uint32_t events, Instant now) {
     case Source::control:
       on_control({static_cast<std::uint16_t>(token.number)}, events);
       return true;
-    case Source::datagrams: take_datagrams(); break;
+    case Source::datagrams: take_datagrams(datagrams_); break;
     case Source::stream_listener: greeters_.take_callers(now); break;
     case Source::reply: replies_.advance(token.number); break;
     default:
@@ -42,7 +42,8 @@ bool Network::on_event(Token token, std::uint32_t events, Instant now) {
 
 void Network::tick(Instant now) {
   // In a flood, the beats' turn among hundreds of ready connections would come too seldom.
-  take_datagrams();
+  take_datagrams(datagrams_);
+  take_datagrams(unhurried_datagrams_);
   greeters_.tick(now);
 }
 
@@ -126,8 +127,8 @@ void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   broken_.push_back(machine);
 }
 
-void Network::take_datagrams() {
-  const auto refused = datagrams_.receive([&](ByteView bytes) { on_datagram(bytes); });
+void Network::take_datagrams(const transport::Datagrams& from) {
+  const auto refused = from.receive([&](ByteView bytes) { on_datagram(bytes); });
   if (!refused || std::exchange(warned_of_version_, true)) return;
   std::fprintf(
       stderr,

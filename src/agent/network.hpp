@@ -64,7 +64,7 @@ class Network {
   [[nodiscard]] bool has_results() const {
     return movers_.board().has_events() || !broken_.empty();
   }
-  void take_datagrams();
+  void take_datagrams(const transport::Datagrams& from);
   void on_datagram(ByteView bytes);
   void on_landed(const LaneEvent& event);
   void queue_slice(wire::MachineId machine, const SliceEnd& source);
@@ -87,6 +87,8 @@ class Network {
   const bool checked_;
   const std::shared_ptr<EmulatedCard> card_;  ///< Null unless a network is emulated.
   transport::Datagrams datagrams_;
+  /// Not watched, as waking costs more than all else that a beat does.
+  transport::Datagrams unhurried_datagrams_ = datagrams_.siding(offsetof(wire::Beat, unhurried));
   Greeters greeters_;
   Replies replies_;
   std::vector<Control> controls_;  ///< By machine.

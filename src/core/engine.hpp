@@ -55,6 +55,7 @@ class Engine final : LinkObserver {
   void rank_exited(const wire::RankExit& exit) { tenancy_.miss(exit.slot, exit.clean != 0); }
 
   // The network. Whatever comes from it has been proved to come from a holder of the secret.
+  /// A beat that is `unhurried` may be kept until just after the next tick.
   void datagram(ByteView bytes) { detector_.receive(bytes); }
   std::optional<Accepted> accept(const wire::Greeting& greeting);
   void answered(wire::MachineId machine, const wire::Hello& hello) {

@@ -23,6 +23,9 @@ struct Beat {
   std::uint8_t wants_connection = 0;
   /// Not 0 if a count of `finished` may pass over a machine that still runs.
   std::uint8_t roll_call = 0;
+  /// Not 0 if it, and any answer, can wait for the receiver's next tick.
+  std::uint8_t unhurried = 0;
+  std::array<std::uint8_t, 7> unused{};
 };
 
 /// News only ever asks a machine to look for itself. Nobody is given up on another's word.

@@ -23,6 +23,9 @@ constexpr Duration lost_retry_interval = 250ms;
 constexpr std::size_t least_ticks_between_turns = 8;
 constexpr std::size_t most_ticks_between_turns = 64;
 constexpr Duration restart_retry_interval = 1s;
+constexpr std::size_t ticks_in_a_second = 1s / tick_interval;
+/// On an idle link.
+constexpr std::size_t seconds_between_round_trips = 16;
 
 void note_silences(Machine& machine, Instant challenged_at, Duration silence,
                    const wire::SlotSet& overdue) {
@@ -80,6 +83,7 @@ void Detector::tick() {
   std::size_t unheard = 0;
   for (std::size_t index = 0; index < directory_.met().size(); ++index) {
     Machine& machine = *directory_.met()[index];
+    if (wants_early_renewal(machine)) herald_.challenge_unhurriedly(machine);
     if (machine.is_calm(environment_.now)) continue;
     if (machine.lease.held()) watch(machine);
     if (machine.link.state == LinkState::lost) ++lost;
@@ -125,6 +129,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSe
   if (beat.stamp != 0) {
     wire::Beat answer = herald_.beat_for(machine);
     answer.echo = beat.stamp;
+    answer.unhurried = beat.unhurried;
     // A sign of life from a silent machine is the moment to challenge it in turn.
     const bool doubted = machine.is_silent(environment_.now);
     // At leisure, one exchange of three datagrams renews the leases at both ends.
@@ -134,7 +139,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSe
   }
   if (beat.epoch != link.epoch) return;
   if (const auto challenged_at = herald_.challenge_time(beat.echo))
-    confirm(machine, *challenged_at, beat.silence_ms * 1ms, overdue);
+    confirm(machine, *challenged_at, beat, overdue);
 
   // Rosters travel only in streams, which keep them in order with messages.
   if (beat.wants_connection != 0 || (beat.roster_changed != 0 && directory_.in_job(machine.id))) {
@@ -145,15 +150,17 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSe
   if (half_open) links_.reconnect(machine);
 }
 
-void Detector::confirm(Machine& machine, Instant challenged_at, Duration silence,
+void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo,
                        const wire::SlotSet& overdue) {
   // A repeat, or the echo of a replayed challenge, must not undo what the first has said.
   if (challenged_at <= machine.gossip.answered_for) return;
   machine.gossip.answered_for = challenged_at;
+  if (echo.unhurried == 0) machine.lease.note_round_trip(challenged_at, environment_.now);
+  const Duration silence = echo.silence_ms * 1ms;
   // Who is overdue can't be told before the roster has come, so the next challenge is soon due.
   const bool awaits_roster =
       machine.link.state == LinkState::lost || machine.link.state == LinkState::opening;
-  machine.lease.confirm(challenged_at, environment_.now,
+  machine.lease.confirm(challenged_at,
                         awaits_roster && !overdue.empty() ? lease_duration : silence);
   note_silences(machine, challenged_at, silence, overdue);
   if (environment_.now - challenged_at >= Lease::suspicion_age) return;
@@ -232,6 +239,23 @@ void Detector::stand_in_for(Machine& machine) {
   neighbourhood_.for_each_neighbour(machine.id, [&](wire::MachineId id) {
     if (neighbourhood_.unwatched(id) && !directory_[id].lease.held()) look_at(directory_[id], true);
   });
+}
+
+/// An idle link's leases are renewed just before they are due, by beats that wait for the ticks at
+/// both ends and so wake nobody. If that fails, they come due as if it had never been tried.
+bool Detector::wants_early_renewal(const Machine& machine) const {
+  // This is the last tick that leaves one for the challenge, and one for the echo.
+  const Duration left = Lease::renewal_interval - machine.lease.age(environment_.now);
+  if (left <= 2 * tick_interval || left > 3 * tick_interval) return false;
+  const bool idle = machine.leased_at_leisure() && machine.link.quiet_ticks >= ticks_in_a_second;
+  // One exchange serves both ends. This picks one of them, and each machine for half of its links.
+  const std::uint64_t own = directory_.self().card.incarnation.value;
+  const std::uint64_t other = machine.card.incarnation.value;
+  const bool leads = (own < other) == ((own ^ other) % 2 == 0);
+  // Only a renewal that has come due measures the round trip.
+  const bool measures =
+      (ticks_ / ticks_in_a_second + machine.id.value) % seconds_between_round_trips == 0;
+  return idle && leads && !measures;
 }
 
 void Detector::watch(Machine& machine) {

@@ -47,7 +47,7 @@ class Detector {
 
  private:
   void hear(Machine& machine, const wire::Beat& beat, const wire::SlotSet& overdue);
-  void confirm(Machine& machine, Instant challenged_at, Duration silence,
+  void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo,
                const wire::SlotSet& overdue);
   void hear(Machine& sender, const wire::Notice& notice);
 
@@ -55,6 +55,7 @@ class Detector {
   void look_at(Machine& machine, bool overdue);
   void look_at_everyone();
   void stand_in_for(Machine& machine);
+  [[nodiscard]] bool wants_early_renewal(const Machine& machine) const;
   void watch(Machine& machine);
   [[nodiscard]] bool has_turn_while_lost(const Machine& machine) const;
   void await_restarts(Machine& machine);

@@ -64,6 +64,13 @@ void Herald::challenge(Machine& machine) {
   send(machine.card.address, beat);
 }
 
+void Herald::challenge_unhurriedly(const Machine& machine) {
+  wire::Beat beat = beat_for(machine);
+  beat.stamp = stamp();
+  beat.unhurried = 1;
+  send(machine.card.address, beat);
+}
+
 void Herald::flush() {
   if (outgoing_.empty() || environment_.now - notified_at_ < notice_interval) return;
   notified_at_ = environment_.now;

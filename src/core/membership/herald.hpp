@@ -38,6 +38,8 @@ class Herald {
   void send(const wire::NetworkAddress& address, const wire::Beat& beat,
             std::span<const wire::Notice> notices = {});
   void challenge(Machine& machine);
+  /// The lease doesn't count this one, so nothing follows if it goes unanswered.
+  void challenge_unhurriedly(const Machine& machine);
 
   /// Notices gather, and `flush` sends them if it has not just sent others.
   void tell(wire::MachineId machine, const wire::Notice& notice) {

@@ -45,11 +45,13 @@ class Lease {
 
   /// A rank there may have stopped `rank_silence` ago. Should its machine fail before it can say
   /// so, the lease must end within the deadline of that stop. It still outlasts a harmless silence.
-  void confirm(Instant challenged_at, Instant now, Duration rank_silence = {}) {
+  void confirm(Instant challenged_at, Duration rank_silence = {}) {
     const Duration doubt = std::clamp(rank_silence - silence_afforded, Duration{}, most_doubt);
     confirmed_at_ = std::max(confirmed_at_, challenged_at - doubt);
     unanswered_ = 0;
     hurried_ = false;
+  }
+  void note_round_trip(Instant challenged_at, Instant now) {
     round_trip_.sample(challenged_at, now);
   }
 

@@ -34,6 +34,10 @@ std::optional<std::uint32_t> Datagrams::receive(const std::function<void(ByteVie
   return refused;
 }
 
+Datagrams Datagrams::siding(std::uint32_t mark) const {
+  return {open_siding(socket_, sizeof(Seal) + mark), secret_, version_};
+}
+
 /// False once there are no more.
 bool Datagrams::receive_batch(const std::function<void(ByteView)>& accept,
                               std::optional<std::uint32_t>& refused) const {

@@ -25,6 +25,10 @@ class Datagrams {
   /// left for next time would draw further challenges until the leases ran out.
   std::optional<std::uint32_t> receive(const std::function<void(ByteView)>& accept) const;
 
+  /// From now on, datagrams whose byte at `mark` is not 0 arrive there instead, so that they can be
+  /// read without being waited for. Where the kernel can't do that, nothing changes.
+  [[nodiscard]] Datagrams siding(std::uint32_t mark) const;
+
   [[nodiscard]] const Descriptor& socket() const { return socket_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "transport/tcp/socket.hpp"
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -181,6 +182,27 @@ Outcome<AgentSockets> open_agent_sockets(const wire::NetworkAddress& address) {
     }
     if (--tries_left == 0) return tl::unexpected(datagrams.error());
   }
+}
+
+Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark) {
+  const auto address = local_address(datagrams);
+  if (!address) return {};
+  const SocketAddress kernel(*address);
+  Descriptor siding(::socket(kernel.family(), SOCK_DGRAM | socket_flags, 0));
+  // The first was bound without this, so the port is known to be nobody else's.
+  set_option(datagrams, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(siding, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(siding, SOL_SOCKET, SO_RCVBUF, datagram_buffer_bytes);
+
+  // The result picks a socket, in the order of binding. A datagram that is too short gives 0.
+  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, mark),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, 1)}};
+  const sock_fprog program{steps.size(), steps.data()};
+  const bool steered = ::bind(siding.get(), kernel.get(), kernel.length()) == 0 &&
+                       ::setsockopt(siding.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                                    sizeof(program)) == 0;
+  return steered ? std::move(siding) : Descriptor{};
 }
 
 Outcome<Descriptor> dial(const wire::NetworkAddress& address) {

@@ -40,6 +40,10 @@ struct AgentSockets {
   wire::NetworkAddress address;
 };
 Outcome<AgentSockets> open_agent_sockets(const wire::NetworkAddress& address);
+/// A second socket at the same port, to which the kernel steers the datagrams whose byte at `mark`
+/// is not 0. All go to the first again once it is closed, or if the kernel refuses, which leaves it
+/// empty.
+Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark);
 
 /// The connection may still be under way. Its failure then shows in the first read or write.
 Outcome<Descriptor> dial(const wire::NetworkAddress& address);

@@ -10,20 +10,20 @@ constexpr Instant start{1h};
 Lease confirmed_lease() {
   Lease lease;
   lease.start(start);
-  lease.confirm(start, start + 1ms);
+  lease.confirm(start);
   return lease;
 }
 
 TEST(Lease, RunsFromTheChallengeAndNotFromItsEcho) {
   Lease lease = confirmed_lease();
-  lease.confirm(start + 1s, start + 3s);
+  lease.confirm(start + 1s);
   EXPECT_FALSE(lease.expired(start + 1s + lease_duration - 1ns));
   EXPECT_TRUE(lease.expired(start + 1s + lease_duration));
 }
 
 TEST(Lease, AnOldEchoDoesNotShortenIt) {
   Lease lease = confirmed_lease();
-  lease.confirm(start - 10s, start + 1s);
+  lease.confirm(start - 10s);
   EXPECT_EQ(lease.age(start + 1s), 1s);
 }
 
@@ -52,14 +52,15 @@ TEST(Lease, OnlyUnansweredChallengesCastSuspicion) {
   EXPECT_FALSE(lease.suspect(start + 2s));
   for (int count = 0; count < 4; ++count) lease.challenged(start + 2s);
   EXPECT_TRUE(lease.suspect(start + 2s));
-  lease.confirm(start + 2s, start + 2s);
+  lease.confirm(start + 2s);
   EXPECT_TRUE(lease.fresh(start + 2s));
 }
 
 TEST(Lease, OneSlowEchoBarelyMovesTheRoundTrip) {
   Lease lease = confirmed_lease();
-  lease.confirm(start + 500ms, start + 501ms);
-  lease.confirm(start + 1s, start + 2s);
+  lease.note_round_trip(start, start + 1ms);
+  lease.note_round_trip(start + 500ms, start + 501ms);
+  lease.note_round_trip(start + 1s, start + 2s);
   EXPECT_LT(lease.round_trip(), 2ms);
 }
 

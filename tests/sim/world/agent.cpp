@@ -189,7 +189,10 @@ void Agent::when_awake(Action action) {
 }
 
 void Agent::on_datagram(ByteView bytes) {
-  if (state_ == State::running) {
+  if (ByteView rest = bytes; take<wire::Beat>(rest).value().unhurried != 0) {
+    if (siding_.size() < datagrams_kept) siding_.emplace_back(bytes.begin(), bytes.end());
+  } else if (state_ == State::running) {
+    ++datagrams_woken_for_;
     advance();
     engine_->datagram(bytes);
     flush(true);
@@ -199,7 +202,9 @@ void Agent::on_datagram(ByteView bytes) {
 }
 
 void Agent::advance() {
-  if (engine_->advance(world_.now() + clock_offset_)) watch_ranks();
+  if (!engine_->advance(world_.now() + clock_offset_)) return;
+  watch_ranks();
+  for (const auto& datagram : std::exchange(siding_, {})) engine_->datagram(datagram);
 }
 
 /// As the real host does, this counts the ticks in which a rank has shown no pulse.

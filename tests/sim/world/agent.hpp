@@ -44,6 +44,7 @@ class Agent final : core::Host, Station {
   [[nodiscard]] bool alive() const { return state_ <= State::paused; }
   [[nodiscard]] Site site() const { return site_; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
+  [[nodiscard]] std::uint64_t datagrams_woken_for() const { return datagrams_woken_for_; }
   [[nodiscard]] const wire::Card& card() const { return table_->machines[self_.value]; }
   [[nodiscard]] const wire::JobTable& table() const { return *table_; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < table_->machines.size(); }
@@ -138,6 +139,8 @@ class Agent final : core::Host, Station {
   std::set<const Process*> mourned_;
   std::vector<Action> waiting_commands_;
   std::vector<Action> waiting_events_;
+  std::vector<std::vector<std::byte>> siding_;  ///< Unhurried beats, which wait for the tick.
+  std::uint64_t datagrams_woken_for_ = 0;
 
   std::map<wire::MachineId, Wires> wires_;
   std::vector<std::unique_ptr<Connection>> connections_;
