@@ -12,6 +12,8 @@ namespace orrery::core {
 class RoundTrip {
  public:
   void sample(Instant challenged_at, Instant now) {
+    // A tick reads the clock once, and may both send a challenge and find its echo.
+    if (now == challenged_at) return;
     if (challenged_at >= sampled_at_) {
       const Duration usual = std::max(latest_, before_);
       before_ = latest_;

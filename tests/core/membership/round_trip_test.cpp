@@ -30,6 +30,10 @@ TEST(RoundTrip, OneSampleThatIsTooShortIsUndoneByTheNext) {
   EXPECT_EQ(after({10us, 10ms}), 10ms);
 }
 
+TEST(RoundTrip, AnEchoThatIsReadBeforeTheClockIsNoSample) {
+  EXPECT_EQ(after({10ms, 0ms, 0ms, 10ms}), 10ms);
+}
+
 TEST(RoundTrip, ChallengesThatWereOutTogetherCountAsOne) {
   RoundTrip round_trip;
   const Instant start{1h};
