@@ -130,6 +130,19 @@ void Puller::forsake(wire::PeerId source) {
   }
 }
 
+void Puller::fence_writes(const Endpoint& target) {
+  const auto may_land = [&](const auto& entry) {
+    const Pull& pull = transfers_[entry.second.transfer].pull;
+    return !entry.second.in_stream && pull.endpoint == &target &&
+           pull.purpose == Pull::Purpose::write;
+  };
+  for (auto& [id, route] : routes_) {
+    Machine& machine = directory_[id];
+    if (!directory_.is_self(machine) && std::ranges::any_of(route.slices, may_land))
+      links_.reconnect(machine);
+  }
+}
+
 void Puller::abort(Machine& machine, Cause cause) {
   const auto found = routes_.find(machine.id);
   if (found == routes_.end()) return;

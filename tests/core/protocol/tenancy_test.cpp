@@ -113,6 +113,29 @@ TEST(Tenancy, WhatWaitsForTheAnswerOfAForsakenRankEndsWithoutIt) {
     EXPECT_TRUE(operation->ended_with(Cause::peer_stopped));
 }
 
+/// The world checks that no byte of it lands once the writer has heard that the target is back.
+TEST(Tenancy, AWriteThatAStopHasFailedDoesNotLandAfterTheResumption) {
+  constexpr std::uint64_t length = 200 * kibibyte;
+  for (Duration delay = 3350ms; delay < 3500ms; delay += 20ms) {
+    Simulated world({.machines = 2, .network = {.bytes_per_microsecond = 1}});
+    Process& sleeper = world.rank(0);
+    Process& writer = world.rank(1);
+    world.talk(writer, sleeper);
+    Operation& exposure = sleeper.expose(length);
+    ASSERT_EQ(world.outcome(exposure), Cause::none);
+    world.stop(sleeper);
+    world.run_for(delay);
+    const Operation& write = writer.access(sleeper.id(), exposure.region,
+                                           {.mode = wire::AccessMode::write, .length = length});
+    EXPECT_EQ(world.outcome(write), Cause::peer_stopped);
+    world.resume(sleeper);
+    world.run_for(1s);
+    catch_up(sleeper);
+    catch_up(writer);
+    world.talk(writer, sleeper);
+  }
+}
+
 /// The message arrives, but not its acknowledgement. The receiver runs again at `resumes_after`.
 void fail_a_message_that_has_arrived(Duration resumes_after) {
   Simulated world({.machines = 2});
