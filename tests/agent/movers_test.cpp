@@ -29,12 +29,14 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
 
   void start(const SliceEnd& from, const SliceEnd& to) {
     movers.board().expect(machine, to);
-    const auto lane = movers.send(machine, from);
-    if (!lane) return;
+    if (const auto lane = movers.send(machine, from)) connect(*lane);
+  }
+
+  void connect(std::uint64_t lane) {
     Descriptor socket = transport::local_address(listener).and_then(transport::dial).value();
     ASSERT_TRUE(transport::await(listener, POLLIN, Clock::now() + 1min));
     movers.accepted(machine, transport::accept_from(listener), way == Way::checked);
-    movers.dialled(machine, *lane, std::move(socket));
+    movers.dialled(machine, lane, std::move(socket));
   }
 
   /// Each slice's outcome, once that many have both been sent and landed.
@@ -72,6 +74,18 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
 TEST_P(Lanes, CarrySlicesSideBySide) {
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     start(end_in(source, slice), end_in(target, slice));
+  }
+  for (const auto& [slice, cause] : await_slices(slice_count)) EXPECT_EQ(cause, Cause::none);
+  EXPECT_EQ(std::memcmp(source.data(), target.data(), source.size()), 0);
+}
+
+TEST_P(Lanes, NoSliceWaitsForADialThatHangs) {
+  // Only the last dial ever gets through.
+  std::optional<std::uint64_t> last_dial;
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    if (slice == slice_count / 2 && last_dial) connect(*last_dial);
+    movers.board().expect(machine, end_in(target, slice));
+    if (const auto lane = movers.send(machine, end_in(source, slice))) last_dial = lane;
   }
   for (const auto& [slice, cause] : await_slices(slice_count)) EXPECT_EQ(cause, Cause::none);
   EXPECT_EQ(std::memcmp(source.data(), target.data(), source.size()), 0);

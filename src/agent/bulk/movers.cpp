@@ -41,14 +41,19 @@ Movers::~Movers() {
 }
 
 std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEnd& source) {
-  std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
-  const auto shortest = std::ranges::min_element(lanes, {}, &SourceLane::backlog_bytes);
-  const bool idle = shortest != lanes.end() && (*shortest)->backlog_bytes() == 0;
+  LaneSet& lanes = by_machine_[machine];
+  const bool idle = std::ranges::any_of(
+      lanes.opened(), [](const auto& lane) { return lane->backlog_bytes() == 0; });
   const auto added = idle ? std::nullopt : add_lane(machine, source.job);
-  // Lent pages leave a lane's backlog at once, long before the other end has copied them. So among
-  // equals, the lane that has rested longest is next, or one thread there would do all the work.
-  if (!added) std::rotate(shortest, shortest + 1, lanes.end());
-  lanes.back()->push(source);
+  if (const std::span ready = lanes.opened(); ready.empty()) {
+    lanes.early.push_back(source);
+  } else {
+    // Lent pages leave a lane's backlog at once, long before the other end has copied them. So
+    // among equals, the lane that has rested longest is next, or one thread there would do it all.
+    const auto shortest = std::ranges::min_element(ready, {}, &SourceLane::backlog_bytes);
+    std::rotate(shortest, shortest + 1, ready.end());
+    ready.back()->push(source);
+  }
   return machine != self_ ? added : std::nullopt;
 }
 
@@ -70,16 +75,22 @@ std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const cor
   if (outward_ && machine != self_) lanes.back()->throttle(*outward_);
   add(lanes.back());
   // An idle eventfd is always writable, which lets a copy take its turns like any socket.
-  if (machine == self_) lanes.back()->start(make_doorbell());
+  if (machine == self_) open(by_machine_[machine], number, make_doorbell());
   return number;
 }
 
 void Movers::dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket) {
-  std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
-  const auto found = std::ranges::find(lanes, lane, &SourceLane::number);
   // Closing must drop what is unsent, as that may be pages of a buffer that is about to be reused.
   transport::abort_on_close(socket);
-  if (found != lanes.end()) (*found)->start(std::move(socket));
+  open(by_machine_[machine], lane, std::move(socket));
+}
+
+void Movers::open(LaneSet& lanes, std::uint64_t number, Descriptor file) {
+  const auto found = std::ranges::find(lanes.outgoing, number, &SourceLane::number);
+  if (found == lanes.outgoing.end()) return;
+  for (const SliceEnd& source : std::exchange(lanes.early, {})) (*found)->push(source);
+  (*found)->start(std::move(file));
+  std::swap(*found, lanes.outgoing[lanes.open_count++]);
 }
 
 void Movers::accepted(wire::MachineId machine, Descriptor socket, bool checked) {

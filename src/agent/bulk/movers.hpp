@@ -29,7 +29,8 @@ class Movers {
     inward_ = std::move(inward);
   }
 
-  /// Queues a slice. Returns the number of a new lane, if one has to be dialled for it.
+  /// Queues a slice. Returns the number of a new lane to be dialled, if no other was idle. No slice
+  /// is left to a lane that isn't open yet, as TCP repeats a lost dial only after a second.
   std::optional<std::uint64_t> send(wire::MachineId machine, const SliceEnd& source);
   /// Adds an idle lane, to be dialled. Nothing if there are as many as are of use for such slices.
   std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job);
@@ -53,10 +54,17 @@ class Movers {
 
  private:
   struct LaneSet {
-    std::vector<std::shared_ptr<SourceLane>> outgoing;
+    std::span<std::shared_ptr<SourceLane>> opened() {
+      return std::span{outgoing}.first(open_count);
+    }
+
+    std::vector<std::shared_ptr<SourceLane>> outgoing;  ///< The open ones come first.
+    std::size_t open_count = 0;
+    std::vector<SliceEnd> early;  ///< For the first lane that opens. The core's windows bound it.
     std::vector<std::shared_ptr<Lane>> incoming;
   };
 
+  static void open(LaneSet& lanes, std::uint64_t number, Descriptor file);
   void add(const std::shared_ptr<Lane>& lane);
   std::shared_ptr<Lane> find(std::uint64_t number);
   void work(int index);
