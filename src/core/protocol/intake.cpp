@@ -10,10 +10,9 @@ constexpr std::uint64_t slices_per_window = 4;
 /// Slices shrink until every transfer has had a turn within this many windows.
 constexpr std::uint64_t windows_per_round = 2;
 /// Below 5 Gbit/s, two more copies take far less time than the wire.
-constexpr double slow_rate = 6e8;
-/// A rate is measured over a busy spell of this much or more, and over parts of a very long one.
-constexpr std::uint64_t shortest_spell = 2 * mebibyte;
-constexpr std::uint64_t longest_spell = 32 * mebibyte;
+constexpr std::uint64_t slow_bytes_per_second = 600'000'000;
+/// Head starts may leave nothing to measure by, so a first impression must not last.
+constexpr Duration slow_for = 5s;
 
 }  // namespace
 
@@ -23,18 +22,9 @@ void Intake::wake(Source& source, Instant now, Duration round_trip) {
   if (!source.local_) port_.wake(source.user_, now, source.pacer_.round_trip());
 }
 
-bool Intake::is_idle_and_slow() const {
-  return port_.is_idle() && best_rate_ > 0 && best_rate_ < slow_rate;
-}
-
-void Intake::measure(std::uint64_t bytes, Instant now) {
-  landed_bytes_ += bytes;
-  const bool last = port_.under_way_bytes() <= bytes;
-  if (landed_bytes_ < (last ? shortest_spell : longest_spell) || now == busy_since_) return;
-  const std::chrono::duration<double> spell = now - std::exchange(busy_since_, now);
-  // One slow source, or a busy host, says little of the port.
-  best_rate_ = std::max(static_cast<double>(std::exchange(landed_bytes_, 0)) / spell.count(),
-                        0.95 * best_rate_);
+bool Intake::is_idle_and_slow(Instant now) const {
+  return port_.is_idle() && port_.rate().bytes_per_second() < slow_bytes_per_second &&
+         now - port_.rate().measured_at() < slow_for;
 }
 
 bool Intake::may_ask(const Source& source) const {
@@ -62,19 +52,13 @@ std::uint64_t Intake::slice_bytes(const Source& source, std::size_t own_transfer
 
 void Intake::asked(Source& source, std::uint64_t bytes, std::size_t own_transfers, Instant now) {
   source.pacer_.take(bytes);
-  if (source.local_) return;
-  if (port_.is_idle()) {
-    busy_since_ = now;
-    landed_bytes_ = 0;
-  }
-  port_.take(source.user_, bytes, own_transfers, now);
+  if (!source.local_) port_.take(source.user_, bytes, own_transfers, now);
 }
 
 void Intake::landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now) {
+  if (!source.local_) source.pacer_.measure(bytes, now);
   source.pacer_.returned(bytes, now - asked_at);
-  if (source.local_) return;
-  port_.landed(source.user_, bytes, asked_at, now);
-  measure(bytes, now);
+  if (!source.local_) port_.landed(source.user_, bytes, asked_at, now);
 }
 
 void Intake::settled(Source& source, std::uint64_t bytes) {

@@ -32,7 +32,7 @@ class Intake {
   void expire(Instant now) { port_.expire(now); }
 
   /// Whether no slice is on its way here, over a port that is much slower than a copy.
-  [[nodiscard]] bool is_idle_and_slow() const;
+  [[nodiscard]] bool is_idle_and_slow(Instant now) const;
 
   /// Before a source is asked for a slice. The round trip is the latest measured.
   void wake(Source& source, Instant now, Duration round_trip);
@@ -55,12 +55,7 @@ class Intake {
   void settled(Source& source, std::uint64_t bytes);
 
  private:
-  void measure(std::uint64_t bytes, Instant now);
-
   PortWindow port_;
-  Instant busy_since_;
-  std::uint64_t landed_bytes_ = 0;  ///< Since then.
-  double best_rate_ = 0;            ///< Of late, in bytes a second. 0 until it is known.
 };
 
 }  // namespace orrery::core

@@ -5,8 +5,7 @@
 #include <cmath>
 #include <utility>
 
-#include "base/bytes.hpp"
-#include "base/time.hpp"
+#include "core/protocol/rate_meter.hpp"
 
 namespace orrery::core {
 
@@ -35,6 +34,7 @@ class Pacer {
   }
   [[nodiscard]] std::uint64_t window_bytes() const { return window_bytes_; }
   [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
+  [[nodiscard]] const RateMeter& rate() const { return rate_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   /// Before `take`. After a rest, others may be about to use the link too, so the window that was
@@ -47,7 +47,12 @@ class Pacer {
                         ? std::min(window_bytes_, fresh_window(round_trip))
                         : fresh_window(round_trip);
   }
-  void take(std::uint64_t bytes) { used_bytes_ += bytes; }
+  void take(std::uint64_t bytes) {
+    if (used_bytes_ == 0) rate_.begin_spell(woken_at_);
+    used_bytes_ += bytes;
+  }
+  /// For bytes that have come back, before they are given back.
+  void measure(std::uint64_t bytes, Instant now) { rate_.count(bytes, used_bytes_ <= bytes, now); }
   void give_back(std::uint64_t bytes) { used_bytes_ -= bytes; }
 
   /// Probes wait in the queue that this window fills. Believing them would allow a longer queue,
@@ -85,8 +90,9 @@ class Pacer {
     const Duration aim = target(round_trip);
     if (turnaround > aim) {
       const std::uint64_t excess = bytes * (turnaround - aim) / turnaround;
-      window_bytes_ =
-          std::max(window_bytes_ - std::min(excess, window_bytes_) / 2, limits_.least_bytes);
+      const std::uint64_t least = std::clamp(rate_.bytes_per_second() / (1s / blameless),
+                                             limits_.least_bytes, most_blameless);
+      window_bytes_ = std::max(window_bytes_ - std::min(excess, window_bytes_) / 2, least);
     } else if (2 * used_bytes_ >= window_bytes_) {
       window_bytes_ = std::min(
           window_bytes_ + growth(bytes, turnaround - round_trip, aim - round_trip, round_trip),
@@ -99,6 +105,11 @@ class Pacer {
   static constexpr Duration no_queue = 2ms;
   /// A long round trip may be a slow start of the job, and not a long link.
   static constexpr std::uint64_t most_on_trust = 2 * mebibyte;
+  /// A window never shrinks below what has been seen to pass in this time. If it is late all the
+  /// same, the hosts or jitter are the cause, and a smaller one would only carry less.
+  static constexpr Duration blameless = 20ms;
+  /// But the link may since have come to be shared with many, somewhere between the two ports.
+  static constexpr std::uint64_t most_blameless = mebibyte;
 
   [[nodiscard]] bool has_rested(Instant now) const {
     return now - woken_at_ >= rest && used_bytes_ == 0;
@@ -131,6 +142,7 @@ class Pacer {
   std::uint64_t window_bytes_ = limits_.first_bytes;
   std::uint64_t used_bytes_ = 0;
   Duration round_trip_{};
+  RateMeter rate_;
   Instant woken_at_{-1h};
   bool has_run_ = false;
   bool probes_doubted_ = false;

@@ -70,6 +70,7 @@ void PortWindow::take(User& user, std::uint64_t bytes, std::size_t transfers, In
 
 void PortWindow::landed(User& user, std::uint64_t bytes, Instant taken_at, Instant now) {
   const Duration turnaround = now - taken_at;
+  if (!user.silent_) pacer_.measure(bytes, now);
   user.heard_at_ = now;
   user.silent_ = false;
   user.round_trip_ = std::min(user.round_trip_, turnaround);

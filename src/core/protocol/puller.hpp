@@ -61,7 +61,9 @@ class Puller {
   /// If its process dies now, with slices still to be read, there will be no news of that.
   void note_left(wire::PeerId source);
 
-  [[nodiscard]] bool port_is_idle_and_slow() const { return intake_.is_idle_and_slow(); }
+  [[nodiscard]] bool port_is_idle_and_slow() const {
+    return intake_.is_idle_and_slow(environment_.now);
+  }
   [[nodiscard]] bool empty() const { return transfers_.empty(); }
 
  private:
