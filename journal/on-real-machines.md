@@ -43,6 +43,7 @@ those that the news brings. The first version (a1c5148) did this only for links 
 
 Datagrams fell by 60%, and the cost by 45%, from 3.49 to 1.95%. The rest is spread thinly over waking for each datagram and the kernel's sending. Shortening the
 detector's tick and sparing a system call for each beat made no difference that could be measured: 2.33 to 2.40% against 2.36%, at a time when the machines were slower.
+[Most of the waking was ended later.](leases-that-wake-nobody.md)
 
 ## A job that failed by ending
 
