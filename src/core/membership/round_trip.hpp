@@ -15,8 +15,10 @@ class RoundTrip {
     // A tick reads the clock once, and may both send a challenge and find its echo.
     if (now == challenged_at) return;
     if (challenged_at >= sampled_at_) {
-      const Duration usual = std::max(latest_, before_);
-      before_ = latest_;
+      // No path is so long, so not even a link's second sample may undo a drop with that.
+      const bool held_up = now - challenged_at > longest_path;
+      const Duration usual = held_up ? latest_ : std::max(latest_, before_);
+      if (!held_up) before_ = latest_;
       latest_ = usual + usual / 4;
     }
     latest_ = std::min(latest_, now - challenged_at);
@@ -28,6 +30,7 @@ class RoundTrip {
 
  private:
   static constexpr Duration unknown = 1h;
+  static constexpr Duration longest_path = 250ms;
 
   Duration latest_ = unknown;
   Duration before_ = unknown;

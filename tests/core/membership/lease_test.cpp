@@ -59,7 +59,6 @@ TEST(Lease, OnlyUnansweredChallengesCastSuspicion) {
 TEST(Lease, OneSlowEchoBarelyMovesTheRoundTrip) {
   Lease lease = confirmed_lease();
   lease.note_round_trip(start, start + 1ms);
-  lease.note_round_trip(start + 500ms, start + 501ms);
   lease.note_round_trip(start + 1s, start + 2s);
   EXPECT_LT(lease.round_trip(), 2ms);
 }
