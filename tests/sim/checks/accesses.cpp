@@ -129,8 +129,15 @@ void AccessCheck::check_applicable(const Effect& effect) {
   const bool fenced = operation.lost_its_peer() &&
                       operation.owner->standings[operation.peer].returned_after(
                           operation.region->owner->incarnation(), operation.completed.step);
-  timeline.require(!fenced, "promise 4: {} failed, and took effect after the two resumed",
-                   operation);
+  // One that was itself stopped is told at once that its peers are back, so the target counts too.
+  const auto origin_is_back = [&](const auto& entry) {
+    return entry.second.returned_after(operation.owner->incarnation(), operation.completed.step);
+  };
+  const bool fenced_at_target =
+      operation.ended_with(Cause::self_stopped) &&
+      std::ranges::any_of(operation.region->owner->standings, origin_is_back);
+  timeline.require(!fenced && !fenced_at_target,
+                   "promise 4: {} failed, and took effect after the two resumed", operation);
 }
 
 void AccessCheck::check_success(const Effect& effect) {

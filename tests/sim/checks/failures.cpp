@@ -29,7 +29,7 @@ std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other
 FailureCheck::FailureCheck(World& world) : world_(world) {
   world_.after_fault = [this] {
     world_.timeline.after(0s, [this] { time_pending(); });
-    world_.timeline.after(deadline, [this] { check_everybody_told(); });
+    check_everybody_told_at(world_.now() + deadline);
   };
   sweep();
 }
@@ -114,12 +114,18 @@ void FailureCheck::time_operation(const Operation& operation) {
   const Instant since = std::min(wait.for_machine.value_or(Instant::max()),
                                  std::max(wait.for_rank.value_or(Instant::max()), ridden_out));
   // A machine that wakes answers the challenges that have waited for it, which shows that it lives.
-  const Instant heard =
-      world_.outages.last_passage(here.site(), there->site(), world_.woke_at(there->site()));
+  const Instant heard = world_.outages.last_passage(
+      here.site(), there->site(), last_waking(here, *there, operation.peer.machine));
   const Duration waited = world_.outages.time_awake(here.site(), std::max(since, heard));
   slowest_error_ = std::max(slowest_error_, waited);
   world_.timeline.require(waited <= deadline, "promise 4: {} has waited {:.2f} s for a lost peer",
                           operation, seconds(waited));
+}
+
+/// A zombie's waking counts only for those who have never met its successor.
+Instant FailureCheck::last_waking(Agent& here, Agent& there, wire::MachineId machine) {
+  if (there.card().original()) return there.woke_at();
+  return std::max(there.woke_at(), world_.agent_believed(here, machine).woke_at());
 }
 
 void FailureCheck::time_pending() {
@@ -134,6 +140,10 @@ void FailureCheck::time_pending() {
 void FailureCheck::sweep() {
   time_pending();
   world_.timeline.after(sweep_interval, [this] { sweep(); });
+}
+
+void FailureCheck::check_everybody_told_at(Instant when) {
+  if (roll_calls_.insert(when).second) world_.timeline.at(when, [this] { check_everybody_told(); });
 }
 
 /// Those that have died or are cut off from the job must be lost to everybody in it.
@@ -177,11 +187,13 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since,
                               std::optional<wire::Slot> only) {
   if (listener.state() != Agent::State::running || listener.card().job != lost.card().job) return;
   if (hears_zombie(listener, lost.card().machine)) return;
-  since = std::max({since, listener.started_at(), world_.woke_at(listener.site())});
+  since = std::max({since, listener.started_at(), world_.outages.last_long_pause(listener.site())});
   if (world_.deals_with_zombie(listener, lost.card().machine))
     since = std::max(since, world_.outages.last_change(listener.site(), lost.site()));
   if (only) since = std::max(since, world_.outages.last_end(listener.site(), lost.site()));
   if (world_.now() - since < deadline) return;
+  const Duration left = deadline - world_.outages.time_awake(listener.site(), since);
+  if (left > 0s) return check_everybody_told_at(world_.now() + left);
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
     if (only.value_or(slot) != slot) continue;
     const wire::PeerId peer{lost.card().machine, slot};
@@ -215,8 +227,7 @@ void FailureCheck::check_reunited() {
 /// A zombie that runs and can be reached is not lost to those who never met its successor.
 bool FailureCheck::hears_zombie(Agent& listener, wire::MachineId machine) {
   if (!world_.deals_with_zombie(listener, machine)) return false;
-  const Agent& zombie =
-      *std::ranges::find(world_.agents, listener.engine().directory()[machine].card, &Agent::card);
+  const Agent& zombie = world_.agent_believed(listener, machine);
   return zombie.state() == Agent::State::running &&
          !world_.outages.separate(listener.site(), zombie.site());
 }

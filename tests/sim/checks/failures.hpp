@@ -2,7 +2,8 @@
 //
 // The 5 s run from when a machine went out of reach, or a rank failed, whatever else fails after
 // that. But a rank's failure is news that its machine has to bring, so an outage between the two
-// that ends has been ridden out, and starts that clock again. An agent's own pauses are left out.
+// that ends has been ridden out, and starts that clock again. An agent's own pauses are left out,
+// and after one that is not harmless it has the whole time again to hear of a loss.
 #pragma once
 
 #include "sim/world/world.hpp"
@@ -33,8 +34,10 @@ class FailureCheck final : public Observer {
   /// Null if this agent's errors are not held to the deadline for that peer.
   Agent* agent_awaited(Agent& here, wire::PeerId peer);
   void time_operation(const Operation& operation);
+  Instant last_waking(Agent& here, Agent& there, wire::MachineId machine);
   void time_pending();
   void sweep();
+  void check_everybody_told_at(Instant when);
   void check_everybody_told();
   void check_told(Agent& listener, Agent& lost, Instant since, std::optional<wire::Slot> only = {});
   void check_pair_told(Agent& one, Agent& other);
@@ -49,6 +52,7 @@ class FailureCheck final : public Observer {
   std::unordered_map<const Operation*, Wait> waits_;
   Duration slowest_error_{};
   std::map<std::pair<std::size_t, std::size_t>, Instant> first_posts_;  ///< By `pair_of`.
+  std::set<Instant> roll_calls_;
   std::vector<std::pair<Agent*, Agent*>> acquainted_;
   std::unordered_map<const Operation*, Moment> doomed_;  ///< Wildcards whose context lost a member.
 };

@@ -46,10 +46,33 @@ void MessageCheck::completed(Operation& operation) {
 
 void MessageCheck::announced(Process& process, const wire::PeerReport& report) {
   const auto known = process.standings[report.peer].known;
-  if (report.change == PeerChange::lost || !known) return;
+  if (report.change == PeerChange::lost) return;
+  check_return(process, report);
+  if (!known) return;
   world_.timeline.require((report.change == PeerChange::resumed) == (known == report.incarnation),
                           "promise 1: {} was misled on whether {} is the same", process,
                           report.peer);
+}
+
+/// The truth is in the starts that the peer's site has had, in the order in which they were made.
+void MessageCheck::check_return(Process& process, const wire::PeerReport& report) {
+  const Site site = world_.agent_named(process.agent(), report.peer.machine).site();
+  std::vector<Incarnation> starts;
+  for (const Agent& agent : world_.agents) {
+    if (agent.site() != site) continue;
+    const auto deaths = std::ranges::count_if(agent.processes(), [&](const Process* other) {
+      return other->state == Process::State::dead && other->id().slot == report.peer.slot;
+    });
+    for (std::uint16_t generation = 0; generation <= deaths; ++generation)
+      starts.push_back(wire::incarnation_of(agent.card(), report.peer.slot, generation));
+  }
+  const auto named = std::ranges::find(starts, report.incarnation);
+  const auto known =
+      std::ranges::find(starts, process.standings[report.peer].known.value_or(starts.front()));
+  world_.timeline.require(
+      named != starts.end() && (report.change == PeerChange::resumed || named > known),
+      "promise 1: {} was told of a start of {} that is not new, or never was", process,
+      report.peer);
 }
 
 void MessageCheck::check_match(Operation& receive) {
@@ -170,6 +193,39 @@ bool MessageCheck::may_have_matched(const Operation& message, const Process& rec
   });
 }
 
+/// To a machine that the word never reached, a leave looks like a death.
+bool MessageCheck::left_within_earshot(const Process& sender, Agent& listener) {
+  if (sender.state != Process::State::left) return false;
+  const auto has_heard = [&](const core::Machine* machine) {
+    return std::ranges::any_of(machine->members, [&](const core::Member& member) {
+      return member.incarnation == sender.incarnation() && member.state == wire::MemberState::left;
+    });
+  };
+  const auto interfered = [&](const Outage& outage) {
+    const Agent& origin = sender.agent();
+    const bool made_a_zombie = outage.kind == Outage::Kind::crash && outage.near[origin.site()] &&
+                               outage.start > origin.started_at();
+    return outage.touches(origin.site(), listener.site()) &&
+           outage.start < sender.changed_at + 1s &&
+           (made_a_zombie || outage.end > sender.changed_at - 5s);
+  };
+  return std::ranges::any_of(listener.engine().directory().met(), has_heard) ||
+         std::ranges::none_of(world_.outages.all(), interfered);
+}
+
+/// Whether its messages may have been dropped. Those of one that has left outlive its agent.
+bool MessageCheck::counts_as_dead(const Process& sender, Agent& listener) {
+  Agent& origin = sender.agent();
+  if (sender.state == Process::State::dead) return true;
+  if (origin.alive() && !world_.superseded(origin)) return false;
+  const auto is_successor = [&](const Process& other) {
+    return other.number() > sender.number() && other.agent().site() == origin.site() &&
+           other.id().slot == sender.id().slot;
+  };
+  return !left_within_earshot(sender, listener) ||
+         std::ranges::any_of(world_.processes, is_successor);
+}
+
 /// A send that reported success must really have succeeded.
 void MessageCheck::check_kept(const Operation& message, bool drained) {
   const Operation* taker = fates_[message.number].taker;
@@ -189,12 +245,12 @@ void MessageCheck::check_kept(const Operation& message, bool drained) {
   if (!drained || !receiver->present() || !receiver->receiving) return;
 
   Agent& origin = message.owner->agent();
-  const bool sender_gone = message.owner->state == Process::State::dead || !origin.alive() ||
-                           world_.superseded(origin) || world_.superseded(receiver->agent());
+  const bool sender_gone =
+      counts_as_dead(*message.owner, receiver->agent()) || world_.superseded(receiver->agent());
   const bool given_up = std::ranges::any_of(receiver->standings, [&](const auto& entry) {
     return entry.second.gave_up > message.posted.step &&
            entry.first.slot == message.owner->id().slot &&
-           &world_.agent_named(receiver->agent(), entry.first.machine) == &origin;
+           world_.agent_named(receiver->agent(), entry.first.machine).site() == origin.site();
   });
   world_.timeline.require(sender_gone || given_up, "promise 4: {} succeeded, and never arrived",
                           message);

@@ -24,12 +24,15 @@ class MessageCheck final : public Observer {
   };
   using Way = std::pair<std::size_t, wire::PeerId>;  ///< A sender, and its name for the receiver.
 
+  void check_return(Process& process, const wire::PeerReport& report);
   void check_match(Operation& receive);
   void check_content(Operation& receive, const Operation& message);
   void check_incarnation(Operation& operation);
   void check_not_passed_over(const Operation& receive);
   void check_order(const Operation& receive);
   void check_kept(const Operation& message, bool drained);
+  bool left_within_earshot(const Process& sender, Agent& listener);
+  bool counts_as_dead(const Process& sender, Agent& listener);
   bool may_be_missing(const Operation& lost, const Operation& later, const Operation& receive);
   bool may_have_matched(const Operation& message, const Process& receiver, Step before);
   [[nodiscard]] const Operation& message_of(const Operation& receive) const {

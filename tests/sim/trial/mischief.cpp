@@ -6,11 +6,12 @@ namespace {
 constexpr Duration harmless_length = 2s;
 /// Between harmless faults, so that two don't add up to a long one.
 constexpr Duration rest = 2100ms;
+constexpr std::uint64_t packets_to_greet = 6;
 
 }  // namespace
 
-Mischief::Mischief(World& world, Workload& workload, bool harmless)
-    : world_(world), workload_(workload), random_(world.random()), harmless_(harmless) {
+Mischief::Mischief(World& world, Workload& workload, Temper temper)
+    : world_(world), workload_(workload), random_(world.random()), temper_(temper) {
   world_.after_step = [this](Agent& agent) {
     if (steps_left_ == 0 || --steps_left_ > 0) return;
     world_.timeline.after(random_.up_to(world_.loop_time),
@@ -34,7 +35,7 @@ void Mischief::relent() {
 
 void Mischief::trouble_the_end() {
   const Site site = random_.below(world_.sites());
-  if (harmless_ || world_.agent(site).state() != Agent::State::running) return;
+  if (temper_ == Temper::harmless || world_.agent(site).state() != Agent::State::running) return;
   ++faults_;
   if (random_.one_in(4)) {
     world_.crash(site, false);
@@ -46,10 +47,12 @@ void Mischief::trouble_the_end() {
 
 void Mischief::strike(Site site) {
   if (relented_ || world_.agent(site).state() != Agent::State::running) return;
-  std::uint64_t choice = random_.below(harmless_ ? 11 : 20);
-  if (harmless_ && world_.now() < busy_until_) choice = 0;
+  const bool harmless = temper_ == Temper::harmless;
+  std::uint64_t choice = random_.below(harmless ? 11 : 20);
+  if (harmless && world_.now() < busy_until_) choice = 0;
   ++faults_;
   arm_again();
+  if (temper_ == Temper::stops && !random_.one_in(4)) return stop_and_cut(site);
   if (choice < 3) return world_.reset_a_connection(site);
   if (choice < 7) return cut(site);
   if (choice < 8) return cut_a_tenth(site);
@@ -64,7 +67,7 @@ void Mischief::strike(Site site) {
 Duration Mischief::some_length() {
   const Duration brief = random_.one_in(2) ? harmless_length : random_.between(0s, harmless_length);
   busy_until_ = world_.now() + brief + rest;
-  if (harmless_ || random_.one_in(4)) return brief;
+  if (temper_ == Temper::harmless || random_.one_in(4)) return brief;
   return random_.one_in(2) ? random_.between(2500ms, 4500ms) : random_.between(4500ms, 12s);
 }
 
@@ -89,12 +92,12 @@ Process* Mischief::running_process(Site site) {
   return process != nullptr && process->state == Process::State::running ? process : nullptr;
 }
 
-void Mischief::cut(Site site) {
+void Mischief::cut(Site site, std::optional<Duration> length) {
   std::vector<Site> far;
   if (random_.one_in(2)) far.push_back(another_site(site));
   const std::uint64_t ways = random_.one_of({1, 2, 3, 3});
   Outage& outage = world_.cut({site}, far, (ways & 1) != 0, (ways & 2) != 0);
-  undo_after(some_length(), [this, &outage] { world_.heal(outage); });
+  undo_after(length ? *length : some_length(), [this, &outage] { world_.heal(outage); });
 }
 
 /// They are a rack, or scattered. They can still reach each other.
@@ -122,6 +125,30 @@ void Mischief::stop_rank(Site site) {
   if (random_.one_in(2))
     world_.timeline.after(random_.between(0s, 4s), [this, site] { strike(site); });
   undo_after(some_length(), [this, process] { world_.resume(*process); });
+}
+
+/// The rank has work under way at every turn: when it stops, is cut off, is given up and returns.
+void Mischief::stop_and_cut(Site site) {
+  Process* process = running_process(site);
+  if (process == nullptr) return;
+  const Duration stop_length = random_.between(2200ms, 4s);
+  const Duration cut_at = random_.between(2200ms, 3700ms);
+  const Duration cut_length = random_.between(0s, random_.one_of<Duration>({300ms, 2s, 3s}));
+  const auto work_before = [=, this](Duration moment) {
+    world_.timeline.after(moment - random_.up_to(20ms), [=, this] { workload_.burst(process); });
+  };
+  for (const Duration moment : {20ms + 0ns, cut_at, cut_at, cut_at + cut_length, stop_length + 20ms,
+                                lease_duration + 20ms + 0ns, random_.between(cut_at, 6s)}) {
+    work_before(moment);
+  }
+  world_.timeline.after(20ms, [=, this] {
+    if (relented_ || process->state != Process::State::running) return;
+    world_.stop(*process);
+    undo_after(stop_length, [=, this] { world_.resume(*process); });
+  });
+  world_.timeline.after(cut_at, [=, this] {
+    if (!relented_) cut(site, cut_length);
+  });
 }
 
 void Mischief::kill_rank(Site site) {
@@ -194,9 +221,12 @@ void Mischief::populate(Agent& successor, const Agent& predecessor,
 }
 
 /// As a launcher does, this asks the witnesses too, wherever the informant thinks that they are.
+/// It has no patience for TCP to repeat a lost packet.
 wire::JobTable Mischief::table_for(Site site, Agent& informant) {
   wire::JobTable table = informant.current_table();
   for (const wire::Card& witness : table.witnesses_for(world_.agent(site).card().machine)) {
+    const std::uint64_t loss = world_.network.shape.loss;
+    if (loss > 0 && random_.percent(loss * packets_to_greet)) continue;
     for (Agent& agent : world_.agents) {
       if (agent.card().address == witness.address && answers(agent, site))
         table.catch_up_with(agent.current_table());

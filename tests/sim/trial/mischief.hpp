@@ -5,10 +5,15 @@
 
 namespace orrery::sim {
 
+enum class Temper : std::uint8_t {
+  anything,
+  harmless,  ///< Only what must cause no error at all.
+  stops,     ///< Mostly stops that are overdue when their machine is cut off.
+};
+
 class Mischief {
  public:
-  /// If `harmless`, it keeps to what must cause no error at all.
-  Mischief(World& world, Workload& workload, bool harmless);
+  Mischief(World& world, Workload& workload, Temper temper);
 
   /// The fault strikes an agent right after it has taken one of the next few steps.
   void arm();
@@ -27,10 +32,11 @@ class Mischief {
   Site another_site(Site site);
   Process* running_process(Site site);
 
-  void cut(Site site);
+  void cut(Site site, std::optional<Duration> length = {});
   void cut_a_tenth(Site site);
   void pause(Site site);
   void stop_rank(Site site);
+  void stop_and_cut(Site site);
   void kill_rank(Site site);
   void replace_agent(Site site);
   void restart_machine(Site site, bool as_zombie);
@@ -42,7 +48,7 @@ class Mischief {
   World& world_;
   Workload& workload_;
   Random& random_;
-  bool harmless_;
+  Temper temper_;
   bool relented_ = false;
   Instant busy_until_;
   std::size_t steps_left_ = 0;

@@ -22,8 +22,8 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note =
-      fmt::format("crashed in: simulate --seed {} --machines {}\n", plan.seed, plan.machines);
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}\n", plan.seed,
+                           plan.machines, plan.stops ? " --stops" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -75,9 +75,15 @@ Layout some_layout(const TrialPlan& plan) {
           .verbose = plan.verbose};
 }
 
+Temper some_temper(const TrialPlan& plan, Random& random) {
+  if (plan.stops) return Temper::stops;
+  return random.one_in(5) ? Temper::harmless : Temper::anything;
+}
+
 class Trial {
  public:
-  explicit Trial(const TrialPlan& plan) : world_(some_layout(plan)) {
+  explicit Trial(const TrialPlan& plan)
+      : world_(some_layout(plan)), mischief_(world_, workload_, some_temper(plan, random_)) {
     world_.observers.push_back(&workload_);
   }
 
@@ -189,7 +195,7 @@ class Trial {
   CheckedWorld world_;
   Random& random_ = world_.random();
   Workload workload_{world_};
-  Mischief mischief_{world_, workload_, random_.one_in(5)};
+  Mischief mischief_;
 };
 
 }  // namespace

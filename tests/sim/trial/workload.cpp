@@ -26,7 +26,7 @@ Workload::Workload(World& world)
       tags_(random_.one_of({1, 2, 4, 64})),
       acknowledging_time_(random_.one_of<Duration>({0s, 10ms, 4s})) {}
 
-void Workload::burst() {
+void Workload::burst(Process* star) {
   Cast cast;
   for (std::size_t tries = random_.between(2, 6); tries > 0; --tries) {
     Process& process = random_.pick(world_.processes);
@@ -34,8 +34,9 @@ void Workload::burst() {
   }
   const Duration length = random_.up_to(20ms);
   for (std::size_t count = cast.empty() ? 0 : random_.between(1, 24); count > 0; --count) {
-    Process& process = *random_.pick(cast);
-    Process& other = *random_.pick(cast);
+    const std::uint64_t roles = star != nullptr ? random_.one_of({1, 1, 2, 2, 2, 3}) : 0;
+    Process& process = (roles & 1) != 0 ? *star : *random_.pick(cast);
+    Process& other = (roles & 2) != 0 ? *star : *random_.pick(cast);
     later(process, random_.between(0s, length), [this, &process, &other] { act(process, other); });
   }
 }

@@ -12,7 +12,8 @@ class Workload final : public Observer {
   explicit Workload(World& world);
 
   /// Some operations among a few processes, close enough in time to get in each other's way.
-  void burst();
+  /// If there is a `star`, it is one party to each of them, or both.
+  void burst(Process* star = nullptr);
   /// What a process had put in its queue just before it died.
   void last_words(Process& process);
   /// From now on, reports are acknowledged promptly and claims are received at once.

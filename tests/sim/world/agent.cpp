@@ -99,6 +99,7 @@ void Agent::fill_socket() {
 void Agent::wake() {
   if (state_ != State::paused) return;
   state_ = State::running;
+  woke_at_ = world_.now();
   if (const auto stopped_at = std::exchange(clock_stopped_at_, std::nullopt)) {
     clock_offset_ -= world_.now() - *stopped_at;
   }
@@ -215,7 +216,6 @@ void Agent::watch_ranks() {
     Process& process = *sessions_[session];
     if (process.released || process.state == Process::State::dead) continue;
     Silence& silence = silences_[session];
-
     if (process.state != Process::State::stopped || std::exchange(process.has_run, false)) {
       const bool runs = process.state != Process::State::stopped;
       silence.begins(elapsed, runs ? 0ns : world_.now() - process.changed_at);

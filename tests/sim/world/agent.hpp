@@ -45,6 +45,7 @@ class Agent final : core::Host, Station {
   [[nodiscard]] Site site() const { return site_; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
   [[nodiscard]] std::uint64_t datagrams_woken_for() const { return datagrams_woken_for_; }
+  [[nodiscard]] Instant woke_at() const { return woke_at_; }
   [[nodiscard]] const wire::Card& card() const { return table_->machines[self_.value]; }
   [[nodiscard]] const wire::JobTable& table() const { return *table_; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < table_->machines.size(); }
@@ -125,6 +126,7 @@ class Agent final : core::Host, Station {
   std::shared_ptr<const wire::JobTable> table_;
   wire::MachineId self_;
   Instant started_at_;
+  Instant woke_at_ = Instant::min();
   Duration clock_offset_;
   Instant job_began_at_;  ///< As its launcher has it, on the machine's clock.
   State state_ = State::running;

@@ -31,11 +31,25 @@ Instant Outages::last_change(Site one, Site other, bool resets) const {
   return last;
 }
 
-Instant Outages::last_end(Site one, Site other) const {
+Instant Outages::last_end(Site here, Site there) const {
   Instant last = Instant::min();
   for (const Outage& outage : all_) {
-    if (outage.touches(one, other) && outage.kind != Outage::Kind::reset && !outage.lasts())
+    if (outage.kind == Outage::Kind::reset || outage.lasts()) continue;
+    if (outage.kind == Outage::Kind::cut ? outage.touches(here, there) : outage.near[there])
       last = std::max(last, outage.end);
+  }
+  return last;
+}
+
+Instant Outages::last_long_pause(Site site) const {
+  Instant last = Instant::min();
+  Instant start = Instant::min();
+  Instant end = Instant::min();
+  for (const Outage& pause : all_) {
+    if (pause.kind != Outage::Kind::pause || !pause.near[site] || pause.lasts()) continue;
+    if (pause.start > end + recovery_time) start = pause.start;
+    end = pause.end;
+    if (end - start > harmless_length) last = end;
   }
   return last;
 }

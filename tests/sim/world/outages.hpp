@@ -49,8 +49,10 @@ class Outages {
   }
   /// When an outage between the two last began or ended. A reset counts only if `resets`.
   [[nodiscard]] Instant last_change(Site one, Site other, bool resets = false) const;
-  /// When the last cut or pause between the two ended.
-  [[nodiscard]] Instant last_end(Site one, Site other) const;
+  /// When the last cut between the two, or pause of `there`, ended.
+  [[nodiscard]] Instant last_end(Site here, Site there) const;
+  /// When the site last woke from more of a pause than is harmless.
+  [[nodiscard]] Instant last_long_pause(Site site) const;
   /// The time since then, less the site's own pauses.
   [[nodiscard]] Duration time_awake(Site site, Instant since) const;
   /// `until`, or the start of the oldest cut that lay between the two then.

@@ -72,13 +72,16 @@ Agent& World::agent_named(Agent& namer, wire::MachineId machine) {
   if (machine == namer.card().machine) return namer;
   if (namer.in_job(machine)) return agent(site_of(namer.table().machines[machine.value]));
   // Each incarnation of a stranger has a number of its own.
+  return agent_believed(namer, machine);
+}
+
+Agent& World::agent_believed(Agent& namer, wire::MachineId machine) {
   return *std::ranges::find(agents, namer.engine().directory()[machine].card, &Agent::card);
 }
 
 bool World::deals_with_zombie(Agent& namer, wire::MachineId machine) {
   if (agent_named(namer, machine).card().original()) return false;
-  Agent& believed =
-      *std::ranges::find(agents, namer.engine().directory()[machine].card, &Agent::card);
+  Agent& believed = agent_believed(namer, machine);
   return believed.alive() && superseded(believed);
 }
 
@@ -127,7 +130,6 @@ void World::wake(Agent& sleeper) {
   if (sleeper.state() != Agent::State::paused) return;
   timeline.trace("FAULT site {} wakes{}", sleeper.site(), superseded(sleeper) ? ", a zombie" : "");
   if (!superseded(sleeper)) set_outage(sleeper.site(), std::nullopt);
-  sites_[sleeper.site()].woke_at = now();
   sleeper.wake();
 }
 

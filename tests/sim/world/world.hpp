@@ -41,7 +41,8 @@ class World {
   /// The last agent to have had the place that `namer` knows by that number.
   Agent& agent_named(Agent& namer, wire::MachineId machine);
   /// When an agent there, or a zombie, last woke from a pause.
-  [[nodiscard]] Instant woke_at(Site site) const { return sites_[site].woke_at; }
+  /// The agent that the namer takes for that machine, which may have a successor by now.
+  Agent& agent_believed(Agent& namer, wire::MachineId machine);
   /// Whether a successor has started in its place.
   bool superseded(const Agent& other) { return &agent(other.site()) != &other; }
   /// Whether `namer` still takes a live but superseded agent for that machine.
@@ -92,7 +93,6 @@ class World {
   struct Place {
     Agent* agent = nullptr;
     Outage* outage = nullptr;  ///< The pause or crash that lasts.
-    Instant woke_at = Instant::min();
   };
 
   void start_job(Site first, std::size_t machines);
