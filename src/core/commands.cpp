@@ -204,9 +204,8 @@ bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
   const Member* member = directory_.find(peer);
   const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
   // Until a new agent's roster comes, the member is its predecessor's, whose numbers are unrelated.
-  const std::uint64_t later_by = member != nullptr ? member->incarnation.value - named.value : 0;
-  const bool superseded =
-      machine->card != address.agent || (later_by > 0 && later_by <= UINT32_MAX);
+  const bool superseded = machine->card != address.agent ||
+                          (member != nullptr && wire::is_later(member->incarnation, named));
   endpoints_.complete(endpoint, {.cause = superseded ? Cause::peer_died : Cause::none,
                                  .request = command.request,
                                  .peer = peer,

@@ -33,6 +33,8 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   for (std::size_t until_look = 1; reading == Reading::taken && !bytes.empty(); --until_look) {
     if (until_look == 0) until_look = lookahead_.at_frames(machine, bytes);
     reading = read_frame(sender, bytes);
+    // The frame has cost it its connection. The next hello asks for the rest again.
+    if (sender.link.connection != ConnectionState::up) break;
   }
   if (reading == Reading::malformed) links_.give_up(sender);
   return offered - bytes.size();

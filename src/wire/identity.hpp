@@ -85,6 +85,11 @@ constexpr Incarnation incarnation_of(const Card& agent, Slot slot, std::uint16_t
   return {agent.incarnation.value + (std::uint64_t{generation} << 16 | slot.value)};
 }
 
+/// Whether both are starts in a slot of one agent, and `one` is the later.
+constexpr bool is_later(Incarnation one, Incarnation other) {
+  return one != other && one.value - other.value <= UINT32_MAX;
+}
+
 /// Memory of a rank, by its address in that rank's process.
 struct Extent {
   std::uint64_t address = 0;

@@ -41,7 +41,7 @@ struct Kept {
 
 struct Claimed {
   Kept message;
-  Cause voided = Cause::none;  ///< If so, the message has been set aside instead.
+  Cause voided = Cause::none;  ///< If so, the message has been set aside or dropped.
 };
 
 /// A peer that this endpoint has been told is lost. While there is one, nothing from the peer

@@ -57,6 +57,12 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
 
 void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
   const Claimed claimed = endpoint.claims.extract(command.request).mapped();
+  if (claimed.voided == Cause::message_withdrawn) {
+    wire::CompletionReport report =
+        describe({.request = command.request}, claimed.message.envelope);
+    report.cause = claimed.voided;
+    return endpoints_.complete(endpoint, report);
+  }
   if (claimed.voided != Cause::none) {
     return endpoints_.fail(endpoint, command.request, claimed.voided,
                            claimed.message.envelope.source);

@@ -12,9 +12,11 @@ void collect(const Machine& machine, std::vector<wire::PeerId>& peers, Wanted wa
   }
 }
 
+/// A sender that has left will never resume, and its tickets may be of an earlier agent's stream.
 auto sent_past(const Machine& machine, std::uint64_t position) {
-  return [source = machine.id, position](const Envelope& envelope) {
-    return envelope.source.machine == source && envelope.ticket.value > position;
+  return [&machine, position](const Envelope& envelope) {
+    return envelope.source.machine == machine.id && envelope.ticket.value > position &&
+           machine.members[envelope.source.slot.value].state != MemberState::left;
   };
 }
 
@@ -72,6 +74,7 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   member.vouched = true;
   member.lost = away ? cause : Cause::none;
 
+  if (now.state == MemberState::present) puller_.fence_writes(peer);
   if (now.state == MemberState::left) {
     outbox_.abort(peer, Cause::peer_left);
     puller_.note_left(peer);
@@ -128,6 +131,12 @@ void Losses::fence(Endpoint& endpoint, const Machine& machine, std::uint64_t ack
   for (auto& [context, queues] : endpoint.contexts) {
     for (const Envelope& envelope : queues.unexpected.take_if(sent_past(machine, acknowledged)))
       admission_.drop(endpoint, envelope, Cause::peer_unreachable);
+  }
+  for (auto& [request, claimed] : endpoint.claims) {
+    const Envelope& envelope = claimed.message.envelope;
+    if (claimed.voided != Cause::none || !sent_past(machine, acknowledged)(envelope)) continue;
+    admission_.drop(endpoint, envelope, Cause::peer_unreachable);
+    claimed.voided = Cause::message_withdrawn;
   }
 }
 
@@ -257,6 +266,8 @@ void Losses::set_messages_aside(Endpoint& endpoint, Cause cause) {
 void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement) {
   if (estrangement.returned_serial != 0) return;
   const Incarnation incarnation = directory_.find(peer)->incarnation;
+  // An address can be newer than the roster that follows it. The stream will catch up.
+  if (wire::is_later(estrangement.incarnation, incarnation)) return;
   estrangement.returned_serial = ++endpoint.last_serial;
   estrangement.returned_at =
       std::min(estrangement.returned_at, {directory_[peer.machine].link.received});

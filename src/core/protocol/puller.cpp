@@ -1,6 +1,8 @@
 // A transfer's start, the landing of its slices, and its end or abort.
 #include "core/protocol/puller.hpp"
 
+#include <ranges>
+
 namespace orrery::core {
 namespace {
 
@@ -130,16 +132,25 @@ void Puller::forsake(wire::PeerId source) {
   }
 }
 
-void Puller::fence_writes(const Endpoint& target) {
-  const auto may_land = [&](const auto& entry) {
-    const Pull& pull = transfers_[entry.second.transfer].pull;
-    return !entry.second.in_stream && pull.endpoint == &target &&
-           pull.purpose == Pull::Purpose::write;
+void Puller::fence_writes(wire::PeerId returned) {
+  const auto is_stray = [&](const Slice& slice) {
+    const Transfer& transfer = transfers_[slice.transfer];
+    const Pull& pull = transfer.pull;
+    return !slice.in_stream && pull.purpose == Pull::Purpose::write &&
+           transfer.failure != Cause::none &&
+           (pull.report.peer == returned || pull.endpoint->id == returned);
   };
-  for (auto& [id, route] : routes_) {
-    Machine& machine = directory_[id];
-    if (!directory_.is_self(machine) && std::ranges::any_of(route.slices, may_land))
-      links_.reconnect(machine);
+  const auto fence = [&](wire::MachineId source, const Route& route) {
+    // Within this machine, a write doesn't end before its slices have.
+    if (source != directory_.self().id &&
+        std::ranges::any_of(route.slices | std::views::values, is_stray)) {
+      links_.reconnect(directory_[source]);
+    }
+  };
+  if (returned.machine == directory_.self().id) {
+    for (const auto& [source, route] : routes_) fence(source, route);
+  } else if (const auto found = routes_.find(returned.machine); found != routes_.end()) {
+    fence(found->first, found->second);
   }
 }
 

@@ -54,8 +54,9 @@ class Puller {
   void abort_if(const std::function<bool(const Pull&)>& affected, Cause cause);
   /// After `abort_if` and `interrupt`: its pulls end without the answers that are still due.
   void forsake(wire::PeerId source);
-  /// After `abort_if`: drops the lanes on which a write's slices may still reach this endpoint.
-  void fence_writes(const Endpoint& target);
+  /// The endpoint is back. If a failed write to or from it still has a slice on a lane, which may
+  /// be far behind the control stream, the connection is replaced so that the slice never lands.
+  void fence_writes(wire::PeerId returned);
   /// No answer will come from this machine.
   void abort(Machine& machine, Cause cause);
   /// If its process dies now, with slices still to be read, there will be no news of that.

@@ -59,8 +59,6 @@ bool Tenancy::watch(Endpoint& endpoint, Duration silence) {
   if (std::max(before, silence) >= notable_silence) tell_of_silences();
   if (seat.member.state == MemberState::stopped) {
     if (silence >= notable_silence) return false;
-    // Their writers have reported them failed, and are about to hear that they can go on.
-    holders_.puller.fence_writes(endpoint);
     change(seat, MemberState::present);
     holders_.losses.reconcile(endpoint);
     return true;

@@ -173,5 +173,110 @@ TEST(Tenancy, SoIsOneThatHasResumedWithEverybodyMeanwhile) {
   fail_a_message_that_has_arrived(4s);
 }
 
+TEST(Tenancy, AClaimDoesNotCarryAFailedMessageOverTheFence) {
+  Simulated world({.machines = 2});
+  Process& sleeper = world.rank(0);
+  Process& sender = world.rank(1);
+  world.talk(sender, sleeper);
+  world.stop(sleeper);
+  world.timeline.after(4s, [&] { world.resume(sleeper); });
+  world.run_for(overdue);
+  const Operation& failed = sender.send(sleeper.id(), {});
+  const auto arrived = [&] { return sleeper.agent().engine().statistics().waiting_envelopes > 0; };
+  ASSERT_TRUE(world.run_until(arrived, 1ms, 1us));
+  Outage& cut = world.cut({0});
+  world.run_for(1900ms);
+  ASSERT_TRUE(failed.ended_with(Cause::peer_stopped));
+  catch_up(sleeper);
+  Operation& claim = sleeper.receive(sender.id(), {.mode = wire::ReceiveMode::claim});
+  ASSERT_EQ(world.outcome(claim), Cause::none);
+
+  world.heal(cut);
+  world.run_for(1s);
+  catch_up(sender);
+  EXPECT_EQ(world.outcome(sleeper.receive_claimed(claim, 8)), Cause::message_withdrawn);
+  EXPECT_EQ(sleeper.agent().engine().statistics().waiting_envelopes, 0);
+}
+
+TEST(Tenancy, ASuccessorsFenceSparesTheMessagesOfARankThatHadLeft) {
+  Simulated world({.machines = 2, .ranks_per_machine = 2});
+  Process& sleeper = world.rank(0);
+  Process& leaver = world.rank(2);
+  // Its place in the old agent's stream is past all that the successor will write.
+  ASSERT_EQ(world.outcome(leaver.send(sleeper.id(), {.length = 4 * kibibyte})), Cause::none);
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  world.run_for(1s);
+  world.crash(1, true);
+  Agent& successor = world.replace_agent(1);
+  successor.notice_exit({leaver.id().slot, 1});
+  Process& survivor = *successor.attach({1}, true);
+  world.run_for(2s);
+
+  world.stop(sleeper);
+  world.run_for(overdue);
+  Outage& cut = world.cut({0});
+  world.run_for(1900ms);
+  ASSERT_EQ(survivor.reports.back().cause, Cause::peer_stopped);
+  world.heal(cut);
+  world.resume(sleeper);
+  world.run_for(1s);
+  catch_up(sleeper);
+  EXPECT_EQ(world.outcome(sleeper.receive(leaver.id(), {.length = 4 * kibibyte})), Cause::none);
+}
+
+TEST(Tenancy, AnOldRosterDoesNotBringBackThePredecessorOfAResolvedRank) {
+  Simulated world({.machines = 1, .ranks_per_machine = 2, .strangers = 1});
+  Process& stranger = *world.agent(1).occupant({0});
+  const Operation& named = world.rank(0).resolve(stranger);
+  world.pause(1, true);
+  world.rank(0).send(named.report->peer, {});
+  world.kill(world.rank(1));
+  world.run_for(100ms);
+  const Process& successor = *world.agent(0).attach({1});
+  stranger.resolve(successor);
+  world.wake(world.agent(1));
+  world.run_for(2s);
+  ASSERT_FALSE(stranger.reports.empty());
+  for (const wire::PeerReport& report : stranger.reports)
+    EXPECT_EQ(report.incarnation, successor.incarnation());
+  EXPECT_EQ(stranger.reports.back().change, PeerChange::resumed);
+}
+
+/// A short cut leaves a write's slice in a lane that backs off, and then one of the two is given
+/// up. The control stream recovers first, so the news of that and of the return overtakes the
+/// slice.
+void strand_a_slice(std::size_t stopped, Cause expected) {
+  constexpr OneSided block{.mode = wire::AccessMode::write, .length = 100 * kibibyte};
+  Simulated world({.machines = 2, .network = {.bytes_per_microsecond = 125}});
+  Process& target = world.rank(0);
+  Process& writer = world.rank(1);
+  Region* region = target.expose(block.length).region;
+  world.run_for(10ms);
+  ASSERT_EQ(world.outcome(writer.access(target.id(), region, block)), Cause::none);
+  world.stop(world.rank(stopped));
+  world.run_for(lease_duration - 300ms);
+  const Operation& write = writer.access(target.id(), region, block);
+  world.run_for(500us);
+  Outage& cut = world.cut({0});
+  world.run_for(210ms);
+  world.heal(cut);
+  ASSERT_EQ(world.outcome(write), expected);
+
+  world.resume(world.rank(stopped));
+  ASSERT_TRUE(world.run_until([&] { return world.rank(1 - stopped).reports.size() == 2; }, 200ms));
+  const ByteView memory = target.memory.bytes(region->memory);
+  const std::vector at_return(memory.begin(), memory.end());
+  world.run_for(3s);
+  EXPECT_TRUE(std::ranges::equal(memory, at_return));
+}
+
+TEST(Tenancy, NoSliceOfAFailedWriteLandsAfterItsTargetsReturn) {
+  strand_a_slice(0, Cause::peer_stopped);
+}
+
+TEST(Tenancy, NorAfterItsWritersReturn) {
+  strand_a_slice(1, Cause::self_stopped);
+}
+
 }  // namespace
 }  // namespace orrery::sim
