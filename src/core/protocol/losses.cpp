@@ -225,8 +225,8 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
                         .incarnation = directory_.find(peer)->incarnation});
     changed = true;
   }
-  if (!changed) return;
-  set_messages_aside(endpoint, cause);
+  if (changed) set_messages_aside(endpoint, cause);
+  // Even if the loss is no news: a peer that was forsaken may have gone on sending since.
   // A survivor's first messages from its new agent were sent to its new incarnation, and stand.
   if (cause != Cause::agent_lost) {
     for (const wire::PeerId peer : peers) {
@@ -235,7 +235,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
                      [](const Envelope& envelope) { return envelope.at_sender; });
     }
   }
-  inbox_.fail_hopeless_receives(endpoint);
+  if (changed) inbox_.fail_hopeless_receives(endpoint);
 }
 
 void Losses::fence_set_aside(Endpoint& endpoint, const Machine& machine,

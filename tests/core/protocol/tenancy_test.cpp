@@ -198,6 +198,27 @@ TEST(Tenancy, AClaimDoesNotCarryAFailedMessageOverTheFence) {
   EXPECT_EQ(sleeper.agent().engine().statistics().waiting_envelopes, 0);
 }
 
+/// Its receive has no bytes to fetch, so it would never learn that the sender has withdrawn it.
+TEST(Tenancy, AnEmptyMessageThatAForsakenRankSentInVainIsNotDelivered) {
+  Simulated world({.machines = 2});
+  Process& sleeper = world.rank(0);
+  Process& receiver = world.rank(1);
+  world.talk(sleeper, receiver);
+  world.stop(sleeper);
+  world.run_for(overdue);
+  Outage& cut = world.cut({0});
+  world.run_for(300ms);
+  world.resume(sleeper);
+  const Operation& failed = sleeper.send(receiver.id(), {.length = 0, .synchronous = true});
+  world.run_for(1600ms);
+  world.heal(cut);
+  ASSERT_EQ(world.outcome(failed), Cause::self_stopped);
+  world.run_for(1s);
+  catch_up(sleeper);
+  catch_up(receiver);
+  EXPECT_EQ(world.outcome(receiver.receive(sleeper.id(), {.waits = false})), Cause::no_message);
+}
+
 TEST(Tenancy, ASuccessorsFenceSparesTheMessagesOfARankThatHadLeft) {
   Simulated world({.machines = 2, .ranks_per_machine = 2});
   Process& sleeper = world.rank(0);
