@@ -36,6 +36,8 @@ void MessageCheck::completed(Operation& operation) {
   } else if (operation.kind == Kind::receive || operation.kind == Kind::receive_claimed) {
     world_.timeline.require(!has_bytes(operation), "promise 1: {} matched nothing", operation);
     if (operation.kind == Kind::receive) check_not_passed_over(operation);
+  } else if (operation.kind == Kind::send && operation.ended_with(Cause::self_stopped)) {
+    fates_[operation.number].sender_stopped = last_stops_[operation.owner];
   } else if (operation.kind == Kind::send && operation.succeeded()) {
     const auto addressed = fates_[operation.number].addressed;
     world_.timeline.require(!addressed || addressed == operation.report->incarnation,
@@ -46,7 +48,10 @@ void MessageCheck::completed(Operation& operation) {
 
 void MessageCheck::announced(Process& process, const wire::PeerReport& report) {
   const auto known = process.standings[report.peer].known;
-  if (report.change == PeerChange::lost) return;
+  if (report.change == PeerChange::lost) {
+    if (report.cause == Cause::self_stopped) last_stops_[&process] = world_.timeline.step();
+    return;
+  }
   check_return(process, report);
   if (!known) return;
   world_.timeline.require((report.change == PeerChange::resumed) == (known == report.incarnation),
@@ -108,8 +113,11 @@ void MessageCheck::check_match(Operation& receive) {
   const bool fenced = message.lost_its_peer() &&
                       sender.standings.at(message.peer)
                           .returned_after(receiver.incarnation(), message.completed.step);
-  timeline.require(!fenced, "promise 4: {} failed, and was delivered after the two resumed",
-                   message);
+  const bool fenced_at_receiver =
+      fate.sender_stopped &&
+      receiver.standings[report.peer].returned_after(sender.incarnation(), *fate.sender_stopped);
+  timeline.require(!fenced && !fenced_at_receiver,
+                   "promise 4: {} failed, and was delivered after the two resumed", message);
   check_incarnation(receive);
   if (receive.receive_mode == wire::ReceiveMode::take) check_content(receive, message);
 }

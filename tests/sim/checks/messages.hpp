@@ -20,7 +20,8 @@ class MessageCheck final : public Observer {
     std::optional<Incarnation> addressed;
     const Operation* taker = nullptr;  ///< The first receive or claim that matched it.
     const Operation* consumer = nullptr;
-    std::size_t earlier = 0;  ///< How many messages went the same way before it.
+    std::optional<Step> sender_stopped;  ///< If that is why its send failed.
+    std::size_t earlier = 0;             ///< How many messages went the same way before it.
   };
   using Way = std::pair<std::size_t, wire::PeerId>;  ///< A sender, and its name for the receiver.
 
@@ -41,6 +42,7 @@ class MessageCheck final : public Observer {
 
   World& world_;
   std::unordered_map<std::uint64_t, Fate> fates_;
+  std::unordered_map<const Process*, Step> last_stops_;
   std::map<Way, std::vector<const Operation*>> ways_;
   std::unordered_map<const Process*, std::vector<const Operation*>> matches_;  ///< As they ended.
 };

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "sim/world/outages.hpp"
@@ -26,6 +27,8 @@ struct Region {
   Key key;             ///< 0 until it is exposed.
   Step closing = 0;    ///< When its withdrawal was asked for.
   Step withdrawn = 0;  ///< When that returned.
+  /// How each write's content lies against it. Two alike would store the same bytes in one place.
+  std::set<std::uintptr_t> alignments;
 };
 
 struct Operation {

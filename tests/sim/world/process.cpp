@@ -293,7 +293,14 @@ Operation& Process::record(Operation operation) {
 
 wire::Extent Process::lend_source(Operation& operation, std::uint64_t length,
                                   std::uint64_t address) {
-  operation.content = stretch_of_tape(world_.random(), length);
+  const auto has_a_twin = [&] {
+    const auto start = reinterpret_cast<std::uintptr_t>(operation.content.data());
+    return operation.region &&
+           !operation.region->alignments.insert(start - operation.offset).second;
+  };
+  do {
+    operation.content = stretch_of_tape(world_.random(), length);
+  } while (has_a_twin());
   return operation.buffer = memory.add(
              {.length = length, .source = operation.content, .unmapped = operation.unmapped},
              address);
