@@ -101,8 +101,10 @@ Duration ResourceCheck::wire_time(const Operation& transfer, Instant start, cons
   for (const auto& [other, other_way] : ways_) {
     if (other->number == own_number) continue;
     if (other->done() && other->completed.time < start) {
-      // A successor is a new acquaintance.
-      acquainted |= other->succeeded() && other_way == way && other->posted.time >= younger_start;
+      // A successor is a new acquaintance. Which of the two spoke first makes no difference.
+      acquainted |= other->succeeded() &&
+                    (other_way == way || other_way == Way{way.to, way.from}) &&
+                    other->posted.time >= younger_start;
     } else if (other_way.from == way.from || other_way.to == way.to) {
       const std::uint64_t share = std::min(other->buffer.length, length);
       if (other_way.from == way.from) outward += share;
