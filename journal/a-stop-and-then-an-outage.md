@@ -48,7 +48,34 @@ And a machine that came back had its overdue rank reported as returned, half a s
 
 Of eleven changes made to the code on purpose, the named tests catch ten. They miss a warning at 1.5 s, which is late only where news takes several hops.
 
+## What a second reader found
+
+The search above seldom had a message under way at the right moment. `simulate --stops` gives the stopped rank work at every turn, and `make faults PLAN=forsaken` does the same
+to real agents. Five bugs came out, each now with a named test.
+
+| | How it was found |
+|---|---|
+| A **claim** carried a failed message over the fence, which looked only at the queues. | Reading. One such delivery in 20,000 biased seeds. |
+| The fence dropped a **leaver's messages**, since it compared their places in an earlier agent's stream with the successor's. | Reading, and the tighter check of leaves |
+| A failed write's **slice landed after the return**, from a lane that was backing off. It could be the target or the writer that had been stopped. The connection is now replaced, but only if such a slice is still out. | Reading, and 3 in 20,000 biased seeds |
+| What a forsaken rank **offered in vain** stayed receivable. A probe saw it, and an empty message, which has no bytes to be refused, was delivered. | The first run on real agents |
+| A roster that was older than a resolved address reported the rank's dead **predecessor as its successor**. The rank is still reported lost for that moment, and then as resumed. | The check of restarts, 1 in 32,000 |
+
+The reader had seen the fourth and argued it away: the receive would fail when it asked for the bytes. The simulation passed it because its fence left out sends that failed
+for their *own* rank's stop. With those counted, 386 of 2,500 biased seeds failed.
+
+One allowance and one test had become looser. A listener's own pause had come to restart a rank's 5 s, and a test of the round trip had been given an extra sample
+to pass. Both are as strict as before again. The simulated rejoin now misses a witness on a lossy network, as a real one's 200 ms would.
+
+**"A write took effect after it ended"**, once seen for a rank's write to itself and never traced, is very likely the check's mistake. It tells writes apart by their bytes, which are cut from one
+tape at a million places, so two writes to a region could lie alike. A search of 76,000 seeds full of such writes, around stops, pauses, leaves and deaths, gave that report three times, each with such a twin.
+No write to itself stored a byte after it had ended: it can't end before its slices have. Twins are now drawn again.
+
 ## What is left
 
 - Only the first 256 endpoints of a machine can be forsaken, as the set has to fit a datagram.
 - An outage that *ends* still starts the clock again for a rank that failed behind it. A machine that comes back is believed, and its agent may have been paused, clock and all.
+  With only 2 s allowed after a cut, 1 of 12,000 seeds failed, in which a pause followed the cut at once.
+- A leave returns before its word is acknowledged, so an agent that dies just then makes it look like a death.
+- The `forsaken` plan can fail on `slowest_error_s` with no violation, so it is not part of the full one. Its second run gave 6.38 s: the client was in a withdrawal for 3.1 s,
+  waiting for a visitor that was cut off, and could not see when the error came. It needs a client that withdraws on another thread.

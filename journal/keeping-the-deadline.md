@@ -113,7 +113,7 @@ Thirteen of a million simulated runs broke the bound, all on the longest link, a
 
 - **A clock that stands still** while a slice or a challenge is out measures a round trip of nothing. A window only believed a rise once it had shrunk to its floor, and this one
   settled just above, for good. A route that gets longer would do the same. It now believes a great rise after a rest. And the lease's estimate, which rose by a quarter
-  at a time and so took half a minute, lets the next challenge undo a drop. The price is that a link's second sample is believed as readily as its first.
+  at a time and so took half a minute, lets the next challenge undo a drop. The price is that a link's second sample is believed as readily as its first, unless it is over 250 ms.
 - **A large write** dialled its lanes only when it was fetched, a round trip later than a message does.
 - **A source that had once been silent** was asked for one slice alone, even seconds after the cut. That slice then waited for a lane to be dialled.
 - **The check** allowed a restarted machine one round trip, where the contract gives a first contact three.
