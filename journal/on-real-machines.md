@@ -27,6 +27,54 @@ Those are few events, so the arithmetic decided: a loss, and then the loss of it
 round trip jumps. A run on 32 machines had 359 timeouts instead of 63, and a congested network gets more packets just when it least needs them.
 Probes of our own would work on older kernels too, and were not built.
 
+## Five ranks to a machine
+
+With two ranks, one block is most of a machine's traffic, and no library could meet the target. More ranks at the same load make the largest block smaller, so the model was asked first:
+
+| Ideal p99 at 4, 16 and 32 machines | Waiting for each receive | 8 MB of each block fetched ahead | The same, scaled like the blocks |
+|---|---|---|---|
+| 2 ranks, `--scale 0.1` | 1.32, 1.31, 1.31 | 1.20, 1.17, 1.21 | 1.31, 1.29, 1.30 |
+| **5 ranks, 0.06,** the most that leaves the tunnel a core | 1.18, 1.17, 1.20 | 1.06, 1.06, 1.09 | 1.17, 1.16, 1.19 |
+| 8 ranks, 0.05 | 1.14, 1.16, 1.16 | 1.01, 1.05, 1.06 | 1.13, 1.15, 1.16 |
+
+Then each slow step was traced to the block that ended it. Ranks logged their phases, and an observer noted stolen time and every socket's queue, every 20 ms. Runs without the observer were no better.
+
+| Steps over 1.10, at all three sizes | The ideal is late too | A slow pair | Stolen time | A pause | The link was short of work |
+|---|---:|---:|---:|---:|---:|
+| 732ab8b | 5 | 45 | 7 | 1 | 2 |
+| The same, with half the bytes | 0 | 8 | 9 | 4 | 0 |
+| The same, `--late-blocks-with-slack` | 0 | 2 | 19 | 0 | 5 |
+| d3f2622, which fetches ahead, on busier hosts | 4 | 5 | 73 | 2 | 4 |
+
+The rules are rough: a step counts as stolen if a core that it could have been waiting for lost as much time as the step was over. A pair is slow if 300 KB or more were in the sender's kernel in three samples of four.
+
+Late blocks took twice the model's time, and the first guess was that our windows were too small, or that the polling agent starved the tunnel. Neither: over 1 MB was waiting in the kernel throughout, and
+plain TCP was as slow on idle machines. The 1.6 Gbit/s had come from too few pairs. Of 26, nine got less than 1 Gbit/s. That, and the model's last column, also suggested that fetching ahead
+would not be worth building. Yet on 4 machines the build that has it was under 1.10 in both runs, and the one before had 1.18 to 1.29 in four. Two other things were our own fault.
+
+### A slice waited for a dial
+
+One step took 1.2 s, with nothing in any socket. A slice had been given to a lane that was still being dialled. Lanes are added when the others are busy, which is when a packet is
+most likely to be dropped, and TCP repeats a dial only after a second, whatever the timer's floor. Now slices go only to open lanes, or wait for the first that opens (d3f2622). With 1% loss on 4 machines, in
+alternating runs of nine steps, 7 of 16 had a step of a second before, and none of 16 after. Dialling twice would cover a first connection too, and was not built.
+
+### Windows on a busy host
+
+About 16 of the 24 slow steps with slack on 32 machines are counted as stolen, or short of work, but look alike. A host was taking a third or more of a machine's spare cores, so every round trip there took 8 ms, however little
+was under way. The windows took that for a queue, and shrank to their floor. A block that could have gone in the first 150 ms crawled at 25 MB/s to the end of the step.
+
+A real-time thread on the agent's cores did not reproduce it. Up to 14 ms of random delay on all that one of 4 machines sends did. Runs of 40 steps, with slack:
+
+| | p50 | Worst step |
+|---|---|---|
+| 732ab8b | 1.65, 1.79, 1.35 | 2.99, 3.30, 3.09 |
+| Floors of 1 MB, as a proof. They would put 8 ms in front of every read at 1 Gbit/s. | 1.06, 1.06, 1.07 | 1.58, 2.02, 1.47 |
+| d3f2622, which believes a longer round trip after a rest | 1.07, 1.06 | 2.65, 2.43 |
+| The same, on other machines | 1.08, 1.08, 1.09 | 2.02, 1.81, 1.84 |
+| **62222e6,** in turn with those: no window shrinks below what it has been seen to carry | 1.07, 1.07, 1.06 | 1.82, 1.61, 1.87 |
+
+The last change cut the steps over 1.10 from 46 of 120 to 31. It has not met a busy host at 16 or 32 machines.
+
 ## Leases
 
 499 leases cost 3.2% of a core: a challenge and an echo each way, twice a second, for each pair.
