@@ -40,3 +40,37 @@ and a round trip that are assumed. At 256 KB within a machine eager still wins, 
 the slices before it; counted once, 16 MB under `infiniband-100` went from 1.17 to 1.03. And a first slice is 2 MB, not 1, so 4 MB under `ethernet-25` was
 pulled at 1.19. The limit is now 8 MB. It can't go higher, since that is the smallest block, and blocks are meant to be pulled: it is what
 spares a real card's host the copies.
+
+## A block's first use
+
+With `--fresh-buffers`, pull still lost to pipeline: 1.24 at 256 MB even where registering is free, and 1.25 to 1.33 at 8 MB under `infiniband-100`.
+All figures below are from 12 cores of a shared Xeon VM.
+
+**At 256 MB it was not the new pages.** The suspects were page faults, the couriers' calls and the pin cache. But a list of every sample showed reused buffers
+just as slow: 30 to 60 ms against pipeline's steady 20, and sometimes improving as a run went on, so that the median depended on how long it ran. More than half of the cores' time was
+idle, and the sockets' counters said why: two lanes of eight had carried 57% of the bytes. A slice went to the first lane with no backlog. Lending takes no copy, so
+that lane had none again at once, while one thread at the other end still had all of it to copy. Pipeline was spread only because it is slow to send.
+Idle lanes now take turns (35b8ec9), and the same pull takes 15 to 25 ms.
+
+| `orrery bench block`, GB/s: median (range) of alternating runs | Before | After |
+|---|---|---|
+| Six cores a machine | 6.0 (5.3 to 6.8) | 10.1 (9.2 to 10.6) |
+| The same, `--allocator` | 8.4 (6.4 to 10.4) | 11.5 (11.4 to 11.7) |
+| Three cores a machine | 5.2 (4.9 to 5.5) | 6.0 (5.8 to 6.1) |
+
+**At 8 MB it was the last byte, not the first.** The guess was the two registrations in a row. Overlapping them could save 142 us of a gap of 300 to 450. But the card
+registers 8 MB in 570 us, and only then could the last of four slices start, for one thread to copy 2 MB while the others had nothing to do.
+
+| 8 MB, fresh, `infiniband-100`, us | Pull | Pipeline | Automatic over the best |
+|---|---|---|---|
+| Slices of 2 MB | 1,546 | 1,203 | 1.30 |
+| 1 MB | 1,280 | 983 | 1.30 |
+| **512 KB** | 1,055 | 1,165 | 1.00 |
+
+Slices that small for everything would cost a large block more frames and registrations, and it has enough of them anyway. So a transfer that is alone on its route is cut into sixteen,
+none under 512 KB, and several share that number (5a7fe36). Over loopback it also took 4 MB from about 850 us to 620. The emulation's charges are unchanged.
+Copying the first slices while the rest are registered was not built: it would give up pulling part of each block, and is no longer needed.
+
+`pinning` under `infiniband-100`, with its 40 ranks crowded onto those 12 cores, still pulled at least 99.5% of its bytes. Its rate may have lost a little: the medians of three
+sets of alternating runs were 5.4, 5.0 and 5.2 GB/s against 5.9, 5.8 and 5.6 before, with ranges that overlap or touch. Without the lanes' turns, the last set gave 5.5.
+In that set, the quietest, `throughput_vs_unlimited` was 0.95, 0.98 and 1.09. With more load on the host it went as low as 0.70, and 0.76 before the change.

@@ -38,3 +38,17 @@ request, which is cold too. Single runs differ by a third. MPICH, in one run, to
 - **The benchmark timed its own sender.** Where receives wait, the sender took its handles and payloads from tables of 100,000, and
   needed 54 us for 100 posts instead of 12, though it has nothing waiting. It now uses its first hundred slots (371b6f9), for every
   library. The table has both versions. The receiver's handles and buffers are as cold as before.
+
+## What the views weigh
+
+Receiving by wildcards at the envelope cap grew the agent by 200 to 209 MB, where 195 are allowed. The two views that this builds account for 30 MB of the 67 that it added.
+Much of the rest was vectors that double, and leave their earlier selves in the heap. Weighed alone, a queue took up to 113 B an envelope with one view, and 180 B with three.
+
+- **Chosen** (f69d803). Links, stamps and tables grow a chunk at a time, and a table is rehashed in place, by a quarter. Vacant envelopes are chained through themselves. A view by tag
+  also serves receives that name a source, until one has to pass more than eight others, so distinct tags are indexed once. That gives at most 77 and 93 B, and 177 to 180 MB in the incast.
+- **A budget for views,** past which receives walk the queue or evict a view, would be a hard bound. But shapes that alternate would then cost a million steps each, on the
+  thread that serves the whole machine. Argued, not built.
+- **The wrong guess** was that a table could stay up to three quarters full. Growing in small steps keeps it near that limit, and a deep match among receives went from 0.44 to 0.50 us.
+  Half full, it was 0.45. So the receives' table is at most half full, and a view's two thirds.
+
+Medians of 61 alternating runs on a shared host, before and after: 0.75 and 0.75 us among 100,000 messages, and 0.61 and 0.62 us among as many receives.

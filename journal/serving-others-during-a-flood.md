@@ -37,6 +37,7 @@ The middle row was a wrong guess: one sweep of the connections can itself take s
 A waiting envelope took 62 B, but receiving by wildcards at the cap builds three views of the queue, and the agent then grew by 205 MB where
 24 MB and 96 B for each allow 195. Fixing glibc's threshold for `mmap`, on the guess that doubling indexes left holes in the heap, saved 5% in
 a run of a quarter the size, and was dropped. Packing the envelope from 48 B into 40 (f9bcea8) made it 57 B, and the peak 194.6 MB.
+The guess was right in the end: see [what the views weigh](matching-in-deep-queues.md#what-the-views-weigh).
 
 **Not solved.** The first receive of a new shape builds its view in one go, and the agent does nothing else meanwhile. With a million envelopes,
 the bystander's worst round trip in that stretch was 43 ms, on a host whose own noise reached 36 ms.
