@@ -49,6 +49,11 @@ void raise_open_file_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void make_room_for_descriptors(const Descriptor& any, std::uint64_t count) {
+  const auto last = static_cast<int>(std::min(count, open_file_limit()) - 1);
+  const Descriptor copy(::fcntl(any.get(), F_DUPFD_CLOEXEC, last));
+}
+
 std::uint64_t open_file_limit() {
   rlimit limit{};
   return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;

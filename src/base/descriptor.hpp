@@ -64,6 +64,9 @@ Outcome<PipeEnds> create_pipe(int flags = 0);
 /// To the hard limit, as an agent or a launcher may need thousands.
 void raise_open_file_limit();
 std::uint64_t open_file_limit();
+/// Grows the kernel's table of descriptors now. Once the process has threads, each doubling of it
+/// would stop the one that opens a socket for tens of milliseconds.
+void make_room_for_descriptors(const Descriptor& any, std::uint64_t count);
 
 /// Zeroed memory of a fixed size, with no name in any file system. Pages are taken as touched.
 Outcome<Descriptor> create_shared_memory(const char* label, std::uint64_t length);

@@ -4,6 +4,8 @@
 #include <poll.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "bootstrap/listen_address.hpp"
 #include "transport/local/local_socket.hpp"
 #include "transport/tcp/datagrams.hpp"
@@ -25,6 +27,25 @@ TEST(OwnedAgent, BeginsItsLeasesAtTheStartSignalAndExitsWithItsOwner) {
   ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
   EXPECT_TRUE(challenged_within(1min));
 
+  agent.owner = {};
+  EXPECT_EQ(::waitpid(agent.process, nullptr, 0), agent.process);
+}
+
+TEST(OwnedAgent, HasRoomForThousandsOfDescriptorsBeforeItNeedsThem) {
+  const AgentPost post = AgentPost::open(loopback_address()).value();
+  const AgentPost peer = AgentPost::open(loopback_address()).value();
+  OwnedAgent agent =
+      start_owned_agent(
+          {.post = post, .table = {.machines = {post.new_card({0}), peer.new_card({1})}}})
+          .value();
+  ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
+  ASSERT_TRUE(transport::await(peer.network.datagrams, POLLIN, Clock::now() + 1min));
+
+  std::ifstream status(fmt::format("/proc/{}/status", agent.process));
+  std::uint64_t room = 0;
+  for (std::string word; status >> word && word != "FDSize:";) continue;
+  status >> room;
+  EXPECT_GE(room, std::min<std::uint64_t>(open_file_limit(), 16384));
   agent.owner = {};
   EXPECT_EQ(::waitpid(agent.process, nullptr, 0), agent.process);
 }
