@@ -76,6 +76,6 @@ No write to itself stored a byte after it had ended: it can't end before its sli
 - Only the first 256 endpoints of a machine can be forsaken, as the set has to fit a datagram.
 - An outage that *ends* still starts the clock again for a rank that failed behind it. A machine that comes back is believed, and its agent may have been paused, clock and all.
   With only 2 s allowed after a cut, 1 of 12,000 seeds failed, in which a pause followed the cut at once.
-- A leave returns before its word is acknowledged, so an agent that dies just then makes it look like a death.
+- A leave returned before its word was acknowledged, so an agent that died just then made it look like a death. It has since been made to wait.
 - The `forsaken` plan can fail on `slowest_error_s` with no violation, so it is not part of the full one. Its second run gave 6.38 s: the client was in a withdrawal for 3.1 s,
   waiting for a visitor that was cut off, and could not see when the error came. It needs a client that withdraws on another thread.

@@ -89,6 +89,16 @@ void Links::flush(bool bare_acknowledgements) {
   });
 }
 
+bool Links::all_have_heard() {
+  for (; all_have_heard_before_ < directory_.met().size(); ++all_have_heard_before_) {
+    const Machine& machine = *directory_.met()[all_have_heard_before_];
+    if (machine.link.wanted() && machine.link.stream.acknowledged() < machine.link.told_up_to &&
+        machine.has_live_members())
+      return false;
+  }
+  return true;
+}
+
 void Links::write_acknowledgement(Link& link) {
   if (std::exchange(link.acknowledgement, Urgency::none) == Urgency::none) return;
   link.reported = link.received;

@@ -70,10 +70,12 @@ class Links {
       if (!machine->link.wanted()) continue;
       list_or_defer(*machine);
       machine->link.stream.append(frame);
+      machine->link.told_up_to = machine->link.stream.end();
     }
+    all_have_heard_before_ = 0;
   }
-  /// Whether any of that is still waiting for its turn.
-  [[nodiscard]] bool has_deferred() const { return !deferred_.empty(); }
+  /// Whether each has acknowledged that, or is lost, or has nobody left to care.
+  bool all_have_heard();
   void owe_acknowledgement(Machine& machine, Urgency urgency) {
     machine.link.acknowledgement = std::max(machine.link.acknowledgement, urgency);
     if (urgency == Urgency::awaited) list(machine);
@@ -112,6 +114,7 @@ class Links {
   std::vector<Machine*> listed_;
   std::deque<Machine*> deferred_;  ///< One whose link has sent something since is passed over.
   std::size_t ticks_to_wait_ = 0;
+  std::size_t all_have_heard_before_ = 0;  ///< Among the machines met.
 };
 
 }  // namespace orrery::core

@@ -69,7 +69,8 @@ struct Link {
   std::uint64_t received = 0;
   std::uint64_t reported = 0;  ///< How much of that has been acknowledged.
   Stream stream;
-  wire::SlotSet forsaken;  ///< As in a Hello, until a frame shows that it has been heard.
+  std::uint64_t told_up_to = 0;  ///< The end of the last frame that was for all machines.
+  wire::SlotSet forsaken;        ///< As in a Hello, until a frame shows that it has been heard.
 
   Stall stall;
   std::uint64_t acknowledged_at_tick = 0;

@@ -161,9 +161,9 @@ void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
 
 bool Tenancy::dismiss(Endpoint& endpoint) {
   if (endpoint.unfinished > (endpoint.leave_request ? 1 : 0)) return false;
-  // Once the call has returned, the machine may be switched off. Those who had not been told would
+  // Once the call has returned, the machine may be switched off. Those who had not heard would
   // then take the rank for lost, and never hand over what it sent.
-  if (endpoint.leave_request && endpoint.alive && links_.has_deferred()) return false;
+  if (endpoint.leave_request && endpoint.alive && !links_.all_have_heard()) return false;
   if (endpoint.leave_request) endpoints_.complete(endpoint, {.request = *endpoint.leave_request});
   if (endpoint.session) {
     holders_.pins.forget(*endpoint.session);

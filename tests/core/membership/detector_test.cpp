@@ -67,6 +67,18 @@ TEST(Detector, ARankThatHasLeftIsNotMournedWhenItsMachineGoesDownAfterwards) {
   }
 }
 
+TEST(Detector, NorIsOneThatLeftDuringAHarmlessCut) {
+  Simulated world({.machines = 2});
+  Process& leaver = world.rank(0);
+  ASSERT_EQ(world.outcome(leaver.send(world.rank(1).id(), {})), Cause::none);
+  Outage& cut = world.cut({0});
+  world.timeline.after(2s, [&] { world.heal(cut); });
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  world.crash(0, false);
+  world.run_for(6s);
+  EXPECT_EQ(world.outcome(world.rank(1).receive(leaver.id(), {})), Cause::none);
+}
+
 TEST(Detector, AMachineThatDiesWithAllOfItsNeighboursIsMissedInTime) {
   for (const Duration later : {0s, 10s}) {
     Simulated world({.machines = 64});

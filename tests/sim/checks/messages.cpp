@@ -213,8 +213,8 @@ bool MessageCheck::left_within_earshot(const Process& sender, Agent& listener) {
     const Agent& origin = sender.agent();
     const bool made_a_zombie = outage.kind == Outage::Kind::crash && outage.near[origin.site()] &&
                                outage.start > origin.started_at();
-    return outage.touches(origin.site(), listener.site()) &&
-           outage.start < sender.changed_at + 1s &&
+    return outage.touches(origin.site(), listener.site()) && outage.kind != Outage::Kind::reset &&
+           outage.start <= sender.changed_at &&
            (made_a_zombie || outage.end > sender.changed_at - 5s);
   };
   return std::ranges::any_of(listener.engine().directory().met(), has_heard) ||
