@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <string_view>
 #include <thread>
+#include <utility>
 
 namespace orrery::faults {
 namespace {
@@ -43,7 +44,8 @@ Driver::Driver(const Options& the_options, Recorder& the_recorder, Job& the_job)
       job(the_job),
       buffers(options.block_bytes, options.bulk),
       random_(recorder.header().life),
-      last_look_for_events_(now()) {}
+      last_look_for_events_(now()),
+      lookout_([this](const std::stop_token& stop) { keep_lookout(stop); }) {}
 
 Entry& Driver::begin(Entry entry) {
   entry.own = job.incarnation();
@@ -74,7 +76,9 @@ void Driver::drop(Entry& entry) {
   Pending pending = std::move(pending_.extract(found).mapped());
   const Time start = now();
   entry.cancel_asked = true;
-  pending.request = {};
+  being_dropped_ = recorder.name(entry);
+  block_in([&] { pending.request = {}; });
+  being_dropped_ = 0;
   entry.finished = entry.still_unfinished = now();
   seal(entry, State::dropped);
   retire(pending, now() - start > 100 * millisecond);
@@ -90,10 +94,30 @@ void Driver::run_until(Time end, const std::function<bool()>& busy) {
     for (const Time due = now(); !timers_.empty() && timers_.begin()->first <= due;) {
       timers_.extract(timers_.begin()).mapped()();
     }
+    retire_finished();
     const Time next = timers_.empty() ? never : timers_.begin()->first;
     const Time timeout = std::clamp<Time>(next - now(), 0, longest_wait);
     take_finished(options.bulk && wait_for_longest_send(timeout) ? 0 : timeout);
     buffers.end_quarantines(now());
+  }
+}
+
+void Driver::block_in(const std::function<void()>& call) {
+  std::unique_lock lock(lookout_mutex_);
+  blocked_since_ = now();
+  lock.unlock();
+  call();
+  lock.lock();
+  blocked_since_ = never;
+}
+
+void Driver::keep_lookout(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(longest_wait));
+    const std::lock_guard lock(lookout_mutex_);
+    if (now() < blocked_since_ + longest_wait) continue;
+    take_events();
+    take_finished(0);
   }
 }
 
@@ -117,6 +141,7 @@ void Driver::leave() {
   }
   Entry& entry = begin({.kind = Kind::leave});
   recorder.finish(entry, job.leave());
+  retire_finished();
   while (!pending_.empty()) finish(std::move(pending_.extract(pending_.begin()).mapped()));
   buffers.inspect_all();
 }
@@ -179,6 +204,7 @@ void Driver::take_finished(Time timeout) {
   const Time look = now();
   const std::size_t count = job.take_finished(cookies, Timeout(timeout));
   for (const Name name : std::span(cookies).first(count)) {
+    if (name == being_dropped_) continue;
     auto found = pending_.extract(name);
     if (!found) throw std::runtime_error("take_finished gave a cookie twice, or a dropped one");
     finish(std::move(found.mapped()));
@@ -201,7 +227,15 @@ void Driver::finish(Pending pending) {
       peer.incarnation = entry.incarnation;
     }
   }
-  retire(pending, is_about_a_fault(entry.cause) && entry.finished - entry.posted > longest_wait);
+  finished_.push_back(std::move(pending));
+  if (blocked_since_ == never) retire_finished();
+}
+
+void Driver::retire_finished() {
+  for (Pending& pending : std::exchange(finished_, {})) {
+    const Entry& entry = *pending.entry;
+    retire(pending, is_about_a_fault(entry.cause) && entry.finished - entry.posted > longest_wait);
+  }
 }
 
 void Driver::retire(Pending& pending, bool suspect) {

@@ -2,8 +2,11 @@
 
 #include <functional>
 #include <map>
+#include <mutex>
 #include <random>
+#include <thread>
 #include <unordered_map>
+#include <vector>
 
 #include "faults/client/buffers.hpp"
 #include "faults/client/options.hpp"
@@ -33,6 +36,9 @@ class Driver {
   /// Runs until `end`, and past it for as long as `busy` says so.
   void run_until(
       Time end, const std::function<bool()>& busy = [] { return false; });
+  /// Makes a call that may wait for a peer, and must not use the driver. If it takes long, a
+  /// lookout records the completions and events that come meanwhile, but acts on none.
+  void block_in(const std::function<void()>& call);
   /// Makes no call to Orrery for that long.
   void compute(Time duration, bool spinning);
   /// Leaves the job, and records how that ends each request.
@@ -65,11 +71,13 @@ class Driver {
     Time known_since = 0;
   };
 
+  void keep_lookout(const std::stop_token& stop);
   void take_events();
   void answer(const PeerEvent& event, const Entry& told);
   bool wait_for_longest_send(Time timeout);
   void take_finished(Time timeout);
   void finish(Pending pending);
+  void retire_finished();
   void retire(Pending& pending, bool suspect);
 
   std::mt19937_64 random_;
@@ -79,6 +87,14 @@ class Driver {
   Time last_look_for_events_;
   Time last_answer_ = 0;
   bool computed_ = false;
+  /// Recorded, and yet to be acted on.
+  std::vector<Pending> finished_;
+  Name being_dropped_ = 0;
+
+  /// The lookout uses the driver only with this lock, and while the main thread is blocked.
+  std::mutex lookout_mutex_;
+  Time blocked_since_ = never;
+  std::jthread lookout_;
 };
 
 }  // namespace orrery::faults

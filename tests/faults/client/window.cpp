@@ -93,10 +93,13 @@ void Window::withdraw() {
   if (exposed_ == nullptr) return;
   const Name name = driver_.recorder.name(*std::exchange(exposed_, nullptr));
   Entry& entry = driver_.begin({.subject = name, .peer = visitor_, .kind = Kind::withdraw});
-  region_.withdraw();
-  read_only_region_.withdraw();
-  entry.value = word(memory_.bytes, counter_at);
-  entry.tag = static_cast<std::uint32_t>(word(memory_.bytes, writes_at(driver_.options)));
+  const std::size_t written_at = writes_at(driver_.options);
+  driver_.block_in([&] {
+    region_.withdraw();
+    read_only_region_.withdraw();
+    entry.value = word(memory_.bytes, counter_at);
+    entry.tag = static_cast<std::uint32_t>(word(memory_.bytes, written_at));
+  });
   driver_.recorder.finish(entry);
   if (!Pattern(name).matches(memory_.bytes.subspan(constants_at, area_bytes(driver_.options)))) {
     entry.findings |= overrun;
