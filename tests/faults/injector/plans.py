@@ -227,6 +227,25 @@ def _to_itself():
     return Plan("to-itself", rounds, machines=2, client_options=["--to-itself", "--pace", 0.005])
 
 
+def _forsaken():
+    """A rank has been stopped for too long when its machine goes out of reach. Some run again
+    before their own agent gives them up, and have to be stopped by it when the cut heals."""
+
+    def stop_then(seconds, rank, kind, length):
+        machine = rank // RANKS_PER_MACHINE
+        return [fault(f.StopRank, seconds, [rank]), fault(kind, length, [machine], delay=2.9)]
+
+    rounds = [
+        stop_then(3.2, 1, f.Cut, 1.8),
+        stop_then(3.2, 2, f.CutOutbound, 1.8),
+        stop_then(4, 4, f.CutOutbound, 1.8),
+        stop_then(3.1, 3, f.CutInbound, 1.8),
+        stop_then(LASTING, 0, f.Cut, LASTING),
+        stop_then(3.2, 5, f.StopAgent, 1.8),
+    ]
+    return Plan("forsaken", rounds, machines=3, client_options=LARGE_BLOCKS)
+
+
 def _idle_links():
     """Every pair of machines has spoken, and most have been silent since for up to 12 s."""
     rounds = [
@@ -285,6 +304,7 @@ def full(random):
         _sparse("sparse", machines=14, ranks_per_machine=1),
         *_zombies(),
         _to_itself(),
+        _forsaken(),
         _idle_links(),
         *_endings(),
         _bulk("bulk-polling", settings={"ORRERY_POLL": "1"}),
@@ -327,22 +347,8 @@ def envelopes(_random):
 
 
 def forsaken(_random):
-    """A rank has been stopped for too long when its machine goes out of reach. Some run again
-    before their own agent gives them up, and have to be stopped by it when the cut heals."""
-
-    def stop_then(seconds, rank, kind, length):
-        machine = rank // RANKS_PER_MACHINE
-        return [fault(f.StopRank, seconds, [rank]), fault(kind, length, [machine], delay=2.9)]
-
-    rounds = [
-        stop_then(3.2, 1, f.Cut, 1.8),
-        stop_then(3.2, 2, f.CutOutbound, 1.8),
-        stop_then(4, 4, f.CutOutbound, 1.8),
-        stop_then(3.1, 3, f.CutInbound, 1.8),
-        stop_then(LASTING, 0, f.Cut, LASTING),
-        stop_then(3.2, 5, f.StopAgent, 1.8),
-    ]
-    return [Plan("forsaken", rounds, machines=3, client_options=LARGE_BLOCKS)]
+    """The jobs of `full` in which a stopped rank's machine goes out of reach."""
+    return [_forsaken()]
 
 
 def compute(_random):
