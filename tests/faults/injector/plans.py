@@ -19,6 +19,7 @@ TIGHT_BUDGETS = {
 OTHER_SETTINGS = {"ORRERY_CROSS_MEMORY": "off", "ORRERY_CHECKSUM": "on"}
 LARGE_BLOCKS = ["--block-bytes", 4 << 20]
 BULK = ["--bulk", "--block-bytes", 16 << 20, "--pace", 0.05]
+SPARSE = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-from", 4e9]
 
 
 @dataclass
@@ -172,8 +173,7 @@ def _sparse(name, machines, ranks_per_machine):
         [fault(f.KillAgent, 0, [6]), fault(f.StopMachine, 2, [12])],
         [fault(f.Cut, LASTING, range(half - 1, half + 3))],
     ]
-    options = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-from", 4e9]
-    return Plan(name, rounds, machines, ranks_per_machine, options)
+    return Plan(name, rounds, machines, ranks_per_machine, SPARSE)
 
 
 def _bulk(name, **conditions):
@@ -246,6 +246,26 @@ def _forsaken():
     return Plan("forsaken", rounds, machines=3, client_options=LARGE_BLOCKS)
 
 
+def _stops_then_deaths():
+    """A stopped rank's machine dies. The stop is logged as lasting, so errors are timed from it.
+    The delays lie on both sides of 1.25 s and 2.2 s, where the way of noticing changes."""
+
+    def rounds(delays, machines, ranks_per_machine):
+        for turn, delay in enumerate(delays):
+            rank = 5 * turn % (machines * ranks_per_machine)
+            machine = rank // ranks_per_machine
+            through = (machine + 1) % machines
+            death = fault(f.LosePower, LASTING, [machine], through=through, delay=delay)
+            yield [fault(f.StopRank, LASTING, [rank]), death]
+
+    dense = rounds((1, 1.2, 1.5, 2.1, 2.4, 2.9, 3.4), MACHINES, RANKS_PER_MACHINE)
+    sparse = rounds((1, 1.3, 2.1, 2.6, 3.4), 14, 1)
+    return [
+        Plan("stop-then-death", list(dense)),
+        Plan("stop-then-death-sparse", list(sparse), 14, 1, SPARSE),
+    ]
+
+
 def _idle_links():
     """Every pair of machines has spoken, and most have been silent since for up to 12 s."""
     rounds = [
@@ -305,6 +325,7 @@ def full(random):
         *_zombies(),
         _to_itself(),
         _forsaken(),
+        *_stops_then_deaths(),
         _idle_links(),
         *_endings(),
         _bulk("bulk-polling", settings={"ORRERY_POLL": "1"}),
@@ -348,7 +369,7 @@ def envelopes(_random):
 
 def forsaken(_random):
     """The jobs of `full` in which a stopped rank's machine goes out of reach."""
-    return [_forsaken()]
+    return [_forsaken(), *_stops_then_deaths()]
 
 
 def compute(_random):
