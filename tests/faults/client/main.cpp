@@ -24,6 +24,8 @@ void describe_options(CLI::App& app, Options& options) {
   app.add_option("--block-bytes", options.block_bytes, "The longest message")
       ->check(CLI::Range(64 << 10, 1 << 30))
       ->capture_default_str();
+  add_seconds(app, "--late-blocks", options.late_blocks,
+              "Each receive of a block is put off by up to this many seconds");
   add_seconds(app, "--strangers-from", options.strangers_from,
               "When to start sending to random ranks, in seconds since 1970 (at once)");
   add_seconds(app, "--strangers-every", options.strangers_every,

@@ -14,6 +14,7 @@ struct Options {
   Time until = 0;
   Time pace = 30 * millisecond;
   std::size_t block_bytes = 1 << 20;
+  Time late_blocks = 0;
   Time strangers_from = 0;
   Time strangers_every = 0;
   bool to_itself = false;

@@ -173,7 +173,8 @@ void Traffic::keep_receiving(Rank from, Lane lane) {
     if (ended.cause == Cause::peer_left || ended.cause == Cause::closed) return;
     // Being late now and then lets messages arrive unexpected.
     const bool late = lane == Lane::mail || driver_.one_in(4);
-    const Time delay = is_trouble(ended) ? retry_pause : late ? pause() : 0;
+    Time delay = is_trouble(ended) ? retry_pause : late ? pause() : 0;
+    if (lane == Lane::block) delay += static_cast<Time>(driver_.up_to(driver_.options.late_blocks));
     driver_.after(delay, [this, from, lane] { keep_receiving(from, lane); });
   });
   if (lane == Lane::silence || !driver_.one_in(50)) return;

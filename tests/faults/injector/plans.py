@@ -19,6 +19,8 @@ TIGHT_BUDGETS = {
 OTHER_SETTINGS = {"ORRERY_CROSS_MEMORY": "off", "ORRERY_CHECKSUM": "on"}
 LARGE_BLOCKS = ["--block-bytes", 4 << 20]
 BULK = ["--bulk", "--block-bytes", 16 << 20, "--pace", 0.05]
+LATE_BLOCKS = [*LARGE_BLOCKS, "--late-blocks", 0.2]
+SLOW_LINKS = {"ORRERY_NETWORK": "ethernet-1"}
 SPARSE = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-from", 4e9]
 
 
@@ -321,6 +323,7 @@ def full(random):
         _under_strain("tight-budgets", settings=TIGHT_BUDGETS),
         _under_strain("other-settings", f.StopAgent, settings=OTHER_SETTINGS),
         _under_strain("polling", client_options=LARGE_BLOCKS, settings={"ORRERY_POLL": "1"}),
+        _under_strain("fetching-ahead", client_options=LATE_BLOCKS, settings=SLOW_LINKS),
         _sparse("sparse", machines=14, ranks_per_machine=1),
         *_zombies(),
         _to_itself(),
