@@ -30,6 +30,19 @@ TEST_F(Failure, ARestartDoesNotLiftTheDeadline) {
   EXPECT_EQ(failures(), "deadline");
 }
 
+TEST_F(Failure, ADeathDoesNotRestartTheClockOfAStop) {
+  Entry& waiting = call(1, Kind::receive, 0, 9, 14.9, Cause::peer_stopped);
+  fault("10 17 stop-rank 0");
+  fault("13 20 kill-machine 0");
+  end_without_leaving(0, 10);
+  tell(1, PeerChange::lost, 0, 14.9);
+  tell(1, PeerChange::restarted, start(0, 20), 21);
+  EXPECT_EQ(failures(), "");
+  EXPECT_NEAR(to_seconds(verdict().slowest_error()), 4.9, 1e-6);
+  end_at(waiting, 15.1);
+  EXPECT_EQ(failures(), "deadline");
+}
+
 TEST_F(Failure, APausedRankOwesNothingUntilItWakes) {
   call(0, Kind::receive, 1, 9, 20.5, Cause::self_stopped);
   fault("10 20 stop-rank 0");
