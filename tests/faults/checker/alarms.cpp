@@ -83,6 +83,35 @@ void check_errors(const History& history, const Life& life, Verdict& verdict) {
   }
 }
 
+/// A leave returns once the machines that it is linked with know of it, so no later fault makes
+/// it a death there. A message shortly before shows that there was a link.
+void check_loss_of_a_leaver(const History& history, Located loss, Verdict& verdict) {
+  const Life& life = *loss.life;
+  const Entry& event = *loss.entry;
+  if (event.cause == Cause::peer_left ||
+      history.between(life, life.header.rank).excuses(event.still_unfinished, event.finished)) {
+    return;
+  }
+  for (const Life& leaver : history.lives_of(event.peer.value)) {
+    const Entry* leave = leaver.leave;
+    if (leave == nullptr || !leave->succeeded() || leave->own != event.incarnation) continue;
+    if (event.finished + history.tolerances.skew < leave->posted) continue;
+    const Time since = leave->posted - error_deadline;
+    const bool disturbed =
+        std::ranges::any_of(history.between(life, event.peer).faults, [&](const Fault* fault) {
+          return fault->is_severe() && fault->end >= since &&
+                 fault->start <= leave->finished + history.tolerances.skew;
+        });
+    const bool linked = std::ranges::any_of(life.entries, [&](const Entry& entry) {
+      return is_delivery(entry) && entry.incarnation == leave->own && entry.finished > since;
+    });
+    if (linked && !disturbed) {
+      verdict.violation("left", "a peer was lost whose leave had returned",
+                        {{&leaver, leave}, loss});
+    }
+  }
+}
+
 void check_notice(const History& history, const Life& life, const Notice& notice,
                   Verdict& verdict) {
   const Entry& event = *notice.event;
@@ -100,6 +129,7 @@ void check_notice(const History& history, const Life& life, const Notice& notice
   if (!weather.excuses(event.still_unfinished - skew, event.finished + skew)) {
     verdict.violation("false-alarm", "a peer was lost, with no fault that allows it", {located});
   }
+  check_loss_of_a_leaver(history, located, verdict);
   const Time waited =
       notice.peer_return ? notice.peer_return->still_unfinished : life.header.last_look;
   const Time due =

@@ -43,6 +43,20 @@ TEST_F(Failure, ADeathDoesNotRestartTheClockOfAStop) {
   EXPECT_EQ(failures(), "deadline");
 }
 
+TEST_F(Failure, ALeaveThatHasReturnedIsNoDeath) {
+  cut();
+  receive(1, send(0, 1, 94), 94);
+  Entry& leave = add(0, {.kind = Kind::leave}, 95, 96.1);
+  end_without_leaving(0, 95);
+  fault("96 96 kill-agent 0");
+  tell(1, PeerChange::lost, 0, 97);
+  tell(2, PeerChange::lost, 0, 97);
+  EXPECT_EQ(failures(), "");
+  end_at(leave, 95.1);
+  EXPECT_EQ(failures(), "left");
+  EXPECT_EQ(verdict().total(), 1);
+}
+
 TEST_F(Failure, APausedRankOwesNothingUntilItWakes) {
   call(0, Kind::receive, 1, 9, 20.5, Cause::self_stopped);
   fault("10 20 stop-rank 0");

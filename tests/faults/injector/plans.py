@@ -296,6 +296,9 @@ def _endings():
         [fault(f.Reset, 1, [0], delay=1.7), fault(f.HeavyLoss, 4, [1])],
         [fault(f.KillRank, 0, [3], delay=2.5)],
         [fault(f.KillAgent, 0, [1], delay=1.5)],
+        [fault(f.KillAgent, 0, [1], delay=2.3)],
+        [fault(f.CutOutbound, 0.7, [1], delay=1.8), fault(f.KillAgent, 0, [1], delay=2.3)],
+        [fault(f.Cut, 0.7, [1], delay=1.8), fault(f.KillAgent, 0, [1], delay=2.3)],
     ]
     return [
         Plan(f"ending-{n}", [faults], machines=3, ends_with_first_round=True)
