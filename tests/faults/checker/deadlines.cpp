@@ -109,7 +109,7 @@ void check_wildcard(const History& history, Located wildcard, Verdict& verdict) 
     if (fault.cuts()) check_wildcard_at_a_cut(history, wildcard, fault, verdict);
     if (!fault.isolates() || fault.aims_at(history.place(life->rank()))) continue;
     for_each_target(history, fault, [&, life = life, entry = entry](Rank member) {
-      if (is_overdue(history, wildcard, member, fault) &&
+      if (is_overdue(history, wildcard, member, fault) && !history.has_left(member, fault.start) &&
           !had_acknowledged(*life, member, fault, entry->posted)) {
         verdict.violation(
             "wildcard",

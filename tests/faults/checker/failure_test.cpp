@@ -57,6 +57,28 @@ TEST_F(Failure, ALeaveThatHasReturnedIsNoDeath) {
   EXPECT_EQ(verdict().total(), 1);
 }
 
+TEST_F(Failure, OnlyAMemberThatHadLeftOwesNoWildcardAnError) {
+  wildcard(1, 0, 1, 1).state = State::unfinished;
+  Entry& leave = add(0, {.kind = Kind::leave}, 9, 9.1);
+  end_without_leaving(0, 9);
+  fault("10 10 kill-agent 0");
+  EXPECT_EQ(failures(), "");
+  leave.posted = from_seconds(10.1);
+  end_at(leave, 10.2);
+  EXPECT_EQ(failures(), "wildcard");
+}
+
+TEST_F(Failure, ALeaversMessageIsOwedToTheIncarnationThatItReached) {
+  send(0, 1, 5);
+  add(0, {.kind = Kind::leave}, 9, 9.1);
+  end_without_leaving(0, 9);
+  fault("10 10 kill-agent 1");
+  Entry& late = call(1, Kind::receive, 0, 11, 11.1, Cause::peer_left);
+  EXPECT_EQ(failures(), "undelivered");
+  late.own = Incarnation{999};
+  EXPECT_EQ(failures(), "");
+}
+
 TEST_F(Failure, APausedRankOwesNothingUntilItWakes) {
   call(0, Kind::receive, 1, 9, 20.5, Cause::self_stopped);
   fault("10 20 stop-rank 0");

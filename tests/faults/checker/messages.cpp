@@ -400,6 +400,8 @@ void Messages::check_tail(const Life& sender, const Stretch& stretch) {
         }
         if (next == stretch.skipped.end() || !is_in_touch(**next)) continue;
         const Entry& send = **next;
+        // It must not reach another incarnation, and no event about a sender that has left says so.
+        if (send.succeeded() && differ(send.incarnation, idle->own)) continue;
         const bool held = was_held(sender, send);
         const Time ready = std::max(send.posted, idle->posted) + skew_;
         const Time pending =
