@@ -84,6 +84,7 @@ enum Finding : std::uint8_t {
   stale_read = 8,     ///< Older than a store which the owner had told the reader of.
   unsteady = 16,      ///< Not what the only writer last wrote or read there.
   vague_error = 32,   ///< The error of a budget didn't name its setting.
+  blanked = 64,       ///< A window holds a word of zeros, which no write carries.
 };
 
 struct Entry {

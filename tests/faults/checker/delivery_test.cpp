@@ -13,6 +13,8 @@ TEST_F(Delivery, WhatTheClientFoundInMemoryCounts) {
   EXPECT_EQ(failures(), "");
   got.findings = wrong_bytes | overrun | touched_later | stale_read | unsteady;
   EXPECT_EQ(failures(), "bytes overrun stale-read touched-later unsteady");
+  got.findings = blanked;
+  EXPECT_EQ(failures(), "visible");
   got.findings = vague_error;
   EXPECT_EQ(failures(), "cause");
 }

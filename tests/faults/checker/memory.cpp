@@ -11,13 +11,14 @@ struct Meaning {
   const char* check;
   const char* what;
 };
-constexpr std::array<Meaning, 6> meanings{{
+constexpr std::array<Meaning, 7> meanings{{
     {wrong_bytes, "bytes", "it succeeded with the wrong bytes"},
     {overrun, "overrun", "bytes outside its buffer or its rights changed"},
     {touched_later, "touched-later", "its buffer changed after it had ended"},
     {stale_read, "stale-read", "it read a value older than one it had been told of"},
     {unsteady, "unsteady", "it didn't read what its own last write or read had left"},
     {vague_error, "cause", "the error doesn't name the setting"},
+    {blanked, "visible", "the owner found zeros, which nobody had written"},
 }};
 
 /// What a window can hold, given the outcomes that its only visitor saw.

@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "faults/client/payload.hpp"
@@ -28,6 +29,11 @@ std::atomic_ref<std::uint64_t> word(Bytes bytes, std::size_t offset) {
 
 std::uint64_t digest(Bytes bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+bool has_a_blank_word(Bytes bytes) {
+  const std::span words(reinterpret_cast<const std::uint64_t*>(bytes.data()), bytes.size() / 8);
+  return std::ranges::find(words, 0) != words.end();
 }
 
 Region expose_or_none(Driver& driver, Entry& entry, Bytes memory, Access access) {
@@ -104,6 +110,7 @@ void Window::withdraw() {
   if (!Pattern(name).matches(memory_.bytes.subspan(constants_at, area_bytes(driver_.options)))) {
     entry.findings |= overrun;
   }
+  if (has_a_blank_word(memory_.bytes.subspan(written_at))) entry.findings |= blanked;
   // A window that didn't wear out may have a paused visitor, whose write is still on its way.
   if (wear_left_ > 0 && driver_.options.pace > 0) {
     driver_.buffers.give_back_suspect(memory_, driver_.now(), entry);

@@ -197,6 +197,13 @@ def _bulk(name, **conditions):
     return Plan(name, rounds, machines=3, client_options=BULK, alone=True, **conditions)
 
 
+def _dying_writers():
+    """Ranks are killed again and again at full load, so that some die in a slice of a write."""
+    kills = [fault(f.KillRank, 0, [turn % 6], delay=turn * 0.45) for turn in range(90)]
+    options = ["--pace", 0, *LARGE_BLOCKS]
+    return Plan("dying-writers", [kills], machines=3, client_options=options, alone=True)
+
+
 def _zombies():
     replace = partial(fault, f.ReplaceMachine)
     one_machine = [
@@ -329,6 +336,7 @@ def full(random):
         _under_strain("fetching-ahead", client_options=LATE_BLOCKS, settings=SLOW_LINKS),
         _sparse("sparse", machines=14, ranks_per_machine=1),
         *_zombies(),
+        _dying_writers(),
         _to_itself(),
         _forsaken(),
         *_stops_then_deaths(),
