@@ -49,6 +49,21 @@ bool had_acknowledged(const Life& life, Rank member, const Fault& fault, Time by
          life.knew_lost(member, fault.start);
 }
 
+/// Whether the leave of `member` had returned before the fault, or word of it reached `life` in
+/// time.
+bool left_cleanly(const History& history, const Life& life, Rank member, const Fault& fault) {
+  const auto had_returned = [&](const Life& leaver) {
+    return leaver.leave != nullptr && leaver.leave->succeeded() &&
+           leaver.leave->finished <= fault.start + history.tolerances.skew;
+  };
+  const auto tells_of_it = [&](const Entry& entry) {
+    return entry.cause == Cause::peer_left && entry.peer == member &&
+           entry.finished <= fault.start + error_deadline;
+  };
+  return std::ranges::any_of(history.lives_of(member.value), had_returned) ||
+         std::ranges::any_of(life.entries, tells_of_it);
+}
+
 template <typename Action>
 void for_each_target(const History& history, const Fault& fault, Action action) {
   const bool of_ranks = fault.what == What::kill_rank || fault.what == What::stop_rank;
@@ -109,7 +124,8 @@ void check_wildcard(const History& history, Located wildcard, Verdict& verdict) 
     if (fault.cuts()) check_wildcard_at_a_cut(history, wildcard, fault, verdict);
     if (!fault.isolates() || fault.aims_at(history.place(life->rank()))) continue;
     for_each_target(history, fault, [&, life = life, entry = entry](Rank member) {
-      if (is_overdue(history, wildcard, member, fault) && !history.has_left(member, fault.start) &&
+      if (is_overdue(history, wildcard, member, fault) &&
+          !left_cleanly(history, *life, member, fault) &&
           !had_acknowledged(*life, member, fault, entry->posted)) {
         verdict.violation(
             "wildcard",

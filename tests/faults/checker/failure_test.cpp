@@ -63,13 +63,15 @@ TEST_F(Failure, OnlyAMemberThatHadLeftOwesNoWildcardAnError) {
   end_without_leaving(0, 9);
   fault("10 10 kill-agent 0");
   EXPECT_EQ(failures(), "");
-  leave.posted = from_seconds(10.1);
   end_at(leave, 10.2);
   EXPECT_EQ(failures(), "wildcard");
+  call(1, Kind::receive, 0, 8, 9.5, Cause::peer_left);
+  EXPECT_EQ(failures(), "");
 }
 
 TEST_F(Failure, ALeaversMessageIsOwedToTheIncarnationThatItReached) {
   send(0, 1, 5);
+  Entry& second_send = send(0, 1, 6);
   add(0, {.kind = Kind::leave}, 9, 9.1);
   end_without_leaving(0, 9);
   fault("10 10 kill-agent 1");
@@ -77,6 +79,8 @@ TEST_F(Failure, ALeaversMessageIsOwedToTheIncarnationThatItReached) {
   EXPECT_EQ(failures(), "undelivered");
   late.own = Incarnation{999};
   EXPECT_EQ(failures(), "");
+  second_send.incarnation = late.own;
+  EXPECT_EQ(failures(), "undelivered");
 }
 
 TEST_F(Failure, APausedRankOwesNothingUntilItWakes) {

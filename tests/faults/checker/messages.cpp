@@ -394,14 +394,16 @@ void Messages::check_tail(const Life& sender, const Stretch& stretch) {
     };
     for (const Rank from : {queue.first, any_source}) {
       for (const Entry* idle : ledger(receiver).idle_receives[{from, queue.second}]) {
-        auto next = stretch.skipped.begin();
+        // What one incarnation acknowledged must not reach another, and if its sender has left, no
+        // event says so.
+        auto next = std::ranges::find_if(stretch.skipped, [&](const Entry* send) {
+          return !send->succeeded() || !differ(send->incarnation, idle->own);
+        });
         for (const Entry* blind : blind_before({&receiver, idle}, stretch, queue)) {
           if (next != stretch.skipped.end() && could_have_taken(*blind, **next, skew_)) ++next;
         }
         if (next == stretch.skipped.end() || !is_in_touch(**next)) continue;
         const Entry& send = **next;
-        // It must not reach another incarnation, and no event about a sender that has left says so.
-        if (send.succeeded() && differ(send.incarnation, idle->own)) continue;
         const bool held = was_held(sender, send);
         const Time ready = std::max(send.posted, idle->posted) + skew_;
         const Time pending =
