@@ -77,5 +77,5 @@ No write to itself stored a byte after it had ended: it can't end before its sli
 - An outage that *ends* still starts the clock again for a rank that failed behind it. A machine that comes back is believed, and its agent may have been paused, clock and all.
   With only 2 s allowed after a cut, 1 of 12,000 seeds failed, in which a pause followed the cut at once.
 - A leave returned before its word was acknowledged, so an agent that died just then made it look like a death. It has since been made to wait.
-- The `forsaken` plan can fail on `slowest_error_s` with no violation, so it is not part of the full one. Its second run gave 6.38 s: the client was in a withdrawal for 3.1 s,
-  waiting for a visitor that was cut off, and could not see when the error came. It needs a client that withdraws on another thread.
+
+The `forsaken` plan once gave 6.38 s with no violation, and was taken out of the full one. [The client was at fault](checking-the-promises-after-a-stop.md), and it is back.
