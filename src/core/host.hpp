@@ -27,6 +27,9 @@ struct SliceJob {
   bool may_lend = false;
   /// For the source's end: if the port is shared by connection, how many this machine is due.
   std::uint32_t lanes_due = 0;
+  /// For the target's end: the memory matters even if the transfer fails, so the padding of a slice
+  /// whose source has gone must never be stored.
+  bool guarded = false;
 };
 
 /// No method may call back into the core.

@@ -106,6 +106,21 @@ TEST_P(Lanes, ABadBufferFailsItsOwnSliceOnly) {
   EXPECT_EQ(std::memcmp(&source[spoiled], &target[spoiled], source.size() - spoiled), 0);
 }
 
+TEST_P(Lanes, AGuardedTargetGetsItsSourcesBytesOrNone) {
+  std::ranges::fill(target, std::byte{0xc5});
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    SliceEnd from = end_in(source, slice);
+    SliceEnd to = end_in(target, slice);
+    to.job.guarded = true;
+    if (slice == 0) from.job.memory.address = 8;
+    start(from, to);
+  }
+  EXPECT_NE(await_slices(slice_count)[0], Cause::none);
+  EXPECT_EQ(std::ranges::count(target.first(slice_bytes), std::byte{0xc5}), slice_bytes);
+  EXPECT_EQ(std::memcmp(&source[slice_bytes], &target[slice_bytes], source.size() - slice_bytes),
+            0);
+}
+
 TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     start(end_in(source, slice), end_in(target, slice));

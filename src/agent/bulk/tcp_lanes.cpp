@@ -108,6 +108,7 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
   const Step step = read_body(scratch);
   if (trailer_read_ < sizeof(trailer_)) return step;
 
+  if (held_) place_held();
   if (target_) {
     const Cause cause = slice_outcome(trailer_.source, placed_);
     board_.post({LaneEvent::Kind::landed, machine_, header_.slice.value, cause,
@@ -125,13 +126,24 @@ Lane::Step ReceivingLane::read_header() {
   if (header_read_ < sizeof(header_)) return Step::waits;
   target_ = board_.claim(machine_, header_.slice);
   placed_ = true;
-  return target_ && target_->job.memory.length != header_.length ? Step::broke : Step::moved;
+  if (target_ && target_->job.memory.length != header_.length) return Step::broke;
+  if (target_ && target_->job.guarded)
+    held_ = std::make_unique_for_overwrite<std::byte[]>(header_.length);
+  return Step::moved;
+}
+
+void ReceivingLane::place_held() {
+  const auto held = std::move(held_);
+  if (trailer_.source != wire::SourceState::intact) return;
+  placed_ = target_->memory->write(target_->job.memory.address, {held.get(), header_.length});
+  board_.staged_bytes += header_.length;
 }
 
 /// Nothing if the next piece has to be staged instead, or needs no courier.
 std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
   const std::size_t length = std::min(header_.length - body_read_, most);
-  if (!target_ || !placed_ || !suits_courier(*target_, length) || target_->direct() != nullptr) {
+  if (!target_ || !placed_ || held_ || !suits_courier(*target_, length) ||
+      target_->direct() != nullptr) {
     return std::nullopt;
   }
   const auto moved =
@@ -147,7 +159,7 @@ std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
 Lane::Step ReceivingLane::read_body(ByteSpan scratch) {
   const std::size_t offset = body_read_;
   const std::size_t length = std::min(header_.length - offset, scratch.size());
-  std::byte* direct = target_ ? target_->direct() : nullptr;
+  std::byte* direct = target_ && !held_ ? target_->direct() : held_.get();
   const bool last = offset + length == header_.length;
   const std::array parts{
       direct != nullptr ? ByteSpan{direct + offset, length} : scratch.first(length),

@@ -37,6 +37,7 @@ class ReceivingLane final : public Lane {
   Step read_header();
   Step read_body(ByteSpan scratch);
   std::optional<Step> hand_to_courier(std::size_t most);
+  void place_held();
 
   wire::SliceHeader header_;
   wire::SliceTrailer trailer_;
@@ -45,6 +46,8 @@ class ReceivingLane final : public Lane {
   std::size_t trailer_read_ = 0;
   std::optional<SliceEnd> target_;
   bool placed_ = true;
+  /// A guarded slice, until its trailer has vouched for it.
+  std::unique_ptr<std::byte[]> held_;
 };
 
 }  // namespace orrery::agent

@@ -169,7 +169,8 @@ void Puller::expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::
   SliceJob job{.slice = fetch.slice,
                .session = *pull.endpoint->session,
                .memory = pull.target.part(slice.range.offset, slice.range.length),
-               .registered = pull.proposal == Protocol::pull};
+               .registered = pull.proposal == Protocol::pull,
+               .guarded = pull.purpose == Pull::Purpose::write};
   if (job.registered && pull.purpose != Pull::Purpose::write) {
     const auto registered_now = pins_.pin(job.session, job.memory);
     job.registered = slice.pinned = registered_now.has_value();

@@ -88,12 +88,6 @@ void AccessCheck::storing(Region& region, std::uint64_t offset, ByteView bytes, 
     }
     effect.stored.push_back({offset, bytes.size()});
   }
-  // A slice whose source has gone arrives as zeroes, and then the write fails.
-  explained =
-      explained || std::ranges::any_of(effects_[&region], [&](const auto& entry) {
-        const Operation& write = *entry.second.operation;
-        return write.access_mode == AccessMode::write && write.owner->state == Process::State::dead;
-      });
   world_.timeline.require(explained,
                           "promise 3: {} B that nobody may write went into a region of {}",
                           bytes.size(), *region.owner);

@@ -78,6 +78,7 @@ class Agent final : core::Host, Station {
     std::shared_ptr<SendingLane> lane;
     std::optional<core::SliceJob> landing;
     Cause outcome = Cause::none;
+    std::vector<std::byte> held;  ///< Of a guarded slice.
   };
 
   void complete(core::SessionId session, const wire::CompletionReport& report,

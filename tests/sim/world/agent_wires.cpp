@@ -205,17 +205,26 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
     const auto expected = wires_[machine].expected.extract(piece.slice.slice);
     connection.landing = expected ? std::optional{expected.mapped()} : std::nullopt;
     connection.outcome = Cause::none;
+    connection.held.clear();
     world_.timeline.require(
         expected ? expected.mapped().memory.length == piece.slice.length : machine != self_,
         "contract: site {} got a slice unlike what it expected", site_);
   }
   if (!connection.landing) return;
   const core::SliceJob& job = *connection.landing;
-  const bool written = write(job.session, job.memory.address + piece.offset, piece.bytes);
-  if (!written && connection.outcome == Cause::none) connection.outcome = Cause::bad_buffer;
   if (piece.source == wire::SourceState::unreadable) connection.outcome = Cause::message_withdrawn;
   if (piece.source == wire::SourceState::exiting) connection.outcome = Cause::peer_died;
-  if (piece.offset + piece.bytes.size() < piece.slice.length) return;
+  const bool last = piece.offset + piece.bytes.size() == piece.slice.length;
+  bool written = true;
+  if (!job.guarded) {
+    written = write(job.session, job.memory.address + piece.offset, piece.bytes);
+  } else {
+    connection.held.insert(connection.held.end(), piece.bytes.begin(), piece.bytes.end());
+    if (last && connection.outcome == Cause::none)
+      written = write(job.session, job.memory.address, connection.held);
+  }
+  if (!written && connection.outcome == Cause::none) connection.outcome = Cause::bad_buffer;
+  if (!last) return;
   handle_soon([this, machine, header = piece.slice, outcome = connection.outcome] {
     engine_->slice_landed(machine, header.slice, outcome, header.registered != 0);
   });
