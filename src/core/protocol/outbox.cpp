@@ -6,6 +6,11 @@ namespace {
 
 /// Once the control stream has queued for this long, slices give way to it.
 constexpr Duration crowded_after = 4ms;
+/// Beside busy lanes the kernel may give its connection so little that a whole window waits in the
+/// socket, and no line ever backs up. With this much waiting for this long, payloads take the
+/// lanes.
+constexpr std::uint64_t clogging_bytes = 4 * eager_limit;
+constexpr Duration clogged_after = 3ms;
 /// Of a window, what longer payloads leave for envelopes and halos to get past them with.
 constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
 /// Leaving a shorter payload behind would save little of the stream.
@@ -83,11 +88,17 @@ std::uint64_t Outbox::room_beside_stream(const Machine& machine) const {
   const Route* route = find_route(machine);
   if (route == nullptr || route->sent.empty()) return UINT64_MAX;
   const std::uint64_t in_stream = route->window.used_bytes();
-  const Duration waited = environment_.now - operations_[route->sent.front()].sent_at;
-  const bool crowded =
-      route->is_backed_up(environment_.now, crowded_after) ||
-      (in_stream >= eager_limit && waited > route->window.round_trip() * 5 / 4 + crowded_after);
+
+  const bool crowded = route->is_backed_up(environment_.now, crowded_after) ||
+                       (in_stream >= eager_limit && queueing_in(*route) > crowded_after);
   return crowded ? in_stream / 4 + 1 : UINT64_MAX;
+}
+
+/// How much longer than a round trip the oldest of what has been sent has waited. There must be
+/// some.
+Duration Outbox::queueing_in(const Route& route) const {
+  return environment_.now - operations_[route.sent.front()].sent_at -
+         route.window.round_trip() * 5 / 4;
 }
 
 Duration Outbox::round_trip_to(const Machine& machine) const {
@@ -203,7 +214,9 @@ void Outbox::take_turns(Machine& machine, Route& route) {
 
 Protocol Outbox::choose(const Machine& machine, const Route& route, const Outgoing& operation) {
   StreamLoad load = route.window.used_bytes() < eager_limit ? StreamLoad::idle : StreamLoad::busy;
-  if (route.is_backed_up(environment_.now)) load = StreamLoad::backed_up;
+  const bool clogged =
+      route.window.used_bytes() >= clogging_bytes && queueing_in(route) > clogged_after;
+  if (clogged || route.is_backed_up(environment_.now)) load = StreamLoad::backed_up;
   return selector_.choose(*operation.endpoint->session, operation.buffer,
                           {directory_.is_self(machine), machine.lease.round_trip(),
                            route.rate.bytes_per_second(environment_.now)},

@@ -150,6 +150,7 @@ class Outbox {
 
   Route& route_to(wire::MachineId machine);
   [[nodiscard]] const Route* find_route(const Machine& machine) const;
+  [[nodiscard]] Duration queueing_in(const Route& route) const;
   static Line& line_to(Route& route, wire::Slot slot);
   static Line& line_of(Route& route, const Outgoing& operation);
   [[nodiscard]] bool has_room(const Machine& machine, const Route& route,

@@ -38,5 +38,27 @@ TEST(Outbox, ASendFromABadBufferFailsWithoutWaitingForItsReceive) {
   world.talk(world.rank(0), world.rank(1));
 }
 
+TEST(Outbox, PayloadsTakeTheLanesOnceTheStreamIsCloggedThoughItsWindowHasRoom) {
+  Simulated world({.machines = 2, .network = {.socket_bytes = 16 * mebibyte}});
+  Process& sender = world.rank(0);
+  Process& receiver = world.rank(1);
+  const auto send = [&](int count) -> const Operation& {
+    for (int index = 1;; ++index) {
+      receiver.receive(sender.id(), {.length = core::eager_limit});
+      const Operation& last = sender.send(receiver.id(), {.length = core::eager_limit});
+      if (index == count) return last;
+    }
+  };
+  ASSERT_EQ(world.outcome(send(32)), Cause::none);
+  world.pause(1);
+  const Operation& before = send(5);
+  world.run_for(4ms);
+  const Operation& after = send(1);
+  world.wake(world.agent(1));
+  ASSERT_EQ(world.outcome(after), Cause::none);
+  EXPECT_EQ(before.report->protocol, Protocol::eager);
+  EXPECT_EQ(after.report->protocol, Protocol::pull);
+}
+
 }  // namespace
 }  // namespace orrery::sim
