@@ -11,7 +11,7 @@ which were neither the confirmed bytes nor the new ones. An unfinished write may
 It was one in 16 million operations, and only seen because the zeros covered the one word that the owner records. Now the owner searches the whole area for them, and the job
 `dying-writers` kills a rank 90 times at full load. The first try at such a job, with 36 kills and blocks of 16 MB, found nothing. With 90 and 4 MB it gave 8 violations.
 
-**It is not fixed at f0a938d.**
+The zeros were the padding of a slice whose source had died. Since 39e4b8e the target holds a write's slice back until it is known to be whole. No check or job was eased.
 
 ## The error that took 6.38 s
 
@@ -63,3 +63,9 @@ All with the seed 1, on a shared host of 32 cores.
 | Dying writers, with blocks of 16 MB | f0a938d | 42 | 0.50 million | 0 | 1.01 s |
 | Dying writers, whose own agent is paused | f0a938d | 90 | 1.0 million | **1** of `visible` | 0.33 s |
 | `dying-writers` | f0a938d | 90 | 1.1 million | **8** of `visible` | 0.34 s |
+| `overload` | f0a938d | 0 | 10.8 million | 0 | no error |
+| `dying-writers`, after the fix | 39e4b8e | 90 | 1.4 million | 0 | 0.37 s |
+| `full`, after the last fixes, and now with `dying-writers` | 863d94b | 435 | 18.2 million | 0 | 4.86 s |
+| `wide`, beside `overload`, as are the next two | 863d94b | 9 | 2.9 million | 0 | 4.08 s |
+| `envelopes` | 863d94b | 13 | 0.69 million | 0 | 3.52 s |
+| `compute` | 863d94b | 0 | 0.57 million | 0 | no error |
