@@ -73,7 +73,52 @@ A real-time thread on the agent's cores did not reproduce it. Up to 14 ms of ran
 | The same, on other machines | 1.08, 1.08, 1.09 | 2.02, 1.81, 1.84 |
 | **62222e6,** in turn with those: no window shrinks below what it has been seen to carry | 1.07, 1.07, 1.06 | 1.82, 1.61, 1.87 |
 
-The last change cut the steps over 1.10 from 46 of 120 to 31. It has not met a busy host at 16 or 32 machines.
+The last change cut the steps over 1.10 from 46 of 120 to 31. On 16 and 32 machines it is part of f0a938d, which had 4 to 17 such steps in 300, where d3f2622 had 55 and 28 on busier hosts.
+
+### Earlier step ratios
+
+| Step ratio | 4 machines | 16 machines | 32 machines |
+|---|---|---|---|
+| p99 (target 1.10, growing by 0.03), Orrery at d3f2622 † | 1.090, 1.095 | 1.19 | 1.21 |
+| Orrery at 732ab8b, before it fetched ahead | 1.29, 1.25, 1.26†, 1.18† | 1.11, 1.30 | 1.24, 1.29, 1.31† |
+| Open MPI | 1.31 | 1.39 | 1.42 |
+| The floor: compute and the allreduce, with next to no traffic | 1.04, 1.07 | 1.11, 1.04 | 1.06, 1.08 |
+| An ideal library that waits for each receive, by arithmetic | 1.18 | 1.17 | 1.20 |
+| The same, if it fetches 8 MB of each block ahead | 1.06 | 1.06 | 1.09 |
+| p50, Orrery at d3f2622 † | 1.025, 1.030 | 1.050 | 1.052 |
+| Orrery at 732ab8b | 1.021, 1.024, 1.023†, 1.032† | 1.034, 1.031 | 1.042, 1.037, 1.066† |
+| Open MPI | 1.053 | 1.084 | 1.087 |
+| The floor | 1.015, 1.013 | 1.032, 1.019 | 1.028, 1.031 |
+| Steps over 1.10, Orrery at d3f2622 † | 2, 3 | 55 | 28 |
+| Orrery at 732ab8b | 20, 20, 15†, 8† | 5, 19 | 35, 41, 69† |
+| Open MPI | 35 | 108 | 102 |
+
+† A second set of machines, where Open MPI did not run. Its hosts were busier, and took up to 171 core-seconds from one machine in a run of three minutes. Its four runs on 4 machines each had machines of their own.
+
+Other settings, all with builds that did not fetch ahead:
+
+| p99 | 4 machines | 16 machines | 32 machines |
+|---|---|---|---|
+| `--late-blocks-with-slack`, Orrery (ideal: 1.00 to 1.01) | 1.09 | 1.07 | 1.35 |
+| Half the bytes, Orrery (ideal: 1.07 to 1.09) | 1.12, 1.13 | 1.11, 1.06 | 1.12, 1.15 |
+| Open MPI | 1.52 | 1.41 | 1.53 |
+| Two ranks on 6 cores at `--scale 0.1`, Orrery (ideal: 1.31) | 1.35, 1.22 | 1.105, 1.30, 1.21 | 1.85, 1.56, 1.52 |
+| Open MPI | 1.37 | 1.18, 1.34 | 1.72, 1.62 |
+| Open MPI with `MPI_Testsome` instead of the thread | 1.31 | 1.19 | 1.66 |
+
+## The deadline on the last two builds
+
+Six groups of 4 machines ran it side by side. Without added loss, f0a938d missed in none of 12 runs. A few minutes later, 863d94b missed in 5 of 12, so the guess was its
+rule that sends payloads by the lanes once the control stream is clogged. The two builds then took turns, on other machines, of 6 cores:
+
+| | f0a938d | 863d94b |
+|---|---|---|
+| Runs with a miss, of 16 with 5 ms of delay | 3 | 1 |
+| Of 8 without | 0 | 1 |
+| `stream`'s small messages with delay, worst time over its bound: median and highest run | 0.24, 0.56 | 0.67, 0.97 |
+| The same without | 0.19, 0.39 | 0.50, 0.86 |
+
+So both builds miss about as often, but the guess holds for that one case, which has lost much of its slack and missed in three of the first 12 runs. Nothing was changed for it.
 
 ## Leases
 
@@ -103,7 +148,7 @@ Now, where an agent knows more than 64 machines, an idle link to any but a neigh
 The price is that in such a job a receive may wait 3.2 s for its `peer_left`.
 
 A second reading found that this had opened a hole: `leave` returned before the others had been told, so if its machine then went off, they took the rank for lost. In a simulation of
-200 machines, 183 never got the message that it had sent. `leave` now waits until every link has had its turn, up to 3.2 s in such a job. That version has run on one host only.
+200 machines, 183 never got the message that it had sent. `leave` now waits until every link has had its turn, up to 3.2 s in such a job. With it, four more runs on real machines were clean.
 
 ## A tenth comes back
 
@@ -117,6 +162,7 @@ At 4,000 ranks, the stalls and false alarms that were looked at all came in the 
 | 3 | 206 stalls of up to 2.1 s | All on one real machine, whose host was taking 12% of its time. A profile there showed the client's own page faults as the largest part of the added work. Not fixed. |
 | 4 | none | |
 | 5 | unknown | The machine that gathered the records gave no output, perhaps for a full disk. |
+| 6, 7 | none | At f0a938d and 863d94b. |
 
 Two ways to spread the reunions failed their tests. Intervals with a jitter of a quarter left the machines in step. A turn by the tick's number, modulo a period that follows
 the count of the lost, skipped turns as the period changed. The period is now a power of two.

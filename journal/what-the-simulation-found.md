@@ -74,11 +74,15 @@ Seeds 1,000,000 to 1,999,999 ran at commit 21f0f7e: 693 million operations and 6
 After those fixes, 100,000 fresh seeds ran at commit a0d7629, and 1 failed, on promise 5 over the slowest link.
 
 The same million ran again at 8e2e991, with the excuses below removed and [tighter checks](closing-the-known-breaches.md). **17 failed:** 13 on promise 5 over the slowest
-link, and 4 on the two known limits of rejoining. [The table](../docs/simulation.md#a-million-seeds) names them. None of those is fixed.
+link, and 4 on the two known limits of rejoining. The worst of the 13 was over its bound by 109%.
 
 In the four long transfers over that link that we traced, the window stayed under a megabyte for each round trip, or shrank. The likely cause is that jitter
 as large as the least round trip reads as a queue. We have not tried a cure. For the order of two starts we found none without a majority: a successor whose informant's clock
 stood still sees just what a zombie sees whose own clock did.
+
+At f0a938d and again at 863d94b, **one** of the million failed, on the order of two starts, and none on promise 5. [The table](../docs/simulation.md#a-million-seeds) has the other searches.
+One seed with `--stops` looked like a hang. But its receiver was still taking a message at every poll when the test gave up, and a copy that waited 60 s had the same trace up to there, and passed.
+The drain should take more than one held message for each poll. Its limit was left alone.
 
 ## Where the checks were wrong
 
