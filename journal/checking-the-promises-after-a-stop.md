@@ -69,3 +69,4 @@ All with the seed 1, on a shared host of 32 cores.
 | `wide`, beside `overload`, as are the next two | 863d94b | 9 | 2.9 million | 0 | 4.08 s |
 | `envelopes` | 863d94b | 13 | 0.69 million | 0 | 3.52 s |
 | `compute` | 863d94b | 0 | 0.57 million | 0 | no error |
+| `overload` | 863d94b | 0 | 8.0 million | 0 | no error |
