@@ -120,4 +120,26 @@ Thirteen of a million simulated runs broke the bound, all on the longest link, a
 
 After that, none of 144,000 failed on that link, and the worst took 0.92 of its bound.
 
+## Three more causes
+
+**Jitter was taken for a queue.** With up to 14 ms of random delay on one of four real machines, windows sat at their floors, and the median step was 1.35 to 1.79. A flat floor of 1 MB
+cured that, but is 80 ms of queue at 100 Mbit/s. A floor of what the link has carried in 4 ms can't lift itself if the jitter is there from the start. It is now what has been carried in 20 ms,
+up to 1 MB. Together with the changes above that gave 1.06 to 1.07, of which those alone gave most. The worst step fell from about 2.5 to between 1.6 and 1.9.
+
+**The table of descriptors.** Halos and reads now and then took 45 ms together, in cases that open many lanes. Linux waits for a grace period whenever it doubles the table of a process that has threads:
+20 to 24 ms in a test program. The agent now grows it once, before its threads start. `ethernet-10` went from 0.89 and 0.69 to 0.50 in three runs, and `long-haul` from 0.67 and 0.85 to about 0.55.
+
+**A clogged stream.** Over `tc` at 10 Gbit/s, `stream` missed in about one run of three on one kind of host. Counters showed no line backing up for long. A full window waited 15 ms in the control
+connection's socket, while payloads on the lanes took 4. These are the longest times of its messages in ms, of 50 allowed, in six alternating runs:
+
+| | |
+|---|---|
+| As it was | 17, 20, 56, 53, 17, 50 |
+| The control window aims at 8 ms of queue, not 15 | 57, 43, 54, 39, 41, 20 |
+| Payloads take the lanes once 256 KB have waited 6 ms | 33, 31, 43, 30, 29, 38 |
+| **The same after 3 ms** (863d94b) | 21, 35, 21, 34, 20, 34 |
+
+That has a price, which showed only [on real machines](on-real-machines.md#the-deadline-on-the-last-two-builds): with a round trip of 1 ms or more, the usual time of those messages more than doubled.
+The rule should probably weigh the round trip that it adds. That has not been tried.
+
 **What still misses** is listed in [docs/deadline.md](../docs/deadline.md#limits).
