@@ -179,39 +179,33 @@ TEST(Detector, TwoMachinesThatRejoinAtOnceMeetBeforeTheirInformantIsGone) {
   resume_and_talk(world, 0, 1);
 }
 
-TEST(Detector, TwoSuccessorsFindEachOtherThroughTheirZombies) {
-  Simulated world({.machines = 2});
-  world.run_for(1s);
+/// Each successor is given a table that has the other's predecessor.
+void replace_both_and_wake_their_zombies(Simulated& world, bool clocks_run) {
   Agent& first = world.agent(0);
   Agent& second = world.agent(1);
-  world.pause(0);
-  world.pause(1);
-  // Each is given a table that has the other's predecessor.
+  world.pause(0, clocks_run);
+  world.pause(1, clocks_run);
   world.restart(0, second.current_table(), true).attach({0});
   world.restart(1, first.current_table(), true).attach({0});
   world.run_for(5s);
   world.wake(first);
   world.wake(second);
   world.run_for(5s);
+}
+
+TEST(Detector, TwoSuccessorsFindEachOtherThroughTheirZombies) {
+  Simulated world({.machines = 2});
+  world.run_for(1s);
+  replace_both_and_wake_their_zombies(world, true);
   resume_and_talk(world, 0, 1);
 }
 
 TEST(Detector, ZombiesThatEachMeetTheOthersSuccessorFirstStillIntroduceThem) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Simulated world({.machines = 2, .seed = seed});
-    world.run_for(1s);
-    Agent& first = world.agent(0);
-    Agent& second = world.agent(1);
+    world.run_for(1s + seed * 25ms);
     // With their clocks stopped, neither has a challenge due when it wakes.
-    world.run_for(seed * 25ms);
-    world.pause(0, false);
-    world.pause(1, false);
-    world.restart(0, second.current_table(), true).attach({0});
-    world.restart(1, first.current_table(), true).attach({0});
-    world.run_for(5s);
-    world.wake(first);
-    world.wake(second);
-    world.run_for(5s);
+    replace_both_and_wake_their_zombies(world, false);
     resume_and_talk(world, 0, 1);
   }
 }

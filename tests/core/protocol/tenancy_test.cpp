@@ -136,22 +136,30 @@ TEST(Tenancy, AWriteThatAStopHasFailedDoesNotLandAfterTheResumption) {
   }
 }
 
-/// The message arrives, but not its acknowledgement. The receiver runs again at `resumes_after`.
-void fail_a_message_that_has_arrived(Duration resumes_after) {
-  Simulated world({.machines = 2});
+/// Rank 1's message arrives, but not its acknowledgement. Rank 0 runs again at `resumes_after`.
+/// Returns the cut, which still lasts.
+Outage& lose_an_acknowledgement(Simulated& world, Tag tag, Duration resumes_after) {
   Process& sleeper = world.rank(0);
   Process& sender = world.rank(1);
   world.talk(sender, sleeper);
   world.stop(sleeper);
   world.timeline.after(resumes_after, [&] { world.resume(sleeper); });
   world.run_for(overdue);
-  const Operation& failed = sender.send(sleeper.id(), {.tag = {1}});
+  const Operation& failed = sender.send(sleeper.id(), {.tag = tag});
   const auto arrived = [&] { return sleeper.agent().engine().statistics().waiting_envelopes > 0; };
-  ASSERT_TRUE(world.run_until(arrived, 1ms, 1us));
+  EXPECT_TRUE(world.run_until(arrived, 1ms, 1us));
   Outage& cut = world.cut({0});
   world.run_for(1900ms);
-  ASSERT_TRUE(failed.ended_with(Cause::peer_stopped));
+  EXPECT_TRUE(failed.ended_with(Cause::peer_stopped));
   catch_up(sleeper);
+  return cut;
+}
+
+void fail_a_message_that_has_arrived(Duration resumes_after) {
+  Simulated world({.machines = 2});
+  Process& sleeper = world.rank(0);
+  Process& sender = world.rank(1);
+  Outage& cut = lose_an_acknowledgement(world, {1}, resumes_after);
 
   world.heal(cut);
   world.run_for(1s);
@@ -177,17 +185,7 @@ TEST(Tenancy, AClaimDoesNotCarryAFailedMessageOverTheFence) {
   Simulated world({.machines = 2});
   Process& sleeper = world.rank(0);
   Process& sender = world.rank(1);
-  world.talk(sender, sleeper);
-  world.stop(sleeper);
-  world.timeline.after(4s, [&] { world.resume(sleeper); });
-  world.run_for(overdue);
-  const Operation& failed = sender.send(sleeper.id(), {});
-  const auto arrived = [&] { return sleeper.agent().engine().statistics().waiting_envelopes > 0; };
-  ASSERT_TRUE(world.run_until(arrived, 1ms, 1us));
-  Outage& cut = world.cut({0});
-  world.run_for(1900ms);
-  ASSERT_TRUE(failed.ended_with(Cause::peer_stopped));
-  catch_up(sleeper);
+  Outage& cut = lose_an_acknowledgement(world, {}, 4s);
   Operation& claim = sleeper.receive(sender.id(), {.mode = wire::ReceiveMode::claim});
   ASSERT_EQ(world.outcome(claim), Cause::none);
 
