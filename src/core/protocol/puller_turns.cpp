@@ -12,10 +12,10 @@ constexpr std::uint64_t small_bytes_per_microsecond = 512;
 
 /// One thread copies a slice, and only once it is registered. So a few transfers are cut finely
 /// enough to keep every lane busy, and to have little left to copy after the last registration.
-constexpr std::uint64_t spread_over_lanes(std::uint64_t length, std::size_t transfers) {
+constexpr std::uint64_t spread_over_lanes(std::uint64_t bytes_left, std::size_t transfers) {
   constexpr std::uint64_t slices = 16;
   constexpr std::uint64_t finest = 512 * kibibyte;
-  return std::max(round_up(length / slices * transfers, finest), finest);
+  return std::max(round_up(bytes_left / slices * transfers, finest), finest);
 }
 
 }  // namespace
@@ -131,8 +131,8 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   const Pull& pull = transfer.pull;
   Slice slice{
       .transfer = index, .asked_at = environment_.now, .in_stream = transfer.comes_in_stream()};
-  slice.range = transfer.take_range(
-      std::min(most, spread_over_lanes(pull.target.length, route.large.size() + 1)));
+  slice.range = transfer.take_range(std::min(
+      most, spread_over_lanes(pull.target.length - transfer.asked, route.large.size() + 1)));
 
   wire::FetchFrame fetch{.protocol = Protocol::eager,
                          .slice = {++last_slice_.value},
