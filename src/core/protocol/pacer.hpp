@@ -43,6 +43,7 @@ class Pacer {
     const bool rested = has_rested(now);
     woken_at_ = now;
     if (!rested) return;
+    usual_queue_ = {};
     window_bytes_ = std::exchange(has_run_, true)
                         ? std::min(window_bytes_, fresh_window(round_trip))
                         : fresh_window(round_trip);
@@ -88,15 +89,17 @@ class Pacer {
   /// Over a window's worth of bytes, the window at most halves, or on a short link doubles.
   void resize(std::uint64_t bytes, Duration turnaround, Duration round_trip) {
     const Duration aim = target(round_trip);
+    const Duration queued = turnaround - round_trip;
+    average_in(bytes, queued);
     if (turnaround > aim) {
       const std::uint64_t excess = bytes * (turnaround - aim) / turnaround;
       const std::uint64_t least = std::clamp(rate_.bytes_per_second() / (1s / blameless),
                                              limits_.least_bytes, most_blameless);
       window_bytes_ = std::max(window_bytes_ - std::min(excess, window_bytes_) / 2, least);
-    } else if (2 * used_bytes_ >= window_bytes_) {
-      window_bytes_ = std::min(
-          window_bytes_ + growth(bytes, turnaround - round_trip, aim - round_trip, round_trip),
-          limits_.most_bytes + on_the_wire(round_trip));
+    } else if (2 * used_bytes_ >= window_bytes_ && usual_queue_ <= aim - round_trip) {
+      window_bytes_ = std::min(window_bytes_ + growth(bytes, std::max(queued, usual_queue_),
+                                                      aim - round_trip, round_trip),
+                               limits_.most_bytes + on_the_wire(round_trip));
     }
   }
 
@@ -113,6 +116,13 @@ class Pacer {
 
   [[nodiscard]] bool has_rested(Instant now) const {
     return now - woken_at_ >= rest && used_bytes_ == 0;
+  }
+  /// Over about as many bytes as are under way. Lanes overtake one another, so even in a long queue
+  /// some slices are early, and growing on their word would keep it twice as long as is allowed.
+  void average_in(std::uint64_t bytes, Duration queued) {
+    const double weight =
+        static_cast<double>(bytes) / static_cast<double>(std::max(used_bytes_, bytes + 1));
+    usual_queue_ += std::chrono::duration_cast<Duration>((queued - usual_queue_) * weight);
   }
   /// At 20 Gbit/s.
   static std::uint64_t on_the_wire(Duration round_trip) {
@@ -142,6 +152,7 @@ class Pacer {
   std::uint64_t window_bytes_ = limits_.first_bytes;
   std::uint64_t used_bytes_ = 0;
   Duration round_trip_{};
+  Duration usual_queue_{};
   RateMeter rate_;
   Instant woken_at_{-1h};
   bool has_run_ = false;
