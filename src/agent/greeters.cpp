@@ -52,6 +52,7 @@ std::optional<Greeters::Ended> Greeters::advance(std::uint64_t number) {
     return std::nullopt;
   }
   poller_.ignore(greeter.socket);
+  if (done) transport::widen_receive_window(greeter.socket);
   Ended ended{done ? std::move(greeter.socket) : Descriptor{}, greeter.errand,
               greeter.handshake.greeting()};
   greeters.erase(found);

@@ -28,5 +28,20 @@ TEST(Socket, BothEndsResendALostSegmentWithinTheDeadlinesAllowance) {
   EXPECT_LT(least_retransmission_time(far).value(), 25ms);
 }
 
+TEST(Socket, AWidenedWindowHasRoomForASliceAndStillWakesForOneByte) {
+  const AgentSockets listener = resolve("127.0.0.1").and_then(open_agent_sockets).value();
+  const Descriptor near = dial(listener.address).value();
+  ASSERT_TRUE(await(listener.streams, POLLIN, Clock::now() + 1min));
+  const Descriptor far = accept_from(listener.streams);
+  widen_receive_window(far);
+
+  int room = 0;
+  socklen_t length = sizeof(room);
+  ASSERT_EQ(::getsockopt(far.get(), SOL_SOCKET, SO_RCVBUF, &room, &length), 0);
+  EXPECT_GE(room, 2 * mebibyte);
+  ASSERT_TRUE(send_all(near, bytes_of('x'), Clock::now() + 1min));
+  EXPECT_TRUE(await(far, POLLIN, Clock::now() + 1min));
+}
+
 }  // namespace
 }  // namespace orrery::transport

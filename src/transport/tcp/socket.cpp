@@ -21,6 +21,7 @@ constexpr int datagram_buffer_bytes = 4 * mebibyte;
 constexpr Duration least_retransmission_time = 8ms;
 /// TCP_RTO_MIN_US, which Linux has from 6.15 and older headers lack.
 constexpr int least_retransmission_option = 45;
+constexpr int first_receive_window = 2 * mebibyte;
 
 bool is_ipv4(const wire::NetworkAddress& address) {
   return std::equal(ipv4_prefix.begin(), ipv4_prefix.end(), address.host.begin());
@@ -221,6 +222,13 @@ Descriptor accept_from(const Descriptor& listener) {
   Descriptor socket(::accept4(listener.get(), nullptr, nullptr, socket_flags));
   if (socket) tune(socket);
   return socket;
+}
+
+/// SO_RCVBUF is capped low, and would end the kernel's own tuning. Making room for a low-water mark
+/// has neither fault, and the room outlasts the mark.
+void widen_receive_window(const Descriptor& socket) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, first_receive_window);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
 void abort_on_close(const Descriptor& socket) {

@@ -50,6 +50,10 @@ Outcome<Descriptor> dial(const wire::NetworkAddress& address);
 /// Empty if nobody is waiting.
 Descriptor accept_from(const Descriptor& listener);
 
+/// Spares a new connection the several round trips in which the kernel would grow its receive
+/// buffer. That is only a limit, and takes no memory until bytes wait unread.
+void widen_receive_window(const Descriptor& socket);
+
 /// Has closing reset the connection, rather than go on sending.
 void abort_on_close(const Descriptor& socket);
 
