@@ -108,7 +108,7 @@ void bid_farewell(GroupState& group) {
   const auto culprit = static_cast<std::uint32_t>(group.history().broken_by->value);
   // Closing it here too drops what has arrived, and what still will.
   group.close_context(private_context(group), group.self(), culprit);
-  for (const Rank partner : possible_partners(group.self().value, group.size())) {
+  for (const Rank partner : possible_partners(group.meeting(), group.self().value)) {
     group.close_context(private_context(group), partner, culprit);
   }
 }

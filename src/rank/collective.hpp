@@ -13,8 +13,10 @@ namespace orrery::rank {
 /// who could ever wait for it, by closing the collectives' context at their agents.
 class Collective {
  public:
-  /// No schedule has more rounds, and none sends twice in a round.
+  /// No schedule has more rounds.
   static constexpr unsigned round_limit = 34;
+  /// Nor more sends. The most is a speaker's: 36 in teams, and one for each of 17 children.
+  static constexpr unsigned send_limit = 53;
 
   Collective(GroupState& group, Operation operation);
 
@@ -47,14 +49,14 @@ class Collective {
   const Context context_;
   const std::uint64_t number_;
   std::optional<Error> failure_;
-  std::array<Send, round_limit> sends_;
+  std::array<Send, send_limit> sends_;
   std::size_t send_count_ = 0;
 };
 
 /// Tells every member that could wait for this one that the broken group is over, once.
 void bid_farewell(GroupState& group);
 
-/// All whom `self` sends to or receives from, in any collective of a group of this size.
-std::vector<Rank> possible_partners(int self, int size);
+/// All whom `self` sends to or receives from, in any collective of its group.
+std::vector<Rank> possible_partners(const Meeting& meeting, int self);
 
 }  // namespace orrery::rank

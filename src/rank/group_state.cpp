@@ -190,6 +190,19 @@ Rank GroupState::rank_of(const PeerEvent& event) {
   return members_.table.rank_of(wire::PeerId::unpack(event.peer));
 }
 
+const Meeting& GroupState::meeting() {
+  if (meeting_ && meeting_->size() == size()) return *meeting_;
+  // Each agent has its own names for the machines behind addresses, and they may change.
+  if (members_.by_address()) return meeting_.emplace(Meeting::flat(size(), self().value));
+  std::vector<wire::MachineId> machines(size());
+  {
+    const Session::Lock held = session_->lock();
+    for (int rank = 0; rank < size(); ++rank)
+      machines[rank] = members_.table.peer_of({rank}).machine;
+  }
+  return meeting_.emplace(Meeting::across(machines, self().value));
+}
+
 void GroupState::look_for_losses() {
   const Session::Lock held = session_->lock();
   disturbances_seen_ = session_->disturbances();

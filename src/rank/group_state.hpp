@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "rank/handles.hpp"
+#include "rank/meeting.hpp"
 #include "rank/session.hpp"
 #include "wire/contexts.hpp"
 
@@ -55,6 +56,8 @@ class GroupState {
   /// Nobody waits for it, or hears if it fails.
   void close_context(Context context, Rank at, std::uint64_t value);
 
+  /// Only for a member. It is worked out when first needed, and again if the group has grown.
+  const Meeting& meeting();
   CollectiveHistory& history() { return history_; }
   /// Whether the collectives are broken, by all that has been reported so far.
   bool broken() {
@@ -86,6 +89,7 @@ class GroupState {
   PeerLog::Stamp made_at_ = 0;
   std::uint64_t disturbances_seen_ = 0;
   CollectiveHistory history_;
+  std::optional<Meeting> meeting_;
 };
 
 }  // namespace orrery::rank

@@ -36,61 +36,47 @@ struct Circle {
   std::int64_t size;
 };
 
-/// Allreduce runs among a power of two of the members, in their places. The first of each of
-/// `pairs` pairs has no place, and is stood for by the second.
-struct Places {
-  explicit Places(int size)
-      : count(static_cast<int>(std::bit_floor(static_cast<unsigned>(size)))), pairs(size - count) {}
-
-  [[nodiscard]] bool paired(int member) const { return member < 2 * pairs; }
-  [[nodiscard]] int of(int member) const { return paired(member) ? member / 2 : member - pairs; }
-  [[nodiscard]] int member_at(int place) const {
-    return place < pairs ? 2 * place + 1 : place + pairs;
-  }
-
-  int count;
-  int pairs;
-};
-
-/// Recursive doubling among a power of two of the members. Each of the others hands its values to
-/// a neighbour first, and gets the result from it last.
+/// Of no values, it is a barrier.
 class Allreduce {
  public:
-  Allreduce(GroupState& group, ByteSpan values, Element element, Reduction reduction)
-      : collective_(group, Operation::allreduce),
+  Allreduce(GroupState& group, Operation operation, ByteSpan values, Element element,
+            Reduction reduction)
+      : collective_(group, operation),
+        meeting_(group.meeting()),
         self_(group.self().value),
-        places_(group.size()),
         values_(values),
         element_(element),
         reduction_(reduction),
         scratch_(group.history().scratch) {
-    const std::size_t copies = is_small() ? 1 + std::bit_width(unsigned(places_.count)) : 1;
+    const std::size_t copies = is_small() ? 1 + meeting_.teams().size() : 1;
     if (scratch_.size() < copies * values.size()) scratch_.resize(copies * values.size());
   }
 
   Result<> run() {
-    constexpr unsigned first_round = 0;
-    constexpr unsigned last_round = Collective::round_limit - 1;
-    const bool paired = places_.paired(self_);
-    if (paired && self_ % 2 == 0) {
-      collective_.send(self_ + 1, first_round, values_);
+    for (const int child : meeting_.children()) {
+      collective_.receive(child, upward_round, incoming());
+      combine(values_, incoming());
+    }
+    if (const auto parent = meeting_.parent()) {
+      collective_.send(*parent, upward_round, values_);
       collective_.settle();
-      collective_.receive(self_ + 1, last_round, values_);
-      return collective_.finish();
+      collective_.receive(*parent, downward_round, values_);
+    } else if (unsigned round = 0; is_small()) {
+      for (const auto& team : meeting_.teams()) exchange_in_team(team, ++round);
+    } else {
+      for (const int partner : meeting_.partners()) exchange_in_pair(partner, ++round);
     }
-    if (paired) {
-      collective_.receive(self_ - 1, first_round, incoming());
-      combine_with(self_ - 1);
-    }
-    const int place = places_.of(self_);
-    unsigned round = first_round;
-    for (int bit = 1; bit < places_.count; bit *= 2)
-      exchange(places_.member_at(place ^ bit), ++round);
-    if (paired) collective_.send(self_ - 1, last_round, values_);
+    // The last child has the most below it, or is on another machine.
+    const std::span<const int> children = meeting_.children();
+    std::for_each(children.rbegin(), children.rend(),
+                  [&](int child) { collective_.send(child, downward_round, values_); });
     return collective_.finish();
   }
 
  private:
+  static constexpr unsigned upward_round = 0;
+  static constexpr unsigned downward_round = Collective::round_limit - 1;
+
   [[nodiscard]] bool is_small() const { return values_.size() <= wire::inline_limit; }
 
   ByteSpan scratch(unsigned index) {
@@ -98,25 +84,35 @@ class Allreduce {
   }
   ByteSpan incoming() { return scratch(0); }
 
-  /// Small values are sent from a copy, so that no round waits for an acknowledgement.
-  void exchange(int partner, unsigned round) {
-    if (is_small()) copy_bytes(scratch(round).data(), values_);
-    collective_.send(partner, round, is_small() ? scratch(round) : values_);
-    collective_.receive(partner, round, incoming());
-    if (!is_small()) collective_.settle();
-    combine_with(partner);
+  /// The values are sent from a copy, so that no round waits for an acknowledgement.
+  void exchange_in_team(std::span<const int> team, unsigned round) {
+    const ByteSpan own = scratch(round);
+    copy_bytes(own.data(), values_);
+    for (const int member : team) {
+      if (member != self_) collective_.send(member, round, own);
+    }
+    if (team.front() != self_) collective_.receive(team.front(), round, values_);
+    for (const int member : team.subspan(1)) {
+      if (member != self_) collective_.receive(member, round, incoming());
+      combine(values_, member == self_ ? own : incoming());
+    }
   }
 
-  void combine_with(int partner) {
-    if (collective_.failed()) return;
+  void exchange_in_pair(int partner, unsigned round) {
+    collective_.send(partner, round, values_);
+    collective_.receive(partner, round, incoming());
+    collective_.settle();
     const bool lower = self_ < partner;
-    rank::reduce(element_, reduction_, lower ? values_ : incoming(), lower ? incoming() : values_,
-                 values_);
+    combine(lower ? values_ : incoming(), lower ? incoming() : values_);
+  }
+
+  void combine(ByteView lower, ByteView upper) {
+    if (!collective_.failed()) rank::reduce(element_, reduction_, lower, upper, values_);
   }
 
   Collective collective_;
+  const rank::Meeting& meeting_;
   const int self_;
-  const Places places_;
   const ByteSpan values_;
   const Element element_;
   const Reduction reduction_;
@@ -125,31 +121,26 @@ class Allreduce {
 
 }  // namespace
 
-std::vector<Rank> rank::possible_partners(int self, int size) {
-  const Circle circle(self, size);
-  const Places places(size);
+std::vector<Rank> rank::possible_partners(const Meeting& meeting, int self) {
+  const Circle circle(self, meeting.size());
   std::vector<Rank> partners;
-  for (std::int64_t distance = 1; distance < size; distance *= 2) {
+  for (std::int64_t distance = 1; distance < circle.size; distance *= 2) {
     partners.insert(partners.end(), {{circle.ahead(distance)}, {circle.behind(distance)}});
   }
-  for (int bit = 1; bit < places.count; bit *= 2)
-    partners.push_back({places.member_at(places.of(self) ^ bit)});
+  if (meeting.parent()) partners.push_back({*meeting.parent()});
+  for (const int child : meeting.children()) partners.push_back({child});
+  for (const auto& team : meeting.teams()) {
+    for (const int member : team) partners.push_back({member});
+  }
+  std::erase(partners, Rank{self});
   std::ranges::sort(partners);
   partners.erase(std::unique(partners.begin(), partners.end()), partners.end());
   return partners;
 }
 
-/// Dissemination: after round k, a member has heard from the 2^(k+1) - 1 behind it.
 Result<> Group::barrier() const {
   if (const Refusal refusal = check(*state_)) return rank::error(Operation::barrier, refusal);
-  const Circle circle(*state_);
-  Collective collective(*state_, Operation::barrier);
-  unsigned round = 0;
-  for (std::int64_t distance = 1; distance < circle.size; distance *= 2, ++round) {
-    collective.send(circle.ahead(distance), round, {});
-    collective.receive(circle.behind(distance), round, {});
-  }
-  return collective.finish();
+  return Allreduce(*state_, Operation::barrier, {}, Element::int32, Reduction::sum).run();
 }
 
 /// A binomial tree: a member's parent is at its distance from the root less the lowest bit.
@@ -205,7 +196,7 @@ Result<> Group::allreduce(Bytes values, Element element, Reduction reduction) co
     refusal = {Cause::bad_argument, "the length is no whole number of elements"};
   }
   if (refusal) return rank::error(Operation::allreduce, refusal);
-  return Allreduce(*state_, values, element, reduction).run();
+  return Allreduce(*state_, Operation::allreduce, values, element, reduction).run();
 }
 
 }  // namespace orrery
