@@ -65,10 +65,10 @@ Instant OwnedAgent::job_beginning(Instant known) const {
   for (wire::JobBeginning news;;) {
     if (::recv(owner.get(), &news, sizeof(news), MSG_DONTWAIT) == sizeof(news)) {
       known = std::min(known, news.at);
-    } else if (std::exchange(errno, 0) !=
-               ECONNRESET) {  // That comes first, if it left packets unread.
-      return known;
+      continue;
     }
+    // A reset comes first, if it left packets unread.
+    if (std::exchange(errno, 0) != ECONNRESET) return known;
   }
 }
 
