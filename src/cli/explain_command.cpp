@@ -41,9 +41,9 @@ void print_ranges(const Thresholds& thresholds) {
               "if the stream is idle, so that it delays nothing; else as below");
   }
   if (thresholds.register_from > thresholds.idle_eager_limit) {
-    print_row("under " + size(thresholds.register_from), "pipeline",
-              "for a buffer's first use, as registering takes " +
-                  time(thresholds.cost_of_registering) + "; then pull");
+    print_row("under " + size(thresholds.register_from), "pull",
+              "but pipeline for a buffer's first use, if copying has proved quicker than the " +
+                  time(thresholds.cost_of_registering) + " of registering");
   }
   print_row("longer", "pull", "paced slices on lanes of their own, which delay no halo or read");
 }

@@ -11,6 +11,7 @@ constexpr Duration crowded_after = 4ms;
 /// lanes.
 constexpr std::uint64_t clogging_bytes = 4 * eager_limit;
 constexpr Duration clogged_after = 3ms;
+
 /// Of a window, what longer payloads leave for envelopes and halos to get past them with.
 constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
 /// Leaving a shorter payload behind would save little of the stream.
@@ -212,7 +213,7 @@ void Outbox::take_turns(Machine& machine, Route& route) {
       backed_up ? std::min(route.backed_up_since, environment_.now) : Instant::max();
 }
 
-Protocol Outbox::choose(const Machine& machine, const Route& route, const Outgoing& operation) {
+Choice Outbox::choose(const Machine& machine, const Route& route, const Outgoing& operation) {
   StreamLoad load = route.window.used_bytes() < eager_limit ? StreamLoad::idle : StreamLoad::busy;
   const bool clogged =
       route.window.used_bytes() >= clogging_bytes && queueing_in(route) > clogged_after;
@@ -265,7 +266,9 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
                              ByteView copy) {
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
   if (operation.automatic && envelope.length > always_eager_limit) {
-    envelope.proposal = choose(machine, route, operation);
+    const Choice choice = choose(machine, route, operation);
+    envelope.proposal = choice.protocol;
+    operation.timed = choice.timed;
   } else if (operation.automatic && envelope.length >= line.flood_length &&
              route.is_backed_up(environment_.now)) {
     envelope.proposal = Protocol::pipeline;

@@ -85,6 +85,7 @@ class Outbox {
     wire::Extent buffer;
     wire::Ticket ticket;
     Instant sent_at;
+    Instant fetched_at{};  ///< First. It is kept only if `timed`.
     PoolIndex next = no_index;
     std::uint32_t window_share = 0;
     std::uint32_t loans = 0;
@@ -93,6 +94,7 @@ class Outbox {
     bool unreadable = false;
     bool lent = false;       ///< Until finished.
     bool automatic = false;  ///< Whether the choice of protocol was left to Orrery.
+    bool timed = false;      ///< For the selector.
     Protocol chosen{};       ///< For a message that has been sent, before the receiver had its say.
     Cause doom = Cause::none;
 
@@ -161,7 +163,7 @@ class Outbox {
   PoolIndex dequeue(Line& line);
   void give_turn(Machine& machine, Route& route, Line& line);
   void take_turns(Machine& machine, Route& route);
-  Protocol choose(const Machine& machine, const Route& route, const Outgoing& operation);
+  Choice choose(const Machine& machine, const Route& route, const Outgoing& operation);
   void transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy);
   void append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
                        ByteView copy);

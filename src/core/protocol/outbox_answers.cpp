@@ -67,6 +67,11 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
   if (brings_bytes) environment_.count_received(Protocol::eager, payload.size(), false);
   if (access != nullptr || frame.cause == Cause::group_broken) operation.report.value = frame.value;
   operation.report.protocol = frame.protocol;
+  if (operation.fetched_at != Instant{} && frame.cause == Cause::none &&
+      frame.protocol == operation.chosen) {
+    selector_.note_time(operation.buffer.length, frame.protocol,
+                        environment_.now - operation.fetched_at);
+  }
   const bool refused_here =
       frame.cause != Cause::none && operation.lent && operation.doom != Cause::none;
   finish(index, refused_here ? operation.doom : as_seen_by_origin(frame.cause), payload);
@@ -85,6 +90,7 @@ std::optional<Outbox::Loan> Outbox::lend(Machine& machine, wire::Ticket ticket,
   if (access != nullptr && access->mode != wire::AccessMode::write) return std::nullopt;
   if (operation.doom != Cause::none) return std::nullopt;
   operation.lent |= until_finished;
+  if (operation.timed && operation.fetched_at == Instant{}) operation.fetched_at = environment_.now;
   ++operation.loans;
   if (operation.loans == 1) trace(wire::Milestone::moving, operation);
   return Loan{parked->second, *operation.endpoint->session, operation.buffer};

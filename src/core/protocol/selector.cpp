@@ -48,20 +48,21 @@ void RateGauge::sample(std::uint64_t bytes, Duration turnaround, Duration round_
   sampled_at_ = now;
 }
 
-Protocol Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts& link,
-                          StreamLoad load) {
-  if (buffer.length <= always_eager_limit) return Protocol::eager;
+Choice Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts& link,
+                        StreamLoad load) {
+  if (buffer.length <= always_eager_limit) return {Protocol::eager};
   if (buffer.length <= eager_limit) {
     // A proposal of pipeline would have these fetched through the control stream after all.
-    return load == StreamLoad::backed_up ? Protocol::pull : Protocol::eager;
+    return {load == StreamLoad::backed_up ? Protocol::pull : Protocol::eager};
   }
   const Thresholds thresholds = Thresholds::on(link, card_);
   if (load == StreamLoad::idle && buffer.length <= thresholds.idle_eager_limit)
-    return Protocol::eager;
-  const bool registers = buffer.length >= thresholds.register_from ||
-                         pins_.is_registered(session, buffer.address) ||
-                         was_sent_before(session, buffer);
-  return registers ? Protocol::pull : Protocol::pipeline;
+    return {Protocol::eager};
+  if (buffer.length >= thresholds.register_from || pins_.is_registered(session, buffer.address) ||
+      was_sent_before(session, buffer)) {
+    return {Protocol::pull};
+  }
+  return {.protocol = first_uses_.choose(buffer.length), .timed = true};
 }
 
 bool Selector::was_sent_before(SessionId session, wire::Extent buffer) {

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "core/memory/pin_cache.hpp"
+#include "core/protocol/first_uses.hpp"
 
 namespace orrery::core {
 
@@ -44,7 +45,7 @@ struct Thresholds {
   Duration cost_of_registering;
   /// The longest message that goes eagerly if the control stream has nothing else to carry.
   std::uint64_t idle_eager_limit;
-  /// The shortest message for which a buffer is registered on its first use.
+  /// From here a buffer is always registered on its first use, and below only if that is quicker.
   std::uint64_t register_from;
 };
 
@@ -71,13 +72,21 @@ class RateGauge {
 /// How busy the control stream to a machine is.
 enum class StreamLoad : std::uint8_t { idle, busy, backed_up };
 
+struct Choice {
+  Protocol protocol;
+  bool timed = false;  ///< Whether the selector wants to hear how long it took.
+};
+
 class Selector {
  public:
   Selector(const Settings& settings, const PinCache& pins)
       : card_(profile_of(settings.network)), pins_(pins) {}
 
   /// For a message whose sender has no wish.
-  Protocol choose(SessionId session, wire::Extent buffer, const LinkFacts& link, StreamLoad load);
+  Choice choose(SessionId session, wire::Extent buffer, const LinkFacts& link, StreamLoad load);
+  void note_time(std::uint64_t length, Protocol protocol, Duration taken) {
+    first_uses_.note(length, protocol, taken);
+  }
 
  private:
   /// Remembers the buffer. A wrong answer costs only time.
@@ -85,6 +94,7 @@ class Selector {
 
   const NetworkProfile& card_;
   const PinCache& pins_;
+  FirstUses first_uses_;
   std::array<std::uint64_t, 1024> recent_buffers_{};
 };
 
