@@ -8,10 +8,10 @@ namespace {
 constexpr Duration crowded_after = 4ms;
 /// Beside busy lanes the kernel may give its connection so little that a whole window waits in the
 /// socket, and no line ever backs up. With this much waiting for this long, payloads take the
-/// lanes.
+/// lanes. That costs them a round trip, and a longer link has more jitter, so it must wait longer.
 constexpr std::uint64_t clogging_bytes = 4 * eager_limit;
 constexpr Duration clogged_after = 3ms;
-
+constexpr int clogged_after_round_trips = 8;
 /// Of a window, what longer payloads leave for envelopes and halos to get past them with.
 constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
 /// Leaving a shorter payload behind would save little of the stream.
@@ -216,7 +216,8 @@ void Outbox::take_turns(Machine& machine, Route& route) {
 Choice Outbox::choose(const Machine& machine, const Route& route, const Outgoing& operation) {
   StreamLoad load = route.window.used_bytes() < eager_limit ? StreamLoad::idle : StreamLoad::busy;
   const bool clogged =
-      route.window.used_bytes() >= clogging_bytes && queueing_in(route) > clogged_after;
+      route.window.used_bytes() >= clogging_bytes &&
+      queueing_in(route) > clogged_after + clogged_after_round_trips * route.window.round_trip();
   if (clogged || route.is_backed_up(environment_.now)) load = StreamLoad::backed_up;
   return selector_.choose(*operation.endpoint->session, operation.buffer,
                           {directory_.is_self(machine), machine.lease.round_trip(),

@@ -38,8 +38,9 @@ TEST(Outbox, ASendFromABadBufferFailsWithoutWaitingForItsReceive) {
   world.talk(world.rank(0), world.rank(1));
 }
 
-TEST(Outbox, PayloadsTakeTheLanesOnceTheStreamIsCloggedThoughItsWindowHasRoom) {
-  Simulated world({.machines = 2, .network = {.socket_bytes = 16 * mebibyte}});
+/// How the next payload goes, once several have waited in the stream for so long.
+Protocol protocol_after(Duration wait, Duration latency) {
+  Simulated world({.machines = 2, .network = {.latency = latency, .socket_bytes = 16 * mebibyte}});
   Process& sender = world.rank(0);
   Process& receiver = world.rank(1);
   const auto send = [&](int count) -> const Operation& {
@@ -49,15 +50,24 @@ TEST(Outbox, PayloadsTakeTheLanesOnceTheStreamIsCloggedThoughItsWindowHasRoom) {
       if (index == count) return last;
     }
   };
-  ASSERT_EQ(world.outcome(send(32)), Cause::none);
+  EXPECT_EQ(world.outcome(send(32)), Cause::none);
   world.pause(1);
   const Operation& before = send(5);
-  world.run_for(4ms);
+  world.run_for(wait);
   const Operation& after = send(1);
   world.wake(world.agent(1));
-  ASSERT_EQ(world.outcome(after), Cause::none);
-  EXPECT_EQ(before.report->protocol, Protocol::eager);
-  EXPECT_EQ(after.report->protocol, Protocol::pull);
+  EXPECT_EQ(world.outcome(after), Cause::none);
+  EXPECT_EQ(before.report.value().protocol, Protocol::eager);
+  return after.report.value().protocol;
+}
+
+TEST(Outbox, PayloadsTakeTheLanesOnceTheStreamIsCloggedThoughItsWindowHasRoom) {
+  EXPECT_EQ(protocol_after(4ms, 25us), Protocol::pull);
+}
+
+TEST(Outbox, OnALongerLinkTheStreamMustBeCloggedForLonger) {
+  EXPECT_EQ(protocol_after(8ms, 500us), Protocol::eager);
+  EXPECT_EQ(protocol_after(20ms, 500us), Protocol::pull);
 }
 
 }  // namespace
