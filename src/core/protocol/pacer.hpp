@@ -141,7 +141,7 @@ class Pacer {
     return 2 * queued <= allowed ? bytes : 2 * bytes * (allowed - queued) / allowed;
   }
   [[nodiscard]] Duration target(Duration round_trip) const {
-    const Duration least = round_trip + round_trip / 4 + limits_.queueing;
+    const Duration least = round_trip + round_trip / 2 + limits_.queueing;
     if (limits_.leeway == 0ns || window_bytes_ >= limits_.most_bytes) return least;
     const double halvings =
         std::log2(static_cast<double>(limits_.most_bytes) / static_cast<double>(window_bytes_));
