@@ -12,10 +12,13 @@ constexpr std::uint64_t small_bytes_per_microsecond = 512;
 
 /// One thread copies a slice, and only once it is registered. So a few transfers are cut finely
 /// enough to keep every lane busy, and to have little left to copy after the last registration.
-constexpr std::uint64_t spread_over_lanes(std::uint64_t bytes_left, std::size_t transfers) {
+/// Only a lone one gets finer towards its end: among others, that would cost it its share.
+constexpr std::uint64_t spread_over_lanes(std::uint64_t length, std::uint64_t asked,
+                                          std::size_t transfers) {
   constexpr std::uint64_t slices = 16;
   constexpr std::uint64_t finest = 512 * kibibyte;
-  return std::max(round_up(bytes_left / slices * transfers, finest), finest);
+  const std::uint64_t to_spread = transfers == 1 ? length - asked : length * transfers;
+  return std::max(round_up(to_spread / slices, finest), finest);
 }
 
 }  // namespace
@@ -132,7 +135,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   Slice slice{
       .transfer = index, .asked_at = environment_.now, .in_stream = transfer.comes_in_stream()};
   slice.range = transfer.take_range(std::min(
-      most, spread_over_lanes(pull.target.length - transfer.asked, route.large.size() + 1)));
+      most, spread_over_lanes(pull.target.length, transfer.asked, route.large.size() + 1)));
 
   wire::FetchFrame fetch{.protocol = Protocol::eager,
                          .slice = {++last_slice_.value},

@@ -59,8 +59,8 @@ TEST(Lending, NothingIsLentToAFetchFromBeforeAReset) {
   }
 }
 
-/// How many slices each of that many 8 MB messages takes, on a fast link with a wide open window.
-std::uint64_t slices_for_each_of(int messages) {
+/// How many slices each of that many messages takes, on a fast link with a wide open window.
+std::uint64_t slices_for_each_of(int messages, std::uint64_t length = 8 * mebibyte) {
   Simulated world({.network = {.bytes_per_microsecond = 12'500, .socket_bytes = 4 * mebibyte}});
   Process& sender = world.rank(0);
   Process& receiver = world.rank(1);
@@ -68,11 +68,10 @@ std::uint64_t slices_for_each_of(int messages) {
     const std::uint64_t before = world.agent(1).slices_asked_for();
     std::vector<const Operation*> receives(count);
     for (int index = 0; index < count; ++index) {
-      sender.send(receiver.id(), {.length = 8 * mebibyte, .protocol = Protocol::pull});
+      sender.send(receiver.id(), {.length = length, .protocol = Protocol::pull});
     }
     world.run_for(1ms);
-    for (auto& receive : receives)
-      receive = &receiver.receive(sender.id(), {.length = 8 * mebibyte});
+    for (auto& receive : receives) receive = &receiver.receive(sender.id(), {.length = length});
     for (const Operation* receive : receives) EXPECT_EQ(world.outcome(*receive), Cause::none);
     return (world.agent(1).slices_asked_for() - before) / count;
   };
@@ -83,6 +82,11 @@ std::uint64_t slices_for_each_of(int messages) {
 TEST(Puller, ALoneBlockIsSpreadOverTheLanes) {
   EXPECT_EQ(slices_for_each_of(1), 16);
   EXPECT_LE(slices_for_each_of(4), 8);
+}
+
+TEST(Puller, OnlyALoneBlockGetsFinerTowardsItsEnd) {
+  EXPECT_EQ(slices_for_each_of(1, 16 * mebibyte), 8 + 16);
+  EXPECT_LE(slices_for_each_of(2, 16 * mebibyte), 10);
 }
 
 /// No news of a death follows the news that a rank has left.
