@@ -1,7 +1,7 @@
 // Whether a middling buffer is quicker to register or to copy, the first time that it is sent.
 //
-// The card's cost is known, but the copies' cost differs threefold between hosts, and no simple
-// probe predicts it. So both ways are timed on the program's own messages.
+// The card's cost is known, but the copies' cost differs threefold between hosts. So both ways are
+// timed on the program's own messages.
 #pragma once
 
 #include <array>

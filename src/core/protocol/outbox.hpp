@@ -85,7 +85,7 @@ class Outbox {
     wire::Extent buffer;
     wire::Ticket ticket;
     Instant sent_at;
-    Instant fetched_at{};  ///< First. It is kept only if `timed`.
+    Instant fetched_at{};  ///< For the first time, if it is `timed`.
     PoolIndex next = no_index;
     std::uint32_t window_share = 0;
     std::uint32_t loans = 0;

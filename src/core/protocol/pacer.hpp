@@ -118,7 +118,7 @@ class Pacer {
     return now - woken_at_ >= rest && used_bytes_ == 0;
   }
   /// Over about as many bytes as are under way. Lanes overtake one another, so even in a long queue
-  /// some slices are early, and growing on their word would keep it twice as long as is allowed.
+  /// some slices are early, and growing on their word would keep it far longer than is allowed.
   void average_in(std::uint64_t bytes, Duration queued) {
     const double weight =
         static_cast<double>(bytes) / static_cast<double>(std::max(used_bytes_, bytes + 1));
