@@ -21,6 +21,7 @@ Collective::Collective(GroupState& group, Operation operation)
       operation_(operation),
       context_(private_context(group)),
       number_(group.history().count++) {
+  group_.plan_meeting();
   group_.session().progress();
   notice_breakage();
 }

@@ -15,7 +15,7 @@ class Collective {
  public:
   /// No schedule has more rounds.
   static constexpr unsigned round_limit = 34;
-  /// Nor more sends. The most is a speaker's: 36 in teams, and one for each of 17 children.
+  /// Nor more sends. A speaker has up to 36 in teams, and one for each of 17 children.
   static constexpr unsigned send_limit = 53;
 
   Collective(GroupState& group, Operation operation);

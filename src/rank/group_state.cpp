@@ -4,6 +4,7 @@
 #include "rank/collective.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace orrery::rank {
 namespace {
@@ -51,7 +52,10 @@ GroupState::GroupState(std::shared_ptr<Session> session, Members& members, Conte
 GroupState::~GroupState() {
   if (session_->inherited()) return;
   // Members that know nothing of the loss may be waiting in a collective that never began here.
-  if (history_.count > 0 && broken()) bid_farewell(*this);
+  if (history_.count > 0 && broken()) {
+    plan_meeting();
+    bid_farewell(*this);
+  }
   const Session::Lock held = session_->lock();
   members_.release();
 }
@@ -190,17 +194,25 @@ Rank GroupState::rank_of(const PeerEvent& event) {
   return members_.table.rank_of(wire::PeerId::unpack(event.peer));
 }
 
-const Meeting& GroupState::meeting() {
-  if (meeting_ && meeting_->size() == size()) return *meeting_;
-  // Each agent has its own names for the machines behind addresses, and they may change.
-  if (members_.by_address()) return meeting_.emplace(Meeting::flat(size(), self().value));
-  std::vector<wire::MachineId> machines(size());
-  {
-    const Session::Lock held = session_->lock();
-    for (int rank = 0; rank < size(); ++rank)
-      machines[rank] = members_.table.peer_of({rank}).machine;
+void GroupState::plan_meeting() {
+  if (!meeting_ || meeting_->size() != size())
+    meeting_ = Meeting::across(machines_of_members(), self().value);
+}
+
+/// Members may differ in their names for the machines, but not in who shares one.
+std::vector<wire::MachineId> GroupState::machines_of_members() {
+  const std::lock_guard only_one(session_->membership_mutex());
+  std::vector<wire::MachineId> machines;
+  std::map<std::pair<std::uint64_t, wire::MachineId>, std::uint16_t> names;
+  for (Rank rank{0}; rank.value < size(); ++rank.value) {
+    if (members_.by_address()) {
+      const auto card = std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]).agent;
+      machines.push_back({names.try_emplace({card.job, card.machine}, names.size()).first->second});
+    } else {
+      machines.push_back(members_.table.peer_of(rank).machine);
+    }
   }
-  return meeting_.emplace(Meeting::across(machines, self().value));
+  return machines;
 }
 
 void GroupState::look_for_losses() {

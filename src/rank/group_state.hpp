@@ -56,8 +56,9 @@ class GroupState {
   /// Nobody waits for it, or hears if it fails.
   void close_context(Context context, Rank at, std::uint64_t value);
 
-  /// Only for a member. It is worked out when first needed, and again if the group has grown.
-  const Meeting& meeting();
+  /// For a member, between collectives. It does nothing more once done, until the group grows.
+  void plan_meeting();
+  [[nodiscard]] const Meeting& meeting() const { return meeting_.value(); }
   CollectiveHistory& history() { return history_; }
   /// Whether the collectives are broken, by all that has been reported so far.
   bool broken() {
@@ -74,6 +75,7 @@ class GroupState {
     }
   }
   void look_for_losses();
+  std::vector<wire::MachineId> machines_of_members();
 
   // These are called with the membership mutex.
   void reintroduce();

@@ -18,10 +18,8 @@ class Meeting {
   /// A hop between machines costs far more than a short message, so teams there are this large.
   static constexpr int widest_team = 8;
 
-  /// Given each member's machine. Every member must be given the same.
+  /// Given each member's machine. All must agree on who shares one.
   static Meeting across(std::span<const wire::MachineId> machines, int self);
-  /// Every member speaks for itself, and teams are pairs.
-  static Meeting flat(int size, int self);
 
   [[nodiscard]] int size() const { return size_; }
   /// Those whose values this member takes in before it does anything else.
@@ -35,6 +33,9 @@ class Meeting {
 
  private:
   explicit Meeting(int size) : size_(size) {}
+
+  /// On one machine, every member speaks for itself, and teams are pairs.
+  static Meeting flat(int size, int self);
 
   void join_tree(std::span<const int> members, int self);
   void join_speakers(std::span<const int> speakers, int self, int team_size);

@@ -61,10 +61,8 @@ class Allreduce {
       collective_.send(*parent, upward_round, values_);
       collective_.settle();
       collective_.receive(*parent, downward_round, values_);
-    } else if (unsigned round = 0; is_small()) {
-      for (const auto& team : meeting_.teams()) exchange_in_team(team, ++round);
     } else {
-      for (const int partner : meeting_.partners()) exchange_in_pair(partner, ++round);
+      is_small() ? exchange_in_teams() : exchange_in_pairs();
     }
     // The last child has the most below it, or is on another machine.
     const std::span<const int> children = meeting_.children();
@@ -85,25 +83,47 @@ class Allreduce {
   ByteSpan incoming() { return scratch(0); }
 
   /// The values are sent from a copy, so that no round waits for an acknowledgement.
-  void exchange_in_team(std::span<const int> team, unsigned round) {
-    const ByteSpan own = scratch(round);
-    copy_bytes(own.data(), values_);
-    for (const int member : team) {
-      if (member != self_) collective_.send(member, round, own);
-    }
-    if (team.front() != self_) collective_.receive(team.front(), round, values_);
-    for (const int member : team.subspan(1)) {
-      if (member != self_) collective_.receive(member, round, incoming());
-      combine(values_, member == self_ ? own : incoming());
+  void exchange_in_teams() {
+    for (const std::span<const int> team : meeting_.teams()) {
+      const ByteSpan own = scratch(++round_);
+      copy_bytes(own.data(), values_);
+      send_to_all(team, own);
+      if (team.front() != self_) collective_.receive(team.front(), round_, values_);
+      for (const int member : team.subspan(1)) {
+        if (member != self_) collective_.receive(member, round_, incoming());
+        combine(values_, member == self_ ? own : incoming());
+      }
     }
   }
 
-  void exchange_in_pair(int partner, unsigned round) {
-    collective_.send(partner, round, values_);
-    collective_.receive(partner, round, incoming());
-    collective_.settle();
-    const bool lower = self_ < partner;
-    combine(lower ? values_ : incoming(), lower ? incoming() : values_);
+  void exchange_in_pairs() {
+    if (meeting_.teams().size() < meeting_.partners().size()) call_roll();
+    for (const int partner : meeting_.partners()) {
+      collective_.send(partner, ++round_, values_);
+      collective_.receive(partner, round_, incoming());
+      collective_.settle();
+      const bool lower = self_ < partner;
+      combine(lower ? values_ : incoming(), lower ? incoming() : values_);
+    }
+  }
+
+  /// A member that was given short values by mistake would wait in its team for ever. No values
+  /// are one byte long, so this makes it fail.
+  void call_roll() {
+    static constexpr std::array<std::byte, 1> token{};
+    for (const std::span<const int> team : meeting_.teams()) {
+      ++round_;
+      send_to_all(team, token);
+      for (const int member : team) {
+        if (member != self_) collective_.receive(member, round_, incoming().first(token.size()));
+      }
+    }
+  }
+
+  void send_to_all(std::span<const int> team, ByteView bytes) {
+    for (const int member : team) {
+      if (member != self_) collective_.send(member, round_, bytes);
+    }
   }
 
   void combine(ByteView lower, ByteView upper) {
@@ -117,6 +137,7 @@ class Allreduce {
   const Element element_;
   const Reduction reduction_;
   std::vector<std::byte>& scratch_;
+  unsigned round_ = upward_round;
 };
 
 }  // namespace

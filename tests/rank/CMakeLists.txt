@@ -64,7 +64,7 @@ conformance(no_couriers ${usual} LAUNCH ${network} SETTINGS ORRERY_COURIERS=off)
 conformance(nine_ranks Collectives*:Groups* LAUNCH --machines 3 --ranks-per-machine 3)
 if(NOT ORRERY_SANITIZERS)
   # Enough machines for two rounds of teams, and for some without a place.
-  conformance(many_machines Collectives*Bits:Collectives*Failure* LAUNCH --machines 17 --ranks-per-machine 2)
+  conformance(many_machines Collectives*Bits:Collectives*Fail* LAUNCH --machines 17 --ranks-per-machine 2)
   conformance(huge Huge* LAUNCH --machines 2 --ranks-per-machine 1)
 endif()
 

@@ -137,6 +137,28 @@ TEST_F(Collectives, OneMembersFailureFailsAllAndHangsNone) {
   }
 }
 
+/// Short and long values have schedules of their own, and each half agrees within itself.
+TEST_F(Collectives, HalvesWithShortAndLongValuesFailAndDoNotHang) {
+  for (const std::size_t count : {0, 1}) {
+    in_each_group([&](const Group& part) {
+      if (part.size() == 1) return;
+      std::vector<double> values(part.rank().value < part.size() / 2 ? 2000 : count);
+      EXPECT_THAT(cause_of(part.allreduce(std::span{values}, Reduction::sum)),
+                  testing::AnyOf(Cause::bad_argument, Cause::group_broken));
+    });
+  }
+}
+
+TEST_F(Collectives, MembersMayHaveMadeTheGroupInDifferentWays) {
+  const Context context = fresh_context();
+  const Address own = job().address();
+  std::vector<Address> addresses(group.size());
+  must(group.allgather(one(own), std::span{addresses}));
+  const Group same = must(self.value == group.size() - 1 ? job().group(context, addresses)
+                                                         : group.with_context(context));
+  reduce_as<std::int32_t>(same, 5);
+}
+
 TEST_F(Collectives, ABrokenGroupLeavesNoEnvelopesBehind) {
   const auto waiting = [&] {
     must(group.barrier());
