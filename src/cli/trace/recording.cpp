@@ -163,9 +163,9 @@ std::string proposal_reason(const Transfer& origin) {
       return is_short ? "the control stream was backed up, and it would have delayed others"
                       : "too long for the control stream, and worth registering";
     default:
-      return is_short
-                 ? "more small messages were queued than the receiver would keep"
-                 : "too long for the control stream, and too short to register for a first use";
+      return is_short ? "more small messages were queued than the receiver would keep"
+                      : "too long for the control stream, and copied rather than registered for a "
+                        "first use";
   }
 }
 
