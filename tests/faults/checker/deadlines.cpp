@@ -49,8 +49,8 @@ bool had_acknowledged(const Life& life, Rank member, const Fault& fault, Time by
          life.knew_lost(member, fault.start);
 }
 
-/// Whether the leave of `member` had returned before the fault, or word of it reached `life` in
-/// time.
+/// Whether the leave of `member` had returned before the fault, or had begun and word of it reached
+/// `life` in time.
 bool left_cleanly(const History& history, const Life& life, Rank member, const Fault& fault) {
   const auto had_returned = [&](const Life& leaver) {
     return leaver.leave != nullptr && leaver.leave->succeeded() &&
@@ -61,7 +61,7 @@ bool left_cleanly(const History& history, const Life& life, Rank member, const F
            entry.finished <= fault.start + error_deadline;
   };
   return std::ranges::any_of(history.lives_of(member.value), had_returned) ||
-         std::ranges::any_of(life.entries, tells_of_it);
+         (history.has_left(member, fault.start) && std::ranges::any_of(life.entries, tells_of_it));
 }
 
 template <typename Action>

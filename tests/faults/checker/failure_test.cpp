@@ -65,8 +65,11 @@ TEST_F(Failure, OnlyAMemberThatHadLeftOwesNoWildcardAnError) {
   EXPECT_EQ(failures(), "");
   end_at(leave, 10.2);
   EXPECT_EQ(failures(), "wildcard");
-  call(1, Kind::receive, 0, 8, 9.5, Cause::peer_left);
+  Entry& told = call(1, Kind::receive, 0, 8, 9.5, Cause::peer_left);
   EXPECT_EQ(failures(), "");
+  leave.posted = from_seconds(10.1);
+  end_at(told, 10.2);
+  EXPECT_EQ(failures(), "wildcard");
 }
 
 TEST_F(Failure, ALeaversMessageIsOwedToTheIncarnationThatItReached) {
