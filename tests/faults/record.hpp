@@ -39,7 +39,9 @@ constexpr std::uint32_t position_of(Name name) {
 
 enum class Kind : std::uint8_t {
   none,  ///< Room that was never used.
-  join,  ///< `value` is whether it was restarted, and `subject` whether envelopes were limited.
+  /// `value` is whether it was restarted, `subject` whether envelopes were limited, and `tag`
+  /// whether its collectives are mixed.
+  join,
   leave,
   send,
   send_synchronous,
@@ -54,9 +56,11 @@ enum class Kind : std::uint8_t {
   count,         ///< An atomic increment of the window's counter. `value` is what it found.
   count_shared,  ///< The same, of the counter that all of the owner's neighbours share.
   trespass,      ///< An access that is forged, out of bounds or without the right.
-  collective,    ///< `subject` is the round, and `tag` the `Operation`.
-  event,         ///< `tag` is the `PeerChange`.
-  acknowledge,   ///< These two give the position of their event in `subject`.
+  /// `subject` is the round, and `tag` the `Operation`. In a mixed round, `length` is the turn,
+  /// `reported_length` the group's age in ms, and `value` any digest that all members must share.
+  collective,
+  event,        ///< `tag` is the `PeerChange`.
+  acknowledge,  ///< These two give the position of their event in `subject`.
   give_up,
   step,  ///< One exchange with one neighbour.
   compute,

@@ -41,6 +41,10 @@ class Story {
     for (Script& script : scripts_) script.entries.front().subject = 1;
   }
 
+  void mix_collectives() {
+    for (Script& script : scripts_) script.entries.front().tag = 1;
+  }
+
   void fault(const std::string& line) { log_ += line + "\n"; }
 
   Entry& add(Process process, Entry entry, double posted, double finished) {

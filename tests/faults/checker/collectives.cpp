@@ -4,29 +4,34 @@
 #include <map>
 
 #include "faults/checker/checks.hpp"
+#include "faults/teams.hpp"
 #include "orrery/orrery.hpp"
 
 namespace orrery::faults {
 namespace {
 
+/// The members of one round's group.
 class Team {
  public:
-  Team(const History& history, int first, int end, Verdict& verdict)
-      : history_(history), verdict_(verdict), first_(first), end_(end), weather_(own_faults()) {}
+  Team(const History& history, std::vector<Rank> members, Verdict& verdict)
+      : history_(history), verdict_(verdict), members_(std::move(members)), weather_(own_faults()) {
+    std::ranges::sort(members_);
+  }
 
-  void check() {
-    std::map<std::uint64_t, std::vector<Located>> rounds;
-    for (int rank = first_; rank < end_; ++rank) {
-      for (const Life& life : history_.lives_of(rank)) {
-        for (const Entry& entry : life.entries) {
-          if (entry.kind == Kind::collective) rounds[entry.subject].push_back({&life, &entry});
-        }
+  void check(std::span<const Located> calls) {
+    std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Located>> turns;
+    std::vector<Located> failures;
+    for (const Located call : calls) {
+      turns[{call.entry->length, call.entry->tag}].push_back(call);
+      if (reports_a_loss(*call.entry) || call.entry->cause == Cause::envelope_limit) {
+        failures.push_back(call);
       }
     }
-    for (const auto& [number, calls] : rounds) {
-      for (const Located call : calls) {
-        check_outcome(call, calls);
-        check_deadline(call, calls);
+    for (const auto& [turn, alike] : turns) {
+      check_agreement(alike);
+      for (const Located call : alike) {
+        check_outcome(call, alike);
+        check_deadline(call, alike, failures);
       }
     }
   }
@@ -36,9 +41,9 @@ class Team {
     std::vector<const Fault*> faults;
     for (const Fault& fault : history_.faults) {
       bool relevant = false;
-      for (int one = first_; one < end_; ++one) {
-        for (int other = one; other < end_; ++other) {
-          relevant |= fault.comes_between(history_.place(one), history_.place(other));
+      for (const Rank one : members_) {
+        for (const Rank other : members_) {
+          relevant |= fault.comes_between(history_.place(one.value), history_.place(other.value));
         }
       }
       if (relevant) faults.push_back(&fault);
@@ -53,22 +58,38 @@ class Team {
     std::vector<const Fault*> faults = weather_.faults;
     std::erase_if(faults, [&](const Fault* fault) { return fault >= exile->replacement; });
     faults.push_back(&exile->pause);
-    if (end_ - first_ > history_.ranks_per_machine) faults.push_back(&exile->cut);
+    if (history_.place(members_.front().value).machine !=
+        history_.place(members_.back().value).machine) {
+      faults.push_back(&exile->cut);
+    }
     return Weather(std::move(faults));
   }
 
   /// When the last member entered the same collective, leaving out those with no record to show.
   [[nodiscard]] Time all_entered(Located own, std::span<const Located> calls, bool trusting) const {
-    std::vector<Time> entered(end_ - first_, never);
+    std::vector<Time> entered(history_.size, never);
     for (const Located call : calls) {
-      if (call.entry->tag != own.entry->tag || history_.are_rivals(*call.life, *own.life)) continue;
-      entered[call.life->rank() - first_] = call.entry->posted;
+      if (history_.are_rivals(*call.life, *own.life)) continue;
+      entered[call.life->rank()] = call.entry->posted;
     }
-    for (int rank = first_; rank < end_; ++rank) {
-      Time& time = entered[rank - first_];
-      if (time == never && trusting && history_.may_lack_records(rank)) time = 0;
+    Time last = 0;
+    for (const Rank rank : members_) {
+      if (entered[rank.value] == never && trusting && history_.may_lack_records(rank.value))
+        continue;
+      last = std::max(last, entered[rank.value]);
     }
-    return std::ranges::max(entered);
+    return last;
+  }
+
+  void check_agreement(std::span<const Located> calls) {
+    Located first;
+    for (const Located call : calls) {
+      if (call.entry->value == 0) continue;
+      if (!first) first = call;
+      if (call.entry->value != first.entry->value) {
+        return verdict_.violation("collective", "two members got different bits", {first, call});
+      }
+    }
   }
 
   void check_outcome(Located call, std::span<const Located> calls) {
@@ -96,53 +117,81 @@ class Team {
     time_error(history_, call, last_fault, verdict_);
   }
 
-  void check_deadline(Located call, std::span<const Located> calls) {
+  /// Whether `fault` had to end the call, though no operation that names a member shows it: a kill
+  /// since the group was made, or a cut between members that had all entered.
+  [[nodiscard]] bool has_outlived(Located call, Time entered, const Fault& fault) const {
+    const auto [life, entry] = call;
+    if (fault.cuts()) {
+      Fault met = fault;
+      met.start = std::max(fault.start, entered - fault.margin);
+      return entered != never && is_overdue(history_, call, no_rank, met);
+    }
+    if (!fault.kills() || fault.start < entry->posted - entry->reported_length * millisecond) {
+      return false;
+    }
+    Fault lasting = fault;
+    lasting.end = never;
+    return is_overdue(history_, call, no_rank, lasting);
+  }
+
+  void check_deadline(Located call, std::span<const Located> calls,
+                      std::span<const Located> failures) {
     const auto [life, entry] = call;
     const Time pending = life->pending_until(*entry) - history_.tolerances.skew;
     if (pending <= entry->posted + history_.tolerances.stall) return;
-    for (int rank = first_; rank < end_; ++rank) {
-      for (const Fault* fault : history_.between(*life, Rank{rank}).faults) {
-        if (fault->isolates() && is_overdue(history_, call, Rank{rank}, *fault)) {
+    for (const Rank rank : members_) {
+      for (const Fault* fault : history_.between(*life, rank).faults) {
+        if (fault->isolates() && is_overdue(history_, call, rank, *fault)) {
           return verdict_.violation(
               "collective", fmt::format("unfinished 5 s after {}", name(fault->what)), {call});
         }
       }
     }
-    const Time clear = weather_at(*life).clear_since(pending);
-    for (const Located other : calls) {
-      if ((reports_a_loss(*other.entry) || other.entry->cause == Cause::envelope_limit) &&
-          pending > std::max({other.entry->finished, entry->posted, clear}) + error_deadline) {
+    const Weather weather = weather_at(*life);
+    const Time entered = all_entered(call, calls, false);
+    for (const Fault* fault : weather.faults) {
+      if (has_outlived(call, entered, *fault)) {
+        return verdict_.violation(
+            "collective", fmt::format("it outlived {} among its members", name(fault->what)),
+            {call});
+      }
+    }
+    const Time clear = weather.clear_since(pending);
+    for (const Located other : failures) {
+      if (pending > std::max({other.entry->finished, entry->posted, clear}) + error_deadline) {
         return verdict_.violation("collective", "it hung, having failed at another member",
                                   {call, other});
       }
     }
-    const Time ready = std::max(all_entered(call, calls, false), clear + harmless_silence);
+    const Time ready = std::max(entered, clear + harmless_silence);
     if (pending > ready + (entry->succeeded() ? history_.tolerances.stall : error_deadline)) {
       verdict_.violation("stall", "a collective was slow to finish", {call});
     }
   }
 
   [[nodiscard]] bool has_a_member_left(Time by) const {
-    for (int rank = first_; rank < end_; ++rank) {
-      if (history_.has_left(Rank{rank}, by)) return true;
-    }
-    return false;
+    return std::ranges::any_of(members_, [&](Rank rank) { return history_.has_left(rank, by); });
   }
 
   const History& history_;
   Verdict& verdict_;
-  int first_;
-  int end_;
+  std::vector<Rank> members_;
   Weather weather_;
 };
 
 }  // namespace
 
 void check_collectives(const History& history, Verdict& verdict) {
-  const int size = machines_per_team * history.ranks_per_machine;
-  for (int first = 0; first < history.size; first += size) {
-    Team(history, first, std::min(first + size, history.size), verdict).check();
+  std::map<std::pair<std::uint64_t, std::vector<Rank>>, std::vector<Located>> rounds;
+  for (const Life& life : history.lives) {
+    for (const Entry& entry : life.entries) {
+      if (entry.kind != Kind::collective) continue;
+      auto team = life.mixes_collectives() ? mixed_team(life.header, entry.subject)
+                                           : neighbouring_team(life.header);
+      rounds[{entry.subject, std::move(team)}].push_back({&life, &entry});
+    }
   }
+  for (const auto& [round, calls] : rounds) Team(history, round.second, verdict).check(calls);
 }
 
 }  // namespace orrery::faults

@@ -351,6 +351,52 @@ TEST_F(Failure, ACollectiveThatFailsSomewhereEndsEverywhere) {
   EXPECT_EQ(failures(), "collective");
 }
 
+TEST_F(Failure, ACollectiveDoesNotWaitOutACutBetweenTwoMembers) {
+  cut();
+  barrier(0, 11, 11.5);
+  barrier(1, 11, 11.5);
+  Entry& third = barrier(2, 11, 15.9);
+  EXPECT_EQ(failures(), "");
+  end_at(third, 20.1);
+  EXPECT_EQ(failures(), "collective");
+}
+
+TEST_F(Failure, AGroupFromBeforeAKillFailsEvenOnceThatIsAcknowledged) {
+  restart();
+  Entry& waiting = barrier(1, 12, 12);
+  waiting.state = State::unfinished;
+  waiting.reported_length = 1000;
+  EXPECT_EQ(failures(), "");
+  waiting.reported_length = 2500;
+  EXPECT_EQ(failures(), "collective");
+}
+
+TEST_F(Failure, AllMembersGetTheSameBits) {
+  barrier(0, 11, 11.5).value = 7;
+  barrier(1, 11, 11.5).value = 7;
+  Entry& third = barrier(2, 11, 11.5);
+  third.value = 7;
+  EXPECT_EQ(failures(), "");
+  third.value = 9;
+  EXPECT_EQ(failures(), "collective");
+}
+
+TEST_F(Failure, EachTurnOfAMixedRoundWaitsForItsOwnTeam) {
+  mix_collectives();
+  // In this round, even ranks are one team and odd ranks another.
+  const auto turn = [&](Process process, std::uint32_t number, double posted, double finished) {
+    Entry& entry = barrier(process, posted, finished);
+    entry.subject = 21;
+    entry.length = number;
+  };
+  turn(0, 0, 11, 11.1);
+  turn(2, 0, 11, 11.1);
+  turn(1, 0, 12, 12.1);
+  EXPECT_EQ(failures(), "");
+  turn(0, 1, 11.2, 11.3);
+  EXPECT_EQ(failures(), "collective");
+}
+
 TEST_F(Failure, ACollectiveThatFailsAtTheCapEndsEverywhere) {
   limit_envelopes();
   barrier(0, 11, 12, Cause::envelope_limit);

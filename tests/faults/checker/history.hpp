@@ -34,6 +34,7 @@ class Life {
   }
   [[nodiscard]] std::uint32_t position(const Entry& entry) const { return &entry - entries.data(); }
   [[nodiscard]] bool limits_envelopes() const { return entries.front().subject != 0; }
+  [[nodiscard]] bool mixes_collectives() const { return entries.front().tag != 0; }
   /// The last time at which `entry` is known not to have ended.
   [[nodiscard]] Time pending_until(const Entry& entry) const;
   [[nodiscard]] std::span<const Notice> notices(Rank peer) const;
