@@ -7,7 +7,9 @@
 #include <thread>
 #include <vector>
 
+#include "faults/client/mixed_rounds.hpp"
 #include "faults/client/payload.hpp"
+#include "faults/teams.hpp"
 
 namespace orrery::faults {
 namespace {
@@ -99,16 +101,6 @@ Time agree_on_first_round(Recorder& recorder, const Group& team, Time own) {
   return result ? latest : own;
 }
 
-std::vector<Rank> team_of(const Header& header) {
-  const int size = machines_per_team * header.ranks_per_machine;
-  const int first = header.rank.value / size * size;
-  std::vector<Rank> team;
-  for (int rank = first; rank < std::min(first + size, header.size); ++rank) {
-    team.push_back(Rank{rank});
-  }
-  return team;
-}
-
 }  // namespace
 
 void keep_flushing(const std::stop_token& stop, Recorder& recorder, const Job& job) {
@@ -123,11 +115,20 @@ void keep_flushing(const std::stop_token& stop, Recorder& recorder, const Job& j
 void keep_running_collectives(const Options& options, Time started, Recorder& recorder,
                               const Job& job) {
   constexpr Time rounds_ahead = round_notice / round_period;
-  const std::vector<Rank> team = team_of(recorder.header());
-  std::map<Time, Group> prepared;
+  const std::vector<Rank> team = neighbouring_team(recorder.header());
+  const bool mixed = options.mixed_collectives > 0;
+  MixedRounds mixed_rounds(options, recorder, job);
+  const auto prepare = [&](Time number, Context context) -> std::function<void()> {
+    if (mixed) return mixed_rounds.prepare(number, context);
+    auto group = job.world().subgroup(context, team);
+    if (!group) return {};
+    return Round(recorder, std::move(*group), number);
+  };
+  std::map<Time, std::function<void()>> prepared;
   std::list<std::future<void>> running;
   Time next_to_prepare = started / round_period + rounds_ahead + 1;
-  if (const auto group = job.world().subgroup(Context{first_round_context - 1}, team);
+  if (const auto group =
+          mixed ? job.world() : job.world().subgroup(Context{first_round_context - 1}, team);
       group && !job.restarted()) {
     next_to_prepare = agree_on_first_round(recorder, *group, next_to_prepare);
   }
@@ -139,9 +140,9 @@ void keep_running_collectives(const Options& options, Time started, Recorder& re
     for (; next_to_prepare <= present + rounds_ahead; ++next_to_prepare) {
       const Context context{first_round_context +
                             static_cast<std::uint32_t>(next_to_prepare % (1 << 30))};
-      auto group = job.world().subgroup(context, team);
-      if (group && next_to_prepare * round_period < options.until) {
-        prepared.emplace(next_to_prepare, std::move(*group));
+      auto round = prepare(next_to_prepare, context);
+      if (round && next_to_prepare * round_period < options.until) {
+        prepared.emplace(next_to_prepare, std::move(round));
       }
     }
     running.remove_if([](const std::future<void>& round) {
@@ -150,8 +151,7 @@ void keep_running_collectives(const Options& options, Time started, Recorder& re
     while (!prepared.empty() && prepared.begin()->first <= present) {
       auto round = prepared.extract(prepared.begin());
       if (running.size() == most_rounds_waiting) continue;
-      running.push_back(
-          std::async(std::launch::async, Round(recorder, std::move(round.mapped()), round.key())));
+      running.push_back(std::async(std::launch::async, std::move(round.mapped())));
     }
   }
 }

@@ -33,6 +33,9 @@ void describe_options(CLI::App& app, Options& options) {
   app.add_flag("--to-itself", options.to_itself, "Each rank is one of its own neighbours");
   app.add_flag("--bulk", options.bulk,
                "Blocks are mostly long and all in ordinary memory, and ranks block on them");
+  app.add_option("--mixed-collectives", options.mixed_collectives,
+                 "Collectives span the job, with values of up to this many bytes. All machines "
+                 "must share --records");
   add_seconds(app, "--long-compute", options.long_compute,
               "Rank 1 computes once for this many seconds without a call");
   add_seconds(app, "--clock-error", options.clock_error,
@@ -47,6 +50,7 @@ int run(const Options& options) {
     joining.own = job->incarnation();
     joining.value = job->restarted();
     joining.subject = std::getenv("ORRERY_ENVELOPE_LIMIT") != nullptr;
+    joining.tag = options.mixed_collectives > 0;
     recorder.header().ranks_per_machine = job->world().size() / job->machine_count();
   }
   recorder.finish(joining, job);

@@ -19,6 +19,7 @@ struct Options {
   Time strangers_every = 0;
   bool to_itself = false;
   bool bulk = false;
+  std::size_t mixed_collectives = 0;
   Time long_compute = 0;
   Time clock_error = 0;
 };
