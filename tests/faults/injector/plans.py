@@ -313,6 +313,33 @@ def _endings():
     ]
 
 
+def _mixed_collectives(machines, ranks_per_machine, longest, **conditions):
+    """The harmless faults come first, while no earlier one can excuse an error."""
+    last = machines - 1
+    rank_on = [machine * ranks_per_machine for machine in range(machines)]
+    rounds = [
+        [fault(f.Cut, 2, [0], [last]), fault(f.StopRank, 2, [rank_on[2]])],
+        [fault(f.StopAgent, 2, [1]), fault(f.Reset, 2, [last])],
+        [fault(f.CutOutbound, 2, [0]), fault(f.LightLoss, 2, [3])],
+        [fault(f.KillRank, 0, [rank_on[0]])],
+        [fault(f.Cut, LASTING, [0], [last])],
+        [fault(f.KillRank, 0, [rank_on[last] + 1])],
+        [fault(f.CutOutbound, LASTING, [1], [0])],
+        [fault(f.StopRank, LASTING, [rank_on[last]])],
+        [fault(f.CutOutbound, LASTING, [2], [last - 1])],
+        [fault(f.KillAgent, 0, [1])],
+        [fault(f.StopRank, LASTING, [rank_on[3] + 1])],
+        [fault(f.CutInbound, LASTING, [last])],
+        [fault(f.Cut, 3.5, [2], [3])],
+        [fault(f.LosePower, LASTING, [0], through=2, moves=True)],
+        [fault(f.StopAgent, LASTING, [2])],
+        [fault(f.Cut, LASTING, [1], [3]), fault(f.KillRank, 0, [rank_on[1]], delay=2)],
+    ]
+    name = f"collectives-{machines}x{ranks_per_machine}"
+    options = [*SPARSE, "--mixed-collectives", longest]
+    return Plan(name, rounds, machines, ranks_per_machine, options, **conditions)
+
+
 def full(random):
     def neighbour():
         first = random.randrange(MACHINES)
@@ -374,6 +401,25 @@ def short(_random):
 def wide(_random):
     """One job of many machines."""
     return [_sparse("wide", machines=100, ranks_per_machine=2)]
+
+
+def collectives(_random):
+    """Collectives over the whole job, with machines for one team, for two and for more."""
+    return [
+        _mixed_collectives(7, 4, 1 << 20),
+        _mixed_collectives(9, 3, 512 << 10),
+        _mixed_collectives(19, 2, 256 << 10),
+        _mixed_collectives(67, 2, 64 << 10, alone=True),
+    ]
+
+
+def profiles(_random):
+    """Blocks of up to 8 MB where registering takes time. Those of collectives are first uses."""
+    options = ["--block-bytes", 8 << 20, "--mixed-collectives", 8 << 20, "--pace", 0.1]
+    return [
+        _under_strain(network, client_options=options, settings={"ORRERY_NETWORK": network})
+        for network in ("infiniband-100", "ethernet-25", "ethernet-10", "long-haul")
+    ]
 
 
 def envelopes(_random):
