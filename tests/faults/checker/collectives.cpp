@@ -10,13 +10,14 @@
 namespace orrery::faults {
 namespace {
 
-/// The members of one round's group.
+/// The members of one round's group, in its order.
 class Team {
  public:
   Team(const History& history, std::vector<Rank> members, Verdict& verdict)
-      : history_(history), verdict_(verdict), members_(std::move(members)), weather_(own_faults()) {
-    std::ranges::sort(members_);
-  }
+      : history_(history),
+        verdict_(verdict),
+        members_(std::move(members)),
+        weather_(own_faults()) {}
 
   void check(std::span<const Located> calls) {
     std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Located>> turns;
@@ -30,7 +31,7 @@ class Team {
     for (const auto& [turn, alike] : turns) {
       check_agreement(alike);
       for (const Located call : alike) {
-        check_outcome(call, alike);
+        check_outcome(call, alike, failures);
         check_deadline(call, alike, failures);
       }
     }
@@ -58,8 +59,8 @@ class Team {
     std::vector<const Fault*> faults = weather_.faults;
     std::erase_if(faults, [&](const Fault* fault) { return fault >= exile->replacement; });
     faults.push_back(&exile->pause);
-    if (history_.place(members_.front().value).machine !=
-        history_.place(members_.back().value).machine) {
+    const auto [lowest, highest] = std::ranges::minmax(members_);
+    if (history_.place(lowest.value).machine != history_.place(highest.value).machine) {
       faults.push_back(&exile->cut);
     }
     return Weather(std::move(faults));
@@ -92,7 +93,20 @@ class Team {
     }
   }
 
-  void check_outcome(Located call, std::span<const Located> calls) {
+  /// Whether the error names a member at which a mixed round had failed for the cap on envelopes.
+  [[nodiscard]] bool follows_the_cap(Located error, std::span<const Located> failures) const {
+    const Entry& entry = *error.entry;
+    const auto named = static_cast<std::size_t>(entry.reported_peer.value);
+    return error.life->mixes_collectives() && entry.cause == Cause::group_broken &&
+           named < members_.size() && std::ranges::any_of(failures, [&](Located other) {
+             return other.entry->cause == Cause::envelope_limit &&
+                    other.life->header.rank == members_[named] &&
+                    other.entry->posted <= entry.finished;
+           });
+  }
+
+  void check_outcome(Located call, std::span<const Located> calls,
+                     std::span<const Located> failures) {
     const auto [life, entry] = call;
     const Time skew = history_.tolerances.skew;
     if (entry->succeeded() && static_cast<Operation>(entry->tag) != Operation::broadcast &&
@@ -105,7 +119,8 @@ class Team {
     const Weather weather = weather_at(*life);
     if (!reports_a_loss(*entry)) {
       verdict_.violation("cause", "nothing that the client did explains this", {call});
-    } else if (!weather.excuses(made - history_.tolerances.reunion, entry->finished + skew)) {
+    } else if (!weather.excuses(made - history_.tolerances.reunion, entry->finished + skew) &&
+               !follows_the_cap(call, failures)) {
       verdict_.violation("false-alarm", "a collective failed, with no member lost", {call});
     } else if (entry->cause == Cause::group_broken && entry->reported_peer.value < 0) {
       verdict_.violation("collective", "the error names no member", {call});
