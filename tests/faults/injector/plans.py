@@ -313,7 +313,7 @@ def _endings():
     ]
 
 
-def _mixed_collectives(machines, ranks_per_machine, longest, **conditions):
+def _mixed_collectives(machines, ranks_per_machine, longest, load=SPARSE, **conditions):
     """The harmless faults come first, while no earlier one can excuse an error."""
     last = machines - 1
     rank_on = [machine * ranks_per_machine for machine in range(machines)]
@@ -336,7 +336,7 @@ def _mixed_collectives(machines, ranks_per_machine, longest, **conditions):
         [fault(f.Cut, LASTING, [1], [3]), fault(f.KillRank, 0, [rank_on[1]], delay=2)],
     ]
     name = f"collectives-{machines}x{ranks_per_machine}"
-    options = [*SPARSE, "--mixed-collectives", longest]
+    options = [*load, "--mixed-collectives", longest]
     return Plan(name, rounds, machines, ranks_per_machine, options, **conditions)
 
 
@@ -410,6 +410,23 @@ def collectives(_random):
         _mixed_collectives(9, 3, 512 << 10),
         _mixed_collectives(19, 2, 256 << 10),
         _mixed_collectives(67, 2, 64 << 10, alone=True),
+    ]
+
+
+def strained(_random):
+    """The same collectives at full load, at the budgets, at the cap and among zombies."""
+    zombies = _zombies()
+    for plan in zombies:
+        plan.client_options = ["--mixed-collectives", 256 << 10]
+    cap = {"ORRERY_ENVELOPE_LIMIT": "16"}
+    # Rank 1 takes no message for 12 s, but goes on with its collectives.
+    flooded = ["--mixed-collectives", 256 << 10, "--long-compute", 12]
+    return [
+        Plan("flooded-member", [], client_options=flooded, settings=cap, least_seconds=20),
+        _mixed_collectives(10, 2, 1 << 20, settings=TIGHT_BUDGETS),
+        _mixed_collectives(11, 3, 256 << 10, settings=cap),
+        *zombies,
+        _mixed_collectives(9, 2, 1 << 20, load=["--pace", 0], alone=True),
     ]
 
 
