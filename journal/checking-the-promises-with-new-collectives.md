@@ -1,0 +1,54 @@
+# Checking the promises with new collectives
+
+Since [the last check](checking-the-promises-after-a-stop.md), one member of each machine crosses the network in a barrier or an allreduce. Windows, slices and the choice
+for a buffer's first use have changed too. The old plans pass. But their collectives span three machines, sum equal elements, and seldom meet a fault, so new ones were
+added, again without sight of the implementation.
+
+## What was attacked
+
+With `--mixed-collectives`, rounds of 16 collectives follow each other without a break. In `collectives-9x3`, each fault met at least 24 calls in flight.
+
+- **Groups:** the world, every other rank, random parts, and two runs of machines. Half are shuffled, and a third are made of addresses.
+- **Values:** 8 bytes to 8 MB, often 8,192 or 8,200 bytes, and different at each position. Each is at a new address, and so a first use.
+- **New checks:** floating-point sums have the same bits everywhere. Nothing touches the buffer after a failure. No call waits out a cut between two members, or
+  hangs in a group from before a kill that has been acknowledged.
+
+## What it found: a collective that waits for a flooded member
+
+**At the cap on envelopes, a collective that has failed at one member doesn't end at those who send to that member.** They get `group_broken` only when it
+takes its messages, however late that is. It needs no fault. In `flooded-member`, rank 1 takes none for 12 s, and its collective fails with `envelope_limit` after 0.4 s. Others
+stay in that collective for 11.1 s. A program of six ranks showed the same for barrier, broadcast and a long allreduce, within a machine and between two.
+
+It came to light as two stalls of 1.5 s in `collectives-11x3`, which ended just as a rank stopped computing. Those two calls succeeded, so they may have another cause: a receive
+that was blocked for over half a second with no error. The record can't tell. Both are open at dc642d8, where `strained` fails.
+
+## The checks themselves
+
+- **828 false alarms in `collectives-11x3` were the checker's.** One member had `envelope_limit` and the others `group_broken`, as [api.md](../docs/api.md) says. That is now allowed, in
+  mixed rounds only, if the error names that member. The same record then has none. This edit has had no second reader.
+- **ab7f1e7** only adds a check and a job.
+- **48180ae** is stricter, but for two corners. Word of a leave spared a wildcard even if the leave began *after* the fault. That is closed again, with a test.
+  And a receive of unknown outcome may now account for a message that is owed, where it used to be spent on one for another incarnation. That is right, as it can't have taken the latter.
+- The collectives' checker was rearranged for teams of any shape. The old one gives the same figures for `wide`, `envelopes` and `compute`.
+
+## Every run
+
+All with the seed 1, on a host of 32 cores, and each once.
+
+| Plan or job | Runtime | Faults | Operations | Violations | Slowest error |
+|---|---|---|---|---|---|
+| `overload`, alone | dc642d8 | 0 | 11.1 million | 0 | no error |
+| `collectives`: 635,000 calls succeeded | dc642d8 | 80 | 5.9 million | 0 | 4.04 s |
+| Allreduces in which one rank or machine has another length, on 3 to 11 machines (a program not kept) | dc642d8 | 0 | 2,700 | 0: all failed everywhere | 0.006 s |
+| `full` | dc642d8 | 435 | 18.6 million | 0 | 4.80 s |
+| `profiles` | dc642d8 | 52 | 0.92 million | 0 | 3.55 s |
+| `strained`, still without `flooded-member` | dc642d8 | 76 | 44.7 million | **2** of `stall`, and 828 false ones | 3.93 s |
+| `wide`, beside the next three | dc642d8 | 9 | 2.9 million | 0 | 4.04 s |
+| `envelopes` | dc642d8 | 13 | 0.73 million | 0 | 3.51 s |
+| `compute` | dc642d8 | 0 | 0.58 million | 0 | no error |
+| Six ranks, of which one is flooded, in 24 ways (a program not kept) | dc642d8 | 0 | 144 | **18** late | **7.5 s** |
+| The same, while a member dies | dc642d8 | 1 | 5 | 0 | 0.20 s |
+| `flooded-member` | dc642d8 | 0 | 0.22 million | **17** of `collective`, **1** of `stall` | **11.1 s** |
+
+While `overload` ran, its six cores were busy and the others idle. The earlier 10.8 and 8.0 million were taken beside jobs that could use those six too. That may be why they
+differ, but one run doesn't show it.
