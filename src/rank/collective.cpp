@@ -6,6 +6,9 @@ namespace {
 /// No collective has this tag, so a receive for it only waits for the context to be closed.
 constexpr Tag unused_tag{~std::uint64_t{0}};
 
+/// A send that ends within this time costs no receive for a farewell.
+constexpr auto usual_send = std::chrono::milliseconds(20);
+
 Context private_context(const GroupState& group) {
   return {group.context().value | private_contexts};
 }
@@ -50,6 +53,7 @@ void Collective::receive(int from, unsigned round, ByteSpan buffer) {
 
 void Collective::settle() {
   for (Send& send : std::span{sends_}.first(std::exchange(send_count_, 0))) {
+    listen_beside(send);
     if (const auto done = await(send.request, send.to); !done) fail_over(done.error(), send.to);
     send.request = {};
   }
@@ -59,6 +63,18 @@ Result<> Collective::finish() {
   settle();
   if (failed()) return tl::unexpected(*failure_);
   return {};
+}
+
+/// Only receives hear a farewell, and a send that the envelope cap holds back may never end.
+void Collective::listen_beside(Send& send) {
+  const RequestState& sending = *Handles::state(send.request);
+  const auto over = [&] { return sending.finished() || group_.broken(); };
+  while (!group_.session().wait_until(over, Deadline(usual_send))) {
+    Request listener = group_.receive(context_, group_.self(), unused_tag, {});
+    const RequestState& listening = *Handles::state(listener);
+    group_.session().wait_until([&] { return over() || listening.finished(); }, Deadline(forever));
+    if (listening.finished()) std::ignore = await(listener, send.to);
+  }
 }
 
 Result<Completion> Collective::await(Request& request, Rank partner) {

@@ -37,6 +37,8 @@ class Collective {
   };
 
   [[nodiscard]] Tag tag_of(unsigned round) const { return {number_ << 8 | round}; }
+  /// Returns once the send has ended or the group is broken.
+  void listen_beside(Send& send);
   /// Withdraws the request if the collective has failed, or fails first.
   Result<Completion> await(Request& request, Rank partner);
 

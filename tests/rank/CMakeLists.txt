@@ -26,7 +26,7 @@ set(self --machines 1 --ranks-per-machine 1)
 set(one_machine --machines 1 --ranks-per-machine 3)
 set(network --machines 3 --ranks-per-machine 1)
 
-set(usual -Fault*:Huge*:Staging*Little)
+set(usual -Fault*:Flooded*:Huge*:Staging*Little)
 foreach(transport self one_machine network)
   set(launch LAUNCH ${${transport}})
   conformance(${transport} ${usual} ${launch})
@@ -61,6 +61,7 @@ conformance(guests Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ra
 conformance(couriers Staging*Little LAUNCH ${network})
 set_tests_properties(conformance.couriers PROPERTIES RUN_SERIAL ON)
 conformance(no_couriers ${usual} LAUNCH ${network} SETTINGS ORRERY_COURIERS=off)
+conformance(flooded Flooded* LAUNCH ${network} SETTINGS ORRERY_ENVELOPE_LIMIT=16)
 conformance(nine_ranks Collectives*:Groups* LAUNCH --machines 3 --ranks-per-machine 3)
 if(NOT ORRERY_SANITIZERS)
   # Enough machines for two rounds of teams, and for some without a place.

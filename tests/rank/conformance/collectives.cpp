@@ -210,5 +210,29 @@ TEST_F(Collectives, AFailureReachesThoseWhoHaveMovedOn) {
   }
 }
 
+using Flooded = Conformance;
+
+/// The last rank takes none of the flood until the first has got out of the barrier.
+TEST_F(Flooded, AMemberWhoseSendIsHeldAtTheCapHearsOfTheFailure) {
+  constexpr int flood = 40;
+  const Rank last{group.size() - 1};
+  const Group pair = must(group.subgroup(fresh_context(), std::array{Rank{0}, last}));
+  must(group.barrier());
+  if (self == Rank{0}) {
+    std::vector<Request> sends;
+    while (sends.size() < flood) sends.push_back(group.send(last, Tag{1}, {}));
+    EXPECT_EQ(cause_of(pair.barrier()), Cause::group_broken);
+    must(group.send(Rank{1}, Tag{2}, {}).wait());
+    must(wait_all(sends));
+  } else if (self == Rank{1}) {
+    must(group.receive(Rank{0}, Tag{2}, {}).wait());
+    must(group.receive(last, Tag{3}, {}).wait());
+  } else if (self == last) {
+    EXPECT_EQ(cause_of(pair.barrier()), Cause::envelope_limit);
+    must(group.send_synchronous(Rank{1}, Tag{3}, {}).wait());
+    for (int taken = 0; taken < flood; ++taken) must(group.receive(Rank{0}, Tag{1}, {}).wait());
+  }
+}
+
 }  // namespace
 }  // namespace orrery::conformance
