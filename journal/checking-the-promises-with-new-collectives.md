@@ -20,16 +20,42 @@ takes its messages, however late that is. It needs no fault. In `flooded-member`
 stay in that collective for 11.1 s. A program of six ranks showed the same for barrier, broadcast and a long allreduce, within a machine and between two.
 
 It came to light as two stalls of 1.5 s in `collectives-11x3`, which ended just as a rank stopped computing. Those two calls succeeded, so they may have another cause: a receive
-that was blocked for over half a second with no error. The record can't tell. Both are open at dc642d8, where `strained` fails.
+that was blocked for over half a second with no error. The record can't tell.
+
+**The wait after a failure is fixed in 061c6cd.** A member that was only waiting for its own send had no receive posted, so it could not hear the failed member's farewell.
+A send that takes over 20 ms now has a receive listening beside it. `flooded-member` has no violation there.
+
+## Still open: a silent stall at the cap
+
+**The stalls had another cause, and `strained` still fails at 061c6cd.** In `collectives-11x3`, all 15 members had entered an allreduce by 7.42 s, and 11 were done by 7.83 s.
+Ranks 24 to 27 took until 8.72 and 8.75 s, and got the right bits. Rank 26 was at the cap, and computed from 7.216 to 8.716 s. A stop and a cut had ended at 6.79 s, but neither came between these members.
+
+Meanwhile those four ranks finished dozens of collectives in other groups. So it seems that one message waited while later ones passed, and no `envelope_limit` came after the half second
+that [memory.md](../docs/memory.md) gives. Perhaps the messages that get in restart that clock. The record doesn't show it. The contract rules out a silent stall at the cap.
+
+## Also open: a fault that missed
+
+`full` failed at 061c6cd with no violation, because 434 of its 435 faults were injected. In `bulk-spare-cores`, rank 4 was to be stopped as it handed over pages, and its agent killed 0.5 s later.
+It was computing throughout that half second. It sent blocks again 0.6 s after the kill, but the tracer saw none, perhaps because it follows only the threads that it found at first.
+That points to the injector. The plan was neither changed nor run again.
 
 ## The checks themselves
 
 - **828 false alarms in `collectives-11x3` were the checker's.** One member had `envelope_limit` and the others `group_broken`, as [api.md](../docs/api.md) says. That is now allowed, in
-  mixed rounds only, if the error names that member. The same record then has none. This edit has had no second reader.
+  mixed rounds only, if the error names that member. The same record then has none.
 - **ab7f1e7** only adds a check and a job.
 - **48180ae** is stricter, but for two corners. Word of a leave spared a wildcard even if the leave began *after* the fault. That is closed again, with a test.
   And a receive of unknown outcome may now account for a message that is owed, where it used to be spent on one for another incarnation. That is right, as it can't have taken the latter.
 - The collectives' checker was rearranged for teams of any shape. The old one gives the same figures for `wide`, `envelopes` and `compute`.
+
+Three of these edits have had a second reading, against the contract and api.md, by someone who wrote neither them nor the runtime:
+
+- **9f5db39** allows only what api.md requires: `group_broken` that names a member whose call in that group failed with `envelope_limit`. The deadlines still apply.
+- **a49cee5** only narrows an excuse.
+- **496f2c6** keeps every earlier check, and adds three.
+
+Two gaps are older than these edits. After a fault, `group_broken` may name any member. And no call follows a failed one, so nothing shows that a group stays broken. Both are now in the
+list of [what is not checked](../docs/promises-checked.md), with four promises of the contract that it had left out.
 
 ## Every run
 
@@ -49,6 +75,10 @@ All with the seed 1, on a host of 32 cores, and each once.
 | Six ranks, of which one is flooded, in 24 ways (a program not kept) | dc642d8 | 0 | 144 | **18** late | **7.5 s** |
 | The same, while a member dies | dc642d8 | 1 | 5 | 0 | 0.20 s |
 | `flooded-member` | dc642d8 | 0 | 0.22 million | **17** of `collective`, **1** of `stall` | **11.1 s** |
+| `strained` | 061c6cd | 76 | 29.9 million | **4** of `stall` | 4.04 s |
+| `full`, which **failed** for a fault that missed | 061c6cd | **434** of 435 | 16.0 million | 0 | 4.79 s |
+| `collectives`: 610,000 calls succeeded | 061c6cd | 80 | 5.8 million | 0 | 4.03 s |
+| `envelopes`, beside the first jobs of `collectives` | 061c6cd | 13 | 0.68 million | 0 | 3.52 s |
 
-While `overload` ran, its six cores were busy and the others idle. The earlier 10.8 and 8.0 million were taken beside jobs that could use those six too. That may be why they
+The other plans were not run at 061c6cd. While `overload` ran, its six cores were busy and the others idle. The earlier 10.8 and 8.0 million were taken beside jobs that could use those six too. That may be why they
 differ, but one run doesn't show it.
