@@ -74,3 +74,26 @@ Copying the first slices while the rest are registered was not built: it would g
 `pinning` under `infiniband-100`, with its 40 ranks crowded onto those 12 cores, still pulled at least 99.5% of its bytes. Its rate may have lost a little: the medians of three
 sets of alternating runs were 5.4, 5.0 and 5.2 GB/s against 5.9, 5.8 and 5.6 before, with ranges that overlap or touch. Without the lanes' turns, the last set gave 5.5.
 In that set, the quietest, `throughput_vs_unlimited` was 0.95, 0.98 and 1.09. With more load on the host it went as low as 0.70, and 0.76 before the change.
+
+## The same choice on another host
+
+On an EPYC, fresh buffers under `infiniband-100` were 1.47 to 1.66 of the best, every time. **The guess was that registering lost to copying on a faster host. It was the reverse.**
+The misses were at 1 to 4 MB, where we chose pipeline, and staged copies are about three times slower there than on the Xeon.
+
+| Fresh, `infiniband-100`, us | Xeon: pull | Pipeline | EPYC: pull | Pipeline |
+|---|---|---|---|---|
+| 512 KB | 424 | **332** | 854 | **631** |
+| 1 MB | 505 | **448** | **622** | 908 |
+| 4 MB | 742 | **641** | **1,252** | 1,959 |
+
+| Option | |
+|---|---|
+| Pull from 1 MB | By that table 1.16 on the Xeon. No fixed limit serves both hosts. |
+| Charge the two ends' registrations side by side | Would take 79 us off every pull, and let a fixed limit pass. But it changes the emulation and not the system. Not built. |
+| Probe the host's rate of copying | Needs a model from that rate to a message's time, fitted to two hosts. Not built. |
+| **Time both ways on the program's own messages** (8dfaa55) | 1.04, 1.02 and 1.03 on the EPYC, in turn with 1.55, 1.47 and 1.48. On the Xeon, 1.02 at these sizes. |
+
+The price is one first use in 16 that goes the slower way. The sweep's medians hide that: it is 3% of the mean on the EPYC.
+
+On all 32 cores of the Xeon, 16 MB also missed, at 1.12. Its last slice was 1 MB, for one thread to copy after the last registration. Cutting by what is left, and not by the whole length, gave 0.99 and 1.00 (9e3ec07).
+**That was wrong for transfers that share a route,** which take turns by slices: one near its end lost its share, and `slow_receiver` over `tc` at 10 Gbit/s went from 44 ms to 52. Now only a lone one gets finer (6335a19), and it takes 42.

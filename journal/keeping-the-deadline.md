@@ -139,7 +139,7 @@ connection's socket, while payloads on the lanes took 4. These are the longest t
 | Payloads take the lanes once 256 KB have waited 6 ms | 33, 31, 43, 30, 29, 38 |
 | **The same after 3 ms** (863d94b) | 21, 35, 21, 34, 20, 34 |
 
-That has a price, which showed only [on real machines](on-real-machines.md#the-deadline-on-the-last-two-builds): with a round trip of 1 ms or more, the usual time of those messages more than doubled.
-The rule should probably weigh the round trip that it adds. That has not been tried.
+That has a price, which showed only [on real machines](on-real-machines.md#the-deadline-on-f0a938d-and-863d94b): with a round trip of 1 ms or more, the usual time of those messages more than doubled.
+The rule [now weighs the round trip](what-the-sockets-showed.md#a-clogged-stream-on-a-longer-link).
 
 **What still misses** is listed in [docs/deadline.md](../docs/deadline.md#limits).

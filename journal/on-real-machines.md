@@ -77,6 +77,31 @@ The last change cut the steps over 1.10 from 46 of 120 to 31. On 16 and 32 machi
 
 ### Earlier step ratios
 
+On a third set of machines:
+
+| Step ratio | 4 machines | 16 machines | 32 machines |
+|---|---|---|---|
+| **p99** (target 1.10, growing by 0.03), Orrery at 863d94b | **1.07** | **1.41** | **1.19** |
+| Orrery at f0a938d, two fixes before | 1.07, 1.14 | 1.12, 1.16 | 1.18, 1.19 |
+| Open MPI | 1.14 | 1.49 | 1.51 |
+| The floor: compute and the allreduce, with next to no traffic | 1.09 | 1.05 | 1.10 |
+| An ideal library that waits for each receive, by arithmetic | 1.18 | 1.17 | 1.20 |
+| The same, if it fetches 8 MB of each block ahead | 1.06 | 1.06 | 1.09 |
+| **p50,** Orrery at 863d94b | 1.013 | 1.026 | 1.036 |
+| Orrery at f0a938d | 1.014, 1.014 | 1.022, 1.036 | 1.026, 1.031 |
+| Open MPI | 1.037 | 1.055 | 1.092 |
+| The floor | 1.012 | 1.020 | 1.027 |
+| **Steps over 1.10,** Orrery at 863d94b | 1 | 24 | 34 |
+| Orrery at f0a938d | 2, 7 | 4, 15 | 8, 17 |
+| Open MPI | 7 | 28 | 127 |
+| The floor | 3 | 0 | 4 |
+| **Most core-seconds that a host took** from one machine, Orrery at 863d94b | 5 | 85 | 118 |
+| Orrery at f0a938d | 5, 20 | 18, 120 | 30, 44 |
+| Open MPI | 5 | 43 | 125 |
+| The floor | 3 | 10 | 24 |
+
+On the first two:
+
 | Step ratio | 4 machines | 16 machines | 32 machines |
 |---|---|---|---|
 | p99 (target 1.10, growing by 0.03), Orrery at d3f2622 † | 1.090, 1.095 | 1.19 | 1.21 |
@@ -106,7 +131,7 @@ Other settings, all with builds that did not fetch ahead:
 | Open MPI | 1.37 | 1.18, 1.34 | 1.72, 1.62 |
 | Open MPI with `MPI_Testsome` instead of the thread | 1.31 | 1.19 | 1.66 |
 
-## The deadline on the last two builds
+## The deadline on f0a938d and 863d94b
 
 Six groups of 4 machines ran it side by side. Without added loss, f0a938d missed in none of 12 runs. A few minutes later, 863d94b missed in 5 of 12, so the guess was its
 rule that sends payloads by the lanes once the control stream is clogged. The two builds then took turns, on other machines, of 6 cores:
@@ -118,7 +143,7 @@ rule that sends payloads by the lanes once the control stream is clogged. The tw
 | `stream`'s small messages with delay, worst time over its bound: median and highest run | 0.24, 0.56 | 0.67, 0.97 |
 | The same without | 0.19, 0.39 | 0.50, 0.86 |
 
-So both builds miss about as often, but the guess holds for that one case, which has lost much of its slack and missed in three of the first 12 runs. Nothing was changed for it.
+So both builds miss about as often, but the guess holds for that one case, which has lost much of its slack and missed in three of the first 12 runs. It was [mended later](what-the-sockets-showed.md).
 
 ## Leases
 
