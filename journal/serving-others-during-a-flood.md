@@ -41,3 +41,6 @@ The guess was right in the end: see [what the views weigh](matching-in-deep-queu
 
 **Not solved.** The first receive of a new shape builds its view in one go, and the agent does nothing else meanwhile. With a million envelopes,
 the bystander's worst round trip in that stretch was 43 ms, on a host whose own noise reached 36 ms.
+
+**Not solved either.** On an idle EPYC, the bystander's median is 2.6 to 3.3 ms for as long as the million receives are posted, in seven runs of two builds. The agent takes 11 us for each, and has no idle time.
+The guess is that each round of its loop then serves all 125 connections, and that the bystander waits for two rounds. That has not been traced.
