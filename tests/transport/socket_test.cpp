@@ -18,21 +18,26 @@ std::optional<Duration> least_retransmission_time(const Descriptor& socket) {
   return microseconds * 1us;
 }
 
-TEST(Socket, BothEndsResendALostSegmentWithinTheDeadlinesAllowance) {
-  const AgentSockets listener = resolve("127.0.0.1").and_then(open_agent_sockets).value();
-  const Descriptor near = dial(listener.address).value();
-  ASSERT_TRUE(await(listener.streams, POLLIN, Clock::now() + 1min));
-  const Descriptor far = accept_from(listener.streams);
+class Socket : public testing::Test {
+ protected:
+  void SetUp() override {
+    const AgentSockets listener = resolve("127.0.0.1").and_then(open_agent_sockets).value();
+    near = dial(listener.address).value();
+    ASSERT_TRUE(await(listener.streams, POLLIN, Clock::now() + 1min));
+    far = accept_from(listener.streams);
+  }
+
+  Descriptor near;
+  Descriptor far;
+};
+
+TEST_F(Socket, BothEndsResendALostSegmentWithinTheDeadlinesAllowance) {
   if (!least_retransmission_time(near)) GTEST_SKIP() << "this kernel has no such timer to set";
   EXPECT_LT(least_retransmission_time(near).value(), 25ms);
   EXPECT_LT(least_retransmission_time(far).value(), 25ms);
 }
 
-TEST(Socket, AWidenedWindowHasRoomForASliceAndStillWakesForOneByte) {
-  const AgentSockets listener = resolve("127.0.0.1").and_then(open_agent_sockets).value();
-  const Descriptor near = dial(listener.address).value();
-  ASSERT_TRUE(await(listener.streams, POLLIN, Clock::now() + 1min));
-  const Descriptor far = accept_from(listener.streams);
+TEST_F(Socket, AWidenedWindowHasRoomForASliceAndStillWakesForOneByte) {
   widen_receive_window(far);
 
   int room = 0;

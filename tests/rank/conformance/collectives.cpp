@@ -151,9 +151,7 @@ TEST_F(Collectives, HalvesWithShortAndLongValuesFailAndDoNotHang) {
 
 TEST_F(Collectives, MembersMayHaveMadeTheGroupInDifferentWays) {
   const Context context = fresh_context();
-  const Address own = job().address();
-  std::vector<Address> addresses(group.size());
-  must(group.allgather(one(own), std::span{addresses}));
+  const std::vector<Address> addresses = gather(job().address());
   const Group same = must(self.value == group.size() - 1 ? job().group(context, addresses)
                                                          : group.with_context(context));
   reduce_as<std::int32_t>(same, 5);
@@ -222,14 +220,11 @@ TEST_F(Flooded, AMemberWhoseSendIsHeldAtTheCapHearsOfTheFailure) {
     std::vector<Request> sends;
     while (sends.size() < flood) sends.push_back(group.send(last, Tag{1}, {}));
     EXPECT_EQ(cause_of(pair.barrier()), Cause::group_broken);
-    must(group.send(Rank{1}, Tag{2}, {}).wait());
+    must(group.receive(last, Tag{2}, {}).wait());
     must(wait_all(sends));
-  } else if (self == Rank{1}) {
-    must(group.receive(Rank{0}, Tag{2}, {}).wait());
-    must(group.receive(last, Tag{3}, {}).wait());
   } else if (self == last) {
     EXPECT_EQ(cause_of(pair.barrier()), Cause::envelope_limit);
-    must(group.send_synchronous(Rank{1}, Tag{3}, {}).wait());
+    must(group.send_synchronous(Rank{0}, Tag{2}, {}).wait());
     for (int taken = 0; taken < flood; ++taken) must(group.receive(Rank{0}, Tag{1}, {}).wait());
   }
 }

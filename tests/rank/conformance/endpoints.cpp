@@ -10,11 +10,6 @@ using Groups = Conformance;
 
 class Endpoints : public Conformance {
  protected:
-  std::vector<Address> gather(const Address& own) {
-    std::vector<Address> all(group.size());
-    must(group.allgather(one(own), std::span{all}));
-    return all;
-  }
   /// Each rank's `endpoint`, under its rank in the world.
   Group group_of(const Endpoint& endpoint) {
     return must(endpoint.group(fresh_context(), gather(endpoint.address())));

@@ -76,6 +76,13 @@ class Conformance : public testing::Test {
   /// The same on all ranks, if they ask equally often in a test.
   Context fresh_context() { return {next_context_++}; }
 
+  /// Every rank's, in the world's order.
+  std::vector<Address> gather(const Address& own) {
+    std::vector<Address> all(group.size());
+    must(group.allgather(one(own), std::span{all}));
+    return all;
+  }
+
   /// Runs each part on its rank. In a job of one, they are two threads.
   void play(const std::function<void()>& as_sender, const std::function<void()>& as_receiver);
   /// Within `play`: returns once the other part has called it too, with the value that it gave.
