@@ -40,8 +40,14 @@ def timetable(rounds, first):
 
 def suffer(faults, when):
     """Returns what kept any of the faults from being injected."""
+    first, *others = faults
+
+    def follow(fault):
+        fault.inject(first.round_start(when))
+
     with ThreadPoolExecutor(len(faults)) as pool:
-        outcomes = [pool.submit(fault.inject, when) for fault in faults]
+        outcomes = [pool.submit(first.inject, when)]
+        outcomes += [pool.submit(follow, fault) for fault in others]
     errors = filter(None, (outcome.exception() for outcome in outcomes))
     return [f"{error} {getattr(error, 'stderr', '')}" for error in errors]
 

@@ -4,6 +4,7 @@ import itertools
 import select
 import signal
 import subprocess
+import threading
 import time
 
 from job import run, send_signal
@@ -34,6 +35,14 @@ class Fault:
     def prepare(self):
         pass
 
+    def await_moment(self):
+        """Called when the fault is due. Returns the time from which it is logged, and lasts."""
+        return time.time()
+
+    def round_start(self, due):
+        """From when the other faults of a round count their delays, if this is its first."""
+        return due
+
     def begin(self):
         raise NotImplementedError
 
@@ -49,7 +58,7 @@ class Fault:
         time.sleep(max(0.0, when - 0.3 - time.time()))
         self.prepare()
         time.sleep(max(0.0, when - time.time()))
-        start = time.time()
+        start = self.await_moment()
         self.begin()
         begun = time.time()
         time.sleep(max(0.0, start + self.seconds - self.lead - begun))
@@ -128,15 +137,41 @@ class StopLauncher(Stop):
 
 
 class StopBeforeCopy(Signal):
+    """Begins at the process's next such call, for which the rest of its round waits too. A rank
+    that computes may make none for 1.5 s."""
+
     call = None
 
-    def begin(self):
+    def __init__(self, job, seconds, targets):
+        super().__init__(job, seconds, targets)
+        self.held_since = None
+        self.held_or_missed = threading.Event()
+
+    def inject(self, when):
+        try:
+            super().inject(when)
+        finally:
+            self.held_or_missed.set()
+
+    def await_moment(self):
         command = [self.job.build / "tests/faults-stop-before-copy", self.processes[0], self.call]
         self.tracer = subprocess.Popen(map(str, command), stdout=subprocess.PIPE)
         answered = select.select([self.tracer.stdout], [], [], 2)[0]
-        if not answered or not self.tracer.stdout.readline():
+        moment = answered and self.tracer.stdout.readline()
+        if not moment:
             self.end()
             raise RuntimeError(f"{self.job.folder}: nothing called {self.call} in 2 s")
+        self.held_since = float(moment)
+        return self.held_since
+
+    def round_start(self, due):
+        self.held_or_missed.wait()
+        if self.held_since is None:
+            raise RuntimeError(f"{self.job.folder}: a fault was left out, as its stop had missed")
+        return self.held_since
+
+    def begin(self):
+        self.held_or_missed.set()
 
     def end(self):
         self.tracer.kill()

@@ -1,9 +1,11 @@
 // stop-before-copy PID process_vm_writev|vmsplice: freezes a process as it enters that call, before
-// the kernel has copied anything. Prints a line then, and holds it until this program is killed.
+// the kernel has copied anything. Prints that moment in seconds since 1970, and holds the process
+// until this program is killed. Threads that start later than this program are not watched.
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <chrono>
 #include <cstdio>
 #include <filesystem>
 #include <string>
@@ -44,11 +46,13 @@ int main(int count, char** arguments) {
     if (holding || !WIFSTOPPED(status)) continue;
     const bool in_call = WSTOPSIG(status) == system_call_stop;
     if (in_call && is_entering(thread, copy)) {
+      const std::chrono::duration<double> moment =
+          std::chrono::system_clock::now().time_since_epoch();
       for (const pid_t other : threads) {
         if (other != thread) ::ptrace(PTRACE_INTERRUPT, other, 0, 0);
       }
       holding = true;
-      std::puts("held");
+      std::printf("%.6f\n", moment.count());
       std::fflush(stdout);
     } else {
       const bool has_signal = !in_call && status >> 16 == 0;
