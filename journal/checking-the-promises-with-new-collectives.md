@@ -33,11 +33,31 @@ Ranks 24 to 27 took until 8.72 and 8.75 s, and got the right bits. Rank 26 was a
 Meanwhile those four ranks finished dozens of collectives in other groups. So it seems that one message waited while later ones passed, and no `envelope_limit` came after the half second
 that [memory.md](../docs/memory.md) gives. Perhaps the messages that get in restart that clock. The record doesn't show it. The contract rules out a silent stall at the cap.
 
-## Also open: a fault that missed
+## A fault that missed
 
 `full` failed at 061c6cd with no violation, because 434 of its 435 faults were injected. In `bulk-spare-cores`, rank 4 was to be stopped as it handed over pages, and its agent killed 0.5 s later.
-It was computing throughout that half second. It sent blocks again 0.6 s after the kill, but the tracer saw none, perhaps because it follows only the threads that it found at first.
-That points to the injector. The plan was neither changed nor run again.
+**The injector was wrong: the stop waited for a `vmsplice`, but the kill went by the clock.** Rank 4 computed from 36.30 to 37.80 s, with nothing to hand over. The stop was due at 36.92 s, and the kill came at 37.42 s.
+The rank sent blocks again from 38.05 s, but it starts new couriers for a new agent, and the tracer watches only the threads that it found at first.
+
+To reproduce it, that round was aimed at rank 1, with `--long-compute 1.5` timed to cover it. It missed with the same words. The eight couriers were traced before the kill, and afterwards there were eight others, none traced.
+A second tracer, started after the kill, did catch a `vmsplice`. So the runtime lends pages to a new agent as it should.
+
+Following new threads would only have hidden the miss: the rank would have been stopped *after* its agent's death. With a kill of another rank or a reset, that wrong order could already pass unnoticed.
+**Now a round that begins with a stop before a copy counts from the moment at which the process is held.** That goes for stopped agents too.
+
+- The kill or reset comes 0.5 s after the hold, and the stop lasts its whole time. The wait for the call used to be taken out of both.
+- The log gives the hold as the start. So the wait excuses no error, and no longer counts in `slowest_error_s`. It was usually under 0.1 s.
+- No call in 2 s still fails the run, and the rest of that round is then left out.
+- Later rounds keep their times, so a late hold shortens the respite after it. Plans, limits, workload and seeds are the same.
+
+Each of these ran once, at 318539e on 16 cores. The program that set up the single rounds was not kept.
+
+| | Old injector | New injector |
+|---|---|---|
+| The round, during 1.5 s of computing | **missed**, also in the run with a second tracer | held 0.04 s after the computing, agent killed 0.500 s later, no violation |
+| The round, during 4 s of computing | not run | **missed** and failed, as it must |
+| `bulk-spare-cores` | 25 faults, no violation, 3.56 s | 25 faults, no violation, 3.53 s |
+| The four rounds of `full` with a kill while an agent is held | not run | 8 faults, no violation |
 
 ## The checks themselves
 
