@@ -60,7 +60,7 @@ enum class Cause : std::uint8_t {
   no_message,         ///< A probe that doesn't wait found nothing.
   try_again,          ///< A budget of this endpoint is used up. Nothing was posted.
   pin_limit,          ///< Exposing the region would pass the setting `pinned_bytes`.
-  envelope_limit,     ///< The setting `envelope_limit` holds back senders that could match.
+  envelope_limit,     ///< A probe that doesn't wait can't see what that setting holds back.
   message_withdrawn,  ///< The receive matched, but the sender dropped its request or buffer.
   peer_left,          ///< The peer left cleanly.
   peer_died,          ///< The peer's process ended, or its machine was replaced.

@@ -57,6 +57,7 @@ class PoolQueue {
  public:
   [[nodiscard]] bool empty() const { return first_ == no_index; }
   [[nodiscard]] PoolIndex front() const { return first_; }
+  [[nodiscard]] PoolIndex back() const { return empty() ? no_index : last_; }
 
   template <typename Objects>
   void push(Objects& pool, PoolIndex index) {

@@ -87,7 +87,7 @@ void Engine::tick() {
   detector_.tick();
   links_.tick(elapsed);
   puller_.tick(elapsed);
-  inbox_.tick(elapsed);
+  inbox_.tick();
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.

@@ -60,7 +60,7 @@ enum class Verdict : std::uint8_t {
   deferred,  ///< The envelope is kept, and the payload will be fetched after the match.
   declined,  ///< The same, for lack of room: send this target no more payloads until invited.
   held,      ///< Nothing is kept: send this target no more envelopes until invited.
-  returned,  ///< Nothing is kept, because an earlier envelope was held.
+  passed,    ///< Nothing is kept, but a receive waits: show this target the later envelopes.
 };
 
 /// The receiver's answer to an envelope that it didn't take as proposed.

@@ -95,45 +95,10 @@ TEST_F(IncastAtTheCap, OtherRanksOfTheMachineKeepTheirService) {
   EXPECT_TRUE(receiver_.reports.empty());
 }
 
-TEST_F(IncastAtTheCap, AReceiveThatTheCapBlocksFailsAndSaysSo) {
+TEST_F(IncastAtTheCap, AReceiveFindsItsMessageAtAHeldSender) {
   const auto is_held = [](const Operation& send) { return send.tag.value == 1 && !send.done(); };
   const Process& held = *std::ranges::find_if(world_.history | std::views::reverse, is_held)->owner;
-  EXPECT_EQ(world_.outcome(receiver_.receive(held.id(), {halo_bytes, {halos}})),
-            Cause::envelope_limit);
-}
-
-TEST(AtTheCap, ATrickleFromOneMachineDoesNotHideThatAnotherIsBlocked) {
-  Simulated world({.machines = 3, .settings = {.envelope_limit = 16}});
-  Process& receiver = world.rank(0);
-  for (int count = 0; count < 32; ++count) world.rank(1).send(receiver.id(), {halo_bytes, {1}});
-  world.rank(1).send(receiver.id(), {halo_bytes, {2}});
-  world.run_for(100ms);
-  const Operation& blocked = receiver.receive(world.rank(1).id(), {halo_bytes, {2}});
-  for (int count = 0; count < 8; ++count) {
-    world.talk(world.rank(2), receiver);
-    world.run_for(100ms);
-  }
-  EXPECT_TRUE(blocked.ended_with(Cause::envelope_limit));
-}
-
-TEST(AtTheCap, NorDoesATrickleOfMessagesThatAreKept) {
-  Simulated world({.machines = 3, .settings = {.envelope_limit = 16}});
-  Process& receiver = world.rank(0);
-  const wire::PeerId trickler = world.rank(2).id();
-  for (int count = 0; count < 32; ++count) world.rank(1).send(receiver.id(), {halo_bytes, {1}});
-  world.rank(1).send(receiver.id(), {halo_bytes, {2}});
-  world.run_for(100ms);
-  const Operation& blocked = receiver.receive(world.rank(1).id(), {halo_bytes, {2}});
-  for (int count = 0; count < 8; ++count) {
-    // A probe that waits lets its message in at the cap, where it is kept like any other.
-    const Operation& probe =
-        receiver.receive(trickler, {.tag = {3}, .mode = wire::ReceiveMode::peek});
-    world.rank(2).send(receiver.id(), {.tag = {3}});
-    ASSERT_EQ(world.outcome(probe), Cause::none);
-    receiver.receive(trickler, {.tag = {3}});
-    world.run_for(100ms);
-  }
-  EXPECT_TRUE(blocked.ended_with(Cause::envelope_limit));
+  EXPECT_EQ(world_.outcome(receiver_.receive(held.id(), {halo_bytes, {halos}}), 5ms), Cause::none);
 }
 
 TEST_F(IncastAtTheCap, HeldSendersAreLetInAsRoomIsMade) {

@@ -181,7 +181,7 @@ wire::Wait CensusTaker::wait_of(const Outbox::Outgoing& operation) {
   switch (operation.stage) {
     case Outbox::Stage::queued: {
       Outbox::Route& route = outbox_.route_to(operation.report.peer.machine);
-      return Outbox::line_of(route, operation).held ? Wait::envelope_room : Wait::turn;
+      return Outbox::line_of(route, operation).gate.is_shut() ? Wait::envelope_room : Wait::turn;
     }
     case Outbox::Stage::sent: return Wait::answer;
     case Outbox::Stage::parked: {

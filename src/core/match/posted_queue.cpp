@@ -4,8 +4,8 @@
 
 namespace orrery::core {
 
-PoolIndex PostedQueue::push(PostedReceive receive) {
-  receive.order = next_order_++;
+PoolIndex PostedQueue::push(const PostedReceive& receive) {
+  ++count_for(receive.pattern);
   const PoolIndex index = receives_.add(receive);
   lists_.append(index, receive.pattern.hash(),
                 [&](PoolIndex entry) { return is_alike(entry, receive.pattern); });
@@ -29,6 +29,7 @@ PostedReceive PostedQueue::take(PoolIndex index) {
   const PostedReceive receive = receives_[index];
   lists_.remove(index, receive.pattern.hash());
   receives_.remove(index);
+  --count_for(receive.pattern);
   ShapeInUse& use = use_of(receive.pattern.shape());
   if (--use.receives == 0) {
     use = shapes_.back();
@@ -67,6 +68,11 @@ bool PostedQueue::is_alike(PoolIndex index, const Pattern& pattern) const {
 PostedQueue::ShapeInUse& PostedQueue::use_of(const Shape& shape) {
   const auto found = std::ranges::find(shapes_, shape, &ShapeInUse::shape);
   return found != shapes_.end() ? *found : shapes_.emplace_back(ShapeInUse{shape});
+}
+
+std::uint32_t& PostedQueue::count_for(const Pattern& pattern) {
+  return pattern.any_source() ? by_source_.back()
+                              : by_source_[pattern.source.machine.value % machine_classes];
 }
 
 }  // namespace orrery::core

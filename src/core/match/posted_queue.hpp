@@ -12,13 +12,13 @@ struct PostedReceive {
   wire::Extent buffer;
   wire::RequestId request;
   wire::ReceiveMode mode{};
-  std::uint64_t order = 0;  ///< Set by the queue.
+  std::uint64_t order = 0;  ///< Greater for each that is pushed.
 };
 
 /// An arrival costs one hash lookup for each shape in use, whatever the number of receives.
 class PostedQueue {
  public:
-  PoolIndex push(PostedReceive receive);
+  PoolIndex push(const PostedReceive& receive);
   /// The oldest receive that accepts such a message, or `no_index`.
   [[nodiscard]] PoolIndex find(wire::PeerId source, Tag tag) const;
   PostedReceive take(PoolIndex index);
@@ -31,20 +31,27 @@ class PostedQueue {
 
   const PostedReceive& operator[](PoolIndex index) const { return receives_[index]; }
   [[nodiscard]] bool empty() const { return receives_.empty(); }
+  /// False only if no receive accepts anything from there.
+  [[nodiscard]] bool may_await(wire::MachineId machine) const {
+    return by_source_.back() > 0 || by_source_[machine.value % machine_classes] > 0;
+  }
 
  private:
+  static constexpr std::size_t machine_classes = 64;
+
   struct ShapeInUse {
     Shape shape;
     std::size_t receives = 0;
   };
 
   ShapeInUse& use_of(const Shape& shape);
+  std::uint32_t& count_for(const Pattern& pattern);
   [[nodiscard]] bool is_alike(PoolIndex index, const Pattern& pattern) const;
 
   Pool<PostedReceive> receives_;
   KeyedLists lists_;
   std::vector<ShapeInUse> shapes_;
-  std::uint64_t next_order_ = 0;
+  std::array<std::uint32_t, machine_classes + 1> by_source_{};  ///< Wildcards are last.
 };
 
 }  // namespace orrery::core

@@ -22,9 +22,21 @@ Admission::Admission(Environment& environment, Directory& directory, Links& link
       reserve_(std::max<std::uint64_t>(
           1, environment.settings.envelope_limit / 8 / reserve_count(directory))) {}
 
-void Admission::hold(Endpoint& endpoint, Machine& machine) {
-  endpoint.held[machine.id] = false;
-  pronounce(machine, wire::Verdict::held);
+const Hold* Admission::hold_before(Endpoint& endpoint, const Machine& machine,
+                                   const wire::EnvelopeFrame& frame) {
+  const auto found = endpoint.held.find(machine.id);
+  if (found == endpoint.held.end()) return nullptr;
+  if (!found->second.invited || frame.resumes == 0) return &found->second;
+  endpoint.held.erase(found);
+  return nullptr;
+}
+
+void Admission::send_back(Endpoint& endpoint, Machine& machine) {
+  endpoint.held.try_emplace(machine.id, Hold{endpoint.next_order});
+  const bool awaited = std::ranges::any_of(endpoint.contexts, [&](const auto& entry) {
+    return entry.second.posted.may_await(machine.id);
+  });
+  pronounce(machine, awaited ? wire::Verdict::passed : wire::Verdict::held);
 }
 
 void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
@@ -33,7 +45,6 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
   ++environment_.statistics.waiting_envelopes;
   environment_.tracer.reached(wire::Milestone::arrived, endpoint.id, {.peer = envelope.source},
                               envelope.proposal, envelope.ticket);
-  endpoint.blocked_for.erase(machine.id);
   if (envelope.at_sender) return head_starts_.offer(endpoint, envelope);
   if (!synchronous && (endpoint.payloads.fits(payload.size()) ||
                        head_starts_.make_room(endpoint, payload.size()))) {
@@ -80,23 +91,26 @@ void Admission::drop(Endpoint& endpoint, const Envelope& envelope, Cause cause,
 }
 
 void Admission::invite_envelopes(Endpoint& endpoint) {
-  for (auto& [machine, invited] : endpoint.held) {
-    if (std::exchange(invited, true)) continue;
-    links_.reply(directory_[machine],
-                 wire::InvitationFrame{.invitation = wire::Invitation::envelopes,
-                                       .target = endpoint.id.slot});
-  }
+  for (auto& [machine, hold] : endpoint.held) invite(endpoint, machine, hold);
 }
 
-bool Admission::still_held(Endpoint& endpoint, Machine& machine, const wire::EnvelopeFrame& frame) {
-  const auto found = endpoint.held.find(machine.id);
-  if (found == endpoint.held.end()) return false;
-  if (found->second && frame.resumes != 0) {
-    endpoint.held.erase(found);
-    return false;
-  }
-  pronounce(machine, wire::Verdict::returned);
-  return true;
+void Admission::look_for(Endpoint& endpoint, wire::PeerId source) {
+  if (source == wire::any_peer) return invite_envelopes(endpoint);
+  const auto found = endpoint.held.find(source.machine);
+  if (found != endpoint.held.end()) invite(endpoint, source.machine, found->second);
+}
+
+void Admission::look_again(Endpoint& endpoint, wire::PeerId source) {
+  const auto found = endpoint.held.find(source.machine);
+  if (found == endpoint.held.end()) return;
+  found->second.first_unfit_order = 0;
+  invite(endpoint, source.machine, found->second);
+}
+
+void Admission::invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold) {
+  if (std::exchange(hold.invited, true)) return;
+  links_.reply(directory_[machine], wire::InvitationFrame{.invitation = wire::Invitation::envelopes,
+                                                          .target = endpoint.id.slot});
 }
 
 std::uint64_t Admission::room_for(const Endpoint& endpoint) const {

@@ -4,7 +4,8 @@
 //   payloads:   kept --budget full--> declined --half free--> invited, and kept again
 //   envelopes:  kept --cap reached--> held --room, or a waiting receive--> invited, and kept again
 //
-// The stream is always read to its end. What is not kept is still with its sender.
+// The stream is always read to its end. What is not kept is still with its sender, who goes on
+// showing envelopes during a hold for as long as a receive might want one of them.
 #pragma once
 
 #include "core/protocol/head_starts.hpp"
@@ -16,12 +17,13 @@ class Admission {
   Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
             HeadStarts& head_starts);
 
-  /// Whether the envelope comes after one that was held, and so goes back too, to keep the order.
-  bool sends_back(Endpoint& endpoint, Machine& machine, const wire::EnvelopeFrame& frame) {
-    return !endpoint.held.empty() && still_held(endpoint, machine, frame);
-  }
+  /// Null, unless an earlier envelope of that machine went back. This one then can't be kept for a
+  /// later receive, which would get it out of order.
+  static const Hold* hold_before(Endpoint& endpoint, const Machine& machine,
+                                 const wire::EnvelopeFrame& frame);
   [[nodiscard]] bool has_room(const Endpoint& endpoint) const { return room_for(endpoint) > 0; }
-  void hold(Endpoint& endpoint, Machine& machine);
+  /// Leaves the envelope just read with its sender.
+  void send_back(Endpoint& endpoint, Machine& machine);
 
   /// Counts the envelope, and stores the payload or leaves it with the sender.
   void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
@@ -38,9 +40,13 @@ class Admission {
 
   /// Lets the endpoint's held senders try again.
   void invite_envelopes(Endpoint& endpoint);
+  /// A new receive waits for this source, or for any.
+  void look_for(Endpoint& endpoint, wire::PeerId source);
+  /// The source's envelopes could not match so far, so none may overtake those that went back.
+  void look_again(Endpoint& endpoint, wire::PeerId source);
 
  private:
-  bool still_held(Endpoint& endpoint, Machine& machine, const wire::EnvelopeFrame& frame);
+  void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
   [[nodiscard]] std::uint64_t room_for(const Endpoint& endpoint) const;
   void pronounce(Machine& machine, wire::Verdict verdict);
 

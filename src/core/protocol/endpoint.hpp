@@ -58,6 +58,14 @@ struct Estrangement {
   wire::Ticket returned_at{UINT64_MAX};
 };
 
+/// From the first envelope of a machine that found no room, until that machine starts over.
+struct Hold {
+  /// Receives of a lower order have seen each envelope that went back, so they may take a later
+  /// one.
+  std::uint64_t first_unfit_order = 0;
+  bool invited = false;
+};
+
 struct Endpoint {
   Endpoint(wire::PeerId identity, std::uint64_t unexpected_bytes)
       : id(identity), payloads(unexpected_bytes) {}
@@ -89,6 +97,7 @@ struct Endpoint {
   std::map<Context, ContextQueues> contexts;
   ContextQueues* recent_queues = nullptr;
   Context recent_context;
+  std::uint64_t next_order = 0;  ///< For receives, in all contexts.
   std::map<wire::RequestId, Claimed> claims;
   std::map<Context, std::uint64_t> closed;  ///< With the value that their errors carry.
   std::deque<Context> closed_by_age;
@@ -96,9 +105,7 @@ struct Endpoint {
   PayloadStore payloads;
   std::uint64_t envelopes = 0;
   std::set<wire::MachineId> declined;    ///< Machines that were told to send no payloads.
-  std::map<wire::MachineId, bool> held;  ///< The same for envelopes. True once invited again.
-  /// How long each held machine has got nothing in, while receives waited.
-  std::map<wire::MachineId, Duration> blocked_for;
+  std::map<wire::MachineId, Hold> held;  ///< The same for envelopes.
 
   std::map<wire::PeerId, Estrangement> estranged;
   std::size_t unacknowledged_losses = 0;

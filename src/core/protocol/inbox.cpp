@@ -3,9 +3,6 @@
 namespace orrery::core {
 namespace {
 
-/// How long receives wait at the envelope cap, with nothing from their source getting in, before
-/// they fail.
-constexpr Duration blocked_limit = 500ms;
 /// An endpoint with more contexts than this has its unused ones forgotten.
 constexpr std::size_t idle_contexts_kept = 64;
 /// Past this, an endpoint's oldest closed context is forgotten, and so open again.
@@ -24,7 +21,8 @@ Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpo
 
 void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   const Pattern pattern{command.source, command.tag, command.ignore};
-  const PostedReceive receive{pattern, command.buffer, command.request, command.mode};
+  const PostedReceive receive{pattern, command.buffer, command.request, command.mode,
+                              endpoint.next_order++};
   if (!endpoint.receiving) return endpoints_.fail(endpoint, command.request, Cause::closed);
   if (const auto closed = endpoint.closed.find(command.context); closed != endpoint.closed.end()) {
     return fail_as_closed(endpoint, receive, closed->second);
@@ -53,6 +51,7 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   }
   endpoint.requests[command.request.value] = {RequestRecord::Place::posted,
                                               queues.posted.push(receive), command.context};
+  if (!endpoint.held.empty()) admission_.look_for(endpoint, pattern.source);
 }
 
 void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
@@ -92,11 +91,16 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     return true;
   }
   Endpoint& endpoint = **target;
-  if (admission_.sends_back(endpoint, machine, frame)) return true;
+  const Hold* hold =
+      endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
   if (const auto closed = endpoint.closed.find(frame.context); closed != endpoint.closed.end()) {
     links_.reply(machine, wire::FinishFrame{.cause = Cause::group_broken,
                                             .ticket = envelope.ticket,
                                             .value = closed->second});
+    return true;
+  }
+  if (hold != nullptr) {
+    match_past_hold(endpoint, machine, *hold, {envelope, frame.context}, payload);
     return true;
   }
 
@@ -104,13 +108,12 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   const bool estranged = endpoint.estrangement(envelope.source) != nullptr;
   const PoolIndex found = estranged ? no_index : posted.find(envelope.source, envelope.tag);
   if (found != no_index && posted[found].mode == wire::ReceiveMode::take) {
-    endpoint.blocked_for.erase(machine.id);
     deliver(endpoint, posted.take(found), envelope, payload);
   } else if (found != no_index || admission_.has_room(endpoint)) {
     admission_.keep(endpoint, machine, envelope, frame.synchronous != 0, payload);
     present(endpoint, {envelope, frame.context});
   } else {
-    admission_.hold(endpoint, machine);
+    admission_.send_back(endpoint, machine);
   }
   return true;
 }
@@ -215,9 +218,11 @@ void Inbox::close(Endpoint& endpoint, Cause cause) {
   admission_.invite_envelopes(endpoint);
 }
 
-void Inbox::tick(Duration elapsed) {
+void Inbox::tick() {
   endpoints_.for_each([&](Endpoint& endpoint) {
-    if (!endpoint.held.empty()) unblock(endpoint, elapsed);
+    // The room may have been made by other ranks.
+    if (!endpoint.held.empty() && admission_.has_room(endpoint))
+      admission_.invite_envelopes(endpoint);
     if (endpoint.contexts.size() <= idle_contexts_kept) return;
     endpoint.recent_queues = nullptr;
     std::erase_if(endpoint.contexts, [](const auto& entry) {
@@ -310,29 +315,27 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .in_place = in_place});
 }
 
-/// At the cap, a held sender's next message may be just what a receive waits for, so senders are
-/// asked again. If that gets nothing in for long, the match lies further back: that is an error.
-void Inbox::unblock(Endpoint& endpoint, Duration elapsed) {
-  const bool receives_wait = std::ranges::any_of(
-      endpoint.contexts, [](const auto& entry) { return !entry.second.posted.empty(); });
-  std::erase_if(endpoint.blocked_for, [&](const auto& entry) {
-    return !receives_wait || !endpoint.held.contains(entry.first);
-  });
-  const bool full = !admission_.has_room(endpoint);
-  std::set<wire::MachineId> blocked;
-  for (const auto& [machine, invited] : endpoint.held) {
-    if (invited || !full || !receives_wait) continue;
-    if ((endpoint.blocked_for[machine] += elapsed) >= blocked_limit) blocked.insert(machine);
+/// The message overtakes those that went back only for a receive that wanted none of them.
+void Inbox::match_past_hold(Endpoint& endpoint, Machine& machine, const Hold& hold, Kept message,
+                            ByteView payload) {
+  Envelope& envelope = message.envelope;
+  PostedQueue& posted = endpoint.queues(message.context).posted;
+  while (endpoint.estrangement(envelope.source) == nullptr) {
+    const PoolIndex found = posted.find(envelope.source, envelope.tag);
+    if (found == no_index || posted[found].order >= hold.first_unfit_order) break;
+    const PostedReceive receive = posted.take(found);
+    switch (receive.mode) {
+      case wire::ReceiveMode::take: return deliver(endpoint, receive, envelope, payload);
+      case wire::ReceiveMode::peek:
+        endpoints_.complete(endpoint, describe(receive, envelope));
+        break;
+      case wire::ReceiveMode::claim:
+        // Without its payload, a claim that a loss voids is dropped, and never matched again.
+        admission_.keep(endpoint, machine, envelope, true, payload);
+        return hand_over(endpoint, receive, message);
+    }
   }
-  if (!blocked.empty()) {
-    for (const wire::MachineId machine : blocked) endpoint.blocked_for.erase(machine);
-    fail_receives(endpoint, [&](const ContextQueues&, const Pattern& pattern) {
-      const bool hopeless = pattern.any_source() || blocked.contains(pattern.source.machine);
-      return hopeless ? std::optional{Obstacle{Cause::envelope_limit, pattern.source}}
-                      : std::nullopt;
-    });
-  }
-  if (!full || receives_wait) admission_.invite_envelopes(endpoint);
+  admission_.send_back(endpoint, machine);
 }
 
 }  // namespace orrery::core

@@ -3,7 +3,7 @@
 //   envelope --> a receive waits? --yes--> bytes here? --yes--> done
 //                     | no                      | no
 //                  admitted?                    +--> Puller
-//                   |     | no --> held at the sender
+//                   |     | no --> held at the sender, and shown again to later receives
 //          unexpected, or set aside while its sender is estranged
 #pragma once
 
@@ -36,7 +36,7 @@ class Inbox {
   /// Ends every receive and drops every message.
   void close(Endpoint& endpoint, Cause cause);
 
-  void tick(Duration elapsed);
+  void tick();
 
  private:
   struct Obstacle {
@@ -54,7 +54,8 @@ class Inbox {
   template <typename ObstacleTo>
   void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
   void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);
-  void unblock(Endpoint& endpoint, Duration elapsed);
+  void match_past_hold(Endpoint& endpoint, Machine& machine, const Hold& hold, Kept message,
+                       ByteView payload);
 
   Environment& environment_;
   Directory& directory_;

@@ -190,6 +190,7 @@ void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& com
   endpoint.estranged.erase(command.peer);
   std::ranges::sort(messages, {}, [](const Kept& message) { return message.envelope.ticket; });
   for (const Kept& message : messages) inbox_.present(endpoint, message);
+  admission_.look_again(endpoint, command.peer);
 }
 
 /// The link is alive, so whatever the peer's agent was asked, it will answer.

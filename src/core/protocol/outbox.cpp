@@ -184,7 +184,7 @@ PoolIndex Outbox::dequeue(Line& line) {
 
 /// Called whenever a line may have become able to send. So one without a turn can't, or is empty.
 void Outbox::give_turn(Machine& machine, Route& route, Line& line) {
-  if (line.has_turn || !line.may_send() || (line.waiting.empty() && line.returned.empty())) return;
+  if (line.has_turn || !line.is_ready()) return;
   line.has_turn = true;
   route.turns.push_back(&line);
   if (!std::exchange(route.listed, true)) listed_.push_back(&machine);
@@ -193,19 +193,20 @@ void Outbox::give_turn(Machine& machine, Route& route, Line& line) {
 void Outbox::take_turns(Machine& machine, Route& route) {
   while (!route.turns.empty()) {
     Line& line = *route.turns.front();
-    if (line.may_send()) {
-      line.waiting.prepend(operations_, line.returned);
+    if (line.is_ready()) {
+      if (!line.gate.is_showing()) line.waiting.prepend(operations_, line.returned);
       if (!has_room(machine, route, operations_[line.waiting.front()])) break;
     }
     route.turns.pop_front();
     line.has_turn = false;
-    if (!line.may_send()) continue;
+    if (!line.is_ready()) continue;
     const PoolIndex index = dequeue(line);
     if (operations_[index].stage == Stage::ended) {
       operations_.remove(index);
     } else {
       transmit(machine, route, line, index, {});
     }
+    line.gate.left(index, environment_.now);
     give_turn(machine, route, line);
   }
   const bool backed_up = !route.turns.empty() && route.window.used_bytes() > 0;
@@ -275,10 +276,11 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
     envelope.proposal = Protocol::pipeline;
   }
   operation.chosen = envelope.proposal;
-  if (line.declined && envelope.proposal == Protocol::eager && envelope.length > 0) {
+  const bool unwanted = line.declined || line.gate.is_showing();
+  if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
   }
-  envelope.resumes = line.resuming ? 1 : 0;
+  envelope.resumes = line.gate.pass() ? 1 : 0;
   if (!append(machine, operation, envelope, copy)) {
     // Its process may just have died, so it keeps its place, or later messages would hide the
     // loss. The receive that matches it finds it withdrawn.
@@ -287,7 +289,6 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
     append(machine, operation, envelope, copy);
   }
   if (takes_lanes(envelope.proposal, envelope.length)) prepare_lanes(machine);
-  line.probing = std::exchange(line.resuming, false);
   operation.carried = envelope.proposal == Protocol::eager;
 }
 

@@ -2,7 +2,7 @@
 //
 //            window has room         acknowledged, and the bytes went with it
 //   queued ------------------> sent ------------------------------------------> done
-//     ^       held, returned    | |  acknowledged as a request, or declined      ^
+//     ^        held, passed     | |  acknowledged as a request, or declined      ^
 //     +-------------------------+ +---------> parked ---------> draining --------+
 //                                                     finished     slices let go
 //
@@ -16,6 +16,7 @@
 
 #include "core/membership/links.hpp"
 #include "core/protocol/endpoints.hpp"
+#include "core/protocol/gate.hpp"
 #include "core/protocol/pacer.hpp"
 #include "core/protocol/selector.hpp"
 
@@ -119,12 +120,12 @@ class Outbox {
     std::uint64_t flood_length = UINT64_MAX;
     bool has_turn = false;  ///< Whether it is in the route's `turns`.
     bool declined = false;
-    bool held = false;
-    bool resuming = false;
-    /// The first envelope after a hold goes alone, since it may well be held again.
-    bool probing = false;
+    Gate gate;
 
-    [[nodiscard]] bool may_send() const { return !held && !((resuming || probing) && sent > 0); }
+    [[nodiscard]] bool may_send() const { return gate.may_send(sent); }
+    [[nodiscard]] bool is_ready() const {
+      return may_send() && (!waiting.empty() || (!returned.empty() && !gate.is_showing()));
+    }
   };
 
   /// Lines take turns, so a flood towards one rank delays neither its neighbours nor any read.

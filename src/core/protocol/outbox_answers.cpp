@@ -14,17 +14,18 @@ bool Outbox::receive(Machine& machine, const wire::VerdictFrame& frame) {
   Outgoing& operation = operations_[index];
   Line& line = line_of(route, operation);
   if (frame.verdict == wire::Verdict::declined) line.declined = true;
-  if (frame.verdict == wire::Verdict::held) line.held = true;
-
   if (frame.verdict == wire::Verdict::deferred || frame.verdict == wire::Verdict::declined) {
     park(route, index);
-  } else if (operation.doom != Cause::none) {
+    return true;
+  }
+  line.gate.refused(frame.verdict);
+  if (operation.doom != Cause::none) {
     finish(index, operation.doom);
   } else {
     operation.stage = Stage::queued;
     enqueue(line, line.returned, index);
-    give_turn(machine, route, line);
   }
+  give_turn(machine, route, line);
   return true;
 }
 
@@ -35,8 +36,7 @@ bool Outbox::receive(Machine& machine, const wire::InvitationFrame& frame) {
   if (frame.invitation == wire::Invitation::payloads) {
     line.declined = false;
   } else {
-    line.held = false;
-    line.resuming = true;
+    line.gate.invited(line.waiting.back(), environment_.now);
     give_turn(machine, route, line);
   }
   return true;
@@ -116,7 +116,8 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
   abort_if([&](const Outgoing& operation) { return operation.report.peer == peer; }, cause);
   Route& route = route_to(peer.machine);
   Line& line = line_to(route, peer.slot);
-  line.declined = line.held = false;
+  line.declined = false;
+  line.gate.open();
   give_turn(directory_[peer.machine], route, line);
 }
 
@@ -182,7 +183,7 @@ PoolIndex Outbox::take_oldest_sent(Machine& machine, Route& route) {
   route.window.returned(operation.window_share, turnaround);
   route.window.give_back(operation.window_share);
   Line& line = line_of(route, operation);
-  if (--line.sent == 0 && (line.resuming || line.probing)) give_turn(machine, route, line);
+  if (--line.sent == 0) give_turn(machine, route, line);
   return index;
 }
 

@@ -62,7 +62,8 @@ TEST_P(Matching, AMessageFindsTheOldestReceiveThatAcceptsIt) {
   std::list<PostedReceive> model;
   for (std::uint32_t round = 0; round < rounds; ++round) {
     if (grows(round)) {
-      queue.push(model.emplace_back(PostedReceive{.pattern = some_pattern(), .request = {round}}));
+      queue.push(model.emplace_back(
+          PostedReceive{.pattern = some_pattern(), .request = {round}, .order = round}));
       continue;
     }
     const wire::PeerId source = some_source();

@@ -26,5 +26,134 @@ TEST(Holding, AWaitingReceiveDoesNotBringTheFloodBackAtEveryTick) {
   }
 }
 
+constexpr Tag common{1};
+constexpr Tag rare{2};
+/// Several times what the largest window holds.
+constexpr int long_line = 200'000;
+constexpr std::uint64_t any_tag = ~std::uint64_t{0};
+
+/// The receiver is at its cap, and has a sender with a long line.
+class Held : public testing::Test {
+ protected:
+  void flood(int count) {
+    for (; count > 0; --count) sender.send(receiver.id(), {.tag = common});
+    world.run_for(20ms);
+  }
+  const Operation& send_rare() { return sender.send(receiver.id(), {.tag = rare}); }
+  const Operation& receive(Tag tag, wire::ReceiveMode mode = wire::ReceiveMode::take) {
+    return receiver.receive(sender.id(), {.tag = tag, .mode = mode});
+  }
+  /// The world's checks see to the order.
+  void drain(int count) {
+    for (; count > 0; --count)
+      ASSERT_EQ(world.outcome(receiver.receive(sender.id(), {.ignore = any_tag})), Cause::none);
+  }
+
+  Simulated world{{.machines = 3, .ranks_per_machine = 2, .settings = {.envelope_limit = 16}}};
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(2);
+  Process& neighbour = world.rank(3);  ///< Of the sender.
+};
+
+TEST_F(Held, AReceiveFindsAMessageFarBackInTheLine) {
+  flood(5000);
+  const Operation& send = send_rare();
+  EXPECT_EQ(world.outcome(receive(rare), 20ms), Cause::none);
+  EXPECT_EQ(world.outcome(send, 1ms), Cause::none);
+  drain(100);
+}
+
+TEST_F(Held, AReceiveThatWaitsGetsAMessageThatIsSentLater) {
+  const Operation& waiting = receiver.receive(wire::any_peer, {.tag = rare});
+  flood(100);
+  world.run_for(2s);
+  neighbour.send(receiver.id(), {.tag = rare});
+  EXPECT_EQ(world.outcome(waiting, 1ms), Cause::none);
+}
+
+TEST_F(Held, EachEnvelopeIsShownOnceToAReceiveThatWantsNone) {
+  receive(rare);
+  flood(1000);
+  const std::uint64_t before = world.network.traffic(1).control_bytes;
+  world.run_for(1s);
+  EXPECT_LT(world.network.traffic(1).control_bytes - before, 1000);
+}
+
+TEST_F(Held, ANewReceiveDoesNotTakeALaterMessageThanOneThatWentBack) {
+  receive(Tag{3});
+  flood(100);
+  const Operation& earlier = send_rare();
+  world.run_for(10ms);
+  // It is on its way before the sender can hear of the receive.
+  send_rare();
+  const Operation& late = receive(rare);
+  ASSERT_EQ(world.outcome(late), Cause::none);
+  EXPECT_EQ(late.report->value, earlier.number);
+}
+
+TEST_F(Held, AProbeLeavesTheMessageInItsPlace) {
+  flood(100);
+  const Operation& send = send_rare();
+  ASSERT_EQ(world.outcome(receive(rare, wire::ReceiveMode::peek)), Cause::none);
+  drain(50);
+  EXPECT_FALSE(send.done());
+  EXPECT_EQ(world.outcome(receive(rare)), Cause::none);
+}
+
+TEST_F(Held, AClaimTakesItOutOfTheLine) {
+  flood(100);
+  const Operation& send = send_rare();
+  Operation& claim = receiver.receive(sender.id(), {.tag = rare, .mode = wire::ReceiveMode::claim});
+  ASSERT_EQ(world.outcome(claim), Cause::none);
+  drain(100);
+  EXPECT_EQ(world.outcome(receiver.receive_claimed(claim, 8)), Cause::none);
+  EXPECT_EQ(world.outcome(send), Cause::none);
+}
+
+TEST_F(Held, AProbeThatDoesNotWaitNamesTheSetting) {
+  flood(100);
+  EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.tag = rare, .waits = false})),
+            Cause::envelope_limit);
+}
+
+TEST_F(Held, ATrickleFromTheFrontDoesNotKeepTheEndFromBeingSeen) {
+  flood(long_line);
+  send_rare();
+  const Operation& far_back = receive(rare);
+  for (int round = 0; round < 500 && !far_back.done(); ++round) {
+    receive(common);
+    world.run_for(100us);
+  }
+  EXPECT_TRUE(far_back.succeeded());
+}
+
+TEST_F(Held, NorDoesAReceiveThatWantsNoneMakeEachOtherOneWaitForTheWholeLine) {
+  receive(rare);
+  flood(long_line);
+  const std::uint64_t before = world.network.traffic(1).control_bytes;
+  drain(200);
+  const std::uint64_t shown =
+      (world.network.traffic(1).control_bytes - before) / sizeof(wire::EnvelopeFrame);
+  EXPECT_LT(shown, 10 * long_line);
+}
+
+TEST_F(Held, AMessageThatWentBackDuringAnEstrangementIsNotOvertaken) {
+  world.talk(neighbour, receiver);
+  world.stop(neighbour);
+  world.run_for(5s);
+  receiver.acknowledge(receiver.reports.front());
+  world.resume(neighbour);
+  world.run_for(1s);
+  catch_up(neighbour);
+  const Operation& waiting = receiver.receive(wire::any_peer, {.tag = rare});
+  flood(100);
+  const Operation& earlier = neighbour.send(receiver.id(), {.tag = rare});
+  world.run_for(10ms);
+  neighbour.send(receiver.id(), {.tag = rare});
+  catch_up(receiver);
+  ASSERT_EQ(world.outcome(waiting), Cause::none);
+  EXPECT_EQ(waiting.report->value, earlier.number);
+}
+
 }  // namespace
 }  // namespace orrery::sim

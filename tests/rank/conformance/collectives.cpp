@@ -208,25 +208,47 @@ TEST_F(Collectives, AFailureReachesThoseWhoHaveMovedOn) {
   }
 }
 
-using Flooded = Conformance;
-
-/// The last rank takes none of the flood until the first has got out of the barrier.
-TEST_F(Flooded, AMemberWhoseSendIsHeldAtTheCapHearsOfTheFailure) {
-  constexpr int flood = 40;
-  const Rank last{group.size() - 1};
-  const Group pair = must(group.subgroup(fresh_context(), std::array{Rank{0}, last}));
-  must(group.barrier());
-  if (self == Rank{0}) {
-    std::vector<Request> sends;
-    while (sends.size() < flood) sends.push_back(group.send(last, Tag{1}, {}));
-    EXPECT_EQ(cause_of(pair.barrier()), Cause::group_broken);
-    must(group.receive(last, Tag{2}, {}).wait());
-    must(wait_all(sends));
-  } else if (self == last) {
-    EXPECT_EQ(cause_of(pair.barrier()), Cause::envelope_limit);
-    must(group.send_synchronous(Rank{0}, Tag{2}, {}).wait());
-    for (int taken = 0; taken < flood; ++taken) must(group.receive(Rank{0}, Tag{1}, {}).wait());
+/// The first rank sends the last one more than the cap lets it keep.
+class Flooded : public Conformance {
+ protected:
+  void flood() {
+    while (sends.size() < flood_size) sends.push_back(group.send(last, Tag{1}, {}));
   }
+  void drain() {
+    for (std::size_t taken = 0; self == last && taken < flood_size; ++taken)
+      must(group.receive(first, Tag{1}, {}).wait());
+    must(wait_all(sends));
+  }
+
+  static constexpr std::size_t flood_size = 40;
+  const Rank first{0};
+  const Rank last{group.size() - 1};
+  const Group pair = must(group.subgroup(fresh_context(), std::array{first, last}));
+  std::vector<Request> sends;
+};
+
+TEST_F(Flooded, ABarrierGetsPastWhatIsHeldAtTheCap) {
+  if (self == first) flood();
+  if (self == first || self == last) must(pair.barrier());
+  must(group.barrier());
+  drain();
+}
+
+/// The last rank fails the first broadcast, and so never asks for the second.
+TEST_F(Flooded, AMemberWhoseSendIsHeldAtTheCapHearsOfTheFailure) {
+  must(group.barrier());
+  std::vector<double> values(self == last ? 2 : 1);
+  if (self == first) {
+    must(pair.broadcast(first, std::span{values}));
+    flood();
+    std::this_thread::sleep_for(100ms);  // Until the flood is held, a send would still get there.
+    EXPECT_EQ(cause_of(pair.broadcast(first, std::span{values})), Cause::group_broken);
+    must(group.receive(last, Tag{2}, {}).wait());
+  } else if (self == last) {
+    EXPECT_EQ(cause_of(pair.broadcast(first, std::span{values})), Cause::bad_argument);
+    must(group.send_synchronous(first, Tag{2}, {}).wait());
+  }
+  drain();
 }
 
 }  // namespace

@@ -279,7 +279,8 @@ bool FailureCheck::is_explained(const Operation& operation) {
     case Cause::no_message: return !operation.waits;
     case Cause::closed: return !process.receiving;
     case Cause::pin_limit: return operation.kind == Kind::expose;
-    case Cause::envelope_limit: return world_.history.size() > world_.settings.envelope_limit / 2;
+    case Cause::envelope_limit:
+      return !operation.waits && world_.history.size() > world_.settings.envelope_limit / 2;
     case Cause::peer_left: return peer_was([](const Process& other) { return !other.receiving; });
     case Cause::cancelled:
       return operation.cancelled || peer_was([](const Process& other) {

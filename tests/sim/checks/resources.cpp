@@ -28,7 +28,6 @@ void ResourceCheck::completed(Operation& operation) {
     check_progress(operation, operation.posted.time, *operation.region->owner);
   } else if (operation.report->matched != 0 && operation.report->value < world_.history.size()) {
     const Operation& message = world_.history[operation.report->value];
-    if (near_envelope_cap_.contains(&operation.owner->agent())) return;
     check_progress(operation, std::max(operation.posted.time, message.posted.time), *message.owner);
   } else if (operation.kind == Kind::statistics) {
     Statistics statistics;
@@ -52,8 +51,6 @@ void ResourceCheck::exiting(Agent& agent) {
 void ResourceCheck::check_budgets(Agent& agent) {
   const Statistics& statistics = agent.engine().statistics();
   const Settings& settings = world_.settings;
-  if (statistics.waiting_envelopes >= settings.envelope_limit / 4)
-    near_envelope_cap_.insert(&agent);
   world_.timeline.require(statistics.pinned_peak_bytes <= settings.pinned_bytes,
                           "limits: site {} passed its pin budget", agent.site());
   // A probe that waits is shown its message even at the cap.

@@ -29,7 +29,6 @@ class ResourceCheck final : public Observer {
   World& world_;
   std::vector<std::pair<const Operation*, Way>> ways_;  ///< Of the bytes of each send and access.
   std::uint64_t probes_ = 0;
-  std::set<const Agent*> near_envelope_cap_;  ///< At any time so far.
 };
 
 }  // namespace orrery::sim
