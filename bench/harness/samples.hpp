@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "base/time.hpp"
@@ -31,6 +32,16 @@ class Samples {
     return sorted[(sorted.size() * percent + 99) / 100 - 1];
   }
   [[nodiscard]] double median() const { return percentile(50); }
+  /// For durations that follow one another: half of the time went on samples at least this long.
+  /// Unlike the median, it is not swayed by the many that fit into a short calm.
+  [[nodiscard]] double median_by_time() const {
+    std::vector<double> sorted = values_;
+    std::sort(sorted.begin(), sorted.end());
+    double left = std::accumulate(sorted.begin(), sorted.end(), 0.0) / 2;
+    const auto middle =
+        std::ranges::find_if(sorted, [&](double value) { return (left -= value) <= 0; });
+    return middle != sorted.end() ? *middle : 0;
+  }
 
  private:
   std::vector<double> values_;

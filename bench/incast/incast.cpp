@@ -1,6 +1,7 @@
 // Many senders push at one rank that has posted nothing for them. docs/memory.md has the phases.
 #include <unistd.h>
 
+#include <functional>
 #include <thread>
 
 #include "base/settings.hpp"
@@ -17,7 +18,7 @@ constexpr std::size_t full_halos = 1000;
 constexpr std::size_t full_messages = 1000 * (full_halos + 1);
 
 /// Tags of the messages that are no part of a flood, whose own tags count from 0.
-enum Purpose : int { arrive = 1 << 24, release, ping, pong, surprise };
+enum Purpose : int { arrive = 1 << 24, release, ping, pong, surprise, over };
 constexpr std::size_t surprises = 16;
 
 std::size_t messages_in_first_flood(const Options& options, Layout layout) {
@@ -44,8 +45,11 @@ class Incast {
 
   double meet();
   std::uint64_t await_envelopes(std::uint64_t count);
-  void sample_service(std::string_view key, std::string_view label, int repeats = 1);
-  void echo(int rounds);
+  void sample_service(
+      std::string_view key, std::string_view label,
+      const std::function<void()>& receivers_work = [] {});
+  void measure_service(std::string_view key, std::string_view label);
+  void echo();
 
   template <typename Measure>
   auto note(std::string key, std::string label, Measure measure);
@@ -131,9 +135,10 @@ void Incast::flood_below_the_cap() {
   run_.report.add("first_contact_eager_share", meet(), "first messages that went eagerly");
 
   if (sends_) flood.send_halos();
-  sample_service("arriving", "as halos arrive");
-  note("halos/envelopes", "envelopes, with the halos",
-       [&] { return await_envelopes(flood.messages()); });
+  std::uint64_t envelopes = 0;
+  sample_service("arriving", "as halos arrive",
+                 [&] { envelopes = await_envelopes(flood.messages()); });
+  note("halos/envelopes", "envelopes, with the halos", [&] { return envelopes; });
   const auto second = note("receiver_growth_bytes", "  growth", [&] { return growth(); });
   note("halos/bytes_per_envelope", "  bytes for each halo, payload aside", [&] {
     const std::uint64_t more_payload = statistics().unexpected_bytes - payload;
@@ -147,8 +152,7 @@ void Incast::flood_below_the_cap() {
   meet();
 
   const Instant start = Clock::now();
-  if (receives_) flood.receive_in_reverse();
-  sample_service("draining", "as they are received", 10);
+  sample_service("draining", "as they are received", [&] { flood.receive_in_reverse(); });
   note("reverse/seconds", "received in reverse, s",
        [&] { return in_seconds(Clock::now() - start); });
   note("reverse/agent_growth_bytes", "  agent's growth",
@@ -187,7 +191,7 @@ void Incast::flood_to_the_cap() {
   meet();
 
   const Instant start = Clock::now();
-  if (receives_) flood.receive_with_wildcards();
+  sample_service("wildcards", "as wildcards take them", [&] { flood.receive_with_wildcards(); });
   note("wildcards/seconds", "received by wildcards, s",
        [&] { return in_seconds(Clock::now() - start); });
   note("wildcards/agent_growth_bytes", "  agent's growth",
@@ -253,18 +257,28 @@ std::uint64_t Incast::await_envelopes(std::uint64_t count) {
   return seen;
 }
 
+/// For as long as the receiver is at its work, and for no fewer rounds than there are steps.
+void Incast::sample_service(std::string_view key, std::string_view label,
+                            const std::function<void()>& receivers_work) {
+  if (run_.rank == Cast::bystander) measure_service(key, label);
+  if (run_.rank == cast_.first_sender) echo();
+  if (!receives_) return;
+  receivers_work();
+  backend_.send(0, Cast::bystander, over, {});
+  backend_.wait(0);
+}
+
 /// The bystander's round trips and reads share their link with a flooding machine. Some messages
 /// also reach it before their receives, so they need room of their own.
-void Incast::sample_service(std::string_view key, std::string_view label, int repeats) {
-  const int rounds = repeats * run_.options.steps;
+void Incast::measure_service(std::string_view key, std::string_view label) {
   const int partner = cast_.first_sender;
-  if (run_.rank == partner) echo(rounds);
-  if (run_.rank != Cast::bystander) return;
-
   Samples trips;
   Samples reads;
   std::array<std::byte, sizeof(node_)> inbox{};
-  for (int round = 0; round <= rounds; ++round) {
+  backend_.receive(2, Cast::receiver, over, {});
+  for (int round = 0;
+       round <= run_.options.steps || backend_.collect({2, 1}, Patience::return_at_once).empty();
+       ++round) {
     const Instant start = Clock::now();
     backend_.receive(0, partner, pong, inbox);
     backend_.send(1, partner, ping, node_);
@@ -278,6 +292,8 @@ void Incast::sample_service(std::string_view key, std::string_view label, int re
     if (round > 0) trips.add(in_microseconds(answered - start));
     run_.verify(inbox, run_.pattern(partner), "a read");
   }
+  backend_.send(0, partner, ping, {});
+  backend_.wait(0);
   for (std::size_t count = 0; count < surprises; ++count) {
     backend_.receive(0, partner, surprise, inbox);
     backend_.wait(0);
@@ -286,20 +302,23 @@ void Incast::sample_service(std::string_view key, std::string_view label, int re
   const auto name = [&](const char* figure) { return fmt::format("bystander/{}/{}", key, figure); };
   run_.report.add(name("round_trip_p50_us"), trips.median(),
                   fmt::format("bystander's round trip {}, us", label));
+  run_.report.add(name("round_trip_by_time_us"), trips.median_by_time(), "  half of the time");
   run_.report.add(name("round_trip_p99_us"), trips.percentile(99), "  at p99");
   run_.report.add(name("read_p50_us"), reads.median(), "  its read");
   run_.report.add(name("worst_us"), std::max(trips.percentile(100), reads.percentile(100)),
                   "  the worst of either");
 }
 
-void Incast::echo(int rounds) {
+/// Until an empty ping comes.
+void Incast::echo() {
   for (std::size_t index = 0; index < surprises; ++index) {
     backend_.send(2 + index, Cast::bystander, surprise, node_);
   }
   std::array<std::byte, sizeof(node_)> inbox{};
-  for (int round = 0; round <= rounds; ++round) {
+  while (true) {
     backend_.receive(0, Cast::bystander, ping, inbox);
     backend_.wait(0);
+    if (backend_.arrival(0).length == 0) break;
     backend_.send(0, Cast::bystander, pong, node_);
     backend_.wait(0);
   }
