@@ -25,7 +25,6 @@ constexpr Duration mover_licence = 1s;
 constexpr Duration chain_time = 10ms;
 constexpr Duration gathering_time = 60us;
 constexpr std::size_t least_gathered = 12;
-constexpr Duration crowd_time = 50us;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr Duration attach_patience = 120s;
 
@@ -137,19 +136,14 @@ void Agent::sleep() {
 }
 
 /// True if there was traffic.
-bool Agent::dispatch(std::span<epoll_event> events) {
+bool Agent::dispatch(std::span<const epoll_event> events) {
   polled_at_ = now_;
   if (events.empty()) return false;
 
   bool traffic = false;
-  const std::size_t before_crowd = network_.put_crowd_last(events);
-  Instant crowd_until = Instant::max();
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    const epoll_event& event = events[index];
+  for (const epoll_event& event : events) {
     // Timers come before input, also if this process was paused since it last read the clock.
     advance_clock();
-    if (index == before_crowd) crowd_until = now_ + crowd_time;
-    if (now_ > crowd_until) break;  // The rest will be reported again.
     const Token token = Token::of(event);
     switch (token.source) {
       case Source::doorbell: break;

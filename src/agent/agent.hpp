@@ -34,7 +34,7 @@ class Agent final : core::Host {
   bool lend_a_hand();
   [[nodiscard]] bool should_let_work_gather();
   void sleep();
-  bool dispatch(std::span<epoll_event> events);
+  bool dispatch(std::span<const epoll_event> events);
   void advance_clock();
   void tick();
   void warn_of_successor() const;

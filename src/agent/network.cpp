@@ -5,7 +5,6 @@ namespace {
 
 /// From one machine in one round, so that a flood from one delays no other.
 constexpr std::size_t read_bytes = 128 * kibibyte;
-constexpr std::size_t crowd_read_bytes = 16 * kibibyte;
 
 static_assert(wire::beat_limit <= transport::Datagrams::length_limit);
 
@@ -25,22 +24,6 @@ Network::Network(const Secret& secret, transport::AgentSockets sockets, const Po
       replies_(poller) {
   poller_.watch(datagrams_.socket(), EPOLLIN, {Source::datagrams});
   if (card_) movers_.throttle({card_, &card_->outward}, {card_, &card_->inward});
-}
-
-std::size_t Network::put_crowd_last(std::span<epoll_event> events) {
-  crowded_ = false;
-  if (events.size() <= core::crowd_size) return events.size();
-  const auto machine_of = [](const epoll_event& event) {
-    return wire::MachineId{static_cast<std::uint16_t>(Token::of(event).number)};
-  };
-  const auto crowd = std::ranges::partition(events, [&](const epoll_event& event) {
-    return Token::of(event).source != Source::control || engine_.is_favoured(machine_of(event));
-  });
-  if (crowd.size() <= core::crowd_size) return events.size();
-  crowded_ = true;
-  std::ranges::sort(
-      crowd, {}, [&](const epoll_event& event) { return control_of(machine_of(event)).last_turn; });
-  return events.size() - crowd.size();
 }
 
 bool Network::on_event(Token token, std::uint32_t events, Instant now) {
@@ -236,7 +219,6 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
 void Network::on_control(wire::MachineId machine, std::uint32_t events) {
   Control& control = control_of(machine);
   if (!control.socket) return;
-  control.last_turn = ++last_turn_;
   if (control.backed_up()) control.checks->writer.drain(control.socket);
   if ((events & EPOLLOUT) != 0 && !control.backed_up() &&
       std::exchange(control.awaits_room, false)) {
@@ -253,12 +235,9 @@ void Network::read_control(wire::MachineId machine) {
   Control& control = control_of(machine);
   reading_.clear();
   if (!control.checks) reading_.append(control.partial.bytes());
-  const std::size_t most = crowded_ && !engine_.is_favoured(machine)
-                               ? std::max(crowd_read_bytes, reading_.size())
-                               : read_bytes;
-  const auto count = transport::receive_some(control.socket, reading_.extend(most));
+  const auto count = transport::receive_some(control.socket, reading_.extend(read_bytes));
   if (!count) return engine_.connection_broke(machine);
-  reading_.drop_back(most - *count);
+  reading_.drop_back(read_bytes - *count);
   if (control.checks) return take_bytes(machine, reading_.bytes());
   take_frames(machine);
 }

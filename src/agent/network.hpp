@@ -16,9 +16,6 @@ class Network {
   Network(const Secret& secret, transport::AgentSockets sockets, const Poller& poller,
           core::Engine& engine, Movers& movers, const NetworkProfile& profile, bool checked);
 
-  /// If there is a crowd of connections among the events, moves it to the end, with those first
-  /// that have waited longest. Returns where it starts.
-  std::size_t put_crowd_last(std::span<epoll_event> events);
   /// True if it was traffic, rather than housekeeping.
   bool on_event(Token token, std::uint32_t events, Instant now);
   /// Passes on what the lanes have done, and what broke while the engine was calling.
@@ -61,7 +58,6 @@ class Network {
     ByteQueue partial;               ///< The start of a frame, so at most one frame long.
     bool awaits_hello = false;
     bool awaits_room = false;
-    std::uint64_t last_turn = 0;
     std::uint64_t serial = 0;  ///< Tells whether the engine replaced it during a call.
   };
 
@@ -97,8 +93,6 @@ class Network {
   Replies replies_;
   std::vector<Control> controls_;  ///< By machine.
   std::uint64_t last_serial_ = 0;
-  std::uint64_t last_turn_ = 0;
-  bool crowded_ = false;
   bool warned_of_version_ = false;
   std::vector<wire::MachineId> broken_;
   std::vector<LaneEvent> lane_events_;

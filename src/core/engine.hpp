@@ -41,11 +41,7 @@ class Engine final : LinkObserver {
   void flush(bool bare_acknowledgements = true);
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
   /// If so, the host must `flush` again soon, with or without an event.
-  [[nodiscard]] bool has_more_to_flush() const { return links_.is_crowded(); }
-  /// Of a crowd of connections with something to read, the host should read these first.
-  [[nodiscard]] bool is_favoured(wire::MachineId machine) {
-    return links_.is_favoured(directory_[machine]);
-  }
+  [[nodiscard]] bool has_more_to_flush() const { return links_.has_turns_left(); }
 
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,

@@ -6,7 +6,7 @@ namespace {
 /// A machine that answers datagrams, but that no stream gets through to, is given up after this.
 constexpr Duration stall_limit = 4400ms;
 constexpr std::uint32_t ticks_before_trim = 40;
-constexpr Duration turn_interval = 250us;
+constexpr std::size_t turns_in_a_flush = 1;
 /// So few can all be told at once.
 constexpr std::size_t few_machines = 64;
 /// Deferred links get this many turns in a tick, or more if it would take too many ticks.
@@ -72,42 +72,30 @@ void Links::replace(Machine& machine, const wire::Card& successor) {
 
   machine.card = successor;
   machine.finished = 0;
-  machine.link = {.state = LinkState::lost, .listed = machine.link.listed};
+  machine.link = {
+      .state = LinkState::lost, .listed = machine.link.listed, .in_line = machine.link.in_line};
 }
 
 void Links::flush(bool bare_acknowledgements) {
-  std::size_t turns = listed_.size() > crowd_size ? turns_for_crowd() : listed_.size();
-  // Those that were left waiting have had their time for a reply to carry them.
-  bare_acknowledgements |= std::exchange(crowded_at_, std::nullopt).has_value();
+  for (std::size_t turns = 0; turns < turns_in_a_flush && !line_.empty(); line_.pop_front()) {
+    Link& link = line_.front()->link;
+    link.in_line = false;
+    if (link.listed || link.stream.unsent().empty()) continue;
+    list(*line_.front());
+    ++turns;
+  }
   std::erase_if(listed_, [&](Machine* machine) {
     Link& link = machine->link;
     if (link.connection == ConnectionState::up) {
       if (link.stream.unsent().empty() && !bare_acknowledgements) return false;
-      if (!is_favoured(*machine)) {
-        if (turns == 0) {
-          crowded_at_ = environment_.now;
-          return false;
-        }
-        --turns;
-      }
-      transmit(*machine);
+      write_acknowledgement(link);
+      const ByteView unsent = link.stream.unsent();
+      if (!unsent.empty()) link.stream.mark_sent(environment_.host.transmit(machine->id, unsent));
+      link.quiet_ticks = 0;
     }
     link.listed = link.deferred = false;
     return true;
   });
-}
-
-/// The rarer the flushes, the more turns in each, so a link's wait doesn't grow with other work.
-std::size_t Links::turns_for_crowd() const {
-  return 1 + (crowded_at_ ? (environment_.now - *crowded_at_) / turn_interval : 0);
-}
-
-void Links::transmit(Machine& machine) {
-  Link& link = machine.link;
-  write_acknowledgement(link);
-  const ByteView unsent = link.stream.unsent();
-  if (!unsent.empty()) link.stream.mark_sent(environment_.host.transmit(machine.id, unsent));
-  link.quiet_ticks = 0;
 }
 
 bool Links::all_have_heard() {

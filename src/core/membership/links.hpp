@@ -13,10 +13,6 @@
 
 namespace orrery::core {
 
-/// More links than this that want attention at once are a crowd, unless they are favoured.
-inline constexpr std::size_t crowd_size = 8;
-inline constexpr Duration favour_time = 10ms;
-
 class LinkObserver {
  public:
   virtual ~LinkObserver() = default;
@@ -61,6 +57,12 @@ class Links {
     list(machine);
     return machine.link.stream;
   }
+  /// The same for the frames of a backlog. Only a few such links are written at each `flush`, so
+  /// that their packets are fuller, and nobody else waits for a system call to each of them.
+  Stream& stream_in_turn(Machine& machine) {
+    if (!std::exchange(machine.link.in_line, true)) line_.push_back(&machine);
+    return machine.link.stream;
+  }
   /// A reply to a machine that has been lost meanwhile is dropped.
   template <typename Frame>
   void reply(Machine& machine, const Frame& frame) {
@@ -88,17 +90,10 @@ class Links {
     if (!std::exchange(machine.link.listed, true)) listed_.push_back(&machine);
   }
 
-  /// Somebody waits on this link for single operations, so for a while it is no part of a crowd.
-  void favour(Machine& machine) { machine.link.favoured_until = environment_.now + favour_time; }
-  [[nodiscard]] bool is_favoured(const Machine& machine) const {
-    return machine.link.favoured_until > environment_.now;
-  }
-
   /// Sends what has been written. An acknowledgement goes alone only if `bare_acknowledgements`.
-  /// The links of a crowd take turns, so that nobody waits for a system call to each of them.
   void flush(bool bare_acknowledgements);
   [[nodiscard]] bool owes_acknowledgements() const { return !listed_.empty(); }
-  [[nodiscard]] bool is_crowded() const { return crowded_at_.has_value(); }
+  [[nodiscard]] bool has_turns_left() const { return !line_.empty(); }
   /// Appends the acknowledgement that is owed, if any.
   static void write_acknowledgement(Link& link);
 
@@ -113,8 +108,6 @@ class Links {
 
  private:
   [[nodiscard]] bool dials(const Machine& machine) const;
-  [[nodiscard]] std::size_t turns_for_crowd() const;
-  void transmit(Machine& machine);
   void list_or_defer(Machine& machine);
   void give_turns();
   void connect(Machine& machine);
@@ -126,8 +119,8 @@ class Links {
   Directory& directory_;
   LinkObserver& observer_;
   std::vector<Machine*> listed_;
-  std::optional<Instant> crowded_at_;  ///< The last flush, if it left some of a crowd waiting.
-  std::deque<Machine*> deferred_;      ///< One whose link has sent something since is passed over.
+  std::deque<Machine*> line_;
+  std::deque<Machine*> deferred_;  ///< One whose link has sent something since is passed over.
   std::size_t ticks_to_wait_ = 0;
   std::size_t all_have_heard_before_ = 0;  ///< Among the machines met.
 };

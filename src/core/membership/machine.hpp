@@ -62,9 +62,9 @@ struct Link {
   ConnectionState connection = ConnectionState::none;
   bool greeted = false;   ///< In this epoch.
   bool listed = false;    ///< As having something to send.
+  bool in_line = false;   ///< For a turn at a flush.
   bool deferred = false;  ///< All that it has to send is waiting for a turn.
   Urgency acknowledgement = Urgency::none;
-  Instant favoured_until{};
   std::uint32_t epoch = 0;
   std::uint32_t connection_number = 0;
   std::uint64_t received = 0;

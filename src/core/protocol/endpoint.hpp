@@ -78,9 +78,6 @@ struct Endpoint {
     return *recent_queues;
   }
 
-  /// If so, it gains more from throughput than from any one operation being quick.
-  [[nodiscard]] bool has_backlog() const { return unfinished + envelopes > 64; }
-
   Estrangement* estrangement(wire::PeerId peer) {
     if (estranged.empty()) return nullptr;
     const auto found = estranged.find(peer);

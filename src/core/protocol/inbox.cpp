@@ -44,8 +44,6 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   if (cause != Cause::none)
     return endpoints_.fail(endpoint, command.request, cause, pattern.source);
   watch_sources(queues, pattern);
-  if (!pattern.any_source() && !endpoint.has_backlog())
-    links_.favour(directory_[pattern.source.machine]);
   if (command.waits == 0) {
     const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
     return endpoints_.fail(endpoint, command.request,
@@ -93,7 +91,6 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     return true;
   }
   Endpoint& endpoint = **target;
-  if (!endpoint.has_backlog()) links_.favour(machine);
   const Hold* hold =
       endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
   if (const auto closed = endpoint.closed.find(frame.context); closed != endpoint.closed.end()) {

@@ -150,7 +150,6 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
   endpoint.requests[operation.report.request.value] = {RequestRecord::Place::outbox, index};
 
   Machine& machine = directory_[peer.machine];
-  if (!endpoint.has_backlog()) links_.favour(machine);
   Route& route = route_to(peer.machine);
   Line& line = line_of(route, operation);
   if (route.turns.empty() && line.may_send() && has_room(machine, route, operation)) {

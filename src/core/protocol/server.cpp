@@ -133,7 +133,6 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
                                      ByteView payload) {
   const auto owner = endpoints_.addressed(frame.target, frame.life);
   if (!owner) return owner.error();
-  links_.favour(machine);
   if (frame.mode == wire::AccessMode::close_context) {
     const Context context{static_cast<std::uint32_t>(frame.key.value)};
     if (context.value < wire::private_contexts) return Cause::bad_argument;
