@@ -6,7 +6,6 @@ namespace {
 /// A machine that answers datagrams, but that no stream gets through to, is given up after this.
 constexpr Duration stall_limit = 4400ms;
 constexpr std::uint32_t ticks_before_trim = 40;
-constexpr std::size_t turns_in_a_flush = 1;
 /// So few can all be told at once.
 constexpr std::size_t few_machines = 64;
 /// Deferred links get this many turns in a tick, or more if it would take too many ticks.
@@ -72,18 +71,10 @@ void Links::replace(Machine& machine, const wire::Card& successor) {
 
   machine.card = successor;
   machine.finished = 0;
-  machine.link = {
-      .state = LinkState::lost, .listed = machine.link.listed, .in_line = machine.link.in_line};
+  machine.link = {.state = LinkState::lost, .listed = machine.link.listed};
 }
 
 void Links::flush(bool bare_acknowledgements) {
-  for (std::size_t turns = 0; turns < turns_in_a_flush && !line_.empty(); line_.pop_front()) {
-    Link& link = line_.front()->link;
-    link.in_line = false;
-    if (link.listed || link.stream.unsent().empty()) continue;
-    list(*line_.front());
-    ++turns;
-  }
   std::erase_if(listed_, [&](Machine* machine) {
     Link& link = machine->link;
     if (link.connection == ConnectionState::up) {

@@ -57,12 +57,6 @@ class Links {
     list(machine);
     return machine.link.stream;
   }
-  /// The same for the frames of a backlog. Only a few such links are written at each `flush`, so
-  /// that their packets are fuller, and nobody else waits for a system call to each of them.
-  Stream& stream_in_turn(Machine& machine) {
-    if (!std::exchange(machine.link.in_line, true)) line_.push_back(&machine);
-    return machine.link.stream;
-  }
   /// A reply to a machine that has been lost meanwhile is dropped.
   template <typename Frame>
   void reply(Machine& machine, const Frame& frame) {
@@ -93,7 +87,6 @@ class Links {
   /// Sends what has been written. An acknowledgement goes alone only if `bare_acknowledgements`.
   void flush(bool bare_acknowledgements);
   [[nodiscard]] bool owes_acknowledgements() const { return !listed_.empty(); }
-  [[nodiscard]] bool has_turns_left() const { return !line_.empty(); }
   /// Appends the acknowledgement that is owed, if any.
   static void write_acknowledgement(Link& link);
 
@@ -119,7 +112,6 @@ class Links {
   Directory& directory_;
   LinkObserver& observer_;
   std::vector<Machine*> listed_;
-  std::deque<Machine*> line_;
   std::deque<Machine*> deferred_;  ///< One whose link has sent something since is passed over.
   std::size_t ticks_to_wait_ = 0;
   std::size_t all_have_heard_before_ = 0;  ///< Among the machines met.

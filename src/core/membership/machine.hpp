@@ -62,7 +62,6 @@ struct Link {
   ConnectionState connection = ConnectionState::none;
   bool greeted = false;   ///< In this epoch.
   bool listed = false;    ///< As having something to send.
-  bool in_line = false;   ///< For a turn at a flush.
   bool deferred = false;  ///< All that it has to send is waiting for a turn.
   Urgency acknowledgement = Urgency::none;
   std::uint32_t epoch = 0;

@@ -233,11 +233,10 @@ void Puller::finish(PoolIndex index) {
   }
   if (transfer.failure == Cause::bad_buffer)
     transfer.failure = environment_.fault_in(*pull.endpoint->session);
-  if (pull.purpose != Pull::Purpose::read && machine.link.wanted()) {
-    stream_for(machine, transfer)
-        .append(wire::FinishFrame{.cause = as_seen_by_peer(transfer.failure),
-                                  .protocol = protocol,
-                                  .ticket = pull.ticket});
+  if (pull.purpose != Pull::Purpose::read) {
+    links_.reply(machine, wire::FinishFrame{.cause = as_seen_by_peer(transfer.failure),
+                                            .protocol = protocol,
+                                            .ticket = pull.ticket});
   }
   if (pull.purpose == Pull::Purpose::write) {
     regions_.release(pull.key);

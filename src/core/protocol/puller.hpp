@@ -134,7 +134,6 @@ class Puller {
   bool take_large_turn();
   void serve(Machine& machine, Route& route, std::deque<PoolIndex>& turns, std::uint64_t most);
   void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
-  Stream& stream_for(Machine& machine, const Transfer& transfer);
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
 
   void retire(Route& route, const Slice& slice);

@@ -10,9 +10,6 @@ namespace {
 constexpr std::uint64_t small_window_bytes = mebibyte;
 constexpr std::uint64_t small_bytes_per_microsecond = 512;
 
-/// A rank with more requests than this gains more from throughput than from any one being quick.
-constexpr std::size_t backlog_requests = 64;
-
 /// One thread copies a slice, and only once it is registered. So a few transfers are cut finely
 /// enough to keep every lane busy, and to have little left to copy after the last registration.
 /// Only a lone one gets finer towards its end: among others, that would cost it its share.
@@ -165,14 +162,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   }
   ++transfer.outstanding;
   route.slices.emplace(fetch.slice, slice);
-  stream_for(machine, transfer).append(fetch);
-}
-
-Stream& Puller::stream_for(Machine& machine, const Transfer& transfer) {
-  const bool backlog = transfer.pull.purpose == Pull::Purpose::receive &&
-                       transfer.pull.endpoint->unfinished > backlog_requests &&
-                       transfer.takes_one_turn() && transfer.comes_in_stream();
-  return backlog ? links_.stream_in_turn(machine) : links_.stream_to(machine);
+  links_.stream_to(machine).append(fetch);
 }
 
 /// Registers the slice's place if it can, and says in the fetch whether it did.
