@@ -36,10 +36,12 @@ class IndexLists {
   template <typename Wanted>
   [[nodiscard]] PoolIndex find(PoolIndex head, Wanted wanted) const {
     PoolIndex index = head;
-    while (index != no_index && !wanted(index)) {
-      index = links_[index].next == head ? no_index : links_[index].next;
-    }
+    while (index != no_index && !wanted(index)) index = after(head, index);
     return index;
+  }
+
+  [[nodiscard]] PoolIndex after(PoolIndex head, PoolIndex index) const {
+    return links_[index].next == head ? no_index : links_[index].next;
   }
 
   /// Oldest first. `visit` must not change the list.
@@ -74,6 +76,7 @@ class IndexList {
 
   /// `no_index` if it is empty.
   [[nodiscard]] PoolIndex oldest() const { return head_; }
+  [[nodiscard]] PoolIndex after(PoolIndex index) const { return links_.after(head_, index); }
   template <typename Wanted>
   [[nodiscard]] PoolIndex find(Wanted wanted) const {
     return links_.find(head_, wanted);

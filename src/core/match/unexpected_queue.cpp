@@ -21,22 +21,26 @@ void UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
 
 PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
   if (empty()) return no_index;
-  const auto accepted = [&](PoolIndex index) {
-    return pattern.accepts(envelopes_[index].source, envelopes_[index].tag);
-  };
-  // Receives that come in the order of arrival need no view at all.
-  const PoolIndex oldest = arrivals_.oldest();
-  if (accepted(oldest)) return oldest;
-  if (size_ <= walk_limit) return arrivals_.find(accepted);
-  const View* view = view_of(pattern.shape());
-  if (view != nullptr) {
-    if (const auto found = search(*view, pattern)) return *found;
+  if (undrafted_ != no_index) extend_draft();
+  if (const auto found = find_as_is(pattern)) return *found;
+  if (!start_draft(pattern.shape()))
+    return arrivals_.find([&](PoolIndex index) { return accepts(pattern, index); });
+  extend_draft();
+  return search(views().back(), pattern).value_or(no_index);
+}
+
+bool UnexpectedQueue::prepare_for(const Pattern& pattern) {
+  if (undrafted_ == no_index) {
+    const View* view = view_of(pattern.shape());
+    const bool has_own_view = view != nullptr && view->shape == pattern.shape();
+    if (has_own_view || empty() || find_as_is(pattern) || !start_draft(pattern.shape()))
+      return true;
   }
-  view = build_view(pattern.shape());
-  return view != nullptr ? search(*view, pattern).value_or(no_index) : arrivals_.find(accepted);
+  return extend_draft(indexing_step);
 }
 
 Envelope UnexpectedQueue::take(PoolIndex index) {
+  if (undrafted_ != no_index) extend_draft();
   const Envelope envelope = envelopes_[index];
   arrivals_.remove(index);
   for (View& view : views())
@@ -102,46 +106,56 @@ const UnexpectedQueue::View* UnexpectedQueue::view_of(const Shape& shape) const 
   return wider;
 }
 
-const UnexpectedQueue::View* UnexpectedQueue::build_view(const Shape& shape) {
+std::optional<PoolIndex> UnexpectedQueue::find_as_is(const Pattern& pattern) const {
+  // Receives that come in the order of arrival need no view at all.
+  const PoolIndex oldest = arrivals_.oldest();
+  if (accepts(pattern, oldest)) return oldest;
+  if (size_ <= walk_limit)
+    return arrivals_.find([&](PoolIndex index) { return accepts(pattern, index); });
+  const View* view = view_of(pattern.shape());
+  return view != nullptr ? search(*view, pattern) : std::nullopt;
+}
+
+bool UnexpectedQueue::start_draft(const Shape& shape) {
   // It takes the place of the one with sources, until that proves to be needed after all.
-  const auto view = std::ranges::find(views(), shape.with_source(), &View::shape);
-  View* built = nullptr;
-  if (view != views().end()) {
-    built = &*view;
-    *built = {};
-  } else if (views_used_ < view_limit) {
-    if (views_used_ == views_.size()) views_.emplace_back();
-    built = &views_[views_used_++];
-  } else {
-    return nullptr;
+  const auto replaced = std::ranges::find(views(), shape.with_source(), &View::shape);
+  if (replaced != views().end()) {
+    std::swap(*replaced, views().back());
+    views_[--views_used_] = {};
   }
-  built->shape = shape;
-  arrivals_.for_each([&](PoolIndex index) { index_in(*built, index); });
-  return built;
+  if (views_used_ == view_limit) return false;
+  if (views_used_ == views_.size()) views_.emplace_back();
+  views_[views_used_].shape = shape;
+  undrafted_ = arrivals_.oldest();
+  return true;
+}
+
+bool UnexpectedQueue::extend_draft(std::size_t envelopes) {
+  for (; envelopes > 0 && undrafted_ != no_index; --envelopes) {
+    index_in(views_[views_used_], undrafted_);
+    undrafted_ = arrivals_.after(undrafted_);
+  }
+  if (undrafted_ != no_index) return false;
+  ++views_used_;
+  return true;
 }
 
 std::optional<PoolIndex> UnexpectedQueue::search(const View& view, const Pattern& pattern) const {
-  const auto accepted_by = [&](const Pattern& receive, PoolIndex index) {
-    return receive.accepts(envelopes_[index].source, envelopes_[index].tag);
-  };
   const Pattern key = view.shape.pattern_for(pattern.source, pattern.tag);
   const PoolIndex oldest = view.lists.find(key.hash(), [&](PoolIndex index) {
     // It is about to be taken, so its links may as well miss the cache together with it.
     prefetch_entry(index);
-    return accepted_by(key, index);
+    return accepts(key, index);
   });
   std::size_t passed = 0;
-  const PoolIndex found = view.lists.find_among(oldest, [&](PoolIndex index) {
-    return accepted_by(pattern, index) || ++passed > walk_limit;
-  });
+  const PoolIndex found = view.lists.find_among(
+      oldest, [&](PoolIndex index) { return accepts(pattern, index) || ++passed > walk_limit; });
   return passed > walk_limit ? std::nullopt : std::optional{found};
 }
 
 void UnexpectedQueue::index_in(View& view, PoolIndex index) {
   const Pattern key = view.shape.pattern_for(envelopes_[index].source, envelopes_[index].tag);
-  view.lists.append(index, key.hash(), [&](PoolIndex entry) {
-    return key.accepts(envelopes_[entry].source, envelopes_[entry].tag);
-  });
+  view.lists.append(index, key.hash(), [&](PoolIndex entry) { return accepts(key, entry); });
 }
 
 }  // namespace orrery::core

@@ -21,11 +21,14 @@ class UnexpectedQueue {
  public:
   /// Four masks, with and without a source. Receives of further shapes walk the queue.
   static constexpr std::size_t view_limit = 8;
+  static constexpr std::size_t indexing_step = 2048;
 
   void push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
   Envelope take(PoolIndex index);
+  /// Whether `find` has the view that it needs. If not, indexes a step's worth of envelopes more.
+  bool prepare_for(const Pattern& pattern);
   /// Prepares for a `find` and `take`. At the last reach, gives the envelope that they may come to.
   const Envelope* prefetch(const Pattern& pattern, Reach reach) const;
   void prefetch_for_push(wire::PeerId source, Tag tag) const;
@@ -68,8 +71,15 @@ class UnexpectedQueue {
   PoolIndex allocate();
   void start_over();
   [[nodiscard]] const View* view_of(const Shape& shape) const;
-  /// Null if there are too many.
-  const View* build_view(const Shape& shape);
+  /// As `find`. Nothing if that needs a view of the pattern's own shape first.
+  [[nodiscard]] std::optional<PoolIndex> find_as_is(const Pattern& pattern) const;
+  [[nodiscard]] bool accepts(const Pattern& pattern, PoolIndex index) const {
+    return pattern.accepts(envelopes_[index].source, envelopes_[index].tag);
+  }
+  /// False if there are too many views.
+  bool start_draft(const Shape& shape);
+  /// True once it has become a view.
+  bool extend_draft(std::size_t envelopes = SIZE_MAX);
   /// As `find`. Nothing if too many envelopes of other sources are in the way.
   [[nodiscard]] std::optional<PoolIndex> search(const View& view, const Pattern& pattern) const;
   void index_in(View& view, PoolIndex index);
@@ -83,6 +93,8 @@ class UnexpectedQueue {
   ChunkedArray<Stamp> stamps_;  ///< By index. Apart, as matching never looks at them.
   std::vector<View> views_;
   std::size_t views_used_ = 0;
+  /// While the view after those in use is being built, the oldest envelope that it lacks.
+  PoolIndex undrafted_ = no_index;
 };
 
 }  // namespace orrery::core
