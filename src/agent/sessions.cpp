@@ -7,9 +7,6 @@
 namespace orrery::agent {
 namespace {
 
-/// From one rank in one round, so that a flood from one delays no other.
-constexpr std::size_t commands_per_round = 256;
-
 Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor which) {
   const auto index = static_cast<std::size_t>(which);
   return index < files.size() ? std::move(files[index]) : Descriptor{};
@@ -63,16 +60,19 @@ bool Sessions::take_commands() {
 }
 
 void Sessions::take_commands(Session& session) {
+  if (session.endpoint == nullptr) return end(session);
+  core::Turn turn = engine_.turn_for(*session.endpoint);
   // A lone command has nothing to overlap with, so the first is never looked at ahead.
-  std::size_t next_look = 1;
-  for (std::size_t count = 0; count < commands_per_round && !session.ended; ++count) {
-    if (count == next_look && session.endpoint != nullptr) {
-      next_look += engine_.lookahead().at_commands(
-          *session.endpoint, [reader = session.commands]() mutable { return reader.read(); });
+  for (std::size_t until_look = 1; session.endpoint != nullptr && !session.ended; --until_look) {
+    transport::RingReader reader = session.commands;
+    if (until_look == 0) {
+      until_look = engine_.lookahead().at_commands(*session.endpoint,
+                                                   [reader]() mutable { return reader.read(); });
     }
-    const ByteView record = session.commands.read();
-    if (record.empty()) break;
-    if (session.endpoint == nullptr || !engine_.command(*session.endpoint, record)) end(session);
+    const ByteView record = reader.read();
+    if (record.empty() || !turn.admits(record)) break;
+    session.commands = reader;
+    if (!engine_.command(*session.endpoint, record)) end(session);
   }
   session.commands.release();
 }

@@ -7,6 +7,7 @@
 #include "core/protocol/lookahead.hpp"
 #include "core/protocol/server.hpp"
 #include "core/protocol/tenancy.hpp"
+#include "core/protocol/turn.hpp"
 
 namespace orrery::core {
 
@@ -46,6 +47,8 @@ class Engine final : LinkObserver {
                                                      bool survivor, wire::Owner owner = {});
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
+  /// A host that takes only what this admits in each round serves all its ranks promptly.
+  [[nodiscard]] Turn turn_for(Endpoint& endpoint) const { return {endpoint, puller_}; }
   /// A host that shows it the coming commands has them matched sooner in deep queues.
   Lookahead& lookahead() { return lookahead_; }
   /// At each tick, with the length of the rank's Silence.

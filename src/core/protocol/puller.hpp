@@ -65,6 +65,7 @@ class Puller {
   [[nodiscard]] bool port_is_idle_and_slow() const {
     return intake_.is_idle_and_slow(environment_.now);
   }
+  [[nodiscard]] std::size_t size() const { return transfers_.size(); }
   [[nodiscard]] bool empty() const { return transfers_.empty(); }
 
  private:
