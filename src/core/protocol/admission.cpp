@@ -5,6 +5,8 @@ namespace {
 
 /// An eighth of the cap is split into at least this many reserves. The rest is first come.
 constexpr std::uint64_t fewest_reserves = 8;
+/// An invitation may bring a window of this many, and reading those that don't fit is wasted.
+constexpr std::uint64_t envelopes_per_invitation = 2048;
 
 std::uint64_t reserve_count(Directory& directory) {
   return std::max<std::uint64_t>(fewest_reserves, directory.ranks_on(directory.self().id));
@@ -71,10 +73,7 @@ void Admission::release(Endpoint& endpoint, const Envelope& envelope, ByteSpan i
       links_.reply(directory_[machine], invitation);
     }
   }
-  // Each invitation may bring a window of envelopes, so wait until a good part of them will fit.
-  if (!endpoint.held.empty() && room_for(endpoint) > endpoint.envelopes / 8) {
-    invite_envelopes(endpoint);
-  }
+  if (!endpoint.held.empty() && has_ample_room(endpoint)) invite_envelopes(endpoint);
 }
 
 void Admission::drop(Endpoint& endpoint, const Envelope& envelope, Cause cause,
@@ -92,6 +91,18 @@ void Admission::drop(Endpoint& endpoint, const Envelope& envelope, Cause cause,
 
 void Admission::invite_envelopes(Endpoint& endpoint) {
   for (auto& [machine, hold] : endpoint.held) invite(endpoint, machine, hold);
+}
+
+void Admission::offer_room(Endpoint& endpoint) {
+  if (has_ample_room(endpoint)) return invite_envelopes(endpoint);
+  const std::uint64_t fitting =
+      round_up(room_for(endpoint), envelopes_per_invitation) / envelopes_per_invitation;
+  for (auto left = std::min<std::uint64_t>(fitting, endpoint.held.size()); left > 0; --left) {
+    auto next = endpoint.held.upper_bound(endpoint.last_offered);
+    if (next == endpoint.held.end()) next = endpoint.held.begin();
+    endpoint.last_offered = next->first;
+    invite(endpoint, next->first, next->second);
+  }
 }
 
 void Admission::look_for(Endpoint& endpoint, wire::PeerId source) {

@@ -40,6 +40,8 @@ class Admission {
 
   /// Lets the endpoint's held senders try again.
   void invite_envelopes(Endpoint& endpoint);
+  /// At each tick. The same for as many as will fit, in turn. Other ranks may have made the room.
+  void offer_room(Endpoint& endpoint);
   /// A new receive waits for this source, or for any.
   void look_for(Endpoint& endpoint, wire::PeerId source);
   /// The source's envelopes could not match so far, so none may overtake those that went back.
@@ -47,6 +49,9 @@ class Admission {
 
  private:
   void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
+  [[nodiscard]] bool has_ample_room(const Endpoint& endpoint) const {
+    return room_for(endpoint) > endpoint.envelopes / 8;
+  }
   [[nodiscard]] std::uint64_t room_for(const Endpoint& endpoint) const;
   void pronounce(Machine& machine, wire::Verdict verdict);
 

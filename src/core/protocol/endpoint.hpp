@@ -106,6 +106,7 @@ struct Endpoint {
   std::uint64_t envelopes = 0;
   std::set<wire::MachineId> declined;    ///< Machines that were told to send no payloads.
   std::map<wire::MachineId, Hold> held;  ///< The same for envelopes.
+  wire::MachineId last_offered;          ///< Of those.
 
   std::map<wire::PeerId, Estrangement> estranged;
   std::size_t unacknowledged_losses = 0;

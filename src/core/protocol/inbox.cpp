@@ -220,9 +220,7 @@ void Inbox::close(Endpoint& endpoint, Cause cause) {
 
 void Inbox::tick() {
   endpoints_.for_each([&](Endpoint& endpoint) {
-    // The room may have been made by other ranks.
-    if (!endpoint.held.empty() && admission_.has_room(endpoint))
-      admission_.invite_envelopes(endpoint);
+    if (!endpoint.held.empty()) admission_.offer_room(endpoint);
     if (endpoint.contexts.size() <= idle_contexts_kept) return;
     endpoint.recent_queues = nullptr;
     std::erase_if(endpoint.contexts, [](const auto& entry) {

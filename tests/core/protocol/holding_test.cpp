@@ -26,6 +26,26 @@ TEST(Holding, AWaitingReceiveDoesNotBringTheFloodBackAtEveryTick) {
   }
 }
 
+TEST(Holding, ALittleRoomIsOfferedToOneMachineAtATimeAndToEachInTurn) {
+  constexpr std::uint16_t senders = 10;
+  constexpr std::uint64_t each = 100;
+  Simulated world({.machines = 1 + senders, .settings = {.envelope_limit = 64}});
+  Process& receiver = world.rank(0);
+  std::vector<const Operation*> firsts;
+  for (std::size_t count = 0; count < 64; ++count) world.rank(1).send(receiver.id(), {});
+  world.run_for(100ms);
+  for (std::size_t sender = 2; sender <= senders; ++sender) {
+    firsts.push_back(&world.rank(sender).send(receiver.id(), {}));
+    for (std::uint64_t count = 1; count < each; ++count) world.rank(sender).send(receiver.id(), {});
+  }
+  world.run_for(core::tick_interval * 5 / 2);
+  for (std::size_t tick = 0; tick < senders; ++tick) {
+    receiver.receive(world.rank(1).id(), {});
+    world.run_for(core::tick_interval);
+  }
+  EXPECT_TRUE(std::ranges::all_of(firsts, &Operation::succeeded));
+}
+
 constexpr Tag common{1};
 constexpr Tag rare{2};
 /// Several times what the largest window holds.
