@@ -1,0 +1,50 @@
+# Matching past the cap
+
+At the cap on envelopes, a rank's senders are held back, and the message that a receive waits for may lie behind thousands that nothing matches. The contract allows two
+outcomes: a match made at the sender, or a clear error. The first design took the error, as the cheaper. It tried the head of each held line at every tick, and failed
+a receive once nothing from its source's machine had got in for half a second.
+
+[The fault check](checking-the-promises-with-new-collectives.md) then saw an allreduce stand still for 1.35 s with no error. Its record can't say why, but the rule has a hole: each message that does get in
+starts the clock again. That was the third such hole. A trickle from other machines had hidden a block before, and so had a trickle of probes.
+
+## Options
+
+| | Why not, or what it costs |
+|---|---|
+| A clock for each receive | Not built. A rank that is draining a long line in order would get errors while all is well. No limit tells slow progress from none. |
+| A line for each context, or collectives exempt from the cap | Not built. It cures the case that was seen, and no other. |
+| Send the receives' patterns to the sender | Not built. The sender would need a second matching engine, and a protocol for wildcards that several machines could satisfy. |
+| **The sender shows its envelopes, and the receiver matches as ever** (aa01008) | Chosen. One verdict changes its meaning, and no frame is new. Each search costs 56 B for each envelope passed. |
+
+A held sender used to stop. It now goes on, without payloads, for as long as a receive waits that might accept something from its machine. What doesn't match goes back,
+and keeps its place. Once the line has been shown to its end, each new message is shown once, so a receive that waits for hours costs nothing more.
+
+## What keeps the order
+
+A message may overtake those that went back only for a receive that has turned each of them down. So a hold notes which receives were posted when it began. Later ones don't
+take part, and make the sender start over. Three corners needed more:
+
+- **A probe must not let its message in.** Among the unexpected, it would be ahead of earlier ones that are still with the sender.
+- **A claim takes it, but not its payload.** A loss puts a claimed message with a payload back into matching, where it would be ahead too.
+- **A sender whose return has not been acknowledged matches nothing,** so its envelopes go back unseen. The acknowledgement disqualifies every receive, and the line starts over.
+
+## What keeps the end of a long line in sight
+
+The figures are from `tests/core/protocol/holding_test.cpp`, with a line of 200,000.
+
+| On an invitation, the sender | With a new receive every 100 us, the last message | Envelopes shown for 200 receives, beside one that matches nothing |
+|---|---|---|
+| Starts over at once | is not found in the test's 50 ms | not measured |
+| First shows the rest of its line | not measured | 2.3 million |
+| **Does that for at most half the time** | is found | 1.5 million |
+
+With a line of 10,000, the last two showed exactly as many, since the whole line fits in one window. A small cap beside a long line is slow whichever is done: each few messages that get in
+cost a window of others that go back.
+
+## What it changed
+
+- No receive that waits fails with `envelope_limit` any more, and so no collective does. A probe that doesn't wait still can.
+- The simulation used to leave out of promise 5 every message to a machine that had been near its cap. It now times them all, with the same bound.
+- A receive for the head of a held line takes a round trip, where it used to wait for the next tick, up to 50 ms.
+- Two wrong guesses about the tests: the first trickle test passed without its fix, as its 20,000 envelopes fitted in one window. And the test of a collective whose send is held passed without
+  `listen_beside`, because that send left in the same window as the flood. Both now fail without what they test.
