@@ -114,6 +114,7 @@ struct Entry {
   std::uint8_t findings = 0;
   bool after_computing = false;  ///< The client was not looking when it ended.
   bool cancel_asked = false;
+  bool impatient = false;  ///< A probe that doesn't wait, or such a claim that got nothing.
 
   [[nodiscard]] bool succeeded() const { return state == State::finished && cause == Cause::none; }
   [[nodiscard]] bool failed() const { return state == State::finished && cause != Cause::none; }

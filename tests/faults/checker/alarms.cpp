@@ -54,7 +54,7 @@ bool is_expected(const History& history, const Life& life, const Entry& entry) {
     case Cause::truncated: return entry.kind == Kind::receive;
     case Cause::message_withdrawn: return entry.kind == Kind::receive;
     case Cause::no_message: return looks && entry.length == 0;
-    case Cause::envelope_limit: return looks && life.limits_envelopes();
+    case Cause::envelope_limit: return entry.impatient && life.limits_envelopes();
     case Cause::try_again: return entry.kind == Kind::send_buffered;
     case Cause::cancelled: return entry.cancel_asked || leaving;
     case Cause::closed: return leaving;

@@ -24,14 +24,12 @@ class Team {
     std::vector<Located> failures;
     for (const Located call : calls) {
       turns[{call.entry->length, call.entry->tag}].push_back(call);
-      if (reports_a_loss(*call.entry) || call.entry->cause == Cause::envelope_limit) {
-        failures.push_back(call);
-      }
+      if (reports_a_loss(*call.entry)) failures.push_back(call);
     }
     for (const auto& [turn, alike] : turns) {
       check_agreement(alike);
       for (const Located call : alike) {
-        check_outcome(call, alike, failures);
+        check_outcome(call, alike);
         check_deadline(call, alike, failures);
       }
     }
@@ -93,20 +91,7 @@ class Team {
     }
   }
 
-  /// Whether the error names a member at which a mixed round had failed for the cap on envelopes.
-  [[nodiscard]] bool follows_the_cap(Located error, std::span<const Located> failures) const {
-    const Entry& entry = *error.entry;
-    const auto named = static_cast<std::size_t>(entry.reported_peer.value);
-    return error.life->mixes_collectives() && entry.cause == Cause::group_broken &&
-           named < members_.size() && std::ranges::any_of(failures, [&](Located other) {
-             return other.entry->cause == Cause::envelope_limit &&
-                    other.life->header.rank == members_[named] &&
-                    other.entry->posted <= entry.finished;
-           });
-  }
-
-  void check_outcome(Located call, std::span<const Located> calls,
-                     std::span<const Located> failures) {
+  void check_outcome(Located call, std::span<const Located> calls) {
     const auto [life, entry] = call;
     const Time skew = history_.tolerances.skew;
     if (entry->succeeded() && static_cast<Operation>(entry->tag) != Operation::broadcast &&
@@ -115,12 +100,10 @@ class Team {
     }
     if (!entry->failed() || has_a_member_left(entry->finished)) return;
     const Time made = static_cast<Time>(entry->subject) * round_period - round_notice;
-    if (entry->cause == Cause::envelope_limit && life->limits_envelopes()) return;
     const Weather weather = weather_at(*life);
     if (!reports_a_loss(*entry)) {
       verdict_.violation("cause", "nothing that the client did explains this", {call});
-    } else if (!weather.excuses(made - history_.tolerances.reunion, entry->finished + skew) &&
-               !follows_the_cap(call, failures)) {
+    } else if (!weather.excuses(made - history_.tolerances.reunion, entry->finished + skew)) {
       verdict_.violation("false-alarm", "a collective failed, with no member lost", {call});
     } else if (entry->cause == Cause::group_broken && entry->reported_peer.value < 0) {
       verdict_.violation("collective", "the error names no member", {call});

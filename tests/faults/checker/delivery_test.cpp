@@ -189,16 +189,16 @@ TEST_F(Delivery, AMessageToOneselfDiesWithItsIncarnation) {
   EXPECT_EQ(failures(), "incarnation");
 }
 
-TEST_F(Delivery, TheCapMayFailAReceiveButNotKeepItWaiting) {
-  Entry& held = call(1, Kind::receive, 0, 4, 6.4, Cause::envelope_limit);
-  Entry& sent = send(0, 1, 5);
-  end_at(sent, 9);
-  receive(1, sent, 9);
+TEST_F(Delivery, TheCapFailsOnlyACallThatDoesNotWait) {
+  Entry& probe = call(1, Kind::probe, 0, 4, 4, Cause::envelope_limit);
+  probe.impatient = true;
   EXPECT_EQ(failures(), "cause");
   limit_envelopes();
   EXPECT_EQ(failures(), "");
-  end_at(held, 6.6);
-  EXPECT_EQ(failures(), "held");
+  probe.impatient = false;
+  EXPECT_EQ(failures(), "cause");
+  probe.kind = Kind::receive;
+  EXPECT_EQ(failures(), "cause");
 }
 
 TEST_F(Delivery, ABudgetIsALimit) {

@@ -397,24 +397,13 @@ TEST_F(Failure, EachTurnOfAMixedRoundWaitsForItsOwnTeam) {
   EXPECT_EQ(failures(), "collective");
 }
 
-TEST_F(Failure, AMixedRoundMayBreakForTheMemberThatWasAtTheCap) {
+TEST_F(Failure, NoCollectiveFailsForTheCap) {
   limit_envelopes();
   mix_collectives();
   barrier(0, 11, 12, Cause::envelope_limit).subject = 20;
-  Entry& other = barrier(1, 11, 12, Cause::group_broken);
-  other.subject = 20;
-  EXPECT_EQ(failures(), "");
-  other.reported_peer = Rank{2};
-  EXPECT_EQ(failures(), "false-alarm");
-}
-
-TEST_F(Failure, ACollectiveThatFailsAtTheCapEndsEverywhere) {
-  limit_envelopes();
-  barrier(0, 11, 12, Cause::envelope_limit);
-  Entry& other = barrier(1, 11, 12, Cause::envelope_limit);
-  EXPECT_EQ(failures(), "");
-  other.state = State::unfinished;
-  EXPECT_EQ(failures(), "collective");
+  EXPECT_EQ(failures(), "cause");
+  barrier(1, 11, 12, Cause::group_broken).subject = 20;
+  EXPECT_EQ(failures(), "cause false-alarm");
 }
 
 TEST_F(Failure, BystandersCarryOn) {

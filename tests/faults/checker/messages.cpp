@@ -9,9 +9,6 @@ namespace {
 
 using Queue = std::pair<Rank, Lane>;
 
-/// From docs/memory.md: a receive that the cap on envelopes blocks for this long fails.
-constexpr Time patience_at_the_cap = 500 * millisecond;
-
 /// Which receive took each send. Works one life at a time: first as receivers, then as senders.
 class Messages {
  public:
@@ -34,8 +31,6 @@ class Messages {
     std::map<Queue, std::vector<const Entry*>> blind_receives;
     /// The receives that took no message and were ended by the job's end, if at all.
     std::map<Queue, std::vector<const Entry*>> idle_receives;
-    /// The receives that waited for long, and then failed with `envelope_limit`.
-    std::map<Queue, std::vector<const Entry*>> held_receives;
   };
   /// A stretch of one queue: the last send delivered, and those since that nothing matched.
   struct Stretch {
@@ -50,7 +45,6 @@ class Messages {
   void check_fence(Located receive, Located send);
   void check_gap(const Life& sender, const Stretch& stretch, const Entry& next, Located delivery);
   void check_tail(const Life& sender, const Stretch& stretch);
-  void check_held(const Life& sender, const Entry& send);
   void find_confirmed(const Life& sender);
   [[nodiscard]] bool was_held(const Life& sender, const Entry& send) const;
   [[nodiscard]] bool has_failed(const Life& sender, const Entry& send) const;
@@ -99,10 +93,6 @@ void Messages::check_receiver(const Life& life) {
     const Located receive{&life, &entry};
     const Queue queue{entry.peer, entry.lane};
     if (is_blind(entry)) ledger(life).blind_receives[queue].push_back(&entry);
-    if (entry.cause == Cause::envelope_limit &&
-        entry.still_unfinished > entry.posted + patience_at_the_cap + history_.tolerances.stall) {
-      ledger(life).held_receives[queue].push_back(&entry);
-    }
     const bool found_one = is_delivery(entry) || entry.succeeded();
     if (!found_one && (entry.state != State::finished || entry.value == 0)) {
       if (waited_to_the_end(life, entry)) ledger(life).idle_receives[queue].push_back(&entry);
@@ -259,7 +249,6 @@ void Messages::check_sender(const Life& life) {
   std::map<Queue, Stretch> stretches;
   for (const Entry& send : life.entries) {
     if (!is_send(send) || send.cause == Cause::try_again) continue;
-    check_held(life, send);
     Stretch& stretch = stretches[{send.peer, send.lane}];
     const Located receive = receive_of(life, send);
     if (!receive && send.state != State::dropped) stretch.skipped.push_back(&send);
@@ -269,26 +258,6 @@ void Messages::check_sender(const Life& life) {
   }
   for (const auto& [queue, stretch] : stretches) {
     if (!stretch.skipped.empty()) check_tail(life, stretch);
-  }
-}
-
-/// `envelope_limit` is no excuse for having kept a receive from its message for long.
-void Messages::check_held(const Life& sender, const Entry& send) {
-  const Time on_offer_until = sender.pending_until(send);
-  if (on_offer_until <= send.posted + patience_at_the_cap) return;
-  const Located taker = receive_of(sender, send);
-  for (const Life& receiver : history_.lives_of(send.peer.value)) {
-    for (const Rank from : {sender.header.rank, any_source}) {
-      for (const Entry* held : ledger(receiver).held_receives[{from, send.lane}]) {
-        if (taker && taker.entry->posted <= held->posted) continue;
-        const Time due = std::max(send.posted, held->posted) + patience_at_the_cap + skew_;
-        if (has_stalled(history_, receiver, sender.header.rank, due,
-                        std::min(on_offer_until, held->still_unfinished))) {
-          return verdict_.violation("held", "the cap blocked a receive for long, with no error",
-                                    {{&sender, &send}, {&receiver, held}});
-        }
-      }
-    }
   }
 }
 

@@ -220,13 +220,15 @@ void Traffic::keep_probing() {
                         ? any_source
                         : neighbours_[driver_.up_to(neighbours_.size() - 1)].rank;
   if (driver_.one_in(2)) {
-    Entry& entry = driver_.begin({.peer = from, .kind = Kind::probe, .lane = Lane::mail});
+    Entry& entry =
+        driver_.begin({.peer = from, .kind = Kind::probe, .lane = Lane::mail, .impatient = true});
     describe(entry, mail_.probe(from, filter_of(Lane::mail)));
     return driver_.recorder.finish(entry, entry.cause);
   }
   Entry& entry = driver_.begin({.peer = from, .kind = Kind::receive, .lane = Lane::mail});
   auto claim = mail_.claim(from, filter_of(Lane::mail));
   if (!claim) {
+    entry.impatient = true;
     describe(entry, tl::unexpected(claim.error()));
     return driver_.recorder.finish(entry, entry.cause);
   }
