@@ -59,6 +59,14 @@ Each of these ran once, at 318539e on 16 cores. The program that set up the sing
 | `bulk-spare-cores` | 25 faults, no violation, 3.56 s | 25 faults, no violation, 3.53 s |
 | The four rounds of `full` with a kill while an agent is held | not run | 8 faults, no violation |
 
+**d608eea has had a second reading,** against the contract, by someone who wrote neither it nor the runtime. **It is at least as strict as before.**
+
+- Deadlines run from the hold, as they did. Excuses now begin there too, where they began with the wait. The stop is longer, and the kill surely falls within it.
+- `slowest_error_s` can be lower by the wait. That was time before the fault, which the contract doesn't count.
+- A miss still fails the run, twice over: as trouble, and as too few faults. Rounds that begin with another fault are timed as before, and no plan has such a stop later in a round.
+- A hold that comes the full 2 s late leaves 1 s before the next round, so two harmless faults still can't merge into one that excuses errors. After a harmful round, its excuse can then reach 1 s into
+  the next. A loss that the next one wrongly caused would be reported later than that, and be caught.
+
 ## The checks themselves
 
 - **828 false alarms in `collectives-11x3` were the checker's.** One member had `envelope_limit` and the others `group_broken`, as [api.md](../docs/api.md) says. That is now allowed, in
