@@ -67,8 +67,8 @@ enum class Kind : std::uint8_t {
   budget,  ///< `value` is a peak that the agent reports, and `subject` its limit.
 };
 
-/// Every receive in a lane accepts every tag of that lane, so each lane from one sender to one
-/// receiver is a queue.
+/// Except in a pile, every receive in a lane accepts every tag of that lane, so each lane from one
+/// sender to one receiver is a queue.
 enum class Lane : std::uint8_t {
   none,
   halo,      ///< Small. Received by source and exact tag.
@@ -76,7 +76,18 @@ enum class Lane : std::uint8_t {
   mail,      ///< Received by source, by wildcard and by claim. Strangers send it too.
   farewell,  ///< Sent last. Odd ranks receive it after even ranks have left.
   silence,   ///< Never sent, so that only a loss can end its wildcard receive.
+  pile,      ///< Received out of order. Each receive and probe has its filter in `subject`.
 };
+
+constexpr std::uint64_t filter_from(std::uint32_t wanted, std::uint32_t ignored) {
+  return std::uint64_t{ignored} << 32 | wanted;
+}
+constexpr std::uint32_t wanted_by(std::uint64_t filter) {
+  return static_cast<std::uint32_t>(filter);
+}
+constexpr std::uint32_t ignored_by(std::uint64_t filter) {
+  return static_cast<std::uint32_t>(filter >> 32);
+}
 
 enum class State : std::uint8_t { unfinished, finished, dropped };
 

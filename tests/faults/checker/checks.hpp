@@ -8,6 +8,8 @@ namespace orrery::faults {
 
 /// Pairs receives with sends: exact delivery, order, holes, fencing and progress.
 void check_messages(const History& history, Verdict& verdict);
+/// Order, holes and progress where each receive has a filter of its own.
+void check_piles(const History& history, Verdict& verdict);
 /// What the client saw in memory, and one-sided access.
 void check_memory(const History& history, Verdict& verdict);
 /// That operations end in time, and don't succeed when they can't have.
@@ -19,7 +21,7 @@ void check_collectives(const History& history, Verdict& verdict);
 void check_succession(const History& history, Verdict& verdict);
 
 inline void check_all(const History& history, Verdict& verdict) {
-  for (const auto check : {check_messages, check_memory, check_deadlines, check_alarms,
+  for (const auto check : {check_messages, check_piles, check_memory, check_deadlines, check_alarms,
                            check_collectives, check_succession}) {
     check(history, verdict);
   }

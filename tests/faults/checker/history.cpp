@@ -70,6 +70,13 @@ const Entry* Life::answer_between(Rank peer, Time from, Time to) const {
   return nullptr;
 }
 
+bool Life::gave_up_between(Rank peer, Time from, Time to) const {
+  return std::ranges::any_of(notices(peer), [&](const Notice& notice) {
+    return notice.answer && notice.answer->kind == Kind::give_up &&
+           notice.answer->finished > from && notice.answer->posted < to;
+  });
+}
+
 const Entry* Life::withdrawal_of(Name name) const {
   const auto found = withdrawals_.find(name);
   return found == withdrawals_.end() ? nullptr : found->second;

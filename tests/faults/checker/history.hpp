@@ -42,6 +42,7 @@ class Life {
   [[nodiscard]] bool knew_lost(Rank peer, Time time) const;
   /// The last acknowledgement about `peer` in that time, if any.
   [[nodiscard]] const Entry* answer_between(Rank peer, Time from, Time to) const;
+  [[nodiscard]] bool gave_up_between(Rank peer, Time from, Time to) const;
   /// The `withdraw` of the region that was exposed as `name`, if any.
   [[nodiscard]] const Entry* withdrawal_of(Name name) const;
 
@@ -147,6 +148,21 @@ inline bool needs_peer(const Entry& entry) {
 inline bool is_delivery(const Entry& entry) {
   return entry.kind == Kind::receive && entry.state == State::finished &&
          (entry.cause == Cause::none || entry.cause == Cause::truncated);
+}
+/// Whether it may have matched a message without any way to say so.
+inline bool is_blind(const Entry& entry) {
+  return entry.kind == Kind::receive &&
+         (entry.state != State::finished || (entry.cause == Cause::agent_lost && entry.value == 0));
+}
+/// Whether `blind` was still there when the message was sent.
+inline bool could_have_taken(const Entry& blind, const Entry& send, Time skew) {
+  return blind.state == State::unfinished || blind.finished + skew >= send.posted;
+}
+/// Whether the tag of `send` passes the filter of `receive`, in the same lane.
+inline bool accepts(const Entry& receive, const Entry& send) {
+  return receive.lane == send.lane &&
+         (send.lane != Lane::pile ||
+          ((send.tag ^ wanted_by(receive.subject)) & ~ignored_by(receive.subject)) == 0);
 }
 inline bool reports_a_loss(const Entry& entry) {
   return entry.failed() && entry.cause >= Cause::peer_died && entry.cause <= Cause::group_broken;

@@ -69,17 +69,6 @@ class Messages {
   std::set<const Entry*> spent_;
 };
 
-/// Whether it may have matched a message without any way to say so.
-bool is_blind(const Entry& entry) {
-  return entry.kind == Kind::receive &&
-         (entry.state != State::finished || (entry.cause == Cause::agent_lost && entry.value == 0));
-}
-
-/// Whether `blind` was still there when the message was sent.
-bool could_have_taken(const Entry& blind, const Entry& send, Time skew) {
-  return blind.state == State::unfinished || blind.finished + skew >= send.posted;
-}
-
 bool waited_to_the_end(const Life& life, const Entry& entry) {
   return entry.kind == Kind::receive &&
          (entry.state == State::unfinished || entry.cause == Cause::peer_left ||
@@ -112,7 +101,7 @@ void Messages::check_receiver(const Life& life) {
     if (!is_delivery(entry)) continue;
 
     Located& before = latest[{send.life, entry.lane}];
-    if (before && before.entry->value > entry.value) {
+    if (before && before.entry->value > entry.value && entry.lane != Lane::pile) {
       verdict_.violation("order", "a later receive got an earlier message",
                          {before, receive, send});
     }
@@ -134,7 +123,7 @@ bool Messages::check_origin(Located receive, Located send) {
     return false;
   }
   const Entry& sent = *send.entry;
-  if (sent.lane != got.lane || (got.peer != any_source && got.peer != got.reported_peer)) {
+  if (!accepts(got, sent) || (got.peer != any_source && got.peer != got.reported_peer)) {
     verdict_.violation("origin", "the message doesn't fit the receive", {receive, send});
     return false;
   }
@@ -248,7 +237,7 @@ void Messages::check_sender(const Life& life) {
   find_confirmed(life);
   std::map<Queue, Stretch> stretches;
   for (const Entry& send : life.entries) {
-    if (!is_send(send) || send.cause == Cause::try_again) continue;
+    if (!is_send(send) || send.cause == Cause::try_again || send.lane == Lane::pile) continue;
     Stretch& stretch = stretches[{send.peer, send.lane}];
     const Located receive = receive_of(life, send);
     if (!receive && send.state != State::dropped) stretch.skipped.push_back(&send);
@@ -288,12 +277,8 @@ bool Messages::was_owed(Located send, Located later_delivery) const {
   const Entry& got = *later_delivery.entry;
   const Incarnation holder =
       sent->kind == Kind::send_buffered ? sent->addressed : sent->incarnation;
-  const bool given_up = std::ranges::any_of(
-      later_delivery.life->notices(sender->header.rank), [&](const Notice& notice) {
-        return notice.answer && notice.answer->kind == Kind::give_up &&
-               notice.answer->finished + skew_ > send.entry->posted &&
-               notice.answer->posted < got.finished;
-      });
+  const bool given_up =
+      later_delivery.life->gave_up_between(sender->header.rank, sent->posted - skew_, got.finished);
   return was_held(*sender, *sent) && !given_up && holder == got.own && sent->own == got.incarnation;
 }
 

@@ -15,7 +15,7 @@ constexpr std::array kinds{
     "withdraw",      "read",       "write",   "count",       "count_shared",
     "trespass",      "collective", "event",   "acknowledge", "give_up",
     "step",          "compute",    "budget"};
-constexpr std::array lanes{"", " halo", " block", " mail", " farewell", " silence"};
+constexpr std::array lanes{"", " halo", " block", " mail", " farewell", " silence", " pile"};
 constexpr std::array changes{" lost", " resumed", " restarted"};
 
 const char* variety(const Entry& entry) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "faults/client/blocking_calls.hpp"
+#include "faults/client/pile.hpp"
 #include "faults/client/traffic.hpp"
 
 namespace orrery::faults {
@@ -36,6 +37,9 @@ void describe_options(CLI::App& app, Options& options) {
   app.add_option("--mixed-collectives", options.mixed_collectives,
                  "Collectives span the job, with values of up to this many bytes. All machines "
                  "must share --records");
+  app.add_option("--pile", options.pile,
+                 "Every 3 s, each rank sends this many messages to each of three ranks, which "
+                 "receive them out of order");
   add_seconds(app, "--long-compute", options.long_compute,
               "Rank 1 computes once for this many seconds without a call");
   add_seconds(app, "--clock-error", options.clock_error,
@@ -58,6 +62,7 @@ int run(const Options& options) {
 
   Driver driver(options, recorder, *job);
   Traffic traffic(driver);
+  Pile pile(driver);
   const std::jthread flusher(keep_flushing, std::ref(recorder), std::cref(*job));
   const std::jthread rounds(
       [&] { keep_running_collectives(options, joining.posted, recorder, *job); });

@@ -20,6 +20,7 @@ struct Options {
   bool to_itself = false;
   bool bulk = false;
   std::size_t mixed_collectives = 0;
+  std::size_t pile = 0;
   Time long_compute = 0;
   Time clock_error = 0;
 };

@@ -81,7 +81,7 @@ def parse_options():
     cores = len(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(prog="tests/faults/injector", description=__doc__)
     names = ["full", "short", "wide", "envelopes", "forsaken", "compute", "overload"]
-    names += ["collectives", "strained", "profiles"]
+    names += ["collectives", "strained", "profiles", "piles"]
     parser.add_argument("plan", choices=names, help="see docs/promises-checked.md")
     parser.add_argument("--build", type=Path, default="build/release")
     parser.add_argument("--records", type=Path, help="default: BUILD/faults/PLAN")

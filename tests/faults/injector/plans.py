@@ -444,6 +444,34 @@ def envelopes(_random):
     return [_under_strain("envelopes", settings={"ORRERY_ENVELOPE_LIMIT": "16"})]
 
 
+def piles(_random):
+    """Ranks 0, 1 and 3 receive far out of order, at three caps and in deep queues below the cap."""
+    rounds = [
+        [fault(f.Reset, 2, [0], delay=6)],
+        [fault(f.StopAgent, 2, [0]), fault(f.Cut, 2, [1])],
+        [fault(f.KillRank, 0, [4])],
+        [fault(f.KillRank, 0, [0])],
+        [fault(f.Cut, 4.5, [0], [2])],
+        [fault(f.StopRank, 4.5, [7]), fault(f.Reset, 1, [1])],
+        [fault(f.KillAgent, 0, [2])],
+        [fault(f.StopRank, 4.5, [1])],
+        [fault(f.CutOutbound, LASTING, [0])],
+        [fault(f.KillAgent, 0, [1])],
+        [fault(f.HeavyLoss, 2, [0]), fault(f.KillRank, 0, [2], delay=1)],
+    ]
+
+    def job(name, depth, settings):
+        options = ["--pile", depth, "--block-bytes", 128 << 10, "--pace", 0.1]
+        return Plan(name, rounds, 3, 3, options, settings)
+
+    return [
+        job("piles-at-16", 100, {"ORRERY_ENVELOPE_LIMIT": "16"}),
+        job("piles-at-256", 300, {"ORRERY_ENVELOPE_LIMIT": "256", **TIGHT_BUDGETS}),
+        job("piles-at-6000", 1000, {"ORRERY_ENVELOPE_LIMIT": "6000"}),
+        job("piles-deep", 1500, {}),
+    ]
+
+
 def forsaken(_random):
     """The jobs of `full` in which a stopped rank's machine goes out of reach."""
     return [_forsaken(), *_stops_then_deaths()]
