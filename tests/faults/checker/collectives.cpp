@@ -64,12 +64,19 @@ class Team {
     return Weather(std::move(faults));
   }
 
+  [[nodiscard]] bool is_a_zombies(Located call) const {
+    const Exile* exile = history_.exile_of(*call.life);
+    return exile != nullptr && call.entry->posted > exile->pause.start;
+  }
+
   /// When the last member entered the same collective, leaving out those with no record to show.
+  /// Where a zombie and its successor both entered, zombies are with the zombie.
   [[nodiscard]] Time all_entered(Located own, std::span<const Located> calls, bool trusting) const {
     std::vector<Time> entered(history_.size, never);
     for (const Located call : calls) {
       if (history_.are_rivals(*call.life, *own.life)) continue;
-      entered[call.life->rank()] = call.entry->posted;
+      Time& time = entered[call.life->rank()];
+      if (time == never || !is_a_zombies(own) || is_a_zombies(call)) time = call.entry->posted;
     }
     Time last = 0;
     for (const Rank rank : members_) {

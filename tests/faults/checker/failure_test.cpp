@@ -397,6 +397,20 @@ TEST_F(Failure, EachTurnOfAMixedRoundWaitsForItsOwnTeam) {
   EXPECT_EQ(failures(), "collective");
 }
 
+TEST_F(Failure, ZombiesInACollectiveWaitForEachOtherAndNotForSuccessors) {
+  for (const Process machine : {0, 1, 2}) {
+    fault("5 6 kill-machine " + std::to_string(machine) + " woken=7");
+    barrier(start(static_cast<int>(machine), 6), 12, 12.1);
+  }
+  barrier(0, 11, 11.1);
+  barrier(1, 11, 11.1);
+  Entry& last = barrier(2, 11, 11.1);
+  EXPECT_EQ(failures(), "");
+  last.posted = from_seconds(11.5);
+  end_at(last, 11.6);
+  EXPECT_EQ(failures(), "collective");
+}
+
 TEST_F(Failure, NoCollectiveFailsForTheCap) {
   limit_envelopes();
   mix_collectives();
