@@ -40,6 +40,8 @@ void describe_options(CLI::App& app, Options& options) {
   app.add_option("--pile", options.pile,
                  "Every 3 s, each rank sends this many messages to each of three ranks, which "
                  "receive them out of order");
+  app.add_flag("--pile-only", options.pile_only,
+               "No ordinary traffic, and so no wildcard that waits throughout");
   add_seconds(app, "--long-compute", options.long_compute,
               "Rank 1 computes once for this many seconds without a call");
   add_seconds(app, "--clock-error", options.clock_error,
@@ -66,7 +68,12 @@ int run(const Options& options) {
   const std::jthread flusher(keep_flushing, std::ref(recorder), std::cref(*job));
   const std::jthread rounds(
       [&] { keep_running_collectives(options, joining.posted, recorder, *job); });
-  traffic.run();
+  if (options.pile_only) {
+    driver.run_until(options.until + second);
+    driver.leave();
+  } else {
+    traffic.run();
+  }
   return 0;
 }
 

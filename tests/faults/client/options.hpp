@@ -21,6 +21,7 @@ struct Options {
   bool bulk = false;
   std::size_t mixed_collectives = 0;
   std::size_t pile = 0;
+  bool pile_only = false;
   Time long_compute = 0;
   Time clock_error = 0;
 };

@@ -445,7 +445,7 @@ def envelopes(_random):
 
 
 def piles(_random):
-    """Ranks 0, 1 and 3 receive far out of order, at three caps and in deep queues below the cap."""
+    """Ranks 0, 1 and 3 receive far out of order, at several caps and in deep queues below it."""
     rounds = [
         [fault(f.Reset, 2, [0], delay=6)],
         [fault(f.StopAgent, 2, [0]), fault(f.Cut, 2, [1])],
@@ -460,15 +460,21 @@ def piles(_random):
         [fault(f.HeavyLoss, 2, [0]), fault(f.KillRank, 0, [2], delay=1)],
     ]
 
-    def job(name, depth, settings):
-        options = ["--pile", depth, "--block-bytes", 128 << 10, "--pace", 0.1]
-        return Plan(name, rounds, 3, 3, options, settings)
+    def cap(envelopes):
+        return {"ORRERY_ENVELOPE_LIMIT": str(envelopes)}
+
+    def job(name, depth, settings, *more, machines=3):
+        options = ["--pile", depth, "--block-bytes", 128 << 10, "--pace", 0.1, *more]
+        return Plan(name, rounds, machines, 3, options, settings)
 
     return [
-        job("piles-at-16", 100, {"ORRERY_ENVELOPE_LIMIT": "16"}),
-        job("piles-at-256", 300, {"ORRERY_ENVELOPE_LIMIT": "256", **TIGHT_BUDGETS}),
-        job("piles-at-6000", 1000, {"ORRERY_ENVELOPE_LIMIT": "6000"}),
+        job("piles-at-16", 100, cap(16)),
+        job("piles-at-256", 300, cap(256) | TIGHT_BUDGETS),
+        job("piles-at-6000", 1000, cap(6000)),
         job("piles-deep", 1500, {}),
+        job("piles-with-no-traffic", 200, cap(32), "--pile-only"),
+        job("piles-with-long-lines", 2000, cap(16)),
+        job("piles-with-12-machines", 60, cap(64), "--mixed-collectives", 64 << 10, machines=12),
     ]
 
 
