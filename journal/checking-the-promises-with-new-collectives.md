@@ -33,6 +33,8 @@ Ranks 24 to 27 took until 8.72 and 8.75 s, and got the right bits. Rank 26 was a
 Meanwhile those four ranks finished dozens of collectives in other groups. So it seems that one message waited while later ones passed, and no `envelope_limit` came after the half second
 that [memory.md](../docs/memory.md) gives. Perhaps the messages that get in restart that clock. The record doesn't show it. The contract rules out a silent stall at the cap.
 
+[The next check](checking-the-promises-at-the-cap.md) no longer finds it.
+
 ## A fault that missed
 
 `full` failed at 061c6cd with no violation, because 434 of its 435 faults were injected. In `bulk-spare-cores`, rank 4 was to be stopped as it handed over pages, and its agent killed 0.5 s later.
