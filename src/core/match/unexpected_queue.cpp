@@ -17,6 +17,8 @@ void UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   arrivals_.append(index);
   stamps_[index] = arrived;
   for (View& view : views()) index_in(view, index);
+  // Or a flood would outrun the steps.
+  if (undrafted_ != no_index) extend_draft(1);
 }
 
 PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
