@@ -67,6 +67,7 @@ void Agent::run() {
 bool Agent::work() {
   bool commanded = sessions_.take_commands();
   commanded |= network_.take_results();
+  commanded |= engine_.has_more_to_flush();
   if (commanded) flush(false);
   const bool quiet = cores_.polls && now_ - traffic_at_ > quiet_after;
   const bool looks = !std::exchange(woke_for_little_, false) &&
@@ -124,7 +125,8 @@ bool Agent::should_let_work_gather() {
 
 void Agent::sleep() {
   movers_.board().control_asleep = true;
-  const bool may_sleep = sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
+  const bool may_sleep =
+      !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
   const Instant until = sessions_.next_visit(now_, engine_.next_tick());
   const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);
   movers_.board().control_asleep = false;

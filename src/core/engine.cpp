@@ -11,6 +11,7 @@ Engine::Engine(Host& host, const Settings& settings, std::shared_ptr<const wire:
       directory_(std::move(table), self) {}
 
 void Engine::flush(bool bare_acknowledgements) {
+  outbox_.begin_round();
   do {
     outbox_.flush();
     puller_.flush();

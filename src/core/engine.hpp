@@ -41,6 +41,8 @@ class Engine final : LinkObserver {
   /// acknowledgements for a moment lets a rank's reply carry them.
   void flush(bool bare_acknowledgements = true);
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
+  /// If so, the host must `flush` again soon, with or without an event.
+  [[nodiscard]] bool has_more_to_flush() const { return outbox_.waits_for_next_round(); }
 
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,

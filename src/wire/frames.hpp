@@ -71,7 +71,11 @@ struct VerdictFrame {
   Ticket ticket;
 };
 
-enum class Invitation : std::uint8_t { payloads, envelopes };
+enum class Invitation : std::uint8_t {
+  payloads,   ///< Lifts `declined`.
+  envelopes,  ///< Lifts `held` and `passed`: start over from the oldest.
+  rest,       ///< Turns `held` into `passed`.
+};
 
 struct InvitationFrame {
   FrameKind kind = FrameKind::invitation;

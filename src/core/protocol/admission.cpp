@@ -24,8 +24,8 @@ Admission::Admission(Environment& environment, Directory& directory, Links& link
       reserve_(std::max<std::uint64_t>(
           1, environment.settings.envelope_limit / 8 / reserve_count(directory))) {}
 
-const Hold* Admission::hold_before(Endpoint& endpoint, const Machine& machine,
-                                   const wire::EnvelopeFrame& frame) {
+Hold* Admission::hold_before(Endpoint& endpoint, const Machine& machine,
+                             const wire::EnvelopeFrame& frame) {
   const auto found = endpoint.held.find(machine.id);
   if (found == endpoint.held.end()) return nullptr;
   if (!found->second.invited || frame.resumes == 0) return &found->second;
@@ -33,12 +33,13 @@ const Hold* Admission::hold_before(Endpoint& endpoint, const Machine& machine,
   return nullptr;
 }
 
-void Admission::send_back(Endpoint& endpoint, Machine& machine) {
-  endpoint.held.try_emplace(machine.id, Hold{endpoint.next_order});
-  const bool awaited = std::ranges::any_of(endpoint.contexts, [&](const auto& entry) {
+void Admission::send_back(Endpoint& endpoint, Machine& machine, Context context, Tag tag) {
+  Hold& hold = endpoint.held.try_emplace(machine.id, endpoint.next_order).first->second;
+  hold.note_sent_back(context, tag);
+  hold.stopped = std::ranges::none_of(endpoint.contexts, [&](const auto& entry) {
     return entry.second.posted.may_await(machine.id);
   });
-  pronounce(machine, awaited ? wire::Verdict::passed : wire::Verdict::held);
+  pronounce(machine, hold.stopped ? wire::Verdict::held : wire::Verdict::passed);
 }
 
 void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
@@ -67,11 +68,8 @@ void Admission::release(Endpoint& endpoint, const Envelope& envelope, ByteSpan i
   if (envelope.at_sender) head_starts_.drop(endpoint, envelope);
 
   if (!endpoint.declined.empty() && endpoint.payloads.half_free()) {
-    const wire::InvitationFrame invitation{.invitation = wire::Invitation::payloads,
-                                           .target = endpoint.id.slot};
-    for (const wire::MachineId machine : std::exchange(endpoint.declined, {})) {
-      links_.reply(directory_[machine], invitation);
-    }
+    for (const wire::MachineId machine : std::exchange(endpoint.declined, {}))
+      send(endpoint, machine, wire::Invitation::payloads);
   }
   if (!endpoint.held.empty() && has_ample_room(endpoint)) invite_envelopes(endpoint);
 }
@@ -93,35 +91,47 @@ void Admission::invite_envelopes(Endpoint& endpoint) {
   for (auto& [machine, hold] : endpoint.held) invite(endpoint, machine, hold);
 }
 
+void Admission::invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold) {
+  if (!std::exchange(hold.invited, true)) send(endpoint, machine, wire::Invitation::envelopes);
+}
+
 void Admission::offer_room(Endpoint& endpoint) {
   if (has_ample_room(endpoint)) return invite_envelopes(endpoint);
-  const std::uint64_t fitting =
-      round_up(room_for(endpoint), envelopes_per_invitation) / envelopes_per_invitation;
-  for (auto left = std::min<std::uint64_t>(fitting, endpoint.held.size()); left > 0; --left) {
+  std::uint64_t room = room_for(endpoint);
+  for (std::size_t left = endpoint.held.size(); left > 0 && room > 0; --left) {
     auto next = endpoint.held.upper_bound(endpoint.last_offered);
     if (next == endpoint.held.end()) next = endpoint.held.begin();
-    endpoint.last_offered = next->first;
-    invite(endpoint, next->first, next->second);
+    auto& [machine, hold] = *next;
+    endpoint.last_offered = machine;
+    if (!hold.invited) room -= std::min(room, envelopes_per_invitation);
+    invite(endpoint, machine, hold);
   }
 }
 
-void Admission::look_for(Endpoint& endpoint, wire::PeerId source) {
-  if (source == wire::any_peer) return invite_envelopes(endpoint);
-  const auto found = endpoint.held.find(source.machine);
-  if (found != endpoint.held.end()) invite(endpoint, source.machine, found->second);
+void Admission::look_for(Endpoint& endpoint, Context context, const PostedReceive& receive) {
+  const auto [first, last] = receive.pattern.any_source()
+                                 ? std::pair{endpoint.held.begin(), endpoint.held.end()}
+                                 : endpoint.held.equal_range(receive.pattern.source.machine);
+  for (auto& [machine, hold] : std::ranges::subrange(first, last)) {
+    if (hold.may_have_missed(context, receive)) {
+      invite(endpoint, machine, hold);
+    } else if (!hold.invited && std::exchange(hold.stopped, false)) {
+      send(endpoint, machine, wire::Invitation::rest);
+    }
+  }
 }
 
 void Admission::look_again(Endpoint& endpoint, wire::PeerId source) {
   const auto found = endpoint.held.find(source.machine);
   if (found == endpoint.held.end()) return;
-  found->second.first_unfit_order = 0;
+  found->second.count_all_as_late();
   invite(endpoint, source.machine, found->second);
 }
 
-void Admission::invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold) {
-  if (std::exchange(hold.invited, true)) return;
-  links_.reply(directory_[machine], wire::InvitationFrame{.invitation = wire::Invitation::envelopes,
-                                                          .target = endpoint.id.slot});
+void Admission::send(const Endpoint& endpoint, wire::MachineId machine,
+                     wire::Invitation invitation) {
+  links_.reply(directory_[machine],
+               wire::InvitationFrame{.invitation = invitation, .target = endpoint.id.slot});
 }
 
 std::uint64_t Admission::room_for(const Endpoint& endpoint) const {

@@ -19,11 +19,11 @@ class Admission {
 
   /// Null, unless an earlier envelope of that machine went back. This one then can't be kept for a
   /// later receive, which would get it out of order.
-  static const Hold* hold_before(Endpoint& endpoint, const Machine& machine,
-                                 const wire::EnvelopeFrame& frame);
+  static Hold* hold_before(Endpoint& endpoint, const Machine& machine,
+                           const wire::EnvelopeFrame& frame);
   [[nodiscard]] bool has_room(const Endpoint& endpoint) const { return room_for(endpoint) > 0; }
   /// Leaves the envelope just read with its sender.
-  void send_back(Endpoint& endpoint, Machine& machine);
+  void send_back(Endpoint& endpoint, Machine& machine, Context context, Tag tag);
 
   /// Counts the envelope, and stores the payload or leaves it with the sender.
   void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
@@ -40,15 +40,16 @@ class Admission {
 
   /// Lets the endpoint's held senders try again.
   void invite_envelopes(Endpoint& endpoint);
+  void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
   /// At each tick. The same for as many as will fit, in turn. Other ranks may have made the room.
   void offer_room(Endpoint& endpoint);
-  /// A new receive waits for this source, or for any.
-  void look_for(Endpoint& endpoint, wire::PeerId source);
+  /// Sees to it that the receive is shown all that the machines which it names hold back.
+  void look_for(Endpoint& endpoint, Context context, const PostedReceive& receive);
   /// The source's envelopes could not match so far, so none may overtake those that went back.
   void look_again(Endpoint& endpoint, wire::PeerId source);
 
  private:
-  void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
+  void send(const Endpoint& endpoint, wire::MachineId machine, wire::Invitation invitation);
   [[nodiscard]] bool has_ample_room(const Endpoint& endpoint) const {
     return room_for(endpoint) > endpoint.envelopes / 8;
   }

@@ -13,6 +13,7 @@
 #include "core/match/payload_store.hpp"
 #include "core/match/posted_queue.hpp"
 #include "core/match/unexpected_queue.hpp"
+#include "core/protocol/hold.hpp"
 #include "wire/census.hpp"
 
 namespace orrery::core {
@@ -56,14 +57,6 @@ struct Estrangement {
   std::vector<Kept> set_aside;
   /// Messages past this were sent after the return, so giving up on the loss leaves them alone.
   wire::Ticket returned_at{UINT64_MAX};
-};
-
-/// From the first envelope of a machine that found no room, until that machine starts over.
-struct Hold {
-  /// Receives of a lower order have seen each envelope that went back, so they may take a later
-  /// one.
-  std::uint64_t first_unfit_order = 0;
-  bool invited = false;
 };
 
 struct Endpoint {

@@ -1,13 +1,13 @@
 // What a receiver at its cap on envelopes lets one line of messages send.
 //
-//            passed                    invited, and nothing is under way
-//   open ------------> showing ------------------------------------------> probing --> open
-//     |                 |   ^ passed                                          ^   taken
-//     |            held v   |                                                 |
-//     +---------------> held -------------------------------------------------+
+//          +------ passed ------> showing ------+
+//          |                      |     ^       |  invited to start over,
+//   open --+                 held |     | rest  +--------------------------> open
+//          |                      v     |       |  and nothing is under way
+//          +------- held -------> held -+-------+
 //
 // A line that is showing sends its envelopes in order, without payloads, so that a waiting receive
-// finds its message however far back that is. After an invitation it starts over from its oldest.
+// finds its message however far back that is. Those that came back wait until it starts over.
 #pragma once
 
 #include "base/pool.hpp"
@@ -19,18 +19,24 @@ namespace orrery::core {
 class Gate {
  public:
   /// `under_way` counts the line's envelopes that have had no answer.
-  [[nodiscard]] bool may_send(std::uint32_t under_way) const {
-    if (starts_over() || state_ == State::probing) return under_way == 0;
-    return state_ != State::held;
+  [[nodiscard]] bool may_send(std::uint64_t under_way) const {
+    if (starts_over()) return under_way == 0;
+    // What is wanted may be near the front, so the line speeds up only as the answers come.
+    const std::uint64_t answered = sent_ - std::min(under_way, sent_);
+    if (state_ == State::open) return under_way <= answered * speed_up;
+    return state_ == State::showing && under_way <= std::max(answered * speed_up, first_showing);
   }
   /// Whether the next envelope leaves those that came back where they are.
   [[nodiscard]] bool is_showing() const { return state_ == State::showing && !starts_over(); }
-  [[nodiscard]] bool is_shut() const { return state_ >= State::showing; }
+  [[nodiscard]] bool is_shut() const { return state_ != State::open; }
 
   /// `held` or `passed`.
   void refused(wire::Verdict verdict) {
     state_ = verdict == wire::Verdict::passed ? State::showing : State::held;
     if (state_ == State::held) last_to_show_ = no_index;
+  }
+  void asked_for_rest() {
+    if (state_ == State::held) state_ = State::showing;
   }
 
   /// `last_waiting` ends the part of the line that has not been shown, if there is one. That part
@@ -42,12 +48,15 @@ class Gate {
     if (state_ == State::showing && now >= thorough_from_) last_to_show_ = last_waiting;
   }
 
-  /// The next envelope is about to go. True if it is the first since an invitation.
-  bool pass() {
+  /// The next envelope is about to go. True if the line starts over with it.
+  bool count_envelope() {
     const bool first = starts_over();
-    // The first goes alone, since it may well come back again.
-    if (!is_showing()) state_ = first ? State::probing : State::open;
-    if (first) invited_ = false;
+    if (first) {
+      state_ = State::open;
+      invited_ = false;
+      sent_ = 0;
+    }
+    ++sent_;
     return first;
   }
 
@@ -65,13 +74,18 @@ class Gate {
   }
 
  private:
-  enum class State : std::uint8_t { open, probing, showing, held };
+  enum class State : std::uint8_t { open, showing, held };
+
+  /// In each round trip.
+  static constexpr std::uint64_t speed_up = 8;
+  static constexpr std::uint64_t first_showing = 256;
 
   [[nodiscard]] bool starts_over() const { return invited_ && last_to_show_ == no_index; }
 
   State state_ = State::open;
   bool invited_ = false;
   PoolIndex last_to_show_ = no_index;
+  std::uint64_t sent_ = UINT32_MAX;  ///< Since it started over. At first, more than any window.
   Instant invited_at_{};
   Instant thorough_from_{};
 };

@@ -51,7 +51,7 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   }
   endpoint.requests[command.request.value] = {RequestRecord::Place::posted,
                                               queues.posted.push(receive), command.context};
-  if (!endpoint.held.empty()) admission_.look_for(endpoint, pattern.source);
+  if (!endpoint.held.empty()) admission_.look_for(endpoint, command.context, receive);
 }
 
 void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
@@ -91,8 +91,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     return true;
   }
   Endpoint& endpoint = **target;
-  const Hold* hold =
-      endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
+  Hold* hold = endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
   if (const auto closed = endpoint.closed.find(frame.context); closed != endpoint.closed.end()) {
     links_.reply(machine, wire::FinishFrame{.cause = Cause::group_broken,
                                             .ticket = envelope.ticket,
@@ -113,7 +112,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     admission_.keep(endpoint, machine, envelope, frame.synchronous != 0, payload);
     present(endpoint, {envelope, frame.context});
   } else {
-    admission_.send_back(endpoint, machine);
+    admission_.send_back(endpoint, machine, frame.context, frame.tag);
   }
   return true;
 }
@@ -313,14 +312,18 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .in_place = in_place});
 }
 
-/// The message overtakes those that went back only for a receive that wanted none of them.
-void Inbox::match_past_hold(Endpoint& endpoint, Machine& machine, const Hold& hold, Kept message,
+void Inbox::match_past_hold(Endpoint& endpoint, Machine& machine, Hold& hold, Kept message,
                             ByteView payload) {
   Envelope& envelope = message.envelope;
   PostedQueue& posted = endpoint.queues(message.context).posted;
   while (endpoint.estrangement(envelope.source) == nullptr) {
     const PoolIndex found = posted.find(envelope.source, envelope.tag);
-    if (found == no_index || posted[found].order >= hold.first_unfit_order) break;
+    if (found == no_index) break;
+    if (hold.may_have_missed(message.context, posted[found])) {
+      // It may have come to seem so only since it was posted.
+      admission_.invite(endpoint, machine.id, hold);
+      break;
+    }
     const PostedReceive receive = posted.take(found);
     switch (receive.mode) {
       case wire::ReceiveMode::take: return deliver(endpoint, receive, envelope, payload);
@@ -333,7 +336,7 @@ void Inbox::match_past_hold(Endpoint& endpoint, Machine& machine, const Hold& ho
         return hand_over(endpoint, receive, message);
     }
   }
-  admission_.send_back(endpoint, machine);
+  admission_.send_back(endpoint, machine, message.context, envelope.tag);
 }
 
 }  // namespace orrery::core

@@ -196,6 +196,8 @@ void Outbox::take_turns(Machine& machine, Route& route) {
     if (line.is_ready()) {
       if (!line.gate.is_showing()) line.waiting.prepend(operations_, line.returned);
       if (!has_room(machine, route, operations_[line.waiting.front()])) break;
+      if (line.gate.is_showing() && directory_.is_self(machine) && ++shown_here_ > shown_here_limit)
+        break;
     }
     route.turns.pop_front();
     line.has_turn = false;
@@ -280,7 +282,7 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
   if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
   }
-  envelope.resumes = line.gate.pass() ? 1 : 0;
+  envelope.resumes = line.gate.count_envelope() ? 1 : 0;
   if (!append(machine, operation, envelope, copy)) {
     // Its process may just have died, so it keeps its place, or later messages would hide the
     // loss. The receive that matches it finds it withdrawn.

@@ -56,6 +56,10 @@ class Outbox {
 
   /// Sends what the windows now have room for.
   void flush();
+  /// No window holds up a line that is showing to a rank of this machine, as the answers come at
+  /// once. So it stops after `shown_here_limit` envelopes, until the next round.
+  void begin_round() { shown_here_ = 0; }
+  [[nodiscard]] bool waits_for_next_round() const { return shown_here_ > shown_here_limit; }
 
   void abort(const Endpoint& endpoint, Cause cause);
   /// The peer's agent has forgotten what it held back or declined.
@@ -76,6 +80,8 @@ class Outbox {
 
  private:
   friend class CensusTaker;
+
+  static constexpr std::size_t shown_here_limit = 1024;
 
   enum class Stage : std::uint8_t { queued, sent, parked, draining, ended };
 
@@ -190,6 +196,7 @@ class Outbox {
   Pool<Outgoing> operations_;
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<Machine*> listed_;  ///< Those with lines that wait for their turn.
+  std::size_t shown_here_ = 0;
 };
 
 }  // namespace orrery::core

@@ -33,12 +33,15 @@ bool Outbox::receive(Machine& machine, const wire::InvitationFrame& frame) {
   if (directory_.find({machine.id, frame.target}) == nullptr) return false;
   Route& route = route_to(machine.id);
   Line& line = line_to(route, frame.target);
-  if (frame.invitation == wire::Invitation::payloads) {
-    line.declined = false;
-  } else {
-    line.gate.invited(line.waiting.back(), environment_.now);
-    give_turn(machine, route, line);
+  switch (frame.invitation) {
+    case wire::Invitation::payloads: line.declined = false; break;
+    case wire::Invitation::envelopes:
+      line.gate.invited(line.waiting.back(), environment_.now);
+      break;
+    case wire::Invitation::rest: line.gate.asked_for_rest(); break;
+    default: return false;
   }
+  give_turn(machine, route, line);
   return true;
 }
 
@@ -183,7 +186,8 @@ PoolIndex Outbox::take_oldest_sent(Machine& machine, Route& route) {
   route.window.returned(operation.window_share, turnaround);
   route.window.give_back(operation.window_share);
   Line& line = line_of(route, operation);
-  if (--line.sent == 0) give_turn(machine, route, line);
+  --line.sent;
+  if (!line.waiting.empty() || !line.returned.empty()) give_turn(machine, route, line);
   return index;
 }
 

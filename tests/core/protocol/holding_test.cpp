@@ -157,6 +157,56 @@ TEST_F(Held, NorDoesAReceiveThatWantsNoneMakeEachOtherOneWaitForTheWholeLine) {
   EXPECT_LT(shown, 10 * long_line);
 }
 
+TEST_F(Held, WildcardsForOtherThingsHaveTheLineShownOnlyOnce) {
+  constexpr std::uint64_t count = 5000;
+  flood(count);
+  const std::uint64_t before = world.network.traffic(1).control_bytes;
+  for (std::uint32_t round = 0; round < 100; ++round) {
+    const Tag tag = round % 2 == 0 ? rare : common;
+    const Context context{round % 2};
+    const Operation& waiting = receiver.receive(wire::any_peer, {.tag = tag, .context = context});
+    world.run_for(1ms);
+    (round == 99 ? sender : world.rank(4)).send(receiver.id(), {.tag = tag, .context = context});
+    ASSERT_EQ(world.outcome(waiting), Cause::none);
+  }
+  EXPECT_LT(world.network.traffic(1).control_bytes - before,
+            2 * count * sizeof(wire::EnvelopeFrame));
+}
+
+TEST_F(Held, AReceiveThatComesToSeemLateHasTheLineStartOver) {
+  flood(100);
+  const Operation& waiting = receive(rare);
+  // Between them, this and the flood have each bit of that tag.
+  sender.send(receiver.id(), {.tag = {6}});
+  send_rare();
+  EXPECT_EQ(world.outcome(waiting, 5ms), Cause::none);
+}
+
+TEST_F(Held, AReceiveForOneNearTheFrontBringsFewOthersWithIt) {
+  for (int count = 0; count < 20; ++count) send_rare();
+  flood(20'000);
+  const std::uint64_t before = world.network.traffic(1).control_bytes;
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(world.outcome(receive(common)), Cause::none);
+  EXPECT_LT(world.network.traffic(1).control_bytes - before,
+            20 * 1000 * sizeof(wire::EnvelopeFrame));
+}
+
+TEST_F(Held, ALineOfTheSameMachineIsShownALittleAtATime) {
+  Process& local = world.rank(1);
+  for (int count = 0; count < 20'000; ++count) local.send(receiver.id(), {.tag = common});
+  local.send(receiver.id(), {.tag = rare});
+  world.run_for(20ms);
+  const core::Link& own = receiver.agent().engine().directory().self().link;
+  std::uint64_t read = own.received;
+  std::uint64_t most_at_once = 0;
+  world.after_flush = [&](Agent&) {
+    most_at_once = std::max(most_at_once, own.received - std::exchange(read, own.received));
+  };
+  EXPECT_EQ(world.outcome(receiver.receive(local.id(), {.tag = rare}), 20ms), Cause::none);
+  EXPECT_LT(most_at_once, 100 * kibibyte);
+  world.after_flush = {};
+}
+
 TEST_F(Held, AMessageThatWentBackDuringAnEstrangementIsNotOvertaken) {
   world.talk(neighbour, receiver);
   world.stop(neighbour);

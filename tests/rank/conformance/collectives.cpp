@@ -213,6 +213,8 @@ class Flooded : public Conformance {
  protected:
   void flood() {
     while (sends.size() < flood_size) sends.push_back(group.send(last, Tag{1}, {}));
+    // Until the flood is held, a send would still get there.
+    EXPECT_EQ(cause_of(sends.back().wait(100ms)), Cause::timed_out);
   }
   void drain() {
     for (std::size_t taken = 0; self == last && taken < flood_size; ++taken)
@@ -241,7 +243,6 @@ TEST_F(Flooded, AMemberWhoseSendIsHeldAtTheCapHearsOfTheFailure) {
   if (self == first) {
     must(pair.broadcast(first, std::span{values}));
     flood();
-    std::this_thread::sleep_for(100ms);  // Until the flood is held, a send would still get there.
     EXPECT_EQ(cause_of(pair.broadcast(first, std::span{values})), Cause::group_broken);
     must(group.receive(last, Tag{2}, {}).wait());
   } else if (self == last) {

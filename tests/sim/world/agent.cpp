@@ -244,6 +244,7 @@ void Agent::keep_ticking() {
 void Agent::flush(bool bare_acknowledgements) {
   engine_->flush(bare_acknowledgements);
   if (world_.after_flush) world_.after_flush(*this);
+  if (engine_->has_more_to_flush()) handle([] {});
 }
 
 /// Events come in batches of any size, as they do in a real loop.
