@@ -90,7 +90,7 @@ std::uint64_t Outbox::room_beside_stream(const Machine& machine) const {
   if (route == nullptr || route->sent.empty()) return UINT64_MAX;
   const std::uint64_t in_stream = route->window.used_bytes();
 
-  const bool crowded = route->has_queued_for(crowded_after, environment_.now) ||
+  const bool crowded = route->is_backed_up(environment_.now, crowded_after) ||
                        (in_stream >= eager_limit && queueing_in(*route) > crowded_after);
   return crowded ? in_stream / 4 + 1 : UINT64_MAX;
 }
@@ -155,15 +155,14 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
   if (route.turns.empty() && line.may_send() && has_room(machine, route, operation)) {
     return transmit(machine, route, line, index, copy);
   }
-  enqueue(route, line, line.waiting, index);
+  enqueue(line, line.waiting, index);
   give_turn(machine, route, line);
   links_.want(machine);
 }
 
 /// A flood of small payloads delays a halo behind it like any other. But programs count on those
 /// being buffered, so they stay behind only once more is waiting than the receiver would keep.
-void Outbox::enqueue(Route& route, Line& line, PoolQueue& queue, PoolIndex index) {
-  route.waiting_bytes += operations_[index].eager_bytes();
+void Outbox::enqueue(Line& line, PoolQueue& queue, PoolIndex index) {
   queue.push(operations_, index);
   if (!operations_[index].is_small_message()) return;
   ++line.small_count;
@@ -173,9 +172,8 @@ void Outbox::enqueue(Route& route, Line& line, PoolQueue& queue, PoolIndex index
   }
 }
 
-PoolIndex Outbox::dequeue(Route& route, Line& line) {
+PoolIndex Outbox::dequeue(Line& line) {
   const PoolIndex index = line.waiting.pop(operations_);
-  route.waiting_bytes -= operations_[index].eager_bytes();
   if (operations_[index].is_small_message()) {
     --line.small_count;
     line.small_bytes -= operations_[index].buffer.length;
@@ -204,7 +202,7 @@ void Outbox::take_turns(Machine& machine, Route& route) {
     route.turns.pop_front();
     line.has_turn = false;
     if (!line.is_ready()) continue;
-    const PoolIndex index = dequeue(route, line);
+    const PoolIndex index = dequeue(line);
     if (operations_[index].stage == Stage::ended) {
       operations_.remove(index);
     } else {

@@ -108,9 +108,6 @@ class Outbox {
     [[nodiscard]] bool is_small_message() const {
       return automatic && buffer.length <= always_eager_limit;
     }
-    [[nodiscard]] std::uint64_t eager_bytes() const {
-      return buffer.length <= eager_limit ? buffer.length : 0;
-    }
     [[nodiscard]] Protocol proposal() const {
       if (chosen != Protocol::automatic) return chosen;
       return std::visit([](const auto& request) { return request.proposal; }, frame);
@@ -150,21 +147,13 @@ class Outbox {
                   .first_bytes = 80 * kibibyte,
                   .most_bytes = 2 * mebibyte,
                   .queueing = 15ms}};
-    std::uint64_t waiting_bytes = 0;  ///< Of payloads that could go with their frames.
     RateGauge rate;
     Instant backed_up_since = Instant::max();
     bool listed = false;
 
     /// A window that is still growing has lines wait for a round trip, which is no backlog yet.
-    [[nodiscard]] bool has_queued_for(Duration time, Instant now) const {
-      return backed_up_since < now - window.round_trip() - time;
-    }
-    /// If so, payloads go round by the lanes. That takes several round trips, which is not worth
-    /// it for as little as the next windows will carry.
-    [[nodiscard]] bool is_backed_up(Instant now) const {
-      const bool is_short =
-          window.round_trip() > long_round_trip && waiting_bytes <= 2 * window.window_bytes();
-      return !is_short && has_queued_for(backlog_allowed, now);
+    [[nodiscard]] bool is_backed_up(Instant now, Duration longer_than = backlog_allowed) const {
+      return backed_up_since < now - window.round_trip() - longer_than;
     }
   };
 
@@ -177,8 +166,8 @@ class Outbox {
                               const Outgoing& operation) const;
 
   void start(const Outgoing& operation, ByteView copy);
-  void enqueue(Route& route, Line& line, PoolQueue& queue, PoolIndex index);
-  PoolIndex dequeue(Route& route, Line& line);
+  void enqueue(Line& line, PoolQueue& queue, PoolIndex index);
+  PoolIndex dequeue(Line& line);
   void give_turn(Machine& machine, Route& route, Line& line);
   void take_turns(Machine& machine, Route& route);
   Choice choose(const Machine& machine, const Route& route, const Outgoing& operation);

@@ -23,7 +23,7 @@ bool Outbox::receive(Machine& machine, const wire::VerdictFrame& frame) {
     finish(index, operation.doom);
   } else {
     operation.stage = Stage::queued;
-    enqueue(route, line, line.returned, index);
+    enqueue(line, line.returned, index);
   }
   give_turn(machine, route, line);
   return true;
