@@ -200,6 +200,8 @@ std::size_t Session::take_finished(std::span<std::uint64_t> cookies, const Deadl
   const auto worth_a_look = [&] {
     return has_finished_.load(std::memory_order_relaxed) || phase() == Phase::closed;
   };
+  // A short answer is taken for all there is, so those that an earlier call has noticed won't do.
+  if (worth_a_look()) progress();
   std::size_t count = 0;
   while (count == 0 && !cookies.empty() && wait_until(worth_a_look, deadline)) {
     const Lock held(lock_);

@@ -61,6 +61,24 @@ TEST_F(Waiting, AnnouncedRequestsAreListedOnceUnlessDropped) {
   EXPECT_EQ(job().take_finished(cookies), 0);
 }
 
+TEST_F(Waiting, AShortListOfFinishedRequestsLeavesNoneOut) {
+  Request noticed = group.receive(Rank{-7}, Tag{1}, {});
+  noticed.announce(1);
+  Allocation memory = must(Allocation::create(2));
+  const auto places = memory.bytes();
+  std::ranges::fill(places, std::byte{});
+  std::array receives{group.receive(self, Tag{1}, places.first(1)),
+                      group.receive(self, Tag{1}, places.last(1))};
+  receives[0].announce(2);
+  // By the time that the second is in place, the agent has reported the first.
+  for (std::byte& place : places) {
+    must(group.send_buffered(self, Tag{1}, std::as_bytes(std::span{"x", 1})));
+    while (std::atomic_ref(place).load() == std::byte{}) std::this_thread::yield();
+  }
+  std::array<std::uint64_t, 8> cookies{};
+  EXPECT_EQ(job().take_finished(cookies), 2);
+}
+
 TEST_F(Waiting, ManyThreadsEachGetTheirOwn) {
   constexpr std::uint64_t thread_count = 8;
   const auto converse = [&](Rank other, bool begins, std::uint64_t thread) {
