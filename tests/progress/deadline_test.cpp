@@ -258,6 +258,17 @@ TEST(Deadline, HalosDoNotWaitForTheBytesOfABurst) {
   EXPECT_LE(traffic.worst_over_bound(), 1);
 }
 
+TEST(Deadline, NorOnALongSlowLinkThatIsInUse) {
+  Traffic traffic(2, gigabit, 5ms);
+  traffic.send(0, 1, 16);
+  traffic.world.run_for(50ms);
+  for (int count = 0; count < 300; ++count, traffic.world.run_for(1ms))
+    traffic.send(0, 1, 64 * kibibyte);
+  for (int count = 0; count < 256; ++count) traffic.send(0, 1, 64 * kibibyte);
+  traffic.send_halos(0, 1, 100ms);
+  EXPECT_LE(traffic.worst_over_bound(), 1);
+}
+
 TEST(Deadline, AStreamOfSmallMessagesDoesNotStarveABlock) {
   Traffic traffic(2);
   const Operation& large = traffic.send(0, 1, block);
