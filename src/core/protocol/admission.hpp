@@ -38,9 +38,10 @@ class Admission {
   /// Releases a message that will never be received, and tells a sender that still waits.
   void drop(Endpoint& endpoint, const Envelope& envelope, Cause cause, std::uint64_t value = 0);
 
-  /// Lets the endpoint's held senders try again.
-  void invite_envelopes(Endpoint& endpoint);
+  /// Lets a held machine start over.
   void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
+  /// The same for all of the endpoint's.
+  void invite_envelopes(Endpoint& endpoint);
   /// At each tick. The same for as many as will fit, in turn. Other ranks may have made the room.
   void offer_room(Endpoint& endpoint);
   /// Sees to it that the receive is shown all that the machines which it names hold back.

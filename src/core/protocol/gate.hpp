@@ -49,14 +49,14 @@ class Gate {
   }
 
   /// The next envelope is about to go. True if the line starts over with it.
-  bool count_envelope() {
+  bool count_envelope(bool ends_backlog) {
     const bool first = starts_over();
     if (first) {
       state_ = State::open;
       invited_ = false;
       sent_ = 0;
     }
-    ++sent_;
+    sent_ = ends_backlog ? at_full_speed : sent_ + 1;
     return first;
   }
 
@@ -70,6 +70,7 @@ class Gate {
   /// The receiver has forgotten that it refused anything.
   void open() {
     state_ = State::open;
+    sent_ = at_full_speed;
     last_to_show_ = no_index;
   }
 
@@ -79,13 +80,14 @@ class Gate {
   /// In each round trip.
   static constexpr std::uint64_t speed_up = 8;
   static constexpr std::uint64_t first_showing = 256;
+  static constexpr std::uint64_t at_full_speed = UINT32_MAX;  ///< More than any window holds.
 
   [[nodiscard]] bool starts_over() const { return invited_ && last_to_show_ == no_index; }
 
   State state_ = State::open;
   bool invited_ = false;
   PoolIndex last_to_show_ = no_index;
-  std::uint64_t sent_ = UINT32_MAX;  ///< Since it started over. At first, more than any window.
+  std::uint64_t sent_ = at_full_speed;  ///< Since it started over.
   Instant invited_at_{};
   Instant thorough_from_{};
 };

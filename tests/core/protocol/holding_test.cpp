@@ -7,10 +7,9 @@ TEST(Holding, AWaitingReceiveDoesNotBringTheFloodBackAtEveryTick) {
   constexpr std::uint64_t halo_bytes = 1000;
   Simulated world({.machines = 3, .settings = {.envelope_limit = 64}});
   Process& receiver = world.rank(0);
-  std::vector<const Operation*> sends;
-  for (int count = 0; count < 1000; ++count) {
-    sends.push_back(&world.rank(1).send(receiver.id(), {.length = halo_bytes}));
-  }
+  std::vector<const Operation*> sends(1000);
+  for (const Operation*& send : sends)
+    send = &world.rank(1).send(receiver.id(), {.length = halo_bytes});
   world.run_for(200ms);
 
   const std::uint64_t before = world.network.traffic(1).control_bytes;
@@ -44,6 +43,21 @@ TEST(Holding, ALittleRoomIsOfferedToOneMachineAtATimeAndToEachInTurn) {
     world.run_for(core::tick_interval);
   }
   EXPECT_TRUE(std::ranges::all_of(firsts, &Operation::succeeded));
+}
+
+TEST(Holding, OnceItIsOverABurstLeavesAtOnce) {
+  constexpr Duration latency = 5ms;
+  Simulated world(
+      {.machines = 2, .settings = {.envelope_limit = 16}, .network = {.latency = latency}});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  for (int count = 0; count < 17; ++count) sender.send(receiver.id(), {});
+  world.run_for(200ms);
+  const Operation* last = nullptr;
+  for (int count = 0; count < 17 + 500; ++count) last = &receiver.receive(sender.id(), {});
+  world.run_for(200ms);
+  for (int count = 0; count < 500; ++count) sender.send(receiver.id(), {});
+  EXPECT_EQ(world.outcome(*last, latency + 1ms), Cause::none);
 }
 
 constexpr Tag common{1};

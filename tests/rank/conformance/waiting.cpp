@@ -70,9 +70,10 @@ TEST_F(Waiting, AShortListOfFinishedRequestsLeavesNoneOut) {
   std::array receives{group.receive(self, Tag{1}, places.first(1)),
                       group.receive(self, Tag{1}, places.last(1))};
   receives[0].announce(2);
-  // By the time that the second is in place, the agent has reported the first.
+  // The agent reports an eager message as it places it, and so before it places the next.
   for (std::byte& place : places) {
-    must(group.send_buffered(self, Tag{1}, std::as_bytes(std::span{"x", 1})));
+    must(group.send_buffered(self, Tag{1}, std::as_bytes(std::span{"x", 1}),
+                             {.protocol = Protocol::eager}));
     while (std::atomic_ref(place).load() == std::byte{}) std::this_thread::yield();
   }
   std::array<std::uint64_t, 8> cookies{};
