@@ -69,14 +69,22 @@ class Team {
     return exile != nullptr && call.entry->posted > exile->pause.start;
   }
 
+  /// Whether `call` is a zombie's, which was paused too early to have met `successor`.
+  [[nodiscard]] bool has_missed(Located call, const Life& successor) const {
+    return is_a_zombies(call) && history_.exile_of(*call.life)->pause.start < successor.start();
+  }
+
   /// When the last member entered the same collective, leaving out those with no record to show.
-  /// Where a zombie and its successor both entered, zombies are with the zombie.
+  /// Where a zombie and its successor both entered, those that missed the successor are with the
+  /// zombie.
   [[nodiscard]] Time all_entered(Located own, std::span<const Located> calls, bool trusting) const {
     std::vector<Time> entered(history_.size, never);
     for (const Located call : calls) {
       if (history_.are_rivals(*call.life, *own.life)) continue;
       Time& time = entered[call.life->rank()];
-      if (time == never || !is_a_zombies(own) || is_a_zombies(call)) time = call.entry->posted;
+      if (time == never || !has_missed(own, *call.life) || is_a_zombies(call)) {
+        time = call.entry->posted;
+      }
     }
     Time last = 0;
     for (const Rank rank : members_) {

@@ -411,6 +411,21 @@ TEST_F(Failure, ZombiesInACollectiveWaitForEachOtherAndNotForSuccessors) {
   EXPECT_EQ(failures(), "collective");
 }
 
+TEST_F(Failure, AZombieThatWasPausedAfterASuccessorStartedWaitsForThatSuccessor) {
+  for (const Process machine : {1, 2}) {
+    fault("5 6 kill-machine " + std::to_string(machine) + " woken=7");
+    barrier(machine, 11, 11.1, Cause::group_broken);
+  }
+  fault("9 10 kill-machine 0 woken=10");
+  barrier(0, 11, 11.6);
+  barrier(start(1, 6), 11.5, 12.1);
+  Entry& last = barrier(start(2, 6), 11.5, 12.1);
+  barrier(start(0, 10), 11.5, 12.1);
+  EXPECT_EQ(failures(), "");
+  last.posted = from_seconds(12);
+  EXPECT_EQ(failures(), "collective");
+}
+
 TEST_F(Failure, NoCollectiveFailsForTheCap) {
   limit_envelopes();
   mix_collectives();
