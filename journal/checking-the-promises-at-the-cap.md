@@ -14,7 +14,7 @@ The old client couldn't show either: each of its receives takes the next message
 
 With `--pile N`, every 3 s each rank sends N messages with random tags to each of ranks 0, 1 and 3, itself included. They are of 0 bytes to 128 KB and of every protocol. An eighth are synchronous, and a few are dropped.
 For 2 s those three pick at their piles: by source or from any, with an exact tag, one of 15 masks or any tag, and by probes and claims that wait or don't. Receives are cancelled after up to 10 ms, or 1.5 to 4.5 s.
-Then they sweep up the rest. The checker replays each rank's receives in the order posted. Each job has the same 14 faults: kills and stops of ranks and agents, cuts, resets and loss.
+Then they sweep up the rest. The checker replays each rank's receives in the order posted. Each job has the same 14 faults: kills and stops of ranks and agents, cuts, resets and loss. At 23810d7:
 
 | Job `piles-` | Cap | N | Delivered | Most of one sender's messages passed | Violations |
 |---|---|---|---|---|---|
@@ -28,33 +28,51 @@ Then they sweep up the rest. The checker replays each rank's receives in the ord
 
 In each job, 15,000 to 22,000 receives passed an earlier message of their sender. None got a wrong one, and no call that waits got `envelope_limit`.
 
-## Still open: long lines at a small cap
+## Fixed: long lines at a small cap
 
-**`piles-with-long-lines` fails with `stall`.** Each machine holds up to 12,000 messages for each of the three ranks. Two collectives that all nine members had entered took 1.09 and 1.12 s, over 8 s after the last fault.
-Their results were right. It needs no fault, and is common: 107 calls took over 0.5 s, and 384 over 0.25 s, the first of them at 3 s. Half of the pile's receives took over 10 ms, against 0.04 ms in `at-16`.
+**At 23810d7, `piles-with-long-lines` failed with `stall`.** Each machine holds up to 12,000 messages for each of the three ranks. Two collectives that all nine members had entered took 1.09 and 1.12 s, over 8 s after the last fault.
+Their results were right. It needed no fault, and was common: 107 calls took over 0.5 s, and 384 over 0.25 s, the first of them at 3 s. Half of the pile's receives took over 10 ms, against 0.04 ms in `at-16`.
 
-[memory.md](../docs/memory.md) allows time in proportion to the line, but promise 5 doesn't. The record doesn't show where the time goes.
+Held lines now start over less often, and speed up gradually. At 2480c94 the same job passes, and no job of `piles` has a stall of 0.5 s. With the checker's limit at 0.25 s, this one has 12, in five collectives that took up to 0.34 s.
+That is still more than promise 5 gives a transfer. [deadline.md](../docs/deadline.md#limits) lists it as a limit.
 
-## Still open: two completions that come late
+## Fixed: a short answer of `take_finished`
 
-Neither is about the cap, and neither has failed a run. Each was shown by a program of two ranks that was not kept.
+At 23810d7, if an earlier call had noticed 40 of 5,000 finished requests, it gave those 40, and the rest the next time. The client reads a short answer as all there is, so sends looked late, by under 0.6 s.
+At 2480c94 it gives all 5,000 at once, for sends and for receives. The client was left as it is.
 
-- **Past 16,383 completions that a rank has not collected, the rest are not ready until it calls the library.** With 20,000 receives or sends, all bytes were in place after 2 s, but `test` of the last said no.
-  All were ready within 3 ms of that call, also with 60,000. Promise 5 says that no call is needed.
-- **`take_finished` can leave out requests that finished long ago, with room to spare.** If an earlier call had noticed 40 of 5,000, it gives those 40, and the rest the next time.
-  The client reads a short answer as all there is. So sends of ranks that had just computed for 1.5 s looked late, by under 0.6 s. **That could pass 1 s, and fail a run.** The client was left as it is.
+## Still open: completions past a full ring
+
+**Completions that don't fit a rank's ring are not ready until it calls the library.** Promise 5 says that no call is needed. This is not about the cap, and has failed no run.
+The limit was left as it is, and given as 16,383 completions. **That holds for sends, but small receives can meet it from 128 on.**
+
+In a program that was not kept, a rank posts its requests, collects the first 40, and sleeps for 4 s. Its peer matches the others after 1 s. It ran at 2480c94, beside `full`.
+
+| Requests | Posted | Ready at the first call, the 40 included |
+|---|---|---|
+| Sends of 8 B | 16,000 and 20,000 | all, and 16,423 |
+| Receives of 16 KB | 16,000 | all |
+| Receives of 8 B | 8,000 and 9,000 | all, and all or 8,487 |
+| Receives of 4 KB | 9,000 | all, 1,703 or 295 |
+| Receives of 8 KB | 200, 500 and 5,000 | **167** each time |
+| The same | 300, 1,000 and 2,000 | all |
+
+All bytes were in place, but `test` of the last request said no. The rest were ready within 2 ms of that call. Payloads of up to 8 KB [can travel in the ring](../docs/architecture.md), and 128 of that length are 1 MB,
+as are 16,384 completions of 64 B. So they seem to take the room, at times. That was not looked into.
 
 ## The checks themselves
 
 - `envelope_limit` is now accepted only from a probe or claim that doesn't wait. The excuses for receives and collectives are gone, and `held` now means a call that waited beside its message.
 - **49 false alarms in `zombie-pairs` were the checker's.** In three rounds, the team was just the two machines that had been replaced. Their zombies ran those rounds among themselves,
   and were timed against the other machine's *successors*. Teams follow the wall clock, so few runs meet this. Since 28a9ea5, a zombie is timed against a zombie where both entered, and the same record has no violation.
-  **That edit has not had a second reading yet.**
+- **A second reader accepted that edit,** as the check was really wrong, but found one case in which it was laxer than before. B is replaced, and A meets B's successor. Then A is replaced too, and both of B's lives enter a round with A's zombie.
+  That zombie must not deal with B's, but was timed against it. Since 297ddc5 it is timed against B's zombie only if its own pause began before B's successor started. The record with the 49 false alarms still has no violation.
+  **That tightening has not had a second reading yet.**
 - In a pile, a receive of unknown outcome excuses any number of missing messages that fit it. In the other lanes it excuses one.
 
 ## Every run
 
-All at 23810d7 with the seed 1, on 20 cores of a host that had other work. Builds ran beside them.
+All with the seed 1. These were at 23810d7, on 20 cores of a host that had other work. Builds ran beside them.
 
 | Plan or job | Faults | Operations | Violations | Slowest error |
 |---|---|---|---|---|
@@ -63,3 +81,22 @@ All at 23810d7 with the seed 1, on 20 cores of a host that had other work. Build
 | `piles-at-256`, to try the new client, beside `strained` | 14 | 0.96 million | 0 | 3.55 s |
 | The first four jobs of `piles` | 56 | 6.8 million | 0 | 3.57 s |
 | The other three, which were added afterwards, and **failed** | 42 | 3.4 million | **8** of `stall` | 3.57 s |
+
+The author of the fix ran `piles-with-long-lines` twice on a runtime between the two, the second time only to keep the record. Neither run had a violation, in 1.34 and 1.35 million operations.
+The second had no stall over 0.25 s, where the author counted 842 in the record that failed.
+
+The final check was at 2480c94, with the checker of 297ddc5, on 32 cores that had no other work. Each plan ran once, unchanged. Small builds and the program of two ranks ran beside `full`.
+
+| Plan | Faults | Operations | Violations | Slowest error |
+|---|---|---|---|---|
+| `full` | 435 | 17.3 million | 0 | 4.86 s |
+| `piles` | 98 | 10.4 million | 0 | 3.56 s |
+| `envelopes`, beside `piles` | 13 | 0.71 million | 0 | 3.54 s |
+| `compute`, beside `piles` | 0 | 0.58 million | 0 | no error |
+| `strained` | 76 | 29.1 million | 0 | 4.00 s |
+| `profiles`, beside the first jobs of `strained` | 52 | 0.91 million | 0 | 3.56 s |
+| `collectives`: 604,000 calls succeeded | 80 | 5.8 million | 0 | 4.02 s |
+| `wide`, beside the first jobs of `collectives` | 9 | 2.9 million | 0 | 4.00 s |
+| `overload`, alone | 0 | 8.4 million | 0 | no error |
+
+`forsaken` is part of `full`, and `short` was not run. `overload` did 11.1 million at dc642d8, and 8.0 and 10.8 before that. One run doesn't show whether it has become slower.
