@@ -142,4 +142,21 @@ connection's socket, while payloads on the lanes took 4. These are the longest t
 That has a price, which showed only [on real machines](on-real-machines.md#the-deadline-on-f0a938d-and-863d94b): with a round trip of 1 ms or more, the usual time of those messages more than doubled.
 The rule [now weighs the round trip](what-the-sockets-showed.md#a-clogged-stream-on-a-longer-link).
 
+## A long link, and no core for the agent
+
+There `stream` misses in most runs. The guess had been that the agents lack CPU throughout. A plot of each message's time against its posting showed otherwise: after the first 100 ms, all take 7 to 10 ms.
+At the start, the window needs two round trips to grow while the agent touches fresh memory, so the stream looks backed up. The payloads that then go round by the lanes take 50 to 95 ms,
+and those that stay take 20. These are the longest times in ms, of 70 allowed, on 8 cores:
+
+| | |
+|---|---|
+| As it is | 67, 96, 85, 74, 54, 50, 75, 85 |
+| A backlog of two windows is given three more round trips | 88, 56, 174, 107, 103, 75, 69, 63 |
+| Huge pages and a heap that is never trimmed, to save the page faults | 150, 204, 180, 360, 193, 150 |
+| On a long link, a backlog of one window stays in the stream | 79, 58, 73, 61, 31, 58, 51, 49 |
+| The same for two windows (ec2bae8) | 55, 47, 57, 50, 30, 36, 43, 57 |
+
+The last looked like the cure, and was removed (44f36c7). In the simulation, halos behind a burst then took up to 1.97 of their bound at 1 Gbit/s, and 1.33 at 3, where they take 0.88 and 0.80.
+Two windows are a few milliseconds on a fast link and sixty on a slow one, and the rate is not known yet when the choice is made. A case for the slow link is now among the tests.
+
 **What still misses** is listed in [docs/deadline.md](../docs/deadline.md#limits).

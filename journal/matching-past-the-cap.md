@@ -21,8 +21,8 @@ and keeps its place. Once the line has been shown to its end, each new message i
 
 ## What keeps the order
 
-A message may overtake those that went back only for a receive that has turned each of them down. So a hold notes which receives were posted when it began. Later ones don't
-take part, and make the sender start over. Three corners needed more:
+A message may overtake those that went back only for a receive that has turned each of them down. So a hold notes which receives were posted when it began. A later one
+makes the sender start over, unless it [can't want any of them](#what-the-first-version-wasted). Three corners needed more:
 
 - **A probe must not let its message in.** Among the unexpected, it would be ahead of earlier ones that are still with the sender.
 - **A claim takes it, but not its payload.** A loss puts a claimed message with a payload back into matching, where it would be ahead too.
@@ -30,7 +30,7 @@ take part, and make the sender start over. Three corners needed more:
 
 ## What keeps the end of a long line in sight
 
-The figures are from `tests/core/protocol/holding_test.cpp`, with a line of 200,000.
+The figures are from `tests/core/protocol/holding_test.cpp`, with a line of 200,000, at aa01008.
 
 | On an invitation, the sender | With a new receive every 100 us, the last message | Envelopes shown for 200 receives, beside one that matches nothing |
 |---|---|---|
@@ -38,8 +38,25 @@ The figures are from `tests/core/protocol/holding_test.cpp`, with a line of 200,
 | First shows the rest of its line | not measured | 2.3 million |
 | **Does that for at most half the time** | is found | 1.5 million |
 
-With a line of 10,000, the last two showed exactly as many, since the whole line fits in one window. A small cap beside a long line is slow whichever is done: each few messages that get in
-cost a window of others that go back.
+With a line of 10,000, the last two showed exactly as many, since the whole line fitted in one window.
+
+## What the first version wasted
+
+It kept the order in every test, but a review and [a new fault plan](checking-the-promises-at-the-cap.md) found it slow in three ways. With lines of 12,000 at a cap of 16, two collectives took over a second.
+The figures in the first column are from the simulation.
+
+| At aa01008 | Since d22879b |
+|---|---|
+| Each new wildcard had every held machine start over, even in a context that none of them used. With 32 machines, another's message took 3.7 ms instead of 60 us. | A hold keeps which bits have been 0 and 1 in the contexts and tags that went back: 32 B. A receive that this rules out takes part at once, and the sender just goes on. |
+| A receive for a message near the front brought a whole window of others, up to 2 MB. | The line speeds up eightfold in each round trip, from one envelope, or from 256 once it is showing. |
+| A line of 200,000 on the receiver's own machine was shown within one round of the agent, about 40 ms. The simulated clock stands still meanwhile, so no check saw it. | 1,024 in a round. |
+
+In that fault job, calls that stood still for over 0.25 s went from 842 to none. A Bloom filter would rule out more than the bits do, but it can't answer for a masked tag, and thousands of tags would fill it.
+
+The gradual start first outlived its hold, so that a burst long afterwards took four round trips (fixed in 2480c94). It still costs a round trip for each factor of eight while there is a backlog.
+
+**Not solved.** A program that takes a long held line from its far end, one receive at a time, pays for the line each time. And a match past the cap takes at least three round trips:
+at 100 ms each, 0.30 s against a bound of 0.25. The simulation's links have 10 ms at most.
 
 ## What it changed
 

@@ -39,8 +39,32 @@ A waiting envelope took 62 B, but receiving by wildcards at the cap builds three
 a run of a quarter the size, and was dropped. Packing the envelope from 48 B into 40 (f9bcea8) made it 57 B, and the peak 194.6 MB.
 The guess was right in the end: see [what the views weigh](matching-in-deep-queues.md#what-the-views-weigh).
 
-**Not solved.** The first receive of a new shape builds its view in one go, and the agent does nothing else meanwhile. With a million envelopes,
-the bystander's worst round trip in that stretch was 43 ms, on a host whose own noise reached 36 ms.
+## While the flood is received
 
-**Not solved either.** On an idle EPYC, the bystander's median is 2.6 to 3.3 ms for as long as the million receives are posted, in seven runs of two builds. The agent takes 11 us for each, and has no idle time.
-The guess is that each round of its loop then serves all 125 connections, and that the bystander waits for two rounds. That has not been traced.
+On an idle host, the bystander's round trip rose tenfold for as long as the million receives were being posted. A profile showed why: 61% of the agent's time was in `send`, most of it waking
+the agent at the other end. One round took 256 receives, which fetched from 32 machines, and then answered up to 64 more. The bystander waited for two such rounds.
+
+The benchmark had hidden part of this. It sampled only the start of a phase, and its median counted the many quick trips between two batches. It now samples throughout, and also gives the trip
+that half of the *time* is spent in. That figure is below, in us, for each run on a 32-core Xeon. With no flood it is about 300.
+
+| | Received in reverse | By wildcards, at the cap | The reverse takes |
+|---|---|---|---|
+| As it was | 4,173, 4,712 | 2,488, 2,515 | 9.3, 10.7 s |
+| A backlog's fetches leave for one machine at each flush (f6372c8) | 730, 887, 998 | 1,335, 1,931, 1,986 | **5.7, 6.4, 7.1 s** |
+| Any crowd of links takes turns at writing, behind links that a lightly loaded rank uses | 824, 1,013 | 2,753, 3,173 | 5.5, 7.2 s |
+| The same for reading too (94b83bb) | 847, 890 | 2,377, 2,451 | 7.6, 8.7 s |
+| A rank's turn ends after 32 new fetches | 603, 761 | 576, 664 | 9.4, 11.4 s |
+| That, with f6372c8 | 393, 568 | 421, 584 | 6.1, 8.7 s |
+| **After 16, and nothing else** (bbfa6e6) | **447, 517** | **375, 400** | 10.3, 11.7 s |
+
+The wrong guess was that the cure lay at the sockets. Both schedulers there only spread out work that had been taken on already, and the general one made the bystander's trip 15 ms while the flood arrived, which was not traced.
+Taking on less is one comparison, and touches no path but the flood's. **It has a price:** the flood is received about a tenth more slowly in reverse, and a quarter by wildcards, while f6372c8 had made it faster by filling its packets.
+That was given up for having one mechanism and not two.
+
+Two pauses of 30 to 60 ms were left, which a log of each round's length told apart:
+
+- **The first receive of a new shape built its view of two million envelopes in one go.** It now waits in the rank's ring while 2,048 are indexed in each round.
+  A review found that a flood could arrive faster than that, and keep the receive waiting until the cap. So each arrival indexes one more.
+- **At each tick, a little room had all 125 machines invited,** and each sent a window that mostly went back: 15 to 30 ms. Room is now offered to one machine for each 2,048 envelopes, in turn.
+
+[memory.md](../docs/memory.md) has the figures as they are now. What is left of the worst trips is probably the growth of a table, and giving back a queue's memory. That has not been traced.
