@@ -8,6 +8,10 @@ constexpr Duration lying_limit = 2ms;
 /// Staged payloads are placed before they outgrow the cache.
 constexpr std::size_t staged_limit = 256 * kibibyte;
 
+/// A report that finds the ring full is not ready at the rank's next look. So payloads, which would
+/// fill it with a hundred messages, leave this much to reports alone.
+constexpr std::size_t kept_for_reports = transport::Ring::capacity / 2;
+
 constexpr std::size_t batch_bytes = 8 * kibibyte;
 
 /// Reports are edited where they lie, in the ring or the backlog.
@@ -31,7 +35,9 @@ void Reporter::complete(wire::CompletionReport report, ByteView payload) {
 
   report.unplaced = static_cast<std::uint32_t>(payload.size());
   const std::uint64_t start = writer_.position();
-  if (backlog_.empty() && rank_is_looking() && write(report, payload)) {
+  const bool has_room =
+      backlog_.empty() && writer_.backlog_below(transport::Ring::capacity - kept_for_reports);
+  if (has_room && rank_is_looking() && write(report, payload)) {
     if (lying_start_ == lying_end_) lying_start_ = start;
     lying_end_ = writer_.position();
     return;

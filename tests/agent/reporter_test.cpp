@@ -72,6 +72,16 @@ TEST_F(ReporterTest, ABadBufferFailsItsOwnReportOnly) {
   EXPECT_EQ(reports.at(1).cause, Cause::none);
 }
 
+TEST_F(ReporterTest, PayloadsLeaveRoomForThousandsOfCompletions) {
+  constexpr std::uint32_t count = 8000;
+  const std::vector payload(wire::inline_limit, std::byte{7});
+  std::vector<std::byte> buffer(payload.size());
+  for (std::uint32_t number = 0; number < count; ++number)
+    reporter.complete({.request = {number}, .address = address_of(buffer.data())}, payload);
+  let_time_pass();
+  EXPECT_EQ(take_reports().size(), count);
+}
+
 /// The rank rings only for an agent that is asleep already.
 TEST_F(ReporterTest, RoomMadeJustBeforeTheAgentSleepsIsNotOverlooked) {
   for (std::uint32_t number = 0; number < transport::Ring::capacity / cache_line_bytes; ++number) {
