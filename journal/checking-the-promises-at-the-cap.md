@@ -31,7 +31,7 @@ In each job, 15,000 to 22,000 receives passed an earlier message of their sender
 ## Fixed: long lines at a small cap
 
 **At 23810d7, `piles-with-long-lines` failed with `stall`.** Each machine holds up to 12,000 messages for each of the three ranks. Two collectives that all nine members had entered took 1.09 and 1.12 s, over 8 s after the last fault.
-Their results were right. It needed no fault, and was common: 107 calls took over 0.5 s, and 384 over 0.25 s, the first of them at 3 s. Half of the pile's receives took over 10 ms, against 0.04 ms in `at-16`.
+Their results were right. It needed no fault, and was common: 107 collective calls took over 0.5 s, and 384 over 0.25 s, the first of them at 3 s. Half of the pile's receives took over 10 ms, against 0.04 ms in `at-16`.
 
 Held lines now start over less often, and speed up gradually. At 2480c94 the same job passes, and no job of `piles` has a stall of 0.5 s. With the checker's limit at 0.25 s, this one has 12, in five collectives that took up to 0.34 s.
 That is still more than promise 5 gives a transfer. [deadline.md](../docs/deadline.md#limits) lists it as a limit.
@@ -44,21 +44,27 @@ At 2480c94 it gives all 5,000 at once, for sends and for receives. The client wa
 ## Still open: completions past a full ring
 
 **Completions that don't fit a rank's ring are not ready until it calls the library.** Promise 5 says that no call is needed. This is not about the cap, and has failed no run.
-The limit was left as it is, and given as 16,383 completions. **That holds for sends, but small receives can meet it from 128 on.**
+[deadline.md](../docs/deadline.md#limits) gives the limit as 8,000 completions, or twice that if none is of a small receive. **At 5977dd5 that holds.** At 2480c94, small receives could meet it from 128 on.
 
-In a program that was not kept, a rank posts its requests, collects the first 40, and sleeps for 4 s. Its peer matches the others after 1 s. It ran at 2480c94, beside `full`.
+In a program that was not kept, a rank posts its requests, collects the first 40, and sleeps for 4 s. Its peer matches the others after 1 s. It ran beside `full` at both commits.
 
-| Requests | Posted | Ready at the first call, the 40 included |
-|---|---|---|
-| Sends of 8 B | 16,000 and 20,000 | all, and 16,423 |
-| Receives of 16 KB | 16,000 | all |
-| Receives of 8 B | 8,000 and 9,000 | all, and all or 8,487 |
-| Receives of 4 KB | 9,000 | all, 1,703 or 295 |
-| Receives of 8 KB | 200, 500 and 5,000 | **167** each time |
-| The same | 300, 1,000 and 2,000 | all |
+These were ready at its first call, the 40 included:
 
-All bytes were in place, but `test` of the last request said no. The rest were ready within 2 ms of that call. Payloads of up to 8 KB [can travel in the ring](../docs/architecture.md), and 128 of that length are 1 MB,
-as are 16,384 completions of 64 B. So they seem to take the room, at times. That was not looked into.
+| Requests | Posted | At 2480c94 | At 5977dd5 |
+|---|---|---|---|
+| Sends of 8 B | 16,000 and 20,000 | all, and 16,423 | the same |
+| Receives of 16 KB | 16,000 | all | all |
+| Receives of 8 B | 8,000 | all | all, in 10 runs |
+| The same | 9,000 | all or 8,487 | all, in 3 runs |
+| Receives of 4 KB | 8,000 | not run | all, in 10 runs |
+| The same | 9,000 | all, 1,703 or 295 | all, 8,359 or 8,295 |
+| Receives of 8 KB | 200, 500 and 5,000 | **167** each time | all, in 3 runs each |
+| The same | 300, 1,000 and 2,000 | all | not run |
+| The same | 8,000 | not run | all, in 10 runs |
+| The same | 9,000 | not run | all, or 8,231 twice |
+
+At 5977dd5, 200, 500 and 5,000 receives of 8 B and of 4 KB were all ready too, in 3 runs each. Past the limit, all bytes were in place, and the rest were ready within 2 ms of that call.
+Payloads of up to 8 KB [can travel in the ring](../docs/architecture.md), and took the completions' room. Since 5977dd5 they leave half of it. No plan checks this limit.
 
 ## The checks themselves
 
@@ -67,7 +73,9 @@ as are 16,384 completions of 64 B. So they seem to take the room, at times. That
   and were timed against the other machine's *successors*. Teams follow the wall clock, so few runs meet this. Since 28a9ea5, a zombie is timed against a zombie where both entered, and the same record has no violation.
 - **A second reader accepted that edit,** as the check was really wrong, but found one case in which it was laxer than before. B is replaced, and A meets B's successor. Then A is replaced too, and both of B's lives enter a round with A's zombie.
   That zombie must not deal with B's, but was timed against it. Since 297ddc5 it is timed against B's zombie only if its own pause began before B's successor started. The record with the 49 false alarms still has no violation.
-  **That tightening has not had a second reading yet.**
+- **A second reader accepted that tightening too.** The checkers from before 28a9ea5, of it, and of 297ddc5 judged 32 made-up histories. Where A was paused after B's successor started, the last agrees with the first, and otherwise with the second.
+  Against 28a9ea5 it gains one violation: A's zombie succeeds before B's successor has entered. It drops one: A's zombie succeeds after that, but before B's zombie has entered. The contract allows this, as all its members had entered.
+  A zombie that first meets B's successor after it wakes is still timed against B's zombie, if both entered.
 - In a pile, a receive of unknown outcome excuses any number of missing messages that fit it. In the other lanes it excuses one.
 
 ## Every run
@@ -83,9 +91,10 @@ All with the seed 1. These were at 23810d7, on 20 cores of a host that had other
 | The other three, which were added afterwards, and **failed** | 42 | 3.4 million | **8** of `stall` | 3.57 s |
 
 The author of the fix ran `piles-with-long-lines` twice on a runtime between the two, the second time only to keep the record. Neither run had a violation, in 1.34 and 1.35 million operations.
-The second had no stall over 0.25 s, where the author counted 842 in the record that failed.
+The second had no stall over 0.25 s. With that limit, the record that failed has 842 violations: 840 of `stall` and 2 of `held`.
+Those include messages. The 384 above were reported as collective calls only, and were not counted again.
 
-The final check was at 2480c94, with the checker of 297ddc5, on 32 cores that had no other work. Each plan ran once, unchanged. Small builds and the program of two ranks ran beside `full`.
+The next check was at 2480c94, with the checker of 297ddc5, on 32 cores that had no other work. Each plan ran once, unchanged. Small builds and the program of two ranks ran beside `full`.
 
 | Plan | Faults | Operations | Violations | Slowest error |
 |---|---|---|---|---|
@@ -100,3 +109,17 @@ The final check was at 2480c94, with the checker of 297ddc5, on 32 cores that ha
 | `overload`, alone | 0 | 8.4 million | 0 | no error |
 
 `forsaken` is part of `full`, and `short` was not run. `overload` did 11.1 million at dc642d8, and 8.0 and 10.8 before that. One run doesn't show whether it has become slower.
+
+The final check was at 5977dd5, whose only change to the runtime is the room for completions. It had the same checker and cores, and each plan ran once, unchanged.
+Small builds, the checker on two old records and the program of two ranks ran beside the first minutes of `full`.
+
+| Plan | Faults | Operations | Violations | Slowest error |
+|---|---|---|---|---|
+| `full` | 435 | 17.5 million | 0 | 4.85 s |
+| `piles` | 98 | 10.4 million | 0 | 3.54 s |
+| `envelopes`, beside `piles` | 13 | 0.72 million | 0 | 3.51 s |
+| `compute`, beside `piles` | 0 | 0.57 million | 0 | no error |
+| `strained` | 76 | 37.8 million | 0 | 3.96 s |
+| `profiles`, beside the first jobs of `strained` | 52 | 0.90 million | 0 | 3.55 s |
+
+**No run failed, and none had a violation.** `collectives`, `wide` and `overload` were not repeated, for lack of time. `short` was not run.
