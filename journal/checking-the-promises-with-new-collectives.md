@@ -25,13 +25,15 @@ that was blocked for over half a second with no error. The record can't tell.
 **The wait after a failure is fixed in 061c6cd.** A member that was only waiting for its own send had no receive posted, so it could not hear the failed member's farewell.
 A send that takes over 20 ms now has a receive listening beside it. `flooded-member` has no violation there.
 
-## Still open: a silent stall at the cap
+## A silent stall at the cap
 
 **The stalls had another cause, and `strained` still fails at 061c6cd.** In `collectives-11x3`, all 15 members had entered an allreduce by 7.42 s, and 11 were done by 7.83 s.
 Ranks 24 to 27 took until 8.72 and 8.75 s, and got the right bits. Rank 26 was at the cap, and computed from 7.216 to 8.716 s. A stop and a cut had ended at 6.79 s, but neither came between these members.
 
 Meanwhile those four ranks finished dozens of collectives in other groups. So it seems that one message waited while later ones passed, and no `envelope_limit` came after the half second
 that [memory.md](../docs/memory.md) gives. Perhaps the messages that get in restart that clock. The record doesn't show it. The contract rules out a silent stall at the cap.
+
+That clock is gone since aa01008, as a receive now [finds its message at the sender](matching-past-the-cap.md), and `strained` passes.
 
 [The next check](checking-the-promises-at-the-cap.md) no longer finds it.
 

@@ -51,7 +51,7 @@ The figures in the first column are from the simulation.
 | A receive for a message near the front brought a whole window of others, up to 2 MB. | The line speeds up eightfold in each round trip, from one envelope, or from 256 once it is showing. |
 | A line of 200,000 on the receiver's own machine was shown within one round of the agent, about 40 ms. The simulated clock stands still meanwhile, so no check saw it. | 1,024 in a round. |
 
-In that fault job, calls that stood still for over 0.25 s went from 842 to none. A Bloom filter would rule out more than the bits do, but it can't answer for a masked tag, and thousands of tags would fill it.
+In that fault job, waits of over 0.25 s went from 842 to none in one run, and 12 in another. A Bloom filter would rule out more than the bits do, but it can't answer for a masked tag, and thousands of tags would fill it.
 
 The gradual start first outlived its hold, so that a burst long afterwards took four round trips (fixed in 2480c94). It still costs a round trip for each factor of eight while there is a backlog.
 

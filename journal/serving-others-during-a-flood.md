@@ -58,7 +58,7 @@ that half of the *time* is spent in. That figure is below, in us, for each run o
 | **After 16, and nothing else** (bbfa6e6) | **447, 517** | **375, 400** | 10.3, 11.7 s |
 
 The wrong guess was that the cure lay at the sockets. Both schedulers there only spread out work that had been taken on already, and the general one made the bystander's trip 15 ms while the flood arrived, which was not traced.
-Taking on less is one comparison, and touches no path but the flood's. **It has a price:** the flood is received about a tenth more slowly in reverse, and a quarter by wildcards, while f6372c8 had made it faster by filling its packets.
+Taking on less is one comparison, and touches no path but the flood's. **It has a price:** the flood is received a tenth to a quarter more slowly, while f6372c8 had made it faster by filling its packets.
 That was given up for having one mechanism and not two.
 
 Two pauses of 30 to 60 ms were left, which a log of each round's length told apart:
