@@ -27,16 +27,13 @@ class Samples {
   /// The smallest sample that `percent` in a hundred don't exceed. Zero if there are none.
   [[nodiscard]] double percentile(std::size_t percent) const {
     if (values_.empty()) return 0;
-    std::vector<double> sorted = values_;
-    std::sort(sorted.begin(), sorted.end());
-    return sorted[(sorted.size() * percent + 99) / 100 - 1];
+    return in_order()[(values_.size() * percent + 99) / 100 - 1];
   }
   [[nodiscard]] double median() const { return percentile(50); }
   /// For durations that follow one another: half of the time went on samples at least this long.
   /// Unlike the median, it is not swayed by the many that fit into a short calm.
   [[nodiscard]] double median_by_time() const {
-    std::vector<double> sorted = values_;
-    std::sort(sorted.begin(), sorted.end());
+    const std::vector<double> sorted = in_order();
     double left = std::accumulate(sorted.begin(), sorted.end(), 0.0) / 2;
     const auto middle =
         std::ranges::find_if(sorted, [&](double value) { return (left -= value) <= 0; });
@@ -44,6 +41,12 @@ class Samples {
   }
 
  private:
+  [[nodiscard]] std::vector<double> in_order() const {
+    std::vector<double> sorted = values_;
+    std::ranges::sort(sorted);
+    return sorted;
+  }
+
   std::vector<double> values_;
 };
 
