@@ -15,6 +15,6 @@ orrery_tests(cli orrery_cli test_commands)
 target_compile_definitions(
   cli_test PRIVATE WAITING_RANKS="$<TARGET_FILE:waiting_ranks>"
                    WAITING_MPI_RANKS="$<TARGET_FILE:waiting_mpi_ranks>"
-                   DENY_CROSS_MEMORY="$<TARGET_FILE:deny_cross_memory>"
+                   DENY_CALLS="$<TARGET_FILE:deny_calls>"
                    SANITIZED=${sanitized})
-add_dependencies(cli_test waiting_ranks waiting_mpi_ranks orrery-fi deny_cross_memory)
+add_dependencies(cli_test waiting_ranks waiting_mpi_ranks orrery-fi deny_calls)

@@ -8,15 +8,15 @@ set_target_properties(rank_conformance PROPERTIES RUNTIME_OUTPUT_DIRECTORY
 target_include_directories(rank_conformance PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rank_conformance PRIVATE orrery GTest::gmock Threads::Threads)
 
-# conformance(NAME FILTER [LAUNCH options...] [SETTINGS variables...] [UNDER program]). Without
-# LAUNCH, the program is started alone. Nothing is pinned, or jobs that run side by side would spin
-# on the same cores.
+# conformance(NAME FILTER [LAUNCH options...] [SETTINGS variables...] [UNDER command...]
+# [RANKS_UNDER command...]). Without LAUNCH, the program is started alone. Nothing is pinned, or jobs
+# that run side by side would spin on the same cores.
 function(conformance name filter)
-  cmake_parse_arguments(PARSE_ARGV 2 job "" "UNDER" "LAUNCH;SETTINGS")
+  cmake_parse_arguments(PARSE_ARGV 2 job "" "" "LAUNCH;SETTINGS;UNDER;RANKS_UNDER")
   if(job_LAUNCH)
     set(launcher $<TARGET_FILE:orrery_command> run --bind none ${job_LAUNCH} --)
   endif()
-  add_test(NAME conformance.${name} COMMAND ${job_UNDER} ${launcher}
+  add_test(NAME conformance.${name} COMMAND ${job_UNDER} ${launcher} ${job_RANKS_UNDER}
                                             $<TARGET_FILE:rank_conformance> --gtest_filter=${filter})
   set_tests_properties(conformance.${name} PROPERTIES LABELS rank TIMEOUT 300
                                                       ENVIRONMENT "${job_SETTINGS}")
@@ -43,11 +43,24 @@ foreach(transport self one_machine network)
 endforeach()
 
 # The agents are not told here. They find out that the kernel refuses them.
-add_executable(deny_cross_memory deny_cross_memory.cpp)
-set_target_properties(deny_cross_memory PROPERTIES RUNTIME_OUTPUT_DIRECTORY
-                                                   ${PROJECT_BINARY_DIR}/tests)
+add_executable(deny_calls deny_calls.cpp)
+set_target_properties(deny_calls PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+set(deny $<TARGET_FILE:deny_calls>)
 foreach(transport one_machine network)
-  conformance(${transport}.seccomp ${usual} LAUNCH ${${transport}} UNDER deny_cross_memory)
+  conformance(${transport}.seccomp ${usual} LAUNCH ${${transport}} UNDER ${deny}
+              process_vm_readv,process_vm_writev)
+endforeach()
+
+# Large transfers fall back to copying, whichever process is refused a zero-copy call.
+set(large Messages.ArriveExactly*:OneSided.ReadsAndWritesReachHeap*)
+foreach(call splice vmsplice)
+  set(agent ${CMAKE_CURRENT_BINARY_DIR}/agent_without_${call})
+  file(GENERATE OUTPUT ${agent}
+       CONTENT "#!/bin/sh\nexec '${deny}' ${call} '$<TARGET_FILE:orrery-agent>' \"$@\"\n"
+       FILE_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE)
+  conformance(no_${call}.agents ${large} LAUNCH ${network} SETTINGS ORRERY_AGENT=${agent})
+  conformance(no_${call}.ranks ${large} LAUNCH ${network} RANKS_UNDER ${deny} ${call})
+  conformance(no_${call}.job ${large} LAUNCH ${network} UNDER ${deny} ${call})
 endforeach()
 
 conformance(profile ${usual} LAUNCH ${network} --network ethernet-10)

@@ -23,6 +23,14 @@ ssize_t splice_some(const Descriptor& from, const Descriptor& to, std::size_t le
   return ::splice(from.get(), nullptr, to.get(), nullptr, length, SPLICE_F_NONBLOCK | flags);
 }
 
+/// A seccomp filter may refuse either call. Where they are allowed, an empty pipe gives EAGAIN.
+bool can_splice(const Descriptor& empty_pipe, const Descriptor& sink) {
+  std::byte byte{};
+  const iovec place{&byte, 1};
+  return splice_some(empty_pipe, sink, 1) < 0 && errno == EAGAIN &&
+         ::vmsplice(empty_pipe.get(), &place, 1, SPLICE_F_NONBLOCK) < 0 && errno == EAGAIN;
+}
+
 /// Waits out a call in progress. What a courier says that it did is only a hint.
 std::size_t bytes_in(const Descriptor& pipe) {
   int count = 0;
@@ -56,7 +64,8 @@ std::unique_ptr<CourierLine> CourierLine::open(Errand& errand, pid_t process,
                                                const RankMemory& memory) {
   std::unique_ptr<CourierLine> line(new CourierLine(errand, process, memory));
   line->sink_ = Descriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC));
-  return line->sink_ && line->outward_.open() && line->inward_.open() ? std::move(line) : nullptr;
+  const bool opened = line->sink_ && line->outward_.open() && line->inward_.open();
+  return opened && can_splice(line->outward_.read, line->sink_) ? std::move(line) : nullptr;
 }
 
 std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wire::Extent memory) {

@@ -32,7 +32,7 @@ class CourierLine {
     bool placed = true;                ///< False if the rank's memory isn't there.
   };
 
-  /// Null if there are no descriptors left.
+  /// Null if there are no descriptors left, or if this process may not splice.
   static std::unique_ptr<CourierLine> open(Errand& errand, pid_t process, const RankMemory& memory);
 
   /// The ends to hand to the rank: the one that it writes, and the one that it reads.

@@ -79,7 +79,7 @@ TEST(Doctor, PassesThisHost) {
 }
 
 TEST(Doctor, NoticesRealRestrictions) {
-  Command filtered({DENY_CROSS_MEMORY, ORRERY_COMMAND, "doctor"});
+  Command filtered({DENY_CALLS, "process_vm_readv,process_vm_writev", ORRERY_COMMAND, "doctor"});
   EXPECT_EQ(filtered.wait(), 0);
   EXPECT_THAT(filtered.output(), ContainsRegex("warning +cross-process access +cannot use"));
   EXPECT_THAT(test::said_by({"doctor"}, 1, {{"ORRERY_LISTEN", "127.0.0.1:none"}}),
