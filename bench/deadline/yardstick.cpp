@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <future>
+#include <sstream>
 #include <thread>
 
 #include "base/settings.hpp"
@@ -71,6 +72,23 @@ double trip_seconds(Run& run, Compute& compute, std::size_t length) {
   });
 }
 
+/// The cores that this rank may run on, and those that the launcher has set aside for its agent.
+std::vector<int> own_and_spare_cores() {
+  std::vector<int> cores;
+  cpu_set_t own;
+  CPU_ZERO(&own);
+  sched_getaffinity(0, sizeof(own), &own);
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &own)) cores.push_back(core);
+  }
+  const char* listed = std::getenv("ORRERY_SPARE_CORES");
+  std::istringstream spare(listed != nullptr ? listed : "");
+  for (int core = 0; spare >> core && core >= 0 && core < CPU_SETSIZE; spare.ignore()) {
+    cores.push_back(core);
+  }
+  return cores;
+}
+
 }  // namespace
 
 Capacity measure_capacity(Run& run, Compute& compute) {
@@ -90,6 +108,20 @@ Capacity measure_capacity(Run& run, Compute& compute) {
   for (double& port : capacity.port) port = std::min(port, raw);
   capacity.round_trip = trip_seconds(run, compute, 1) + in_seconds(2 * profile.latency);
   return capacity;
+}
+
+std::vector<int> cores_to_watch(Run& run) {
+  std::vector<double> used(static_cast<std::size_t>(run.layout.machines) * CPU_SETSIZE);
+  const std::span here = std::span{used}.subspan(
+      static_cast<std::size_t>(run.layout.machine_of(run.rank)) * CPU_SETSIZE, CPU_SETSIZE);
+  for (const int core : own_and_spare_cores()) here[core] = 1;
+  run.backend.allreduce(used, Combine::maximum);
+
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE && run.layout.place_of(run.rank) == 0; ++core) {
+    if (here[core] != 0) cores.push_back(core);
+  }
+  return cores;
 }
 
 Instant agree_on_zero(Run& run) {

@@ -12,6 +12,10 @@ namespace orrery::bench {
 /// ranks compute.
 Capacity measure_capacity(Run& run, Compute& compute);
 
+/// Collective. For a machine's first rank, the cores on which that machine's ranks and agent may
+/// run. For its other ranks, none.
+std::vector<int> cores_to_watch(Run& run);
+
 /// Collective. This rank's time at one moment that all agree on: exactly on one host, and to half a
 /// round trip otherwise.
 Instant agree_on_zero(Run& run);

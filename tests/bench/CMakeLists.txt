@@ -21,7 +21,8 @@ endforeach()
 # Deep enough for the agent and the ranks to look ahead.
 bench_test(DeepMatching ${bench} matching --steps 2 --scale 0.1)
 bench_test(DeepMatchingApart ${bench} matching --machines 2 --ranks-per-machine 1 --steps 2 --scale 0.1)
-bench_test(deadline ${bench} deadline --network ethernet-10 --steps 1 --scale 0.01 --compute-ms 5)
+bench_test(deadline /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/deadline_test.py
+           $<TARGET_FILE:orrery_command>)
 bench_test(sweep ${bench} sweep --steps 1 --scale 0.002)
 bench_test(Profiles /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/profiles_test.py
            $<TARGET_FILE:orrery_command>)

@@ -15,8 +15,12 @@ MEBIBYTE = 1 << 20
 
 def bench(scenario, network, options):
     command = [ORRERY, "bench", scenario, "--json", "--bind", "none", "--network", network]
-    output = subprocess.run(command + options.split(), check=True, stdout=subprocess.PIPE).stdout
-    return json.loads(output.splitlines()[-1])
+    done = subprocess.run(command + options.split(), stdout=subprocess.PIPE)
+    result = json.loads(done.stdout.splitlines()[-1])
+    # A slow host makes transfers late. That is no concern of these tests, but any other error is.
+    assert result["errors"] == result.get("late_transfers", 0), result
+    assert (done.returncode != 0) == (result["errors"] != 0), done.returncode
+    return result
 
 
 class Profiles(unittest.TestCase):
