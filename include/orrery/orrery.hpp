@@ -214,7 +214,8 @@ enum class Reduction : std::uint8_t { sum, minimum, maximum };
 enum class Element : std::uint8_t { int32, uint32, int64, uint64, float32, float64 };
 
 /// A change in what this endpoint knows of a peer. After `lost`, operations that name the peer
-/// fail until a later `resumed` or `restarted` has been acknowledged.
+/// fail until a later `resumed` or `restarted` has been acknowledged. The successor of a peer that
+/// left cleanly is reported as `restarted` with the cause `peer_left`, and no `lost` comes first.
 struct PeerEvent {
   PeerChange change{};
   Cause cause{};        ///< Why it was lost.
@@ -327,6 +328,10 @@ class Endpoint {
 
   /// Stops receiving, flushes, cancels what is unfinished, and tells the peers that this is no
   /// failure. A process that ends without leaving has died.
+  ///
+  /// After a success, all that was sent successfully stays receivable, whatever happens to this
+  /// machine. `peer_unreachable` means that the named peer's machine could not be told, so it may
+  /// take this endpoint for dead and drop its messages. The endpoint is closed in either case.
   Result<> leave();
 
  protected:

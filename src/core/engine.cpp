@@ -20,6 +20,10 @@ void Engine::flush(bool bare_acknowledgements) {
   outlet_.flush();
   regions_.flush();
   tenancy_.flush();
+  if (finish_requested_ && !tenancy_.has_departing()) {
+    finish_requested_ = false;
+    detector_.finish();
+  }
   links_.flush(bare_acknowledgements);
   detector_.flush();
 }
@@ -66,9 +70,10 @@ std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
 bool Engine::may_exit() {
   if (!detector_.job_finished() || tenancy_.has_departing()) return false;
   // Machines outside the job must have heard that the endpoints here left, or they would mourn.
+  // That includes one whose own endpoints are leaving, as they wait for this agent until then.
   return std::ranges::none_of(directory_.met(), [&](const Machine* machine) {
     return !directory_.in_job(machine->id) && machine->link.wanted() &&
-           machine->has_live_members() && machine->link.stream.awaits_acknowledgement();
+           machine->link.stream.awaits_acknowledgement();
   });
 }
 
@@ -128,6 +133,7 @@ void Engine::link_lost(Machine& machine, Cause cause) {
   server_.interrupt(machine.id);
   head_starts_.drop(machine);
   losses_.lose(machine, cause);
+  tenancy_.note_loss(machine, cause);
 }
 
 }  // namespace orrery::core

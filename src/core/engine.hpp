@@ -84,8 +84,9 @@ class Engine final : LinkObserver {
     puller_.landed(directory_[machine], slice, cause, source_registered);
   }
 
-  /// No process will attach any more.
-  void finish() { detector_.finish(); }
+  /// No process will attach any more. Other machines hear so once every leave has been answered,
+  /// because they may exit then.
+  void finish() { finish_requested_ = true; }
   /// Whether no other machine needs this agent any longer.
   [[nodiscard]] bool may_exit();
 
@@ -166,6 +167,7 @@ class Engine final : LinkObserver {
   Tenancy tenancy_{environment_, directory_, links_,
                    detector_,    endpoints_, {inbox_, outbox_, puller_, regions_, pins_, losses_}};
   ByteQueue own_frames_;
+  bool finish_requested_ = false;  ///< And not yet passed on to the Detector.
 };
 
 }  // namespace orrery::core

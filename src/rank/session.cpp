@@ -160,7 +160,8 @@ Result<> Session::say_farewell() {
     phase_ = Phase::closed;
     return error(Operation::leave, Cause::agent_lost);
   }
-  RequestState& request = submit({Operation::leave}, command, {});
+  // An error may name any rank of the job.
+  RequestState& request = submit({Operation::leave, world_, any_source}, command, {});
   phase_ = Phase::leaving;
   held.unlock();
   wait(request);

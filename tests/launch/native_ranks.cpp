@@ -3,6 +3,7 @@
 //   sum [FILE]       adds up the ranks and prints the job's shape; then waits for FILE to exist
 //   successor RANK   RANK waits to be killed; its successor greets the others, who wait for that
 //   outlive FILE     once FILE exists, ranks 1 and 2 greet each other
+//   part FILE        rank 1 sends to rank 0, which never ends; once FILE exists, rank 1 leaves
 //   endpoint FOLDER NAME OTHER [rank]
 //                    swaps addresses with another process through files, and then a message
 #include <fmt/format.h>
@@ -90,6 +91,16 @@ void outlive(const std::string& file) {
   fmt::print("rank {} carried on\n", world.rank().value);
 }
 
+void part(const std::string& file) {
+  Job job = must(Job::join());
+  while (job.world().rank() == Rank{0}) ::pause();
+  must(job.world().send(Rank{0}, Tag{1}, {}).wait());
+  fmt::print("sent\n");
+  await_file(file);
+  const Result<> left = job.leave();
+  fmt::print("{}\n", left ? "left" : left.error().message());
+}
+
 void swap_and_greet(const Endpoint& endpoint, const std::vector<std::string>& words) {
   const std::filesystem::path folder = words[1];
   std::array<Address, 2> pair{endpoint.address()};
@@ -113,6 +124,8 @@ int main(int argument_count, char** arguments) {
     successor(Rank{std::stoi(words.at(1))});
   } else if (words[0] == "outlive") {
     outlive(words.at(1));
+  } else if (words[0] == "part") {
+    part(words.at(1));
   } else if (words.size() > 4) {
     swap_and_greet(must(Job::join()), words);
   } else {

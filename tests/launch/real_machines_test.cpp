@@ -114,6 +114,18 @@ TEST_F(RealMachines, TheMeetingPointsMachineRejoinsThroughAnyAgent) {
   }
 }
 
+TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {
+  const Words program{NATIVE_RANKS, "part", scratch_ / "go"};
+  Command& first = meet(0, 2, "--on-failure continue", program);
+  Command& second = meet(1, 2, "--on-failure continue", program);
+  second.await("sent");
+  ::kill(first.process(), SIGKILL);
+  ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
+  std::ofstream{scratch_ / "go"};
+  EXPECT_EQ(second.wait(), 0);
+  EXPECT_THAT(second.output(), testing::ContainsRegex("leave.*rank 0"));
+}
+
 TEST_F(RealMachines, AMachineThatRejoinsHasACoreForEachOfItsRanks) {
   const Words program{"sh", "-c", "echo rank $ORRERY_RANK on cores $ORRERY_RANK_CORES; sleep 60"};
   Command& first = meet(0, 2, "--on-failure continue -v", program);

@@ -49,16 +49,25 @@ inline Pattern Shape::pattern_for(wire::PeerId source, Tag tag) const {
 
 /// A message that has arrived, whether or not its payload has.
 struct Envelope {
-  static constexpr int length_bits = 60;
+  static constexpr int length_bits = 59;
 
   Tag tag;
   std::uint64_t immediate = 0;
   std::uint64_t length : length_bits = 0;
   Protocol proposal : 3 {};
   bool at_sender : 1 = false;  ///< Whether the payload has yet to be fetched.
+  /// Whether its sender has left cleanly and `source` now names a successor. No loss affects such a
+  /// message. Nobody would answer to its ticket, so that field holds the sender's incarnation.
+  bool orphaned : 1 = false;
   wire::Ticket ticket;
   wire::PeerId source;
   PoolIndex payload = no_index;  ///< In the endpoint's PayloadStore.
+
+  void orphan(Incarnation sender) {
+    orphaned = true;
+    ticket = {sender.value};
+  }
+  [[nodiscard]] Incarnation sender_of_orphan() const { return {ticket.value}; }
 };
 static_assert(sizeof(Envelope) == 40, "with its indexes, an envelope has a budget of 96 bytes");
 

@@ -46,6 +46,12 @@ class UnexpectedQueue {
     return taken;
   }
 
+  /// Visits every envelope. The visitor may change anything but the source and the tag.
+  template <typename Visit>
+  void for_each(Visit visit) {
+    arrivals_.for_each([&](PoolIndex index) { visit(envelopes_[index]); });
+  }
+
   /// Visits envelopes with their stamps, oldest first, and no more than `most`, which is not 0.
   template <typename Visit>
   void for_oldest(std::size_t most, Visit visit) const {

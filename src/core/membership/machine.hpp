@@ -1,6 +1,7 @@
 // All that this agent knows of one machine, itself included.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/membership/lease.hpp"
@@ -80,6 +81,8 @@ struct Link {
   [[nodiscard]] std::uint16_t connection_mark() const {
     return static_cast<std::uint16_t>(1 + connection_number % UINT16_MAX);
   }
+  /// Whether the machine has yet to acknowledge a frame that was for all machines.
+  [[nodiscard]] bool has_unheard_notice() const { return stream.acknowledged() < told_up_to; }
   [[nodiscard]] bool wanted() const {
     return state == LinkState::opening || state == LinkState::open;
   }
@@ -118,12 +121,16 @@ struct Machine {
     return !lease.due(now) && !lease.ignored() && link.state != LinkState::lost &&
            !gossip.counted_silent;
   }
-  [[nodiscard]] bool has_live_members() const {
-    return std::ranges::any_of(members, [](const Member& member) {
-      return member.state == wire::MemberState::present ||
-             member.state == wire::MemberState::stopped;
-    });
+  /// The first member that is not known to have died or left.
+  [[nodiscard]] std::optional<wire::PeerId> live_member() const {
+    for (wire::Slot slot; slot.value < members.size(); ++slot.value) {
+      const wire::MemberState state = members[slot.value].state;
+      if (state == wire::MemberState::present || state == wire::MemberState::stopped)
+        return wire::PeerId{id, slot};
+    }
+    return std::nullopt;
   }
+  [[nodiscard]] bool has_live_members() const { return live_member().has_value(); }
 };
 
 }  // namespace orrery::core

@@ -79,12 +79,15 @@ void Admission::drop(Endpoint& endpoint, const Envelope& envelope, Cause cause,
   release(endpoint, envelope);
   // A sender that has left waits for nothing. Its agent may have a successor by now, to which the
   // ticket would name another operation.
-  if (!envelope.at_sender || directory_.find(envelope.source)->state == wire::MemberState::left) {
-    return;
-  }
+  if (!envelope.at_sender || sender_has_left(envelope)) return;
   links_.reply(directory_[envelope.source.machine],
                wire::FinishFrame{
                    .cause = as_seen_by_peer(cause), .ticket = envelope.ticket, .value = value});
+}
+
+void Admission::orphan(const Endpoint& endpoint, Envelope& envelope) {
+  if (envelope.at_sender) head_starts_.drop(endpoint, envelope);
+  envelope.orphan(directory_.find(envelope.source)->incarnation);
 }
 
 void Admission::invite_envelopes(Endpoint& endpoint) {

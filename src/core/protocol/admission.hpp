@@ -37,6 +37,11 @@ class Admission {
   void release(Endpoint& endpoint, const Envelope& envelope, ByteSpan into = {});
   /// Releases a message that will never be received, and tells a sender that still waits.
   void drop(Endpoint& endpoint, const Envelope& envelope, Cause cause, std::uint64_t value = 0);
+  /// Unties a kept message from its sender, which has left and is about to get a successor.
+  void orphan(const Endpoint& endpoint, Envelope& envelope);
+  [[nodiscard]] bool sender_has_left(const Envelope& envelope) const {
+    return envelope.orphaned || directory_.find(envelope.source)->state == wire::MemberState::left;
+  }
 
   /// Lets a held machine start over.
   void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);

@@ -13,6 +13,7 @@
 #include "core/match/payload_store.hpp"
 #include "core/match/posted_queue.hpp"
 #include "core/match/unexpected_queue.hpp"
+#include "core/membership/machine_set.hpp"
 #include "core/protocol/hold.hpp"
 #include "wire/census.hpp"
 
@@ -51,7 +52,7 @@ struct Claimed {
 struct Estrangement {
   Cause cause{};
   Incarnation incarnation;
-  std::uint32_t lost_serial = 0;
+  std::uint32_t lost_serial = 0;  ///< 0 for the successor of a peer that left, which was no loss.
   std::uint32_t returned_serial = 0;  ///< 0 until it has.
   bool acknowledged = false;          ///< The loss.
   std::vector<Kept> set_aside;
@@ -83,6 +84,9 @@ struct Endpoint {
   bool alive = true;
   bool receiving = true;
   std::optional<wire::RequestId> leave_request;
+  /// A peer whose machine was lost before it had heard of the leave, which therefore fails.
+  std::optional<wire::PeerId> untold_peer;
+  MachineSet message_holders;  ///< The machines that may keep messages of this endpoint unmatched.
 
   std::vector<RequestRecord> requests;
   std::size_t unfinished = 0;  ///< Requests and regions: what may still touch its memory.

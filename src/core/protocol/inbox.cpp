@@ -28,10 +28,11 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
     return fail_as_closed(endpoint, receive, closed->second);
   }
   ContextQueues& queues = endpoint.queues(command.context);
-  if (const auto loss = loss_before(endpoint, queues, pattern)) {
+  if (const auto loss = pattern.any_source() ? loss_of_member(endpoint, queues) : std::nullopt) {
     return endpoints_.fail(endpoint, command.request, loss->cause, loss->peer);
   }
 
+  // A lost source's messages are set aside, so only those of a predecessor that left are found.
   if (const PoolIndex found = queues.unexpected.find(pattern); found != no_index) {
     if (receive.mode == wire::ReceiveMode::peek) {
       return endpoints_.complete(endpoint, describe(receive, queues.unexpected[found]));
@@ -130,7 +131,8 @@ bool Inbox::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelo
 
 void Inbox::present(Endpoint& endpoint, const Kept& message) {
   const Envelope& envelope = message.envelope;
-  if (Estrangement* estrangement = endpoint.estrangement(envelope.source)) {
+  Estrangement* estrangement = endpoint.estrangement(envelope.source);
+  if (estrangement != nullptr && !envelope.orphaned) {
     return estrangement->set_aside.push_back(message);
   }
   ContextQueues& queues = endpoint.queues(message.context);
@@ -156,7 +158,7 @@ void Inbox::fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to) {
 
 void Inbox::fail_hopeless_receives(Endpoint& endpoint) {
   fail_receives(endpoint, [&](const ContextQueues& queues, const Pattern& pattern) {
-    if (pattern.any_source()) return loss_before(endpoint, queues, pattern);
+    if (pattern.any_source()) return loss_of_member(endpoint, queues);
     const Cause cause = endpoints_.obstacle(endpoint, pattern.source);
     return cause != Cause::none ? std::optional{Obstacle{cause, pattern.source}} : std::nullopt;
   });
@@ -229,14 +231,9 @@ void Inbox::tick() {
   });
 }
 
-/// The loss, if any, that keeps a receive from even looking at what has arrived.
-std::optional<Inbox::Obstacle> Inbox::loss_before(Endpoint& endpoint, const ContextQueues& queues,
-                                                  const Pattern& pattern) {
-  if (endpoint.estranged.empty()) return std::nullopt;
-  if (!pattern.any_source()) {
-    if (endpoint.estrangement(pattern.source) == nullptr) return std::nullopt;
-    return Obstacle{endpoints_.obstacle(endpoint, pattern.source), pattern.source};
-  }
+/// The loss, if any, that keeps a wildcard receive from even looking at what has arrived.
+std::optional<Inbox::Obstacle> Inbox::loss_of_member(const Endpoint& endpoint,
+                                                     const ContextQueues& queues) {
   if (endpoint.unacknowledged_losses == 0) return std::nullopt;
   for (const auto& [peer, estrangement] : endpoint.estranged) {
     const bool member =
@@ -263,7 +260,8 @@ wire::CompletionReport Inbox::describe(const PostedReceive& receive, const Envel
           .request = receive.request,
           .peer = envelope.source,
           .address = receive.buffer.address,
-          .incarnation = directory_.find(envelope.source)->incarnation,
+          .incarnation = envelope.orphaned ? envelope.sender_of_orphan()
+                                           : directory_.find(envelope.source)->incarnation,
           .tag = envelope.tag,
           .length = envelope.length,
           .value = envelope.immediate};
@@ -298,7 +296,7 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
     return endpoints_.complete(endpoint, report, payload.first(length));
   }
   // Only a sender that has left can have an envelope here, and no link to fetch the payload over.
-  if (directory_.find(envelope.source)->state == wire::MemberState::left) {
+  if (admission_.sender_has_left(envelope)) {
     report.cause = Cause::message_withdrawn;
     return endpoints_.complete(endpoint, report);
   }

@@ -44,8 +44,7 @@ class Inbox {
     wire::PeerId peer;
   };
 
-  std::optional<Obstacle> loss_before(Endpoint& endpoint, const ContextQueues& queues,
-                                      const Pattern& pattern);
+  std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, const ContextQueues& queues);
   void watch_sources(ContextQueues& queues, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   void hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);

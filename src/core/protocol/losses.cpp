@@ -15,9 +15,17 @@ void collect(const Machine& machine, std::vector<wire::PeerId>& peers, Wanted wa
 /// A sender that has left will never resume, and its tickets may be of an earlier agent's stream.
 auto sent_past(const Machine& machine, std::uint64_t position) {
   return [&machine, position](const Envelope& envelope) {
-    return envelope.source.machine == machine.id && envelope.ticket.value > position &&
+    return envelope.source.machine == machine.id && !envelope.orphaned &&
+           envelope.ticket.value > position &&
            machine.members[envelope.source.slot.value].state != MemberState::left;
   };
+}
+
+/// Orphans come first, and keep their order, as their senders came before the present one.
+void sort_into_send_order(std::vector<Kept>& messages) {
+  std::ranges::stable_sort(messages, {}, [](const Kept& message) {
+    return message.envelope.orphaned ? wire::Ticket{} : message.envelope.ticket;
+  });
 }
 
 Member& make_member(Machine& machine, wire::Slot slot) {
@@ -41,7 +49,7 @@ template <typename Dropped>
 void Losses::drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause,
                             Dropped dropped) {
   std::erase_if(estrangement.set_aside, [&](const Kept& message) {
-    if (!dropped(message.envelope)) return false;
+    if (message.envelope.orphaned || !dropped(message.envelope)) return false;
     admission_.drop(endpoint, message.envelope, cause);
     return true;
   });
@@ -55,7 +63,10 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   Member& member = make_member(machine, frame.slot);
   if (member.state == MemberState::unknown)
     member = {now.incarnation, now.life, MemberState::present};
-  if (member.state == MemberState::left && now.state == MemberState::left) return true;
+  if (member.state == MemberState::left) {
+    if (now.state == MemberState::left) return true;
+    succeed_leaver(peer, now);
+  }
 
   // A death or stop may be over by the time that it is heard of. It counts all the same.
   const bool succeeded = now.incarnation != member.incarnation;
@@ -88,6 +99,40 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
     if (now.state == MemberState::left) inbox_.fail_hopeless_receives(endpoint);
   });
   return true;
+}
+
+/// The slot passes to the successor without a loss. If that one is away already, its loss follows.
+void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
+  Member& member = *directory_.find(peer);
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    orphan_messages(endpoint, peer);
+    if (peer == endpoint.id) return;
+    const Estrangement no_loss{
+        .cause = Cause::peer_left, .incarnation = member.incarnation, .acknowledged = true};
+    Estrangement& estrangement = endpoint.estranged.try_emplace(peer, no_loss).first->second;
+    estrangement.returned_serial = 0;
+    estrangement.returned_at = {UINT64_MAX};
+  });
+  member = {successor.incarnation, successor.life, MemberState::present};
+  member.changed_at = environment_.now;
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (Estrangement* estrangement = endpoint.estrangement(peer))
+      report_return(endpoint, peer, *estrangement);
+  });
+}
+
+void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
+  const auto orphan = [&](Envelope& envelope) {
+    if (envelope.source == leaver && !envelope.orphaned) admission_.orphan(endpoint, envelope);
+  };
+  for (auto& [context, queues] : endpoint.contexts) queues.unexpected.for_each(orphan);
+  for (auto& [request, claimed] : endpoint.claims) {
+    if (claimed.voided == Cause::none) orphan(claimed.message.envelope);
+  }
+  if (Estrangement* estrangement = endpoint.estrangement(leaver)) {
+    sort_into_send_order(estrangement->set_aside);
+    for (Kept& message : estrangement->set_aside) orphan(message.envelope);
+  }
 }
 
 void Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation) {
@@ -143,11 +188,13 @@ void Losses::fence(Endpoint& endpoint, const Machine& machine, std::uint64_t ack
 void Losses::brief(Endpoint& endpoint) {
   // A rank that attaches late has missed the reports, but not what they were about.
   for (auto& [peer, estrangement] : endpoint.estranged) {
-    announce(endpoint, {.change = PeerChange::lost,
-                        .cause = estrangement.cause,
-                        .peer = peer,
-                        .serial = estrangement.lost_serial,
-                        .incarnation = estrangement.incarnation});
+    if (estrangement.lost_serial != 0) {
+      announce(endpoint, {.change = PeerChange::lost,
+                          .cause = estrangement.cause,
+                          .peer = peer,
+                          .serial = estrangement.lost_serial,
+                          .incarnation = estrangement.incarnation});
+    }
     if (std::exchange(estrangement.returned_serial, 0) != 0)
       report_return(endpoint, peer, estrangement);
   }
@@ -184,13 +231,14 @@ void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& com
       return envelope.ticket <= estrangement->returned_at;
     });
   }
-  if (estrangement->returned_serial == 0 || command.serial < estrangement->returned_serial) return;
-
-  std::vector<Kept> messages = std::move(estrangement->set_aside);
-  endpoint.estranged.erase(command.peer);
-  std::ranges::sort(messages, {}, [](const Kept& message) { return message.envelope.ticket; });
+  std::vector<Kept> messages = std::exchange(estrangement->set_aside, {});
+  const bool resumes =
+      estrangement->returned_serial != 0 && command.serial >= estrangement->returned_serial;
+  if (resumes) endpoint.estranged.erase(command.peer);
+  // Unless the peer resumes, all but the orphans are set aside again.
+  sort_into_send_order(messages);
   for (const Kept& message : messages) inbox_.present(endpoint, message);
-  admission_.look_again(endpoint, command.peer);
+  if (resumes) admission_.look_again(endpoint, command.peer);
 }
 
 /// The link is alive, so whatever the peer's agent was asked, it will answer.
@@ -250,7 +298,7 @@ void Losses::fence_set_aside(Endpoint& endpoint, const Machine& machine,
 
 void Losses::set_messages_aside(Endpoint& endpoint, Cause cause) {
   const auto estranged = [&](const Envelope& envelope) {
-    return endpoint.estrangement(envelope.source) != nullptr;
+    return !envelope.orphaned && endpoint.estrangement(envelope.source) != nullptr;
   };
   for (auto& [context, queues] : endpoint.contexts) {
     for (const Envelope& envelope : queues.unexpected.take_if(estranged)) {

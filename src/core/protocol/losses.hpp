@@ -6,6 +6,9 @@
 //
 // While a peer is estranged, its messages are set aside. Those whose senders were never told of
 // their arrival, or whose senders have a successor, are dropped before they can match again.
+//
+// A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
+// standing to "estranged, back", and the leaver's messages stay receivable as orphans.
 #pragma once
 
 #include "core/protocol/inbox.hpp"
@@ -42,6 +45,8 @@ class Losses {
 
  private:
   void lose(wire::PeerId peer, Cause cause);
+  void succeed_leaver(wire::PeerId peer, const Member& successor);
+  void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
   void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
   void set_messages_aside(Endpoint& endpoint, Cause cause);

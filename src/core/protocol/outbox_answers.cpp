@@ -155,8 +155,9 @@ bool Outbox::acknowledge(Machine& machine, Route& route, std::uint64_t position)
   if (!machine.link.stream.acknowledge(position)) return false;
   while (!route.sent.empty() && operations_[route.sent.front()].ticket.value <= position) {
     const PoolIndex index = take_oldest_sent(machine, route);
-    if (operations_[index].carried) {
-      operations_[index].report.protocol = Protocol::eager;
+    if (Outgoing& operation = operations_[index]; operation.carried) {
+      if (operation.endpoint != nullptr) operation.endpoint->message_holders.insert(machine.id);
+      operation.report.protocol = Protocol::eager;
       finish(index, Cause::none);
     } else {
       park(route, index);

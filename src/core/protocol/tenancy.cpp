@@ -12,6 +12,10 @@ constexpr Duration forewarning = 1100ms;
 /// The 2 s that must cause no error, and the time between two pulses.
 constexpr Duration overdue_silence = 2200ms;
 
+void note_untold(Endpoint& leaver, const Machine& machine) {
+  if (!leaver.untold_peer) leaver.untold_peer = machine.live_member();
+}
+
 }  // namespace
 
 Tenancy::Tenancy(Environment& environment, Directory& directory, Links& links, Detector& detector,
@@ -79,7 +83,20 @@ void Tenancy::stop_if_was_overdue(Endpoint& endpoint) {
 
 void Tenancy::leave(Endpoint& endpoint, wire::RequestId request) {
   endpoint.leave_request = request;
+  for (const Machine* machine : directory_.met()) {
+    if (machine->link.state == LinkState::lost && endpoint.message_holders.contains(machine->id))
+      note_untold(endpoint, *machine);
+  }
   depart(endpoint, MemberState::left, Cause::closed);
+}
+
+void Tenancy::note_loss(const Machine& machine, Cause cause) {
+  if (cause == Cause::peer_died) {
+    // The messages have gone with the agent that kept them, and so have their receivers.
+    endpoints_.for_each([&](Endpoint& endpoint) { endpoint.message_holders.erase(machine.id); });
+  } else if (machine.link.has_unheard_notice()) {
+    for (const auto& endpoint : departing_) note_untold(*endpoint, machine);
+  }
 }
 
 void Tenancy::die(Endpoint& endpoint) {
@@ -164,7 +181,12 @@ bool Tenancy::dismiss(Endpoint& endpoint) {
   // Once the call has returned, the machine may be switched off. Those who had not heard would
   // then take the rank for lost, and never hand over what it sent.
   if (endpoint.leave_request && endpoint.alive && !links_.all_have_heard()) return false;
-  if (endpoint.leave_request) endpoints_.complete(endpoint, {.request = *endpoint.leave_request});
+  if (endpoint.leave_request && endpoint.untold_peer) {
+    endpoints_.fail(endpoint, *endpoint.leave_request, Cause::peer_unreachable,
+                    *endpoint.untold_peer);
+  } else if (endpoint.leave_request) {
+    endpoints_.complete(endpoint, {.request = *endpoint.leave_request});
+  }
   if (endpoint.session) {
     holders_.pins.forget(*endpoint.session);
     environment_.host.release(*endpoint.session);

@@ -33,7 +33,12 @@ class Tenancy {
   /// Another machine has given it up. Unless a new life has begun already, one must, since that is
   /// what tells both sides to forget what was under way.
   void stop_if_was_overdue(Endpoint& endpoint);
+  /// Succeeds once every linked machine has acknowledged the leave. Fails if one of them is lost
+  /// first, or if one that may keep the endpoint's messages is lost already: such a machine can't
+  /// tell the leave from a death, unless it reaches this agent again.
   void leave(Endpoint& endpoint, wire::RequestId request);
+  /// The link to the machine has been given up, for `peer_died` if its agent has a successor.
+  void note_loss(const Machine& machine, Cause cause);
   /// From now on the host hears nothing of the session but its release.
   void die(Endpoint& endpoint);
   /// A rank's process has ended. Unless it never attached, that is known already.

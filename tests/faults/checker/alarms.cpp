@@ -94,7 +94,7 @@ void check_loss_of_a_leaver(const History& history, Located loss, Verdict& verdi
   }
   for (const Life& leaver : history.lives_of(event.peer.value)) {
     const Entry* leave = leaver.leave;
-    if (leave == nullptr || !leave->succeeded() || leave->own != event.incarnation) continue;
+    if (!leaver.has_announced_leave() || leave->own != event.incarnation) continue;
     if (event.finished + history.tolerances.skew < leave->posted) continue;
     const Time since = leave->posted - error_deadline;
     const bool disturbed =

@@ -53,7 +53,7 @@ bool had_acknowledged(const Life& life, Rank member, const Fault& fault, Time by
 /// `life` in time.
 bool left_cleanly(const History& history, const Life& life, Rank member, const Fault& fault) {
   const auto had_returned = [&](const Life& leaver) {
-    return leaver.leave != nullptr && leaver.leave->succeeded() &&
+    return leaver.has_announced_leave() &&
            leaver.leave->finished <= fault.start + history.tolerances.skew;
   };
   const auto tells_of_it = [&](const Entry& entry) {

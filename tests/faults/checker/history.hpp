@@ -35,6 +35,11 @@ class Life {
   [[nodiscard]] std::uint32_t position(const Entry& entry) const { return &entry - entries.data(); }
   [[nodiscard]] bool limits_envelopes() const { return entries.front().subject != 0; }
   [[nodiscard]] bool mixes_collectives() const { return entries.front().tag != 0; }
+  /// Whether its leave has returned, and so has been heard by every machine that was in reach.
+  [[nodiscard]] bool has_announced_leave() const {
+    return leave != nullptr &&
+           (leave->succeeded() || (leave->failed() && leave->cause == Cause::peer_unreachable));
+  }
   /// The last time at which `entry` is known not to have ended.
   [[nodiscard]] Time pending_until(const Entry& entry) const;
   [[nodiscard]] std::span<const Notice> notices(Rank peer) const;

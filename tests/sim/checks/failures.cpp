@@ -261,6 +261,10 @@ bool FailureCheck::is_explained(const Operation& operation) {
            world_.superseded(process.agent()) ||
            process.agent().engine().directory()[peer.machine].card != named.agent().card();
   }
+  if (operation.kind == Kind::leave) {
+    return cause == Cause::none || (cause == Cause::peer_unreachable &&
+                                    is_justified(process, {.cause = cause, .peer = peer}));
+  }
   if (is_loss(cause)) {
     const Standing& standing = process.standings[peer];
     const Step since = (operation.claim ? *operation.claim : operation).posted.step;

@@ -108,7 +108,8 @@ void MessageCheck::check_match(Operation& receive) {
   if (receive.kind == Kind::receive) matches_[&receiver].push_back(&receive);
   if (!has_bytes(receive)) return;
 
-  timeline.require(receiver.standings[report.peer].state == Standing::State::good,
+  const bool orphaned = outlives_its_slot(message);
+  timeline.require(orphaned || receiver.standings[report.peer].state == Standing::State::good,
                    "promise 1: {} got {} after being told of the sender's loss", receive, message);
   const bool fenced = message.lost_its_peer() &&
                       sender.standings.at(message.peer)
@@ -118,7 +119,7 @@ void MessageCheck::check_match(Operation& receive) {
       receiver.standings[report.peer].returned_after(sender.incarnation(), *fate.sender_stopped);
   timeline.require(!fenced && !fenced_at_receiver,
                    "promise 4: {} failed, and was delivered after the two resumed", message);
-  check_incarnation(receive);
+  if (!orphaned) check_incarnation(receive);
   if (receive.receive_mode == wire::ReceiveMode::take) check_content(receive, message);
 }
 
@@ -201,37 +202,22 @@ bool MessageCheck::may_have_matched(const Operation& message, const Process& rec
   });
 }
 
-/// To a machine that the word never reached, a leave looks like a death.
-bool MessageCheck::left_within_earshot(const Process& sender, Agent& listener) {
-  if (sender.state != Process::State::left) return false;
-  const auto has_heard = [&](const core::Machine* machine) {
-    return std::ranges::any_of(machine->members, [&](const core::Member& member) {
-      return member.incarnation == sender.incarnation() && member.state == wire::MemberState::left;
-    });
-  };
-  const auto interfered = [&](const Outage& outage) {
-    const Agent& origin = sender.agent();
-    const bool made_a_zombie = outage.kind == Outage::Kind::crash && outage.near[origin.site()] &&
-                               outage.start > origin.started_at();
-    return outage.touches(origin.site(), listener.site()) && outage.kind != Outage::Kind::reset &&
-           outage.start <= sender.changed_at &&
-           (made_a_zombie || outage.end > sender.changed_at - 5s);
-  };
-  return std::ranges::any_of(listener.engine().directory().met(), has_heard) ||
-         std::ranges::none_of(world_.outages.all(), interfered);
+/// Whether a later incarnation has had the sender's slot, or is expected in it.
+bool MessageCheck::has_successor(const Process& sender) {
+  Agent& origin = sender.agent();
+  return world_.superseded(origin) || origin.occupant(sender.id().slot) != &sender;
 }
 
-/// Whether its messages may have been dropped. Those of one that has left outlive its agent.
-bool MessageCheck::counts_as_dead(const Process& sender, Agent& listener) {
-  Agent& origin = sender.agent();
-  if (sender.state == Process::State::dead) return true;
-  if (origin.alive() && !world_.superseded(origin)) return false;
-  const auto is_successor = [&](const Process& other) {
-    return other.number() > sender.number() && other.agent().site() == origin.site() &&
-           other.id().slot == sender.id().slot;
-  };
-  return !left_within_earshot(sender, listener) ||
-         std::ranges::any_of(world_.processes, is_successor);
+/// Whether its messages may have been dropped. Nothing excuses that after a leave that succeeded.
+bool MessageCheck::counts_as_dead(const Process& sender) {
+  if (sender.left_cleanly()) return false;
+  return sender.state == Process::State::dead || !sender.agent().alive() || has_successor(sender);
+}
+
+/// Whether the message's sender has asked to leave, and its name has passed to a successor since.
+/// What the receiver is told of that successor has no bearing on the message.
+bool MessageCheck::outlives_its_slot(const Operation& message) {
+  return message.owner->leave_operation != nullptr && has_successor(*message.owner);
 }
 
 /// A send that reported success must really have succeeded.
@@ -253,8 +239,7 @@ void MessageCheck::check_kept(const Operation& message, bool drained) {
   if (!drained || !receiver->present() || !receiver->receiving) return;
 
   Agent& origin = message.owner->agent();
-  const bool sender_gone =
-      counts_as_dead(*message.owner, receiver->agent()) || world_.superseded(receiver->agent());
+  const bool sender_gone = counts_as_dead(*message.owner) || world_.superseded(receiver->agent());
   const bool given_up = std::ranges::any_of(receiver->standings, [&](const auto& entry) {
     return entry.second.gave_up > message.posted.step &&
            entry.first.slot == message.owner->id().slot &&

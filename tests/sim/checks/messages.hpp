@@ -32,8 +32,9 @@ class MessageCheck final : public Observer {
   void check_not_passed_over(const Operation& receive);
   void check_order(const Operation& receive);
   void check_kept(const Operation& message, bool drained);
-  bool left_within_earshot(const Process& sender, Agent& listener);
-  bool counts_as_dead(const Process& sender, Agent& listener);
+  bool has_successor(const Process& sender);
+  bool counts_as_dead(const Process& sender);
+  bool outlives_its_slot(const Operation& message);
   bool may_be_missing(const Operation& lost, const Operation& later, const Operation& receive);
   bool may_have_matched(const Operation& message, const Process& receiver, Step before);
   [[nodiscard]] const Operation& message_of(const Operation& receive) const {

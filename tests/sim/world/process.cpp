@@ -174,7 +174,9 @@ void Process::stop_receiving() {
 Operation& Process::leave() {
   become(State::leaving);
   receiving = false;
-  return post(record({.kind = Kind::leave}), wire::LeaveCommand{});
+  Operation& operation = record({.kind = Kind::leave});
+  leave_operation = &operation;
+  return post(operation, wire::LeaveCommand{});
 }
 
 void Process::on_completion(wire::CompletionReport report, ByteView payload) {
@@ -224,6 +226,8 @@ void Process::on_report(const wire::PeerReport& report) {
     standing.lost_serial = report.serial;
     standing.loss_acknowledged = false;
   } else {
+    // The successor of a peer that left comes with no loss to acknowledge.
+    if (standing.state == Standing::State::good) standing.loss_acknowledged = true;
     standing.state = Standing::State::returned;
     standing.returned_serial = report.serial;
     standing.returned_as = report.incarnation;

@@ -77,6 +77,9 @@ class Process {
   [[nodiscard]] Incarnation incarnation() const;
   [[nodiscard]] bool survivor() const { return survivor_; }
   [[nodiscard]] bool present() const { return state <= State::stopped; }
+  [[nodiscard]] bool left_cleanly() const {
+    return leave_operation != nullptr && leave_operation->succeeded();
+  }
   [[nodiscard]] bool is_member(wire::PeerId peer, Context context) const;
   void become(State next);
 
@@ -86,6 +89,7 @@ class Process {
   bool has_run = false;     ///< Since its agent last looked for a pulse.
   bool receiving = true;
   bool released = false;
+  const Operation* leave_operation = nullptr;
   Memory memory;
   std::map<wire::PeerId, Standing> standings;
   std::map<wire::RequestId, Operation*> pending;
