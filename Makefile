@@ -7,7 +7,7 @@
 #   make test      formatting, layering, lint, and the tests plain and under the sanitizers
 #   make fuzz      run each libFuzzer target for a minute (FUZZ_SECONDS, FUZZERS=engine)
 #   make compare   run Orrery beside Open MPI and MPICH (ARGS=--help lists the options)
-#   make faults    check the promises under more than 100 faults, as root (ARGS=--help)
+#   make faults    check the promises under about 800 faults, as root (PLAN=short, ARGS=--help)
 #   make format    rewrite the sources in the project's format
 #   make lint      run clang-tidy (FILES=src/core narrows it to the paths that match)
 
@@ -20,7 +20,7 @@ FUZZ_SECONDS ?= 60
 FUZZERS ?= $(patsubst tests/fuzz/%_fuzzer.cpp,%,$(wildcard tests/fuzz/*_fuzzer.cpp))
 FILES ?= $(CURDIR)/(src|bench|examples)/
 # For `make faults`. docs/promises-checked.md lists the others.
-PLAN ?= full
+PLAN ?= all
 
 SOURCES = $(shell find $(wildcard include src tests bench examples) -name '*.[ch]' -o -name '*.[ch]pp')
 SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target

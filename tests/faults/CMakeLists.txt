@@ -19,6 +19,8 @@ foreach(part client checker)
 endforeach()
 
 add_executable(faults-stop-before-copy injector/stop_before_copy.cpp)
+add_executable(faults-host-probe injector/host_probe.cpp)
+target_link_libraries(faults-host-probe PRIVATE Threads::Threads)
 add_library(faults-wrong-clock MODULE injector/wrong_clock.cpp)
 
 orrery_tests(faults faults_checker faults_client)

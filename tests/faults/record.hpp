@@ -14,7 +14,8 @@ namespace orrery::faults {
 
 /// Nanoseconds: of the wall clock since 1970, or between two such times.
 using Time = std::int64_t;
-inline constexpr Time millisecond = 1'000'000;
+inline constexpr Time microsecond = 1000;
+inline constexpr Time millisecond = 1000 * microsecond;
 inline constexpr Time second = 1000 * millisecond;
 inline constexpr Time never = std::numeric_limits<Time>::max() / 2;
 
@@ -24,6 +25,11 @@ constexpr Time from_seconds(double seconds) {
 constexpr double to_seconds(Time time) {
   return static_cast<double>(time) / second;
 }
+
+struct Span {
+  Time start = 0;
+  Time end = 0;
+};
 
 /// An entry of some record of a given rank: the record's `life`, then the entry's position.
 using Name = std::uint64_t;
@@ -45,7 +51,7 @@ enum class Kind : std::uint8_t {
   leave,
   send,
   send_synchronous,
-  send_buffered,
+  send_buffered,  ///< `subject` is the budget for such sends.
   flush,
   receive,  ///< `value` is the name of the send that it matched, if any.
   probe,    ///< Likewise.
@@ -56,8 +62,8 @@ enum class Kind : std::uint8_t {
   count,         ///< An atomic increment of the window's counter. `value` is what it found.
   count_shared,  ///< The same, of the counter that all of the owner's neighbours share.
   trespass,      ///< An access that is forged, out of bounds or without the right.
-  /// `subject` is the round, and `tag` the `Operation`. In a mixed round, `length` is the turn,
-  /// `reported_length` the group's age in ms, and `value` any digest that all members must share.
+  /// `subject` is the round, `tag` the `Operation`, and `reported_length` the group's age in ms.
+  /// In a mixed round, `length` is the turn, and `value` any digest that all members must share.
   collective,
   event,        ///< `tag` is the `PeerChange`.
   acknowledge,  ///< These two give the position of their event in `subject`.
@@ -115,6 +121,9 @@ struct Entry {
   std::uint32_t tag = 0;
   std::uint32_t length = 0;  ///< Of the buffer.
   std::uint32_t reported_length = 0;
+  std::uint32_t collective_bytes = 0;
+  /// How long after `posted` the call was made. The client fills the buffer in between.
+  std::uint32_t preparation_us = 0;
   Rank peer = no_rank;
   Rank reported_peer = no_rank;
   Kind kind = Kind::none;
@@ -127,13 +136,14 @@ struct Entry {
   bool cancel_asked = false;
   bool impatient = false;  ///< A probe that doesn't wait, or such a claim that got nothing.
 
+  [[nodiscard]] Time called() const { return posted + preparation_us * microsecond; }
   [[nodiscard]] bool succeeded() const { return state == State::finished && cause == Cause::none; }
   [[nodiscard]] bool failed() const { return state == State::finished && cause != Cause::none; }
 };
-static_assert(sizeof(Entry) == 96);
+static_assert(sizeof(Entry) == 104);
 
 struct Header {
-  static constexpr std::uint64_t this_format = 0x3130'6463'6572'726f;  // "orrecd01"
+  static constexpr std::uint64_t this_format = 0x3230'6463'6572'726f;  // "orrecd02"
 
   std::uint64_t format = this_format;
   std::uint32_t life = 0;  ///< Random: tells the processes of one rank apart.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "faults/checker/checks.hpp"
+#include "faults/checker/progress.hpp"
 #include "orrery/orrery.hpp"
 
 namespace orrery::faults {
@@ -149,24 +150,19 @@ class Story {
   [[nodiscard]] static Incarnation incarnation(Process process) { return {100 + process}; }
 
   [[nodiscard]] Verdict verdict(Tolerances tolerances = {}) const {
-    std::deque<std::vector<Entry>> records;
-    std::vector<Life> lives;
-    for (const Script& script : scripts_) {
-      auto& record = records.emplace_back(script.entries.begin(), script.entries.end());
-      if (script.leaves) {
-        const Time end = script.header.last_look;
-        record.push_back({.posted = end,
-                          .still_unfinished = end,
-                          .finished = end,
-                          .kind = Kind::leave,
-                          .state = State::finished});
-      }
-      lives.emplace_back(script.header, record);
-    }
-    std::istringstream log(log_);
     Verdict verdict;
-    check_all(History(std::move(lives), read_fault_log(log), tolerances), verdict);
+    with_history(tolerances, [&](const History& history) { check_all(history, verdict); });
     return verdict;
+  }
+
+  /// On links of 100 MB/s with a round trip of 1 ms, and with any further lines of the host log.
+  [[nodiscard]] Punctuality punctuality(const std::string& more = "") const {
+    std::istringstream log("network-rate 1e8\ncopy-rate 1e9\nround-trip 0.001\n" + more);
+    Punctuality result;
+    with_history({.skew = 0}, [&](const History& history) {
+      result = check_progress(history, read_host_log(log));
+    });
+    return result;
   }
 
   /// The names of the checks that fail, in order and with spaces between.
@@ -185,6 +181,26 @@ class Story {
     std::deque<Entry> entries;
     bool leaves = true;
   };
+
+  template <typename Action>
+  void with_history(Tolerances tolerances, Action action) const {
+    std::deque<std::vector<Entry>> records;
+    std::vector<Life> lives;
+    for (const Script& script : scripts_) {
+      auto& record = records.emplace_back(script.entries.begin(), script.entries.end());
+      if (script.leaves) {
+        const Time end = script.header.last_look;
+        record.push_back({.posted = end,
+                          .still_unfinished = end,
+                          .finished = end,
+                          .kind = Kind::leave,
+                          .state = State::finished});
+      }
+      lives.emplace_back(script.header, record);
+    }
+    std::istringstream log(log_);
+    action(History(std::move(lives), read_fault_log(log), tolerances));
+  }
 
   [[nodiscard]] Rank rank(Process process) const { return scripts_[process].header.rank; }
 

@@ -145,12 +145,34 @@ const Fault* kill_between(const History& history, int rank, Time from, Time to) 
   const Fault* last = nullptr;
   for (const Fault& fault : history.faults) {
     if (fault.kills() && fault.what != What::kill_agent && fault.aims_at(history.place(rank)) &&
-        fault.start + fault.margin + history.tolerances.skew >= from &&
+        fault.start + (fault.what == What::fail_rank ? 0 : fault.margin) +
+                history.tolerances.skew >=
+            from &&
         fault.start - history.tolerances.skew <= to) {
       last = &fault;
     }
   }
   return last;
+}
+
+/// A rank that fails leaves first, so its peers may be told of no loss. They must still be told of
+/// its successor.
+void check_news_of_successor(const History& history, const Fault& failure, Verdict& verdict) {
+  for (const Life& life : history.lives) {
+    for (const int rank : failure.targets) {
+      const Weather& weather = history.between(life, Rank{rank});
+      const Time due = weather.clear_since(failure.end) + history.tolerances.reunion;
+      const auto is_news = [&](const Notice& notice) {
+        return notice.change() == PeerChange::restarted && notice.event->finished > failure.start &&
+               notice.event->still_unfinished <= due;
+      };
+      if (life.rank() != rank && life.start() < failure.start && life.header.last_look > due &&
+          std::ranges::none_of(life.notices(Rank{rank}), is_news)) {
+        verdict.violation("return", fmt::format("no event told of rank {}'s successor", rank),
+                          {{&life, &life.entries.front()}});
+      }
+    }
+  }
 }
 
 void check_lives(const History& history, int rank, Verdict& verdict) {
@@ -171,9 +193,10 @@ void check_lives(const History& history, int rank, Verdict& verdict) {
       }
     }
     const bool last = &life == &lives.back();
-    if (last && life.leave != nullptr && life.leave->state == State::finished) continue;
     const Fault* kill =
         kill_between(history, rank, life.start(), last ? never : (&life)[1].start());
+    const bool failed = kill != nullptr && kill->what == What::fail_rank;
+    if (last && !failed && life.leave != nullptr && life.leave->state == State::finished) continue;
     const Located end{&life, &life.entries.back()};
     if (kill == nullptr) {
       verdict.violation("life", "it was not killed, yet it hung or died", {join, end});
@@ -193,6 +216,9 @@ void check_alarms(const History& history, Verdict& verdict) {
     }
   }
   for (int rank = 0; rank < history.size; ++rank) check_lives(history, rank, verdict);
+  for (const Fault& fault : history.faults) {
+    if (fault.what == What::fail_rank) check_news_of_successor(history, fault, verdict);
+  }
 }
 
 }  // namespace orrery::faults

@@ -14,6 +14,10 @@ void check_piles(const History& history, Verdict& verdict);
 void check_memory(const History& history, Verdict& verdict);
 /// That operations end in time, and don't succeed when they can't have.
 void check_deadlines(const History& history, Verdict& verdict);
+/// That flush, leave and the other calls that block return in time.
+void check_blocking_calls(const History& history, Verdict& verdict);
+/// That buffer-only sends to live peers are not refused on account of a silent one.
+void check_buffered_budget(const History& history, Verdict& verdict);
 /// That every error, event and death has a reason, and that lost peers come back.
 void check_alarms(const History& history, Verdict& verdict);
 void check_collectives(const History& history, Verdict& verdict);
@@ -21,14 +25,15 @@ void check_collectives(const History& history, Verdict& verdict);
 void check_succession(const History& history, Verdict& verdict);
 
 inline void check_all(const History& history, Verdict& verdict) {
-  for (const auto check : {check_messages, check_piles, check_memory, check_deadlines, check_alarms,
-                           check_collectives, check_succession}) {
+  for (const auto check :
+       {check_messages, check_piles, check_memory, check_deadlines, check_blocking_calls,
+        check_buffered_budget, check_alarms, check_collectives, check_succession}) {
     check(history, verdict);
   }
 }
 
 /// Whether something between `life` and `peer` that could go ahead from `ready` was still
-/// unfinished at `pending`, though faults and acknowledgements had left it time enough.
+/// unfinished at `pending`, though it had had a whole second with no outage.
 bool has_stalled(const History& history, const Life& life, Rank peer, Time ready, Time pending);
 /// Whether `entry` outlived the deadline that `fault`, between its life and `peer`, set it.
 bool is_overdue(const History& history, Located operation, Rank peer, const Fault& fault);

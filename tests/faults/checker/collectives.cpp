@@ -10,6 +10,11 @@
 namespace orrery::faults {
 namespace {
 
+/// When the group of a collective was made, to the next ms.
+Time made_at(const Entry& call) {
+  return call.posted - call.reported_length * millisecond;
+}
+
 /// The members of one round's group, in its order.
 class Team {
  public:
@@ -17,7 +22,8 @@ class Team {
       : history_(history),
         verdict_(verdict),
         members_(std::move(members)),
-        weather_(own_faults()) {}
+        weather_(own_faults()),
+        open_losses_(find_open_losses()) {}
 
   void check(std::span<const Located> calls) {
     std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Located>> turns;
@@ -48,6 +54,26 @@ class Team {
       if (relevant) faults.push_back(&fault);
     }
     return faults;
+  }
+
+  [[nodiscard]] bool is_a_member(Rank rank) const { return std::ranges::count(members_, rank) > 0; }
+
+  /// The times from one member's loss of another until it acknowledged the return.
+  [[nodiscard]] Outages find_open_losses() const {
+    std::vector<Span> spans;
+    for (const Rank member : members_) {
+      for (const Life& life : history_.lives_of(member.value)) {
+        for (const auto& [peer, notices] : life.notices_by_peer) {
+          if (!is_a_member(peer)) continue;
+          for (const Notice& notice : notices) {
+            const Entry* answer = notice.return_answer;
+            spans.push_back({notice.event->still_unfinished,
+                             answer != nullptr ? answer->finished : life.header.last_look});
+          }
+        }
+      }
+    }
+    return Outages(std::move(spans));
   }
 
   /// A zombie has the team's faults until it is replaced, and then its own.
@@ -113,21 +139,37 @@ class Team {
         all_entered(call, calls, true) > entry->finished + skew) {
       verdict_.violation("collective", "it succeeded before every member had entered", {call});
     }
-    if (!entry->failed() || has_a_member_left(entry->finished)) return;
+    if (!entry->failed()) return;
+    const bool fits_a_leave = reports_a_loss(*entry) || entry->cause == Cause::peer_left ||
+                              entry->cause == Cause::closed || entry->cause == Cause::cancelled;
+    if (fits_a_leave && has_a_member_left(entry->finished)) return;
     const Time made = static_cast<Time>(entry->subject) * round_period - round_notice;
     const Weather weather = weather_at(*life);
     if (!reports_a_loss(*entry)) {
       verdict_.violation("cause", "nothing that the client did explains this", {call});
-    } else if (!weather.excuses(made - history_.tolerances.reunion, entry->finished + skew)) {
+    } else if (!weather.excuses(made, entry->finished + skew) &&
+               open_losses_.next_start(made) > entry->finished + skew) {
       verdict_.violation("false-alarm", "a collective failed, with no member lost", {call});
     } else if (entry->cause == Cause::group_broken && entry->reported_peer.value < 0) {
       verdict_.violation("collective", "the error names no member", {call});
     }
-    Time last_fault = never;
+    time_error(history_, call, start_of_cause(*entry, weather), verdict_);
+  }
+
+  /// The start of the first fault that owed the error, and else of the last that allowed it.
+  [[nodiscard]] static Time start_of_cause(const Entry& error, const Weather& weather) {
+    Time start = never;
     for (const Fault* fault : weather.faults) {
-      if (fault->silences() && fault->start <= entry->finished) last_fault = fault->start;
+      if (fault->start > error.finished) break;
+      if (!fault->silences() || weather.severe_since(fault->start, fault->start) == never) continue;
+      start = fault->start;
+      if (fault->kills()
+              ? fault->start >= made_at(error)
+              : fault->is_severe() && fault->isolates() && fault->end >= error.finished) {
+        break;
+      }
     }
-    time_error(history_, call, last_fault, verdict_);
+    return start;
   }
 
   /// Whether `fault` had to end the call, though no operation that names a member shows it: a kill
@@ -139,9 +181,7 @@ class Team {
       met.start = std::max(fault.start, entered - fault.margin);
       return entered != never && is_overdue(history_, call, no_rank, met);
     }
-    if (!fault.kills() || fault.start < entry->posted - entry->reported_length * millisecond) {
-      return false;
-    }
+    if (!fault.kills() || fault.start < made_at(*entry)) return false;
     Fault lasting = fault;
     lasting.end = never;
     return is_overdue(history_, call, no_rank, lasting);
@@ -169,17 +209,38 @@ class Team {
             {call});
       }
     }
-    const Time clear = weather.clear_since(pending);
+    if (const Entry* loss = first_loss_since(*life, made_at(*entry));
+        loss != nullptr &&
+        pending > history_.deadline(*life, std::max(loss->finished, entry->posted))) {
+      return verdict_.violation("collective", "it outlived the event of a member's loss",
+                                {call, {life, loss}});
+    }
     for (const Located other : failures) {
-      if (pending > std::max({other.entry->finished, entry->posted, clear}) + error_deadline) {
+      // A zombie and those that have turned to its successor are no longer in one group.
+      if (is_a_zombies(other) || is_a_zombies(call)) continue;
+      if (pending > history_.deadline(*life, std::max(other.entry->finished, entry->posted))) {
         return verdict_.violation("collective", "it hung, having failed at another member",
                                   {call, other});
       }
     }
-    const Time ready = std::max(entered, clear + harmless_silence);
-    if (pending > ready + (entry->succeeded() ? history_.tolerances.stall : error_deadline)) {
+    const Outages outages(outages_of(weather.faults, history_.tolerances.skew));
+    if (outages.longest_calm({entered, pending}) >
+        (entry->succeeded() ? history_.tolerances.stall : error_deadline)) {
       verdict_.violation("stall", "a collective was slow to finish", {call});
     }
+  }
+
+  [[nodiscard]] const Entry* first_loss_since(const Life& life, Time time) const {
+    const Entry* first = nullptr;
+    for (const Rank member : members_) {
+      for (const Notice& notice : life.notices(member)) {
+        if (notice.change() == PeerChange::lost && notice.event->still_unfinished > time &&
+            (first == nullptr || notice.event < first)) {
+          first = notice.event;
+        }
+      }
+    }
+    return first;
   }
 
   [[nodiscard]] bool has_a_member_left(Time by) const {
@@ -190,6 +251,7 @@ class Team {
   Verdict& verdict_;
   std::vector<Rank> members_;
   Weather weather_;
+  Outages open_losses_;
 };
 
 }  // namespace

@@ -7,9 +7,6 @@
 namespace orrery::faults {
 namespace {
 
-/// The contract exempts transfers from its bound on progress for this long after a fault.
-constexpr Time aftermath = 2 * second;
-
 bool surely_cut_off(const History& history, const Entry& entry, const Fault& fault) {
   const Time margin = fault.margin + history.tolerances.skew;
   const bool total =
@@ -66,8 +63,7 @@ bool left_cleanly(const History& history, const Life& life, Rank member, const F
 
 template <typename Action>
 void for_each_target(const History& history, const Fault& fault, Action action) {
-  const bool of_ranks = fault.what == What::kill_rank || fault.what == What::stop_rank;
-  const int each = of_ranks ? 1 : history.ranks_per_machine;
+  const int each = fault.targets_ranks() ? 1 : history.ranks_per_machine;
   for (const int target : fault.targets) {
     for (int rank = target * each; rank < (target + 1) * each; ++rank) action(Rank{rank});
   }
@@ -141,7 +137,7 @@ void check_wildcard(const History& history, Located wildcard, Verdict& verdict) 
         continue;
       }
       const Time told = std::max(notice.event->finished, entry->posted);
-      if (pending > history.awake_from(*life, told) + error_deadline) {
+      if (pending > history.deadline(*life, told)) {
         verdict.violation("wildcard", "it outlived the event of a loss",
                           {wildcard, {life, notice.event}});
       }
@@ -149,53 +145,12 @@ void check_wildcard(const History& history, Located wildcard, Verdict& verdict) 
   }
 }
 
-/// Calls that may wait for any peer get their 5 s from whatever could last have held them up.
-void check_blocking_call(const History& history, Located call, std::span<const Entry*> computes,
-                         Verdict& verdict) {
-  const Time pending = call.life->pending_until(*call.entry);
-  Time from = call.entry->posted;
-  if (pending <= from + error_deadline) return;
-  for (const Fault& fault : history.faults) {
-    const bool lasting = fault.silences() && fault.end - fault.start > error_deadline;
-    if (fault.start < pending) from = std::max(from, lasting ? fault.start : fault.end);
-  }
-  for (const Entry* compute : computes) {
-    if (call.entry->kind == Kind::flush && compute->posted < pending) {
-      from = std::max(from, compute->finished);
-    }
-  }
-  if (pending > history.awake_from(*call.life, from) + error_deadline + history.tolerances.skew) {
-    verdict.violation("blocked", "a call blocked for more than 5 s", {call});
-  }
-}
-
-std::vector<const Entry*> long_computes(const History& history) {
-  std::vector<const Entry*> computes;
-  for (const Life& life : history.lives) {
-    for (const Entry& entry : life.entries) {
-      if (entry.kind == Kind::compute && entry.finished - entry.posted > harmless_silence) {
-        computes.push_back(&entry);
-      }
-    }
-  }
-  return computes;
-}
-
 }  // namespace
 
 bool has_stalled(const History& history, const Life& life, Rank peer, Time ready, Time pending) {
   const Time limit = history.tolerances.stall;
   if (pending <= ready + limit) return false;
-  const Time skew = history.tolerances.skew;
-  ready =
-      std::max(ready, history.between(life, peer).clear_since(pending + skew) + aftermath + skew);
-  if (const Entry* answer = life.answer_between(peer, ready, pending)) ready = answer->finished;
-  for (const Life& other : history.lives_of(peer.value)) {
-    if (const Entry* answer = other.answer_between(life.header.rank, ready, pending)) {
-      ready = answer->finished + skew;
-    }
-  }
-  return pending > ready + limit;
+  return history.outages(life, peer).longest_calm({ready, pending}) > limit;
 }
 
 bool is_overdue(const History& history, Located operation, Rank peer, const Fault& fault) {
@@ -203,13 +158,11 @@ bool is_overdue(const History& history, Located operation, Rank peer, const Faul
   const Time pending = life->pending_until(*entry);
   const Time from = std::max(entry->posted, fault.start + fault.margin + history.tolerances.skew);
   if (!fault.silences() || pending <= from + error_deadline) return false;
-  const Time deadline = history.awake_from(*life, from) + error_deadline;
-  if (pending <= deadline) return false;
-  if (!fault.kills()) return fault.end - fault.margin >= deadline;
+  if (pending <= history.deadline(*life, from)) return false;
+  if (!fault.kills()) return fault.end - fault.margin >= from + error_deadline;
   // The dead stay dead: what counts is whether it was the dead incarnation that was addressed.
   if (entry->posted < fault.end) return true;
   return peer != life->header.rank && life->start() < fault.start &&
-         entry->posted < fault.end + error_deadline &&
          life->answer_between(peer, fault.start, entry->posted) == nullptr;
 }
 
@@ -217,27 +170,17 @@ void time_error(const History& history, Located error, Time fault_start, Verdict
   const Entry& entry = *error.entry;
   const Time from = fault_start == never ? entry.posted : std::max(entry.posted, fault_start);
   const Time seen = entry.after_computing ? entry.still_unfinished : entry.finished;
-  verdict.error_took(seen - history.awake_from(*error.life, from), error);
+  const Time extension = history.deadline(*error.life, from) - (from + error_deadline);
+  // An error that waited for its own machine to wake says nothing of how soon losses are noticed.
+  if (extension > 0 && seen - from <= error_deadline + extension) return;
+  verdict.error_took(seen - from - extension, error);
 }
 
 void check_deadlines(const History& history, Verdict& verdict) {
-  std::vector<const Entry*> computes = long_computes(history);
   for (const Life& life : history.lives) {
     for (const Entry& entry : life.entries) {
-      const Located located{&life, &entry};
-      switch (entry.kind) {
-        case Kind::leave:
-        case Kind::send_buffered:
-        case Kind::flush:
-        case Kind::probe:
-        case Kind::expose:
-        case Kind::withdraw:
-        case Kind::acknowledge:
-        case Kind::give_up: check_blocking_call(history, located, computes, verdict); break;
-        default:
-          if (needs_peer(entry)) check_request(history, located, verdict);
-          if (entry.lane == Lane::silence) check_wildcard(history, located, verdict);
-      }
+      if (needs_peer(entry)) check_request(history, {&life, &entry}, verdict);
+      if (entry.lane == Lane::silence) check_wildcard(history, {&life, &entry}, verdict);
     }
   }
 }

@@ -105,6 +105,53 @@ TEST_F(Delivery, WhatALeaverSentStaysReceivable) {
   EXPECT_EQ(failures(), "undelivered");
 }
 
+TEST_F(Delivery, ALeaveThatSucceedsBehindACutVouchesForWhatWasSent) {
+  send(0, 1, 9).lane = Lane::farewell;
+  fault("10 never cut 0");
+  Entry& leave = add(0, {.reported_peer = Rank{1}, .kind = Kind::leave}, 11, 14);
+  end_without_leaving(0, 11);
+  Entry& answer = tell(1, PeerChange::lost, 0, 13);
+  call(1, Kind::receive, 0, 20, 20, Cause::peer_unreachable).lane = Lane::farewell;
+  EXPECT_EQ(failures(), "undelivered");
+  answer.kind = Kind::give_up;
+  EXPECT_EQ(failures(), "");
+  answer.kind = Kind::acknowledge;
+  leave.cause = Cause::peer_unreachable;
+  tell(0, PeerChange::lost, 1, 13.9);
+  EXPECT_EQ(failures(), "");
+}
+
+TEST_F(Delivery, ALeaveFlushesFirst) {
+  call(1, Kind::receive, 0, 100, 100, Cause::peer_left);
+  EXPECT_EQ(failures(), "");
+  send(0, 1, 99.5, Kind::send_buffered);
+  EXPECT_EQ(failures(), "undelivered");
+}
+
+TEST_F(Delivery, TheLastMessageThatWasSetAsideComesBackToo) {
+  send(0, 1, 9);
+  Entry& answer = cut();
+  call(1, Kind::receive, 0, 22, 22).state = State::unfinished;
+  EXPECT_EQ(failures(), "undelivered");
+  answer.kind = Kind::give_up;
+  EXPECT_EQ(failures(), "");
+}
+
+TEST_F(Delivery, OnlyALossTakesABufferedSendBack) {
+  receive(1, send(0, 1, 9, Kind::send_buffered), 12).cause = Cause::message_withdrawn;
+  EXPECT_EQ(failures(), "false-success");
+  fault("9 12 stop-rank 0");
+  EXPECT_EQ(failures(), "");
+}
+
+TEST_F(Delivery, AKilledMachinesRecordsMayBeMissingOnlyIfThatIsSaid) {
+  receive(1, send(0, 1, 1), 1).value += 1000;
+  fault("50 never kill-machine 0");
+  end_without_leaving(0, 50);
+  EXPECT_EQ(failures(), "origin");
+  EXPECT_EQ(failures({.lost_records = true}), "");
+}
+
 TEST_F(Delivery, AReceiveThatWaitsBesideItsMessage) {
   call(1, Kind::receive, 0, 50, 50).state = State::unfinished;
   EXPECT_EQ(failures(), "");
@@ -222,6 +269,16 @@ TEST_F(Access, KeysWorkUntilTheyAreWithdrawnAndNoLonger) {
   EXPECT_EQ(failures(), "");
   early.cause = Cause::bad_key;
   EXPECT_EQ(failures(), "key");
+}
+
+TEST_F(Access, KeysOutliveAPauseThatTheirIncarnationOutlives) {
+  fault("2 5 stop-machine 1");
+  access(0, Kind::read, window, 8).cause = Cause::bad_key;
+  Entry& leave = add(1, {.kind = Kind::leave}, 99, 99);
+  end_without_leaving(1, 99);
+  EXPECT_EQ(failures(), "key");
+  leave.own = Incarnation{7};
+  EXPECT_EQ(failures(), "");
 }
 
 TEST_F(Access, Trespass) {

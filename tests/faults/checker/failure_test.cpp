@@ -86,11 +86,57 @@ TEST_F(Failure, ALeaversMessageIsOwedToTheIncarnationThatItReached) {
   EXPECT_EQ(failures(), "undelivered");
 }
 
-TEST_F(Failure, APausedRankOwesNothingUntilItWakes) {
-  call(0, Kind::receive, 1, 9, 20.5, Cause::self_stopped);
+TEST_F(Failure, AnErrorThatFallsDueInAPauseComesWithinHalfASecondOfWaking) {
+  Entry& waiting = call(0, Kind::receive, 1, 9, 20.5, Cause::self_stopped);
   fault("10 20 stop-rank 0");
   EXPECT_EQ(failures(), "");
-  EXPECT_NEAR(to_seconds(verdict().slowest_error()), 0.5, 1e-6);
+  EXPECT_EQ(verdict().slowest_error(), 0);
+  end_at(waiting, 20.6);
+  EXPECT_EQ(failures(), "deadline");
+  EXPECT_NEAR(to_seconds(verdict().slowest_error()), 5.1, 0.002);
+}
+
+TEST_F(Failure, AnEarlierPauseDoesNotRestartTheClock) {
+  Entry& waiting = call(0, Kind::receive, 1, 9, 14.9, Cause::peer_unreachable);
+  cut();
+  fault("11 13 stop-machine 0");
+  EXPECT_EQ(failures(), "");
+  end_at(waiting, 15.2);
+  EXPECT_EQ(failures(), "deadline");
+  fault("14 14.8 stop-agent 0");
+  EXPECT_EQ(failures(), "");
+  end_at(waiting, 15.4);
+  EXPECT_EQ(failures(), "deadline");
+}
+
+TEST_F(Failure, AnAgentThatStaysPausedMustBeEnded) {
+  Entry& waiting = call(0, Kind::receive, 1, 9, 13.6, Cause::agent_lost);
+  fault("10 20 stop-agent 0");
+  EXPECT_EQ(failures(), "");
+  end_at(waiting, 15.1);
+  EXPECT_EQ(failures(), "deadline");
+}
+
+TEST_F(Failure, TheDeadAreOwedAnErrorHoweverLateThePost) {
+  fault("10 10 kill-rank 0");
+  end_without_leaving(0, 10);
+  start(0, 11);
+  Entry& waiting = call(1, Kind::receive, 0, 30, 34, Cause::cancelled);
+  waiting.cancel_asked = true;
+  EXPECT_EQ(failures(), "");
+  end_at(waiting, 36);
+  EXPECT_EQ(failures(), "deadline");
+}
+
+TEST_F(Failure, OnlyCutsCountAsOneAcrossAGap) {
+  tell(0, PeerChange::lost, 1, 13);
+  tell(0, PeerChange::resumed, 1, 14);
+  fault("10 12 cut 0 1");
+  fault("12.4 13.5 stop-agent 1");
+  fault("12.6 13.5 cut 0 1");
+  EXPECT_EQ(failures(), "false-alarm");
+  fault("12.4 13.5 cut 0 1");
+  EXPECT_EQ(failures(), "");
 }
 
 TEST_F(Failure, NothingSucceedsAcrossACut) {
@@ -207,14 +253,6 @@ TEST_F(Failure, ACancellationMustHaveBeenAskedFor) {
   EXPECT_EQ(failures(), "");
 }
 
-TEST_F(Failure, ACallThatBlocks) {
-  Entry& withdrawal = call(0, Kind::withdraw, 1, 11, 13);
-  cut();
-  EXPECT_EQ(failures(), "");
-  end_at(withdrawal, 20);
-  EXPECT_EQ(failures(), "blocked");
-}
-
 TEST_F(Failure, OnlyTheKilledDieAndTheyComeBack) {
   end_without_leaving(2, 50);
   EXPECT_EQ(failures(), "life");
@@ -222,6 +260,21 @@ TEST_F(Failure, OnlyTheKilledDieAndTheyComeBack) {
   EXPECT_EQ(failures(), "life");
   start(2, 55.1);
   EXPECT_EQ(failures(), "");
+}
+
+TEST_F(Failure, ARankThatFailsComesBackAndAllAreTold) {
+  fault("10 10.1 fail-rank 0");
+  add(0, {.kind = Kind::leave}, 10, 10.05);
+  end_without_leaving(0, 10);
+  EXPECT_EQ(failures(), "life return");
+  const Process successor = start(0, 11);
+  tell(1, PeerChange::restarted, successor, 11.1);
+  EXPECT_EQ(failures(), "return");
+  tell(2, PeerChange::restarted, successor, 11.1);
+  call(1, Kind::receive, 0, 9, 10.1, Cause::peer_left);
+  EXPECT_EQ(failures(), "");
+  call(1, Kind::receive, 0, 30, 30, Cause::peer_left);
+  EXPECT_EQ(failures(), "cause");
 }
 
 /// Machine 0 is paused at 10 s and replaced at 11 s, which rank 1 is told. It wakes at 20 s.
@@ -238,9 +291,9 @@ class Zombie : public Failure {
 };
 
 TEST_F(Zombie, GetsErrorsInTime) {
-  Entry& sent = call(0, Kind::send, 1, 9.9, 24, Cause::peer_unreachable);
+  Entry& sent = call(0, Kind::send, 1, 9.9, 20.4, Cause::peer_unreachable);
   EXPECT_EQ(failures(), "");
-  end_at(sent, 26);
+  end_at(sent, 20.6);
   EXPECT_EQ(failures(), "deadline");
 }
 
@@ -249,10 +302,10 @@ TEST_F(Zombie, GetsNoMoreTimeForWakingEarly) {
   end_without_leaving(2, 44);
   tell(1, PeerChange::restarted, start(2, 31.1), 31.2);
   tell(2, PeerChange::lost, 1, 36);
-  Entry& sent = call(2, Kind::send, 1, 29.9, 36.9, Cause::peer_unreachable);
+  Entry& sent = call(2, Kind::send, 1, 29.9, 36.1, Cause::peer_unreachable);
   sent.addressed = incarnation(1);
   EXPECT_EQ(failures(), "");
-  end_at(sent, 37.1);
+  end_at(sent, 36.3);
   EXPECT_EQ(failures(), "deadline");
 }
 
@@ -351,6 +404,54 @@ TEST_F(Failure, ACollectiveThatFailsSomewhereEndsEverywhere) {
   EXPECT_EQ(failures(), "collective");
 }
 
+TEST_F(Failure, NoFaultExtendsTheTimeOfACollectiveThatFailedElsewhere) {
+  fault("10 13 stop-rank 0");
+  barrier(0, 9, 13, Cause::group_broken);
+  Entry& other = barrier(1, 9, 17.9);
+  other.state = State::dropped;
+  fault("16 17 stop-agent 2");
+  EXPECT_EQ(failures(), "");
+  end_at(other, 18.1);
+  EXPECT_EQ(failures(), "collective");
+}
+
+TEST_F(Failure, ACollectiveEndsOnceItsRankIsToldOfALoss) {
+  fault("10 13 cut 0 1");
+  tell(1, PeerChange::lost, 0, 13);
+  tell(1, PeerChange::resumed, 0, 13.5);
+  Entry& waiting = barrier(1, 14, 14);
+  waiting.state = State::unfinished;
+  EXPECT_EQ(failures(), "");
+  waiting.reported_length = 2500;
+  EXPECT_EQ(failures(), "collective");
+}
+
+TEST_F(Failure, ACollectiveIsTimedFromTheFirstFaultThatOwedItsError) {
+  barrier(2, 9, 14, Cause::group_broken);
+  fault("10 20 stop-rank 0");
+  fault("13 20 stop-rank 1");
+  EXPECT_NEAR(to_seconds(verdict().slowest_error()), 4, 1e-6);
+}
+
+TEST_F(Failure, AGroupMadeAfterTheRecoveryWorks) {
+  Entry& failed = barrier(2, 30, 30, Cause::group_broken);
+  failed.subject = (30 * second + round_notice) / round_period;
+  fault("10 20 cut 0 1");
+  tell(0, PeerChange::lost, 1, 13);
+  Entry& answer = tell(0, PeerChange::resumed, 1, 21);
+  EXPECT_EQ(failures(), "false-alarm");
+  end_at(answer, 30.1);
+  answer.posted = from_seconds(30);
+  EXPECT_EQ(failures(), "");
+}
+
+TEST_F(Failure, ALeaveExplainsOnlySomeErrorsOfACollective) {
+  Entry& failed = barrier(1, 99.9, 100, Cause::peer_left);
+  EXPECT_EQ(failures(), "");
+  failed.cause = Cause::bad_buffer;
+  EXPECT_EQ(failures(), "cause");
+}
+
 TEST_F(Failure, ACollectiveDoesNotWaitOutACutBetweenTwoMembers) {
   cut();
   barrier(0, 11, 11.5);
@@ -442,6 +543,16 @@ TEST_F(Failure, BystandersCarryOn) {
   end_at(got, 13);
   EXPECT_EQ(failures(), "stall");
   fault("11 12 stop-agent 2");
+  EXPECT_EQ(failures(), "");
+}
+
+TEST_F(Failure, NeitherAResetNorALaterFaultExcusesAStall) {
+  Entry& got = receive(1, send(0, 1, 11), 11);
+  end_at(got, 13);
+  fault("11 12 reset 0");
+  fault("12.1 13 stop-agent 1");
+  EXPECT_EQ(failures(), "stall");
+  fault("11.9 13 cut 1");
   EXPECT_EQ(failures(), "");
 }
 

@@ -8,9 +8,9 @@
 namespace orrery::faults {
 namespace {
 
-constexpr std::array names{"kill-rank",   "kill-agent",   "kill-machine",  "stop-rank",
-                           "stop-agent",  "stop-machine", "stop-launcher", "cut",
-                           "cut-one-way", "reset",        "loss"};
+constexpr std::array names{"kill-rank", "fail-rank",   "kill-agent",   "kill-machine",
+                           "stop-rank", "stop-agent",  "stop-machine", "stop-launcher",
+                           "cut",       "cut-one-way", "reset",        "loss"};
 
 /// Such as "0,4-7".
 std::vector<int> read_numbers(const std::string& text) {
@@ -50,13 +50,12 @@ Fault read_fault(const std::string& line) {
 }  // namespace
 
 bool Fault::aims_at(Place place) const {
-  const bool of_ranks = what == What::kill_rank || what == What::stop_rank;
   return what != What::stop_launcher &&
-         std::ranges::binary_search(targets, of_ranks ? place.rank : place.machine);
+         std::ranges::binary_search(targets, targets_ranks() ? place.rank : place.machine);
 }
 
 bool Fault::pauses(Place place) const {
-  return (what == What::stop_rank || what == What::stop_machine) && aims_at(place);
+  return what >= What::stop_rank && what <= What::stop_machine && aims_at(place);
 }
 
 bool Fault::comes_between(Place one, Place other) const {

@@ -14,9 +14,12 @@ namespace orrery::faults {
 /// From the contract: errors come within this time, and a silence up to that long causes none.
 inline constexpr Time error_deadline = 5 * second;
 inline constexpr Time harmless_silence = 2 * second;
+/// An error that falls due during a machine's own pause comes within this time of its waking.
+inline constexpr Time waking_time = 500 * millisecond;
 
 enum class What : std::uint8_t {
   kill_rank,
+  fail_rank,  ///< It leaves the job, ends with the status 1, and is restarted.
   kill_agent,
   kill_machine,
   stop_rank,
@@ -53,9 +56,16 @@ struct Fault {
   [[nodiscard]] bool is_severe() const {
     return kills() || (silences() && end - start > harmless_silence);
   }
-  /// Whether its targets are lost to the whole job, and not just to some machines.
-  [[nodiscard]] bool isolates() const { return silences() && others.empty(); }
+  /// Whether its targets are lost to the whole job, and not just to some machines. A rank that
+  /// fails need not be, since it leaves first.
+  [[nodiscard]] bool isolates() const {
+    return silences() && others.empty() && what != What::fail_rank;
+  }
+  [[nodiscard]] bool targets_ranks() const {
+    return what == What::kill_rank || what == What::fail_rank || what == What::stop_rank;
+  }
   [[nodiscard]] bool aims_at(Place place) const;
+  /// Whether it pauses the rank there, or its agent.
   [[nodiscard]] bool pauses(Place place) const;
   [[nodiscard]] bool comes_between(Place one, Place other) const;
 };

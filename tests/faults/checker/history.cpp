@@ -6,8 +6,10 @@
 namespace orrery::faults {
 namespace {
 
-/// Two silences with less than this between them are one.
+/// Two cuts with less than this between them may count as one.
 constexpr Time least_respite = 500 * millisecond;
+/// From docs/api.md: a rank ends an agent that has been silent for this long.
+constexpr Time longest_agent_pause = 3500 * millisecond;
 
 }  // namespace
 
@@ -20,6 +22,9 @@ Life::Life(const Header& the_header, std::span<const Entry> all)
     if (entry.state != State::finished && entry.kind == Kind::event) continue;
     switch (entry.kind) {
       case Kind::leave: leave = &entry; break;
+      case Kind::compute:
+        if (entry.finished - entry.posted > harmless_silence) long_computes.push_back(&entry);
+        break;
       case Kind::withdraw: withdrawals_[entry.subject] = &entry; break;
       case Kind::acknowledge:
       case Kind::give_up: add_answer(entry); break;
@@ -83,15 +88,26 @@ const Entry* Life::withdrawal_of(Name name) const {
 }
 
 Weather::Weather(std::vector<const Fault*> the_faults) : faults(std::move(the_faults)) {
-  std::vector<std::tuple<Time, Time, bool>> silences;
+  using Silence = std::tuple<Time, Time, bool>;
+  std::vector<Silence> parts;
+  Time last_cut_end = -never;
   for (const Fault* fault : faults) {
     if (!fault->silences()) continue;
-    if (silences.empty() || fault->start > std::get<1>(silences.back()) + least_respite) {
-      silences.emplace_back(fault->start, fault->end, false);
+    parts.emplace_back(fault->start, fault->end, fault->kills());
+    if (!fault->cuts()) continue;
+    if (fault->start > last_cut_end && fault->start < last_cut_end + least_respite) {
+      parts.emplace_back(last_cut_end, fault->start, false);
     }
-    auto& [start, end, deadly] = silences.back();
-    end = std::max(end, fault->end);
-    deadly |= fault->kills();
+    last_cut_end = std::max(last_cut_end, fault->end);
+  }
+  std::ranges::sort(parts);
+  std::vector<Silence> silences;
+  for (const auto& [start, end, deadly] : parts) {
+    if (silences.empty() || start > std::get<1>(silences.back())) {
+      silences.emplace_back(start, end, deadly);
+    }
+    std::get<1>(silences.back()) = std::max(std::get<1>(silences.back()), end);
+    std::get<2>(silences.back()) |= deadly;
   }
   for (const auto& [start, end, deadly] : silences) {
     if (deadly || end - start > harmless_silence) severe_.emplace_back(start, end);
@@ -158,6 +174,10 @@ bool History::are_rivals(const Life& one, const Life& other) const {
   return is_replaced_by(one, other) || is_replaced_by(other, one);
 }
 
+Time History::origin() const {
+  return std::ranges::min_element(lives, {}, &Life::start)->start();
+}
+
 std::span<const Life> History::lives_of(int rank) const {
   const auto found = std::ranges::equal_range(lives, rank, {}, &Life::rank);
   return {found.begin(), found.end()};
@@ -173,15 +193,19 @@ Located History::find(Rank rank, Name name) const {
 }
 
 bool History::may_lack_records(int rank) const {
-  return std::ranges::any_of(faults, [&](const Fault& fault) {
-    return fault.what == What::kill_machine && fault.woken == never && fault.aims_at(place(rank));
-  });
+  return tolerances.lost_records && std::ranges::any_of(faults, [&](const Fault& fault) {
+           return fault.what == What::kill_machine && fault.woken == never &&
+                  fault.aims_at(place(rank));
+         });
 }
 
 bool History::has_left(Rank rank, Time by) const {
-  return std::ranges::any_of(lives_of(rank.value), [&](const Life& life) {
-    return life.leave != nullptr && life.leave->posted <= by + tolerances.skew;
-  });
+  bool left = false;
+  for (const Life& life : lives_of(rank.value)) {
+    if (life.start() + tolerances.reunion < by) left = false;
+    left |= life.leave != nullptr && life.leave->posted <= by + tolerances.skew;
+  }
+  return left;
 }
 
 const Weather& History::between(const Life& life, Rank peer) const {
@@ -207,13 +231,39 @@ const Weather& History::between(const Life& life, Rank peer) const {
   return weather_.emplace(pair, Weather(std::move(relevant))).first->second;
 }
 
-Time History::awake_from(const Life& life, Time time) const {
-  for (const Fault* fault : between(life, life.header.rank).faults) {
-    if (fault->pauses(place(life.rank())) && fault->start < time + error_deadline) {
-      time = std::max(time, fault->end);
+/// From each loss that `life` was told of, or from the fault behind a return, until it acknowledged
+/// the return.
+void History::add_unacknowledged(const Life& life, Rank peer, std::vector<Span>& spans) const {
+  for (const Notice& notice : life.notices(peer)) {
+    if (notice.event->cause == Cause::peer_left && notice.change() == PeerChange::lost) continue;
+    Time start = notice.event->still_unfinished;
+    for (const Fault* fault : between(life, peer).faults) {
+      if (fault->is_severe() && fault->start <= notice.event->finished) start = fault->start;
     }
+    const Time end = notice.return_answer ? notice.return_answer->finished : life.header.last_look;
+    spans.push_back({start - tolerances.skew, end + tolerances.skew});
   }
-  return time;
+}
+
+const Outages& History::outages(const Life& life, Rank peer) const {
+  const std::uint64_t pair = name_of(&life - lives.data(), peer.value);
+  if (const auto found = outages_.find(pair); found != outages_.end()) return found->second;
+  std::vector<Span> spans = outages_of(between(life, peer).faults, tolerances.skew);
+  add_unacknowledged(life, peer, spans);
+  for (const Life& other : lives_of(peer.value)) {
+    if (exile_of(other) == nullptr) add_unacknowledged(other, life.header.rank, spans);
+  }
+  return outages_.emplace(pair, Outages(std::move(spans))).first->second;
+}
+
+Time History::deadline(const Life& life, Time from) const {
+  Time due = from + error_deadline;
+  for (const Fault* fault : between(life, life.header.rank).faults) {
+    if (!fault->pauses(place(life.rank())) || fault->start > due) continue;
+    const Time limit = fault->what == What::stop_agent ? fault->start + longest_agent_pause : never;
+    due = std::max(due, std::min(fault->end, limit) + waking_time + tolerances.skew);
+  }
+  return due;
 }
 
 }  // namespace orrery::faults

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "faults/checker/fault_log.hpp"
+#include "faults/checker/outages.hpp"
 #include "faults/record.hpp"
 
 namespace orrery::faults {
@@ -54,6 +55,8 @@ class Life {
   Header header;
   std::span<const Entry> entries;
   const Entry* leave = nullptr;
+  /// The stretches of more than 2 s in which it made no call.
+  std::vector<const Entry*> long_computes;
   std::map<Rank, std::vector<Notice>> notices_by_peer;
 
  private:
@@ -89,6 +92,8 @@ struct Tolerances {
   Time stall = second;
   /// How long after a fault's end the event of the peer's return may come.
   Time reunion = 10 * second;
+  /// Whether machines that were killed took their records with them.
+  bool lost_records = false;
 };
 
 /// How a replacement looks to the processes that were only paused. To all others it is a kill.
@@ -111,19 +116,26 @@ class History {
   History(const History&) = delete;
 
   [[nodiscard]] Place place(int rank) const { return {rank, rank / ranks_per_machine}; }
+  [[nodiscard]] int machines() const { return (size + ranks_per_machine - 1) / ranks_per_machine; }
+  /// When the first process started.
+  [[nodiscard]] Time origin() const;
   /// In the order in which they started.
   [[nodiscard]] std::span<const Life> lives_of(int rank) const;
   [[nodiscard]] Located find(Rank rank, Name name) const;
   /// Whether its machine was killed, and so may have taken a record with it.
   [[nodiscard]] bool may_lack_records(int rank) const;
+  /// Whether it had begun to leave, and no successor had had the time to become known.
   [[nodiscard]] bool has_left(Rank rank, Time by) const;
   /// Null unless `life` is a zombie.
   [[nodiscard]] const Exile* exile_of(const Life& life) const;
   /// Whether the two ran in the same machine's place, one as a zombie and one after it.
   [[nodiscard]] bool are_rivals(const Life& one, const Life& other) const;
   [[nodiscard]] const Weather& between(const Life& life, Rank peer) const;
-  /// `time`, or later if `life` was paused before it had a whole `error_deadline` to run.
-  [[nodiscard]] Time awake_from(const Life& life, Time time) const;
+  /// The faults between the two, and the times at which either had yet to acknowledge the other.
+  [[nodiscard]] const Outages& outages(const Life& life, Rank peer) const;
+  /// When an error is due whose clock starts at `from`: 5 s later, or 0.5 s after `life` wakes if
+  /// it is paused then.
+  [[nodiscard]] Time deadline(const Life& life, Time from) const;
 
   std::vector<Life> lives;
   std::vector<Fault> faults;
@@ -133,9 +145,11 @@ class History {
 
  private:
   void add_exiles(const Fault& replacement);
+  void add_unacknowledged(const Life& life, Rank peer, std::vector<Span>& spans) const;
 
   std::unordered_map<const Life*, Exile> exiles_;
   mutable std::unordered_map<std::uint64_t, Weather> weather_;
+  mutable std::unordered_map<std::uint64_t, Outages> outages_;
 };
 
 inline bool is_send(const Entry& entry) {

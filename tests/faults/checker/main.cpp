@@ -11,11 +11,15 @@
 
 #include "faults/checker/checks.hpp"
 #include "faults/checker/figures.hpp"
+#include "faults/checker/lateness.hpp"
 
 namespace orrery::faults {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// The status if no promise was broken but the fifth.
+constexpr int only_late = 3;
 
 struct Options {
   std::vector<fs::path> jobs;
@@ -52,6 +56,12 @@ History load(const fs::path& job, Tolerances tolerances) {
   return {std::move(lives), read_fault_log(log), tolerances};
 }
 
+HostLog load_host_log(const fs::path& job) {
+  std::ifstream log(job / "host.log");
+  if (!log) throw std::runtime_error(job.string() + " lacks host.log");
+  return read_host_log(log);
+}
+
 void show(const History& history, Time origin, std::span<const int> ranks) {
   for (const Fault& fault : history.faults) {
     fmt::print("{:.3f} FAULT {} {} / {} until {:.3f}\n", to_seconds(fault.start - origin),
@@ -68,17 +78,21 @@ void show(const History& history, Time origin, std::span<const int> ranks) {
 int run(const Options& options) {
   Verdict verdict(options.examples);
   Figures figures;
+  Lateness lateness;
   for (const fs::path& job : options.jobs) {
     const History history = load(job, options.tolerances);
-    const Time origin = std::ranges::min_element(history.lives, {}, &Life::start)->start();
+    const Time origin = history.origin();
     if (!options.shown_ranks.empty()) {
       show(history, origin, options.shown_ranks);
       return 0;
     }
-    verdict.start_job(job.filename(), origin);
+    const std::string name = job.parent_path().filename() / job.filename();
+    verdict.start_job(name, origin);
     check_all(history, verdict);
     figures.add(history);
+    lateness.add(name, check_progress(history, load_host_log(job)));
   }
+  lateness.print(options.examples);
   for (const auto& [check, violations] : verdict.by_check()) {
     fmt::print("VIOLATED {}, {} times\n  {}\n", check, violations.count,
                fmt::join(violations.examples, "\n  "));
@@ -86,13 +100,16 @@ int run(const Options& options) {
   figures.print();
   fmt::print("\nThe slowest error: {}\n", verdict.slowest_example());
   if (figures.faults < options.least_faults) fmt::print("Too few faults were injected.\n");
-  fmt::print(R"({{"faults": {}, "operations": {}, "violations": {}, "slowest_error_s": {:.3f}}})"
+  fmt::print(R"({{"faults": {}, "operations": {}, "violations": {}, "slowest_error_s": {:.3f}, )"
+             R"("late": {}, "worst_late_ratio": {:.2f}, "late_by_job": {{{}}}}})"
              "\n",
              figures.faults, figures.operations, verdict.total(),
-             to_seconds(verdict.slowest_error()));
+             to_seconds(verdict.slowest_error()), lateness.total(), lateness.worst_ratio(),
+             lateness.by_job());
   const bool passed = verdict.total() == 0 && figures.faults >= options.least_faults &&
                       verdict.slowest_error() <= error_deadline + options.tolerances.skew;
-  return passed ? 0 : 1;
+  if (!passed) return 1;
+  return lateness.total() > 0 ? only_late : 0;
 }
 
 void add_seconds(CLI::App& app, const char* flag, Time& time, const char* help) {
@@ -108,13 +125,16 @@ int main(int count, char** arguments) {
   using orrery::faults::add_seconds;
   CLI::App app("Checks what faults-client recorded against Orrery's promises");
   orrery::faults::Options options;
-  app.add_option("jobs", options.jobs, "Folders, each with faults.log and, at any depth, records")
+  app.add_option("jobs", options.jobs,
+                 "Folders, each with faults.log, host.log and, at any depth, records")
       ->required();
   add_seconds(app, "--skew", options.tolerances.skew, "Seconds by which any two clocks may differ");
   add_seconds(app, "--stall", options.tolerances.stall,
               "Seconds that an undisturbed transfer may take");
   add_seconds(app, "--reunion", options.tolerances.reunion,
               "Seconds from a fault's end to the event");
+  app.add_flag("--lost-records", options.tolerances.lost_records,
+               "The records of machines that were killed may be missing");
   app.add_option("--examples", options.examples, "How many to print for each check");
   app.add_option("--least-faults", options.least_faults, "Fail if the logs hold fewer");
   app.add_option("--show", options.shown_ranks, "Print these ranks' records instead")

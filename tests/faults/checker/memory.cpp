@@ -36,8 +36,10 @@ struct Expectation {
 
 using Region = std::pair<Rank, Name>;
 
+/// Keys die with their incarnation, and only a fault of the machine or its agent ends that.
 bool keys_may_have_died(const History& history, Located exposed, Time by) {
   const Life& owner = *exposed.life;
+  if (owner.leave != nullptr && owner.leave->own == exposed.entry->own) return false;
   return std::ranges::any_of(history.between(owner, owner.header.rank).faults, [&](auto* fault) {
     return fault->what != What::stop_rank && fault->start <= by &&
            fault->end + error_deadline >= exposed.entry->posted && fault->is_severe();

@@ -29,7 +29,7 @@ class Messages {
     explicit Ledger(std::size_t entries) : matches(entries) {}
     std::vector<Match> matches;
     std::map<Queue, std::vector<const Entry*>> blind_receives;
-    /// The receives that took no message and were ended by the job's end, if at all.
+    /// The receives that took no message and that no later one stands in for.
     std::map<Queue, std::vector<const Entry*>> idle_receives;
   };
   /// A stretch of one queue: the last send delivered, and those since that nothing matched.
@@ -45,6 +45,7 @@ class Messages {
   void check_fence(Located receive, Located send);
   void check_gap(const Life& sender, const Stretch& stretch, const Entry& next, Located delivery);
   void check_tail(const Life& sender, const Stretch& stretch);
+  [[nodiscard]] bool is_withheld(Located send, Located idle) const;
   void find_confirmed(const Life& sender);
   [[nodiscard]] bool was_held(const Life& sender, const Entry& send) const;
   [[nodiscard]] bool has_failed(const Life& sender, const Entry& send) const;
@@ -72,6 +73,7 @@ class Messages {
 bool waited_to_the_end(const Life& life, const Entry& entry) {
   return entry.kind == Kind::receive &&
          (entry.state == State::unfinished || entry.cause == Cause::peer_left ||
+          (reports_a_loss(entry) && entry.lane == Lane::farewell) ||
           (life.leave != nullptr && entry.finished >= life.leave->posted));
 }
 
@@ -131,8 +133,12 @@ bool Messages::check_origin(Located receive, Located send) {
       (is_delivery(got) && (got.cause == Cause::truncated) != (sent.length > got.length))) {
     verdict_.violation("envelope", "the tag, length or truncation is wrong", {receive, send});
   }
-  if (got.cause == Cause::message_withdrawn && sent.succeeded() &&
-      sent.kind != Kind::send_buffered) {
+  // A buffer-only send claims no delivery, but only a loss or a leave can take it back.
+  const bool may_be_taken_back =
+      sent.kind == Kind::send_buffered &&
+      (history_.between(*send.life, sent.peer).excuses(sent.posted, got.finished + skew_) ||
+       history_.has_left(got.reported_peer, got.finished));
+  if (got.cause == Cause::message_withdrawn && sent.succeeded() && !may_be_taken_back) {
     verdict_.violation("false-success", "a send succeeded but was withdrawn", {send, receive});
   }
   return true;
@@ -250,14 +256,15 @@ void Messages::check_sender(const Life& life) {
   }
 }
 
-/// A flush vouches for the sends before it, unless one that overlapped them reported a loss.
+/// A flush vouches for the sends before it, unless one that overlapped them reported a loss. So
+/// does a leave, which flushes first.
 void Messages::find_confirmed(const Life& sender) {
   confirmed_.assign(sender.entries.size(), false);
   std::vector<const Entry*> waiting;
   Time last_loss = 0;
   for (const Entry& entry : sender.entries) {
     if (entry.kind == Kind::send_buffered && entry.succeeded()) waiting.push_back(&entry);
-    if (entry.kind != Kind::flush) continue;
+    if (entry.kind != Kind::flush || entry.cause == Cause::closed) continue;
     if (!entry.succeeded()) last_loss = entry.failed() ? entry.finished : never;
     std::erase_if(waiting, [&](const Entry* send) {
       if (send->finished >= entry.posted) return false;
@@ -265,6 +272,8 @@ void Messages::find_confirmed(const Life& sender) {
       return true;
     });
   }
+  if (sender.leave == nullptr || !sender.leave->succeeded()) return;
+  for (const Entry* send : waiting) confirmed_[sender.position(*send)] = last_loss < send->posted;
 }
 
 bool Messages::was_held(const Life& sender, const Entry& send) const {
@@ -335,17 +344,44 @@ void Messages::check_gap(const Life& sender, const Stretch& stretch, const Entry
   }
 }
 
+/// Whether the receive `idle` should have got `send`, the next message that fits it.
+bool Messages::is_withheld(Located send, Located idle) const {
+  const auto [sender, sent] = send;
+  const auto [receiver, receive] = idle;
+  const Rank source = sender->header.rank;
+  const Time ended = receive->state == State::finished ? receive->finished : never;
+  const Incarnation holder =
+      sent->kind == Kind::send_buffered ? sent->addressed : sent->incarnation;
+  const bool held = was_held(*sender, *sent);
+  for (const Notice& notice : receiver->notices(source)) {
+    if (notice.return_answer && notice.return_answer->finished + skew_ <= sent->posted) continue;
+    if (notice.event->still_unfinished > ended) break;
+    // After a loss, only what was acknowledged is kept, and only until a successor or `give_up`.
+    if (!held || holder != receive->own || notice.change() == PeerChange::restarted ||
+        receiver->gave_up_between(source, sent->posted - skew_, ended)) {
+      return false;
+    }
+  }
+  if (receiver->start() > sent->posted) return false;
+  const Entry* leave = sender->leave;
+  if (held && leave != nullptr && leave->posted <= ended + skew_) {
+    if (receive->cause == Cause::peer_left) return true;
+    if (reports_a_loss(*receive) && receive->cause != Cause::agent_lost &&
+        receive->cause != Cause::self_stopped) {
+      return leave->succeeded() && leave->finished + skew_ < receive->posted;
+    }
+  }
+  const Time ready = std::max(sent->posted, receive->posted) + skew_;
+  const Time pending =
+      std::min(held ? never : sender->pending_until(*sent), receiver->pending_until(*receive));
+  return has_stalled(history_, *receiver, source, ready, pending);
+}
+
 /// The last messages of a queue: none may be left while a receive waits for it.
 void Messages::check_tail(const Life& sender, const Stretch& stretch) {
   const Queue queue{sender.header.rank, stretch.skipped.front()->lane};
   for (const Life& receiver : history_.lives_of(stretch.skipped.front()->peer.value)) {
     if (history_.are_rivals(sender, receiver)) continue;
-    const auto is_in_touch = [&](const Entry& send) {
-      return receiver.start() <= send.posted &&
-             std::ranges::all_of(receiver.notices(queue.first), [&](const Notice& notice) {
-               return notice.return_answer && notice.return_answer->finished + skew_ <= send.posted;
-             });
-    };
     for (const Rank from : {queue.first, any_source}) {
       for (const Entry* idle : ledger(receiver).idle_receives[{from, queue.second}]) {
         // What one incarnation acknowledged must not reach another, and if its sender has left, no
@@ -356,16 +392,9 @@ void Messages::check_tail(const Life& sender, const Stretch& stretch) {
         for (const Entry* blind : blind_before({&receiver, idle}, stretch, queue)) {
           if (next != stretch.skipped.end() && could_have_taken(*blind, **next, skew_)) ++next;
         }
-        if (next == stretch.skipped.end() || !is_in_touch(**next)) continue;
-        const Entry& send = **next;
-        const bool held = was_held(sender, send);
-        const Time ready = std::max(send.posted, idle->posted) + skew_;
-        const Time pending =
-            std::min(held ? never : sender.pending_until(send), receiver.pending_until(*idle));
-        if ((held && idle->cause == Cause::peer_left) ||
-            has_stalled(history_, receiver, queue.first, ready, pending)) {
+        if (next != stretch.skipped.end() && is_withheld({&sender, *next}, {&receiver, idle})) {
           return verdict_.violation("undelivered", "a receive never got a message that fits it",
-                                    {{&sender, &send}, {&receiver, idle}});
+                                    {{&sender, *next}, {&receiver, idle}, {&sender, sender.leave}});
         }
       }
     }

@@ -62,7 +62,7 @@ void check_deadline(const History& history, Located operation, Verdict& verdict)
   const Entry* news = target == nullptr ? nullptr : news_of_successor(history, *target, *life);
   if (news == nullptr) return;
   const Time from = std::max(entry->posted, news->finished + history.tolerances.skew);
-  if (life->pending_until(*entry) > history.awake_from(*life, from) + error_deadline) {
+  if (life->pending_until(*entry) > history.deadline(*life, from)) {
     verdict.violation("deadline", "unfinished 5 s after its peer knew of its successor",
                       {{target, news}, operation});
   }

@@ -65,14 +65,16 @@ std::size_t Verdict::total() const {
 std::string describe(Located located, Time origin) {
   const auto [life, entry] = located;
   return fmt::format(
-      "{:.3f} rank {} {:x} {}{} peer {}: {}; reported peer {}, {}, {}/{} bytes, value {:x}, "
+      "{:.3f} rank {} {:x} {}{} peer {}, called {:.3f}: {}; reported peer {}, {}, {}/{} bytes, "
+      "value {:x}, "
       "subject {:x}, tag {:x}, incarnations: own {:x} addressed {:x} reported {:x}",
       to_seconds(entry->posted - origin), life->rank(),
       name_of(life->header.life, life->position(*entry)),
       kinds.at(static_cast<std::size_t>(entry->kind)), variety(*entry), entry->peer.value,
-      outcome(*life, *entry, origin), entry->reported_peer.value, orrery::name(entry->protocol),
-      entry->reported_length, entry->length, entry->value, entry->subject, entry->tag,
-      entry->own.value, entry->addressed.value, entry->incarnation.value);
+      to_seconds(entry->called() - origin), outcome(*life, *entry, origin),
+      entry->reported_peer.value, orrery::name(entry->protocol), entry->reported_length,
+      entry->length, entry->value, entry->subject, entry->tag, entry->own.value,
+      entry->addressed.value, entry->incarnation.value);
 }
 
 }  // namespace orrery::faults

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "faults/client/driver.hpp"
 #include "faults/client/mixed_rounds.hpp"
 #include "faults/client/payload.hpp"
 #include "faults/teams.hpp"
@@ -24,7 +25,7 @@ void sleep_for(Time time) {
 class Round {
  public:
   Round(Recorder& recorder, Group team, std::uint64_t number)
-      : recorder_(recorder), team_(std::move(team)), number_(number) {}
+      : recorder_(recorder), team_(std::move(team)), number_(number), made_(recorder.now()) {}
 
   void operator()() {
     const std::array<bool (Round::*)(), 4> calls{&Round::allreduce, &Round::broadcast,
@@ -36,9 +37,12 @@ class Round {
 
  private:
   template <typename Call, typename Judge>
-  bool record(Operation operation, Call call, Judge is_right) {
+  bool record(Operation operation, std::size_t bytes, Call call, Judge is_right) {
+    const Time age = (recorder_.now() - made_) / millisecond;
     Entry& entry = recorder_.append({.subject = number_,
                                      .tag = static_cast<std::uint32_t>(operation),
+                                     .reported_length = static_cast<std::uint32_t>(age),
+                                     .collective_bytes = static_cast<std::uint32_t>(bytes),
                                      .kind = Kind::collective});
     const Result<> result = call();
     if (result && !is_right()) entry.findings |= wrong_bytes;
@@ -55,7 +59,8 @@ class Round {
     for (int member = 0; member < team_.size(); ++member) sum += share_of(member);
     std::vector values(1 + scramble(number_) % 4096, share_of(team_.rank().value));
     return record(
-        Operation::allreduce, [&] { return team_.allreduce(std::span(values), Reduction::sum); },
+        Operation::allreduce, std::span(values).size_bytes(),
+        [&] { return team_.allreduce(std::span(values), Reduction::sum); },
         [&] { return std::ranges::count(values, sum) == std::ssize(values); });
   }
 
@@ -64,7 +69,7 @@ class Round {
     std::vector<std::byte> data(1 + scramble(number_) % 200'000);
     if (team_.rank() == root) Pattern(number_).fill(data);
     return record(
-        Operation::broadcast, [&] { return team_.broadcast(root, std::span(data)); },
+        Operation::broadcast, data.size(), [&] { return team_.broadcast(root, std::span(data)); },
         [&] { return Pattern(number_).matches(data); });
   }
 
@@ -74,18 +79,19 @@ class Round {
     std::vector<std::uint64_t> all(team_.size());
     const auto mine = std::span(expected).subspan(team_.rank().value, 1);
     return record(
-        Operation::allgather, [&] { return team_.allgather(mine, std::span(all)); },
-        [&] { return all == expected; });
+        Operation::allgather, std::span(all).size_bytes(),
+        [&] { return team_.allgather(mine, std::span(all)); }, [&] { return all == expected; });
   }
 
   bool barrier() {
     return record(
-        Operation::barrier, [&] { return team_.barrier(); }, [] { return true; });
+        Operation::barrier, 0, [&] { return team_.barrier(); }, [] { return true; });
   }
 
   Recorder& recorder_;
   Group team_;
   std::uint64_t number_;
+  Time made_;
 };
 
 /// Every member must call a collective, so those that start together begin with the same round.
@@ -132,7 +138,7 @@ void keep_running_collectives(const Options& options, Time started, Recorder& re
       group && !job.restarted()) {
     next_to_prepare = agree_on_first_round(recorder, *group, next_to_prepare);
   }
-  while (recorder.now() < options.until) {
+  while (recorder.now() < options.until && !told_to_fail) {
     sleep_for(round_period - recorder.now() % round_period);
     const Time present = recorder.now() / round_period;
     // A group made after its round had begun would be in a context that has had collectives.

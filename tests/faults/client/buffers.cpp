@@ -7,14 +7,13 @@
 namespace orrery::faults {
 namespace {
 
-constexpr int canary = 0xc5;
 constexpr std::size_t guard_bytes = 64;
 /// A buffer rests until this many others have been given back after it.
 constexpr std::size_t least_resting = 8;
 
 bool is_canary(const std::byte* start, std::size_t length) {
   return length == 0 ||
-         (start[0] == std::byte{canary} && std::memcmp(start, start + 1, length - 1) == 0);
+         (start[0] == std::byte{Buffers::canary} && std::memcmp(start, start + 1, length - 1) == 0);
 }
 
 }  // namespace

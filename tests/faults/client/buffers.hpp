@@ -21,6 +21,7 @@ struct Buffer {
 /// bytes, and a late write is found when the buffer is inspected before its next use.
 class Buffers {
  public:
+  static constexpr int canary = 0xc5;
   static constexpr std::size_t small_bytes = 16 << 10;
   /// Longer than any pause, so that a paused agent wakes up while the canary is still there.
   static constexpr Time quarantine = 12 * second;

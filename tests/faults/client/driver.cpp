@@ -12,20 +12,11 @@ namespace {
 
 /// Events have no way to end a wait for completions, so they are looked for this often.
 constexpr Time longest_wait = 10 * millisecond;
+constexpr Time observation_period = millisecond;
 constexpr Time longest_hesitation = 200 * millisecond;
 
 bool is_about_a_fault(Cause cause) {
   return cause >= Cause::peer_died && cause <= Cause::group_broken;
-}
-
-/// A number of bytes, which may end in K, M or G.
-std::uint64_t setting(const char* variable, std::uint64_t otherwise) {
-  const char* text = std::getenv(variable);
-  if (text == nullptr) return otherwise;
-  char* suffix = nullptr;
-  const std::uint64_t number = std::strtoull(text, &suffix, 10);
-  const std::size_t unit = std::string_view("KMG").find(*suffix);
-  return unit == std::string_view::npos ? number : number << 10 * (unit + 1);
 }
 
 /// How many bytes of its buffer an operation that has ended may have changed or had filled.
@@ -37,6 +28,15 @@ std::size_t bytes_used(const Entry& entry) {
 }
 
 }  // namespace
+
+std::uint64_t setting(const char* variable, std::uint64_t otherwise) {
+  const char* text = std::getenv(variable);
+  if (text == nullptr) return otherwise;
+  char* suffix = nullptr;
+  const std::uint64_t number = std::strtoull(text, &suffix, 10);
+  const std::size_t unit = std::string_view("KMG").find(*suffix);
+  return unit == std::string_view::npos ? number : number << 10 * (unit + 1);
+}
 
 Driver::Driver(const Options& the_options, Recorder& the_recorder, Job& the_job)
     : options(the_options),
@@ -56,7 +56,9 @@ Entry& Driver::begin(Entry entry) {
 }
 
 void Driver::post(Entry& entry, Buffer buffer, const Post& call, Done done) {
+  const Time called = now();
   Request request = call(buffer.bytes);
+  note_call(entry, called);
   if (job.incarnation() != entry.own) entry.own = {};
   request.announce(recorder.name(entry));
   pending_.emplace(recorder.name(entry),
@@ -89,7 +91,7 @@ void Driver::after(Time delay, std::function<void()> action) {
 }
 
 void Driver::run_until(Time end, const std::function<bool()>& busy) {
-  while (now() < end || busy()) {
+  while (!told_to_fail && (now() < end || busy())) {
     take_events();
     for (const Time due = now(); !timers_.empty() && timers_.begin()->first <= due;) {
       timers_.extract(timers_.begin()).mapped()();
@@ -123,11 +125,21 @@ void Driver::keep_lookout(const std::stop_token& stop) {
 
 void Driver::compute(Time duration, bool spinning) {
   Entry& entry = recorder.append({.kind = Kind::compute});
-  if (!spinning) std::this_thread::sleep_for(std::chrono::nanoseconds(duration));
   while (now() < entry.posted + duration) {
+    if (spinning) continue;
+    observe_buffers();
+    std::this_thread::sleep_for(std::chrono::nanoseconds(observation_period));
   }
   recorder.finish(entry);
   computed_ = true;
+}
+
+void Driver::observe_buffers() {
+  for (auto& [name, pending] : pending_) {
+    const Kind kind = pending.entry->kind;
+    if (kind != Kind::receive && kind != Kind::read) continue;
+    pending.observer.look(pending.buffer.bytes, now());
+  }
 }
 
 void Driver::leave() {
@@ -217,7 +229,8 @@ void Driver::take_finished(Time timeout) {
 void Driver::finish(Pending pending) {
   Entry& entry = *pending.entry;
   describe(entry, pending.request.wait(Timeout::zero()));
-  entry.still_unfinished = std::max(entry.posted, recorder.header().last_look);
+  entry.still_unfinished = std::max({entry.posted, recorder.header().last_look,
+                                     pending.observer.last_incomplete(pending.buffer.bytes)});
   entry.finished = now();
   entry.after_computing = computed_;
   seal(entry, State::finished);

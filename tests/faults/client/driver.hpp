@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -8,12 +9,19 @@
 #include <unordered_map>
 #include <vector>
 
+#include "faults/client/buffer_observer.hpp"
 #include "faults/client/buffers.hpp"
 #include "faults/client/options.hpp"
 #include "faults/client/recorder.hpp"
 #include "orrery/orrery.hpp"
 
 namespace orrery::faults {
+
+/// A signal sets this to make the rank leave and return 1 from `main`.
+inline std::atomic<bool> told_to_fail = false;
+
+/// The number of bytes in an environment variable, which may end in K, M or G.
+std::uint64_t setting(const char* variable, std::uint64_t otherwise);
 
 /// The client's main thread: posts and records requests, runs timers, and answers peer events.
 /// Nothing in it waits for a particular peer, so the load on the others goes on during a fault.
@@ -33,13 +41,13 @@ class Driver {
   void drop(Entry& entry);
 
   void after(Time delay, std::function<void()> action);
-  /// Runs until `end`, and past it for as long as `busy` says so.
+  /// Runs until `end`, and past it for as long as `busy` says so. Stops if `told_to_fail`.
   void run_until(
       Time end, const std::function<bool()>& busy = [] { return false; });
   /// Makes a call that may wait for a peer, and must not use the driver. If it takes long, a
   /// lookout records the completions and events that come meanwhile, but acts on none.
   void block_in(const std::function<void()>& call);
-  /// Makes no call to Orrery for that long.
+  /// Makes no call to Orrery for that long. Unless it spins, it watches the buffers meanwhile.
   void compute(Time duration, bool spinning);
   /// Leaves the job, and records how that ends each request.
   void leave();
@@ -65,6 +73,7 @@ class Driver {
     Buffer buffer;
     Request request;
     Done done;
+    BufferObserver observer;
   };
   struct Peer {
     Incarnation incarnation;
@@ -72,6 +81,7 @@ class Driver {
   };
 
   void keep_lookout(const std::stop_token& stop);
+  void observe_buffers();
   void take_events();
   void answer(const PeerEvent& event, const Entry& told);
   bool wait_for_longest_send(Time timeout);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <thread>
 
 #include "faults/client/blocking_calls.hpp"
@@ -44,6 +45,13 @@ void describe_options(CLI::App& app, Options& options) {
                "No ordinary traffic, and so no wildcard that waits throughout");
   add_seconds(app, "--long-compute", options.long_compute,
               "Rank 1 computes once for this many seconds without a call");
+  app.add_flag("--observed", options.observed,
+               "After each burst of posts, no thread makes a call for 200 ms, and the buffers are "
+               "watched. There are no flushes or collectives");
+  app.add_option("--buffered-stream", options.buffered_stream,
+                 "Every 20 ms, each neighbour gets a buffer-only send of this many bytes");
+  add_seconds(app, "--late-farewell", options.late_farewell,
+              "Odd ranks ask for the last messages this many seconds after the end (3)");
   add_seconds(app, "--clock-error", options.clock_error,
               "How many seconds this machine's clock has been set ahead");
 }
@@ -65,16 +73,20 @@ int run(const Options& options) {
   Driver driver(options, recorder, *job);
   Traffic traffic(driver);
   Pile pile(driver);
-  const std::jthread flusher(keep_flushing, std::ref(recorder), std::cref(*job));
-  const std::jthread rounds(
-      [&] { keep_running_collectives(options, joining.posted, recorder, *job); });
+  std::jthread flusher;
+  std::jthread rounds;
+  if (!options.observed) {
+    flusher = std::jthread(keep_flushing, std::ref(recorder), std::cref(*job));
+    rounds =
+        std::jthread([&] { keep_running_collectives(options, joining.posted, recorder, *job); });
+  }
   if (options.pile_only) {
     driver.run_until(options.until + second);
     driver.leave();
   } else {
     traffic.run();
   }
-  return 0;
+  return told_to_fail ? 1 : 0;
 }
 
 }  // namespace
@@ -85,6 +97,7 @@ int main(int count, char** arguments) {
   orrery::faults::Options options;
   orrery::faults::describe_options(app, options);
   CLI11_PARSE(app, count, arguments);
+  std::signal(SIGUSR2, [](int) { orrery::faults::told_to_fail = true; });
   try {
     return orrery::faults::run(options);
   } catch (const std::exception& error) {

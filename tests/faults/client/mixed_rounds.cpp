@@ -104,6 +104,9 @@ class Turn {
   bool record(Operation operation, Call call, Judge is_right) {
     entry_.tag = static_cast<std::uint32_t>(operation);
     entry_.reported_length = static_cast<std::uint32_t>((recorder_.now() - made_) / millisecond);
+    if (operation != Operation::barrier) {
+      entry_.collective_bytes = static_cast<std::uint32_t>(buffer_.as<std::byte>().size());
+    }
     Entry& entry = recorder_.append(entry_);
     const Result<> result = call();
     recorder_.finish(entry, result);

@@ -23,6 +23,9 @@ struct Options {
   std::size_t pile = 0;
   bool pile_only = false;
   Time long_compute = 0;
+  bool observed = false;
+  std::size_t buffered_stream = 0;
+  Time late_farewell = 3 * second;
   Time clock_error = 0;
 };
 

@@ -119,6 +119,10 @@ void describe(Entry& entry, const Result<Completion>& result) {
   }
 }
 
+void note_call(Entry& entry, Time called) {
+  entry.preparation_us = static_cast<std::uint32_t>((called - entry.posted) / microsecond);
+}
+
 void seal(Entry& entry, State state) {
   std::atomic_signal_fence(std::memory_order_release);
   entry.state = state;

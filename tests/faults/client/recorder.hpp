@@ -43,6 +43,8 @@ class Recorder {
 
 /// Copies a completion, or an error and the message that it had matched, into `entry`.
 void describe(Entry& entry, const Result<Completion>& result);
+/// Notes when the call was made. Storing can wait for the record's file, so do it after the call.
+void note_call(Entry& entry, Time called);
 /// Stores the state after all else, so that a kill leaves no finished entry half written.
 void seal(Entry& entry, State state);
 

@@ -67,7 +67,8 @@ void Traffic::run() {
   keep_receiving(any_source, Lane::mail);
   keep_receiving(any_source, Lane::silence);
   keep_probing();
-  keep_computing();
+  driver_.options.observed ? keep_observing() : keep_computing();
+  if (driver_.options.buffered_stream > 0) keep_streaming();
   if (const Time period = driver_.options.strangers_every; period > 0) {
     driver_.after(period * mail_.rank().value / mail_.size(),
                   [this] { keep_writing_to_everyone(); });
@@ -79,7 +80,7 @@ void Traffic::run() {
     driver_.after(2 * second, [this] { driver_.compute(driver_.options.long_compute, true); });
   }
   driver_.run_until(driver_.options.until);
-  say_farewell();
+  if (!told_to_fail) say_farewell();
   for (Neighbour& neighbour : neighbours_) neighbour.window.withdraw();
   driver_.leave();
 }
@@ -117,11 +118,15 @@ void Traffic::part_of_step_done(Neighbour& neighbour, const Entry& part) {
 }
 
 void Traffic::send(Rank to, Lane lane, std::size_t length, const Done& done) {
+  const Kind kind = is_plain(to, lane) || !driver_.one_in(3) ? Kind::send
+                    : driver_.one_in(2)                      ? Kind::send_synchronous
+                                                             : Kind::send_buffered;
+  send_as(kind, to, lane, length, done);
+}
+
+void Traffic::send_as(Kind kind, Rank to, Lane lane, std::size_t length, const Done& done) {
   Neighbour* neighbour = neighbour_of(to);
-  const bool plain = lane == Lane::farewell || neighbour == nullptr;
-  const Kind kind = plain || !driver_.one_in(3) ? Kind::send
-                    : driver_.one_in(2)         ? Kind::send_synchronous
-                                                : Kind::send_buffered;
+  const bool plain = is_plain(to, lane);
   const Tag tag{first_tag_of(lane).value | (driver_.up_to(free_tag_bits) & filter_of(lane).ignore)};
   // Renewing the window may block, which must not count against the send.
   if (lane == Lane::halo) neighbour->window.keep_open();
@@ -153,9 +158,13 @@ void Traffic::send(Rank to, Lane lane, std::size_t length, const Done& done) {
 }
 
 void Traffic::send_buffered(Entry& entry, Buffer buffer, const Done& done) {
+  static const std::uint64_t budget = setting("ORRERY_BUFFERED_BYTES", 64 << 20);
+  entry.subject = budget;
+  const Time called = driver_.now();
   const auto result = group_of(entry.lane)
                           .send_buffered(entry.peer, Tag{entry.tag}, buffer.bytes,
                                          {driver_.recorder.name(entry), entry.protocol});
+  note_call(entry, called);
   if (driver_.job.incarnation() != entry.own) entry.own = {};
   driver_.recorder.finish(entry, result);
   driver_.buffers.give_back(buffer, buffer.bytes.size(), entry);
@@ -170,7 +179,9 @@ void Traffic::keep_receiving(Rank from, Lane lane) {
     if (driver_.one_in(20)) capacity = driver_.any_length(capacity);
   }
   Entry& entry = receive(from, lane, capacity, [this, from, lane](const Entry& ended) {
-    if (ended.cause == Cause::peer_left || ended.cause == Cause::closed) return;
+    // A peer that leaves before the end has failed, and gets a successor.
+    const bool gone = ended.cause == Cause::peer_left && driver_.winding_down();
+    if (gone || ended.cause == Cause::closed) return;
     // Being late now and then lets messages arrive unexpected.
     const bool late = lane == Lane::mail || driver_.one_in(4);
     Time delay = is_trouble(ended) ? retry_pause : late ? pause() : 0;
@@ -255,6 +266,26 @@ void Traffic::keep_writing_to_everyone() {
   driver_.after(driver_.options.strangers_every, [this] { keep_writing_to_everyone(); });
 }
 
+/// Unlike a step, this goes on sending to a neighbour that doesn't answer.
+void Traffic::keep_streaming() {
+  if (driver_.winding_down()) return;
+  for (const Neighbour& neighbour : neighbours_) {
+    send_as(Kind::send_buffered, neighbour.rank, Lane::block, driver_.options.buffered_stream,
+            [](const Entry&) {});
+  }
+  driver_.after(20 * millisecond, [this] { keep_streaming(); });
+}
+
+/// Computes for four times as long as promise 5 allows a short transfer, so that one which needs a
+/// call at either end is late.
+void Traffic::keep_observing() {
+  if (driver_.winding_down()) return;
+  driver_.after(2 * millisecond, [this] {
+    driver_.compute(200 * millisecond, false);
+    keep_observing();
+  });
+}
+
 /// Mostly in short bursts, and now and then for longer than a transfer may take.
 void Traffic::keep_computing() {
   if (driver_.now() + 2 * second > driver_.options.until) return;
@@ -269,11 +300,11 @@ void Traffic::keep_computing() {
 /// Even ranks leave first. Odd ranks then ask for what those sent last.
 void Traffic::say_farewell() {
   const Time end = driver_.options.until;
-  const Time last_chance = end + 10 * second;
+  const Time last_chance = end + driver_.options.late_farewell + 7 * second;
   for (const Neighbour& neighbour : neighbours_) {
     send(neighbour.rank, Lane::farewell, 100, [](const Entry&) {});
   }
-  if (exchange_.rank().value % 2 == 1) driver_.run_until(end + 3 * second);
+  if (exchange_.rank().value % 2 == 1) driver_.run_until(end + driver_.options.late_farewell);
   const auto awaited = std::make_shared<std::size_t>(neighbours_.size());
   for (const Neighbour& neighbour : neighbours_) {
     receive(neighbour.rank, Lane::farewell, 100, [awaited](const Entry&) { --*awaited; });
@@ -286,6 +317,10 @@ void Traffic::say_farewell() {
 Traffic::Neighbour* Traffic::neighbour_of(Rank rank) {
   const auto found = std::ranges::find(neighbours_, rank, &Neighbour::rank);
   return found == neighbours_.end() ? nullptr : &*found;
+}
+
+bool Traffic::is_plain(Rank to, Lane lane) {
+  return lane == Lane::farewell || neighbour_of(to) == nullptr;
 }
 
 const Group& Traffic::group_of(Lane lane) const {

@@ -32,6 +32,7 @@ class Traffic {
   void start_step(Neighbour& neighbour);
   void part_of_step_done(Neighbour& neighbour, const Entry& part);
   void send(Rank to, Lane lane, std::size_t length, const Done& done);
+  void send_as(Kind kind, Rank to, Lane lane, std::size_t length, const Done& done);
   void send_buffered(Entry& entry, Buffer buffer, const Done& done);
   void keep_receiving(Rank from, Lane lane);
   Entry& receive(Rank from, Lane lane, std::size_t capacity, const Done& done);
@@ -39,10 +40,14 @@ class Traffic {
   void keep_probing();
   void keep_writing_to_strangers();
   void keep_writing_to_everyone();
+  void keep_streaming();
   void keep_computing();
+  void keep_observing();
   void say_farewell();
 
   Neighbour* neighbour_of(Rank rank);
+  /// Whether such a send is always an ordinary one, by the protocol that Orrery chooses.
+  bool is_plain(Rank to, Lane lane);
   [[nodiscard]] const Group& group_of(Lane lane) const;
   Time pause();
 

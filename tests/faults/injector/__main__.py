@@ -10,10 +10,13 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from fnmatch import fnmatch
 from pathlib import Path
 
 import plans
+import schedule
+from host import Host
 from job import Job
 
 START_UP = 5
@@ -24,6 +27,8 @@ RESPITE = 3
 LAST_RESPITE = 8
 WIND_DOWN = 25
 NO_NAMESPACES = 77
+# The checker's status if all that went wrong is that transfers were late.
+ONLY_LATE = 3
 
 interrupted = threading.Event()
 
@@ -52,9 +57,21 @@ def suffer(faults, when):
     return [f"{error} {getattr(error, 'stderr', '')}" for error in errors]
 
 
-def carry_out(plan, options):
+@dataclass
+class Run:
+    """One job of a plan. Its name is "PLAN/JOB", as two plans may have jobs of the same name."""
+
+    name: str
+    plan: plans.Plan
+
+    @property
+    def seconds(self):
+        rounds = [[make(None) for make in makers] for makers in self.plan.rounds]
+        return timetable(rounds, START_UP)[1] + (self.plan.least_seconds or LAST_RESPITE)
+
+
+def inject(plan, job):
     """Returns what went wrong that the records can't show."""
-    job = Job(options.build, options.records / plan.name, plan.machines, plan.ranks_per_machine)
     rounds = [[make(job) for make in makers] for makers in plan.rounds]
     starts, end = timetable(rounds, time.time() + START_UP)
     end += plan.least_seconds or LAST_RESPITE
@@ -77,22 +94,73 @@ def carry_out(plan, options):
         job.close()
 
 
+class Campaign:
+    """Carries out the chosen runs, and prints each one's verdict as soon as it is known."""
+
+    def __init__(self, runs, options):
+        self.runs = runs
+        self.options = options
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.checker = options.build / "tests/faults-checker"
+        self.host = Host(options.build, options.records, self.cores)
+        self.start = time.time()
+        self.reported = 0
+        self.reporter = ThreadPoolExecutor(1)
+
+    def carry_out_all(self):
+        print(self.host, flush=True)
+        with self.host.watching_for_stalls(), self.reporter:
+            return sum(schedule.run_all(self.runs, self.cores, self._carry_out), [])
+
+    def _carry_out(self, run, cores):
+        if interrupted.is_set():
+            return []
+        plan = run.plan
+        folder = self.options.records / run.name
+        folder.mkdir(parents=True)
+        job = Job(self.options.build, folder, plan.machines, plan.ranks_per_machine, cores)
+        try:
+            troubles = inject(plan, job)
+        except (OSError, subprocess.CalledProcessError) as error:
+            return [f"{folder}: {error}"]
+        self.host.describe(job, plan.settings.get("ORRERY_NETWORK", "native"))
+        self.reporter.submit(self._report, run, troubles)
+        return troubles
+
+    def _report(self, run, troubles):
+        """The checker runs at the lowest priority here, as other jobs are still being timed."""
+        command = ["chrt", "--idle", "0", self.checker, self.options.records / run.name]
+        verdict = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+        self.reported += 1
+        minutes, seconds = divmod(int(time.time() - self.start), 60)
+        words = [f"[{minutes:2}:{seconds:02} {self.reported:2}/{len(self.runs)}]", run.name]
+        print(*words, *verdict[-1:], *["TROUBLE"] * bool(troubles), flush=True)
+
+
 def parse_options():
-    cores = len(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(prog="tests/faults/injector", description=__doc__)
-    names = ["full", "short", "wide", "envelopes", "forsaken", "compute", "overload"]
-    names += ["collectives", "strained", "profiles", "piles"]
-    parser.add_argument("plan", choices=names, help="see docs/promises-checked.md")
+    names = ["all", *plans.BY_NAME]
+    parser.add_argument("plans", nargs="+", choices=names, help="see docs/promises-checked.md")
     parser.add_argument("--build", type=Path, default="build/release")
-    parser.add_argument("--records", type=Path, help="default: BUILD/faults/PLAN")
+    parser.add_argument("--records", type=Path, help="default: BUILD/faults")
     parser.add_argument("--keep", action="store_true", help="keep the records of a run that passes")
     parser.add_argument("--seed", type=int, default=1, help="picks the targets and the order")
-    parser.add_argument("--jobs", type=int, default=max(2, cores // 2), help="how many run at once")
-    parser.add_argument("--only", default="*", help="a pattern for the names of the jobs to run")
+    parser.add_argument("--only", nargs="+", default=["*"], help="patterns for the jobs' names")
     options = parser.parse_args()
     options.build = options.build.resolve()
-    options.records = (options.records or options.build / "faults" / options.plan).resolve()
+    options.records = (options.records or options.build / "faults").resolve()
     return options
+
+
+def choose_runs(options):
+    everything = [plan.__name__ for plan in plans.EVERYTHING]
+    names = everything if "all" in options.plans else options.plans
+    return [
+        Run(f"{name}/{plan.name}", plan)
+        for name in names
+        for plan in plans.BY_NAME[name](random.Random(options.seed))
+        if any(fnmatch(plan.name, pattern) for pattern in options.only)
+    ]
 
 
 def main():
@@ -102,29 +170,28 @@ def main():
         return NO_NAMESPACES
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: interrupted.set())
-    if options.plan == "overload":
-        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-6:])
 
-    chosen = getattr(plans, options.plan)(random.Random(options.seed))
-    chosen = [plan for plan in chosen if fnmatch(plan.name, options.only)]
-    folders = [options.records / plan.name for plan in chosen]
+    runs = choose_runs(options)
+    folders = [options.records / run.name for run in runs]
     for folder in folders:
         shutil.rmtree(folder, ignore_errors=True)
-    planned = sum(len(faults) for plan in chosen for faults in plan.rounds)
-    print(f"{planned} faults in {len(chosen)} jobs, recorded in {options.records}", flush=True)
-    with ThreadPoolExecutor(options.jobs) as pool:
-        together = [plan for plan in chosen if not plan.alone]
-        troubles = sum(pool.map(lambda plan: carry_out(plan, options), together), [])
-    troubles += sum((carry_out(plan, options) for plan in chosen if plan.alone), [])
+    options.records.mkdir(parents=True, exist_ok=True)
+    planned = sum(len(faults) for run in runs for faults in run.plan.rounds)
+    print(f"{planned} faults in {len(runs)} jobs, recorded in {options.records}", flush=True)
+    campaign = Campaign(runs, options)
+    troubles = campaign.carry_out_all()
     for trouble in troubles:
         print("TROUBLE", trouble, flush=True)
 
-    checker = [options.build / "tests/faults-checker", "--least-faults", str(planned), *folders]
-    passed = subprocess.run(checker).returncode == 0 and not troubles
-    if passed and not options.keep:
+    recorded = [folder for folder in folders if (folder / "host.log").exists()]
+    command = [campaign.checker, "--least-faults", str(planned), *recorded]
+    status = subprocess.run(command).returncode
+    if troubles or status not in (0, ONLY_LATE):
+        return 1
+    if status == 0 and not options.keep:
         for folder in folders:
             shutil.rmtree(folder)
-    return 0 if passed else 1
+    return status
 
 
 sys.exit(main())

@@ -20,6 +20,8 @@ class Fault:
     lead = 0.02
     # How long it keeps the injector busy after its end.
     aftermath = 0
+    # Nothing ends it, so the log says "never".
+    permanent = False
 
     def __init__(self, job, seconds, targets, others=()):
         self.job = job
@@ -68,9 +70,10 @@ class Fault:
         sides = [",".join(map(str, side)) for side in (self.targets, self.others) if side]
         sides += self.follow_up()
         margin = max(begun - start, ended - ending)
+        until = "never" if self.permanent else f"{ended:.4f}"
         with open(self.job.folder / "faults.log", "a") as log:
             log.write(
-                f"{start:.4f} {ended:.4f} {self.what} {' '.join(sides)} margin={margin:.4f}"
+                f"{start:.4f} {until} {self.what} {' '.join(sides)} margin={margin:.4f}"
                 f" # {type(self).__name__}, {self.seconds} s\n"
             )
 
@@ -103,6 +106,22 @@ class KillRank(Kill):
 
     def find(self):
         return self.job.process_of_rank(self.targets[0])
+
+
+class FailRank(KillRank):
+    """The rank leaves the job and returns 1 from `main`, as soon as it has finished computing."""
+
+    what = "fail-rank"
+
+    def begin(self):
+        send_signal(self.processes, signal.SIGUSR2)
+
+    def end(self):
+        deadline = time.time() + 5
+        while set(self.processes) & set(self.find()):
+            if time.time() > deadline:
+                raise RuntimeError(f"{self.job.folder}: rank {self.targets[0]} did not end")
+            time.sleep(0.02)
 
 
 class KillAgent(Kill):
@@ -300,6 +319,16 @@ class LosePower(KillMachine):
     def end(self):
         run(*self.machine.inside("ip", "link", "set", "eth0", "up"))
         super().end()
+
+
+class LosePowerForGood(LosePower):
+    permanent = True
+
+    def __init__(self, job, targets):
+        super().__init__(job, 0, targets, through=None)
+
+    def end(self):
+        self.machine.gone = True
 
 
 class ReplaceMachine(KillMachine):

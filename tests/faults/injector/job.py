@@ -40,6 +40,8 @@ class Machine:
     socket: int
     port: int = FIRST_AGENT_PORT
     launcher: subprocess.Popen = None
+    # It has lost power, and nothing takes its place.
+    gone: bool = False
 
     @property
     def host(self):
@@ -70,11 +72,12 @@ class Machine:
 class Job:
     """Owns the namespaces, which reach nothing but each other, and every process in them."""
 
-    def __init__(self, build, folder, machines, ranks_per_machine):
+    def __init__(self, build, folder, machines, ranks_per_machine, cores):
+        self.cores = cores
         self.build = build
         self.folder = folder
         self.ranks_per_machine = ranks_per_machine
-        self.switch = f"orrery-faults-{os.getpid()}-{folder.name}"
+        self.switch = f"orrery-faults-{os.getpid()}-{folder.parent.name}-{folder.name}"
         self.machines = [Machine(each, f"{self.switch}-{each}", each) for each in range(machines)]
         self.hosts = list(self.machines)
         self.lock = threading.Lock()
@@ -85,9 +88,8 @@ class Job:
     def start(self, client_options, settings, pinned):
         self.pinned = pinned
         self.environment |= settings
-        self.folder.mkdir(parents=True)
         (self.folder / "faults.log").touch()
-        self._make_network()
+        self.make_network()
         self.client = [self.build / "tests/faults-client", "--records", self.folder]
         self.client += client_options
         for machine in self.machines:
@@ -123,12 +125,14 @@ class Job:
     def wait(self, deadline):
         """Returns what went wrong with the launchers, if anything."""
         troubles = []
+        # docs/running.md gives the status 1 for a machine that is gone.
+        good = (0, 1) if any(machine.gone for machine in self.machines) else (0,)
         for machine in self.machines:
             try:
                 status = machine.launcher.wait(max(0.0, deadline - time.time()))
             except subprocess.TimeoutExpired:
                 status = "none: it didn't end"
-            if status != 0:
+            if status not in good and not machine.gone:
                 troubles.append(f"{self.folder}: machine {machine.index} has the status {status}")
         return troubles
 
@@ -161,7 +165,7 @@ class Job:
         paths = (Path(value) for value in values if value.startswith("/dev/shm/orrery-"))
         return {Path(*path.parts[:4]) for path in paths}
 
-    def _make_network(self):
+    def make_network(self):
         run("ip", "netns", "add", self.switch)
         run("ip", "-netns", self.switch, "link", "add", "bridge0", "up", "type", "bridge")
         self._connect(self.machines)
@@ -179,14 +183,12 @@ class Job:
             run("ip", "-netns", machine.namespace, "-batch", "-", text=setup)
 
     def _cores_of(self, machine):
-        cores = sorted(os.sched_getaffinity(0))
-        share = len(cores) // len(self.machines)
-        return ",".join(map(str, cores[machine.index * share :][:share] or cores))
+        share = len(self.cores) // len(self.machines) if self.pinned else 0
+        return ",".join(map(str, self.cores[machine.index * share :][:share] or self.cores))
 
     def _launch(self, machine, options, prefix=()):
-        if self.pinned:
-            prefix = ["taskset", "--cpu-list", self._cores_of(machine), *prefix]
-        else:
+        prefix = ["taskset", "--cpu-list", self._cores_of(machine), *prefix]
+        if not self.pinned:
             options = [*options, "--bind", "none"]
         command = [*prefix, self.build / "bin/orrery", "run", *options, "--verbose"]
         command += ["--machine-index", machine.index, "--listen", f"{machine.host}:{machine.port}"]

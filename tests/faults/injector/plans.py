@@ -20,6 +20,7 @@ OTHER_SETTINGS = {"ORRERY_CROSS_MEMORY": "off", "ORRERY_CHECKSUM": "on"}
 LARGE_BLOCKS = ["--block-bytes", 4 << 20]
 BULK = ["--bulk", "--block-bytes", 16 << 20, "--pace", 0.05]
 LATE_BLOCKS = [*LARGE_BLOCKS, "--late-blocks", 0.2]
+POLLING = {"ORRERY_POLL": "1"}
 SLOW_LINKS = {"ORRERY_NETWORK": "ethernet-1"}
 SPARSE = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-from", 4e9]
 
@@ -43,6 +44,10 @@ class Plan:
     alone: bool = False
     # Each machine has its own share of the cores.
     pinned: bool = False
+    # It is confined to this many cores, which no other job may use meanwhile.
+    confined_to: int = 0
+    # About how many cores it needs at its busiest. Jobs run side by side while there are enough.
+    appetite: float = 2
 
 
 def fault(kind, *arguments, delay=0, **options):
@@ -162,7 +167,7 @@ def _first_contact():
     return Plan("first-contact", [cuts], machines=6, strangers_late=True)
 
 
-def _sparse(name, machines, ranks_per_machine):
+def _sparse(name, machines, ranks_per_machine, **conditions):
     """Most machines never speak to the one that is lost, and must hear of it all the same."""
     half = machines // 2
     rounds = [
@@ -175,7 +180,7 @@ def _sparse(name, machines, ranks_per_machine):
         [fault(f.KillAgent, 0, [6]), fault(f.StopMachine, 2, [12])],
         [fault(f.Cut, LASTING, range(half - 1, half + 3))],
     ]
-    return Plan(name, rounds, machines, ranks_per_machine, SPARSE)
+    return Plan(name, rounds, machines, ranks_per_machine, SPARSE, appetite=1, **conditions)
 
 
 def _bulk(name, **conditions):
@@ -271,7 +276,7 @@ def _stops_then_deaths():
     sparse = rounds((1, 1.3, 2.1, 2.6, 3.4), 14, 1)
     return [
         Plan("stop-then-death", list(dense)),
-        Plan("stop-then-death-sparse", list(sparse), 14, 1, SPARSE),
+        Plan("stop-then-death-sparse", list(sparse), 14, 1, SPARSE, appetite=1),
     ]
 
 
@@ -288,7 +293,7 @@ def _idle_links():
         [fault(f.ReplaceMachine, 1, [6], through=13, sleeps=2)],
     ]
     options = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-every", 12]
-    return Plan("idle-links", rounds, 14, 1, options)
+    return Plan("idle-links", rounds, 14, 1, options, appetite=1)
 
 
 def _endings():
@@ -337,7 +342,7 @@ def _mixed_collectives(machines, ranks_per_machine, longest, load=SPARSE, **cond
     ]
     name = f"collectives-{machines}x{ranks_per_machine}"
     options = [*load, "--mixed-collectives", longest]
-    return Plan(name, rounds, machines, ranks_per_machine, options, **conditions)
+    return Plan(name, rounds, machines, ranks_per_machine, options, appetite=6, **conditions)
 
 
 def full(random):
@@ -356,10 +361,10 @@ def full(random):
     random.shuffle(rounds)
     return [Plan(f"job-{n}", rounds[n::MIXED_JOBS]) for n in range(MIXED_JOBS)] + [
         _first_contact(),
-        _under_strain("full-load", client_options=["--pace", 0, *LARGE_BLOCKS]),
+        _under_strain("full-load", client_options=["--pace", 0, *LARGE_BLOCKS], appetite=5),
         _under_strain("tight-budgets", settings=TIGHT_BUDGETS),
         _under_strain("other-settings", f.StopAgent, settings=OTHER_SETTINGS),
-        _under_strain("polling", client_options=LARGE_BLOCKS, settings={"ORRERY_POLL": "1"}),
+        _under_strain("polling", client_options=LARGE_BLOCKS, settings=POLLING, appetite=5),
         _under_strain("fetching-ahead", client_options=LATE_BLOCKS, settings=SLOW_LINKS),
         _sparse("sparse", machines=14, ranks_per_machine=1),
         *_zombies(),
@@ -369,7 +374,7 @@ def full(random):
         *_stops_then_deaths(),
         _idle_links(),
         *_endings(),
-        _bulk("bulk-polling", settings={"ORRERY_POLL": "1"}),
+        _bulk("bulk-polling", settings=POLLING),
         _bulk("bulk-spare-cores", pinned=True),
     ]
 
@@ -393,14 +398,14 @@ def short(_random):
         [fault(f.Cut, LASTING, [2])],
     ]
     return [
-        Plan("processes", processes, machines=3, client_options=light),
-        Plan("network", network, machines=3, client_options=light),
+        Plan("processes", processes, machines=3, client_options=light, appetite=0.5),
+        Plan("network", network, machines=3, client_options=light, appetite=0.5),
     ]
 
 
 def wide(_random):
     """One job of many machines."""
-    return [_sparse("wide", machines=100, ranks_per_machine=2)]
+    return [_sparse("wide", machines=100, ranks_per_machine=2, alone=True)]
 
 
 def collectives(_random):
@@ -465,7 +470,7 @@ def piles(_random):
 
     def job(name, depth, settings, *more, machines=3):
         options = ["--pile", depth, "--block-bytes", 128 << 10, "--pace", 0.1, *more]
-        return Plan(name, rounds, machines, 3, options, settings)
+        return Plan(name, rounds, machines, 3, options, settings, appetite=1 + machines / 3)
 
     return [
         job("piles-at-16", 100, cap(16)),
@@ -489,6 +494,95 @@ def compute(_random):
 
 
 def overload(_random):
-    """No fault: ten minutes at full load, with 12 ranks, to be confined to six cores."""
+    """No fault: ten minutes at full load, with 12 ranks on six cores."""
     options = ["--pace", 0, *LARGE_BLOCKS]
-    return [Plan("overload", [], ranks_per_machine=3, client_options=options, least_seconds=600)]
+    return [Plan("overload", [], MACHINES, 3, options, least_seconds=600, confined_to=6)]
+
+
+def progress(_random):
+    """No fault: ranks post, make no call for 200 ms, and watch their buffers."""
+    options = ["--observed", "--pace", 0, *LARGE_BLOCKS]
+    return [
+        Plan(f"observed-{name}", [], 3, 2, options, {"ORRERY_NETWORK": name}, least_seconds=30)
+        for name in ("native", "ethernet-10", "long-haul")
+    ]
+
+
+def _failures_behind_outages():
+    """A short outage hides a rank's failure, or a witness is paused when its error falls due."""
+
+    def behind(outage, kind, seconds, rank):
+        machine = rank // RANKS_PER_MACHINE
+        return [fault(outage, 2, [machine]), fault(kind, seconds, [rank], delay=0.2)]
+
+    def paused_witness(pause, delay):
+        return [fault(f.Cut, LASTING, [1]), fault(pause, 2, [0], delay=delay)]
+
+    hidden = [
+        behind(outage, kind, seconds, rank)
+        for rank, outage in enumerate((f.Cut, f.CutOutbound, f.CutInbound, f.StopAgent))
+        for kind, seconds in ((f.KillRank, 0), (f.StopRank, LASTING))
+    ]
+    witnesses = [
+        paused_witness(pause, delay)
+        for pause in (f.StopAgent, f.StopMachine)
+        for delay in (0.2, 2, 3.2)
+    ]
+    return [Plan("behind-outages", hidden, machines=3), Plan("paused-witness", witnesses, 3)]
+
+
+def _failing_ranks():
+    rounds = [
+        [fault(f.FailRank, 0, [3])],
+        [fault(f.FailRank, 0, [3]), fault(f.FailRank, 0, [0])],
+        [fault(f.Cut, 2, [2]), fault(f.FailRank, 0, [4], delay=0.2)],
+        [fault(f.FailRank, 0, [2]), fault(f.KillRank, 0, [2], delay=4)],
+    ]
+    return Plan("failing-ranks", rounds, machines=3)
+
+
+def _buffered_streams():
+    """What is sent to a silent machine would fill the budget for buffer-only sends in about 1 s."""
+    rounds = [
+        [fault(f.LosePower, LASTING, [1], through=0)],
+        [fault(f.Cut, LASTING, [2])],
+        [fault(f.StopRank, LASTING, [0])],
+        [fault(f.Cut, LASTING, [1]), fault(f.Cut, LASTING, [2], delay=3)],
+    ]
+    options = ["--buffered-stream", 64 << 10, "--block-bytes", 64 << 10]
+    return Plan("buffered-streams", rounds, 4, 2, options, {"ORRERY_BUFFERED_BYTES": "4M"})
+
+
+def _lost_leavers():
+    """Rank 2 leaves at 2 s, and its machine is lost. Odd ranks ask for its last messages at 9 s."""
+
+    def lost(delay):
+        return fault(f.LosePowerForGood, [1], delay=delay)
+
+    rounds = [
+        [lost(2.5)],
+        [fault(f.Cut, 1, [1], delay=1.7), lost(3.5)],
+        [fault(f.CutInbound, 2, [1], delay=1.7), lost(3)],
+        [fault(f.CutOutbound, 2, [1], delay=1.7), lost(3)],
+        [fault(f.Cut, LASTING, [1], delay=1.5), lost(LASTING)],
+        [fault(f.Cut, LASTING, [1], [0], delay=1.5), lost(LASTING)],
+        [fault(f.Cut, 4.5, [1], delay=1.5), lost(8)],
+    ]
+    options = ["--late-farewell", 9]
+    return [
+        Plan(f"lost-leaver-{n}", [faults], 3, 2, options, ends_with_first_round=True)
+        for n, faults in enumerate(rounds)
+    ]
+
+
+def outages(_random):
+    """Ranks that fail, leave or go on sending while a machine is out of reach."""
+    return [*_failures_behind_outages(), _failing_ranks(), _buffered_streams(), *_lost_leavers()]
+
+
+# `short` and `forsaken` add nothing to these.
+EVERYTHING = [
+    *(full, collectives, piles, strained, envelopes, profiles),
+    *(compute, progress, outages, overload, wide),
+]
+BY_NAME = {plan.__name__: plan for plan in [*EVERYTHING, short, forsaken]}

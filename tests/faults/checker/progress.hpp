@@ -1,0 +1,32 @@
+// Promise 5: between live, connected peers, a transfer takes at most twice its wire time plus 50
+// ms.
+#pragma once
+
+#include <string>
+
+#include "faults/checker/history.hpp"
+#include "faults/checker/host_log.hpp"
+
+namespace orrery::faults {
+
+/// How one job's transfers fared. A ratio is a transfer's time over its bound.
+struct Punctuality {
+  /// Those that the promise covers.
+  std::size_t judged = 0;
+  /// Of the judged: still unfinished at a look after their bound.
+  std::size_t late = 0;
+  /// Of the judged: would be late, but for a stall of the host.
+  std::size_t saved_by_stalls = 0;
+  /// Of the judged: the bound fell between two looks, so they may have been late.
+  std::size_t unsure = 0;
+  double worst_ratio = 0;
+  /// The records of the transfer with that ratio.
+  std::string worst_example;
+  /// Those that met an outage before their bound had passed.
+  std::size_t apart = 0;
+  std::size_t apart_over_bound = 0;
+};
+
+Punctuality check_progress(const History& history, const HostLog& host);
+
+}  // namespace orrery::faults
