@@ -248,7 +248,7 @@ class Group {
   /// Succeeds only after a receive has matched.
   Request send_synchronous(Rank to, Tag tag, ConstBytes data, SendOptions options = {}) const;
   /// Copies the data and claims no delivery: `Endpoint::flush` reports a loss. Fails with
-  /// `try_again` past the setting `buffered_bytes`.
+  /// `try_again` past the setting `buffered_bytes`, of which one peer may take seven eighths.
   Result<> send_buffered(Rank to, Tag tag, ConstBytes data, SendOptions options = {}) const;
 
   Request receive(Rank from, TagFilter filter, Bytes buffer) const;

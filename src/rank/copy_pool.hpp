@@ -17,11 +17,9 @@ class CopyPool {
   CopyPool& operator=(const CopyPool&) = delete;
   ~CopyPool() { free_spares(); }
 
-  [[nodiscard]] bool could_ever_hold(std::size_t length) const { return length <= budget_; }
-  [[nodiscard]] bool within_budget(std::size_t length) const { return length <= budget_ - used_; }
   /// Whether `take` can do without allocating.
   [[nodiscard]] bool has_spare(std::size_t length) const {
-    return within_budget(length) && spares_[class_of(length)] != nullptr;
+    return spares_[class_of(length)] != nullptr;
   }
 
   /// For a length within the budget. Null if the system has no memory.

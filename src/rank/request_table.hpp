@@ -35,8 +35,9 @@ struct alignas(cache_line_bytes) RequestState {
   bool claims = false;     ///< The agent keeps, or will keep, a message under this number.
   bool announced = false;  ///< `mark` is a cookie, to be listed when the request has finished.
   bool listed = false;
-  Rank peer;  ///< As posted.
-  Completion completion;
+  Rank peer;                                    ///< As posted.
+  [[no_unique_address]] Completion completion;  ///< The next member fits into its padding.
+  wire::PeerId charged;  ///< The peer whose share of the budget holds `copy`.
 
   Members* members = nullptr;  ///< Held while a wildcard needs them to name its source.
   const char* detail = "";

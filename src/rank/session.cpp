@@ -53,6 +53,7 @@ Session::Session(bootstrap::Placement placement, const Arena& arena, Attachment 
     : channel_(&first.channel()),
       commands_(channel_->commands),
       reports_(channel_->reports),
+      copy_budget_(buffered_bytes),
       copies_(buffered_bytes),
       restarted_(first.reply.restarted != 0),
       job_(std::move(first.table)),

@@ -10,6 +10,7 @@
 
 #include "base/invariant.hpp"
 #include "rank/attachment.hpp"
+#include "rank/copy_budget.hpp"
 #include "rank/copy_pool.hpp"
 #include "rank/deadline.hpp"
 #include "rank/keeper.hpp"
@@ -166,6 +167,7 @@ class Session {
            (peer == any_source || members.table.peer_of(peer) != wire::any_peer);
   }
   Refusal admit_unusual(const Intent& intent);
+  Refusal admit_copy(const Intent& intent, std::size_t length);
   RequestState& create_refused(const Intent& intent, Refusal refusal);
   RequestState& begin(const Intent& intent);
 
@@ -242,6 +244,7 @@ class Session {
   RequestList buffered_;                            ///< Unfinished, oldest first.
   std::uint64_t buffered_count_ = 0;
   std::optional<Error> buffered_error_;
+  CopyBudget copy_budget_;
   CopyPool copies_;
 
   std::uint32_t sleep_ticket_ = 0;

@@ -6,10 +6,11 @@
 namespace orrery::rank {
 namespace {
 
-constexpr Refusal over_budget{Cause::try_again,
-                              "unfinished buffer-only sends fill ORRERY_BUFFERED_BYTES"};
+constexpr Refusal over_budget{
+    Cause::try_again,
+    "unfinished buffer-only sends fill this peer's share of ORRERY_BUFFERED_BYTES"};
 constexpr Refusal beyond_budget{Cause::try_again,
-                                "this message alone is longer than ORRERY_BUFFERED_BYTES"};
+                                "this message alone is longer than 7/8 of ORRERY_BUFFERED_BYTES"};
 
 }  // namespace
 
@@ -48,6 +49,16 @@ Refusal Session::admit_unusual(const Intent& intent) {
   // The very last number is for leaving.
   if (requests_.in_use() < (urgent ? wire::request_limit - 1 : ordinary_request_limit)) return {};
   return {Cause::try_again, "the endpoint has too many requests"};
+}
+
+/// A caller that only ever sends must still get its blocks back, so this takes in reports.
+Refusal Session::admit_copy(const Intent& intent, std::size_t length) {
+  if (const Refusal refusal = admit(intent)) return refusal;
+  if (!copy_budget_.could_ever_admit(length)) return beyond_budget;
+  const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
+  if (copies_.has_spare(length) && copy_budget_.admits(peer, length)) return {};
+  drain();
+  return copy_budget_.admits(peer, length) ? Refusal{} : over_budget;
 }
 
 RequestState& Session::begin(const Intent& intent) {
@@ -90,15 +101,12 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand command,
   const ByteView payload = rides_inline ? data : ByteView{};
 
   Lock held = lock_with_room(sizeof(command));
-  // A caller that only ever sends must still get its blocks back.
-  if (!copies_.has_spare(data.size())) drain();
-  if (const Refusal refusal = admit(intent)) return refused(refusal);
-  if (!copies_.within_budget(data.size())) {
-    return refused(copies_.could_ever_hold(data.size()) ? over_budget : beyond_budget);
-  }
+  if (const Refusal refusal = admit_copy(intent, data.size())) return refused(refusal);
   std::byte* block = copies_.take(data.size());
   if (block == nullptr) return refused({Cause::system, "there is no memory for the copy"});
   const ByteSpan copy{block, data.size()};
+  const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
+  copy_budget_.take(peer, copy.size());
 
   if (rides_inline) {
     copy_bytes(block, data);
@@ -108,6 +116,7 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand command,
     held = lock_with_room(sizeof(command));
     if (const Refusal refusal = admit(intent)) {
       copies_.give_back(copy);
+      copy_budget_.give_back(peer, copy.size());
       return refused(refusal);
     }
   }
@@ -116,6 +125,7 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand command,
   RequestState& request = submit(intent, command, payload);
   request.owner = Owner::flush;
   request.copy = copy;
+  request.charged = peer;
   request.mark = buffered_count_++;
   buffered_.push_back(request);
   return {};

@@ -108,6 +108,7 @@ void Session::finish_buffered(RequestState& request) {
     buffered_error_->operation = Operation::flush;
   }
   copies_.give_back(request.copy);
+  copy_budget_.give_back(request.charged, request.copy.size());
   buffered_.remove(request);
   const RequestState* oldest = buffered_.front();
   buffered_settled_.store(oldest != nullptr ? oldest->mark : buffered_count_,

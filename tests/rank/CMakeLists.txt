@@ -83,7 +83,7 @@ if(NOT ORRERY_SANITIZERS)
 endif()
 
 # Each of these leaves its job damaged, and so has one to itself.
-foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent)
+foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine)
   conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2
               --on-failure continue)
 endforeach()

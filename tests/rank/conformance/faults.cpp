@@ -133,6 +133,35 @@ TEST_F(Fault, AnExitingRankIsReportedDeadAndNotAsABadBuffer) {
   EXPECT_TRUE(job().next_event());
 }
 
+/// A stopped agent looks like a dead machine whose loss has not been detected yet.
+TEST_F(Fault, SilentMachineLeavesBudgetForBufferOnlySendsToOthers) {
+  constexpr int count = 10;
+  std::vector<std::byte> data(256 * kibibyte);
+  pid_t paused = agent();
+  must(group.broadcast(Rank{3}, one(paused)));
+  gather_at(Rank{0});
+  if (self == Rank{0}) {
+    ::kill(paused, SIGSTOP);
+    for (const Rank silent : {Rank{2}, Rank{3}}) {
+      while (group.send_buffered(silent, Tag{1}, std::span{data})) continue;
+    }
+    for (int index = 0; index < count; ++index) {
+      const Cause cause = cause_of(group.send_buffered(Rank{1}, Tag{2}, std::span{data}));
+      EXPECT_EQ(cause, Cause::none);
+      if (cause != Cause::none) must(group.send(Rank{1}, Tag{2}, std::span{data}).wait());
+      must(group.receive(Rank{1}, Tag{3}, {}).wait());
+    }
+    ::kill(paused, SIGCONT);
+  } else if (self == Rank{1}) {
+    for (int index = 0; index < count; ++index) {
+      must(group.receive(Rank{0}, Tag{2}, std::span{data}).wait());
+      must(group.send(Rank{0}, Tag{3}, {}).wait());
+    }
+  }
+  must(group.barrier());
+  EXPECT_EQ(cause_of(job().flush()), self == Rank{0} ? Cause::peer_left : Cause::none);
+}
+
 TEST_F(Fault, RestartedRankJoinsNewGroupsOnly) {
   const Rank victim{3};
   if (!job().restarted()) {

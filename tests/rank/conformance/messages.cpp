@@ -155,14 +155,15 @@ TEST_F(Messages, ABufferOnlySendFreesItsBufferAtOnce) {
 }
 
 TEST_F(Messages, BufferOnlySendsStopAtTheirBudgetUntilSomeAreReceived) {
-  constexpr std::size_t size = 16 * mebibyte;
+  // One peer may have seven eighths of the 64 MB.
+  constexpr std::size_t size = 14 * mebibyte;
   play(
       [&] {
         const Buffer data = filled(size, 1);
         for (int count = 0; count < 4; ++count) {
           must(group.send_buffered(receiver, Tag{1}, std::span{data}));
         }
-        const auto refused = group.send_buffered(receiver, Tag{1}, std::span{data});
+        const auto refused = group.send_buffered(receiver, Tag{1}, {});
         ASSERT_EQ(cause_of(refused), Cause::try_again);
         EXPECT_THAT(refused.error().message(), testing::HasSubstr("ORRERY_BUFFERED_BYTES"));
         EXPECT_EQ(cause_of(job().flush(1ms)), Cause::timed_out);
