@@ -81,6 +81,9 @@ class Agent final : core::Host {
     network_.expect_slice(machine, end_of(job));
   }
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
+  std::uint64_t take_stored_bytes(wire::SliceId slice) override {
+    return network_.take_stored_bytes(slice);
+  }
   std::uint64_t random() override { return random_value<std::uint64_t>(); }
 
   const Settings settings_;

@@ -39,6 +39,9 @@ class Network {
   void send_slice(wire::MachineId machine, const SliceEnd& source);
   void expect_slice(wire::MachineId machine, const SliceEnd& target);
   void forget_slice(wire::MachineId machine, wire::SliceId slice);
+  std::uint64_t take_stored_bytes(wire::SliceId slice) {
+    return movers_.board().take_stored_bytes(slice);
+  }
 
  private:
   struct Checks {

@@ -72,6 +72,10 @@ class Host {
   /// The source has refused an expected slice.
   virtual void forget_slice(wire::MachineId machine, wire::SliceId slice) = 0;
 
+  /// How many bytes of a guarded slice from another machine have been stored, from its start. The
+  /// core asks once, when the slice has landed or can no longer land, and the host then forgets it.
+  virtual std::uint64_t take_stored_bytes(wire::SliceId /*slice*/) { return 0; }
+
   /// When a card would have registered a region of this length. The engine is flushed by then.
   virtual Instant register_region(std::uint64_t /*bytes*/) { return {}; }
 

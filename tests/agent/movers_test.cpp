@@ -121,6 +121,24 @@ TEST_P(Lanes, AGuardedTargetGetsItsSourcesBytesOrNone) {
             0);
 }
 
+/// The core fetches the rest again, and a write must not store any byte twice.
+TEST_P(Lanes, AfterADisconnectTheBoardKnowsHowMuchOfAGuardedSliceWasStored) {
+  if (way == Way::local) GTEST_SKIP() << "the lane within a machine is never disconnected";
+  std::ranges::fill(target, std::byte{0xff});
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    SliceEnd to = end_in(target, slice);
+    to.job.guarded = true;
+    start(end_in(source, slice), to);
+  }
+  await_slices(1);
+  movers.disconnect(machine);
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    const ByteSpan place = target.subspan(slice * slice_bytes, slice_bytes);
+    const auto untouched = std::ranges::find(place, std::byte{0xff});
+    EXPECT_EQ(movers.board().take_stored_bytes({slice}), untouched - place.begin());
+  }
+}
+
 TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     start(end_in(source, slice), end_in(target, slice));

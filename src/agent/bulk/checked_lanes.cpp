@@ -72,6 +72,7 @@ bool CheckedReceivingLane::place(ByteView record) {
   const bool intact = piece->source == wire::SourceState::intact;
   if (target_ && intact) {
     placed_ = placed_ && target_->memory->write(target_->job.memory.address + offset_, record);
+    if (placed_) board_.note_stored(target_->job, record.size());
     board_.staged_bytes += record.size();
   }
   offset_ += record.size();

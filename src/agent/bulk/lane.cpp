@@ -23,6 +23,18 @@ void LaneBoard::forget_all(wire::MachineId machine) {
   expected_.erase(machine.value);
 }
 
+void LaneBoard::note_stored(const core::SliceJob& job, std::uint64_t bytes) {
+  if (!job.guarded) return;
+  const std::lock_guard lock(mutex_);
+  stored_bytes_[job.slice.value] += bytes;
+}
+
+std::uint64_t LaneBoard::take_stored_bytes(wire::SliceId slice) {
+  const std::lock_guard lock(mutex_);
+  const auto stored = stored_bytes_.extract(slice.value);
+  return stored ? stored.mapped() : 0;
+}
+
 void LaneBoard::post(const LaneEvent& event) {
   {
     const std::lock_guard lock(mutex_);

@@ -49,13 +49,16 @@ struct LaneEvent {
   Instant carried_at{};  ///< When an emulated port will have let the last byte in.
 };
 
-/// What the lanes share with the control thread. The core's windows bound both tables.
+/// What the lanes share with the control thread. The core's windows bound its tables.
 class LaneBoard {
  public:
   void expect(wire::MachineId machine, const SliceEnd& end);
   /// Nothing if that machine is not expected to send that slice.
   std::optional<SliceEnd> claim(wire::MachineId machine, wire::SliceId slice);
   void forget_all(wire::MachineId machine);
+  /// Counts bytes that a lane has stored, if the slice is guarded.
+  void note_stored(const core::SliceJob& job, std::uint64_t bytes);
+  std::uint64_t take_stored_bytes(wire::SliceId slice);
 
   void post(const LaneEvent& event);
   [[nodiscard]] bool has_events() const { return has_events_.load(); }
@@ -71,6 +74,7 @@ class LaneBoard {
  private:
   std::mutex mutex_;
   absl::flat_hash_map<std::uint16_t, absl::flat_hash_map<std::uint64_t, SliceEnd>> expected_;
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> stored_bytes_;  ///< By slice.
   std::vector<LaneEvent> events_;
   std::atomic<bool> has_events_ = false;
 };

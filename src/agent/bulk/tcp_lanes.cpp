@@ -136,6 +136,7 @@ void ReceivingLane::place_held() {
   const auto held = std::move(held_);
   if (trailer_.source != wire::SourceState::intact) return;
   placed_ = target_->memory->write(target_->job.memory.address, {held.get(), header_.length});
+  if (placed_) board_.note_stored(target_->job, header_.length);
   board_.staged_bytes += header_.length;
 }
 

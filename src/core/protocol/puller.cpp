@@ -95,10 +95,14 @@ void Puller::interrupt(Machine& machine) {
   if (found == routes_.end()) return;
   Route& route = found->second;
   std::erase_if(route.slices, [&](const auto& entry) {
-    const Slice& slice = entry.second;
+    const auto& [id, slice] = entry;
     if (slice.in_stream) return false;
-    retire(route, slice);
-    transfers_[slice.transfer].gaps.push_back(slice.range);
+    // A write applies at most once, so the bytes that it has stored are not fetched again.
+    const std::uint64_t stored = retire(route, id, slice);
+    if (stored < slice.range.length) {
+      transfers_[slice.transfer].gaps.push_back(
+          {slice.range.offset + stored, slice.range.length - stored});
+    }
     review(slice.transfer);
     return true;
   });
@@ -177,12 +181,12 @@ Puller::Route& Puller::route_from(wire::MachineId machine) {
   return routes_.try_emplace(machine, machine == directory_.self().id).first->second;
 }
 
-void Puller::retire(Route& route, const Slice& slice) {
+std::uint64_t Puller::retire(Route& route, wire::SliceId id, const Slice& slice) {
   Transfer& transfer = transfers_[slice.transfer];
   --transfer.outstanding;
   if (slice.in_stream) {
     route.small_bytes -= sizeof(wire::FetchFrame) + slice.range.length;
-    return;
+    return 0;
   }
   intake_.settled(route.source, slice.range.length);
   --route.on_lanes;
@@ -191,11 +195,13 @@ void Puller::retire(Route& route, const Slice& slice) {
     pins_.unpin(*transfer.pull.endpoint->session,
                 transfer.pull.target.part(slice.range.offset, slice.range.length));
   }
+  return transfer.pull.purpose == Pull::Purpose::write ? environment_.host.take_stored_bytes(id)
+                                                       : 0;
 }
 
 void Puller::settle(Route& route, wire::SliceId id, Cause cause) {
   const Slice slice = route.slices.extract(id).mapped();
-  retire(route, slice);
+  retire(route, id, slice);
   Transfer& transfer = transfers_[slice.transfer];
   if (cause != Cause::none && transfer.failure == Cause::none) {
     const Member* source = directory_.find(transfer.pull.report.peer);

@@ -91,7 +91,7 @@ class Puller {
     Confirmation confirmation = Confirmation::needless;
     Cause failure = Cause::none;
 
-    /// The next to ask for. A gap is asked for whole, as it was the first time.
+    /// The next to ask for. A gap is asked for whole.
     Range take_range(std::uint64_t most);
     [[nodiscard]] bool comes_in_stream() const;
     /// Whether it would have gone eagerly, had the stream had room.
@@ -137,7 +137,8 @@ class Puller {
   void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
 
-  void retire(Route& route, const Slice& slice);
+  /// Frees what the slice holds. For a write on a lane, returns how much of it has been stored.
+  std::uint64_t retire(Route& route, wire::SliceId id, const Slice& slice);
   void settle(Route& route, wire::SliceId id, Cause cause);
   void review(PoolIndex index);
   void finish(PoolIndex index);

@@ -89,6 +89,21 @@ TEST(Puller, OnlyALoneBlockGetsFinerTowardsItsEnd) {
   EXPECT_LE(slices_for_each_of(2, 16 * mebibyte), 10);
 }
 
+/// The reset can come after a slice has been stored, and before the core has heard of that.
+TEST(Puller, AResetMakesNoByteOfAWriteLandTwice) {
+  for (Duration moment = 500us; moment < 3ms; moment += 10us) {
+    Simulated world({.network = gigabit, .loop_time = 200us, .seed = std::uint64_t(moment / 1us)});
+    const Operation& exposure = world.rank(0).expose(256 * kibibyte);
+    world.talk(world.rank(0), world.rank(1));
+    const Operation& write =
+        world.rank(1).access(world.rank(0).id(), exposure.region,
+                             {.mode = wire::AccessMode::write, .length = 256 * kibibyte});
+    world.run_for(moment);
+    world.reset_a_connection(0);
+    EXPECT_EQ(world.outcome(write), Cause::none);
+  }
+}
+
 /// No news of a death follows the news that a rank has left.
 TEST(Puller, AReadEndsIfItsSourceIsKilledWhileLeaving) {
   for (Duration moment = 1ms; moment < 9ms; moment += 250us) {

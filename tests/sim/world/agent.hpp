@@ -12,6 +12,8 @@ class Agent final : core::Host, Station {
  public:
   enum class State : std::uint8_t { running, paused, crashed, exited };
 
+  static constexpr std::uint64_t copied_bytes_per_microsecond = 8000;
+
   Agent(World& world, Site site, std::shared_ptr<const wire::JobTable> table, wire::MachineId self);
 
   void when_awake(Action action) override;
@@ -111,6 +113,7 @@ class Agent final : core::Host, Station {
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
+  std::uint64_t take_stored_bytes(wire::SliceId slice) override;
   void on_segment(const SocketHandle& socket, const Segment& segment) override;
   void on_room(const SocketHandle& socket) override;
 
@@ -148,6 +151,7 @@ class Agent final : core::Host, Station {
   std::map<wire::MachineId, Wires> wires_;
   std::vector<std::unique_ptr<Connection>> connections_;
   Connection own_lane_;
+  std::map<wire::SliceId, std::uint64_t> stored_bytes_;  ///< Of guarded slices.
   std::uint64_t slices_asked_for_ = 0;
 };
 

@@ -7,7 +7,6 @@ namespace {
 constexpr std::size_t lanes_per_machine = 2;
 /// Even the slowest lane moves a slice in few enough pieces to be quick to simulate.
 constexpr std::uint64_t smallest_piece = 16 * kibibyte;
-constexpr std::uint64_t copied_bytes_per_microsecond = 8000;
 
 template <Plain Value>
 Value decode(ByteView bytes) {
@@ -137,9 +136,15 @@ void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   world_.timeline.require(unclaimed, "contract: a slice for site {} was sent and refused", site_);
 }
 
+std::uint64_t Agent::take_stored_bytes(wire::SliceId slice) {
+  const auto stored = stored_bytes_.extract(slice);
+  return stored ? stored.mapped() : 0;
+}
+
 void Agent::add_lane(wire::MachineId machine) {
   const auto lane = wires_[machine].sending.emplace_back(std::make_shared<SendingLane>());
   if (machine == self_) return;
+  world_.timeline.trace("site {} dials a lane to machine {}", site_, machine.value);
   lane->socket =
       world_.network.dial(*this, card().address, engine_->directory()[machine].card.address,
                           engine_->bulk_greeting(machine));
@@ -151,6 +156,8 @@ void Agent::open_lanes(wire::MachineId machine) {
 }
 
 void Agent::send_slice(wire::MachineId machine, const core::SliceJob& job) {
+  world_.timeline.trace("site {} sends machine {} a slice of {} B", site_, machine.value,
+                        job.memory.length);
   auto& lanes = wires_[machine].sending;
   const std::size_t index = machine == self_ ? 0 : world_.random().below(lanes_per_machine);
   if (index >= lanes.size()) add_lane(machine);
@@ -220,8 +227,10 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
     written = write(job.session, job.memory.address + piece.offset, piece.bytes);
   } else {
     connection.held.insert(connection.held.end(), piece.bytes.begin(), piece.bytes.end());
-    if (last && connection.outcome == Cause::none)
+    if (last && connection.outcome == Cause::none) {
       written = write(job.session, job.memory.address, connection.held);
+      if (written) stored_bytes_[job.slice] = connection.held.size();
+    }
   }
   if (!written && connection.outcome == Cause::none) connection.outcome = Cause::bad_buffer;
   if (!last) return;
