@@ -100,7 +100,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     return true;
   }
   if (hold != nullptr) {
-    match_past_hold(endpoint, machine, *hold, {envelope, frame.context}, payload);
+    match_without_keeping(endpoint, machine, hold, {envelope, frame.context}, payload);
     return true;
   }
 
@@ -109,11 +109,11 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   const PoolIndex found = estranged ? no_index : posted.find(envelope.source, envelope.tag);
   if (found != no_index && posted[found].mode == wire::ReceiveMode::take) {
     deliver(endpoint, posted.take(found), envelope, payload);
-  } else if (found != no_index || admission_.has_room(endpoint)) {
+  } else if (admission_.has_room(endpoint)) {
     admission_.keep(endpoint, machine, envelope, frame.synchronous != 0, payload);
     present(endpoint, {envelope, frame.context});
   } else {
-    admission_.send_back(endpoint, machine, frame.context, frame.tag);
+    match_without_keeping(endpoint, machine, nullptr, {envelope, frame.context}, payload);
   }
   return true;
 }
@@ -310,16 +310,18 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .in_place = in_place});
 }
 
-void Inbox::match_past_hold(Endpoint& endpoint, Machine& machine, Hold& hold, Kept message,
-                            ByteView payload) {
+/// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even
+/// if a probe has seen it. `hold` is null unless earlier ones from that machine have gone back.
+void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,
+                                  ByteView payload) {
   Envelope& envelope = message.envelope;
   PostedQueue& posted = endpoint.queues(message.context).posted;
   while (endpoint.estrangement(envelope.source) == nullptr) {
     const PoolIndex found = posted.find(envelope.source, envelope.tag);
     if (found == no_index) break;
-    if (hold.may_have_missed(message.context, posted[found])) {
+    if (hold != nullptr && hold->may_have_missed(message.context, posted[found])) {
       // It may have come to seem so only since it was posted.
-      admission_.invite(endpoint, machine.id, hold);
+      admission_.invite(endpoint, machine.id, *hold);
       break;
     }
     const PostedReceive receive = posted.take(found);

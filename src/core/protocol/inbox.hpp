@@ -53,8 +53,8 @@ class Inbox {
   template <typename ObstacleTo>
   void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
   void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);
-  void match_past_hold(Endpoint& endpoint, Machine& machine, Hold& hold, Kept message,
-                       ByteView payload);
+  void match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,
+                             ByteView payload);
 
   Environment& environment_;
   Directory& directory_;

@@ -60,6 +60,22 @@ TEST(Holding, OnceItIsOverABurstLeavesAtOnce) {
   EXPECT_EQ(world.outcome(*last, latency + 1ms), Cause::none);
 }
 
+TEST(Holding, ProbesThatWaitKeepNoEnvelopePastTheCap) {
+  constexpr std::uint64_t cap = 16;
+  Simulated world({.settings = {.envelope_limit = cap}});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  for (Tag tag; tag.value < 2 * cap; ++tag.value) {
+    const Operation& probe =
+        receiver.receive(sender.id(), {.tag = tag, .mode = wire::ReceiveMode::peek});
+    sender.send(receiver.id(), {.tag = tag});
+    ASSERT_EQ(world.outcome(probe), Cause::none);
+  }
+  EXPECT_LE(world.agent(0).engine().statistics().waiting_envelopes, cap);
+  for (Tag tag{2 * cap}; tag.value-- > 0;)
+    ASSERT_EQ(world.outcome(receiver.receive(sender.id(), {.tag = tag})), Cause::none);
+}
+
 constexpr Tag common{1};
 constexpr Tag rare{2};
 /// Several times what the largest window holds.
