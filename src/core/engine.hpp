@@ -139,6 +139,7 @@ class Engine final : LinkObserver {
   void link_greeted(Machine& machine, std::uint64_t acknowledged) override {
     losses_.fence(machine, acknowledged);
   }
+  void link_connected(Machine& machine) override { outbox_.reopen_lanes(machine); }
   void link_forsook(Machine& machine, const wire::Hello& hello) override;
   void member_forsaken(wire::PeerId member) override { losses_.forsake(member); }
   void link_interrupted(Machine& machine) override;

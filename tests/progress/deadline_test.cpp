@@ -3,7 +3,7 @@
 
 #include "bench/deadline/bound.hpp"
 #include "bench/harness/samples.hpp"
-#include "sim/checks/checked_world.hpp"
+#include "core/simulated.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -231,6 +231,31 @@ TEST(Deadline, SlicesThatAResetLeavesWithoutAReceiptHoldNothingUp) {
   traffic.world.run_for(2s);
   for (const int receiver : {1, 2}) traffic.send(0, receiver, block / 2);
   EXPECT_LE(traffic.worst_over_bound(), 1);
+}
+
+/// Slices that wait for their lanes to be dialled hold the sending port's window, and so delay the
+/// blocks for other machines too. Seed 2016229 of `simulate --stops` once found this.
+TEST(Deadline, BlocksThatOutwaitedAResetDoNotHoldThePortWhileTheirLanesAreDialled) {
+  constexpr std::uint64_t length = 8 * mebibyte;
+  Simulated world({.machines = 4,
+                   .network = {.latency = 5ms,
+                               .bytes_per_microsecond = 100 * gigabit,
+                               .socket_bytes = 128 * mebibyte}});
+  Process& source = world.rank(0);
+  for (const int target : {1, 2, 3}) {
+    world.talk(source, world.rank(target));
+    source.send(world.rank(target).id(), {.length = length});
+  }
+  world.run_for(100ms);
+  for (const Site site : {1, 2}) world.reset_a_connection(site);
+  world.run_for(3s);
+  const Operation* receive = nullptr;
+  for (const int target : {1, 2, 3}) {
+    receive = &world.rank(target).receive(source.id(), {.length = length});
+    world.run_for(100us);
+  }
+  EXPECT_EQ(world.outcome(*receive), Cause::none);
+  world.run_for(1s);
 }
 
 TEST(Deadline, JitterIsNotTakenForAQueue) {

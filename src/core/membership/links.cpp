@@ -217,6 +217,7 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   link.connection = ConnectionState::up;
   ++environment_.statistics.connected_machines;
   list(machine);
+  observer_.link_connected(machine);
   return true;
 }
 

@@ -21,6 +21,8 @@ class LinkObserver {
   virtual void link_opening(Machine& machine) = 0;
   /// An epoch's first hello: the machine never saw its stream acknowledged past this position.
   virtual void link_greeted(Machine& machine, std::uint64_t acknowledged) = 0;
+  /// A connection is up, which may have replaced another. It has no lanes yet.
+  virtual void link_connected(Machine& machine) = 0;
   /// A hello says that the machine has given these endpoints up.
   virtual void link_forsook(Machine& machine, const wire::Hello& hello) = 0;
   /// The member is given up, with the connection down. The epoch goes on.

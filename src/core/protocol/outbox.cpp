@@ -1,6 +1,8 @@
 // An operation's way out: its line, its turn, and its frame.
 #include "core/protocol/outbox.hpp"
 
+#include <ranges>
+
 namespace orrery::core {
 namespace {
 
@@ -300,6 +302,18 @@ void Outbox::prepare_lanes(const Machine& machine) {
       machine.lease.round_trip() > long_round_trip) {
     environment_.host.open_lanes(machine.id);
   }
+}
+
+void Outbox::reopen_lanes(const Machine& machine) {
+  const Route* route = find_route(machine);
+  if (route == nullptr) return;
+  const auto needs_lanes = [&](PoolIndex index) {
+    return takes_lanes(operations_[index].proposal(), operations_[index].buffer.length);
+  };
+  bool needed = std::ranges::any_of(route->parked | std::views::values, needs_lanes);
+  for (PoolIndex index = route->sent.front(); index != no_index; index = operations_[index].next)
+    needed = needed || needs_lanes(index);
+  if (needed) prepare_lanes(machine);
 }
 
 void Outbox::trace(wire::Milestone milestone, const Outgoing& operation) const {

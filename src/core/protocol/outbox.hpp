@@ -61,6 +61,9 @@ class Outbox {
   void begin_round() { shown_here_ = 0; }
   [[nodiscard]] bool waits_for_next_round() const { return shown_here_ > shown_here_limit; }
 
+  /// For a new connection: dials lanes ahead of the fetches, if an operation waits that needs them.
+  void reopen_lanes(const Machine& machine);
+
   void abort(const Endpoint& endpoint, Cause cause);
   /// The peer's agent has forgotten what it held back or declined.
   void abort(wire::PeerId peer, Cause cause);
