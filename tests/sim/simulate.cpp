@@ -24,16 +24,23 @@ int main(int count, char** arguments) {
 
   sim::TrialResult total;
   std::uint64_t failures = 0;
+  std::uint64_t late_seeds = 0;
   for (const std::uint64_t end = plan.seed + seeds; plan.seed < end; ++plan.seed) {
     const sim::TrialResult result = sim::run_trial(plan);
     total.operations += result.operations;
     total.faults += result.faults;
     total.slowest_error = std::max(total.slowest_error, result.slowest_error);
+    total.timings += result.timings;
     if (result.violation.empty()) continue;
     ++failures;
+    if (result.timings.late > 0) ++late_seeds;
     fmt::print("seed {}: {}\n", plan.seed, result.violation);
     std::fflush(stdout);
   }
+  const sim::Timings& timings = total.timings;
+  fmt::print("{} transfers timed, {} late in {} seeds, worst {:.2f} of its bound; ", timings.timed,
+             timings.late, late_seeds, timings.worst);
+  fmt::print("{} apart, {} of them over it\n", timings.apart, timings.slow_apart);
   fmt::print("{} seeds, {} operations, {} faults, slowest error {} ms, {} failed\n", seeds,
              total.operations, total.faults, total.slowest_error / 1ms, failures);
   return failures == 0 ? 0 : 1;

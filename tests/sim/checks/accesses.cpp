@@ -9,6 +9,15 @@ bool is_atomic(const Operation& operation) {
   return operation.access_mode > AccessMode::write;
 }
 
+bool returns_what_it_finds(const Operation& operation) {
+  return operation.access_mode == AccessMode::read ||
+         operation.access_mode == AccessMode::compare_swap;
+}
+
+bool overlap(wire::Extent one, wire::Extent other) {
+  return one.address < other.address + other.length && other.address < one.address + one.length;
+}
+
 bool in_bounds(const Operation& operation) {
   return operation.region->memory.holds(operation.offset, operation.buffer.length);
 }
@@ -35,20 +44,10 @@ std::uint64_t narrowed(std::uint64_t number, const Operation& atomic) {
   return number_in(bytes_of(number).first(atomic.buffer.length));
 }
 
-/// The parts of the operation's range that none of `ranges` covers, as offsets into its buffer.
-std::vector<wire::Extent> uncovered(const Operation& operation, std::vector<wire::Extent> ranges) {
-  const std::uint64_t end = operation.offset + operation.buffer.length;
-  ranges.push_back({end, 0});
-  std::ranges::sort(ranges, {}, &wire::Extent::address);
-  std::vector<wire::Extent> gaps;
-  std::uint64_t reached = operation.offset;
-  for (const wire::Extent& range : ranges) {
-    if (range.address > end) break;
-    if (range.address > reached)
-      gaps.push_back({reached - operation.offset, range.address - reached});
-    reached = std::max(reached, range.address + range.length);
-  }
-  return gaps;
+std::uint64_t stored_bytes(const std::vector<wire::Extent>& ranges) {
+  std::uint64_t sum = 0;
+  for (const wire::Extent& range : ranges) sum += range.length;
+  return sum;
 }
 
 }  // namespace
@@ -57,11 +56,8 @@ void AccessCheck::posted(Operation& operation) {
   if (operation.kind != Operation::Kind::access || !is_allowed(operation)) return;
   Region& region = *operation.region;
   Effect& effect = effects_[&region][operation.number] = {&operation};
-  if (operation.access_mode == AccessMode::read && region.owner->memory.find(region.memory).block) {
-    const ByteView bytes =
-        region.owner->memory.bytes(region.memory.part(operation.offset, operation.buffer.length));
-    effect.before.assign(bytes.begin(), bytes.end());
-  }
+  if (!returns_what_it_finds(operation) || !region.owner->memory.find(region.memory).block) return;
+  note_version(effect, 0, region.owner->memory.bytes(region.memory));
 }
 
 void AccessCheck::completed(Operation& operation) {
@@ -81,11 +77,14 @@ void AccessCheck::completed(Operation& operation) {
 void AccessCheck::storing(Region& region, std::uint64_t offset, ByteView bytes, bool by_agent) {
   bool explained = !by_agent;
   for (auto& [number, effect] : effects_[&region]) {
-    if (effect.operation->access_mode != AccessMode::read) {
-      if (explained || !explain(effect, region, offset, bytes)) continue;
-      explained = true;
-      check_applicable(effect);
+    const Operation& operation = *effect.operation;
+    if (returns_what_it_finds(operation) && !operation.done()) note_version(effect, offset, bytes);
+    if (explained || operation.access_mode == AccessMode::read ||
+        !explain(effect, region, offset, bytes)) {
+      continue;
     }
+    explained = true;
+    check_applicable(effect, {offset, bytes.size()});
     effect.stored.push_back({offset, bytes.size()});
   }
   world_.timeline.require(explained,
@@ -111,11 +110,36 @@ bool AccessCheck::explain(Effect& effect, Region& region, std::uint64_t offset, 
   return true;
 }
 
-void AccessCheck::check_applicable(const Effect& effect) {
+void AccessCheck::note_version(Effect& effect, std::uint64_t offset, ByteView bytes) {
+  const Operation& operation = *effect.operation;
+  const std::uint64_t first = std::max(offset, operation.offset);
+  const std::uint64_t end =
+      std::min(offset + bytes.size(), operation.offset + operation.buffer.length);
+  if (first >= end) return;
+  const ByteView part = bytes.subspan(first - offset, end - first);
+  effect.versions.push_back({first - operation.offset, {part.begin(), part.end()}});
+}
+
+bool AccessCheck::is_current(const Effect& effect, ByteView bytes) {
+  if (effect.versions.empty()) return bytes.empty();
+  const std::vector<std::byte>& first = effect.versions.front().bytes;
+  if (first.size() != bytes.size()) return false;
+  if (std::memcmp(bytes.data(), first.data(), bytes.size()) == 0) return true;
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    const auto held_it = [&](const Version& version) {
+      const std::size_t place = index - version.offset;
+      return place < version.bytes.size() && version.bytes[place] == bytes[index];
+    };
+    if (std::ranges::none_of(effect.versions, held_it)) return false;
+  }
+  return true;
+}
+
+void AccessCheck::check_applicable(const Effect& effect, wire::Extent range) {
   Timeline& timeline = world_.timeline;
   const Operation& operation = *effect.operation;
   timeline.require(!operation.succeeded(), "promise 3: {} took effect after it ended", operation);
-  timeline.require(!is_atomic(operation) || effect.stored.empty(),
+  timeline.require(std::ranges::none_of(effect.stored, std::bind_front(overlap, range)),
                    "promise 3: {} was applied twice", operation);
   timeline.require(operation.access_mode != AccessMode::compare_swap ||
                        effect.found == narrowed(operation.expected, operation),
@@ -136,21 +160,17 @@ void AccessCheck::check_applicable(const Effect& effect) {
 
 void AccessCheck::check_success(const Effect& effect) {
   const Operation& operation = *effect.operation;
-  const std::vector<wire::Extent> untouched = uncovered(operation, effect.stored);
-  if (operation.access_mode == AccessMode::read) {
-    const ByteView bytes = operation.owner->memory.bytes(operation.buffer);
-    const bool current = std::ranges::all_of(untouched, [&](wire::Extent part) {
-      return !effect.before.empty() &&
-             std::memcmp(bytes.data() + part.address, effect.before.data() + part.address,
-                         part.length) == 0;
-    });
-    return world_.timeline.require(current, "promise 3: {} got stale or wrong bytes", operation);
-  }
   const std::uint64_t found = operation.report->value;
-  const bool may_decline = operation.access_mode == AccessMode::compare_swap &&
-                           found != narrowed(operation.expected, operation);
-  if (may_decline && effect.stored.empty()) return;
-  world_.timeline.require(untouched.empty() && (!is_atomic(operation) || found == effect.found),
+  const bool declined = operation.access_mode == AccessMode::compare_swap &&
+                        found != narrowed(operation.expected, operation) && effect.stored.empty();
+  if (declined || operation.access_mode == AccessMode::read) {
+    const ByteView bytes = declined ? bytes_of(found).first(operation.buffer.length)
+                                    : operation.owner->memory.bytes(operation.buffer);
+    return world_.timeline.require(is_current(effect, bytes),
+                                   "promise 3: {} got stale or wrong bytes", operation);
+  }
+  const bool whole = stored_bytes(effect.stored) == operation.buffer.length;
+  world_.timeline.require(whole && (!is_atomic(operation) || found == effect.found),
                           "promise 3: {} reported what did not happen at its target", operation);
 }
 

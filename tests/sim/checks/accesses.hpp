@@ -14,19 +14,26 @@ class AccessCheck final : public Observer {
   void storing(Region& region, std::uint64_t offset, ByteView bytes, bool by_agent) override;
 
  private:
-  /// Offsets and lengths within a region.
-  using Ranges = std::vector<wire::Extent>;
+  /// What a part of an operation's range held for a time.
+  struct Version {
+    std::uint64_t offset;  ///< From the start of that range.
+    std::vector<std::byte> bytes;
+  };
 
   struct Effect {
     const Operation* operation;
-    /// Of a write or atomic, its own stores. Of a read, everybody's while it was under way.
-    Ranges stored;
+    std::vector<wire::Extent> stored;  ///< By a write or atomic, as offsets within the region.
     std::uint64_t found = 0;
-    std::vector<std::byte> before;  ///< Of a read: what the region held at its start.
+    /// Of a read or a compare-and-swap: what its range held at its start, and each store into that
+    /// range while it was under way.
+    std::vector<Version> versions;
   };
 
   static bool explain(Effect& effect, Region& region, std::uint64_t offset, ByteView bytes);
-  void check_applicable(const Effect& effect);
+  static void note_version(Effect& effect, std::uint64_t offset, ByteView bytes);
+  /// Whether each byte is one that its place held while the operation was under way.
+  static bool is_current(const Effect& effect, ByteView bytes);
+  void check_applicable(const Effect& effect, wire::Extent range);
   void check_success(const Effect& effect);
   void check_refusal(const Operation& operation);
 

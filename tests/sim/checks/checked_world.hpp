@@ -4,6 +4,7 @@
 #include "sim/checks/accesses.hpp"
 #include "sim/checks/failures.hpp"
 #include "sim/checks/messages.hpp"
+#include "sim/checks/progress.hpp"
 #include "sim/checks/resources.hpp"
 
 namespace orrery::sim {
@@ -11,7 +12,7 @@ namespace orrery::sim {
 class CheckedWorld : public World {
  public:
   explicit CheckedWorld(const Layout& layout) : World(layout) {
-    observers = {&messages, &accesses, &failures, &resources};
+    observers = {&messages, &accesses, &failures, &resources, &progress};
   }
 
   /// Runs the checks that need hindsight. Returns the first violation, or nothing.
@@ -26,6 +27,7 @@ class CheckedWorld : public World {
   AccessCheck accesses{*this};
   FailureCheck failures{*this};
   ResourceCheck resources{*this};
+  ProgressCheck progress{*this};
 };
 
 }  // namespace orrery::sim

@@ -250,11 +250,6 @@ bool FailureCheck::is_explained(const Operation& operation) {
   const auto peer_was = [&](auto holds) { return any_occupant(process, peer, holds); };
   const Operation* message =
       operation.report->matched != 0 ? &world_.history[operation.report->value] : nullptr;
-  const auto had_bad_buffer = [&](const Process& other) {
-    return std::ranges::any_of(world_.history, [&](const Operation& receive) {
-      return receive.unmapped && receive.owner == &other;
-    });
-  };
   if (operation.kind == Kind::resolve) {
     const Process& named = world_.processes[operation.operand];
     return cause == Cause::none || !named.present() || world_.superseded(named.agent()) ||
@@ -287,17 +282,32 @@ bool FailureCheck::is_explained(const Operation& operation) {
       return !operation.waits && world_.history.size() > world_.settings.envelope_limit / 2;
     case Cause::peer_left: return peer_was([](const Process& other) { return !other.receiving; });
     case Cause::cancelled:
-      return operation.cancelled || peer_was([](const Process& other) {
-               return std::ranges::any_of(other.standings | std::views::values, &Standing::gave_up);
+      return operation.cancelled || peer_was([&](const Process& other) {
+               return gave_up_on(other, process, operation.posted.step);
              });
     case Cause::message_withdrawn:
       return message != nullptr && (message->done() || message->cancelled || message->unmapped ||
                                     !message->owner->present());
     case Cause::bad_buffer:
-      return operation.unmapped || (operation.kind == Kind::send && peer_was(had_bad_buffer)) ||
-             peer_was([](const Process& other) { return other.state == State::dead; });
+      return operation.unmapped || (operation.kind == Kind::send && met_bad_buffer(operation));
     default: return false;
   }
+}
+
+/// Whether a receive with a bad buffer has taken the message. Its process may have died untold.
+bool FailureCheck::met_bad_buffer(const Operation& send) {
+  return std::ranges::any_of(world_.history, [&](const Operation& receive) {
+    if (receive.kind != Kind::receive || !receive.unmapped) return false;
+    if (receive.done()) return receive.report->matched != 0 && receive.report->value == send.number;
+    return receive.owner->state == State::dead && receive.owner->id().slot == send.peer.slot &&
+           receive.owner->incarnation() == send.report->incarnation;
+  });
+}
+
+bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step since) {
+  return std::ranges::any_of(process.standings, [&](const auto& entry) {
+    return entry.second.gave_up > since && world_.names(process, entry.first, peer);
+  });
 }
 
 bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report) {

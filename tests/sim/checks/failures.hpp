@@ -44,6 +44,8 @@ class FailureCheck final : public Observer {
   bool hears_zombie(Agent& listener, wire::MachineId machine);
   void check_wildcard(const Operation& receive);
   bool is_explained(const Operation& operation);
+  bool met_bad_buffer(const Operation& send);
+  bool gave_up_on(const Process& process, const Process& peer, Step since);
   bool is_justified(Process& process, const wire::PeerReport& report);
   template <typename Holds>
   bool any_occupant(Process& process, wire::PeerId peer, Holds holds);

@@ -198,7 +198,9 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
 bool MessageCheck::may_have_matched(const Operation& message, const Process& receiver,
                                     Step before) {
   return std::ranges::any_of(receiver.pending | std::views::values, [&](const Operation* receive) {
-    return receive->posted.step < before && accepts_tag(*receive, message);
+    return receive->kind == Kind::receive && receive->receive_mode != wire::ReceiveMode::peek &&
+           receive->posted.step < before && accepts_tag(*receive, message) &&
+           (receive->wildcard() || world_.names(receiver, receive->peer, *message.owner));
   });
 }
 

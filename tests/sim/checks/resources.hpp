@@ -1,4 +1,4 @@
-// Promise 5, and the limits: transfers keep moving, and budgets are kept and come back.
+// The limits: budgets are kept and come back.
 #pragma once
 
 #include "sim/world/world.hpp"
@@ -15,20 +15,10 @@ class ResourceCheck final : public Observer {
   void exiting(Agent& agent) override;
 
  private:
-  struct Way {
-    Site from;
-    Site to;
-    friend bool operator==(Way, Way) = default;
-  };
-
   void check_budgets(Agent& agent);
-  void check_progress(const Operation& transfer, Instant start, Process& other);
-  static Way way_of(const Operation& operation, Site there);
-  Duration wire_time(const Operation& transfer, Instant start, const Way& way);
 
   World& world_;
-  std::vector<std::pair<const Operation*, Way>> ways_;  ///< Of the bytes of each send and access.
-  std::uint64_t probes_ = 0;
+  std::unordered_map<const Agent*, std::uint64_t> claims_;  ///< Posted, and not yet received.
 };
 
 }  // namespace orrery::sim

@@ -96,8 +96,12 @@ class Trial {
     world_.failures.check_reunited();
     world_.verdict(true);
     end_job();
-    return {world_.verdict(), digest(), world_.history.size(), mischief_.faults(),
-            world_.failures.slowest_error()};
+    return {world_.verdict(),
+            digest(),
+            world_.history.size(),
+            mischief_.faults(),
+            world_.failures.slowest_error(),
+            world_.progress.timings()};
   }
 
  private:

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.hpp"
+#include "sim/checks/timings.hpp"
 
 namespace orrery::sim {
 
@@ -22,6 +23,7 @@ struct TrialResult {
   std::size_t operations = 0;
   std::size_t faults = 0;
   Duration slowest_error{};
+  Timings timings;
 };
 
 /// Should the process crash meanwhile, it prints the seed first.

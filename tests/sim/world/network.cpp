@@ -36,15 +36,31 @@ void Network::send_datagram(Site from, const wire::NetworkAddress& to, ByteView 
   Random& random = timeline_.random;
   ++sites_[from].traffic.datagrams;
   sites_[from].traffic.datagram_bytes += bytes.size();
-  if (!outages_.passes(from, ports_[to.port].site) || random.percent(shape.loss)) return;
+  const Site site = ports_[to.port].site;
+  if (!outages_.passes(from, site)) return;
+  if (random.percent(shape.loss)) return note_absence(from, site, shape.latency + shape.jitter);
   for (int copy = random.percent(shape.duplication) ? 1 : 0; copy >= 0; --copy) {
     // A repeat may be very late, as when somebody replays it.
     Duration delay = flight_time() + (copy > 0 ? random.between(0s, random.up_to(16s)) : 0s);
-    if (random.percent(shape.reordering)) delay += random.up_to(100ms);
+    if (random.percent(shape.reordering)) {
+      delay += random.up_to(100ms);
+      if (copy == 0) note_absence(from, site, delay);
+    }
     timeline_.after(delay, [this, port = to.port, kept = std::vector(bytes.begin(), bytes.end())] {
       if (Station* station = ports_[port].station) station->on_datagram(kept);
     });
   }
+}
+
+bool Network::lost_a_datagram(Site one, Site other, Instant from, Instant until) const {
+  const auto found = absences_.find(std::minmax(one, other));
+  return found != absences_.end() && std::ranges::any_of(found->second, [&](Absence absence) {
+           return absence.start <= until && absence.end >= from;
+         });
+}
+
+void Network::note_absence(Site from, Site to, Duration length) {
+  absences_[std::minmax(from, to)].push_back({timeline_.now(), timeline_.now() + length});
 }
 
 SocketHandle Network::dial(Station& station, const wire::NetworkAddress& from,

@@ -1,6 +1,7 @@
 // Datagrams that may be lost, repeated and reordered, and connections that behave like TCP.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <unordered_map>
 
@@ -95,6 +96,9 @@ class Network {
   /// What was sent before may or may not arrive. Unless `tells`, the other end is left half open.
   void close(const SocketHandle& socket, bool tells = true);
 
+  /// Whether a datagram between the two, in either direction, was missing at some time in that
+  /// span. One that is held up counts as lost until it arrives. Cuts are left to `Outages`.
+  [[nodiscard]] bool lost_a_datagram(Site one, Site other, Instant from, Instant until) const;
   [[nodiscard]] const Traffic& traffic(Site site) const { return sites_[site].traffic; }
 
   NetworkShape shape;
@@ -111,6 +115,13 @@ class Network {
     Traffic traffic;
   };
 
+  /// From when a datagram was sent until it came late, or should have come.
+  struct Absence {
+    Instant start;
+    Instant end;
+  };
+
+  void note_absence(Site from, Site to, Duration length);
   Duration flight_time();
   void schedule(const SocketHandle& socket, Instant when);
   void attempt(const SocketHandle& socket);
@@ -121,6 +132,7 @@ class Network {
   const Outages& outages_;
   std::vector<Port> ports_{1};  ///< Port 0 is nobody's.
   std::vector<Interface> sites_;
+  std::map<std::pair<Site, Site>, std::vector<Absence>> absences_;  ///< The lower site is first.
 };
 
 }  // namespace orrery::sim

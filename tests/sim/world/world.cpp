@@ -79,6 +79,14 @@ Agent& World::agent_believed(Agent& namer, wire::MachineId machine) {
   return *std::ranges::find(agents, namer.engine().directory()[machine].card, &Agent::card);
 }
 
+bool World::names(const Process& namer, wire::PeerId name, const Process& other) {
+  Agent& here = namer.agent();
+  if (name.slot != other.id().slot) return false;
+  if (!here.alive() && !here.in_job(name.machine))
+    return here.card().job != other.agent().card().job;
+  return agent_named(here, name.machine).site() == other.agent().site();
+}
+
 bool World::deals_with_zombie(Agent& namer, wire::MachineId machine) {
   if (agent_named(namer, machine).card().original()) return false;
   Agent& believed = agent_believed(namer, machine);

@@ -43,6 +43,9 @@ class World {
   /// When an agent there, or a zombie, last woke from a pause.
   /// The agent that the namer takes for that machine, which may have a successor by now.
   Agent& agent_believed(Agent& namer, wire::MachineId machine);
+  /// Whether the name stands for the place of `other`. An agent that has ended has taken its
+  /// numbers for strangers with it, so of those only the slot is compared.
+  bool names(const Process& namer, wire::PeerId name, const Process& other);
   /// Whether a successor has started in its place.
   bool superseded(const Agent& other) { return &agent(other.site()) != &other; }
   /// Whether `namer` still takes a live but superseded agent for that machine.

@@ -1,0 +1,186 @@
+#include "sim/checks/progress.hpp"
+
+namespace orrery::sim {
+namespace {
+
+using Kind = Operation::Kind;
+
+constexpr Duration allowance = 50ms;
+/// The contract reports apart the transfers that overlap a pause or a cut, or this long after one.
+constexpr Duration aftermath = 2s;
+/// It gives as long after packet loss. This check gives that only to a first contact, which is set
+/// up by datagrams, and otherwise much less. A reset is packet loss, as it drops what was in
+/// flight.
+constexpr Duration aftermath_of_loss = 100ms;
+
+bool has_bytes(const Operation& operation) {
+  return operation.succeeded() || operation.ended_with(Cause::truncated);
+}
+
+/// Whether a one-sided operation had any bytes to move, even if a fault then stopped it.
+bool was_admitted(const Operation& access) {
+  return access.region != nullptr && access.posted.step != 0 &&
+         (access.succeeded() || !access.at_once) && !access.ended_with(Cause::bad_key) &&
+         !access.ended_with(Cause::out_of_bounds) && !access.ended_with(Cause::access_denied);
+}
+
+/// A lost peer's messages are set aside until the application has acknowledged its return.
+Instant receivable_from(const Operation& receive) {
+  Instant since = Instant::min();
+  const auto standing = receive.owner->standings.find(receive.report->peer);
+  if (standing == receive.owner->standings.end()) return since;
+  for (const Moment resumption : standing->second.resumptions) {
+    if (resumption.step < receive.completed.step) since = resumption.time;
+  }
+  return since;
+}
+
+}  // namespace
+
+void ProgressCheck::conclude(bool /*drained*/) {
+  std::vector<Transfer> transfers = transfers_by_start();
+  note_first_contacts(transfers);
+  schedule(transfers);
+  timings_ = {};
+  for (const Transfer& transfer : transfers) {
+    if (transfer.end) judge(transfer);
+  }
+}
+
+std::vector<ProgressCheck::Transfer> ProgressCheck::transfers_by_start() const {
+  std::vector<Transfer> transfers;
+  for (const Operation& operation : world_.history) {
+    if (operation.kind == Kind::access && was_admitted(operation)) {
+      transfers.push_back(transfer_of_access(operation));
+    } else if (operation.done() && operation.report->matched != 0) {
+      transfers.push_back(transfer_of_match(operation));
+    }
+  }
+  std::ranges::stable_sort(transfers, {}, &Transfer::start);
+  return transfers;
+}
+
+ProgressCheck::Transfer ProgressCheck::transfer_of_match(const Operation& receive) const {
+  const Operation& send = world_.history[receive.report->value];
+  Transfer transfer{
+      .operation = &receive,
+      .source = &send.owner->agent(),
+      .target = &receive.owner->agent(),
+      .length = std::min(send.buffer.length, receive.buffer.length),
+      .start = std::max({send.posted.time, receive.posted.time, receivable_from(receive)})};
+  if (!has_bytes(receive)) return transfer;
+  const bool ends_send = receive.receive_mode == wire::ReceiveMode::take && send.succeeded();
+  transfer.end = std::max(receive.completed.time, ends_send ? send.completed.time : Instant::min());
+  return transfer;
+}
+
+ProgressCheck::Transfer ProgressCheck::transfer_of_access(const Operation& access) {
+  Transfer transfer{.operation = &access,
+                    .source = &access.owner->agent(),
+                    .target = &access.region->owner->agent(),
+                    .length = access.buffer.length,
+                    .start = access.posted.time};
+  if (access.access_mode == wire::AccessMode::read) std::swap(transfer.source, transfer.target);
+  if (access.succeeded()) transfer.end = access.completed.time;
+  return transfer;
+}
+
+/// Two agents are in contact once an operation between them, in either direction, has had its
+/// answer. A reset ends that, and they have to make contact again.
+void ProgressCheck::note_first_contacts(std::vector<Transfer>& transfers) const {
+  const auto pair_of = [](const Transfer& transfer) {
+    return std::pair<const Agent*, const Agent*>(std::minmax(transfer.source, transfer.target));
+  };
+  std::map<std::pair<const Agent*, const Agent*>, std::set<Instant>> answers;
+  for (const Transfer& transfer : transfers) {
+    const Operation& operation = *transfer.operation;
+    const Operation& answered =
+        operation.kind == Kind::access ? operation : world_.history[operation.report->value];
+    if (answered.succeeded()) answers[pair_of(transfer)].insert(answered.completed.time);
+  }
+  for (Transfer& transfer : transfers) {
+    const std::set<Instant>& times = answers[pair_of(transfer)];
+    const auto first = times.lower_bound(last_reset_before(transfer));
+    transfer.first_contact = first == times.end() || *first > transfer.start;
+  }
+}
+
+Instant ProgressCheck::last_reset_before(const Transfer& transfer) const {
+  Instant last = Instant::min();
+  for (const Outage& outage : world_.outages.all()) {
+    if (outage.kind == Outage::Kind::reset && outage.start <= transfer.start &&
+        outage.touches(transfer.source->site(), transfer.target->site())) {
+      last = outage.start;
+    }
+  }
+  return last;
+}
+
+/// Unless the network limits what a machine receives, each transfer passes one link alone, and
+/// sharing each link by itself is max-min fair.
+void ProgressCheck::schedule(std::vector<Transfer>& transfers) {
+  const NetworkShape& shape = world_.network.shape;
+  links_.clear();
+  for (Transfer& transfer : transfers) {
+    const auto pass = [&](const Agent* agent, Passage passage, std::uint64_t rate) {
+      IdealLink& link = links_.try_emplace({agent->site(), passage}, rate).first->second;
+      transfer.places.emplace_back(&link, link.add(transfer.start, transfer.length));
+    };
+    if (transfer.source == transfer.target) {
+      pass(transfer.source, Passage::memory, Agent::copied_bytes_per_microsecond);
+      continue;
+    }
+    pass(transfer.source, Passage::outward, shape.bytes_per_microsecond);
+    if (shape.inward_bytes_per_microsecond != 0)
+      pass(transfer.target, Passage::inward, shape.inward_bytes_per_microsecond);
+  }
+  for (auto& [name, link] : links_) link.schedule();
+}
+
+void ProgressCheck::judge(const Transfer& transfer) {
+  const Duration took = *transfer.end - transfer.start;
+  // No bound is below the allowance, so a quick transfer's wire time need not be worked out.
+  const Duration bound = took <= allowance / 2 ? allowance : bound_of(transfer);
+  const bool late = took > bound;
+  if (is_disturbed(transfer, transfer.start + std::min(took, bound))) {
+    ++timings_.apart;
+    timings_.slow_apart += late ? 1 : 0;
+    return;
+  }
+  timings_ += {.timed = 1, .late = late ? 1U : 0U, .worst = seconds(took) / seconds(bound)};
+  world_.timeline.require(!late,
+                          "promise 5: {} took {:.3f} s from {:.6f}, over its bound of {:.3f} s",
+                          *transfer.operation, seconds(took),
+                          seconds(transfer.start.time_since_epoch()), seconds(bound));
+}
+
+Duration ProgressCheck::bound_of(const Transfer& transfer) const {
+  Duration wire_time{};
+  for (const auto& [link, index] : transfer.places)
+    wire_time = std::max(wire_time, link->wire_time(index));
+  if (transfer.source != transfer.target) {
+    const NetworkShape& shape = world_.network.shape;
+    wire_time += (transfer.first_contact ? 3 : 1) * 2 * (shape.latency + shape.jitter);
+  }
+  return 2 * wire_time + allowance;
+}
+
+bool ProgressCheck::is_disturbed(const Transfer& transfer, Instant until) const {
+  const Site one = transfer.source->site();
+  const Site other = transfer.target->site();
+  const auto overlaps = [&](const Outage& outage) {
+    if (outage.start > until || !outage.touches(one, other)) return false;
+    if (outage.kind == Outage::Kind::reset) return outage.end >= transfer.start - aftermath_of_loss;
+    if (outage.kind != Outage::Kind::crash) return outage.end >= transfer.start - aftermath;
+    // An agent that has a successor is not connected to the job, even if it runs.
+    const auto ended = [&](const Agent* agent) {
+      return outage.near[agent->site()] && outage.start > agent->started_at();
+    };
+    return ended(transfer.source) || ended(transfer.target);
+  };
+  const Instant since = transfer.start - (transfer.first_contact ? aftermath : aftermath_of_loss);
+  return std::ranges::any_of(world_.outages.all(), overlaps) ||
+         (one != other && world_.network.lost_a_datagram(one, other, since, until));
+}
+
+}  // namespace orrery::sim

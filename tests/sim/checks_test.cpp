@@ -1,0 +1,100 @@
+// The checks must be able to fail. Each case falsifies one fact in the record of a sound run.
+#include <gmock/gmock.h>
+
+#include "sim/checks/checked_world.hpp"
+
+namespace orrery::sim {
+namespace {
+
+using testing::HasSubstr;
+
+/// At 1 Gbit/s this takes 8 ms, so its bound is a little over 66 ms.
+constexpr std::uint64_t megabyte = 1'000'000;
+
+class Checks : public testing::Test {
+ protected:
+  Checks() {
+    transfer(8);
+    world.run_for(5s);
+  }
+
+  Operation& transfer(std::uint64_t length, std::size_t target = 1) {
+    world.rank(0).send(world.rank(target).id(), {.length = length});
+    Operation& receive = world.rank(target).receive(world.rank(0).id(), {.length = length});
+    EXPECT_TRUE(world.run_until([&] { return receive.succeeded(); }, 5s));
+    return receive;
+  }
+  static void pretend_it_took(Operation& operation, Duration time) {
+    operation.completed.time = operation.posted.time + time;
+  }
+
+  CheckedWorld world{{.machines = 3, .network = {.bytes_per_microsecond = 125}}};
+};
+
+TEST_F(Checks, ATransferHasTwiceItsWireTimePlus50Milliseconds) {
+  Operation& receive = transfer(megabyte);
+  pretend_it_took(receive, 66ms);
+  EXPECT_EQ(world.verdict(), "");
+  pretend_it_took(receive, 67ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+}
+
+TEST_F(Checks, BeingSlowEarnsNoOverlap) {
+  Operation& first = transfer(megabyte);
+  for (int count = 0; count < 5; ++count) transfer(megabyte);
+  pretend_it_took(first, 70ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+}
+
+TEST_F(Checks, ADatagramThatWasLostLongAgoExcusesNothing) {
+  world.network.shape.loss = 20;
+  world.run_for(5s);
+  world.network.shape.loss = 0;
+  world.run_for(3s);
+  pretend_it_took(transfer(8), 51ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+}
+
+TEST_F(Checks, ACutExcusesOnlyItsOwnMachinesAndOnlyBeforeTheDeadline) {
+  Operation& receive = transfer(8);
+  world.cut({0}, {2});
+  world.run_for(60ms);
+  world.cut({0}, {1});
+  pretend_it_took(receive, 100ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+}
+
+TEST_F(Checks, ATransferThatOverlapsACutIsCountedApart) {
+  Operation& receive = transfer(8);
+  world.cut({0}, {1});
+  pretend_it_took(receive, 100ms);
+  EXPECT_EQ(world.verdict(), "");
+  EXPECT_EQ(world.progress.timings().slow_apart, 1);
+}
+
+TEST_F(Checks, APeersDeathDoesNotExplainABadBuffer) {
+  world.kill(world.rank(1));
+  Operation& send = world.rank(0).send(world.rank(1).id(), {.length = megabyte});
+  ASSERT_TRUE(world.run_until([&] { return send.done(); }, 5s));
+  send.report->cause = Cause::bad_buffer;
+  world.failures.completed(send);
+  EXPECT_THAT(world.verdict(), HasSubstr("bad_buffer for no reason"));
+}
+
+TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
+  IdealLink link(1);
+  const Instant start;
+  // The first has 2,000 B left at 1 ms, and shares the link until the second ends at 3 ms.
+  const std::size_t first = link.add(start, 3000);
+  const std::size_t second = link.add(start + 1ms, 1000);
+  const std::size_t third = link.add(start + 3500us, 100);
+  const std::size_t fourth = link.add(start + 4200us, 500);
+  link.schedule();
+  EXPECT_EQ(link.wire_time(first), 4100us + 3us);
+  EXPECT_EQ(link.wire_time(second), 2000us + 2us);
+  EXPECT_EQ(link.wire_time(third), 200us + 2us);
+  EXPECT_EQ(link.wire_time(fourth), 500us + 1us);
+}
+
+}  // namespace
+}  // namespace orrery::sim
