@@ -128,7 +128,12 @@ void check_call(const History& history, Located call, Verdict& verdict) {
 void check_blocking_calls(const History& history, Verdict& verdict) {
   for (const Life& life : history.lives) {
     for (const Entry& entry : life.entries) {
-      if (is_blocking(entry)) check_call(history, {&life, &entry}, verdict);
+      if (!is_blocking(entry)) continue;
+      check_call(history, {&life, &entry}, verdict);
+      if (!reports_a_loss(entry) || entry.reported_peer.value < 0) continue;
+      const Weather& weather = history.between(life, entry.reported_peer);
+      time_error(history, {&life, &entry}, weather.severe_since(entry.posted, entry.finished),
+                 verdict);
     }
   }
 }

@@ -35,6 +35,7 @@ TEST_F(BlockingCalls, AFlushThatBlamesAPeerIsTimedFromThatPeersFault) {
       0, {.reported_peer = Rank{1}, .kind = Kind::flush, .cause = Cause::peer_unreachable}, 10, 14);
   fault("13 15 stop-agent 2");
   EXPECT_EQ(failures(), "");
+  EXPECT_EQ(verdict().slowest_error(), 4 * second);
   end_at(flush, 15.1);
   EXPECT_EQ(failures(), "blocked");
 }

@@ -14,10 +14,21 @@ bool surely_cut_off(const History& history, const Entry& entry, const Fault& fau
   return total && entry.posted > fault.start + margin && entry.finished < fault.end - margin;
 }
 
+/// Such a message may be received whether or not the leaver's successor has been acknowledged.
+bool is_from_a_replaced_leaver(const History& history, Located receive) {
+  if (!is_delivery(*receive.entry)) return false;
+  const Life* sender = history.find(receive.entry->peer, receive.entry->value).life;
+  return sender != nullptr &&
+         std::ranges::any_of(receive.life->notices(receive.entry->peer), [&](const Notice& notice) {
+           return notice.follows_a_leave_of(*sender);
+         });
+}
+
 void check_request(const History& history, Located request, Verdict& verdict) {
   const auto [life, entry] = request;
   const Weather& weather = history.between(*life, entry->peer);
-  if (entry->succeeded() && life->knew_lost(entry->peer, entry->posted)) {
+  if (entry->succeeded() && life->knew_lost(entry->peer, entry->posted) &&
+      !is_from_a_replaced_leaver(history, request)) {
     verdict.violation("while-lost", "it succeeded before the peer's return was acknowledged",
                       {request});
   }

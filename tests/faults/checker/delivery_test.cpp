@@ -121,6 +121,24 @@ TEST_F(Delivery, ALeaveThatSucceedsBehindACutVouchesForWhatWasSent) {
   EXPECT_EQ(failures(), "");
 }
 
+TEST_F(Delivery, ALeaversMessagesOutliveTheNewsOfItsSuccessor) {
+  const Entry& sent = send(0, 1, 9);
+  fault("10 10.1 fail-rank 0");
+  add(0, {.kind = Kind::leave}, 10, 10.05);
+  end_without_leaving(0, 10);
+  const Process successor = start(0, 11);
+  tell(2, PeerChange::restarted, successor, 11.1);
+  Entry& news = call(1, Kind::event, successor, 11.1, 11.1, Cause::peer_left);
+  news.tag = static_cast<std::uint32_t>(PeerChange::restarted);
+  news.incarnation = incarnation(successor);
+  call(1, Kind::receive, 0, 100, 100, Cause::peer_left);
+  EXPECT_EQ(failures(), "undelivered");
+  receive(1, sent, 12);
+  EXPECT_EQ(failures(), "");
+  news.cause = Cause::peer_died;
+  EXPECT_EQ(failures(), "after-loss while-lost zombie");
+}
+
 TEST_F(Delivery, ALeaveFlushesFirst) {
   call(1, Kind::receive, 0, 100, 100, Cause::peer_left);
   EXPECT_EQ(failures(), "");

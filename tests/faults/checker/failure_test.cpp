@@ -563,6 +563,18 @@ TEST_F(Failure, TimeSpentNotLookingIsNoStall) {
   EXPECT_EQ(failures(), "");
 }
 
+TEST(Verdict, AddsUpJobs) {
+  Story story;
+  story.call(0, Kind::receive, 1, 9, 14, Cause::peer_unreachable);
+  Verdict total(1);
+  total.add(story.verdict());
+  total.add(story.verdict());
+  total.add(Story().verdict());
+  EXPECT_EQ(total.total(), 2);
+  EXPECT_EQ(total.by_check().at("false-alarm").examples.size(), 1);
+  EXPECT_EQ(total.slowest_error(), 5 * second);
+}
+
 TEST(FaultLog, ReadsRangesAndRefusesNonsense) {
   std::istringstream log("# comment\n\n5 never kill-machine 7,2-4 margin=0.5 # why\n1 2 cut 0 1\n");
   const std::vector<Fault> faults = read_fault_log(log);

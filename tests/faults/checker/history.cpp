@@ -13,6 +13,10 @@ constexpr Time longest_agent_pause = 3500 * millisecond;
 
 }  // namespace
 
+bool Notice::follows_a_leave_of(const Life& leaver) const {
+  return event->cause == Cause::peer_left && leaver.leave != nullptr;
+}
+
 Life::Life(const Header& the_header, std::span<const Entry> all)
     : header(the_header), entries(all) {
   while (!entries.empty() && entries.back().kind == Kind::none) {
@@ -135,6 +139,7 @@ History::History(std::vector<Life> the_lives, std::vector<Fault> the_faults,
   std::ranges::sort(lives, {},
                     [](const Life& life) { return std::pair(life.rank(), life.start()); });
   for (const Life& life : lives) {
+    origin_ = std::min(origin_, life.start());
     size = std::max(size, life.header.size);
     ranks_per_machine = std::max(ranks_per_machine, life.header.ranks_per_machine);
   }
@@ -172,10 +177,6 @@ bool History::are_rivals(const Life& one, const Life& other) const {
            young.start() > exile->replacement->start;
   };
   return is_replaced_by(one, other) || is_replaced_by(other, one);
-}
-
-Time History::origin() const {
-  return std::ranges::min_element(lives, {}, &Life::start)->start();
 }
 
 std::span<const Life> History::lives_of(int rank) const {

@@ -13,6 +13,8 @@
 
 namespace orrery::faults {
 
+class Life;
+
 /// A peer event, with what became of it.
 struct Notice {
   const Entry* event = nullptr;
@@ -21,6 +23,8 @@ struct Notice {
   const Entry* return_answer = nullptr;  ///< The acknowledgement of that.
 
   [[nodiscard]] PeerChange change() const { return static_cast<PeerChange>(event->tag); }
+  /// Whether it tells of a successor to `leaver`, whose messages then stay receivable.
+  [[nodiscard]] bool follows_a_leave_of(const Life& leaver) const;
 };
 
 /// One process of a rank.
@@ -118,7 +122,7 @@ class History {
   [[nodiscard]] Place place(int rank) const { return {rank, rank / ranks_per_machine}; }
   [[nodiscard]] int machines() const { return (size + ranks_per_machine - 1) / ranks_per_machine; }
   /// When the first process started.
-  [[nodiscard]] Time origin() const;
+  [[nodiscard]] Time origin() const { return origin_; }
   /// In the order in which they started.
   [[nodiscard]] std::span<const Life> lives_of(int rank) const;
   [[nodiscard]] Located find(Rank rank, Name name) const;
@@ -147,6 +151,7 @@ class History {
   void add_exiles(const Fault& replacement);
   void add_unacknowledged(const Life& life, Rank peer, std::vector<Span>& spans) const;
 
+  Time origin_ = never;
   std::unordered_map<const Life*, Exile> exiles_;
   mutable std::unordered_map<std::uint64_t, Weather> weather_;
   mutable std::unordered_map<std::uint64_t, Outages> outages_;

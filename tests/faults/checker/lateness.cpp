@@ -21,8 +21,11 @@ void Lateness::print(std::size_t examples) const {
                job.worst_ratio, job.saved_by_stalls, job.unsure, job.apart, job.apart_over_bound);
   }
   for (const auto& [name, job] : std::span(jobs_).first(std::min(examples, jobs_.size()))) {
-    if (job.late > 0)
-      fmt::print("LATE {}, {} times. Worst: {}\n", name, job.late, job.worst_example);
+    if (job.late == 0) continue;
+    fmt::print("LATE {}, {} times. The worst took {}\n    By second:", name, job.late,
+               job.worst_example);
+    for (const auto [start, count] : job.late_by_second) fmt::print(" {}:{}", start, count);
+    fmt::print("\n");
   }
   fmt::print("\n");
 }

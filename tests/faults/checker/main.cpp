@@ -6,8 +6,11 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <future>
+#include <mutex>
 
 #include "faults/checker/checks.hpp"
 #include "faults/checker/figures.hpp"
@@ -20,6 +23,7 @@ namespace fs = std::filesystem;
 
 /// The status if no promise was broken but the fifth.
 constexpr int only_late = 3;
+constexpr std::size_t checking_threads = 8;
 
 struct Options {
   std::vector<fs::path> jobs;
@@ -62,7 +66,8 @@ HostLog load_host_log(const fs::path& job) {
   return read_host_log(log);
 }
 
-void show(const History& history, Time origin, std::span<const int> ranks) {
+void show(const History& history, std::span<const int> ranks) {
+  const Time origin = history.origin();
   for (const Fault& fault : history.faults) {
     fmt::print("{:.3f} FAULT {} {} / {} until {:.3f}\n", to_seconds(fault.start - origin),
                name(fault.what), fmt::join(fault.targets, ","), fmt::join(fault.others, ","),
@@ -75,23 +80,47 @@ void show(const History& history, Time origin, std::span<const int> ranks) {
   }
 }
 
-int run(const Options& options) {
-  Verdict verdict(options.examples);
+/// What the jobs that have been checked so far show.
+struct Totals {
+  Verdict verdict;
   Figures figures;
   Lateness lateness;
-  for (const fs::path& job : options.jobs) {
-    const History history = load(job, options.tolerances);
-    const Time origin = history.origin();
-    if (!options.shown_ranks.empty()) {
-      show(history, origin, options.shown_ranks);
-      return 0;
+  std::mutex mutex;
+};
+
+void check_job(const fs::path& job, const Options& options, Totals& totals) {
+  const History history = load(job, options.tolerances);
+  const std::string name = job.parent_path().filename() / job.filename();
+  Verdict verdict(options.examples);
+  verdict.start_job(name, history.origin());
+  check_all(history, verdict);
+  Punctuality punctuality = check_progress(history, load_host_log(job));
+  const std::lock_guard lock(totals.mutex);
+  totals.verdict.add(verdict);
+  totals.figures.add(history);
+  totals.lateness.add(name, std::move(punctuality));
+}
+
+void check_jobs(const Options& options, Totals& totals) {
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t job = next++; job < options.jobs.size(); job = next++) {
+      check_job(options.jobs[job], options, totals);
     }
-    const std::string name = job.parent_path().filename() / job.filename();
-    verdict.start_job(name, origin);
-    check_all(history, verdict);
-    figures.add(history);
-    lateness.add(name, check_progress(history, load_host_log(job)));
+  };
+  std::array<std::future<void>, checking_threads> workers;
+  for (auto& worker : workers) worker = std::async(std::launch::async, work);
+  for (auto& worker : workers) worker.get();
+}
+
+int run(const Options& options) {
+  if (!options.shown_ranks.empty()) {
+    show(load(options.jobs.front(), options.tolerances), options.shown_ranks);
+    return 0;
   }
+  Totals totals{Verdict(options.examples)};
+  check_jobs(options, totals);
+  auto& [verdict, figures, lateness, mutex] = totals;
   lateness.print(options.examples);
   for (const auto& [check, violations] : verdict.by_check()) {
     fmt::print("VIOLATED {}, {} times\n  {}\n", check, violations.count,

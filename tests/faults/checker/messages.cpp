@@ -162,9 +162,9 @@ void Messages::check_incarnations(Located receive, Located send) {
         event.incarnation == got.incarnation &&
         (notice.peer_return == nullptr || notice.peer_return->still_unfinished > got.finished ||
          differ(notice.peer_return->incarnation, got.incarnation));
-    const bool succeeded_since = notice.change() == PeerChange::restarted &&
-                                 differ(event.incarnation, got.incarnation) &&
-                                 sent.posted + skew_ < event.still_unfinished;
+    const bool succeeded_since =
+        notice.change() == PeerChange::restarted && !notice.follows_a_leave_of(*send.life) &&
+        differ(event.incarnation, got.incarnation) && sent.posted + skew_ < event.still_unfinished;
     const bool given_up = notice.answer != nullptr && notice.answer->kind == Kind::give_up &&
                           sent.succeeded() && sent.kind != Kind::send_buffered &&
                           sent.finished + skew_ < event.still_unfinished &&
@@ -357,7 +357,8 @@ bool Messages::is_withheld(Located send, Located idle) const {
     if (notice.return_answer && notice.return_answer->finished + skew_ <= sent->posted) continue;
     if (notice.event->still_unfinished > ended) break;
     // After a loss, only what was acknowledged is kept, and only until a successor or `give_up`.
-    if (!held || holder != receive->own || notice.change() == PeerChange::restarted ||
+    if (!held || holder != receive->own ||
+        (notice.change() == PeerChange::restarted && !notice.follows_a_leave_of(*sender)) ||
         receiver->gave_up_between(source, sent->posted - skew_, ended)) {
       return false;
     }

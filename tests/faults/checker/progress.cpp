@@ -111,7 +111,10 @@ void judge(const History& history, const HostLog& host, const Transfer& transfer
   const Time end = std::min(finish.start, outage);
   const bool over = end > start + bound;
   const Time took = end - start - (over ? host.stalled_within({start, end}) : 0);
-  result.late += took > bound;
+  if (took > bound) {
+    ++result.late;
+    ++result.late_by_second[(start - history.origin()) / second];
+  }
   result.saved_by_stalls += over && took <= bound;
   result.unsure += !over && finish.end > start + bound;
   const double ratio = static_cast<double>(took) / static_cast<double>(bound);

@@ -2,6 +2,7 @@
 // ms.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "faults/checker/history.hpp"
@@ -15,6 +16,8 @@ struct Punctuality {
   std::size_t judged = 0;
   /// Of the judged: still unfinished at a look after their bound.
   std::size_t late = 0;
+  /// The same, by the second of the job in which they started.
+  std::map<Time, std::size_t> late_by_second;
   /// Of the judged: would be late, but for a stall of the host.
   std::size_t saved_by_stalls = 0;
   /// Of the judged: the bound fell between two looks, so they may have been late.

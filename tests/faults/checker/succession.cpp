@@ -36,6 +36,7 @@ void check_witness(const History& history, Located seen, Verdict& verdict) {
   const Life* old = counterpart(history, *seen.entry);
   if (old == nullptr) return;
   const Entry* news = news_of_successor(history, *seen.life, *old);
+  if (news != nullptr && is_delivery(*seen.entry) && Notice{news}.follows_a_leave_of(*old)) return;
   if (news != nullptr && (news->finished < seen.entry->still_unfinished ||
                           (seen.entry->kind == Kind::event && news < seen.entry))) {
     verdict.violation("zombie", "a process was heard from after its successor",

@@ -56,6 +56,19 @@ void Verdict::error_took(Time time, Located error) {
   slowest_example_ = fmt::format("{}: {}", job_, describe(error, origin_));
 }
 
+void Verdict::add(const Verdict& other) {
+  for (const auto& [check, more] : other.by_check_) {
+    Violations& violations = by_check_[check];
+    violations.count += more.count;
+    for (const std::string& example : more.examples) {
+      if (violations.examples.size() < most_examples_) violations.examples.push_back(example);
+    }
+  }
+  if (other.slowest_error_ <= slowest_error_) return;
+  slowest_error_ = other.slowest_error_;
+  slowest_example_ = other.slowest_example_;
+}
+
 std::size_t Verdict::total() const {
   std::size_t total = 0;
   for (const auto& [check, violations] : by_check_) total += violations.count;

@@ -25,6 +25,9 @@ class Verdict {
   /// An error came this long after the later of its fault and its post.
   void error_took(Time time, Located error);
 
+  /// Adds what was found in another job.
+  void add(const Verdict& other);
+
   [[nodiscard]] const std::map<std::string, Violations>& by_check() const { return by_check_; }
   [[nodiscard]] std::size_t total() const;
   [[nodiscard]] Time slowest_error() const { return slowest_error_; }

@@ -313,7 +313,7 @@ def _endings():
         [fault(f.Cut, 0.7, [1], delay=1.8), fault(f.KillAgent, 0, [1], delay=2.3)],
     ]
     return [
-        Plan(f"ending-{n}", [faults], machines=3, ends_with_first_round=True)
+        Plan(f"ending-{n}", [faults], machines=3, ends_with_first_round=True, appetite=1)
         for n, faults in enumerate(rounds)
     ]
 
@@ -439,8 +439,8 @@ def profiles(_random):
     """Blocks of up to 8 MB where registering takes time. Those of collectives are first uses."""
     options = ["--block-bytes", 8 << 20, "--mixed-collectives", 8 << 20, "--pace", 0.1]
     return [
-        _under_strain(network, client_options=options, settings={"ORRERY_NETWORK": network})
-        for network in ("infiniband-100", "ethernet-25", "ethernet-10", "long-haul")
+        _under_strain(name, client_options=options, settings={"ORRERY_NETWORK": name}, appetite=5)
+        for name in ("infiniband-100", "ethernet-25", "ethernet-10", "long-haul")
     ]
 
 
@@ -470,7 +470,7 @@ def piles(_random):
 
     def job(name, depth, settings, *more, machines=3):
         options = ["--pile", depth, "--block-bytes", 128 << 10, "--pace", 0.1, *more]
-        return Plan(name, rounds, machines, 3, options, settings, appetite=1 + machines / 3)
+        return Plan(name, rounds, machines, 3, options, settings, appetite=2 + machines / 3)
 
     return [
         job("piles-at-16", 100, cap(16)),
@@ -570,7 +570,7 @@ def _lost_leavers():
     ]
     options = ["--late-farewell", 9]
     return [
-        Plan(f"lost-leaver-{n}", [faults], 3, 2, options, ends_with_first_round=True)
+        Plan(f"lost-leaver-{n}", [faults], 3, 2, options, ends_with_first_round=True, appetite=1)
         for n, faults in enumerate(rounds)
     ]
 
