@@ -150,8 +150,12 @@ bool Agent::dispatch(std::span<const epoll_event> events) {
       case Source::owner: hear_owner(event.events); break;
       case Source::lanes: traffic |= lend_a_hand(); break;
       case Source::metrics: instruments_.serve_metrics(now_); break;
-      case Source::rank_listener:
       case Source::applicant:
+        // The launcher reports a rank's exit before it restarts the rank, and so must be heard
+        // first.
+        if (owner_) hear_owner(EPOLLIN);
+        [[fallthrough]];
+      case Source::rank_listener:
       case Source::session: sessions_.on_event(token); break;
       default: traffic |= network_.on_event(token, event.events, now_);
     }

@@ -57,7 +57,7 @@ class Engine final : LinkObserver {
   void rank_watched(Endpoint& endpoint, Duration silence);
 
   void rank_died(Endpoint& endpoint) { tenancy_.die(endpoint); }
-  void rank_exited(const wire::RankExit& exit) { tenancy_.miss(exit.slot, exit.clean != 0); }
+  void rank_exited(const wire::RankExit& exit) { tenancy_.miss(exit); }
 
   // The network. Whatever comes from it has been proved to come from a holder of the secret.
   /// A beat that is `unhurried` may be kept until just after the next tick.

@@ -146,7 +146,8 @@ void Machine::on_ending(const Ending& ending) {
 void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   rank.output.drain();
   rank.errors.drain();
-  const wire::RankExit exit{rank.slot, static_cast<std::uint16_t>(ending.clean())};
+  const bool restarts = !ending.clean() && plan_.options.on_failure == FailurePolicy::restart;
+  const wire::RankExit exit{rank.slot, ending.clean(), restarts};
   agent_.tell(exit);
   if (state_ == State::stopping) {
     if (alive_.empty()) agent_.signal(SIGKILL);

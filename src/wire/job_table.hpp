@@ -67,10 +67,12 @@ struct JobBeginning {
   Instant at;
 };
 
-/// A rank's process has ended. This matters only if it never attached to this agent.
+/// A rank's process has ended.
 struct RankExit {
   Slot slot;
-  std::uint16_t clean = 0;
+  std::uint8_t clean = 0;  ///< Matters only if the process never attached to this agent.
+  /// The launcher starts the rank again, so its slot may be taken even if the process left cleanly.
+  std::uint8_t restarts = 0;
 };
 
 /// An owned agent starts its leases only at its owner's first packet, so that agents whose

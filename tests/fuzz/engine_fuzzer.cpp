@@ -129,7 +129,8 @@ class Script {
     const wire::Slot slot{input_.below<std::uint16_t>(processes_.size())};
     Rig::Process& process = processes_[slot.value];
     if (!rig_.attached(process)) {
-      if (input_.one_in(8)) return rig_.engine.rank_exited({slot, input_.one_in(2)});
+      if (input_.one_in(8))
+        return rig_.engine.rank_exited({slot, input_.one_in(2), input_.one_in(2)});
       process = rig_.attach(slot.value < 2 ? slot : wire::no_slot, input_.one_in(4));
       return;
     }

@@ -68,6 +68,15 @@ TEST(Restart, ASuccessorTakesTheRanksPlace) {
   EXPECT_THAT(find_all(job.output(), "heard the successor"), SizeIs(3));
 }
 
+TEST(Restart, ARankThatReturnsOneFromMainRejoins) {
+  Command job(
+      orrery_run("--machines 2 --ranks-per-machine 2 --on-failure restart --restarts-per-minute 1",
+                 {NATIVE_RANKS, "relapse", "3"}));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(lines_of(job.output()),
+              testing::AllOf(SizeIs(3), testing::Each("saw lost, restarted, and heard rank 3")));
+}
+
 TEST(Restart, AnAgentAndItsRankComeBackTogether) {
   Command job(orrery_run("--machines 3 --on-failure restart -v", {NATIVE_RANKS, "successor", "1"}));
   job.await("is waiting", 3);

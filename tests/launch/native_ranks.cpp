@@ -2,6 +2,7 @@
 //
 //   sum [FILE]       adds up the ranks and prints the job's shape; then waits for FILE to exist
 //   successor RANK   RANK waits to be killed; its successor greets the others, who wait for that
+//   relapse RANK     RANK returns 1 from main; the others print their events and hear its successor
 //   outlive FILE     once FILE exists, ranks 1 and 2 greet each other
 //   part FILE        rank 1 sends to rank 0, which never ends; once FILE exists, rank 1 leaves
 //   endpoint FOLDER NAME OTHER [rank]
@@ -51,15 +52,16 @@ void sum(const std::vector<std::string>& words) {
   if (words.size() > 1) await_file(words[1]);
 }
 
+void greet_survivors(const Group& world) {
+  for (Rank other; other.value < world.size(); ++other.value) {
+    if (other != world.rank()) must(world.send_synchronous(other, Tag{2}, {}).wait());
+  }
+}
+
 void successor(Rank victim) {
   const Job job = must(Job::join());
   const Group world = job.world();
-  if (job.restarted()) {
-    for (Rank other; other.value < world.size(); ++other.value) {
-      if (other != victim) must(world.send_synchronous(other, Tag{2}, {}).wait());
-    }
-    return;
-  }
+  if (job.restarted()) return greet_survivors(world);
   must(world.barrier());
   fmt::print("rank {} is waiting as process {}\n", world.rank().value, ::getpid());
   while (world.rank() == victim) ::pause();
@@ -69,6 +71,27 @@ void successor(Rank victim) {
   }
   must(world.receive(victim, Tag{2}, {}).wait());
   fmt::print("rank {} heard the successor\n", world.rank().value);
+}
+
+int relapse(Rank quitter) {
+  const Job job = must(Job::join());
+  const Group world = job.world();
+  if (job.restarted()) {
+    greet_survivors(world);
+    return 0;
+  }
+  must(world.barrier());
+  if (world.rank() == quitter) return 1;
+  std::string seen;
+  while (const auto event = job.next_event(forever)) {
+    job.acknowledge(*event);
+    if (event->rank != quitter) continue;
+    if (event->change == PeerChange::restarted) break;
+    seen += event->change == PeerChange::lost ? "lost, " : "resumed, ";
+  }
+  const Completion greeting = must(world.receive(any_source, Tag{2}, {}).wait());
+  fmt::print("saw {}restarted, and heard rank {}\n", seen, greeting.peer.value);
+  return 0;
 }
 
 /// Acknowledges whatever happens, and keeps trying until a message has gone each way.
@@ -118,7 +141,8 @@ void swap_and_greet(const Endpoint& endpoint, const std::vector<std::string>& wo
 int main(int argument_count, char** arguments) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const std::vector<std::string> words(arguments + 1, arguments + argument_count);
-  if (words.at(0) == "sum") {
+  if (words.at(0) == "relapse") return relapse(Rank{std::stoi(words.at(1))});
+  if (words[0] == "sum") {
     sum(words);
   } else if (words[0] == "successor") {
     successor(Rank{std::stoi(words.at(1))});

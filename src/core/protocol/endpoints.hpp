@@ -16,7 +16,8 @@ struct Seat {
   wire::MemberFrame member;
   std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left.
   Duration silence{};
-  bool was_overdue = false;  ///< In this life.
+  bool was_overdue = false;       ///< In this life.
+  bool restart_expected = false;  ///< The launcher has announced a successor, yet to attach.
 };
 
 /// Why an operation with an endpoint in this state fails.

@@ -42,9 +42,12 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot) {
   const wire::PeerId id{directory_.self().id, slot};
   if (!directory_.is_rank(id)) return tl::unexpected(AttachRefusal::no_such_rank);
   Seat& seat = endpoints_.seats()[slot.value];
-  if (seat.member.state == MemberState::left) return tl::unexpected(AttachRefusal::rank_left);
+  if (seat.member.state == MemberState::left && !seat.restart_expected) {
+    return tl::unexpected(AttachRefusal::rank_left);
+  }
   if (seat.endpoint && seat.endpoint->session) return tl::unexpected(AttachRefusal::rank_taken);
-  if (seat.member.state == MemberState::dead) {
+  seat.restart_expected = false;
+  if (!seat.endpoint) {
     // An incarnation's number must never come round again.
     if (seat.member.generation == UINT16_MAX)
       return tl::unexpected(AttachRefusal::too_many_endpoints);
@@ -104,12 +107,13 @@ void Tenancy::die(Endpoint& endpoint) {
   if (!endpoint.leave_request) depart(endpoint, MemberState::dead, Cause::peer_died);
 }
 
-void Tenancy::miss(wire::Slot slot, bool clean) {
-  if (!directory_.is_rank({directory_.self().id, slot})) return;
-  Endpoint* endpoint = endpoints_.seats()[slot.value].endpoint.get();
-  if (endpoint == nullptr || endpoint->session) return;
-  const MemberState state = clean ? MemberState::left : MemberState::dead;
-  depart(*endpoint, state, cause_of(state));
+void Tenancy::miss(const wire::RankExit& exit) {
+  if (!directory_.is_rank({directory_.self().id, exit.slot})) return;
+  Seat& seat = endpoints_.seats()[exit.slot.value];
+  seat.restart_expected = exit.restarts != 0;
+  if (!seat.endpoint || seat.endpoint->session) return;
+  const MemberState state = exit.clean != 0 ? MemberState::left : MemberState::dead;
+  depart(*seat.endpoint, state, cause_of(state));
 }
 
 void Tenancy::write_roster(Machine& machine) {

@@ -3,6 +3,8 @@
 //   expected --> present <--> stopped
 //       |           |            |
 //       +-------> left, or dead <+        a dead rank's slot may be taken by a successor
+//
+// So may the slot of a rank that left, if its process then failed and the launcher restarts it.
 #pragma once
 
 #include "core/membership/detector.hpp"
@@ -42,7 +44,7 @@ class Tenancy {
   /// From now on the host hears nothing of the session but its release.
   void die(Endpoint& endpoint);
   /// A rank's process has ended. Unless it never attached, that is known already.
-  void miss(wire::Slot slot, bool clean);
+  void miss(const wire::RankExit& exit);
 
   void write_roster(Machine& machine);
   /// Lets go of the departed endpoints that nothing refers to any more.

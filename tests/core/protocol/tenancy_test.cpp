@@ -243,6 +243,45 @@ TEST(Tenancy, ASuccessorsFenceSparesTheMessagesOfARankThatHadLeft) {
   EXPECT_EQ(world.outcome(sleeper.receive(leaver.id(), {.length = 4 * kibibyte})), Cause::none);
 }
 
+TEST(Tenancy, ALeaversSlotIsTakenOnlyOnceForEachRestartThatTheLauncherAnnounces) {
+  Simulated world({.machines = 2});
+  Agent& agent = world.agent(0);
+  Process& leaver = world.rank(0);
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  agent.notice_exit({.slot = {0}});
+  EXPECT_EQ(agent.attach({0}), nullptr);
+
+  Process* successor = world.restart_leaver(leaver);
+  ASSERT_NE(successor, nullptr);
+  ASSERT_EQ(world.outcome(successor->leave()), Cause::none);
+  EXPECT_EQ(agent.attach({0}), nullptr);
+}
+
+/// Rank 1 shares the leaver's machine, rank 2 is on a neighbour, and rank 10 has no link to it.
+TEST(Tenancy, ALeaversSuccessorIsReportedEverywhereAndReplacesItsMessages) {
+  Simulated world({.machines = 12, .ranks_per_machine = 2});
+  Process& leaver = world.rank(0);
+  ASSERT_EQ(world.outcome(leaver.send(world.rank(2).id(), {})), Cause::none);
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  world.run_for(1s);
+  Process* successor = world.restart_leaver(leaver);
+  ASSERT_NE(successor, nullptr);
+  world.run_for(1s);
+
+  for (const int rank : {1, 2, 10}) {
+    Process& peer = world.rank(rank);
+    ASSERT_EQ(peer.reports.size(), 2) << rank;
+    EXPECT_EQ(peer.reports[0].change, PeerChange::lost);
+    EXPECT_EQ(peer.reports[0].incarnation, leaver.incarnation());
+    EXPECT_EQ(peer.reports[1].change, PeerChange::restarted);
+    EXPECT_EQ(peer.reports[1].incarnation, successor->incarnation());
+    catch_up(peer);
+    EXPECT_EQ(world.outcome(peer.receive(leaver.id(), {.waits = false})), Cause::no_message);
+    world.talk(peer, *successor);
+    world.talk(*successor, peer);
+  }
+}
+
 TEST(Tenancy, AnOldRosterDoesNotBringBackThePredecessorOfAResolvedRank) {
   Simulated world({.machines = 1, .ranks_per_machine = 2, .strangers = 1});
   Process& stranger = *world.agent(1).occupant({0});

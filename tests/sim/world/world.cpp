@@ -115,6 +115,14 @@ void World::kill(Process& process) {
   faulted();
 }
 
+Process* World::restart_leaver(Process& process) {
+  timeline.trace("FAULT {} fails after leaving", process);
+  process.become(Process::State::dead);
+  faulted();
+  process.agent().notice_exit({.slot = process.id().slot, .restarts = 1});
+  return process.agent().attach(process.id().slot);
+}
+
 void World::stop(Process& process) {
   timeline.trace("FAULT {} is stopped", process);
   process.become(Process::State::stopped);

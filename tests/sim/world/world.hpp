@@ -55,6 +55,9 @@ class World {
   bool stranded(Agent& one, Agent& other);
 
   void kill(Process& process);
+  /// A rank that has left exits with a failure, and its launcher restarts it. Returns the
+  /// successor.
+  Process* restart_leaver(Process& process);
   void stop(Process& process);
   void resume(Process& process);
 
