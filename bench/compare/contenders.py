@@ -79,7 +79,8 @@ def start_baseline(layout, arguments):
 
 
 def start_mpi_over_orrery(layout, arguments):
-    return [ORRERY, "run", *layout.arguments(), "--", *mpi_program("openmpi", arguments)]
+    options = [*layout.arguments(), "--mpi-transport", "provider"]
+    return [ORRERY, "run", *options, "--", *mpi_program("openmpi", arguments)]
 
 
 def start_openmpi(layout, arguments):

@@ -91,6 +91,14 @@ std::vector<std::string> outward_interface_names() {
   return names;
 }
 
+std::optional<std::string> interface_name_of(const wire::NetworkAddress& address) {
+  const auto host = transport::is_loopback(address) ? loopback_address().host : address.host;
+  for (const Interface& one : running_interfaces()) {
+    if (one.address.host == host) return one.name;
+  }
+  return std::nullopt;
+}
+
 std::string host_name() {
   utsname names{};
   ::uname(&names);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,9 @@ Outcome<wire::NetworkAddress> choose_listen_address(Reach reach);
 
 /// The interfaces among which that chooses.
 std::vector<std::string> outward_interface_names();
+
+/// The interface that has this IPv4 address. All of 127.0.0.0/8 belongs to loopback.
+std::optional<std::string> interface_name_of(const wire::NetworkAddress& address);
 
 std::string host_name();
 

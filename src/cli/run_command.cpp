@@ -84,6 +84,8 @@ void add_launch_options(CLI::App& parser, launch::Options& options) {
       ->capture_default_str();
   add_choice(parser, "--pmix", options.pmix, {"auto", "on", "off"},
              "Host the PMIx server that MPI programs need");
+  add_choice(parser, "--mpi-transport", options.mpi_transport, {"open-mpi", "provider"},
+             "Open MPI's own, or Orrery's libfabric provider, which has known wrong answers");
   parser.add_flag("-v,--verbose", options.verbose, "Print process ids and the agents' addresses");
   add_failure_options(parser, options);
   add_core_options(parser, options);

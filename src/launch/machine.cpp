@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "launch/mpi/open_mpi.hpp"
 #include "launch/rank_environment.hpp"
 #include "launch/signals.hpp"
 #include "launch/turn.hpp"
@@ -56,8 +57,11 @@ Outcome<> Machine::start_pmix() {
     if (!hub_ || !hub_->socket()) return pmix_->finish_fence(std::nullopt);
     hub_->send({.kind = Message::Kind::fence, .body = std::move(part)});
   };
-  pmix_.emplace(loop_, seat_.table,
-                PmixServer::Host{fence, [this](const Failure& failure) { fail(failure); }});
+  const auto abort = [this](const Failure& failure) { fail(failure); };
+  const auto connected = [this](Rank rank) {
+    if (rank == Rank{0}) report(describe_mpi_transport(plan_));
+  };
+  pmix_.emplace(loop_, seat_.table, PmixServer::Host{fence, abort, connected});
   const std::filesystem::path folder = plan_.folder_of(place_.id);
   if (::mkdir(folder.c_str(), S_IRWXU) != 0) return system_failure("create " + folder.string());
   return pmix_->start(place_.id, folder, plan_.on_one_host());

@@ -22,6 +22,12 @@ enum class Binding : std::uint8_t {
 
 enum class PmixChoice : std::uint8_t { automatic, on, off };
 
+/// What carries an MPI program's messages.
+enum class MpiTransport : std::uint8_t {
+  open_mpi,  ///< Open MPI's own shared memory and TCP.
+  provider,  ///< Orrery's libfabric provider, which has known wrong answers (docs/mpi.md).
+};
+
 struct Options {
   std::vector<std::string> command;  ///< The program and its arguments.
   int machines = 1;
@@ -37,6 +43,7 @@ struct Options {
   bool poll = false;  ///< Poll even where the agent has no cores of its own.
 
   PmixChoice pmix = PmixChoice::automatic;
+  MpiTransport mpi_transport = MpiTransport::open_mpi;
   bool verbose = false;
 
   /// Set on a real machine, along with either `meet` or `rejoin`.

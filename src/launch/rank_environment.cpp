@@ -23,7 +23,7 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
   for (const char* prefix : {"PMIX_NAMESPACE", "PMIX_RANK", "PMIX_SERVER_URI"}) {
     environment.remove_prefixed(prefix);
   }
-  configure_open_mpi(plan, machine, environment);
+  configure_open_mpi(plan, machine, seat.table.machines[machine.id.value].address, environment);
   return environment;
 }
 

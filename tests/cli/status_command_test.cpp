@@ -117,7 +117,8 @@ TEST(Status, WatchesUntilTheJobEnds) {
 
 TEST(Status, SpeaksOfMpiRanksTagsAndCommunicators) {
   if (SANITIZED) GTEST_SKIP() << "Open MPI can't load a sanitized provider";
-  const WaitingJob job(orrery_run("--machines 2 --ranks-per-machine 2", {WAITING_MPI_RANKS}), 4);
+  const WaitingJob job(
+      orrery_run_over_provider("--machines 2 --ranks-per-machine 2", {WAITING_MPI_RANKS}), 4);
   job.status_with("tag_mismatch");
   job.status_with(R"("kind":"cycle")");
   EXPECT_THAT(job.status(),

@@ -98,7 +98,8 @@ TEST(Trace, MpiRanksAndTagsKeepTheirNames) {
   if (SANITIZED) GTEST_SKIP() << "Open MPI can't load a sanitized provider";
   const Scratch scratch;
   const std::string file = scratch / "trace.json";
-  WaitingJob(orrery_run("--machines 2 --ranks-per-machine 2 --trace " + file, {WAITING_MPI_RANKS}),
+  WaitingJob(orrery_run_over_provider("--machines 2 --ranks-per-machine 2 --trace " + file,
+                                      {WAITING_MPI_RANKS}),
              4)
       .status_with("tag_mismatch");
   EXPECT_EQ(Timeline(file).details("send to rank 1", 8)["context"], "communicator 3");

@@ -61,7 +61,9 @@ check_exports() {
 }
 
 check_mpi() {
-  [[ $(run printenv FI_PROVIDER_PATH | sort -u) == "$prefix/lib/libfabric" ]]
+  local over_provider=("$prefix/bin/orrery" run --machines 2 --ranks-per-machine 2 --mpi-transport provider --)
+  [[ $("${over_provider[@]}" printenv FI_PROVIDER_PATH | sort -u) == "$prefix/lib/libfabric" ]]
+  [[ $("${over_provider[@]}" "$build/tests/mpi_ranks") == *"sum 6"* ]]
   [[ $(run "$build/tests/mpi_ranks") == *"sum 6"* ]]
 }
 

@@ -2,14 +2,16 @@
 add_executable(native_ranks native_ranks.cpp)
 target_link_libraries(native_ranks PRIVATE orrery fmt::fmt-header-only)
 
-# Open MPI itself doesn't run clean under the sanitizers, so its program is built without them.
+# Open MPI itself doesn't run clean under the sanitizers, so its programs are built without them.
 pkg_check_modules(open_mpi REQUIRED IMPORTED_TARGET ompi-c)
-add_executable(mpi_ranks mpi_ranks.c)
-target_link_libraries(mpi_ranks PRIVATE PkgConfig::open_mpi)
-set_target_properties(mpi_ranks PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
+foreach(program IN ITEMS mpi_ranks mpi_answers)
+  add_executable(${program} ${program}.c)
+  target_link_libraries(${program} PRIVATE PkgConfig::open_mpi)
+  set_target_properties(${program} PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
+endforeach()
 
-set_target_properties(native_ranks mpi_ranks PROPERTIES RUNTIME_OUTPUT_DIRECTORY
-                                                        ${PROJECT_BINARY_DIR}/tests)
+set_target_properties(native_ranks mpi_ranks mpi_answers PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                                    ${PROJECT_BINARY_DIR}/tests)
 
 add_library(test_commands STATIC command.cpp)
 target_include_directories(test_commands PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -24,3 +26,5 @@ target_compile_options(test_commands PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe
 add_dependencies(test_commands orrery_command orrery-agent native_ranks mpi_ranks)
 
 orrery_tests(launch orrery_launch test_commands)
+target_compile_definitions(launch_test PRIVATE MPI_ANSWERS="$<TARGET_FILE:mpi_answers>")
+add_dependencies(launch_test mpi_answers)

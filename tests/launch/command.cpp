@@ -44,6 +44,10 @@ Words orrery_run(const std::string& options, const Words& program) {
   return words;
 }
 
+Words orrery_run_over_provider(const std::string& options, const Words& program) {
+  return orrery_run("--mpi-transport provider " + options, program);
+}
+
 Words shell(const std::string& script) {
   return {"sh", "-c", script};
 }

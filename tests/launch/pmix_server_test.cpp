@@ -10,11 +10,10 @@ using testing::Not;
 using testing::SizeIs;
 
 constexpr const char* two_by_two = "--machines 2 --ranks-per-machine 2";
-const Variables own_transports{{"OMPI_MCA_pml", "ob1"}};
 
 TEST(PmixServer, SimulatedMachinesAreDifferentHostsToMpi) {
   Command job(orrery_run("--machines 3 --ranks-per-machine 2", {MPI_RANKS}),
-              {{"OMPI_MCA_pml", "ob1"}, {"OMPI_MCA_btl_base_verbose", "30"}});
+              {{"OMPI_MCA_btl_base_verbose", "30"}});
   EXPECT_EQ(job.wait(), 0);
   EXPECT_THAT(find_all(job.output(), "of 6, 2 on its host, sum 15"), SizeIs(6));
   EXPECT_THAT(find_all(job.errors(), "Using vader btl"), SizeIs(6));
@@ -22,50 +21,37 @@ TEST(PmixServer, SimulatedMachinesAreDifferentHostsToMpi) {
 }
 
 TEST(PmixServer, AnAbortEndsTheJobWithItsCodeUnderAnyPolicy) {
-  Command job(orrery_run("--machines 2 --on-failure continue", {MPI_RANKS, "abort"}),
-              own_transports);
+  Command job(orrery_run("--machines 2 --on-failure continue", {MPI_RANKS, "abort"}));
   EXPECT_EQ(job.wait(), 7);
   EXPECT_THAT(job.errors(), HasSubstr("rank 1 aborted with code 7"));
 }
 
 TEST(PmixServer, LeavingWithoutFinalizeIsAFailure) {
-  Command job(orrery_run(two_by_two, {MPI_RANKS, "vanish"}), own_transports);
+  Command job(orrery_run(two_by_two, {MPI_RANKS, "vanish"}));
   EXPECT_EQ(job.wait(), 1);
   EXPECT_THAT(job.errors(), HasSubstr("rank 3 on machine 1 left without MPI_Finalize"));
 }
 
 TEST(PmixServer, SurvivorsCanFinalize) {
   for (const char* shape : {"--machines 3", two_by_two}) {
-    Command job(orrery_run(shape + std::string(" --on-failure continue"), {MPI_RANKS, "die"}),
-                own_transports);
+    Command job(orrery_run(shape + std::string(" --on-failure continue"), {MPI_RANKS, "die"}));
     EXPECT_EQ(job.wait(), 9) << shape;
     EXPECT_THAT(job.output(), HasSubstr("rank 0 has finalized"));
   }
 }
 
 TEST(PmixServer, WithoutItMpiFailsRatherThanRunningAlone) {
-  Command job(orrery_run("--machines 2 --pmix off", {MPI_RANKS}), own_transports);
+  Command job(orrery_run("--machines 2 --pmix off", {MPI_RANKS}));
   EXPECT_GT(job.wait(), 0);
   EXPECT_EQ(job.output(), "");
 }
 
 TEST(PmixServer, AMissingProviderIsNeverPassedOver) {
   const Scratch empty;
-  Command job(orrery_run(two_by_two, {MPI_RANKS}), {{"FI_PROVIDER_PATH", empty / ""}});
+  Command job(orrery_run_over_provider(two_by_two, {MPI_RANKS}),
+              {{"FI_PROVIDER_PATH", empty / ""}});
   EXPECT_GT(job.wait(), 0);
   EXPECT_THAT(job.output(), Not(HasSubstr("sum")));
-}
-
-TEST(PmixServer, TheUsersVariablesWin) {
-  const Words print = shell("echo $OMPI_MCA_pml/$OMPI_MCA_osc/$OMPI_MCA_mtl");
-  const std::map<Variables, std::string> cases{{{}, "cm/sm,rdma/ofi\n"},
-                                               {{{"OMPI_MCA_osc", "pt2pt"}}, "cm/pt2pt/ofi\n"},
-                                               {own_transports, "ob1//\n"}};
-  for (const auto& [variables, expected] : cases) {
-    Command job(orrery_run("", print), variables);
-    EXPECT_EQ(job.wait(), 0);
-    EXPECT_EQ(job.output(), expected);
-  }
 }
 
 TEST(PmixServer, ProgramsAreToldApartByWhatTheyLink) {

@@ -141,8 +141,7 @@ TEST_F(RealMachines, AMachineThatRejoinsHasACoreForEachOfItsRanks) {
 
 TEST_F(RealMachines, MpiRanksFindEachOther) {
   for (const int index : {1, 0}) {
-    meet(index, 2, "--ranks-per-machine 2", {MPI_RANKS},
-         {{"OMPI_MCA_pml", "ob1"}, {"OMPI_MCA_btl_tcp_if_include", "lo"}});
+    meet(index, 2, "--ranks-per-machine 2", {MPI_RANKS});
   }
   for (Command& launcher : launchers_) {
     EXPECT_EQ(launcher.wait(), 0);

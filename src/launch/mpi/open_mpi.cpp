@@ -2,7 +2,11 @@
 
 #include <sched.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "bootstrap/installation.hpp"
+#include "bootstrap/listen_address.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -11,6 +15,44 @@ using bootstrap::Environment;
 
 void set_parameter(Environment& environment, std::string_view name, const std::string& value) {
   environment.set_default(fmt::format("OMPI_MCA_{}", name), value);
+}
+
+/// A user who names another `pml` gets that one, whatever `--mpi-transport` says.
+bool uses_provider(const JobPlan& plan) {
+  return plan.options.mpi_transport == MpiTransport::provider &&
+         bootstrap::read_variable("OMPI_MCA_pml").value_or("cm") == "cm";
+}
+
+/// Open MPI 4.1's `cm` messaging and `rdma` one-sided components give wrong answers with derived
+/// datatypes and uneven machines, so neither may be chosen.
+void select_own_transports(Environment& environment) {
+  set_parameter(environment, "pml", "ob1");
+  set_parameter(environment, "osc", "sm,pt2pt");
+}
+
+/// Whether one of Open MPI's usual parameter files sets `btl_tcp_if_include` or its opposite.
+bool files_choose_interfaces(const Environment& environment) {
+  const std::string usual = environment.find("HOME").value_or("") +
+                            "/.openmpi/mca-params.conf,/etc/openmpi/openmpi-mca-params.conf";
+  std::istringstream paths(environment.find("OMPI_MCA_mca_base_param_files").value_or(usual));
+  for (std::string path; std::getline(paths, path, ',');) {
+    std::ifstream file(path);
+    for (std::string line; std::getline(file >> std::ws, line);) {
+      if (line.starts_with("btl_tcp_if_")) return true;
+    }
+  }
+  return false;
+}
+
+/// Left to itself, Open MPI uses every interface but loopback, and hangs on one that doesn't lead
+/// to its peer, such as a container bridge. The agent's interface is known to lead there.
+void select_tcp_interface(const wire::NetworkAddress& agent_address, Environment& environment) {
+  // Open MPI gives up TCP altogether if it is told both what to include and what to exclude.
+  if (environment.find("OMPI_MCA_btl_tcp_if_exclude") || files_choose_interfaces(environment))
+    return;
+  if (const auto name = bootstrap::interface_name_of(agent_address)) {
+    set_parameter(environment, "btl_tcp_if_include", *name);
+  }
 }
 
 /// Each choice names one component, so if the provider is missing MPI_Init fails, rather than
@@ -43,7 +85,7 @@ bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
 }  // namespace
 
 void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
-                        Environment& environment) {
+                        const wire::NetworkAddress& agent_address, Environment& environment) {
   // Without these, a rank that finds no PMIx server silently runs as a job of its own.
   set_parameter(environment, "schizo", "^orte");
   set_parameter(environment, "ess", "pmi");
@@ -56,10 +98,20 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
        {"btl_vader_backing_directory", "osc_sm_backing_directory", "osc_rdma_backing_directory"}) {
     set_parameter(environment, name, plan.folder_of(machine.id));
   }
-  if (plan.on_one_host() && !environment.find("OMPI_MCA_btl_tcp_if_exclude")) {
-    set_parameter(environment, "btl_tcp_if_include", "lo");
+  select_tcp_interface(agent_address, environment);
+  uses_provider(plan) ? select_provider(environment) : select_own_transports(environment);
+}
+
+std::string describe_mpi_transport(const JobPlan& plan) {
+  if (uses_provider(plan)) {
+    return "MPI runs over Orrery's libfabric provider, where some correct programs get wrong "
+           "answers; see docs/mpi.md";
   }
-  if (environment.find("OMPI_MCA_pml").value_or("cm") == "cm") select_provider(environment);
+  Environment environment = Environment::of_this_process();
+  select_own_transports(environment);
+  return fmt::format(
+      "MPI runs on Open MPI's own transports, not on Orrery's (OMPI_MCA_pml={} OMPI_MCA_osc={})",
+      environment.find("OMPI_MCA_pml").value_or(""), environment.find("OMPI_MCA_osc").value_or(""));
 }
 
 }  // namespace orrery::launch

@@ -1,13 +1,17 @@
-// What Open MPI must be told to run under this launcher, and over Orrery.
+// What Open MPI must be told to run under this launcher.
 #pragma once
 
 #include "launch/job_plan.hpp"
 
 namespace orrery::launch {
 
-/// Adds Open MPI's variables, except those that the user has set. A user who picks another `pml`
-/// gets Open MPI's own transports throughout.
+/// Adds Open MPI's variables, except those that the user has set. `agent_address` is where the
+/// other machines reach this one.
 void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
+                        const wire::NetworkAddress& agent_address,
                         bootstrap::Environment& environment);
+
+/// A line that tells the user what carries the job's MPI messages.
+std::string describe_mpi_transport(const JobPlan& plan);
 
 }  // namespace orrery::launch

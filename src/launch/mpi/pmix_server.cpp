@@ -60,9 +60,14 @@ std::vector<std::string> list_ranks(const wire::JobTable& table) {
 /// These run on PMIx's own thread.
 struct PmixServer::Upcalls {
   template <bool connected>
-  static pmix_status_t note(const pmix_proc_t* /*rank*/, void* flag, pmix_op_cbfunc_t /*answer*/,
+  static pmix_status_t note(const pmix_proc_t* rank, void* flag, pmix_op_cbfunc_t /*answer*/,
                             void* /*context*/) {
     if (flag != nullptr) *static_cast<std::atomic<bool>*>(flag) = connected;
+    if (connected) {
+      running_server->loop_.post([number = static_cast<std::int32_t>(rank->rank)] {
+        running_server->host_.connected(Rank{number});
+      });
+    }
     return PMIX_OPERATION_SUCCEEDED;
   }
 

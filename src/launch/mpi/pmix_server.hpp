@@ -21,6 +21,8 @@ class PmixServer {
     /// Takes this machine's part of a fence. `finish_fence` answers it.
     std::function<void(std::vector<std::byte>)> fence;
     std::function<void(const Failure&)> abort;
+    /// A rank has initialized PMIx, as MPI_Init does and Orrery's own library doesn't.
+    std::function<void(Rank)> connected;
   };
 
   PmixServer(EventLoop& loop, const wire::JobTable& table, Host host);

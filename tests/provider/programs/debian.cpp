@@ -20,9 +20,10 @@ struct Debian : testing::Test {
                   const Variables& variables = {}) {
     const std::string script = fmt::format("cd {} && {} && echo received $({} bytes) bytes",
                                            scratch / "", program, ASK_AGENT);
-    Command job(orrery_run(fmt::format("--machines 2 --ranks-per-machine {}", ranks_per_machine),
-                           shell(script)),
-                variables);
+    Command job(
+        orrery_run_over_provider(
+            fmt::format("--machines 2 --ranks-per-machine {}", ranks_per_machine), shell(script)),
+        variables);
     EXPECT_EQ(job.wait(), 0);
     received.clear();
     for (const std::string& count : find_all(job.output(), R"(received (\d+) bytes)")) {

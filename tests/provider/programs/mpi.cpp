@@ -13,8 +13,9 @@ using testing::HasSubstr;
 using testing::SizeIs;
 
 std::string output_of(const std::string& scenario, int ranks_per_machine = 1) {
-  Command job(orrery_run(fmt::format("--machines 2 --ranks-per-machine {}", ranks_per_machine),
-                         shell(fmt::format("exec {} {}", MPI_PROMISES, scenario))));
+  Command job(orrery_run_over_provider(
+      fmt::format("--machines 2 --ranks-per-machine {}", ranks_per_machine),
+      shell(fmt::format("exec {} {}", MPI_PROMISES, scenario))));
   EXPECT_EQ(job.wait(), 0);
   return job.output();
 }
@@ -48,10 +49,10 @@ struct MpiLoss : testing::TestWithParam<std::tuple<std::string, int>> {};
 
 TEST_P(MpiLoss, FailsWhatNamesThePeerForGoodAndAWildcardOnce) {
   const auto [scenario, signal] = GetParam();
-  Command job(
-      orrery_run("--machines 3 --on-failure continue",
-                 shell(fmt::format("echo agent $ORRERY_RANK is process $({} process); exec {} {}",
-                                   ASK_AGENT, MPI_PROMISES, scenario))));
+  Command job(orrery_run_over_provider(
+      "--machines 3 --on-failure continue",
+      shell(fmt::format("echo agent $ORRERY_RANK is process $({} process); exec {} {}", ASK_AGENT,
+                        MPI_PROMISES, scenario))));
   job.await(R"(rank \d is process (\d+))", 3);
   const Words victims = job.await(R"(2 is process (\d+))", 2);
   const Instant fault = Clock::now();
@@ -71,7 +72,8 @@ INSTANTIATE_TEST_SUITE_P(, MpiLoss,
                                           testing::Values(SIGSTOP, SIGKILL)));
 
 TEST(Mpi, NeverFallsBackToAnotherTransport) {
-  Command job(orrery_run("--machines 2", {MPI_RANKS}), {{"FI_PROVIDER_PATH", "/nowhere"}});
+  Command job(orrery_run_over_provider("--machines 2", {MPI_RANKS}),
+              {{"FI_PROVIDER_PATH", "/nowhere"}});
   EXPECT_NE(job.wait(), 0);
   EXPECT_EQ(job.output(), "");
 }

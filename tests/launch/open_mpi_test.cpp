@@ -1,0 +1,61 @@
+// Which of Open MPI's components `orrery run` selects, and that they give right answers.
+#include <fstream>
+
+#include "launch/command.hpp"
+
+namespace orrery::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+TEST(OpenMpi, GivesRightAnswersByDefault) {
+  constexpr std::size_t cases = 5;
+  constexpr std::size_t ranks = 6;
+  for (const char* shape : {"--ranks-per-machine 6", "--machines 3 --ranks-per-machine 2"}) {
+    Command job(orrery_run(shape, {MPI_ANSWERS}));
+    EXPECT_EQ(job.wait(), 0) << shape;
+    EXPECT_THAT(find_all(job.output(), R"((\w+) wrong)"), IsEmpty()) << shape;
+    EXPECT_THAT(find_all(job.output(), R"((\w+) right)"), SizeIs(cases * ranks)) << shape;
+  }
+}
+
+TEST(OpenMpi, TheLauncherSaysOnceWhatCarriesTheMessages) {
+  Command job(orrery_run("--machines 2 --ranks-per-machine 2", shell("exec " MPI_RANKS)));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.errors(),
+            "orrery: MPI runs on Open MPI's own transports, not on Orrery's (OMPI_MCA_pml=ob1 "
+            "OMPI_MCA_osc=sm,pt2pt)\n");
+
+  const Scratch empty;
+  Command warned(orrery_run_over_provider("", {MPI_RANKS}), {{"FI_PROVIDER_PATH", empty / ""}});
+  warned.wait();
+  EXPECT_THAT(warned.errors(), HasSubstr("some correct programs get wrong answers"));
+}
+
+TEST(OpenMpi, TheUsersVariablesWin) {
+  const auto selected = [](const std::string& transport, const Variables& variables) {
+    const Words print =
+        shell("printf $OMPI_MCA_pml/$OMPI_MCA_osc/$OMPI_MCA_mtl/$OMPI_MCA_btl_tcp_if_include");
+    Command job(orrery_run(transport, print), variables);
+    EXPECT_EQ(job.wait(), 0);
+    return lines_of(job.output()).at(0);
+  };
+  EXPECT_EQ(selected("", {}), "ob1/sm,pt2pt//lo");
+  EXPECT_EQ(selected("", {{"OMPI_MCA_pml", "cm"}}), "cm/sm,pt2pt//lo");
+  EXPECT_EQ(selected("", {{"OMPI_MCA_osc", "rdma"}, {"OMPI_MCA_btl_tcp_if_exclude", "eth9"}}),
+            "ob1/rdma//");
+  const Scratch home;
+  std::filesystem::create_directory(home / ".openmpi");
+  std::ofstream(home / ".openmpi/mca-params.conf") << "# Mine.\n  btl_tcp_if_exclude = eth9\n";
+  EXPECT_EQ(selected("", {{"HOME", home / ""}}), "ob1/sm,pt2pt//");
+
+  const std::string provider = "--mpi-transport provider";
+  EXPECT_EQ(selected(provider, {}), "cm/sm,rdma/ofi/lo");
+  EXPECT_EQ(selected(provider, {{"OMPI_MCA_osc", "pt2pt"}}), "cm/pt2pt/ofi/lo");
+  EXPECT_EQ(selected(provider, {{"OMPI_MCA_pml", "ob1"}}), "ob1/sm,pt2pt//lo");
+}
+
+}  // namespace
+}  // namespace orrery::test
