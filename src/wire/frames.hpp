@@ -161,7 +161,8 @@ struct MemberFrame {
   Life life;
 };
 
-/// Every epoch's stream starts with a MemberFrame for each endpoint, and then this.
+/// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. Within a job,
+/// the frame of a restarted rank follows that of its last predecessor that left cleanly.
 struct RosterFrame {
   FrameKind kind = FrameKind::roster;
 };

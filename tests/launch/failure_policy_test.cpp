@@ -74,7 +74,7 @@ TEST(Restart, ARankThatReturnsOneFromMainRejoins) {
                  {NATIVE_RANKS, "relapse", "3"}));
   EXPECT_EQ(job.wait(), 0);
   EXPECT_THAT(lines_of(job.output()),
-              testing::AllOf(SizeIs(3), testing::Each("saw lost, restarted, and heard rank 3")));
+              testing::AllOf(SizeIs(3), testing::Each("saw restarted, and heard rank 3")));
 }
 
 TEST(Restart, AnAgentAndItsRankComeBackTogether) {

@@ -18,6 +18,7 @@ struct Seat {
   Duration silence{};
   bool was_overdue = false;       ///< In this life.
   bool restart_expected = false;  ///< The launcher has announced a successor, yet to attach.
+  std::optional<wire::MemberFrame> last_leaver;  ///< Of the processes that have a successor here.
 };
 
 /// Why an operation with an endpoint in this state fails.

@@ -63,6 +63,9 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   Member& member = make_member(machine, frame.slot);
   if (member.state == MemberState::unknown)
     member = {now.incarnation, now.life, MemberState::present};
+  // Each roster repeats the leave of a predecessor, which may be old news.
+  if (now.state == MemberState::left && wire::is_later(member.incarnation, now.incarnation))
+    return true;
   if (member.state == MemberState::left) {
     if (now.state == MemberState::left) return true;
     succeed_leaver(peer, now);

@@ -51,6 +51,7 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot) {
     // An incarnation's number must never come round again.
     if (seat.member.generation == UINT16_MAX)
       return tl::unexpected(AttachRefusal::too_many_endpoints);
+    if (seat.member.state == MemberState::left) seat.last_leaver = seat.member;
     seat.endpoint = std::make_unique<Endpoint>(id, environment_.settings.unexpected_bytes);
     ++seat.member.generation;
     ++seat.member.life.value;
@@ -118,7 +119,11 @@ void Tenancy::miss(const wire::RankExit& exit) {
 
 void Tenancy::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
-  for (const Seat& seat : endpoints_.seats()) stream.append(seat.member);
+  for (const Seat& seat : endpoints_.seats()) {
+    // A machine that had no link when a rank left would take its successor for news of a death.
+    if (seat.last_leaver && directory_.in_job(machine.id)) stream.append(*seat.last_leaver);
+    stream.append(seat.member);
+  }
   stream.append(wire::RosterFrame{});
 }
 

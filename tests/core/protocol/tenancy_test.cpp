@@ -258,7 +258,7 @@ TEST(Tenancy, ALeaversSlotIsTakenOnlyOnceForEachRestartThatTheLauncherAnnounces)
 }
 
 /// Rank 1 shares the leaver's machine, rank 2 is on a neighbour, and rank 10 has no link to it.
-TEST(Tenancy, ALeaversSuccessorIsReportedEverywhereAndReplacesItsMessages) {
+TEST(Tenancy, ALeaversSuccessorIsReportedEverywhereWithoutALoss) {
   Simulated world({.machines = 12, .ranks_per_machine = 2});
   Process& leaver = world.rank(0);
   ASSERT_EQ(world.outcome(leaver.send(world.rank(2).id(), {})), Cause::none);
@@ -267,19 +267,27 @@ TEST(Tenancy, ALeaversSuccessorIsReportedEverywhereAndReplacesItsMessages) {
   Process* successor = world.restart_leaver(leaver);
   ASSERT_NE(successor, nullptr);
   world.run_for(1s);
+  EXPECT_EQ(world.outcome(world.rank(2).receive(leaver.id(), {})), Cause::none);
 
   for (const int rank : {1, 2, 10}) {
     Process& peer = world.rank(rank);
-    ASSERT_EQ(peer.reports.size(), 2) << rank;
-    EXPECT_EQ(peer.reports[0].change, PeerChange::lost);
-    EXPECT_EQ(peer.reports[0].incarnation, leaver.incarnation());
-    EXPECT_EQ(peer.reports[1].change, PeerChange::restarted);
-    EXPECT_EQ(peer.reports[1].incarnation, successor->incarnation());
+    ASSERT_EQ(peer.reports.size(), 1) << rank;
+    EXPECT_EQ(peer.reports[0].change, PeerChange::restarted);
+    EXPECT_EQ(peer.reports[0].incarnation, successor->incarnation());
     catch_up(peer);
-    EXPECT_EQ(world.outcome(peer.receive(leaver.id(), {.waits = false})), Cause::no_message);
     world.talk(peer, *successor);
     world.talk(*successor, peer);
   }
+
+  // The roster after a cut names the leaver again, which must not count as another restart.
+  Outage& cut = world.cut({0});
+  world.run_for(6s);
+  world.heal(cut);
+  world.run_for(2s);
+  EXPECT_EQ(world.rank(2).reports.back().change, PeerChange::resumed);
+  EXPECT_EQ(
+      std::ranges::count(world.rank(2).reports, PeerChange::restarted, &wire::PeerReport::change),
+      1);
 }
 
 TEST(Tenancy, AnOldRosterDoesNotBringBackThePredecessorOfAResolvedRank) {

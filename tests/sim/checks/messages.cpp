@@ -66,7 +66,8 @@ void MessageCheck::check_return(Process& process, const wire::PeerReport& report
   for (const Agent& agent : world_.agents) {
     if (agent.site() != site) continue;
     const auto deaths = std::ranges::count_if(agent.processes(), [&](const Process* other) {
-      return other->state == Process::State::dead && other->id().slot == report.peer.slot;
+      return (other->state == Process::State::dead || other->failed_after_leaving) &&
+             other->id().slot == report.peer.slot;
     });
     for (std::uint16_t generation = 0; generation <= deaths; ++generation)
       starts.push_back(wire::incarnation_of(agent.card(), report.peer.slot, generation));

@@ -89,6 +89,7 @@ class Process {
   bool has_run = false;     ///< Since its agent last looked for a pulse.
   bool receiving = true;
   bool released = false;
+  bool failed_after_leaving = false;  ///< So that its launcher restarted it.
   const Operation* leave_operation = nullptr;
   Memory memory;
   std::map<wire::PeerId, Standing> standings;

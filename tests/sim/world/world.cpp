@@ -116,9 +116,8 @@ void World::kill(Process& process) {
 }
 
 Process* World::restart_leaver(Process& process) {
-  timeline.trace("FAULT {} fails after leaving", process);
-  process.become(Process::State::dead);
-  faulted();
+  timeline.trace("{} fails after leaving", process);
+  process.failed_after_leaving = true;
   process.agent().notice_exit({.slot = process.id().slot, .restarts = 1});
   return process.agent().attach(process.id().slot);
 }
