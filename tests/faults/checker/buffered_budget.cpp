@@ -1,5 +1,7 @@
-// The budget for buffer-only sends: a peer that is out of reach may not hold what the others need.
+// The budget for buffer-only sends: a silent peer leaves the others a share, and a lost one holds
+// none.
 #include <algorithm>
+#include <map>
 #include <unordered_map>
 
 #include "faults/checker/checks.hpp"
@@ -7,9 +9,10 @@
 namespace orrery::faults {
 namespace {
 
-/// Sends to reachable peers must be able to use this fraction of the budget. The contract names no
-/// figure, and this one leaves room for any fair division and for the copies' overhead.
-constexpr std::uint64_t least_share = 4;
+/// No send may be refused while all copies together are within this fraction of the budget. The
+/// documents say seven eighths, but the client can't see exactly when a copy is freed.
+constexpr std::uint64_t open_fraction = 4;
+constexpr std::uint64_t least_charge = 64;
 /// How long after its delivery a message may still be counted, until the acknowledgement is back.
 constexpr Time acknowledgement_lag = 50 * millisecond;
 
@@ -31,6 +34,12 @@ bool is_refusal(const Entry& entry) {
   return entry.kind == Kind::send_buffered && entry.cause == Cause::try_again;
 }
 
+/// What one of `holders` peers is sure to get by the rule in docs/memory.md. The worst case is that
+/// each of the others, one after another, has taken all that it may.
+std::uint64_t least_share(std::uint64_t budget, std::uint64_t holders) {
+  return budget / (4 * holders * (holders + 1));
+}
+
 /// Follows the copies that one process's library may still be holding.
 class Copies {
  public:
@@ -38,41 +47,58 @@ class Copies {
       : history_(history), life_(life), deliveries_(deliveries) {}
 
   void add(const Entry& send) {
-    const auto delivery = deliveries_.find(&send);
-    held_.push_back(
-        {&send, delivery == deliveries_.end() ? never : delivery->second + acknowledgement_lag});
+    Copy& copy = held_.emplace_back(Copy{&send});
+    if (const auto delivery = deliveries_.find(&send); delivery != deliveries_.end()) {
+      copy.acknowledged = delivery->second + acknowledgement_lag;
+    }
+    for (const Notice& notice : life_.notices(send.peer)) {
+      if (notice.change() == PeerChange::lost && notice.event->still_unfinished > send.finished) {
+        copy.freed = std::min(copy.freed, notice.event->finished + acknowledgement_lag);
+      }
+    }
   }
 
   void release_by(const Entry& flush) {
     for (Copy& copy : held_) {
-      if (copy.send->finished < flush.posted) copy.until = std::min(copy.until, flush.finished);
+      if (copy.send->finished < flush.posted) copy.freed = std::min(copy.freed, flush.finished);
     }
-    forget(flush.posted);
+    std::erase_if(held_, [&](const Copy& copy) { return copy.freed < flush.posted; });
   }
 
-  /// Whether `refusal` can only be blamed on what was sent to peers that were out of reach.
-  bool has_starved(const Entry& refusal) {
-    if (!is_reachable(refusal.peer, refusal)) return false;
-    forget(refusal.posted);
-    std::uint64_t bytes = refusal.length;
+  /// Why `refusal` should have been accepted, or null.
+  [[nodiscard]] const char* objection_to(const Entry& refusal) const {
+    std::uint64_t total = charge(refusal);
+    std::map<Rank, std::uint64_t> by_peer{{refusal.peer, total}};
     for (const Copy& copy : held_) {
-      if (is_reachable(copy.send->peer, refusal)) bytes += copy.send->length;
+      if (!may_be_held(copy, refusal)) continue;
+      by_peer[copy.send->peer] += charge(*copy.send);
+      total += charge(*copy.send);
     }
-    return bytes < refusal.subject / least_share;
+    if (total < refusal.subject / open_fraction) return "try_again, with most of the budget free";
+    if (by_peer[refusal.peer] < least_share(refusal.subject, by_peer.size())) {
+      return "try_again for a peer that held less than its share";
+    }
+    return nullptr;
   }
 
  private:
   struct Copy {
     const Entry* send;
-    Time until;
+    /// By a flush that succeeded, or by the report of its peer's loss.
+    Time freed = never;
+    /// It is freed then too, unless an outage holds the acknowledgement up.
+    Time acknowledged = never;
   };
 
-  void forget(Time now) {
-    std::erase_if(held_, [&](const Copy& copy) { return copy.until < now; });
+  static std::uint64_t charge(const Entry& send) {
+    return std::max<std::uint64_t>(send.length, least_charge);
   }
 
-  [[nodiscard]] bool is_reachable(Rank peer, const Entry& during) const {
-    return history_.outages(life_, peer).next_start(during.posted) > during.finished;
+  [[nodiscard]] bool may_be_held(const Copy& copy, const Entry& during) const {
+    return copy.freed >= during.posted &&
+           (copy.acknowledged >= during.posted ||
+            history_.outages(life_, copy.send->peer).next_start(during.posted) <=
+                copy.acknowledged);
   }
 
   const History& history_;
@@ -94,9 +120,8 @@ void check_buffered_budget(const History& history, Verdict& verdict) {
     for (const Entry& entry : life.entries) {
       if (entry.kind == Kind::send_buffered && entry.succeeded()) copies.add(entry);
       if (entry.kind == Kind::flush && entry.succeeded()) copies.release_by(entry);
-      if (is_refusal(entry) && copies.has_starved(entry)) {
-        verdict.violation("starved", "try_again for a live peer, though live peers held little",
-                          {{&life, &entry}});
+      if (const char* objection = is_refusal(entry) ? copies.objection_to(entry) : nullptr) {
+        verdict.violation("starved", objection, {{&life, &entry}});
       }
     }
   }
