@@ -17,19 +17,28 @@ class Silence {
 
   /// A look, `elapsed` after the last, has found nothing new.
   void continues(Duration elapsed) {
+    found_sign_ = false;
     watched_ += std::min(elapsed, interval_);
     // After a longer gap, the watcher is the one that has been given up.
     if (elapsed > interval_ && elapsed < lease_duration) missed_ += elapsed - interval_;
   }
   /// It has found a new sign, which claims to be that old.
   void begins(Duration elapsed, Duration age) {
+    found_sign_ = true;
     watched_ = missed_ = {};
-    if (elapsed < lease_duration) missed_ = std::clamp(age, Duration{}, elapsed);
+    age_when_found_ = std::clamp(age, Duration{}, elapsed);
+    if (elapsed < lease_duration) missed_ = age_when_found_;
   }
 
   [[nodiscard]] Duration length() const {
     return watched_ + std::clamp(missed_ - discount, Duration{}, lease_duration - grace);
   }
+  /// Whether the latest look has found a new sign.
+  [[nodiscard]] bool found_sign() const { return found_sign_; }
+  /// For how long the watcher has been looking in vain.
+  [[nodiscard]] Duration watched() const { return watched_; }
+  /// How old the latest sign was when the watcher found it.
+  [[nodiscard]] Duration age_when_found() const { return age_when_found_; }
 
  private:
   static constexpr Duration grace = 1s;
@@ -39,6 +48,8 @@ class Silence {
   Duration interval_;
   Duration watched_{};
   Duration missed_{};
+  Duration age_when_found_{};
+  bool found_sign_ = true;
 };
 
 }  // namespace orrery

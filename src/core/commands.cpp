@@ -20,7 +20,8 @@ bool is_possible(wire::Extent memory) {
 bool Engine::command(Endpoint& endpoint, ByteView record) {
   using namespace wire;
   if (record.empty() || endpoint.leave_request) return false;
-  if (endpoints_.seat_of(endpoint).member.state == MemberState::stopped) rank_watched(endpoint, 0s);
+  if (endpoints_.seat_of(endpoint).member.state == MemberState::stopped)
+    rank_watched(endpoint, Silence(tick_interval));
   switch (static_cast<CommandKind>(record.front())) {
     case CommandKind::send: return decode<SendCommand>(endpoint, record);
     case CommandKind::receive: return decode<ReceiveCommand>(endpoint, record);

@@ -40,6 +40,7 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   Endpoint& endpoint = **seated;
   endpoint.session = session;
   endpoint.owner = owner;
+  endpoints_.seat_of(endpoint).liveness.attached(environment_.now, environment_.clock.skipped());
   environment_.tracer.attached(endpoint.id, directory_.find(endpoint.id)->incarnation, owner);
   losses_.brief(endpoint);
   if (survivor) {
@@ -56,7 +57,7 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                   generation > 0 || !card.original()};
 }
 
-void Engine::rank_watched(Endpoint& endpoint, Duration silence) {
+void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
   if (!tenancy_.watch(endpoint, silence)) return;
   while (read_own_stream()) continue;
 }
@@ -88,10 +89,12 @@ wire::Census Engine::census() {
 }
 
 void Engine::tick() {
-  const Duration elapsed = std::min(environment_.now - last_tick_, 2 * tick_interval);
-  last_tick_ = environment_.now;
+  const Duration gap = environment_.now - last_tick_;
+  const Duration elapsed = std::min(gap, 2 * tick_interval);
+  environment_.clock.note_tick(std::exchange(last_tick_, environment_.now), environment_.now);
+  tenancy_.tick();
   detector_.tick();
-  links_.tick(elapsed);
+  links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
   inbox_.tick();
 }
@@ -114,14 +117,6 @@ void Engine::link_opening(Machine& machine) {
   tenancy_.write_roster(machine);
   // The first windows are sized by the round trip, so it can't wait for the next tick.
   if (machine.lease.round_trip() == 0ns) detector_.challenge(machine);
-}
-
-void Engine::link_forsook(Machine& machine, const wire::Hello& hello) {
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    if (!hello.forsaken.contains(endpoint.id.slot)) return;
-    tenancy_.stop_if_was_overdue(endpoint);
-    losses_.fence(endpoint, machine, hello.acknowledged);
-  });
 }
 
 void Engine::link_interrupted(Machine& machine) {

@@ -30,12 +30,14 @@ class Engine final : LinkObserver {
   /// Runs the timers, before any input is looked at: after a pause that outlasted a lease, what
   /// waits in that machine's sockets is void. True if a tick has passed.
   bool advance(Instant now) {
-    environment_.now = now;
+    environment_.now = now + environment_.clock.skipped();
     if (now < next_tick()) return false;
     tick();
     return true;
   }
-  [[nodiscard]] Instant next_tick() const { return last_tick_ + tick_interval; }
+  [[nodiscard]] Instant next_tick() const {
+    return last_tick_ + tick_interval - environment_.clock.skipped();
+  }
 
   /// Does all that the events since the last call have made possible. Holding back bare
   /// acknowledgements for a moment lets a rank's reply carry them.
@@ -53,8 +55,8 @@ class Engine final : LinkObserver {
   [[nodiscard]] Turn turn_for(Endpoint& endpoint) const { return {endpoint, puller_}; }
   /// A host that shows it the coming commands has them matched sooner in deep queues.
   Lookahead& lookahead() { return lookahead_; }
-  /// At each tick, with the length of the rank's Silence.
-  void rank_watched(Endpoint& endpoint, Duration silence);
+  /// At each tick, with what the host has seen of the rank's pulse.
+  void rank_watched(Endpoint& endpoint, const Silence& silence);
 
   void rank_died(Endpoint& endpoint) { tenancy_.die(endpoint); }
   void rank_exited(const wire::RankExit& exit) { tenancy_.miss(exit); }
@@ -103,7 +105,9 @@ class Engine final : LinkObserver {
   [[nodiscard]] wire::Census census();
   [[nodiscard]] std::size_t operations_under_way() const { return outbox_.size(); }
   /// When a small one-sided operation was last posted or served here.
-  [[nodiscard]] Instant accessed_at() const { return environment_.accessed_at; }
+  [[nodiscard]] Instant accessed_at() const {
+    return environment_.accessed_at - environment_.clock.skipped();
+  }
   /// Whether no send or transfer is under way.
   [[nodiscard]] bool idle() const { return outbox_.empty() && puller_.empty(); }
 
@@ -131,6 +135,7 @@ class Engine final : LinkObserver {
 
   // frames.cpp
   enum class Reading : std::uint8_t { taken, incomplete, malformed };
+  bool read_evictions(Machine& machine, ByteView& bytes);
   Reading read_frame(Machine& machine, ByteView& bytes);
   template <typename Frame, typename Handle>
   Reading read(Machine& machine, ByteView& bytes, Urgency urgency, Handle handle);
@@ -140,8 +145,9 @@ class Engine final : LinkObserver {
     losses_.fence(machine, acknowledged);
   }
   void link_connected(Machine& machine) override { outbox_.reopen_lanes(machine); }
-  void link_forsook(Machine& machine, const wire::Hello& hello) override;
-  void member_forsaken(wire::PeerId member) override { losses_.forsake(member); }
+  void member_forsaken(wire::PeerId member, Cause cause) override {
+    losses_.forsake(member, cause);
+  }
   void link_interrupted(Machine& machine) override;
   void link_lost(Machine& machine, Cause cause) override;
   void link_needs_dial(Machine& machine) override { detector_.challenge(machine); }

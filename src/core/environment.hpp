@@ -2,6 +2,7 @@
 
 #include "base/settings.hpp"
 #include "base/time.hpp"
+#include "core/agent_clock.hpp"
 #include "core/host.hpp"
 #include "core/insight/tracer.hpp"
 
@@ -18,6 +19,11 @@ struct Environment {
   Statistics statistics;
   Tracer tracer;
   Instant accessed_at;
+  AgentClock clock;
+
+  /// The time by the host's clock, which never skips.
+  [[nodiscard]] Instant host_now() const { return now - clock.skipped(); }
+  [[nodiscard]] Instant inputs_since() const { return clock.inputs_since(now); }
 
   /// What to tell a peer when a rank's memory wasn't there. On `peer_died` it waits for the news
   /// itself, so that no operation fails for a death that its application has not been told of.

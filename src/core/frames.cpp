@@ -26,8 +26,10 @@ bool has_known_outcome(const Frame& frame) {
 std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   Machine& sender = directory_[machine];
   if (sender.link.connection != ConnectionState::up) return 0;
-  if (!bytes.empty()) sender.link.forsaken = {};
   const std::size_t offered = bytes.size();
+  if (sender.link.evictions.awaits_peer() && !read_evictions(sender, bytes))
+    return offered - bytes.size();
+  if (!bytes.empty()) sender.link.evictions.note_heard();
   Reading reading = Reading::taken;
   // A lone frame has nothing to overlap with, so the first is never looked at ahead.
   for (std::size_t until_look = 1; reading == Reading::taken && !bytes.empty(); --until_look) {
@@ -38,6 +40,19 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   }
   if (reading == Reading::malformed) links_.give_up(sender);
   return offered - bytes.size();
+}
+
+/// Reads which endpoints here the machine has evicted. True if that list is complete.
+bool Engine::read_evictions(Machine& machine, ByteView& bytes) {
+  Evictions& evictions = machine.link.evictions;
+  while (const auto slot = evictions.take_from(bytes)) {
+    if (endpoints_.in(*slot) == nullptr) continue;
+    Endpoint& endpoint = *endpoints_.seats()[slot->value].endpoint;
+    tenancy_.stop_if_was_overdue(endpoint);
+    losses_.fence(endpoint, machine, evictions.peer_acknowledged());
+  }
+  links_.list(machine);
+  return !evictions.awaits_peer();
 }
 
 template <typename Frame, typename Handle>

@@ -48,7 +48,7 @@ bool Keeper::watch(const Attachment& attachment) {
   while (true) {
     transport::beat(channel.rank_pulse, Clock::now());
     if (poll_for(watched, beat)) return watched[0].revents == 0;
-    if (agent.feel(channel.agent_pulse, Clock::now()) >= lease_duration) {
+    if (agent.feel(channel.agent_pulse, Clock::now()).length() >= lease_duration) {
       ::syscall(SYS_pidfd_send_signal, attachment.agent.get(), SIGKILL, nullptr, 0);
     }
   }

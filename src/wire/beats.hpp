@@ -1,8 +1,10 @@
-// The datagram that keeps leases and spreads news: a Beat, perhaps a SlotSet, and any Notices.
+// The datagram that keeps leases and spreads news: a Beat, any Failures, and any Notices.
 // It may be lost, repeated or replayed, and says nothing that is harmful when it is old.
 #pragma once
 
-#include "wire/slot_set.hpp"
+#include <algorithm>
+
+#include "wire/frames.hpp"
 
 namespace orrery::wire {
 
@@ -15,9 +17,8 @@ struct Beat {
   std::uint32_t epoch = 0;       ///< Of the link between the two.
   std::uint32_t connection = 0;  ///< The last that the sender had.
   std::uint8_t roster_changed = 0;  ///< Not 0 once one of the sender's ranks has failed.
-  /// Not 0 if a SlotSet follows: those that have been silent for longer than is harmless.
-  std::uint8_t lists_overdue = 0;
-  std::uint16_t silence_ms = 0;  ///< The longest of any other endpoint of the sender.
+  std::uint8_t failures = 0;        ///< How many Failures follow. Only an echo has any.
+  std::uint16_t silence_ms = 0;     ///< The longest of any endpoint that is not among them.
   /// How many machines in a row, starting with the sender, have finished or are lost.
   std::uint16_t finished = 0;
   std::uint8_t wants_connection = 0;
@@ -25,8 +26,25 @@ struct Beat {
   std::uint8_t roll_call = 0;
   /// Not 0 if it, and any answer, can wait for the receiver's next tick.
   std::uint8_t unhurried = 0;
-  std::array<std::uint8_t, 7> unused{};
+  /// An echo with more than `failures_per_beat` is sent in parts, which are numbered from 0.
+  std::uint8_t more_parts = 0;
+  std::uint16_t part = 0;
+  /// The sender's own clock, which wraps. It shows a receiver that its clock has stood still.
+  std::uint32_t uptime_ms = 0;
 };
+
+/// An endpoint of the sender that has died or stopped lately, or that is overdue: it has been
+/// silent for longer than is harmless. If the control stream doesn't bring that news in time, the
+/// receiver evicts the endpoint.
+struct Failure {
+  Slot slot;
+  std::uint16_t generation = 0;
+  Life life;                 ///< The one that has ended, or is about to.
+  std::uint16_t age_ms = 0;  ///< Since its last sign of life.
+  MemberState state{};       ///< `present` while it is only overdue.
+  std::uint8_t unused = 0;
+};
+static_assert(Plain<Failure>);
 
 /// News only ever asks a machine to look for itself. Nobody is given up on another's word.
 enum class NoticeKind : std::uint8_t {
@@ -44,9 +62,10 @@ struct Notice {
   Card subject;
 };
 
-/// Keeps a datagram within the smallest IPv6 packet.
+/// These keep a datagram within the smallest IPv6 packet. No beat carries both kinds.
 inline constexpr std::size_t notices_per_beat = 19;
+inline constexpr std::size_t failures_per_beat = 100;
 inline constexpr std::size_t beat_limit =
-    sizeof(Beat) + sizeof(SlotSet) + notices_per_beat * sizeof(Notice);
+    sizeof(Beat) + std::max(notices_per_beat * sizeof(Notice), failures_per_beat * sizeof(Failure));
 
 }  // namespace orrery::wire

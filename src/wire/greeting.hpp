@@ -1,7 +1,7 @@
 // What the dialler of a TCP connection says once both sides have proved the secret.
 #pragma once
 
-#include "wire/slot_set.hpp"
+#include "wire/identity.hpp"
 
 namespace orrery::wire {
 
@@ -21,9 +21,9 @@ struct Hello {
   std::uint64_t epoch_start = 0;   ///< Where the speaker's stream began in this epoch.
   std::uint64_t acknowledged = 0;  ///< How far the speaker has seen its stream acknowledged.
   std::uint64_t received = 0;      ///< How far the speaker has read the other's stream.
-  /// The hearer's endpoints that the speaker has given up while out of touch. It has failed all
-  /// that it sent them past `acknowledged`.
-  SlotSet forsaken;
+  /// How many of the hearer's endpoints the speaker has evicted while out of touch. It has failed
+  /// all that it sent them past `acknowledged`. Their Slots come first on a control connection.
+  std::uint64_t evicted = 0;
 };
 
 /// Only `control` and `bulk` use more than the purpose.

@@ -113,7 +113,9 @@ void CheckingHost::dial(wire::MachineId machine, const wire::NetworkAddress&,
 std::size_t CheckingHost::transmit(wire::MachineId machine, ByteView bytes) {
   Connection& connection = connections[machine];
   if (connection.full) bytes = bytes.first(bytes.size() / 2);
-  connection.transmitted.append(bytes);
+  const std::size_t skipped = std::min(connection.eviction_bytes, bytes.size());
+  connection.eviction_bytes -= skipped;
+  connection.transmitted.append(bytes.subspan(skipped));
   return bytes.size();
 }
 

@@ -32,6 +32,7 @@ class CheckingHost final : public core::Host {
   struct Connection {
     std::optional<wire::Greeting> dial;
     ByteQueue transmitted;
+    std::size_t eviction_bytes = 0;  ///< These come before the frames, and are not kept.
     bool full = false;
     std::vector<core::SliceJob> sending;
     std::vector<core::SliceJob> expected;

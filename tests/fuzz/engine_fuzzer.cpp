@@ -111,18 +111,31 @@ class Script {
                             .dialler = rig_.engine.directory()[machine].card,
                             .wanted = Rig::card_of(Rig::self).incarnation,
                             .hello = rig_.hello_from(machine)};
-    if (input_.one_in(4)) greeting.hello.forsaken = forge_.some_slots();
+    if (input_.one_in(4)) greeting.hello.evicted = input_.below(4);
     switch (input_.below(5)) {
       case 0: return open_link(machine);
       case 1: return rig_.engine.connection_broke(machine);
       case 2:
         input_.spoil(writable_bytes_of(greeting.hello), 2);
-        return rig_.connect(machine, greeting.hello);
+        rig_.connect(machine, greeting.hello);
+        return send_evictions(machine);
       case 3:
         input_.spoil(writable_bytes_of(greeting).subspan(sizeof(wire::Purpose)), 2);
         return void(rig_.engine.accept(greeting));
       default: rig_.host.connections[machine].full ^= true; return rig_.engine.writable(machine);
     }
+  }
+
+  void send_evictions(wire::MachineId machine) {
+    for (int left = 4; left > 0 && rig_.link(machine).evictions.awaits_peer(); --left)
+      rig_.receive(machine, bytes_of(wire::Slot{input_.below<std::uint16_t>(4)}));
+  }
+
+  Silence some_silence() {
+    const Duration length = input_.below(5) * 1200ms;
+    Silence silence(length);
+    silence.continues(length);
+    return silence;
   }
 
   void process_event() {
@@ -135,8 +148,8 @@ class Script {
       return;
     }
     switch (input_.below(5)) {
-      case 0: return rig_.engine.rank_watched(*process.endpoint, {});
-      case 1: return rig_.engine.rank_watched(*process.endpoint, input_.below(5) * 1200ms);
+      case 0: return rig_.engine.rank_watched(*process.endpoint, Silence(core::tick_interval));
+      case 1: return rig_.engine.rank_watched(*process.endpoint, some_silence());
       case 2: return rig_.kill(process);
       case 3: rig_.host.sessions[process.session].unmapped ^= true; return;
       default: rig_.engine.finish(); return void(rig_.engine.may_exit());

@@ -187,13 +187,6 @@ Record Forge::answer(MachineId machine) {
   }
 }
 
-SlotSet Forge::some_slots() {
-  SlotSet slots;
-  do slots.insert({input_.below<std::uint16_t>(4)});
-  while (input_.one_in(2));
-  return slots;
-}
-
 Record Forge::datagram(MachineId machine) {
   Beat beat = rig_.beat_from(machine);
   if (input_.one_in(4)) {
@@ -201,17 +194,24 @@ Record Forge::datagram(MachineId machine) {
     beat.stamp = input_.below(2);
     beat.epoch += input_.one_in(4);
     beat.roster_changed = input_.one_in(2);
-    beat.lists_overdue = input_.one_in(2);
+    beat.failures = input_.below<std::uint8_t>(3);
+    beat.more_parts = input_.one_in(8);
+    beat.part = input_.one_in(8);
+    beat.uptime_ms = input_.below<std::uint32_t>(4) * 1500;
     beat.silence_ms = input_.below<std::uint16_t>(4) * 800;
     beat.finished = input_.below<std::uint16_t>(4);
     beat.wants_connection = input_.one_in(2);
   }
   Record record = record_of(beat);
-  if (beat.lists_overdue != 0) {
-    const SlotSet overdue = some_slots();
-    record.insert(record.end(), bytes_of(overdue).begin(), bytes_of(overdue).end());
+  for (std::size_t index = 0; index < beat.failures; ++index) {
+    const Failure failure{.slot = {input_.below<std::uint16_t>(4)},
+                          .generation = input_.below<std::uint16_t>(2),
+                          .life = {input_.below<std::uint16_t>(2)},
+                          .age_ms = input_.among<std::uint16_t>({0, 2200, 4400}),
+                          .state = input_.below<MemberState>(5)};
+    record.insert(record.end(), bytes_of(failure).begin(), bytes_of(failure).end());
   }
-  while (record.size() < beat_limit && input_.one_in(4)) {
+  while (record.size() + sizeof(Notice) <= beat_limit && input_.one_in(4)) {
     const Notice notice{.kind = input_.below<NoticeKind>(3),
                         .hops_left = input_.below<std::uint8_t>(3),
                         .overdue = input_.one_in(2),

@@ -16,7 +16,6 @@ class Forge {
   Record command(const CheckingHost::Session& session);
   Record frame(wire::MachineId machine);
   Record datagram(wire::MachineId machine);
-  wire::SlotSet some_slots();
 
  private:
   /// What the engine has lately asked of a machine.

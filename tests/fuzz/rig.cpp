@@ -66,12 +66,14 @@ wire::Hello Rig::hello_from(wire::MachineId machine) {
 void Rig::connect(wire::MachineId machine, const wire::Hello& hello) {
   partial_.erase(machine);
   if (std::exchange(host.connections[machine].dial, std::nullopt)) {
-    return engine.answered(machine, hello);
+    engine.answered(machine, hello);
+  } else {
+    engine.accept({.purpose = wire::Purpose::control,
+                   .dialler = engine.directory()[machine].card,
+                   .wanted = card_of(self).incarnation,
+                   .hello = hello});
   }
-  engine.accept({.purpose = wire::Purpose::control,
-                 .dialler = engine.directory()[machine].card,
-                 .wanted = card_of(self).incarnation,
-                 .hello = hello});
+  host.connections[machine].eviction_bytes = link(machine).evictions.unsent().size();
 }
 
 void Rig::send_roster(wire::MachineId machine) {

@@ -27,16 +27,14 @@ constexpr std::size_t ticks_in_a_second = 1s / tick_interval;
 /// On an idle link.
 constexpr std::size_t seconds_between_round_trips = 16;
 
-void note_silences(Machine& machine, Instant challenged_at, Duration silence,
-                   const wire::SlotSet& overdue) {
-  const bool had_one = std::exchange(machine.has_silent_member, silence >= notable_silence);
-  if (!had_one && overdue.empty()) return;
-  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
-    Member& member = machine.members[slot.value];
-    member.overdue =
-        overdue.contains(slot) && member.can_be_lost() && challenged_at > member.changed_at;
-    machine.has_silent_member |= member.overdue;
-  }
+/// A failed endpoint is evicted this long after its last sign of life. Its own agent, which takes
+/// up to 4.25 s, has had its say by then, unless the control stream is held up.
+constexpr Duration eviction_age = 4400ms;
+
+bool has_overdue_member(const Machine& machine) {
+  return std::ranges::any_of(machine.failures.entries(), [](const FailureList::Entry& entry) {
+    return entry.failure.state == wire::MemberState::present;
+  });
 }
 
 }  // namespace
@@ -60,8 +58,10 @@ Detector::Detector(Environment& environment, Directory& directory, Links& links)
 void Detector::receive(ByteView datagram) {
   const auto beat = take<wire::Beat>(datagram);
   if (!beat) return;
-  const auto overdue = beat->lists_overdue != 0 ? take<wire::SlotSet>(datagram) : wire::SlotSet{};
-  if (!overdue) return;
+  const std::size_t failure_bytes = beat->failures * sizeof(wire::Failure);
+  if (failure_bytes > datagram.size()) return;
+  const ByteView failures = datagram.first(failure_bytes);
+  datagram = datagram.subspan(failure_bytes);
   const wire::Card& own = directory_.self().card;
   if (beat->sender.job != own.job && beat->wanted != own.incarnation) return;
   if (beat->sender.job == own.job) {
@@ -72,13 +72,15 @@ void Detector::receive(ByteView datagram) {
   if (machine == nullptr || directory_.is_self(*machine) ||
       !succession_.settle_identity(*machine, *beat))
     return;
-  hear(*machine, *beat, *overdue);
+  check_own_clock(*machine, *beat);
+  hear(*machine, *beat, failures);
   while (const auto notice = take<wire::Notice>(datagram)) hear(*machine, *notice);
   ending_.count_finished();
 }
 
 void Detector::tick() {
   ++ticks_;
+  make_up_for_pause();
   std::size_t lost = 0;
   std::size_t unheard = 0;
   for (std::size_t index = 0; index < directory_.met().size(); ++index) {
@@ -86,6 +88,7 @@ void Detector::tick() {
     if (wants_early_renewal(machine)) herald_.challenge_unhurriedly(machine);
     if (machine.is_calm(environment_.now)) continue;
     if (machine.lease.held()) watch(machine);
+    evict_failed(machine);
     if (machine.link.state == LinkState::lost) ++lost;
     if (!directory_.in_job(machine.id)) continue;
     stand_in_for(machine);
@@ -100,7 +103,7 @@ void Detector::tick() {
   Machine& self = directory_.self();
   if (environment_.now - roster_changed_at_ < news_lifetime &&
       environment_.now - self.gossip.forwarded_at >= news_interval) {
-    flood(self, news_version_, hop_limit);
+    flood(self, news_version_, hop_limit, environment_.now - roster_changed_at_ >= overdue_age);
   }
   succession_.point_to_successor();
   ending_.tick();
@@ -118,7 +121,15 @@ void Detector::ask_to_be_looked_at(bool overdue) {
     flood(self, ++news_version_, hop_limit, overdue);
 }
 
-void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSet& overdue) {
+void Detector::check_own_clock(const Machine& machine, const wire::Beat& beat) {
+  const Duration missed =
+      machine.clock.time_missed(environment_.clock, environment_.now, beat.uptime_ms);
+  if (missed == 0ns) return;
+  environment_.clock.skip(environment_.now, missed);
+  environment_.now += missed;
+}
+
+void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures) {
   Link& link = machine.link;
   if (beat.epoch > link.epoch || (beat.stamp != 0 && beat.echo != 0)) {
     machine.gossip.doubted_us_at = environment_.now;
@@ -139,7 +150,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSe
   }
   if (beat.epoch != link.epoch) return;
   if (const auto challenged_at = herald_.challenge_time(beat.echo))
-    confirm(machine, *challenged_at, beat, overdue);
+    confirm(machine, *challenged_at, beat, failures);
 
   // Rosters travel only in streams, which keep them in order with messages.
   if (beat.wants_connection != 0 || (beat.roster_changed != 0 && directory_.in_job(machine.id))) {
@@ -151,18 +162,17 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, const wire::SlotSe
 }
 
 void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo,
-                       const wire::SlotSet& overdue) {
+                       ByteView failures) {
   // A repeat, or the echo of a replayed challenge, must not undo what the first has said.
   if (challenged_at <= machine.gossip.answered_for) return;
+  if (!machine.failures.add_part(challenged_at, echo, failures)) return;
   machine.gossip.answered_for = challenged_at;
+  if (!environment_.clock.has_skipped_since(challenged_at))
+    machine.clock.compare(environment_.clock, challenged_at, echo.uptime_ms);
   if (echo.unhurried == 0) machine.lease.note_round_trip(challenged_at, environment_.now);
   const Duration silence = echo.silence_ms * 1ms;
-  // Who is overdue can't be told before the roster has come, so the next challenge is soon due.
-  const bool awaits_roster =
-      machine.link.state == LinkState::lost || machine.link.state == LinkState::opening;
-  machine.lease.confirm(challenged_at,
-                        awaits_roster && !overdue.empty() ? lease_duration : silence);
-  note_silences(machine, challenged_at, silence, overdue);
+  machine.lease.confirm(challenged_at, silence);
+  machine.has_silent_member = silence >= notable_silence || has_overdue_member(machine);
   if (environment_.now - challenged_at >= Lease::suspicion_age) return;
   if (machine.link.state == LinkState::lost) links_.open(machine);
   // The lease is all that will tell of that member's loss, if the machine fails before it can.
@@ -189,7 +199,8 @@ void Detector::hear(Machine& sender, const wire::Notice& notice) {
       if (notice.subject.succeeds(subject->card)) succession_.challenge_claimant(notice.subject, 0);
       // A suspicion adds nothing to a lease that is being kept. Other news needs a fresh answer.
       const bool suspicion = notice.hops_left > 0 && notice.version == 0;
-      if (!suspicion || !subject->lease.held()) look_at(*subject, notice.overdue != 0);
+      if (!suspicion || !subject->lease.held())
+        look_at(*subject, notice.overdue != 0, environment_.inputs_since());
       if (notice.hops_left > 0)
         flood(*subject, notice.version, notice.hops_left - 1, notice.overdue != 0);
       return;
@@ -216,18 +227,42 @@ bool Detector::may_miss_news(std::size_t unheard) const {
   return 2 * silent > std::ssize(neighbours_) || 4 * unheard > directory_.job_size();
 }
 
-void Detector::look_at(Machine& machine, bool overdue) {
+void Detector::look_at(Machine& machine, bool overdue, Instant since) {
   if (machine.link.state != LinkState::dormant) return;
   if (!machine.lease.held()) {
-    overdue ? machine.lease.start_in_a_hurry(environment_.now)
-            : machine.lease.start(environment_.now);
+    overdue ? machine.lease.start_in_a_hurry(environment_.now, since)
+            : machine.lease.start(environment_.now, since);
   }
   herald_.challenge(machine);
 }
 
-void Detector::look_at_everyone() {
+void Detector::look_at_everyone(Instant since) {
   for (std::size_t distance = 1; distance < directory_.job_size(); ++distance) {
-    look_at(directory_[directory_.after_self(distance)], true);
+    look_at(directory_[directory_.after_self(distance)], true, since);
+  }
+}
+
+/// A paused agent may have missed any news. So it takes a lease on every machine, and dates that
+/// from when it last heard from a neighbour, as if it had held the lease all along.
+void Detector::make_up_for_pause() {
+  const AgentClock& clock = environment_.clock;
+  if (clock.woke_at() - clock.paused_at() < Lease::suspicion_age) return;
+  if (std::exchange(last_pause_made_up_for_, clock.woke_at()) == clock.woke_at()) return;
+  Instant in_touch_at = clock.paused_at() - Lease::suspicion_age;
+  for (const Machine* neighbour : neighbours_)
+    in_touch_at = std::max(in_touch_at, neighbour->gossip.answered_for);
+  look_at_everyone(std::min(in_touch_at, clock.paused_at()));
+}
+
+/// The failures that an echo has listed are not harmless, so no such eviction is a false alarm.
+void Detector::evict_failed(Machine& machine) {
+  const Instant now = environment_.now;
+  for (const auto& [failure, silent_since] : machine.failures.entries()) {
+    if (!machine.has_yet_to_lose(failure)) continue;
+    const bool died = failure.state == wire::MemberState::dead;
+    // The last messages of a dead rank may still be in the stream, so that gets all the time.
+    if (now - silent_since >= eviction_age || (!died && machine.lease.suspect(now)))
+      links_.evict(machine, failure.slot, died ? Cause::peer_died : Cause::peer_stopped);
   }
 }
 
@@ -260,13 +295,11 @@ bool Detector::wants_early_renewal(const Machine& machine) const {
 
 void Detector::watch(Machine& machine) {
   const Instant now = environment_.now;
-  if (machine.link.state != LinkState::lost && machine.lease.expired(now)) {
+  if (machine.link.state != LinkState::lost && machine.lease.expired(now) &&
+      !environment_.clock.has_just_skipped(now)) {
     machine.gossip.expired_at = now;
     links_.give_up(machine);
   }
-  if (machine.has_silent_member &&
-      (machine.lease.suspect(now) || machine.lease.age(now) >= overdue_age))
-    links_.forsake_overdue(machine);
   const bool lost = machine.link.state == LinkState::lost;
   if (lost && !directory_.in_job(machine.id) && !machine.has_live_members()) {
     return await_restarts(machine);

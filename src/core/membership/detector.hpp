@@ -12,7 +12,7 @@
 
 namespace orrery::core {
 
-/// An endpoint that is silent for this long is unusual, and every beat tells of it.
+/// An endpoint that is silent for this long is unusual, and its machine stays watched.
 inline constexpr Duration notable_silence = 500ms;
 
 class Detector {
@@ -31,10 +31,12 @@ class Detector {
   void announce_roster_change(bool overdue);
   /// One of them may be about to.
   void ask_to_be_looked_at(bool overdue);
-  /// For every beat to say: the endpoints that are overdue, and the longest silence of the others.
-  void tell_of_silences(const wire::SlotSet& overdue, Duration longest) {
-    herald_.tidings.overdue = overdue;
-    herald_.tidings.silence = longest;
+  /// For every echo to say: the endpoints that have failed lately or are overdue, and the oldest
+  /// sign of life among the others.
+  void tell_of_endpoints(std::vector<FailureList::Entry> failures,
+                         std::optional<Instant> oldest_pulse) {
+    herald_.tidings.failures = std::move(failures);
+    herald_.tidings.oldest_pulse = oldest_pulse;
   }
 
   [[nodiscard]] Duration job_age() const { return herald_.job_age(); }
@@ -46,14 +48,16 @@ class Detector {
   [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }
 
  private:
-  void hear(Machine& machine, const wire::Beat& beat, const wire::SlotSet& overdue);
-  void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo,
-               const wire::SlotSet& overdue);
+  void check_own_clock(const Machine& machine, const wire::Beat& beat);
+  void hear(Machine& machine, const wire::Beat& beat, ByteView failures);
+  void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo, ByteView failures);
   void hear(Machine& sender, const wire::Notice& notice);
 
   [[nodiscard]] bool may_miss_news(std::size_t unheard) const;
-  void look_at(Machine& machine, bool overdue);
-  void look_at_everyone();
+  void look_at(Machine& machine, bool overdue, Instant since = Instant::max());
+  void look_at_everyone(Instant since = Instant::max());
+  void make_up_for_pause();
+  void evict_failed(Machine& machine);
   void stand_in_for(Machine& machine);
   [[nodiscard]] bool wants_early_renewal(const Machine& machine) const;
   void watch(Machine& machine);
@@ -77,6 +81,7 @@ class Detector {
   bool isolated_ = false;
   std::uint32_t news_version_ = 0;  ///< Rises with the roster's version, and with each warning.
   Instant roster_changed_at_{-1h};
+  Instant last_pause_made_up_for_{-1h};
 };
 
 }  // namespace orrery::core

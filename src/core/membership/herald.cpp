@@ -8,6 +8,10 @@ namespace {
 /// The first news goes at once. What follows it gathers, so that many notices share a datagram.
 constexpr Duration notice_interval = 40ms;
 
+std::uint16_t in_milliseconds(Duration age) {
+  return static_cast<std::uint16_t>(std::min<Duration::rep>(age / 1ms, UINT16_MAX));
+}
+
 }  // namespace
 
 Herald::Herald(Environment& environment, Directory& directory)
@@ -18,7 +22,7 @@ Herald::Herald(Environment& environment, Directory& directory)
       job_began_at_(environment.now - directory.job_age_at_start()) {}
 
 void Herald::hear_job_age(Duration age) {
-  if (age > job_age() && age < wire::job_age_limit) job_began_at_ = environment_.now - age;
+  if (age > job_age() && age < wire::job_age_limit) job_began_at_ = environment_.host_now() - age;
 }
 
 std::uint64_t Herald::stamp() const {
@@ -38,8 +42,6 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
           .epoch = link.epoch,
           .connection = link.connection_number,
           .roster_changed = tidings.roster_changed,
-          .lists_overdue = !tidings.overdue.empty(),
-          .silence_ms = static_cast<std::uint16_t>(tidings.silence / 1ms),
           .finished = static_cast<std::uint16_t>(tidings.finished),
           .wants_connection = link.wanted() && link.connection == ConnectionState::none,
           .roll_call = tidings.roll_call};
@@ -47,10 +49,34 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
 
 void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,
                   std::span<const wire::Notice> notices) {
+  beat.echo != 0 ? send_echo(address, beat) : transmit(address, beat, std::as_bytes(notices));
+}
+
+/// An echo renews a lease, so it has to tell of every endpoint that the lease doesn't vouch for.
+void Herald::send_echo(const wire::NetworkAddress& address, wire::Beat echo) {
+  const Instant now = environment_.now;
+  echo.silence_ms = in_milliseconds(now - tidings.oldest_pulse.value_or(now));
+  std::span rest{std::as_const(tidings.failures)};
+  do {
+    std::array<wire::Failure, wire::failures_per_beat> part;
+    echo.failures = static_cast<std::uint8_t>(std::min(rest.size(), part.size()));
+    for (std::size_t index = 0; index < echo.failures; ++index) {
+      part[index] = rest[index].failure;
+      part[index].age_ms = in_milliseconds(now - rest[index].silent_since);
+    }
+    rest = rest.subspan(echo.failures);
+    echo.more_parts = !rest.empty();
+    transmit(address, echo, std::as_bytes(std::span{part}.first(echo.failures)));
+    ++echo.part;
+    echo.stamp = 0;
+  } while (!rest.empty());
+}
+
+void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat, ByteView rest) {
+  beat.uptime_ms = static_cast<std::uint32_t>((environment_.host_now() - started_at_) / 1ms);
   std::array<std::byte, wire::beat_limit> datagram;
   std::size_t length = 0;
-  const ByteView overdue = beat.lists_overdue != 0 ? bytes_of(tidings.overdue) : ByteView{};
-  for (const ByteView part : {bytes_of(beat), overdue, std::as_bytes(notices)}) {
+  for (const ByteView part : {bytes_of(beat), rest}) {
     copy_bytes(datagram.data() + length, part);
     length += part.size();
   }

@@ -18,15 +18,15 @@ class Herald {
   /// What every beat says of this machine. The fields are as in a Beat.
   struct Tidings {
     bool roster_changed = false;
-    wire::SlotSet overdue;
-    Duration silence{};
+    std::vector<FailureList::Entry> failures;
+    std::optional<Instant> oldest_pulse;  ///< Among the endpoints that are not in `failures`.
     std::size_t finished = 0;
     bool roll_call = false;
   };
 
   Herald(Environment& environment, Directory& directory);
 
-  [[nodiscard]] Duration job_age() const { return environment_.now - job_began_at_; }
+  [[nodiscard]] Duration job_age() const { return environment_.host_now() - job_began_at_; }
   /// The age only ever rises by this, as after a pause that stopped the clock.
   void hear_job_age(Duration age);
 
@@ -50,6 +50,9 @@ class Herald {
   Tidings tidings;
 
  private:
+  void send_echo(const wire::NetworkAddress& address, wire::Beat echo);
+  void transmit(const wire::NetworkAddress& address, wire::Beat beat, ByteView rest);
+
   Environment& environment_;
   Directory& directory_;
   Instant started_at_;

@@ -23,17 +23,17 @@ class Lease {
   /// A prolonged lease still ends no later than one that the news has started.
   static constexpr Duration prolongation = 500ms;
 
-  /// A new lease starts out due for renewal.
-  void start(Instant now) {
+  /// A new lease starts out due for renewal, or older if it is wanted `since` an earlier time.
+  void start(Instant now, Instant since = Instant::max()) {
     if (!held_) unanswered_ = 0;
-    confirmed_at_ = std::max(confirmed_at_, now - renewal_interval);
+    confirmed_at_ = std::max(confirmed_at_, std::min(now - renewal_interval, since));
     held_ = true;
     hurried_ = false;
   }
   /// For a machine that may have been gone for two seconds already. This is the shortest lease that
   /// outlasts a harmless silence, so its first challenges come quickly.
-  void start_in_a_hurry(Instant now) {
-    start(now - (suspicion_age - renewal_interval));
+  void start_in_a_hurry(Instant now, Instant since = Instant::max()) {
+    start(now, std::min(now - suspicion_age, since));
     hurried_ = true;
   }
   void stop() { held_ = false; }
@@ -44,9 +44,11 @@ class Lease {
   }
 
   /// A rank there may have stopped `rank_silence` ago. Should its machine fail before it can say
-  /// so, the lease must end within the deadline of that stop. It still outlasts a harmless silence.
+  /// so, the lease must end within the deadline of that stop. It still outlasts a harmless silence,
+  /// since an endpoint that is silent for more than 2.2 s is listed as a Failure instead.
   void confirm(Instant challenged_at, Duration rank_silence = {}) {
-    const Duration doubt = std::clamp(rank_silence - silence_afforded, Duration{}, most_doubt);
+    const Duration doubt = std::max(rank_silence - silence_afforded, Duration{});
+    answered_at_ = std::max(answered_at_, challenged_at);
     confirmed_at_ = std::max(confirmed_at_, challenged_at - doubt);
     unanswered_ = 0;
     hurried_ = false;
@@ -77,7 +79,9 @@ class Lease {
     return watcher || hurried_ ? retry_interval : brisk_interval;
   }
   /// Whether the machine answers at present.
-  [[nodiscard]] bool fresh(Instant now) const { return age(now) < suspicion_age && !ignored(); }
+  [[nodiscard]] bool fresh(Instant now) const {
+    return now - std::max(confirmed_at_, answered_at_) < suspicion_age && !ignored();
+  }
   [[nodiscard]] bool ignored() const { return unanswered_ >= 2; }
   /// Counting challenges keeps this machine's own pause from casting suspicion.
   [[nodiscard]] bool suspect(Instant now) const {
@@ -89,10 +93,10 @@ class Lease {
 
  private:
   static constexpr Duration silence_afforded = 1250ms;
-  static constexpr Duration most_doubt = 950ms;
 
   Instant confirmed_at_{-1h};
   Instant challenged_at_{-1h};
+  Instant answered_at_{-1h};
   RoundTrip round_trip_;
   std::uint32_t unanswered_ = 0;
   bool held_ = false;

@@ -5,6 +5,8 @@ namespace {
 
 /// A machine that answers datagrams, but that no stream gets through to, is given up after this.
 constexpr Duration stall_limit = 4400ms;
+/// Where this machine's own pause makes up the rest of that, the stream still gets this long.
+constexpr Duration least_stall = 300ms;
 constexpr std::uint32_t ticks_before_trim = 40;
 /// So few can all be told at once.
 constexpr std::size_t few_machines = 64;
@@ -24,12 +26,13 @@ Links::Links(Environment& environment, Directory& directory, LinkObserver& obser
 
 void Links::open(Machine& machine) {
   if (machine.link.wanted()) return;
+  // The first post may have waited for this agent to wake.
+  const bool lost = machine.link.state == LinkState::lost;
+  const Instant wanted_at = lost ? environment_.now : environment_.inputs_since();
   // A silence that is being timed already must not be forgiven, or wildcards would fail late.
-  if (machine.link.state == LinkState::lost || !machine.lease.held()) {
-    machine.lease.start(environment_.now);
-  }
+  if (lost || !machine.lease.held()) machine.lease.start(environment_.now, wanted_at);
   machine.link.state = LinkState::opening;
-  machine.link.stall = {};
+  machine.link.stall = {.missed = environment_.now - wanted_at};
   observer_.link_opening(machine);
   connect(machine);
 }
@@ -48,7 +51,8 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   disconnect(machine);
   link.epoch = next_epoch;
   link.greeted = false;
-  link.forsaken = {};
+  link.evictions = {};
+  machine.failures.clear();
   link.acknowledgement = Urgency::none;
   link.stream.start_epoch();
   machine.lease.start(environment_.now);
@@ -56,15 +60,11 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   link.told_up_to = 0;
 }
 
-void Links::forsake_overdue(Machine& machine) {
-  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
-    const Member& member = machine.members[slot.value];
-    if (!member.overdue || !member.can_be_lost()) continue;
-    want(machine);
-    disconnect(machine);
-    machine.link.forsaken.insert(slot);
-    observer_.member_forsaken({machine.id, slot});
-  }
+void Links::evict(Machine& machine, wire::Slot slot, Cause cause) {
+  want(machine);
+  disconnect(machine);
+  machine.link.evictions.add(slot);
+  observer_.member_forsaken({machine.id, slot}, cause);
 }
 
 void Links::replace(Machine& machine, const wire::Card& successor) {
@@ -72,13 +72,14 @@ void Links::replace(Machine& machine, const wire::Card& successor) {
 
   machine.card = successor;
   machine.finished = 0;
+  machine.clock = {};
   machine.link = {.state = LinkState::lost, .listed = machine.link.listed};
 }
 
 void Links::flush(bool bare_acknowledgements) {
   std::erase_if(listed_, [&](Machine* machine) {
     Link& link = machine->link;
-    if (link.connection == ConnectionState::up) {
+    if (link.connection == ConnectionState::up && exchange_evictions(*machine)) {
       if (link.stream.unsent().empty() && !bare_acknowledgements) return false;
       write_acknowledgement(link);
       const ByteView unsent = link.stream.unsent();
@@ -115,7 +116,7 @@ wire::Greeting Links::greeting_for(const Machine& machine, wire::Purpose purpose
                     .epoch_start = link.stream.epoch_start(),
                     .acknowledged = link.stream.acknowledged(),
                     .received = link.received,
-                    .forsaken = link.forsaken}};
+                    .evicted = link.evictions.count()}};
 }
 
 Machine* Links::accept(const wire::Greeting& greeting) {
@@ -150,7 +151,7 @@ void Links::answered(Machine& machine, const wire::Hello& hello) {
   }
 }
 
-void Links::tick(Duration elapsed) {
+void Links::tick(Duration elapsed, Duration missed) {
   give_turns();
   for (std::size_t index = 0; index < directory_.met().size(); ++index) {
     Machine& machine = *directory_.met()[index];
@@ -159,7 +160,7 @@ void Links::tick(Duration elapsed) {
     if (link.acknowledgement != Urgency::none) list(machine);
     if (++link.quiet_ticks == ticks_before_trim) link.stream.trim();
     if (link.connection == ConnectionState::none) connect(machine);
-    watch_progress(machine, elapsed);
+    watch_progress(machine, elapsed, missed);
   }
 }
 
@@ -203,6 +204,14 @@ void Links::disconnect(Machine& machine) {
   if (machine.link.wanted()) observer_.link_interrupted(machine);
 }
 
+/// Sends this side's list. True once both lists have passed, so that frames may follow.
+bool Links::exchange_evictions(Machine& machine) {
+  Evictions& evictions = machine.link.evictions;
+  if (!evictions.unsent().empty())
+    evictions.mark_sent(environment_.host.transmit(machine.id, evictions.unsent()));
+  return evictions.unsent().empty() && !evictions.awaits_peer();
+}
+
 bool Links::resume(Machine& machine, const wire::Hello& hello) {
   Link& link = machine.link;
   if (!link.stream.rewind(hello.received)) {
@@ -213,7 +222,7 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
     link.received = link.reported = hello.epoch_start;
     observer_.link_greeted(machine, hello.acknowledged);
   }
-  if (!hello.forsaken.empty()) observer_.link_forsook(machine, hello);
+  link.evictions.connected(hello);
   link.connection = ConnectionState::up;
   ++environment_.statistics.connected_machines;
   list(machine);
@@ -222,18 +231,27 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
 }
 
 /// After a cut, TCP backs off for longer than a lease. A fresh connection doesn't.
-void Links::watch_progress(Machine& machine, Duration elapsed) {
+void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) {
   Link& link = machine.link;
   const std::uint64_t acknowledged = link.stream.acknowledged();
   const bool advanced = std::exchange(link.acknowledged_at_tick, acknowledged) != acknowledged;
   const bool waiting = link.state == LinkState::opening || link.connection != ConnectionState::up ||
+                       link.evictions.awaits_peer() ||
                        (link.stream.awaits_acknowledgement() && !link.deferred);
   if (advanced || !waiting) {
     link.stall = {};
   } else {
     link.stall.length += elapsed;
+    link.stall.missed += missed;
   }
-  if (link.stall.length >= stall_limit || link.stream.overflows()) {
+  // The next cut may follow in half a second, so each lull has to be used. A dial that was made in
+  // the silence has backed off, and the other side may have waited for much longer than this one.
+  if (machine.lease.suspect(environment_.now)) {
+    const bool dialling = link.connection == ConnectionState::dialling;
+    link.stall.next_redial = dialling ? 0ns : Stall::first_redial;
+  }
+  const Duration limit = std::max(stall_limit - link.stall.missed, least_stall);
+  if (link.stall.length >= limit || link.stream.overflows()) {
     give_up(machine);
   } else if (machine.lease.fresh(environment_.now) && link.stall.calls_for_redial()) {
     disconnect(machine);

@@ -23,10 +23,8 @@ class LinkObserver {
   virtual void link_greeted(Machine& machine, std::uint64_t acknowledged) = 0;
   /// A connection is up, which may have replaced another. It has no lanes yet.
   virtual void link_connected(Machine& machine) = 0;
-  /// A hello says that the machine has given these endpoints up.
-  virtual void link_forsook(Machine& machine, const wire::Hello& hello) = 0;
   /// The member is given up, with the connection down. The epoch goes on.
-  virtual void member_forsaken(wire::PeerId member) = 0;
+  virtual void member_forsaken(wire::PeerId member, Cause cause) = 0;
   /// The host has dropped the machine's slice jobs. The epoch goes on.
   virtual void link_interrupted(Machine& machine) = 0;
   virtual void link_lost(Machine& machine, Cause cause) = 0;
@@ -49,8 +47,8 @@ class Links {
   /// Ends the epoch, and goes on to `next_epoch`.
   void give_up(Machine& machine, std::uint32_t next_epoch, Cause cause = Cause::peer_unreachable);
   void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }
-  /// Gives up its overdue members alone. The next hello says so, before any frame can pass.
-  void forsake_overdue(Machine& machine);
+  /// Gives up one member alone. The next connection says so, before any frame can pass.
+  void evict(Machine& machine, wire::Slot slot, Cause cause);
   /// A successor has taken the machine's place.
   void replace(Machine& machine, const wire::Card& successor);
 
@@ -98,8 +96,8 @@ class Links {
   Machine* accept(const wire::Greeting& greeting);
   void answered(Machine& machine, const wire::Hello& hello);
 
-  /// `elapsed` leaves out this machine's own pauses.
-  void tick(Duration elapsed);
+  /// `elapsed` leaves out this machine's own pauses, which have taken `missed`.
+  void tick(Duration elapsed, Duration missed);
 
  private:
   [[nodiscard]] bool dials(const Machine& machine) const;
@@ -107,8 +105,9 @@ class Links {
   void give_turns();
   void connect(Machine& machine);
   void disconnect(Machine& machine);
+  bool exchange_evictions(Machine& machine);
   bool resume(Machine& machine, const wire::Hello& hello);
-  void watch_progress(Machine& machine, Duration elapsed);
+  void watch_progress(Machine& machine, Duration elapsed, Duration missed);
 
   Environment& environment_;
   Directory& directory_;

@@ -4,9 +4,11 @@
 #include <optional>
 #include <vector>
 
+#include "core/membership/evictions.hpp"
+#include "core/membership/failure_list.hpp"
 #include "core/membership/lease.hpp"
+#include "core/membership/peer_clock.hpp"
 #include "core/membership/stream.hpp"
-#include "wire/slot_set.hpp"
 
 namespace orrery::core {
 
@@ -17,9 +19,6 @@ struct Member {
   wire::MemberState state = wire::MemberState::unknown;
   Cause lost = Cause::none;
   bool vouched = false;  ///< By its own agent. Until then, all this is presumed from the table.
-  /// Silent for longer than is harmless, so that it may be given up without its agent's word.
-  bool overdue = false;
-  Instant changed_at{-1h};  ///< The echo of an earlier challenge may be about another life.
 
   [[nodiscard]] bool can_be_lost() const {
     return state == wire::MemberState::present && lost == Cause::none;
@@ -46,13 +45,16 @@ enum class Urgency : std::uint8_t {
 
 /// Time without progress, counted in ticks so that this machine's own pause is left out.
 struct Stall {
+  static constexpr Duration first_redial = 1s;
+
   Duration length{};
-  Duration next_redial = 1s;
+  Duration missed{};  ///< What those pauses add to it.
+  Duration next_redial = first_redial;
 
   /// True each time that the stall has grown long enough to try a fresh connection.
   bool calls_for_redial() {
     if (length < next_redial) return false;
-    next_redial = 2 * length;
+    next_redial = std::max(2 * length, first_redial);
     return true;
   }
 };
@@ -71,7 +73,7 @@ struct Link {
   std::uint64_t reported = 0;  ///< How much of that has been acknowledged.
   Stream stream;
   std::uint64_t told_up_to = 0;  ///< The end of the last frame that was for all machines.
-  wire::SlotSet forsaken;        ///< As in a Hello, until a frame shows that it has been heard.
+  Evictions evictions;
 
   Stall stall;
   std::uint64_t acknowledged_at_tick = 0;
@@ -106,6 +108,8 @@ struct Machine {
   Link link;
   Lease lease;
   Gossip gossip;
+  FailureList failures;
+  PeerClock clock;
   bool neighbour = false;          ///< Watched even without business.
   bool has_silent_member = false;  ///< By its last echo.
   std::uint16_t finished = 0;
@@ -119,7 +123,16 @@ struct Machine {
   /// The Detector has nothing to do about it, as is true of most machines at most ticks.
   [[nodiscard]] bool is_calm(Instant now) const {
     return !lease.due(now) && !lease.ignored() && link.state != LinkState::lost &&
-           !gossip.counted_silent;
+           !gossip.counted_silent && failures.entries().empty();
+  }
+  /// Whether the failure concerns a member that still counts as present here.
+  [[nodiscard]] bool has_yet_to_lose(const wire::Failure& failure) const {
+    if (failure.slot.value >= members.size()) return false;
+    const Member& member = members[failure.slot.value];
+    const Incarnation failed = wire::incarnation_of(card, failure.slot, failure.generation);
+    const bool in_later_life =
+        static_cast<std::int16_t>(member.life.value - failure.life.value) > 0;
+    return member.can_be_lost() && !wire::is_later(member.incarnation, failed) && !in_later_life;
   }
   /// The first member that is not known to have died or left.
   [[nodiscard]] std::optional<wire::PeerId> live_member() const {

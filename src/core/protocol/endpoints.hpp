@@ -7,6 +7,7 @@
 #include "base/invariant.hpp"
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
+#include "core/membership/rank_liveness.hpp"
 #include "core/protocol/endpoint.hpp"
 
 namespace orrery::core {
@@ -15,10 +16,9 @@ namespace orrery::core {
 struct Seat {
   wire::MemberFrame member;
   std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left.
-  Duration silence{};
-  bool was_overdue = false;       ///< In this life.
-  bool restart_expected = false;  ///< The launcher has announced a successor, yet to attach.
+  bool restart_expected = false;       ///< The launcher has announced a successor, yet to attach.
   std::optional<wire::MemberFrame> last_leaver;  ///< Of the processes that have a successor here.
+  RankLiveness liveness;
 };
 
 /// Why an operation with an endpoint in this state fails.

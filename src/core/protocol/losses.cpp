@@ -77,14 +77,11 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   const Cause cause =
       succeeded || now.state == MemberState::dead ? Cause::peer_died : Cause::peer_stopped;
   // One that was forsaken may have gone on sending until its agent heard of that.
-  const bool forsaken = member.state == MemberState::present && member.lost == Cause::peer_stopped;
+  const bool forsaken = member.state == MemberState::present &&
+                        (member.lost == Cause::peer_stopped || member.lost == Cause::peer_died);
   const bool lost_anew = member.lost == Cause::none || succeeded || forsaken;
   if (lost_anew && (away || succeeded || now.life != member.life)) lose(peer, cause);
-  // A roster that tells nothing new leaves the last echo's word standing.
-  if (succeeded || now.life != member.life || now.state != member.state) {
-    member = now;
-    member.changed_at = environment_.now;
-  }
+  member = now;
   member.vouched = true;
   member.lost = away ? cause : Cause::none;
 
@@ -117,7 +114,6 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     estrangement.returned_at = {UINT64_MAX};
   });
   member = {successor.incarnation, successor.life, MemberState::present};
-  member.changed_at = environment_.now;
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Estrangement* estrangement = endpoint.estrangement(peer))
       report_return(endpoint, peer, *estrangement);
@@ -163,10 +159,10 @@ void Losses::lose(Machine& machine, Cause cause) {
   puller_.abort(machine, cause);
 }
 
-void Losses::forsake(wire::PeerId peer) {
-  lose(peer, Cause::peer_stopped);
-  outbox_.forsake(peer);
-  puller_.forsake(peer);
+void Losses::forsake(wire::PeerId peer, Cause cause) {
+  lose(peer, cause);
+  outbox_.forsake(peer, cause);
+  puller_.forsake(peer, cause);
 }
 
 void Losses::fence(const Machine& machine, std::uint64_t acknowledged) {

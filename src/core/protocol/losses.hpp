@@ -26,8 +26,8 @@ class Losses {
   /// An address has named an endpoint before any roster has.
   void presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void lose(Machine& machine, Cause cause);
-  /// The peer has stopped, and its agent is out of touch, so nothing waits for an answer.
-  void forsake(wire::PeerId peer);
+  /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.
+  void forsake(wire::PeerId peer, Cause cause);
   /// Drops what the machine sent past the last acknowledgement that it saw. It has failed those
   /// sends, so they must not take effect once the two sides resume.
   void fence(const Machine& machine, std::uint64_t acknowledged);

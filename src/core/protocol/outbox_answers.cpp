@@ -124,16 +124,16 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
   give_turn(directory_[peer.machine], route, line);
 }
 
-void Outbox::forsake(wire::PeerId peer) {
+void Outbox::forsake(wire::PeerId peer, Cause cause) {
   for (PoolIndex index = 0; index < operations_.extent(); ++index) {
     Outgoing& operation = operations_[index];
     if (operation.report.peer != peer || operation.endpoint == nullptr) continue;
     if (operation.stage == Stage::parked) {
       operation.lent = false;
-      abort_one(index, Cause::peer_stopped);
+      abort_one(index, cause);
     } else if (operation.stage == Stage::sent) {
-      endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request,
-                      Cause::peer_stopped, peer);
+      endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request, cause,
+                      peer);
     }
   }
 }

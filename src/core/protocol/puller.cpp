@@ -127,12 +127,11 @@ void Puller::abort_if(const std::function<bool(const Pull&)>& affected, Cause ca
   for (const PoolIndex index : aborted) review(index);
 }
 
-void Puller::forsake(wire::PeerId source) {
+void Puller::forsake(wire::PeerId source, Cause cause) {
   Route& route = route_from(source.machine);
   for (auto next = route.slices.begin(); next != route.slices.end();) {
     const auto& [id, slice] = *next++;
-    if (transfers_[slice.transfer].pull.report.peer == source)
-      settle(route, id, Cause::peer_stopped);
+    if (transfers_[slice.transfer].pull.report.peer == source) settle(route, id, cause);
   }
 }
 

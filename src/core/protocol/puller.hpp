@@ -53,7 +53,7 @@ class Puller {
   /// The affected pulls fail as soon as the source has answered what it was asked.
   void abort_if(const std::function<bool(const Pull&)>& affected, Cause cause);
   /// After `abort_if` and `interrupt`: its pulls end without the answers that are still due.
-  void forsake(wire::PeerId source);
+  void forsake(wire::PeerId source, Cause cause);
   /// The endpoint is back. If a failed write to or from it still has a slice on a lane, which may
   /// be far behind the control stream, the connection is replaced so that the slice never lands.
   void fence_writes(wire::PeerId returned);

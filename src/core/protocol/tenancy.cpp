@@ -9,8 +9,17 @@ namespace {
 /// Machines without a lease on this one take one at each multiple of this. If they began only when
 /// the rank is given up, or this machine is missed, they would report the loss too late.
 constexpr Duration forewarning = 1100ms;
-/// The 2 s that must cause no error, and the time between two pulses.
-constexpr Duration overdue_silence = 2200ms;
+/// Whoever first hears of a silence this old has less than a usual lease left before the deadline.
+constexpr Duration late_warning = 1500ms;
+/// Echoes list a stop or death until its deadline has passed at every machine.
+constexpr Duration failure_lifetime = 6s;
+
+FailureList::Entry failure_of(const Seat& seat, MemberState state, Instant silent_since) {
+  const wire::MemberFrame& member = seat.member;
+  return {
+      {.slot = member.slot, .generation = member.generation, .life = member.life, .state = state},
+      silent_since};
+}
 
 void note_untold(Endpoint& leaver, const Machine& machine) {
   if (!leaver.untold_peer) leaver.untold_peer = machine.live_member();
@@ -60,29 +69,39 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot) {
   return seat.endpoint.get();
 }
 
-bool Tenancy::watch(Endpoint& endpoint, Duration silence) {
+bool Tenancy::watch(Endpoint& endpoint, const Silence& silence) {
   Seat& seat = endpoints_.seat_of(endpoint);
   if (seat.endpoint.get() != &endpoint) return false;
-  const Duration before = std::exchange(seat.silence, silence);
-  if (std::max(before, silence) >= notable_silence) tell_of_silences();
+  RankLiveness& liveness = seat.liveness;
+  const Duration before = liveness.proven_silence();
+  liveness.observe(environment_.now, environment_.clock.skipped(), silence);
+  liveness_changed_ = true;
   if (seat.member.state == MemberState::stopped) {
-    if (silence >= notable_silence) return false;
+    if (!liveness.runs(environment_.now)) return false;
+    liveness.begin_new_life();
     change(seat, MemberState::present);
     holders_.losses.reconcile(endpoint);
     return true;
   }
-  seat.was_overdue |= silence >= overdue_silence;
-  if (silence >= lease_duration) {
+  const Duration proven = liveness.proven_silence();
+  if (liveness.stopped()) {
     stop(seat);
-  } else if (silence / forewarning > before / forewarning && directory_.is_rank(endpoint.id)) {
-    detector_.ask_to_be_looked_at(silence >= overdue_silence);
+  } else if (proven / forewarning > before / forewarning && directory_.is_rank(endpoint.id)) {
+    detector_.ask_to_be_looked_at(proven >= late_warning);
   }
   return false;
 }
 
 void Tenancy::stop_if_was_overdue(Endpoint& endpoint) {
   Seat& seat = endpoints_.seat_of(endpoint);
-  if (seat.was_overdue) stop(seat);
+  if (seat.member.state == MemberState::present && seat.liveness.was_overdue()) stop(seat);
+}
+
+void Tenancy::tick() {
+  const auto expired = [&](const FailureList::Entry& entry) {
+    return environment_.now - entry.silent_since >= failure_lifetime;
+  };
+  if (std::erase_if(recent_failures_, expired) > 0) liveness_changed_ = true;
 }
 
 void Tenancy::leave(Endpoint& endpoint, wire::RequestId request) {
@@ -136,24 +155,32 @@ Seat& Tenancy::add_seat() {
 }
 
 void Tenancy::stop(Seat& seat) {
-  seat.was_overdue = false;
+  note_failure(seat, MemberState::stopped);
   ++seat.member.life.value;
   change(seat, MemberState::stopped);
   holders_.losses.estrange_from_all(*seat.endpoint, Cause::self_stopped);
   abort_transfers(*seat.endpoint, Cause::self_stopped);
 }
 
-void Tenancy::tell_of_silences() {
-  wire::SlotSet overdue;
-  Duration longest{};
+void Tenancy::note_failure(const Seat& seat, MemberState state) {
+  const Instant silent_since = seat.liveness.pulse_at().value_or(environment_.inputs_since());
+  recent_failures_.push_back(failure_of(seat, state, silent_since));
+  liveness_changed_ = true;
+}
+
+void Tenancy::tell_of_endpoints() {
+  std::vector<FailureList::Entry> failures = recent_failures_;
+  std::optional<Instant> oldest_pulse;
   for (const Seat& seat : endpoints_.seats()) {
-    if (seat.silence >= overdue_silence) {
-      overdue.insert(seat.member.slot);
-    } else if (seat.silence >= notable_silence) {
-      longest = std::max(longest, seat.silence);
+    const std::optional<Instant> pulse_at = seat.liveness.pulse_at();
+    if (seat.member.state != MemberState::present || !pulse_at) continue;
+    if (seat.liveness.overdue()) {
+      failures.push_back(failure_of(seat, MemberState::present, *pulse_at));
+    } else {
+      oldest_pulse = std::min(oldest_pulse.value_or(*pulse_at), *pulse_at);
     }
   }
-  detector_.tell_of_silences(overdue, longest);
+  detector_.tell_of_endpoints(std::move(failures), oldest_pulse);
 }
 
 void Tenancy::change(Seat& seat, MemberState state) {
@@ -176,8 +203,9 @@ void Tenancy::abort_transfers(Endpoint& endpoint, Cause cause) {
 
 void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   Seat& seat = endpoints_.seat_of(endpoint);
-  seat.was_overdue = false;
-  if (std::exchange(seat.silence, {}) >= notable_silence) tell_of_silences();
+  if (state == MemberState::dead) note_failure(seat, state);
+  seat.liveness = {};
+  liveness_changed_ = true;
   change(seat, state);
   abort_transfers(endpoint, cause);
   holders_.inbox.close(endpoint, cause);

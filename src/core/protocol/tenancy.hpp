@@ -31,7 +31,7 @@ class Tenancy {
   /// Seats a process in a rank's slot, or in a new one for `no_slot`.
   tl::expected<Endpoint*, wire::AttachRefusal> seat(wire::Slot slot);
   /// At each tick. True if the endpoint has just resumed.
-  bool watch(Endpoint& endpoint, Duration silence);
+  bool watch(Endpoint& endpoint, const Silence& silence);
   /// Another machine has given it up. Unless a new life has begun already, one must, since that is
   /// what tells both sides to forget what was under way.
   void stop_if_was_overdue(Endpoint& endpoint);
@@ -46,9 +46,11 @@ class Tenancy {
   /// A rank's process has ended. Unless it never attached, that is known already.
   void miss(const wire::RankExit& exit);
 
+  void tick();
   void write_roster(Machine& machine);
   /// Lets go of the departed endpoints that nothing refers to any more.
   void flush() {
+    if (std::exchange(liveness_changed_, false)) tell_of_endpoints();
     if (!departing_.empty()) std::erase_if(departing_, [&](auto& gone) { return dismiss(*gone); });
   }
   [[nodiscard]] bool has_departing() const { return !departing_.empty(); }
@@ -56,7 +58,8 @@ class Tenancy {
  private:
   Seat& add_seat();
   void stop(Seat& seat);
-  void tell_of_silences();
+  void note_failure(const Seat& seat, wire::MemberState state);
+  void tell_of_endpoints();
   void change(Seat& seat, wire::MemberState state);
   void abort_transfers(Endpoint& endpoint, Cause cause);
   void depart(Endpoint& endpoint, wire::MemberState state, Cause cause);
@@ -69,6 +72,9 @@ class Tenancy {
   Endpoints& endpoints_;
   Holders holders_;
   std::vector<std::unique_ptr<Endpoint>> departing_;
+  /// Each is kept for `failure_lifetime`. A slot adds one for each stop or death.
+  std::vector<FailureList::Entry> recent_failures_;
+  bool liveness_changed_ = false;
 };
 
 }  // namespace orrery::core

@@ -10,7 +10,7 @@
 
 namespace orrery::transport {
 
-Duration PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant now) {
+const Silence& PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant now) {
   const Duration elapsed = std::max(now - std::exchange(felt_at_, now), Duration{});
   const std::uint64_t time = pulse.load(std::memory_order_relaxed);
   if (time == std::exchange(last_pulse_, time)) {
@@ -19,7 +19,7 @@ Duration PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant now) 
     const std::uint64_t age = static_cast<std::uint64_t>(now.time_since_epoch().count()) - time;
     silence_.begins(elapsed, Duration(static_cast<Duration::rep>(age)));
   }
-  return silence_.length();
+  return silence_;
 }
 
 void sleep_on(std::atomic<std::uint32_t>& word, std::uint32_t value, Duration timeout) {

@@ -69,8 +69,7 @@ class PulseWatch {
  public:
   explicit PulseWatch(Duration interval) : silence_(interval) {}
 
-  /// Returns the length of the silence.
-  Duration feel(const std::atomic<std::uint64_t>& pulse, Instant now);
+  const Silence& feel(const std::atomic<std::uint64_t>& pulse, Instant now);
 
  private:
   Silence silence_;

@@ -222,7 +222,7 @@ void Agent::watch_ranks() {
     } else {
       silence.continues(elapsed);
     }
-    engine_->rank_watched(process.endpoint(), silence.length());
+    engine_->rank_watched(process.endpoint(), silence);
   }
 }
 

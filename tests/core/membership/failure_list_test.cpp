@@ -1,0 +1,34 @@
+#include "core/membership/failure_list.hpp"
+
+#include <gtest/gtest.h>
+
+namespace orrery::core {
+namespace {
+
+constexpr Instant ping{1h};
+constexpr wire::Failure failure{.age_ms = 2500};
+
+bool add(FailureList& list, Instant pinged_at, std::uint16_t part, bool more) {
+  return list.add_part(pinged_at, {.more_parts = more, .part = part}, bytes_of(failure));
+}
+
+TEST(FailureList, CountsOnlyOnceEveryPartHasArrived) {
+  FailureList list;
+  EXPECT_FALSE(add(list, ping, 0, true));
+  EXPECT_TRUE(list.entries().empty());
+  EXPECT_TRUE(add(list, ping, 1, false));
+  ASSERT_EQ(list.entries().size(), 2);
+  EXPECT_EQ(list.entries()[1].silent_since, ping - 2500ms);
+}
+
+TEST(FailureList, AReplyWithAMissingPartLeavesTheLastListStanding) {
+  FailureList list;
+  ASSERT_TRUE(add(list, ping, 0, false));
+  EXPECT_FALSE(add(list, ping + 1s, 0, true));
+  EXPECT_FALSE(add(list, ping + 1s, 2, false));
+  EXPECT_FALSE(add(list, ping + 2s, 1, false));
+  EXPECT_EQ(list.entries().size(), 1);
+}
+
+}  // namespace
+}  // namespace orrery::core
