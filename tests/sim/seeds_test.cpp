@@ -16,7 +16,7 @@ constexpr std::uint64_t large_seeds = 3;
 void expect_promises_kept(const TrialPlan& plan) {
   EXPECT_EQ(run_trial(plan).violation, "")
       << "replay with: simulate --verbose --seed " << plan.seed << " --machines " << plan.machines
-      << (plan.stops ? " --stops" : "");
+      << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -31,6 +31,12 @@ INSTANTIATE_TEST_SUITE_P(Batch, Seeds, testing::Range<std::uint64_t>(0, 4));
 TEST(Simulation, StopsThatEndInCutsKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     expect_promises_kept({.seed = seed, .stops = true});
+  }
+}
+
+TEST(Simulation, OutagesInQuickSuccessionKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    expect_promises_kept({.seed = seed, .flaps = true});
   }
 }
 

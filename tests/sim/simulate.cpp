@@ -15,6 +15,7 @@ int main(int count, char** arguments) {
   app.add_option("--seeds", seeds, "how many seeds to run");
   app.add_option("--machines", plan.machines, "the job's size, or 0 to let each seed pick one");
   app.add_flag("--stops", plan.stops, "favour long stops that a cut follows");
+  app.add_flag("--flaps", plan.flaps, "favour harmless outages in quick succession");
   app.add_flag("--verbose", plan.verbose, "print every event");
   CLI11_PARSE(app, count, arguments);
 

@@ -9,8 +9,6 @@ using Kind = Operation::Kind;
 using State = Process::State;
 
 constexpr Duration sweep_interval = 250ms;
-/// The contract's: a rank that is stopped for no longer than this has caused no error.
-constexpr Duration harmless_stop = 2s;
 
 bool names_a_peer(const Operation& operation) {
   return operation.kind <= Kind::access && !operation.wildcard();
@@ -29,6 +27,7 @@ std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other
 FailureCheck::FailureCheck(World& world) : world_(world) {
   world_.after_fault = [this] {
     world_.timeline.after(0s, [this] { time_pending(); });
+    check_everybody_told_at(world_.now());
     check_everybody_told_at(world_.now() + deadline);
   };
   sweep();
@@ -79,7 +78,11 @@ void FailureCheck::completed(Operation& operation) {
 }
 
 void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
-  if (report.change != PeerChange::lost) return;
+  if (report.change != PeerChange::lost) {
+    // Returns come in crowds, so they share a roll call, which then finds each one's own deadline.
+    const Instant due = world_.now() + deadline;
+    return check_everybody_told_at(due - due.time_since_epoch() % sweep_interval);
+  }
   world_.timeline.require(is_justified(process, report), "promise 4: {} was falsely told of {}: {}",
                           process, report.peer, report.cause);
   for (const Operation* operation : process.pending | std::views::values) {
@@ -89,43 +92,67 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
   }
 }
 
-Agent* FailureCheck::agent_awaited(Agent& here, wire::PeerId peer) {
-  if (!here.alive() || world_.superseded(here) || hears_zombie(here, peer.machine)) return nullptr;
-  return &world_.agent_named(here, peer.machine);
+/// Until it has met a successor, an agent addresses the predecessor, be that dead or a zombie.
+Agent& FailureCheck::addressee(Agent& here, wire::MachineId machine) {
+  Agent& latest = world_.agent_named(here, machine);
+  return latest.card().original() ? latest : world_.agent_believed(here, machine);
 }
 
 void FailureCheck::time_operation(const Operation& operation) {
   Agent& here = operation.owner->agent();
-  Agent* there = agent_awaited(here, operation.peer);
-  const Process* other = there != nullptr ? there->occupant(operation.peer.slot) : nullptr;
-  const bool out_of_reach = there != nullptr && there != &here &&
-                            (there->state() != Agent::State::running ||
-                             world_.outages.separate(here.site(), there->site()));
-  const bool away = other != nullptr && other != operation.owner && other->state != State::running;
-  if (!out_of_reach && !away) return void(waits_.erase(&operation));
+  if (!here.alive()) return void(waits_.erase(&operation));
+  const auto [entry, first] = waits_.try_emplace(&operation);
+  Wait& wait = entry->second;
+  if (first) wait.there = &addressee(here, operation.peer.machine);
+  update(wait, operation);
+  if (!wait.for_machine && !wait.for_rank) return void(waits_.erase(entry));
 
-  Wait& wait = waits_[&operation];
-  const auto keep = [&](std::optional<Instant>& since, bool holds) {
-    since = holds ? std::optional{since.value_or(world_.now())} : std::nullopt;
-  };
-  keep(wait.for_machine, out_of_reach);
-  keep(wait.for_rank, away);
-  const Instant ridden_out = world_.outages.last_end(here.site(), there->site());
-  const Instant since = std::min(wait.for_machine.value_or(Instant::max()),
-                                 std::max(wait.for_rank.value_or(Instant::max()), ridden_out));
-  // A machine that wakes answers the challenges that have waited for it, which shows that it lives.
-  const Instant heard = world_.outages.last_passage(
-      here.site(), there->site(), last_waking(here, *there, operation.peer.machine));
-  const Duration waited = world_.outages.time_awake(here.site(), std::max(since, heard));
-  slowest_error_ = std::max(slowest_error_, waited);
-  world_.timeline.require(waited <= deadline, "promise 4: {} has waited {:.2f} s for a lost peer",
-                          operation, seconds(waited));
+  const Instant due = due_for(wait, operation);
+  if (due == Instant::max()) return;
+  slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
+  world_.timeline.require(world_.now() <= due, "promise 4: {} is {:.2f} s late for a lost peer",
+                          operation, seconds(world_.now() - due));
 }
 
-/// A zombie's waking counts only for those who have never met its successor.
-Instant FailureCheck::last_waking(Agent& here, Agent& there, wire::MachineId machine) {
-  if (there.card().original()) return there.woke_at();
-  return std::max(there.woke_at(), world_.agent_believed(here, machine).woke_at());
+void FailureCheck::update(Wait& wait, const Operation& operation) {
+  const Agent& here = operation.owner->agent();
+  const Agent& there = *wait.there;
+  // An operation that has waited for its paused agent may be younger than the fault, or older.
+  const auto since = [&](Instant fault) { return std::max(fault, operation.called_at); };
+
+  const bool down = there.state() != Agent::State::running;
+  const bool cut_off = world_.outages.separate(here.site(), there.site());
+  const Instant cut_at = since(world_.outages.cut_since(here.site(), there.site()));
+  // A machine that wakes behind a one-way cut is heard, which ends the silence of its pause.
+  const bool heard = !down && !there.pauses().empty() &&
+                     there.pauses().back().end == world_.now() &&
+                     world_.outages.passes(there.site(), here.site());
+  if (&there == &here || (!down && !cut_off) || heard) wait.for_machine.reset();
+  if (&there != &here && !wait.for_machine && (down || cut_off))
+    wait.for_machine = down ? std::min(cut_at, since(there.halted_at())) : cut_at;
+
+  if (wait.rank_died) return;
+  const Process* other = there.occupant(operation.peer.slot);
+  if (other == nullptr || other == operation.owner || other->state == State::running) {
+    wait.for_rank.reset();
+  } else if (!wait.for_rank) {
+    wait.for_rank = since(other->halted_at);
+  }
+  wait.rank_died =
+      wait.for_rank && other->state == State::dead && other->leave_operation == nullptr;
+}
+
+Instant FailureCheck::due_for(const Wait& wait, const Operation& operation) {
+  const Agent& here = operation.owner->agent();
+  const Instant due =
+      wait.for_machine ? error_due(world_, here, *wait.for_machine) : Instant::max();
+  if (!wait.for_rank) return due;
+  // The contract sets no deadline for the news of a clean leave. It is given 5 s of calm.
+  const bool left =
+      !wait.rank_died && wait.there->occupant(operation.peer.slot)->leave_operation != nullptr;
+  const Instant calm = world_.outages.last_change(here.site(), wait.there->site());
+  const Instant since = left ? std::max(*wait.for_rank, calm) : *wait.for_rank;
+  return std::min(due, error_due(world_, here, since, wait.there));
 }
 
 void FailureCheck::time_pending() {
@@ -146,34 +173,36 @@ void FailureCheck::check_everybody_told_at(Instant when) {
   if (roll_calls_.insert(when).second) world_.timeline.at(when, [this] { check_everybody_told(); });
 }
 
-/// Those that have died or are cut off from the job must be lost to everybody in it.
 void FailureCheck::check_everybody_told() {
   for (const auto& [one, other] : acquainted_) check_pair_told(*one, *other);
-  const auto tell_all = [&](Agent& lost, Instant since, auto concerned,
-                            std::optional<wire::Slot> only = {}) {
+  for (Agent& agent : world_.agents) {
+    if (agent.state() != Agent::State::exited) check_job_told_of(agent);
+  }
+}
+
+/// Those that have died, stopped or are cut off from the job must be lost to everybody in it.
+void FailureCheck::check_job_told_of(Agent& lost) {
+  const auto tell_all = [&](Instant since, auto concerned, const Process* only = nullptr) {
     if (world_.now() - since < deadline) return;
-    for (Site site = 0; site < world_.sites(); ++site) {
-      if (concerned(site)) check_told(world_.agent(site), lost, since, only);
+    for (Agent& listener : world_.agents) {
+      if (concerned(listener)) check_told(listener, lost, since, only);
     }
   };
-  const auto everybody = [](Site) { return true; };
-  for (Site site = 0; site < world_.sites(); ++site) {
-    Agent& agent = world_.agent(site);
-    if (agent.state() == Agent::State::exited) continue;
-    for (const Outage& outage : world_.outages.all()) {
-      if (!outage.lasts() || !outage.far.empty() || !outage.near[site]) continue;
-      tell_all(agent, outage.start, [&](Site other) { return !outage.near[other]; });
-    }
-    for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
-      const Process* process = agent.occupant(slot);
-      if (!process || (process->state != State::dead && process->state != State::stopped)) continue;
-      tell_all(agent, process->changed_at, everybody, slot);
-    }
+  const auto everybody = [](const Agent&) { return true; };
+  if (lost.state() != Agent::State::running) tell_all(lost.halted_at(), everybody);
+  for (const Outage& cut : world_.outages.all()) {
+    if (cut.kind != Outage::Kind::cut || !cut.lasts() || !cut.far.empty() || !cut.near[lost.site()])
+      continue;
+    tell_all(cut.start, [&](const Agent& listener) { return !cut.near[listener.site()]; });
+  }
+  for (const Process* process : lost.processes()) {
+    if (process->halted() && lost.is_rank(process->id()))
+      tell_all(process->halted_at, everybody, process);
   }
 }
 
 void FailureCheck::check_pair_told(Agent& one, Agent& other) {
-  if (world_.superseded(one) || world_.superseded(other) || !one.alive() || !other.alive()) return;
+  if (!one.alive() || !other.alive()) return;
   for (const Outage& cut : world_.outages.all()) {
     if (cut.kind != Outage::Kind::cut || !cut.lasts() || !cut.touches(one.site(), other.site()))
       continue;
@@ -183,29 +212,37 @@ void FailureCheck::check_pair_told(Agent& one, Agent& other) {
   }
 }
 
-void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since,
-                              std::optional<wire::Slot> only) {
+/// This stands for a wildcard that each of the listener's processes posts as early as it can.
+void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const Process* only) {
   if (listener.state() != Agent::State::running || listener.card().job != lost.card().job) return;
-  if (hears_zombie(listener, lost.card().machine)) return;
-  since = std::max({since, listener.started_at(), world_.outages.last_long_pause(listener.site())});
-  if (world_.deals_with_zombie(listener, lost.card().machine))
-    since = std::max(since, world_.outages.last_change(listener.site(), lost.site()));
-  if (only) since = std::max(since, world_.outages.last_end(listener.site(), lost.site()));
-  if (world_.now() - since < deadline) return;
-  const Duration left = deadline - world_.outages.time_awake(listener.site(), since);
-  if (left > 0s) return check_everybody_told_at(world_.now() + left);
+  if (&addressee(listener, lost.card().machine) != &lost) return;
+  const bool succeeded = only != nullptr && lost.occupant(only->id().slot) != only;
+  const auto has_left = [](const Process& other) { return other.leave_operation != nullptr; };
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
-    if (only.value_or(slot) != slot) continue;
+    if (only != nullptr && only->id().slot != slot) continue;
     const wire::PeerId peer{lost.card().machine, slot};
+    const Process* occupant = only != nullptr ? only : lost.occupant(slot);
+    if (occupant != nullptr && has_left(*occupant)) continue;
     for (Process* process : listener.processes()) {
       if (!process->present() || process->id() == peer) continue;
-      const auto standing = process->standings.find(peer);
-      const bool told =
-          standing != process->standings.end() && standing->second.state == Standing::State::lost;
-      world_.timeline.require(
-          told ||
-              any_occupant(*process, peer, [](const Process& other) { return !other.receiving; }),
-          "promise 4: {} has not been told in 5 s that {} is lost", *process, peer);
+      const Standing& standing = process->standings[peer];
+      if (standing.state == Standing::State::lost) continue;
+      if (succeeded && std::max(standing.returned_at, process->attached_at) >= since) continue;
+      // A peer that was reported lost and then back has failed that wildcard. The next is timed.
+      const Instant posted = std::max({since, process->attached_at, standing.returned_at});
+      const Instant due = error_due(world_, listener, posted, only != nullptr ? &lost : nullptr);
+      if (due > world_.now()) {
+        check_everybody_told_at(due);
+        continue;
+      }
+      // Until it hears of a successor, a process knows the slot as that of a rank that has left.
+      const auto is_known_leaver = [&](const Process& other) {
+        return has_left(other) &&
+               (occupant == nullptr || other.leave_operation->called_at >= standing.returned_at);
+      };
+      world_.timeline.require(any_occupant(*process, peer, is_known_leaver),
+                              "promise 4: {} has not been told in 5 s that {} is lost", *process,
+                              peer);
     }
   }
 }
@@ -222,14 +259,6 @@ void FailureCheck::check_reunited() {
                               "promise 4: {} was never told that {} is back", process, peer);
     }
   }
-}
-
-/// A zombie that runs and can be reached is not lost to those who never met its successor.
-bool FailureCheck::hears_zombie(Agent& listener, wire::MachineId machine) {
-  if (!world_.deals_with_zombie(listener, machine)) return false;
-  const Agent& zombie = world_.agent_believed(listener, machine);
-  return zombie.state() == Agent::State::running &&
-         !world_.outages.separate(listener.site(), zombie.site());
 }
 
 /// It may have had its message before the loss, and only be waiting for the bytes.
@@ -310,13 +339,49 @@ bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step 
   });
 }
 
+/// Whether the two have had more of a silence than they must ride out, in the last 5 s.
+bool FailureCheck::had_long_silence(Site one, Site other) const {
+  Instant start{-1h};
+  Instant end{-1h};
+  for (const Outage& outage : world_.outages.all()) {
+    if (outage.kind == Outage::Kind::reset || !outage.touches(one, other)) continue;
+    if (is_a_lull(one, other, end, outage.start)) start = outage.start;
+    if (outage.kind == Outage::Kind::crash) start = Instant{-1h};
+    end = std::max(end, std::min(outage.end, world_.now()));
+    if (end - start > harmless_silence && end >= world_.now() - deadline) return true;
+  }
+  return false;
+}
+
+/// Whether a gap keeps the outages around it from counting as one. A dropped datagram is a cut of
+/// no length, which splits a gap of under 2 s in two.
+bool FailureCheck::is_a_lull(Site one, Site other, Instant start, Instant end) const {
+  if (end - start >= harmless_silence) return true;
+  for (Instant from = start; from + least_gap <= end; from += 1ms) {
+    if (!world_.network.dropped_a_datagram(one, other, from, from + least_gap)) return true;
+  }
+  return false;
+}
+
+/// A rank doesn't run while its machine is paused, so a pause that adjoins a stop is part of it.
+bool FailureCheck::was_stopped_for_long(const Process& process) {
+  std::vector stops = process.stops;
+  if (process.state == State::stopped) stops.emplace_back(process.changed_at, world_.now());
+  return std::ranges::any_of(stops, [&](std::pair<Instant, Instant> stop) {
+    auto& [start, end] = stop;
+    for (const Agent::Pause& pause : process.agent().pauses()) {
+      if (pause.start >= end + least_gap || pause.end <= start - least_gap) continue;
+      start = std::min(start, pause.start);
+      end = std::max(end, std::min(pause.end, world_.now()));
+    }
+    return end - start > harmless_silence;
+  });
+}
+
 bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report) {
   Agent& here = process.agent();
   Agent& there = world_.agent_named(here, report.peer.machine);
-  const auto was_stopped = [&](const Process& other) {
-    return other.longest_stop > harmless_stop ||
-           (other.state == State::stopped && world_.now() - other.changed_at > harmless_stop);
-  };
+  const auto was_stopped = [&](const Process& other) { return was_stopped_for_long(other); };
   const bool replaced = !there.card().original() || world_.superseded(there);
   // An endpoint that is not a rank ends with its agent, unless it is the successor's own.
   const Process* occupant = there.occupant(report.peer.slot);
@@ -333,8 +398,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
     case Cause::peer_unreachable:
       return world_.superseded(here) || world_.superseded(there) ||
              (replaced && !here.is_rank(report.peer) && !knows_occupant) ||
-             world_.outages.justify_loss(here.site(), there.site(), world_.now() - deadline) ||
-             world_.stranded(here, there);
+             had_long_silence(here.site(), there.site()) || world_.stranded(here, there);
     default: return false;
   }
 }

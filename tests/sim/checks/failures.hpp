@@ -1,18 +1,16 @@
 // Promise 4: every error comes in time, and none comes without a reason.
 //
-// The 5 s run from when a machine went out of reach, or a rank failed, whatever else fails after
-// that. But a rank's failure is news that its machine has to bring, so an outage between the two
-// that ends has been ridden out, and starts that clock again. An agent's own pauses are left out,
-// and after one that is not harmless it has the whole time again to hear of a loss.
+// The 5 s run from when a machine went out of reach, or a rank died or stopped, whatever else fails
+// or heals after that. deadline.hpp has the allowance for the reporting machine's own pauses.
 #pragma once
 
-#include "sim/world/world.hpp"
+#include "sim/checks/deadline.hpp"
 
 namespace orrery::sim {
 
 class FailureCheck final : public Observer {
  public:
-  static constexpr Duration deadline = 5s;
+  static constexpr Duration deadline = error_deadline;
 
   explicit FailureCheck(World& world);
 
@@ -22,26 +20,32 @@ class FailureCheck final : public Observer {
   /// Every peer that is there must have been reported back by now.
   void check_reunited();
 
+  /// The deadline, less the least time that any operation's error had to spare.
   [[nodiscard]] Duration slowest_error() const { return slowest_error_; }
 
  private:
   /// Since when something has kept an operation from succeeding, without a break.
   struct Wait {
+    Agent* there = nullptr;  ///< The agent that it was addressed to.
     std::optional<Instant> for_machine;
     std::optional<Instant> for_rank;
+    bool rank_died = false;  ///< A successor does not end the wait.
   };
 
-  /// Null if this agent's errors are not held to the deadline for that peer.
-  Agent* agent_awaited(Agent& here, wire::PeerId peer);
+  Agent& addressee(Agent& here, wire::MachineId machine);
   void time_operation(const Operation& operation);
-  Instant last_waking(Agent& here, Agent& there, wire::MachineId machine);
+  void update(Wait& wait, const Operation& operation);
+  Instant due_for(const Wait& wait, const Operation& operation);
   void time_pending();
   void sweep();
   void check_everybody_told_at(Instant when);
   void check_everybody_told();
-  void check_told(Agent& listener, Agent& lost, Instant since, std::optional<wire::Slot> only = {});
+  void check_job_told_of(Agent& lost);
+  void check_told(Agent& listener, Agent& lost, Instant since, const Process* only = nullptr);
   void check_pair_told(Agent& one, Agent& other);
-  bool hears_zombie(Agent& listener, wire::MachineId machine);
+  [[nodiscard]] bool had_long_silence(Site one, Site other) const;
+  [[nodiscard]] bool is_a_lull(Site one, Site other, Instant start, Instant end) const;
+  bool was_stopped_for_long(const Process& process);
   void check_wildcard(const Operation& receive);
   bool is_explained(const Operation& operation);
   bool met_bad_buffer(const Operation& send);

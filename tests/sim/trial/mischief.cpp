@@ -53,6 +53,7 @@ void Mischief::strike(Site site) {
   ++faults_;
   arm_again();
   if (temper_ == Temper::stops && !random_.one_in(4)) return stop_and_cut(site);
+  if (temper_ == Temper::flaps && !random_.one_in(8)) return flap(site);
   if (choice < 3) return world_.reset_a_connection(site);
   if (choice < 7) return cut(site);
   if (choice < 8) return cut_a_tenth(site);
@@ -66,7 +67,7 @@ void Mischief::strike(Site site) {
 /// Lengths near that of a lease are the hardest: one side may give up, and the other not.
 Duration Mischief::some_length() {
   const Duration brief = random_.one_in(2) ? harmless_length : random_.between(0s, harmless_length);
-  busy_until_ = world_.now() + brief + rest;
+  busy_until_ = std::max(busy_until_, world_.now() + brief + rest);
   if (temper_ == Temper::harmless || random_.one_in(4)) return brief;
   return random_.one_in(2) ? random_.between(2500ms, 4500ms) : random_.between(4500ms, 12s);
 }
@@ -111,10 +112,39 @@ void Mischief::cut_a_tenth(Site site) {
   undo_after(some_length(), [this, &outage] { world_.heal(outage); });
 }
 
-void Mischief::pause(Site site) {
+void Mischief::pause(Site site, std::optional<Duration> length) {
   world_.pause(site, random_.one_in(2));
   if (random_.one_in(3)) world_.agent(site).fill_socket();
-  undo_after(some_length(), [this, &agent = world_.agent(site)] { world_.wake(agent); });
+  undo_after(length ? *length : some_length(),
+             [this, &agent = world_.agent(site)] { world_.wake(agent); });
+}
+
+/// The gaps are barely long enough for the outages not to count as one.
+void Mischief::flap(Site site) {
+  if (world_.now() < busy_until_) return;
+  const auto strike_at = [this](Duration delay, Site victim, auto fault) {
+    world_.timeline.after(delay, [=, this] {
+      if (!relented_ && world_.agent(victim).state() == Agent::State::running) fault();
+    });
+  };
+  Duration start = random_.between(0s, 1s);
+  for (std::uint64_t left = random_.between(2, 4); left > 0; --left) {
+    const Duration length =
+        random_.one_in(2) ? harmless_length : random_.between(0s, harmless_length);
+    strike_at(start, site, [=, this] {
+      workload_.burst();
+      random_.one_in(3) ? pause(site, length) : cut(site, length);
+    });
+    start += length + least_gap + random_.up_to(300ms);
+  }
+  busy_until_ = world_.now() + start;
+
+  const Site victim = random_.one_in(2) ? site : another_site(site);
+  const Duration delay = random_.between(0s, 3s);
+  const std::uint64_t choice = random_.below(5);
+  if (choice < 2) strike_at(delay, victim, [=, this] { stop_rank(victim); });
+  if (choice == 2) strike_at(delay, victim, [=, this] { kill_rank(victim); });
+  if (choice == 3) strike_at(delay, victim, [=, this] { restart_machine(victim, false); });
 }
 
 void Mischief::stop_rank(Site site) {

@@ -9,6 +9,7 @@ enum class Temper : std::uint8_t {
   anything,
   harmless,  ///< Only what must cause no error at all.
   stops,     ///< Mostly stops that are overdue when their machine is cut off.
+  flaps,     ///< Mostly harmless outages in quick succession, with a lasting fault among them.
 };
 
 class Mischief {
@@ -34,7 +35,8 @@ class Mischief {
 
   void cut(Site site, std::optional<Duration> length = {});
   void cut_a_tenth(Site site);
-  void pause(Site site);
+  void pause(Site site, std::optional<Duration> length = {});
+  void flap(Site site);
   void stop_rank(Site site);
   void stop_and_cut(Site site);
   void kill_rank(Site site);

@@ -89,7 +89,8 @@ Duration Agent::job_age_at_launcher() const {
 
 void Agent::pause(bool clock_runs) {
   state_ = State::paused;
-  if (!clock_runs) clock_stopped_at_ = world_.now();
+  halted_at_ = world_.now();
+  pauses_.push_back({.start = world_.now(), .clock_runs = clock_runs});
 }
 
 void Agent::fill_socket() {
@@ -99,10 +100,9 @@ void Agent::fill_socket() {
 void Agent::wake() {
   if (state_ != State::paused) return;
   state_ = State::running;
-  woke_at_ = world_.now();
-  if (const auto stopped_at = std::exchange(clock_stopped_at_, std::nullopt)) {
-    clock_offset_ -= world_.now() - *stopped_at;
-  }
+  Pause& pause = pauses_.back();
+  pause.end = world_.now();
+  if (!pause.clock_runs) clock_offset_ -= pause.end - pause.start;
   // Sockets are read in any order, and before or after the ranks' queues.
   std::vector<Action> actions = std::exchange(waiting_events_, {});
   world_.random().shuffle(actions);
@@ -117,6 +117,7 @@ void Agent::crash(bool powered) {
 }
 
 void Agent::end(State state, bool powered) {
+  if (state_ == State::running) halted_at_ = world_.now();
   state_ = state;
   world_.network.unlisten(card().address, powered);
   for (const auto& connection : connections_) world_.network.close(connection->socket, powered);
@@ -214,11 +215,10 @@ void Agent::watch_ranks() {
   const Duration elapsed = now - std::exchange(watched_at_, now);
   for (std::size_t session = 0; session < sessions_.size(); ++session) {
     Process& process = *sessions_[session];
-    if (process.released || process.state == Process::State::dead) continue;
+    if (process.released || mourned_.contains(&process)) continue;
     Silence& silence = silences_[session];
-    if (process.state != Process::State::stopped || std::exchange(process.has_run, false)) {
-      const bool runs = process.state != Process::State::stopped;
-      silence.begins(elapsed, runs ? 0ns : world_.now() - process.changed_at);
+    if (!process.halted() || std::exchange(process.has_run, false)) {
+      silence.begins(elapsed, process.halted() ? world_.now() - process.halted_at : 0ns);
     } else {
       silence.continues(elapsed);
     }

@@ -11,6 +11,11 @@ namespace orrery::sim {
 class Agent final : core::Host, Station {
  public:
   enum class State : std::uint8_t { running, paused, crashed, exited };
+  struct Pause {
+    Instant start;
+    Instant end = Instant::max();
+    bool clock_runs = true;
+  };
 
   static constexpr std::uint64_t copied_bytes_per_microsecond = 8000;
 
@@ -47,7 +52,9 @@ class Agent final : core::Host, Station {
   [[nodiscard]] Site site() const { return site_; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
   [[nodiscard]] std::uint64_t datagrams_woken_for() const { return datagrams_woken_for_; }
-  [[nodiscard]] Instant woke_at() const { return woke_at_; }
+  [[nodiscard]] const std::vector<Pause>& pauses() const { return pauses_; }
+  /// When it last stopped running. A pause that ends in a crash counts from the pause.
+  [[nodiscard]] Instant halted_at() const { return halted_at_; }
   [[nodiscard]] const wire::Card& card() const { return table_->machines[self_.value]; }
   [[nodiscard]] const wire::JobTable& table() const { return *table_; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < table_->machines.size(); }
@@ -130,11 +137,11 @@ class Agent final : core::Host, Station {
   std::shared_ptr<const wire::JobTable> table_;
   wire::MachineId self_;
   Instant started_at_;
-  Instant woke_at_ = Instant::min();
+  Instant halted_at_;
+  std::vector<Pause> pauses_;
   Duration clock_offset_;
   Instant job_began_at_;  ///< As its launcher has it, on the machine's clock.
   State state_ = State::running;
-  std::optional<Instant> clock_stopped_at_;
   bool flush_scheduled_ = false;
   bool finished_ = false;
   std::unique_ptr<core::Engine> engine_;

@@ -38,13 +38,14 @@ void Network::send_datagram(Site from, const wire::NetworkAddress& to, ByteView 
   sites_[from].traffic.datagram_bytes += bytes.size();
   const Site site = ports_[to.port].site;
   if (!outages_.passes(from, site)) return;
-  if (random.percent(shape.loss)) return note_absence(from, site, shape.latency + shape.jitter);
+  if (random.percent(shape.loss))
+    return note_absence(from, site, shape.latency + shape.jitter, true);
   for (int copy = random.percent(shape.duplication) ? 1 : 0; copy >= 0; --copy) {
     // A repeat may be very late, as when somebody replays it.
     Duration delay = flight_time() + (copy > 0 ? random.between(0s, random.up_to(16s)) : 0s);
     if (random.percent(shape.reordering)) {
       delay += random.up_to(100ms);
-      if (copy == 0) note_absence(from, site, delay);
+      if (copy == 0) note_absence(from, site, delay, false);
     }
     timeline_.after(delay, [this, port = to.port, kept = std::vector(bytes.begin(), bytes.end())] {
       if (Station* station = ports_[port].station) station->on_datagram(kept);
@@ -59,8 +60,15 @@ bool Network::lost_a_datagram(Site one, Site other, Instant from, Instant until)
          });
 }
 
-void Network::note_absence(Site from, Site to, Duration length) {
-  absences_[std::minmax(from, to)].push_back({timeline_.now(), timeline_.now() + length});
+bool Network::dropped_a_datagram(Site one, Site other, Instant from, Instant until) const {
+  const auto found = absences_.find(std::minmax(one, other));
+  return found != absences_.end() && std::ranges::any_of(found->second, [&](Absence absence) {
+           return absence.dropped && absence.start >= from && absence.start <= until;
+         });
+}
+
+void Network::note_absence(Site from, Site to, Duration length, bool dropped) {
+  absences_[std::minmax(from, to)].push_back({timeline_.now(), timeline_.now() + length, dropped});
 }
 
 SocketHandle Network::dial(Station& station, const wire::NetworkAddress& from,

@@ -99,6 +99,8 @@ class Network {
   /// Whether a datagram between the two, in either direction, was missing at some time in that
   /// span. One that is held up counts as lost until it arrives. Cuts are left to `Outages`.
   [[nodiscard]] bool lost_a_datagram(Site one, Site other, Instant from, Instant until) const;
+  /// The same for those that never arrive.
+  [[nodiscard]] bool dropped_a_datagram(Site one, Site other, Instant from, Instant until) const;
   [[nodiscard]] const Traffic& traffic(Site site) const { return sites_[site].traffic; }
 
   NetworkShape shape;
@@ -119,9 +121,10 @@ class Network {
   struct Absence {
     Instant start;
     Instant end;
+    bool dropped = false;
   };
 
-  void note_absence(Site from, Site to, Duration length);
+  void note_absence(Site from, Site to, Duration length, bool dropped);
   Duration flight_time();
   void schedule(const SocketHandle& socket, Instant when);
   void attempt(const SocketHandle& socket);

@@ -67,8 +67,9 @@ struct Operation {
   std::uint64_t operand = 0;
   std::uint64_t expected = 0;
 
-  ByteView content;  ///< What a send or write carries.
-  Moment posted;     ///< When the agent took it.
+  ByteView content;   ///< What a send or write carries.
+  Instant called_at;  ///< When the rank made the call.
+  Moment posted;      ///< When the agent took it.
   Moment completed;
   bool at_once = false;  ///< Whether it completed within its own command.
   std::optional<wire::CompletionReport> report;
@@ -94,6 +95,7 @@ struct Standing {
   std::uint32_t returned_serial = 0;
   std::optional<Incarnation> known;  ///< The one that it is dealing with, once it has been named.
   Incarnation returned_as;
+  Instant returned_at = Instant::min();
   std::map<std::uint64_t, Step> returns;  ///< When each incarnation was last said to be back.
   Step gave_up = 0;
   std::vector<Moment> resumptions;  ///< Acknowledgements of a return.

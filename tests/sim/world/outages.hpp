@@ -11,6 +11,11 @@ namespace orrery::sim {
 /// A machine's place in the world, whatever its job and whichever agent runs there.
 using Site = std::size_t;
 
+/// The contract's figures. A pause or cut of up to `harmless_silence` causes no error, and two of
+/// them with less than `least_gap` in between may count as one.
+inline constexpr Duration harmless_silence = 2s;
+inline constexpr Duration least_gap = 500ms;
+
 struct Outage {
   enum class Kind : std::uint8_t { cut, pause, crash, reset };
 
@@ -49,16 +54,8 @@ class Outages {
   }
   /// When an outage between the two last began or ended. A reset counts only if `resets`.
   [[nodiscard]] Instant last_change(Site one, Site other, bool resets = false) const;
-  /// When the last cut between the two, or pause of `there`, ended.
-  [[nodiscard]] Instant last_end(Site here, Site there) const;
-  /// When the site last woke from more of a pause than is harmless.
-  [[nodiscard]] Instant last_long_pause(Site site) const;
-  /// The time since then, less the site's own pauses.
-  [[nodiscard]] Duration time_awake(Site site, Instant since) const;
-  /// `until`, or the start of the oldest cut that lay between the two then.
-  [[nodiscard]] Instant last_passage(Site one, Site other, Instant until) const;
-  /// Whether the two have had, since `since`, more of a silence than they must ride out.
-  [[nodiscard]] bool justify_loss(Site one, Site other, Instant since) const;
+  /// When the oldest of the cuts that lie between the two now began, or now if there is none.
+  [[nodiscard]] Instant cut_since(Site one, Site other) const;
 
   [[nodiscard]] const std::deque<Outage>& all() const { return all_; }
 

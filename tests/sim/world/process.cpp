@@ -7,7 +7,12 @@ namespace orrery::sim {
 using Kind = Operation::Kind;
 
 Process::Process(World& world, Agent& agent, std::size_t number, bool survivor)
-    : changed_at(world.now()), world_(world), agent_(agent), number_(number), survivor_(survivor) {}
+    : changed_at(world.now()),
+      attached_at(world.now()),
+      world_(world),
+      agent_(agent),
+      number_(number),
+      survivor_(survivor) {}
 
 template <typename Command>
 Operation& Process::post(Operation& operation, Command command, ByteView copy) {
@@ -231,6 +236,7 @@ void Process::on_report(const wire::PeerReport& report) {
     standing.state = Standing::State::returned;
     standing.returned_serial = report.serial;
     standing.returned_as = report.incarnation;
+    standing.returned_at = world_.now();
     standing.returns[report.incarnation.value] = world_.timeline.step();
   }
   reports.push_back(report);
@@ -276,8 +282,11 @@ bool Process::is_member(wire::PeerId peer, Context context) const {
 }
 
 void Process::become(State next) {
-  if (state == State::stopped) longest_stop = std::max(longest_stop, world_.now() - changed_at);
-  has_run = true;
+  if (state == State::stopped) stops.emplace_back(changed_at, world_.now());
+  if (!halted()) {
+    halted_at = world_.now();
+    has_run = true;
+  }
   state = next;
   changed_at = world_.now();
 }
@@ -292,6 +301,7 @@ wire::RequestId Process::take_request() {
 Operation& Process::record(Operation operation) {
   operation.number = world_.history.size();
   operation.owner = this;
+  operation.called_at = world_.now();
   return world_.history.emplace_back(operation);
 }
 

@@ -80,13 +80,17 @@ class Process {
   [[nodiscard]] bool left_cleanly() const {
     return leave_operation != nullptr && leave_operation->succeeded();
   }
+  [[nodiscard]] bool halted() const { return state == State::stopped || state == State::dead; }
   [[nodiscard]] bool is_member(wire::PeerId peer, Context context) const;
   void become(State next);
 
   State state = State::running;
   Instant changed_at;
-  Duration longest_stop{};  ///< Of those that are over.
-  bool has_run = false;     ///< Since its agent last looked for a pulse.
+  Instant attached_at;
+  Instant
+      halted_at;  ///< When it last stopped running. A stop that ends in death counts from the stop.
+  std::vector<std::pair<Instant, Instant>> stops;  ///< The start and end of those that are over.
+  bool has_run = false;                            ///< Since its agent last looked for a pulse.
   bool receiving = true;
   bool released = false;
   bool failed_after_leaving = false;  ///< So that its launcher restarted it.

@@ -40,7 +40,6 @@ class World {
   Process& rank(std::size_t rank);
   /// The last agent to have had the place that `namer` knows by that number.
   Agent& agent_named(Agent& namer, wire::MachineId machine);
-  /// When an agent there, or a zombie, last woke from a pause.
   /// The agent that the namer takes for that machine, which may have a successor by now.
   Agent& agent_believed(Agent& namer, wire::MachineId machine);
   /// Whether the name stands for the place of `other`. An agent that has ended has taken its

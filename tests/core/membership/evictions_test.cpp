@@ -1,0 +1,119 @@
+// An endpoint dies or stops, and an outage keeps its agent from saying so in time.
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+/// Each of `count` cuts lasts `length`, and the next begins as soon as the two can't count as one.
+void flap(Simulated& world, Duration start, Duration length, int count) {
+  for (int index = 0; index < count; ++index) {
+    world.timeline.after(start + index * (length + least_gap), [&world, length] {
+      world.timeline.after(length, [&world, &cut = world.cut({0})] { world.heal(cut); });
+    });
+  }
+}
+
+/// More are stopped than one datagram can list, and the connection splits the list of evictions.
+TEST(Evictions, AnyOfAMachinesEndpointsCanBeEvictedAlone) {
+  Simulated world({.machines = 2, .network = {.segment_bytes = 7}});
+  Process& sender = world.rank(1);
+  std::vector<Process*> endpoints(380);
+  for (Process*& endpoint : endpoints) endpoint = world.agent(0).attach(wire::no_slot);
+  Process& sleeper = *endpoints.back();
+  world.talk(sender, world.rank(0));
+  for (Process* endpoint : std::span{endpoints}.subspan(260)) world.stop(*endpoint);
+  world.run_for(2900ms);
+
+  const Operation& failed = sender.send(sleeper.id(), {});
+  const auto arrived = [&] { return world.agent(0).engine().statistics().waiting_envelopes > 0; };
+  ASSERT_TRUE(world.run_until(arrived, 1ms, 1us));
+  Outage& cut = world.cut({0});
+  const Operation& spared = sender.send(world.rank(0).id(), {});
+  world.run_for(300ms);
+  world.resume(sleeper);
+  world.run_for(1700ms);
+  ASSERT_TRUE(failed.ended_with(Cause::peer_stopped));
+  EXPECT_EQ(sender.reports.size(), 120);
+
+  world.heal(cut);
+  EXPECT_EQ(world.outcome(spared), Cause::none);
+  world.run_for(1s);
+  catch_up(sender);
+  catch_up(sleeper);
+  EXPECT_EQ(world.outcome(sleeper.receive(sender.id(), {.waits = false})), Cause::no_message);
+  world.talk(sender, sleeper);
+}
+
+TEST(Evictions, ADeathBehindACutIsReportedInTimeIfTheMachineIsHeardOnlyBriefly) {
+  for (Duration lull = 0ms; lull < 500ms; lull += 20ms) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2});
+    Process& victim = world.rank(0);
+    world.talk(world.rank(2), victim);
+    const Operation& receive = world.rank(2).receive(victim.id(), {});
+    Outage& cut = world.cut({0});
+    world.kill(victim);
+    world.run_for(2s);
+    world.heal(cut);
+    world.run_for(lull);
+    world.crash(0, false);
+    EXPECT_NE(world.outcome(receive, 2800ms - lull), Cause::timed_out) << lull / 1ms << " ms";
+  }
+}
+
+TEST(Evictions, AStopBehindAPauseOfItsMachineIsReportedInTimeWheneverThatMachineDies) {
+  for (const bool clock_runs : {true, false}) {
+    for (const Duration pause : {1s, 2s, 3s}) {
+      for (Duration death = pause; death < 4800ms; death += 150ms) {
+        Simulated world({.machines = 2});
+        const Operation& wildcard = world.rank(1).receive(wire::any_peer, {});
+        world.run_for(2s);
+        world.stop(world.rank(0));
+        world.pause(0, clock_runs);
+        world.run_for(pause);
+        world.wake(world.agent(0));
+        world.run_for(death - pause);
+        world.crash(0, false);
+        EXPECT_NE(world.outcome(wildcard, 4850ms - death), Cause::timed_out)
+            << clock_runs << ", " << pause / 1ms << ", " << death / 1ms;
+      }
+    }
+  }
+}
+
+TEST(Evictions, HarmlessCutsInQuickSuccessionDelayNoErrorAndCauseNone) {
+  for (const Duration length : {700ms, 1300ms, 1900ms, 2000ms}) {
+    for (Duration start = 0s; start < 2500ms; start += 130ms) {
+      Simulated world({.machines = 2, .ranks_per_machine = 3, .network = {.latency = 5ms}});
+      Process& onlooker = world.rank(3);
+      world.talk(onlooker, world.rank(2));
+      flap(world, 0s, length, 5);
+      const Operation& first = onlooker.send(world.rank(2).id(), {.length = mebibyte / 8});
+      world.rank(2).receive(onlooker.id(), {.length = mebibyte / 8});
+      world.run_for(start);
+      world.kill(world.rank(0));
+      world.stop(world.rank(1));
+      world.run_for(4850ms);
+      EXPECT_EQ(onlooker.reports.size(), 2) << length / 1ms << ", " << start / 1ms;
+      world.run_for(8s);
+      EXPECT_EQ(onlooker.reports.size(), 2) << length / 1ms << ", " << start / 1ms;
+      EXPECT_TRUE(first.succeeded());
+    }
+  }
+}
+
+/// One machine has waited since the cut began. The other dials late, and TCP backs off.
+TEST(Evictions, AConnectionThatBreaksLateInAHarmlessCutIsReplacedBeforeTheNext) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Simulated world({.machines = 2, .seed = seed});
+    world.talk(world.rank(0), world.rank(1));
+    flap(world, 0s, 2s, 2);
+    world.run_for(1ms);
+    const Operation& send = world.rank(0).send(world.rank(1).id(), {});
+    world.run_for(1700ms);
+    world.reset_a_connection(1);
+    EXPECT_EQ(world.outcome(send, 800ms), Cause::none) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace orrery::sim
