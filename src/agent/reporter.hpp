@@ -15,8 +15,8 @@ namespace orrery::agent {
 /// turns out to be computing has its payloads written into its buffers, many to a call, so they
 /// are in place whether or not it ever looks.
 ///
-/// When the ring is full, reports wait here. There is at most one for each of the rank's requests,
-/// and `backlog_limit` bounds the rest.
+/// When the ring is full, reports wait here until the rank's background thread has made room.
+/// There is at most one for each of the rank's requests, and `backlog_limit` bounds the rest.
 class Reporter {
  public:
   static constexpr std::size_t backlog_limit =
@@ -34,6 +34,10 @@ class Reporter {
   }
   /// When `flush` must be called again, though nothing else happens.
   [[nodiscard]] std::optional<Instant> next_visit(Instant now) const;
+  /// True once each time that `flush` has filled the ring and has reports left over.
+  [[nodiscard]] bool take_ring_full() {
+    return !backlog_.empty() && std::exchange(told_full_at_, full_at_) != full_at_;
+  }
   [[nodiscard]] bool overflows() const { return backlog_.size() > backlog_limit; }
 
  private:
@@ -62,6 +66,7 @@ class Reporter {
 
   ByteQueue backlog_;
   std::uint64_t full_at_ = 0;  ///< Where the rank stood when the backlog was last tried.
+  std::uint64_t told_full_at_ = UINT64_MAX;
   ByteQueue staged_;
   std::vector<Staged> staged_reports_;
   std::vector<transport::RankMemory::Piece> pieces_;

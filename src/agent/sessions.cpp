@@ -43,7 +43,7 @@ void Sessions::on_event(Token token) {
     if (auto applicant = applicants_.extract(token.number))
       hear_applicant(std::move(applicant.mapped()));
   } else if (by_id_[token.number]) {
-    // The socket carries nothing after attaching, so any event means that the rank is gone.
+    // A rank sends nothing after attaching, so any event means that the rank is gone.
     end(*by_id_[token.number]);
   }
 }
@@ -78,7 +78,14 @@ void Sessions::take_commands(Session& session) {
 }
 
 void Sessions::flush(Instant now) {
-  for (const core::SessionId id : active_) (*this)[id].reporter.flush(now);
+  for (const core::SessionId id : active_) {
+    Session& session = (*this)[id];
+    session.reporter.flush(now);
+    // If the socket has no room, the rank has earlier notices to read, which do as well.
+    if (session.reporter.take_ring_full()) [[unlikely]] {
+      std::ignore = transport::send_packet(session.socket, bytes_of(wire::RingFullNotice{}));
+    }
+  }
   if (any_ended_) remove_ended();
 }
 

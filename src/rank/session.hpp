@@ -95,6 +95,8 @@ class Session {
   void progress() {
     if (transport::Ring::poll(*next_report_.load(std::memory_order_acquire))) try_to_drain();
   }
+  /// The same for the keeper, which must never wait. False if another thread was in the way.
+  bool try_progress();
   /// Makes progress until `condition`, which may read only what is atomic. Returns whether it held.
   /// One that depends on more than this session is looked at again at least every `nap`.
   template <typename Condition>

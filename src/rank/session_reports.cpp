@@ -14,6 +14,11 @@ void Session::try_to_drain() {
   drain();
 }
 
+bool Session::try_progress() {
+  const Lock held(lock_, std::try_to_lock);
+  return held && drain();
+}
+
 bool Session::drain() {
   if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return true;
   if (!channel_->try_lock_reports()) return false;

@@ -95,6 +95,19 @@ TEST_F(ReporterTest, RoomMadeJustBeforeTheAgentSleepsIsNotOverlooked) {
   EXPECT_FALSE(take_reports().empty());
 }
 
+TEST_F(ReporterTest, TellsOnceOfEachFullRing) {
+  constexpr std::uint32_t ringful = transport::Ring::capacity / cache_line_bytes;
+  for (std::uint32_t number = 0; number < 2 * ringful; ++number)
+    reporter.complete({.request = {number}}, {});
+  for (const bool full : {true, true, false}) {
+    reporter.flush(now);
+    EXPECT_EQ(reporter.take_ring_full(), full);
+    reporter.flush(now);
+    EXPECT_FALSE(reporter.take_ring_full());
+    take_reports();
+  }
+}
+
 TEST_F(ReporterTest, ReportsKeepTheirOrderWhileARankOnAnotherThreadComesAndGoes) {
   std::vector<std::uint32_t> buffers(40'000);
   std::atomic<bool> done = false;

@@ -103,6 +103,76 @@ TEST_F(Progress, ReadsFinishWhileNeitherRankCalls) {
   }
 }
 
+/// Far more operations than a ring has room for, posted by every rank, which then makes no call.
+class ManyOperations : public Conformance {
+ protected:
+  static constexpr std::size_t count = 100'000;
+  static constexpr std::size_t size = 2 * kibibyte;
+
+  ManyOperations() {
+    Flag::prepare();
+    const std::uint64_t own = ::getpid();
+    must(group.allgather(one(own), std::span{processes}));
+  }
+
+  static std::span<std::byte> part(Buffer& all, std::size_t index) {
+    return std::span{all}.subspan(index * size, size);
+  }
+
+  /// Exposes `memory`, and returns the key of the next rank's.
+  Key expose(Buffer& memory) {
+    region = must(job().expose(std::span{memory}, Access::read_write));
+    const Key own = region.key();
+    std::vector<Key> keys(group.size());
+    must(group.allgather(one(own), std::span{keys}));
+    return keys[next.value];
+  }
+
+  /// Each rank watches its own buffer, and signals to the rank that the bytes came from.
+  void expect_all_done_without_a_call() {
+    watch_until_filled(incoming, 5);
+    Flag(processes[previous.value]).raise();
+    Flag::await();
+    std::this_thread::sleep_for(400ms);
+    // The last comes first, or the earlier looks would do the work for it.
+    const auto unready = std::count_if(requests.rbegin(), requests.rend(),
+                                       [](Request& request) { return !request.test(); });
+    EXPECT_EQ(unready, 0);
+    must(wait_all(requests));
+    must(group.barrier());
+  }
+
+  const Rank next{(self.value + 1) % group.size()};
+  const Rank previous{(self.value + group.size() - 1) % group.size()};
+  Buffer outgoing = filled(count * size, 5);
+  Buffer incoming = Buffer(count * size);
+  std::vector<std::uint64_t> processes = std::vector<std::uint64_t>(group.size());
+  Region region;
+  std::vector<Request> requests;
+};
+
+TEST_F(ManyOperations, MessagesAreCompleteAtTheFirstLook) {
+  for (std::size_t index = 0; index < count; ++index)
+    requests.push_back(group.receive(previous, Tag{index}, part(incoming, index)));
+  for (std::size_t index = 0; index < count; ++index)
+    requests.push_back(group.send(next, Tag{index}, part(outgoing, index)));
+  expect_all_done_without_a_call();
+}
+
+TEST_F(ManyOperations, ReadsAreCompleteAtTheFirstLook) {
+  const Key key = expose(outgoing);
+  for (std::size_t index = 0; index < count; ++index)
+    requests.push_back(group.read({next, key, index * size}, part(incoming, index)));
+  expect_all_done_without_a_call();
+}
+
+TEST_F(ManyOperations, WritesAreCompleteAtTheFirstLook) {
+  const Key key = expose(incoming);
+  for (std::size_t index = 0; index < count; ++index)
+    requests.push_back(group.write({next, key, index * size}, part(outgoing, index)));
+  expect_all_done_without_a_call();
+}
+
 TEST_F(Staging, APullOfAllocatorMemoryHasNone) {
   const std::string forced = setting("ORRERY_PROTOCOL");
   if (!can_pin() || !(forced.empty() || forced == "pull")) GTEST_SKIP();
