@@ -185,7 +185,9 @@ void Sessions::hear_applicant(Applicant applicant) {
     const wire::AttachReply refusal{.refusal = attached.error()};
     std::ignore =
         transport::send_packet(id ? session->socket : applicant.socket, bytes_of(refusal));
-    if (id) by_id_.pop_back();
+    if (!id) return;
+    destroy(std::move(by_id_.back()));
+    by_id_.pop_back();
     return;
   }
 
@@ -253,9 +255,13 @@ void Sessions::remove_ended() {
       any_ended_ = true;
       return false;
     }
-    by_id_[id.value].reset();
+    destroy(std::move(by_id_[id.value]));
     return true;
   });
+}
+
+void Sessions::destroy(std::unique_ptr<Session> session) {
+  unmapper_.unmap(session->memory.take_arena());
 }
 
 }  // namespace orrery::agent

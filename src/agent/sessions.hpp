@@ -6,6 +6,7 @@
 
 #include "agent/poller.hpp"
 #include "agent/reporter.hpp"
+#include "agent/unmapper.hpp"
 #include "core/engine.hpp"
 #include "transport/local/couriers.hpp"
 
@@ -75,12 +76,14 @@ class Sessions {
   void take_commands(Session& session);
   void end(Session& session);
   void remove_ended();
+  void destroy(std::unique_ptr<Session> session);
 
   const Settings& settings_;
   const wire::AgentPlan& plan_;
   Descriptor listener_;
   const Poller& poller_;
   core::Engine& engine_;
+  Unmapper unmapper_;  ///< Before the sessions, so that their sockets close before it is awaited.
   Descriptor own_process_;
   Descriptor table_file_;
   std::map<std::uint64_t, Applicant> applicants_;

@@ -16,6 +16,21 @@ std::uint64_t alignment_for(std::size_t length) {
   return length < page_bytes ? cache_line_bytes : page_bytes;
 }
 
+/// The kernel locks the file's mappings while it punches, and an agent needs that lock to map or
+/// unmap the arena. So a large hole is punched in pieces that take a few milliseconds each.
+bool punch_hole(const Descriptor& file, std::uint64_t start, std::uint64_t end) {
+  constexpr std::uint64_t piece_bytes = 32 * mebibyte;
+  while (start < end) {
+    const std::uint64_t next = std::min(round_up(start + 1, piece_bytes), end);
+    if (::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(start), static_cast<off_t>(next - start)) != 0) {
+      return false;
+    }
+    start = next;
+  }
+  return true;
+}
+
 /// Settles for less than `length` where address space is limited.
 Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
   for (;; length /= 2) {
@@ -69,9 +84,7 @@ void Arena::clear_and_free(ByteSpan memory) {
   const std::uint64_t hole_start = page_start >= free.start ? page_start : start;
   const std::uint64_t hole_end = page_end <= free.end ? page_end : end;
   const bool frees_a_page = round_up(hole_start, page_bytes) + page_bytes <= hole_end;
-  if (!frees_a_page ||
-      ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(hole_start), static_cast<off_t>(hole_end - hole_start)) != 0) {
+  if (!frees_a_page || !punch_hole(file_, hole_start, hole_end)) {
     std::ranges::fill(bytes().subspan(start, end - start), std::byte{});
   }
 }

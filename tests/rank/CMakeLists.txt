@@ -26,7 +26,7 @@ set(self --machines 1 --ranks-per-machine 1)
 set(one_machine --machines 1 --ranks-per-machine 3)
 set(network --machines 3 --ranks-per-machine 1)
 
-set(usual -Fault*:Flooded*:Huge*:Many*:Staging*Little)
+set(usual -Fault*:Flooded*:Huge*:Large*:Many*:Staging*Little)
 foreach(transport self one_machine network)
   set(launch LAUNCH ${${transport}})
   conformance(${transport} ${usual} ${launch})
@@ -94,6 +94,12 @@ conformance(fault.KilledAgent.polling Fault.KilledAgent* LAUNCH --machines 2 --r
             --on-failure continue --poll)
 conformance(fault.RestartedRank Fault.RestartedRank* LAUNCH --machines 2 --ranks-per-machine 2
             --on-failure restart --restarts-per-minute 1)
+# Alone, since they hold messages to their deadline.
+foreach(case OfADeadRank BeingFreed)
+  conformance(large_allocation.${case} LargeAllocation.${case}* LAUNCH --machines 1
+              --ranks-per-machine 2 --on-failure continue)
+  set_tests_properties(conformance.large_allocation.${case} PROPERTIES RUN_SERIAL ON)
+endforeach()
 
 add_executable(rank_c_interface c_interface.c)
 set_target_properties(rank_c_interface PROPERTIES RUNTIME_OUTPUT_DIRECTORY

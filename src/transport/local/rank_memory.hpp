@@ -54,6 +54,9 @@ class RankMemory {
   }
   [[nodiscard]] bool was_found_gone() const { return std::atomic_ref(found_gone_).load(); }
 
+  /// For the end of the rank's session. No other thread may be using this memory.
+  Mapping take_arena() { return std::move(parts_.arena); }
+
  private:
   explicit RankMemory(Parts parts) : parts_(std::move(parts)) {}
 
