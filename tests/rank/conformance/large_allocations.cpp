@@ -66,8 +66,11 @@ class LargeAllocation : public Conformance {
 TEST_F(LargeAllocation, OfADeadRankDelaysNobody) {
   if (self == Rank{0}) return stand_by();
   const Allocation memory = allocate();
-  // This fills the agent's page tables too.
+  // This fills the agent's page tables too. ThreadSanitizer would keep several times as much shadow
+  // memory for those bytes, and unmap that in one call of its own.
+#ifndef __SANITIZE_THREAD__
   send_to_self(memory.bytes().first(size / 2), memory.bytes().last(size / 2));
+#endif
   must(group.barrier());
   std::_Exit(0);
 }

@@ -107,7 +107,11 @@ TEST_F(Progress, ReadsFinishWhileNeitherRankCalls) {
 class ManyOperations : public Conformance {
  protected:
   static constexpr std::size_t count = 100'000;
+#ifdef __SANITIZE_THREAD__
+  static constexpr std::size_t size = 64;  // It takes long to check each byte.
+#else
   static constexpr std::size_t size = 2 * kibibyte;
+#endif
 
   ManyOperations() {
     Flag::prepare();
