@@ -380,7 +380,7 @@ def full(random):
 
 
 def short(_random):
-    """One of each kind, in two jobs light enough for two cores."""
+    """One of each kind, in four jobs light enough for two cores."""
     light = ["--pace", 0.1, "--block-bytes", 256 << 10]
     processes = [
         [fault(f.StopAgentBeforeCopy, 2, [1])],
@@ -397,9 +397,20 @@ def short(_random):
         [fault(f.LosePower, LASTING, [0], through=1, moves=True)],
         [fault(f.Cut, LASTING, [2])],
     ]
+    hidden = [
+        [fault(f.FailRank, 0, [3])],
+        [fault(f.Cut, 2, [2]), fault(f.KillRank, 0, [4], delay=0.2)],
+        [fault(f.CutOutbound, 2, [0]), fault(f.StopRank, LASTING, [1], delay=0.2)],
+        [fault(f.LosePower, LASTING, [1], through=0)],
+    ]
+    streams = [*light, "--buffered-stream", 32 << 10]
+    leaver = [fault(f.Cut, LASTING, [1], delay=1.5), fault(f.LosePowerForGood, [1], delay=LASTING)]
+    late = [*light, "--late-farewell", 9]
     return [
         Plan("processes", processes, machines=3, client_options=light, appetite=0.5),
         Plan("network", network, machines=3, client_options=light, appetite=0.5),
+        Plan("outages", hidden, 3, 2, streams, {"ORRERY_BUFFERED_BYTES": "2M"}, appetite=0.5),
+        Plan("lost-leaver", [leaver], 3, 2, late, ends_with_first_round=True, appetite=0.5),
     ]
 
 

@@ -1,6 +1,10 @@
 """Shares the host's cores among jobs, so that a run is short and no job starves another."""
 
+import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+
+# A job that starts is busy touching its memory, so jobs that start at once make each other late.
+STAGGER = 1
 
 
 def run_all(runs, cores, carry_out):
@@ -35,6 +39,7 @@ def _side_by_side(runs, cores, carry_out):
         while waiting or running:
             for run in list(waiting):
                 if not running or sum(running.values()) + run.plan.appetite <= len(cores):
+                    time.sleep(STAGGER * bool(running))
                     waiting.remove(run)
                     running[pool.submit(carry_out, run, cores)] = run.plan.appetite
             for future in wait(running, return_when=FIRST_COMPLETED).done:
