@@ -23,7 +23,8 @@ class Gate {
     if (starts_over()) return under_way == 0;
     // What is wanted may be near the front, so the line speeds up only as the answers come.
     const std::uint64_t answered = sent_ - std::min(under_way, sent_);
-    if (state_ == State::open) return under_way <= answered * speed_up;
+    if (state_ == State::open)
+      return under_way <= answered * speed_up || (sent_ < first_count && sent_bytes_ < first_bytes);
     return state_ == State::showing && under_way <= std::max(answered * speed_up, first_showing);
   }
   /// Whether the next envelope leaves those that came back where they are.
@@ -49,13 +50,14 @@ class Gate {
   }
 
   /// The next envelope is about to go. True if the line starts over with it.
-  bool count_envelope(bool ends_backlog) {
+  bool count_envelope(std::uint64_t payload_bytes, bool ends_backlog) {
     const bool first = starts_over();
     if (first) {
       state_ = State::open;
       invited_ = false;
-      sent_ = 0;
+      sent_ = sent_bytes_ = 0;
     }
+    sent_bytes_ += payload_bytes;
     sent_ = ends_backlog ? at_full_speed : sent_ + 1;
     return first;
   }
@@ -80,6 +82,10 @@ class Gate {
   /// In each round trip.
   static constexpr std::uint64_t speed_up = 8;
   static constexpr std::uint64_t first_showing = 256;
+  /// A line that starts over sends this much before the first answer, which saves a short line two
+  /// round trips. The payloads are wasted if the receiver still has no room.
+  static constexpr std::uint64_t first_count = 32;
+  static constexpr std::uint64_t first_bytes = 32 * kibibyte;
   static constexpr std::uint64_t at_full_speed = UINT32_MAX;  ///< More than any window holds.
 
   [[nodiscard]] bool starts_over() const { return invited_ && last_to_show_ == no_index; }
@@ -88,6 +94,7 @@ class Gate {
   bool invited_ = false;
   PoolIndex last_to_show_ = no_index;
   std::uint64_t sent_ = at_full_speed;  ///< Since it started over.
+  std::uint64_t sent_bytes_ = 0;        ///< Of their payloads.
   Instant invited_at_{};
   Instant thorough_from_{};
 };

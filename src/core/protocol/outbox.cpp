@@ -284,7 +284,8 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
   if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
   }
-  envelope.resumes = line.gate.count_envelope(line.waiting.empty()) ? 1 : 0;
+  const std::uint64_t payload_bytes = envelope.proposal == Protocol::eager ? envelope.length : 0;
+  envelope.resumes = line.gate.count_envelope(payload_bytes, line.waiting.empty()) ? 1 : 0;
   if (!append(machine, operation, envelope, copy)) {
     // Its process may just have died, so it keeps its place, or later messages would hide the
     // loss. The receive that matches it finds it withdrawn.

@@ -60,6 +60,34 @@ TEST(Holding, OnceItIsOverABurstLeavesAtOnce) {
   EXPECT_EQ(world.outcome(*last, latency + 1ms), Cause::none);
 }
 
+TEST(Holding, AShortLineStartsOverInOneRoundTrip) {
+  constexpr Duration round_trip = 20ms;
+  Simulated world({.settings = {.envelope_limit = 16}, .network = {.latency = round_trip / 2}});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  for (int count = 0; count < 40; ++count) sender.send(receiver.id(), {});
+  world.run_for(1s);
+  const Operation* last = nullptr;
+  for (int count = 0; count < 40; ++count) last = &receiver.receive(sender.id(), {});
+  EXPECT_EQ(world.outcome(*last, round_trip + 1ms), Cause::none);
+}
+
+TEST(Holding, ALineThatStartsOverWastesFewPayloads) {
+  constexpr std::uint64_t length = 8 * kibibyte;
+  Simulated world({.settings = {.envelope_limit = 16}});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  for (int count = 0; count < 16; ++count) sender.send(receiver.id(), {});
+  for (int count = 0; count < 40; ++count)
+    sender.send(receiver.id(), {.length = length, .tag = {1}});
+  world.run_for(1s);
+  const std::uint64_t before = world.network.traffic(1).control_bytes;
+  const Wanted probe{.tag = {1}, .mode = wire::ReceiveMode::peek};
+  EXPECT_EQ(world.outcome(receiver.receive(sender.id(), probe)), Cause::none);
+  world.run_for(10ms);
+  EXPECT_LT(world.network.traffic(1).control_bytes - before, 6 * length);
+}
+
 TEST(Holding, ProbesThatWaitKeepNoEnvelopePastTheCap) {
   constexpr std::uint64_t cap = 16;
   Simulated world({.settings = {.envelope_limit = cap}});

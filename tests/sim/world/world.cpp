@@ -34,6 +34,9 @@ World::World(const Layout& layout)
   timeline.trace("WORLD {}+{} machines, latency {} us, {}% loss, {}% late, {}% repeated",
                  layout.machines, layout.strangers, layout.network.latency / 1us,
                  layout.network.loss, layout.network.reordering, layout.network.duplication);
+  timeline.trace("WORLD {} B/us, up to {} us of jitter, a cap of {} envelopes",
+                 layout.network.bytes_per_microsecond, layout.network.jitter / 1us,
+                 settings.envelope_limit);
   start_job(0, layout.machines);
   start_job(layout.machines, layout.strangers);
   for (Site site = 0; layout.attached && site < sites(); ++site) {
