@@ -81,6 +81,26 @@ TEST_F(Checks, APeersDeathDoesNotExplainABadBuffer) {
   EXPECT_THAT(world.verdict(), HasSubstr("bad_buffer for no reason"));
 }
 
+/// A leaver's messages come back when its loss is acknowledged, whether or not its successor's
+/// arrival has been. That acknowledgement allows a hole, and starts their clocks.
+TEST_F(Checks, AnAcknowledgedLossAllowsAHoleBeforeALeaversMessage) {
+  Process& sender = world.rank(0);
+  Process& receiver = world.rank(1);
+  sender.send(receiver.id(), {.length = megabyte});
+  sender.send(receiver.id(), {});
+  world.stop(receiver);
+  world.run_for(5s);
+  sender.leave();
+  world.resume(receiver);
+  world.run_for(1s);
+  world.crash(0, true);
+  world.replace_agent(0).attach({0});
+  world.run_for(3s);
+  receiver.acknowledge(*std::ranges::find(receiver.reports, sender.id(), &wire::PeerReport::peer));
+  EXPECT_TRUE(receiver.receive(sender.id(), {}).succeeded());
+  EXPECT_EQ(world.verdict(), "");
+}
+
 TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
   IdealLink link(1);
   const Instant start;

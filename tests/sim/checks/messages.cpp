@@ -190,7 +190,13 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
            at_receiver.gave_up > lost.posted.step;
   }
   const bool own_doing = lost.cancelled && lost.ended_with(Cause::cancelled);
-  return own_doing ||
+  // A leaver's messages wait only for its loss to be acknowledged, as it will never resume.
+  const bool acknowledged =
+      outlives_its_slot(later) &&
+      std::ranges::any_of(at_receiver.loss_acknowledgements, [&](Moment moment) {
+        return lost.posted.step < moment.step && moment.step < receive.completed.step;
+      });
+  return own_doing || acknowledged ||
          lost.owner->standings[lost.peer].resumed_between(lost.posted.step, later.posted.step) ||
          at_receiver.resumed_between(lost.posted.step, receive.completed.step);
 }

@@ -24,14 +24,19 @@ bool was_admitted(const Operation& access) {
          !access.ended_with(Cause::out_of_bounds) && !access.ended_with(Cause::access_denied);
 }
 
-/// A lost peer's messages are set aside until the application has acknowledged its return.
-Instant receivable_from(const Operation& receive) {
+/// A lost peer's messages are set aside until the application has acknowledged its return, or its
+/// loss if it has left.
+Instant receivable_from(const Operation& receive, const Process& sender) {
   Instant since = Instant::min();
   const auto standing = receive.owner->standings.find(receive.report->peer);
   if (standing == receive.owner->standings.end()) return since;
-  for (const Moment resumption : standing->second.resumptions) {
-    if (resumption.step < receive.completed.step) since = resumption.time;
-  }
+  const auto wait_for = [&](const std::vector<Moment>& acknowledgements) {
+    for (const Moment moment : acknowledgements) {
+      if (moment.step < receive.completed.step) since = std::max(since, moment.time);
+    }
+  };
+  wait_for(standing->second.resumptions);
+  if (sender.leave_operation != nullptr) wait_for(standing->second.loss_acknowledgements);
   return since;
 }
 
@@ -62,12 +67,12 @@ std::vector<ProgressCheck::Transfer> ProgressCheck::transfers_by_start() const {
 
 ProgressCheck::Transfer ProgressCheck::transfer_of_match(const Operation& receive) const {
   const Operation& send = world_.history[receive.report->value];
-  Transfer transfer{
-      .operation = &receive,
-      .source = &send.owner->agent(),
-      .target = &receive.owner->agent(),
-      .length = std::min(send.buffer.length, receive.buffer.length),
-      .start = std::max({send.posted.time, receive.posted.time, receivable_from(receive)})};
+  Transfer transfer{.operation = &receive,
+                    .source = &send.owner->agent(),
+                    .target = &receive.owner->agent(),
+                    .length = std::min(send.buffer.length, receive.buffer.length),
+                    .start = std::max({send.posted.time, receive.posted.time,
+                                       receivable_from(receive, *send.owner)})};
   if (!has_bytes(receive)) return transfer;
   const bool ends_send = receive.receive_mode == wire::ReceiveMode::take && send.succeeded();
   transfer.end = std::max(receive.completed.time, ends_send ? send.completed.time : Instant::min());

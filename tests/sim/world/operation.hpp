@@ -99,6 +99,7 @@ struct Standing {
   std::map<std::uint64_t, Step> returns;  ///< When each incarnation was last said to be back.
   Step gave_up = 0;
   std::vector<Moment> resumptions;  ///< Acknowledgements of a return.
+  std::vector<Moment> loss_acknowledgements;
 
   [[nodiscard]] bool fails_wildcards() const { return state != State::good && !loss_acknowledged; }
   [[nodiscard]] bool returned_after(Incarnation incarnation, Step step) const {

@@ -151,6 +151,7 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
     Standing& standing = standings[report.peer];
     if (standing.state != Standing::State::good && report.serial >= standing.lost_serial) {
       standing.loss_acknowledged = true;
+      if (standing.lost_serial != 0) standing.loss_acknowledgements.push_back(world_.moment());
       if (give_up) standing.gave_up = world_.timeline.step();
     }
     if (standing.state == Standing::State::returned && report.serial >= standing.returned_serial) {
