@@ -150,8 +150,7 @@ class Trial {
     return nullptr;
   }
 
-  void await(const std::function<bool()>& holds, bool receives_too) {
-    if (world_.run_until(holds, patience, 100ms)) return;
+  void blame_unfinished(bool receives_too) {
     if (const Operation* operation = unfinished(receives_too)) {
       world_.timeline.require(false, "promise 4: {} hangs", *operation);
     }
@@ -159,14 +158,15 @@ class Trial {
 
   void drain() {
     workload_.calm_down();
-    await([&] { return !workload_.drain() && !unfinished(false); }, false);
+    if (!workload_.drain_until([&] { return !unfinished(false); }, patience))
+      blame_unfinished(false);
     for (Process& process : world_.processes) {
       if (!process.present()) continue;
       for (Operation* receive : std::map(process.pending) | std::views::values) {
         process.cancel(*receive);
       }
     }
-    await([&] { return !workload_.drain() && !unfinished(true); }, true);
+    if (!workload_.drain_until([&] { return !unfinished(true); }, patience)) blame_unfinished(true);
   }
 
   /// Machines finish at different times, and none may mourn another that has.
@@ -182,7 +182,8 @@ class Trial {
       });
     }
     const auto lingering = [&] { return std::ranges::find_if(world_.agents, &Agent::alive); };
-    await([&] { return lingering() == world_.agents.end(); }, true);
+    if (!world_.run_until([&] { return lingering() == world_.agents.end(); }, patience, 100ms))
+      blame_unfinished(true);
     if (lingering() != world_.agents.end()) {
       world_.timeline.require(false, "contract: site {} never exits", lingering()->site());
     }

@@ -15,6 +15,8 @@ using wire::ReceiveMode;
 constexpr Context enrolled_context{Workload::contexts - 1};
 /// Atomics keep to the start of a region, so that they meet.
 constexpr std::uint64_t counter_bytes = 16;
+constexpr Duration shortest_drain_interval = 2ms;
+constexpr Duration longest_drain_interval = 100ms;
 
 }  // namespace
 
@@ -59,6 +61,20 @@ void Workload::calm_down() {
           {.peer = peer, .serial = lost ? standing.lost_serial : standing.returned_serial}, lost);
     }
   }
+}
+
+/// A receiver at its cap on envelopes may have room for only one message at a time, so the rate at
+/// which it looks limits how fast a backlog can go.
+bool Workload::drain_until(const std::function<bool()>& done, Duration limit) {
+  Duration interval = shortest_drain_interval;
+  for (const Instant end = world_.now() + limit; world_.timeline.violation().empty();
+       world_.run_for(interval)) {
+    const bool found = drain();
+    if (!found && done()) return true;
+    if (world_.now() >= end) break;
+    interval = found ? shortest_drain_interval : std::min(2 * interval, longest_drain_interval);
+  }
+  return false;
 }
 
 bool Workload::drain() {

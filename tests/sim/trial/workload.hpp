@@ -18,13 +18,16 @@ class Workload final : public Observer {
   void last_words(Process& process);
   /// From now on, reports are acknowledged promptly and claims are received at once.
   void calm_down();
-  /// Has every process take what has come for it. False if nothing had.
-  bool drain();
+  /// Has every process take its messages as fast as they come, until none has come and `done`
+  /// holds. False if `limit` passed first, or there was a violation.
+  bool drain_until(const std::function<bool()>& done, Duration limit);
 
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
 
  private:
+  /// Has every process take what has come for it. False if nothing had.
+  bool drain();
   using Cast = std::vector<Process*>;
 
   std::optional<wire::PeerId> name_for(Process& namer, Process& other);
