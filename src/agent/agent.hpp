@@ -64,6 +64,7 @@ class Agent final : core::Host {
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
     network_.send_datagram(address, datagram);
   }
+  void multicast(ByteView datagram) override { network_.multicast(datagram); }
   void dial(wire::MachineId machine, const wire::NetworkAddress& address,
             const wire::Greeting& greeting) override {
     network_.dial(machine, address, greeting);

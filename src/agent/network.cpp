@@ -20,6 +20,7 @@ Network::Network(const Secret& secret, transport::AgentSockets sockets, const Po
                 ? std::make_shared<EmulatedCard>(profile, poller, engine.directory().self().id)
                 : nullptr),
       datagrams_(std::move(sockets.datagrams), secret),
+      discovery_(engine.directory().self().card, secret),
       greeters_(secret, std::move(sockets.streams), poller),
       replies_(poller) {
   poller_.watch(datagrams_.socket(), EPOLLIN, {Source::datagrams});
@@ -44,6 +45,7 @@ void Network::tick(Instant now) {
   // In a flood, the beats' turn among hundreds of ready connections would come too seldom.
   take_datagrams(datagrams_);
   take_datagrams(unhurried_datagrams_);
+  discovery_.receive([this](ByteView bytes) { on_datagram(bytes); });
   greeters_.tick(now);
 }
 

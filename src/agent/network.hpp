@@ -3,6 +3,7 @@
 
 #include "agent/bulk/movers.hpp"
 #include "agent/checked_stream.hpp"
+#include "agent/discovery.hpp"
 #include "agent/emulation/emulated_card.hpp"
 #include "agent/greeters.hpp"
 #include "agent/replies.hpp"
@@ -28,6 +29,7 @@ class Network {
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) {
     datagrams_.send(address, datagram);
   }
+  void multicast(ByteView datagram) { discovery_.send(datagram); }
   void dial(wire::MachineId machine, const wire::NetworkAddress& address,
             const wire::Greeting& greeting);
   std::size_t transmit(wire::MachineId machine, ByteView bytes);
@@ -92,6 +94,7 @@ class Network {
   transport::Datagrams datagrams_;
   /// Not watched, as waking costs more than all else that a beat does.
   transport::Datagrams unhurried_datagrams_ = datagrams_.siding(offsetof(wire::Beat, unhurried));
+  Discovery discovery_;  ///< Read at each tick, too.
   Greeters greeters_;
   Replies replies_;
   std::vector<Control> controls_;  ///< By machine.

@@ -52,6 +52,9 @@ class Host {
 
   /// The host proves the secret over it, and checks that of those it receives.
   virtual void send_datagram(const wire::NetworkAddress& address, ByteView datagram) = 0;
+  /// The same to all agents of the job that have rejoined it, wherever they are. A network without
+  /// multicast drops it.
+  virtual void multicast(ByteView /*datagram*/) {}
 
   /// Leads to `Engine::answered` or `Engine::connection_broke`, or to nothing.
   virtual void dial(wire::MachineId machine, const wire::NetworkAddress& address,

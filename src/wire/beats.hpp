@@ -8,6 +8,9 @@
 
 namespace orrery::wire {
 
+/// The `wanted` of a beat that is multicast, which only makes its sender known.
+inline constexpr Incarnation anybody{UINT64_MAX};
+
 struct Beat {
   Card sender;
   Incarnation wanted;       ///< Whom the sender takes the receiver for.

@@ -68,6 +68,8 @@ struct Card {
   }
   /// Whether it is the one that the job started with.
   [[nodiscard]] constexpr bool original() const { return seated_at == 0ns && replacements == 0; }
+  /// Whether its launcher joined the job after the start, and so perhaps at a new address.
+  [[nodiscard]] constexpr bool rejoined() const { return seated_at > 0ns; }
   friend bool operator==(const Card&, const Card&) = default;
 };
 

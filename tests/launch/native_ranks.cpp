@@ -4,6 +4,7 @@
 //   successor RANK   RANK waits to be killed; its successor greets the others, who wait for that
 //   relapse RANK     RANK returns 1 from main; the others print their events and hear its successor
 //   outlive FILE     once FILE exists, ranks 1 and 2 greet each other
+//   greet            the same at once, and without a barrier first
 //   part FILE        rank 1 sends to rank 0, which never ends; once FILE exists, rank 1 leaves
 //   endpoint FOLDER NAME OTHER [rank]
 //                    swaps addresses with another process through files, and then a message
@@ -95,12 +96,8 @@ int relapse(Rank quitter) {
 }
 
 /// Acknowledges whatever happens, and keeps trying until a message has gone each way.
-void outlive(const std::string& file) {
-  const Job job = must(Job::join());
+void greet_stubbornly(const Job& job) {
   const Group world = job.world();
-  must(world.barrier());
-  fmt::print("rank {} is waiting as process {}\n", world.rank().value, ::getpid());
-  await_file(file);
   if (world.rank() == Rank{0}) return;
   const Rank other{3 - world.rank().value};
   for (bool sent = false, received = false; !sent || !received;) {
@@ -112,6 +109,14 @@ void outlive(const std::string& file) {
     if (!received) received = world.receive(other, Tag{1}, {}).wait(100ms).has_value();
   }
   fmt::print("rank {} carried on\n", world.rank().value);
+}
+
+void outlive(const std::string& file) {
+  const Job job = must(Job::join());
+  must(job.world().barrier());
+  fmt::print("rank {} is waiting as process {}\n", job.world().rank().value, ::getpid());
+  await_file(file);
+  greet_stubbornly(job);
 }
 
 void part(const std::string& file) {
@@ -148,6 +153,8 @@ int main(int argument_count, char** arguments) {
     successor(Rank{std::stoi(words.at(1))});
   } else if (words[0] == "outlive") {
     outlive(words.at(1));
+  } else if (words[0] == "greet") {
+    greet_stubbornly(must(Job::join()));
   } else if (words[0] == "part") {
     part(words.at(1));
   } else if (words.size() > 4) {

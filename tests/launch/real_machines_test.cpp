@@ -1,10 +1,14 @@
 // One launcher for each machine, all on loopback.
+#include <poll.h>
+
 #include <csignal>
 #include <fstream>
 #include <list>
 
 #include "launch/command.hpp"
 #include "launch/reception.hpp"
+#include "transport/tcp/handshake.hpp"
+#include "wire/job_table.hpp"
 
 namespace orrery::test {
 namespace {
@@ -32,6 +36,26 @@ class RealMachines : public testing::Test {
         program, variables);
   }
 
+  /// Starts a machine that rejoins through an informant which gives it `table`, and is then gone.
+  Command& rejoin_with(const wire::JobTable& table, int index, const Words& program) {
+    const Descriptor listener =
+        transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
+    Command& launcher =
+        start(fmt::format("--on-failure continue --machine-index {} --rejoin {}", index,
+                          transport::to_string(transport::local_address(listener).value())),
+              program);
+    const Instant deadline = Clock::now() + 1min;
+    EXPECT_TRUE(transport::await(listener, POLLIN, deadline));
+    const Descriptor caller = transport::accept_from(listener);
+    EXPECT_TRUE(transport::Handshake::as_acceptor(secret_).complete(caller, deadline));
+    const std::vector<std::byte> bytes = table.encode();
+    const std::uint64_t length = bytes.size();
+    for (const ByteView part : {bytes_of(length), ByteView{bytes}})
+      EXPECT_TRUE(transport::send_all(caller, part, deadline));
+    return launcher;
+  }
+
+  const Secret secret_{"open sesame"};
   Scratch scratch_;
   std::string meet_ = random_host() + ":17654";
   std::list<Command> launchers_;
@@ -112,6 +136,21 @@ TEST_F(RealMachines, TheMeetingPointsMachineRejoinsThroughAnyAgent) {
     EXPECT_EQ(survivor->wait(), 0);
     EXPECT_THAT(survivor->output(), HasSubstr("heard the successor"));
   }
+}
+
+TEST_F(RealMachines, TwoThatRejoinFindEachOtherThoughTheirInformantIsGone) {
+  // No agent is at any of its addresses.
+  wire::JobTable table;
+  const auto job = random_value<std::uint64_t>();
+  for (wire::MachineId id; id.value < 3; ++id.value) {
+    table.machines.push_back(
+        {job, random_value<Incarnation>(), transport::resolve(random_host() + ":9").value(), id});
+    table.ranks.push_back({id, {0}});
+  }
+  std::vector<Command*> rejoined;
+  for (const int index : {1, 2})
+    rejoined.push_back(&rejoin_with(table, index, {NATIVE_RANKS, "greet"}));
+  for (Command* launcher : rejoined) launcher->await("carried on");
 }
 
 TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {

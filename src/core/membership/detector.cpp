@@ -106,6 +106,7 @@ void Detector::tick() {
     flood(self, news_version_, hop_limit, environment_.now - roster_changed_at_ >= overdue_age);
   }
   succession_.point_to_successor();
+  if (unheard > 0) succession_.search_for_moved_machines();
   ending_.tick();
 }
 

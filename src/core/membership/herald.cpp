@@ -83,6 +83,12 @@ void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat, Byte
   environment_.host.send_datagram(address, ByteView{datagram}.first(length));
 }
 
+void Herald::advertise() {
+  const wire::Beat beat{
+      .sender = directory_.self().card, .wanted = wire::anybody, .job_age = job_age()};
+  environment_.host.multicast(bytes_of(beat));
+}
+
 void Herald::challenge(Machine& machine) {
   wire::Beat beat = beat_for(machine);
   beat.stamp = stamp();

@@ -37,6 +37,8 @@ class Herald {
   [[nodiscard]] wire::Beat beat_for(const Machine& machine) const;
   void send(const wire::NetworkAddress& address, const wire::Beat& beat,
             std::span<const wire::Notice> notices = {});
+  /// Multicasts this agent's card, for machines that it has no address for.
+  void advertise();
   void challenge(Machine& machine);
   /// The lease doesn't count this one, so nothing follows if it goes unanswered.
   void challenge_unhurriedly(const Machine& machine);

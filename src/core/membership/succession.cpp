@@ -1,6 +1,12 @@
 #include "core/membership/succession.hpp"
 
 namespace orrery::core {
+namespace {
+
+/// Several tries fit into a lease, so that a few lost datagrams cause no loss of a machine.
+constexpr Duration advertising_interval = 250ms;
+
+}  // namespace
 
 bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
   const bool for_us = beat.wanted == directory_.self().card.incarnation;
@@ -8,8 +14,9 @@ bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
     if (!for_us && beat.stamp != 0) herald_.challenge(machine);
     return for_us;
   }
+  const bool wants_answer = beat.stamp != 0 || beat.wanted == wire::anybody;
   if (!beat.sender.succeeds(machine.card)) {
-    if (beat.stamp != 0) turn_away(beat.sender, machine);
+    if (wants_answer) turn_away(beat.sender, machine);
     return false;
   }
   const auto challenged_at = for_us ? herald_.challenge_time(beat.echo) : std::nullopt;
@@ -22,7 +29,7 @@ bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
     if (machine.neighbour) brief(machine);
     return true;
   }
-  if (beat.stamp != 0) challenge_claimant(beat.sender, beat.stamp);
+  if (wants_answer) challenge_claimant(beat.sender, beat.stamp);
   return false;
 }
 
@@ -54,11 +61,19 @@ void Succession::point_to_successor() {
   }
 }
 
+void Succession::search_for_moved_machines() {
+  if (!directory_.self().card.rejoined() ||
+      environment_.now - advertised_at_ < advertising_interval)
+    return;
+  advertised_at_ = environment_.now;
+  herald_.advertise();
+}
+
 /// Its table may lack machines that have moved, as theirs may lack it. Waiting for either to miss
 /// the other would take a lease, and by then nobody who knows both may be left.
 void Succession::brief(const Machine& newcomer) {
   for (const Machine* machine : directory_.met()) {
-    const bool rejoined = directory_.in_job(machine->id) && machine->card.seated_at > 0ns;
+    const bool rejoined = directory_.in_job(machine->id) && machine->card.rejoined();
     if (!rejoined || machine == &newcomer || directory_.is_self(*machine)) continue;
     herald_.tell(newcomer.id, {.kind = wire::NoticeKind::look, .subject = machine->card});
   }

@@ -23,6 +23,9 @@ class Succession {
   void look_for_successor(ByteView notices);
   /// Those who still deal with this agent may have no other way to learn where its successor is.
   void point_to_successor();
+  /// At each tick at which a machine of the job doesn't answer. If that machine and this one have
+  /// both rejoined at new addresses, no live agent may know either address.
+  void search_for_moved_machines();
   [[nodiscard]] const std::optional<wire::Card>& successor() const { return successor_; }
 
  private:
@@ -35,6 +38,7 @@ class Succession {
   Herald& herald_;
   std::optional<wire::Card> successor_;
   Instant pointed_at_{-1h};
+  Instant advertised_at_{-1h};
 };
 
 }  // namespace orrery::core

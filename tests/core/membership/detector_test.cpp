@@ -169,8 +169,29 @@ TEST(Detector, AMachineWhoseClockStoodStillLearnsTheAgeOfTheJob) {
   EXPECT_GT(world.agent(1).current_table().age, 10s);
 }
 
-TEST(Detector, TwoMachinesThatRejoinAtOnceMeetBeforeTheirInformantIsGone) {
+TEST(Detector, TwoMachinesThatHaveMovedFindEachOtherWhenNobodyElseKnowsThem) {
   Simulated world({.machines = 3});
+  for (const Site site : {0, 1}) world.crash(site, false);
+  for (const Site site : {0, 1}) world.rejoin(site, 2);
+  world.crash(2, false);
+  world.run_for(5s);
+  resume_and_talk(world, 0, 1);
+}
+
+TEST(Detector, SoDoTwoThatWereCutOffFromEachOtherUntilLongAfterThat) {
+  Simulated world({.machines = 3});
+  Outage& cut = world.cut({0}, {1});
+  for (const Site site : {0, 1}) world.crash(site, false);
+  for (const Site site : {0, 1}) world.rejoin(site, 2);
+  world.crash(2, false);
+  world.run_for(20s);
+  world.heal(cut);
+  world.run_for(1s);
+  resume_and_talk(world, 0, 1);
+}
+
+TEST(Detector, TwoMachinesThatRejoinAtOnceMeetBeforeTheirInformantIsGone) {
+  Simulated world({.machines = 3, .network = {.multicast = false}});
   for (const Site site : {0, 1}) world.crash(site, false);
   for (const Site site : {0, 1}) world.rejoin(site, 2);
   world.run_for(200ms);
@@ -194,7 +215,7 @@ void replace_both_and_wake_their_zombies(Simulated& world, bool clocks_run) {
 }
 
 TEST(Detector, TwoSuccessorsFindEachOtherThroughTheirZombies) {
-  Simulated world({.machines = 2});
+  Simulated world({.machines = 2, .network = {.multicast = false}});
   world.run_for(1s);
   replace_both_and_wake_their_zombies(world, true);
   resume_and_talk(world, 0, 1);
@@ -202,7 +223,7 @@ TEST(Detector, TwoSuccessorsFindEachOtherThroughTheirZombies) {
 
 TEST(Detector, ZombiesThatEachMeetTheOthersSuccessorFirstStillIntroduceThem) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
-    Simulated world({.machines = 2, .seed = seed});
+    Simulated world({.machines = 2, .network = {.multicast = false}, .seed = seed});
     world.run_for(1s + seed * 25ms);
     // With their clocks stopped, neither has a challenge due when it wakes.
     replace_both_and_wake_their_zombies(world, false);

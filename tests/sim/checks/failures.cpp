@@ -254,8 +254,7 @@ void FailureCheck::check_reunited() {
       if (standing.state != Standing::State::lost) continue;
       Agent& there = world_.agent_named(process.agent(), peer.machine);
       const Process* other = there.occupant(peer.slot);
-      world_.timeline.require(other == nullptr || !other->present() || world_.superseded(there) ||
-                                  world_.stranded(process.agent(), there),
+      world_.timeline.require(other == nullptr || !other->present() || world_.superseded(there),
                               "promise 4: {} was never told that {} is back", process, peer);
     }
   }
@@ -398,7 +397,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
     case Cause::peer_unreachable:
       return world_.superseded(here) || world_.superseded(there) ||
              (replaced && !here.is_rank(report.peer) && !knows_occupant) ||
-             had_long_silence(here.site(), there.site()) || world_.stranded(here, there);
+             had_long_silence(here.site(), there.site());
     default: return false;
   }
 }

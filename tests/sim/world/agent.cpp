@@ -179,6 +179,14 @@ void Agent::send_datagram(const wire::NetworkAddress& address, ByteView datagram
   world_.network.send_datagram(site_, address, datagram);
 }
 
+void Agent::multicast(ByteView datagram) {
+  if (!world_.network.shape.multicast) return;
+  for (const Agent& member : world_.agents) {
+    if (member.alive() && member.card().job == card().job && member.card().rejoined())
+      send_datagram(member.card().address, datagram);
+  }
+}
+
 std::uint64_t Agent::random() {
   return world_.random().next();
 }

@@ -98,6 +98,7 @@ class Agent final : core::Host, Station {
   bool is_exiting(core::SessionId session) override;
   void release(core::SessionId session) override;
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override;
+  void multicast(ByteView datagram) override;
   std::uint64_t random() override;
   void on_datagram(ByteView bytes) override;
 

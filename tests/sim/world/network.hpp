@@ -22,6 +22,7 @@ struct NetworkShape {
   std::uint64_t loss = 0;
   std::uint64_t duplication = 0;
   std::uint64_t reordering = 0;
+  bool multicast = true;
 };
 
 struct Segment {

@@ -13,15 +13,6 @@ Site site_of(const wire::Card& card) {
   return card.job - 1 + card.machine.value;
 }
 
-/// What it was given at its start counts too, so an engine gains no excuse by forgetting.
-bool knows_address(Agent& one, const Agent& other) {
-  const wire::Card& card = other.card();
-  return one.card().job == card.job &&
-         (one.table().machines[card.machine.value].address == card.address ||
-          one.engine().directory().current_table().machines[card.machine.value].address ==
-              card.address);
-}
-
 }  // namespace
 
 World::World(const Layout& layout)
@@ -94,20 +85,6 @@ bool World::deals_with_zombie(Agent& namer, wire::MachineId machine) {
   if (agent_named(namer, machine).card().original()) return false;
   Agent& believed = agent_believed(namer, machine);
   return believed.alive() && superseded(believed);
-}
-
-bool World::stranded(Agent& one, Agent& other) {
-  if (one.card().job != other.card().job || !one.alive() || !other.alive()) return false;
-  if (one.card().original() || other.card().original()) return false;
-  std::vector<Agent*> reached{&one};
-  for (std::size_t index = 0; index < reached.size(); ++index) {
-    for (Agent& next : agents) {
-      if (!next.alive() || std::ranges::count(reached, &next) > 0) continue;
-      if (knows_address(*reached[index], next) || knows_address(next, *reached[index]))
-        reached.push_back(&next);
-    }
-  }
-  return std::ranges::count(reached, &other) == 0;
 }
 
 void World::kill(Process& process) {

@@ -49,9 +49,6 @@ class World {
   bool superseded(const Agent& other) { return &agent(other.site()) != &other; }
   /// Whether `namer` still takes a live but superseded agent for that machine.
   bool deals_with_zombie(Agent& namer, wire::MachineId machine);
-  /// Whether both have moved, and no chain of live agents that know each other's addresses joins
-  /// them any more. No packet can then pass between them, as in a cut that never heals.
-  bool stranded(Agent& one, Agent& other);
 
   void kill(Process& process);
   /// A rank that has left exits with a failure, and its launcher restarts it. Returns the
