@@ -48,7 +48,7 @@ Agent::Agent(Inheritance inheritance)
   if (owner_) poller_.watch(owner_, EPOLLIN, {Source::owner});
 }
 
-void Agent::run() {
+int Agent::run() {
   cores_.adopt_as_control();
   // Ranks that ended before this agent began must be known before any roster is written.
   if (owner_) hear_owner(EPOLLIN);
@@ -61,6 +61,7 @@ void Agent::run() {
       idle();
     }
   }
+  return must_rejoin() ? wire::rejoin_status : 0;
 }
 
 /// One round of everything that is ready. False if nothing was.
@@ -175,7 +176,9 @@ void Agent::tick() {
   sessions_.tick(now_);
   network_.tick(now_);
   instruments_.tick();
-  if (engine_.successor() && !std::exchange(warned_of_successor_, true)) warn_of_successor();
+  if (const auto successor = engine_.successor();
+      successor && !std::exchange(warned_of_successor_, true))
+    warn_of_successor(*successor);
   if (owner_) tell_owner_of_job_age();
   if (!owner_ && !finished_) {
     const bool impatient = now_ - started_at_ > attach_patience;
@@ -187,14 +190,14 @@ void Agent::tick() {
     if (sessions_.empty() && !expects_ranks && (sessions_.ever_attached() || impatient)) finish();
   }
   flush(true);
-  if (finished_ && engine_.may_exit()) over_ = true;
+  if ((finished_ && engine_.may_exit()) || must_rejoin()) over_ = true;
 }
 
-void Agent::warn_of_successor() const {
+void Agent::warn_of_successor(const wire::Card& successor) const {
   fmt::print(stderr,
              "orrery-agent: a later start at {} has taken over as machine {}, so the job ignores "
              "this one\n",
-             transport::to_string(engine_.successor()->address), plan_.machine.value);
+             transport::to_string(successor.address), plan_.machine.value);
 }
 
 void Agent::tell_owner_of_job_age() {

@@ -23,8 +23,8 @@ class Agent final : core::Host {
  public:
   explicit Agent(Inheritance inheritance);
 
-  /// Returns when the job is over, or the owner is gone.
-  void run();
+  /// Returns the process's status when the job is over, the owner is gone, or it has to rejoin.
+  int run();
 
  private:
   bool work();
@@ -37,7 +37,8 @@ class Agent final : core::Host {
   bool dispatch(std::span<const epoll_event> events);
   void advance_clock();
   void tick();
-  void warn_of_successor() const;
+  [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
+  void warn_of_successor(const wire::Card& successor) const;
   void tell_owner_of_job_age();
   void hear_owner(std::uint32_t events);
   void finish();

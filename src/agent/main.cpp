@@ -12,5 +12,5 @@ int main() {
   // Enough for every lane to a thousand machines, at 8 bytes each.
   orrery::make_room_for_descriptors(inheritance->rank_listener, 16384);
   std::signal(SIGPIPE, SIG_IGN);
-  orrery::agent::Agent(std::move(*inheritance)).run();
+  return orrery::agent::Agent(std::move(*inheritance)).run();
 }

@@ -96,7 +96,10 @@ class Engine final : LinkObserver {
   /// What a machine that rejoins is given.
   [[nodiscard]] wire::JobTable current_table() const;
   /// The latest agent known to have taken this one's place, if any has.
-  [[nodiscard]] const std::optional<wire::Card>& successor() const { return detector_.successor(); }
+  [[nodiscard]] std::optional<wire::Card> successor() const { return detector_.successor(); }
+  /// Whether this agent was seated below an earlier start of its machine. If so, the host must end
+  /// it, and start another with a seat at the job's present age.
+  [[nodiscard]] bool must_rejoin() const { return detector_.must_rejoin(); }
 
   Directory& directory() { return directory_; }
   Endpoints& endpoints() { return endpoints_; }

@@ -183,10 +183,13 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
 void Machine::on_agent_ending(const Ending& ending) {
   agent_.bury();
   if (state_ == State::stopping || (state_ == State::lingering && ending.clean())) return;
+  const bool rejoins = ending.code == wire::rejoin_status;
   const Failure failure{
       ending.clean() ? exit_status::failed : ending.status(),
-      fmt::format("the agent of machine {} {}", place_.id.value, ending.describe())};
-  if (plan_.options.on_failure == FailurePolicy::stop) return fail(failure);
+      fmt::format("the agent of machine {} {}", place_.id.value,
+                  rejoins ? "was taken for older than an earlier start" : ending.describe())};
+  if (rejoins) agent_.take_new_seat();
+  if (plan_.options.on_failure == FailurePolicy::stop && !rejoins) return fail(failure);
   if (state_ == State::lingering) return report(failure.reason + " after its last rank");
   if (!agent_restarts_.spend(Clock::now())) {
     return fail({failure.status, failure.reason + ", and has used up its restarts"});

@@ -36,6 +36,18 @@ class RealMachines : public testing::Test {
         program, variables);
   }
 
+  /// No agent is at any of its addresses.
+  static wire::JobTable table_of_a_dead_job(std::uint16_t machines) {
+    wire::JobTable table;
+    const auto job = random_value<std::uint64_t>();
+    for (wire::MachineId id; id.value < machines; ++id.value) {
+      table.machines.push_back(
+          {job, random_value<Incarnation>(), transport::resolve(random_host() + ":9").value(), id});
+      table.ranks.push_back({id, {0}});
+    }
+    return table;
+  }
+
   /// Starts a machine that rejoins through an informant which gives it `table`, and is then gone.
   Command& rejoin_with(const wire::JobTable& table, int index, const Words& program) {
     const Descriptor listener =
@@ -139,18 +151,24 @@ TEST_F(RealMachines, TheMeetingPointsMachineRejoinsThroughAnyAgent) {
 }
 
 TEST_F(RealMachines, TwoThatRejoinFindEachOtherThoughTheirInformantIsGone) {
-  // No agent is at any of its addresses.
-  wire::JobTable table;
-  const auto job = random_value<std::uint64_t>();
-  for (wire::MachineId id; id.value < 3; ++id.value) {
-    table.machines.push_back(
-        {job, random_value<Incarnation>(), transport::resolve(random_host() + ":9").value(), id});
-    table.ranks.push_back({id, {0}});
-  }
+  const wire::JobTable table = table_of_a_dead_job(3);
   std::vector<Command*> rejoined;
   for (const int index : {1, 2})
     rejoined.push_back(&rejoin_with(table, index, {NATIVE_RANKS, "greet"}));
   for (Command* launcher : rejoined) launcher->await("carried on");
+}
+
+TEST_F(RealMachines, AStartThatIsSeatedBelowADeadOneRejoinsByItself) {
+  // Machine 2 knows of a start of machine 1 at 2 h. The next is given a table that is 1 h old.
+  wire::JobTable table = table_of_a_dead_job(3);
+  table.age = 1h;
+  wire::JobTable later = table;
+  later.age = later.machines[1].seated_at = 2h;
+  later.machines[1].incarnation = random_value<Incarnation>();
+  Command& other = rejoin_with(later, 2, {NATIVE_RANKS, "greet"});
+  Command& outranked = rejoin_with(table, 1, {NATIVE_RANKS, "greet"});
+  for (Command* launcher : {&other, &outranked}) launcher->await("carried on");
+  EXPECT_THAT(outranked.errors(), HasSubstr("was taken for older than an earlier start"));
 }
 
 TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {

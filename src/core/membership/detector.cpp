@@ -66,7 +66,7 @@ void Detector::receive(ByteView datagram) {
   if (beat->sender.job != own.job && beat->wanted != own.incarnation) return;
   if (beat->sender.job == own.job) {
     herald_.hear_job_age(beat->job_age);
-    succession_.look_for_successor(datagram);
+    succession_.look_for_successor(*beat, datagram);
   }
   Machine* machine = directory_.place_of(beat->sender);
   if (machine == nullptr || directory_.is_self(*machine) ||
@@ -105,7 +105,7 @@ void Detector::tick() {
       environment_.now - self.gossip.forwarded_at >= news_interval) {
     flood(self, news_version_, hop_limit, environment_.now - roster_changed_at_ >= overdue_age);
   }
-  succession_.point_to_successor();
+  succession_.tick();
   if (unheard > 0) succession_.search_for_moved_machines();
   ending_.tick();
 }

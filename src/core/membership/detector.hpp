@@ -40,9 +40,8 @@ class Detector {
   }
 
   [[nodiscard]] Duration job_age() const { return herald_.job_age(); }
-  [[nodiscard]] const std::optional<wire::Card>& successor() const {
-    return succession_.successor();
-  }
+  [[nodiscard]] std::optional<wire::Card> successor() const { return succession_.successor(); }
+  [[nodiscard]] bool must_rejoin() const { return succession_.must_rejoin(); }
 
   void finish() { ending_.finish(); }
   [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }

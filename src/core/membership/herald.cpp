@@ -22,7 +22,9 @@ Herald::Herald(Environment& environment, Directory& directory)
       job_began_at_(environment.now - directory.job_age_at_start()) {}
 
 void Herald::hear_job_age(Duration age) {
-  if (age > job_age() && age < wire::job_age_limit) job_began_at_ = environment_.host_now() - age;
+  if (age <= job_age() || age >= wire::job_age_limit) return;
+  adopted_age_ += age - job_age();
+  job_began_at_ = environment_.host_now() - age;
 }
 
 std::uint64_t Herald::stamp() const {
@@ -73,7 +75,7 @@ void Herald::send_echo(const wire::NetworkAddress& address, wire::Beat echo) {
 }
 
 void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat, ByteView rest) {
-  beat.uptime_ms = static_cast<std::uint32_t>((environment_.host_now() - started_at_) / 1ms);
+  beat.uptime_ms = uptime_ms();
   std::array<std::byte, wire::beat_limit> datagram;
   std::size_t length = 0;
   for (const ByteView part : {bytes_of(beat), rest}) {
@@ -84,8 +86,10 @@ void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat, Byte
 }
 
 void Herald::advertise() {
-  const wire::Beat beat{
-      .sender = directory_.self().card, .wanted = wire::anybody, .job_age = job_age()};
+  const wire::Beat beat{.sender = directory_.self().card,
+                        .wanted = wire::anybody,
+                        .job_age = job_age(),
+                        .uptime_ms = uptime_ms()};
   environment_.host.multicast(bytes_of(beat));
 }
 

@@ -29,6 +29,8 @@ class Herald {
   [[nodiscard]] Duration job_age() const { return environment_.host_now() - job_began_at_; }
   /// The age only ever rises by this, as after a pause that stopped the clock.
   void hear_job_age(Duration age);
+  /// How much `hear_job_age` has added in all.
+  [[nodiscard]] Duration adopted_age() const { return adopted_age_; }
 
   [[nodiscard]] std::uint64_t stamp() const;
   /// When the stamp that `echo` returns was made. Nothing if it can't be one of this agent's.
@@ -52,6 +54,9 @@ class Herald {
   Tidings tidings;
 
  private:
+  [[nodiscard]] std::uint32_t uptime_ms() const {
+    return static_cast<std::uint32_t>((environment_.host_now() - started_at_) / 1ms);
+  }
   void send_echo(const wire::NetworkAddress& address, wire::Beat echo);
   void transmit(const wire::NetworkAddress& address, wire::Beat beat, ByteView rest);
 
@@ -59,6 +64,7 @@ class Herald {
   Directory& directory_;
   Instant started_at_;
   Instant job_began_at_;
+  Duration adopted_age_{};
   std::map<wire::MachineId, std::vector<wire::Notice>> outgoing_;
   Instant notified_at_{-1h};
 };

@@ -16,7 +16,9 @@ bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
   }
   const bool wants_answer = beat.stamp != 0 || beat.wanted == wire::anybody;
   if (!beat.sender.succeeds(machine.card)) {
-    if (wants_answer) turn_away(beat.sender, machine);
+    if (wants_answer)
+      turn_away(beat.sender, machine.card,
+                machine.link.state == LinkState::lost && machine.lease.ignored());
     return false;
   }
   const auto challenged_at = for_us ? herald_.challenge_time(beat.echo) : std::nullopt;
@@ -25,7 +27,7 @@ bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
     links_.replace(machine, beat.sender);
     // It may be a zombie that will never challenge this agent again, and the only one to know
     // others.
-    if (predecessor.address != beat.sender.address) turn_away(predecessor, machine);
+    if (predecessor.address != beat.sender.address) turn_away(predecessor, machine.card, false);
     if (machine.neighbour) brief(machine);
     return true;
   }
@@ -41,19 +43,30 @@ void Succession::challenge_claimant(const wire::Card& claimant, std::uint64_t ec
                                   .job_age = herald_.job_age()});
 }
 
-void Succession::look_for_successor(ByteView notices) {
+void Succession::look_for_successor(const wire::Beat& beat, ByteView notices) {
+  dispute_.compare_clocks(beat);
   const wire::Card& own = directory_.self().card;
   while (const auto notice = take<wire::Notice>(notices)) {
     const wire::Card& card = notice->subject;
-    if (card.job == own.job && card.machine == own.machine &&
-        card.succeeds(successor_.value_or(own))) {
+    if (card.job != own.job || card.machine != own.machine) continue;
+    if (card.succeeds(successor_.value_or(own))) {
       successor_ = card;
+      dispute_.note_rival(card);
     }
+    const bool turned_away = beat.wanted == Incarnation{};
+    if (turned_away && card == successor_) dispute_.note_refusal(beat.sender, notice->overdue != 0);
   }
 }
 
+void Succession::tick() {
+  if (!successor_) return;
+  dispute_.tick();
+  if (!dispute_.open()) point_to_successor();
+}
+
+/// Those who still deal with this agent may have no other way to learn where its successor is.
 void Succession::point_to_successor() {
-  if (!successor_ || environment_.now - pointed_at_ < news_interval) return;
+  if (environment_.now - pointed_at_ < news_interval) return;
   pointed_at_ = environment_.now;
   for (const Machine* machine : directory_.met()) {
     if (directory_.is_self(*machine) || !machine->lease.fresh(environment_.now)) continue;
@@ -80,8 +93,10 @@ void Succession::brief(const Machine& newcomer) {
 }
 
 /// A zombie can't tell a successor from a cut, unless it is told.
-void Succession::turn_away(const wire::Card& zombie, const Machine& place) {
-  const wire::Notice notice{.kind = wire::NoticeKind::look, .subject = place.card};
+void Succession::turn_away(const wire::Card& zombie, const wire::Card& successor,
+                           bool successor_lost) {
+  const wire::Notice notice{
+      .kind = wire::NoticeKind::look, .overdue = successor_lost, .subject = successor};
   herald_.send(zombie.address, {.sender = directory_.self().card, .job_age = herald_.job_age()},
                {&notice, 1});
 }

@@ -1,11 +1,13 @@
 // Settles which agent has each place in the job, this agent's own included.
 //
 // A card that succeeds the one on record is believed once it has echoed a fresh challenge. One that
-// doesn't is a zombie's, which is told of its successor, and passes that on.
+// doesn't is a zombie's, which is told of its successor, and passes that on. If it has reason
+// to doubt that it is the earlier of the two, it first has that out in a SeatDispute.
 #pragma once
 
 #include "core/membership/herald.hpp"
 #include "core/membership/links.hpp"
+#include "core/membership/seat_dispute.hpp"
 
 namespace orrery::core {
 
@@ -20,22 +22,26 @@ class Succession {
 
   /// Any agent of the job may bring news of this one's successor, even one that this one takes for
   /// a zombie in turn.
-  void look_for_successor(ByteView notices);
-  /// Those who still deal with this agent may have no other way to learn where its successor is.
-  void point_to_successor();
+  void look_for_successor(const wire::Beat& beat, ByteView notices);
+  void tick();
   /// At each tick at which a machine of the job doesn't answer. If that machine and this one have
   /// both rejoined at new addresses, no live agent may know either address.
   void search_for_moved_machines();
-  [[nodiscard]] const std::optional<wire::Card>& successor() const { return successor_; }
+  [[nodiscard]] std::optional<wire::Card> successor() const {
+    return dispute_.open() ? std::nullopt : successor_;
+  }
+  [[nodiscard]] bool must_rejoin() const { return dispute_.won(); }
 
  private:
+  void point_to_successor();
   void brief(const Machine& newcomer);
-  void turn_away(const wire::Card& zombie, const Machine& place);
+  void turn_away(const wire::Card& zombie, const wire::Card& successor, bool successor_lost);
 
   Environment& environment_;
   Directory& directory_;
   Links& links_;
   Herald& herald_;
+  SeatDispute dispute_{directory_, herald_};
   std::optional<wire::Card> successor_;
   Instant pointed_at_{-1h};
   Instant advertised_at_{-1h};

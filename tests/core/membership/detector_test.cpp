@@ -122,7 +122,43 @@ TEST(Detector, AZombieNeverTakesThePlaceOfASuccessorThatIsCutOff) {
   resume_and_talk(world, 1, 2);
 }
 
+TEST(Detector, ACutOffMachineThatReplacesItsAgentNeverDisplacesTheOneThatRejoined) {
+  for (const bool had_rejoined_itself : {false, true}) {
+    Simulated world({.machines = 2});
+    if (had_rejoined_itself) {
+      world.crash(1, false);
+      world.rejoin(1, 0);
+    }
+    wire::JobTable table = world.agent(1).table();
+    world.run_for(1s);
+    world.crash(1, false);
+    const wire::Card rejoined = world.rejoin(1, 0).card();
+    world.run_for(1s);
+    world.pause(1);
+    table.age += 2s;
+    table.machines[1].incarnation = {world.random().next()};
+    table.machines[1].replacements = 3;
+    world.start_successor(1, table);
+    world.run_for(10s);
+    EXPECT_EQ(world.agent(0).engine().directory()[{1}].card, rejoined);
+  }
+}
+
 TEST(Detector, ARestartThatWasGivenAStaleTableStillRejoins) {
+  Simulated world({.machines = 2});
+  const wire::JobTable stale = world.agent(0).table();
+  for (int restart = 0; restart < 2; ++restart) {
+    world.crash(1, false);
+    world.rejoin(1, 0);
+    world.run_for(1s);
+  }
+  world.crash(1, false);
+  world.restart(1, stale, true).attach({0});
+  world.run_for(5s);
+  resume_and_talk(world, 0, 1);
+}
+
+TEST(Detector, SoDoesOneWhoseInformantMissedTheEarlierRestarts) {
   Simulated world({.machines = 3});
   Outage& cut = world.cut({2});
   for (int restart = 0; restart < 3; ++restart) {

@@ -338,6 +338,20 @@ bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step 
   });
 }
 
+/// Where stopped clocks hide the order of two starts, the contract lets a fresh challenge settle
+/// it. So a zombie may rejoin only if its successor has failed one, by a silence that isn't
+/// harmless.
+void FailureCheck::rejoining(Agent& agent) {
+  if (!world_.superseded(agent)) return;
+  const auto has_missed_it = [&](Site other) {
+    return other != agent.site() && had_long_silence(other, agent.site());
+  };
+  world_.timeline.require(
+      std::ranges::any_of(world_.agents, &Agent::clock_has_stood_still) &&
+          std::ranges::any_of(std::views::iota(Site{0}, world_.sites()), has_missed_it),
+      "promise 1: a zombie at site {} displaced its successor", agent.site());
+}
+
 /// Whether the two have had more of a silence than they must ride out, in the last 5 s.
 bool FailureCheck::had_long_silence(Site one, Site other) const {
   Instant start{-1h};

@@ -17,6 +17,7 @@ class FailureCheck final : public Observer {
   void posted(Operation& operation) override;
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
+  void rejoining(Agent& agent) override;
   /// Every peer that is there must have been reported back by now.
   void check_reunited();
 

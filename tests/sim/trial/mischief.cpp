@@ -12,6 +12,7 @@ constexpr std::uint64_t packets_to_greet = 6;
 
 Mischief::Mischief(World& world, Workload& workload, Temper temper)
     : world_(world), workload_(workload), random_(world.random()), temper_(temper) {
+  world_.populate = std::bind_front(&Mischief::populate, this);
   world_.after_step = [this](Agent& agent) {
     if (steps_left_ == 0 || --steps_left_ > 0) return;
     world_.timeline.after(random_.up_to(world_.loop_time),
@@ -198,10 +199,7 @@ void Mischief::kill_rank(Site site) {
 /// The launcher starts the successor, with the table that it gave the predecessor.
 void Mischief::replace_agent(Site site) {
   Agent& predecessor = world_.agent(site);
-  std::set<wire::Slot> survivors;
-  for (const Process* process : predecessor.processes()) {
-    if (process->present()) survivors.insert(process->id().slot);
-  }
+  const std::set<wire::Slot> survivors = predecessor.present_slots();
   world_.crash(site, true);
   world_.timeline.after(random_.up_to(500ms), [this, site, &predecessor, survivors] {
     if (relented_ || world_.superseded(predecessor)) return;

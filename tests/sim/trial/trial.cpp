@@ -169,21 +169,28 @@ class Trial {
     if (!workload_.drain_until([&] { return !unfinished(true); }, patience)) blame_unfinished(true);
   }
 
+  void finish_after(Duration delay, Agent& agent) {
+    world_.timeline.after(delay, [&agent] {
+      for (Process* process : agent.processes()) {
+        if (process->present()) process->leave();
+      }
+      agent.finish();
+    });
+  }
+
   /// Machines finish at different times, and none may mourn another that has.
   void end_job() {
     const Duration spread = random_.one_of<Duration>({1ms, 1ms, 5s, 10s});
     if (random_.one_in(3)) mischief_.trouble_the_end();
-    for (Agent& agent : world_.agents) {
-      world_.timeline.after(random_.between(0s, spread), [&agent] {
-        for (Process* process : agent.processes()) {
-          if (process->present()) process->leave();
-        }
-        agent.finish();
-      });
-    }
+    for (Agent& agent : world_.agents) finish_after(random_.between(0s, spread), agent);
     const auto lingering = [&] { return std::ranges::find_if(world_.agents, &Agent::alive); };
-    if (!world_.run_until([&] { return lingering() == world_.agents.end(); }, patience, 100ms))
-      blame_unfinished(true);
+    std::size_t known = world_.agents.size();
+    const auto is_over = [&] {
+      // An agent may take a new seat even now. Its ranks have attached within a second.
+      while (known < world_.agents.size()) finish_after(1s, world_.agents[known++]);
+      return lingering() == world_.agents.end();
+    };
+    if (!world_.run_until(is_over, patience, 100ms)) blame_unfinished(true);
     if (lingering() != world_.agents.end()) {
       world_.timeline.require(false, "contract: site {} never exits", lingering()->site());
     }

@@ -144,6 +144,14 @@ Process* Agent::occupant(wire::Slot slot) const {
   return found != sessions_.rend() ? *found : nullptr;
 }
 
+std::set<wire::Slot> Agent::present_slots() const {
+  std::set<wire::Slot> slots;
+  for (const Process* process : sessions_) {
+    if (process->present()) slots.insert(process->id().slot);
+  }
+  return slots;
+}
+
 Process& Agent::process_of(core::SessionId session) {
   Process& process = *sessions_.at(session.value);
   world_.timeline.require(!process.released, "promise 3: {} was used after its release", process);
@@ -240,6 +248,7 @@ void Agent::keep_ticking() {
     flush(true);
     const Duration behind = engine_->job_age() - job_age_at_launcher();
     if (behind >= wire::JobBeginning::least_change) job_began_at_ -= behind;
+    if (!finished_ && engine_->must_rejoin()) return world_.seat_again(*this);
     if (finished_ && engine_->may_exit()) {
       world_.timeline.trace("site {} exits", site_);
       for (Observer* observer : world_.observers) observer->exiting(*this);

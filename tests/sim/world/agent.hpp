@@ -50,6 +50,9 @@ class Agent final : core::Host, Station {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool alive() const { return state_ <= State::paused; }
   [[nodiscard]] Site site() const { return site_; }
+  [[nodiscard]] bool clock_has_stood_still() const {
+    return !std::ranges::all_of(pauses_, &Pause::clock_runs);
+  }
   [[nodiscard]] Instant started_at() const { return started_at_; }
   [[nodiscard]] std::uint64_t datagrams_woken_for() const { return datagrams_woken_for_; }
   [[nodiscard]] const std::vector<Pause>& pauses() const { return pauses_; }
@@ -62,6 +65,8 @@ class Agent final : core::Host, Station {
   [[nodiscard]] const std::vector<Process*>& processes() const { return sessions_; }
   /// The last process to have had the slot, if any.
   [[nodiscard]] Process* occupant(wire::Slot slot) const;
+  /// The slots of the processes that would outlive this agent.
+  [[nodiscard]] std::set<wire::Slot> present_slots() const;
   [[nodiscard]] std::uint64_t slices_asked_for() const { return slices_asked_for_; }
   /// Only while the agent is alive.
   core::Engine& engine() { return *engine_; }

@@ -125,6 +125,8 @@ class Observer {
   /// Comes before the bytes change. Either the agent or the owner itself is storing them.
   virtual void storing(Region&, std::uint64_t /*offset*/, ByteView, bool /*by_agent*/) {}
   virtual void exiting(Agent&) {}
+  /// The agent is about to be replaced, at its own request, by one with a new seat.
+  virtual void rejoining(Agent&) {}
   /// The run is over. If `drained`, every live rank has received all that it could.
   virtual void conclude(bool /*drained*/) {}
 };

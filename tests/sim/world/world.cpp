@@ -152,6 +152,21 @@ Agent& World::restart(Site site, wire::JobTable table, bool new_address) {
   return start_successor(site, std::move(table));
 }
 
+void World::seat_again(Agent& outranked) {
+  timeline.trace("FAULT site {} asks for a new seat", outranked.site());
+  for (Observer* observer : observers) observer->rejoining(outranked);
+  wire::JobTable table = outranked.table();
+  table.age = outranked.job_age_at_launcher();
+  wire::Card card = outranked.card();
+  card.incarnation = {random().next()};
+  table.seat(card);
+  const std::set<wire::Slot> survivors = outranked.present_slots();
+  outranked.crash(true);
+  Agent& successor = start_successor(outranked.site(), std::move(table));
+  if (populate) return populate(successor, outranked, survivors);
+  for (const wire::Slot slot : survivors) successor.attach(slot, true);
+}
+
 Agent& World::start_successor(Site site, wire::JobTable table) {
   const wire::Card card = table.machines[agent(site).card().machine.value];
   timeline.trace("FAULT site {} restarts at port {}, seated at {:.6f} + {}", site,

@@ -67,6 +67,10 @@ class World {
   /// The same for a machine that knows only the table that it is given. At a new address, the
   /// predecessor may be merely paused.
   Agent& restart(Site site, wire::JobTable table, bool new_address);
+  /// The same with the card that the table has for the site.
+  Agent& start_successor(Site site, wire::JobTable table);
+  /// Does what a launcher does whose agent has found its seat too early.
+  void seat_again(Agent& outranked);
 
   /// With no `far`, the sites are cut off from all others.
   Outage& cut(const std::vector<Site>& near, const std::vector<Site>& far = {}, bool outward = true,
@@ -89,6 +93,11 @@ class World {
   std::vector<Observer*> observers;
   std::function<void(Agent&)> after_step;
   std::function<void(Agent&)> after_flush;
+  /// Gives ranks to the agent that `seat_again` has started. If empty, the survivors attach at
+  /// once.
+  std::function<void(Agent& successor, const Agent& predecessor,
+                     const std::set<wire::Slot>& survivors)>
+      populate;
   Action after_fault;  ///< Whenever one begins or ends, resets aside.
 
  private:
@@ -98,7 +107,6 @@ class World {
   };
 
   void start_job(Site first, std::size_t machines);
-  Agent& start_successor(Site site, wire::JobTable table);
   [[nodiscard]] std::vector<bool> mask(const std::vector<Site>& members) const;
   void set_outage(Site site, std::optional<Outage::Kind> kind);
   void faulted() const;

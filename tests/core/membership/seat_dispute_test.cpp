@@ -1,0 +1,95 @@
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+void resume_and_talk(Simulated& world, std::size_t sender, std::size_t receiver) {
+  for (const std::size_t rank : {sender, receiver}) catch_up(world.rank(rank));
+  world.talk(world.rank(sender), world.rank(receiver));
+}
+
+/// Machine 1's clock falls 4 s behind, and it misses a start of machine 2, which is returned. Then
+/// machine 0, which knows better, is paused.
+Agent& make_a_stale_informant(Simulated& world) {
+  world.run_for(1s);
+  world.crash(2, false);
+  Outage& cut = world.cut({1});
+  world.pause(1, false);
+  world.run_for(4s);
+  world.wake(world.agent(1));
+  world.run_for(1s);
+  Agent& earlier = world.rejoin(2, 0);
+  world.run_for(100ms);
+  world.pause(0);
+  world.pause(2);
+  world.heal(cut);
+  return earlier;
+}
+
+/// Seed 1060868 found this.
+TEST(SeatDispute, AStartThatAStaleInformantSeatedBelowADeadOneStillRejoins) {
+  for (const bool informant_lives : {true, false}) {
+    Simulated world({.machines = 3});
+    const wire::Card earlier = make_a_stale_informant(world).card();
+    world.crash(2, false);
+    ASSERT_TRUE(earlier.succeeds(world.rejoin(2, 1).card()));
+    world.run_for(1s);
+    if (!informant_lives) world.crash(1, false);
+    world.wake(world.agent(0));
+    world.run_for(5s);
+    resume_and_talk(world, 0, 2);
+  }
+}
+
+TEST(SeatDispute, ItAlsoTakesThePlaceOfAnEarlierStartThatIsAlive) {
+  Simulated world({.machines = 3});
+  Agent& earlier = make_a_stale_informant(world);
+  ASSERT_TRUE(earlier.card().succeeds(world.rejoin(2, 1).card()));
+  world.run_for(1s);
+  world.wake(world.agent(0));
+  // This is too soon for the earlier start to be passed over for being lost.
+  world.run_for(500ms);
+  world.wake(earlier);
+  world.run_for(3s);
+  EXPECT_EQ(earlier.engine().successor(), world.agent(2).card());
+  for (const std::size_t other : {0, 1}) resume_and_talk(world, other, 2);
+}
+
+/// Machine 1 rejoins, runs for that long, is paused with its clock, and gets a successor.
+Agent& make_a_zombie_that_looks_young(Simulated& world, Duration lifetime) {
+  world.crash(1, false);
+  Agent& zombie = world.rejoin(1, 0);
+  if (lifetime > 0s) world.run_for(lifetime);
+  world.pause(1, false);
+  world.run_for(2s);
+  world.rejoin(1, 0);
+  world.run_for(2s);
+  return zombie;
+}
+
+TEST(SeatDispute, AZombieWhoseClockStoodStillYieldsEvenToASuccessorThatIsPaused) {
+  Simulated world({.machines = 2});
+  Agent& zombie = make_a_zombie_that_looks_young(world, 1s);
+  const wire::Card successor = world.agent(1).card();
+  world.pause(1);
+  world.run_for(5s);
+  world.wake(zombie);
+  world.run_for(5s);
+  ASSERT_TRUE(zombie.alive());
+  EXPECT_EQ(zombie.engine().successor(), successor);
+}
+
+TEST(SeatDispute, OneThatNobodyEverMetYieldsForGoodToASuccessorThatAnswers) {
+  Simulated world({.machines = 2});
+  Agent& zombie = make_a_zombie_that_looks_young(world, 0s);
+  const wire::Card successor = world.agent(1).card();
+  world.wake(zombie);
+  world.run_for(12s);
+  world.pause(1);
+  world.run_for(10s);
+  ASSERT_TRUE(zombie.alive());
+  EXPECT_EQ(zombie.engine().successor(), successor);
+}
+
+}  // namespace
+}  // namespace orrery::sim
