@@ -41,3 +41,5 @@ whether a higher card is believed.
 
 In 2 of 400,000 seeds, every agent that knew either of two new addresses died before it could pass one on. Nothing but a fixed address or a broadcast would join them
 again, so the checks treat it as a cut, and only if no chain of live agents' tables connects the two.
+
+Both that and the wrong order were [taken up later](a-seat-that-comes-too-early.md).
