@@ -17,15 +17,15 @@ What can be had is that no mistake gives a wrong answer, and that mistakes are r
 | Ask more witnesses for the age, or wait longer for them | In the seed, the only one that knew better was paused. Argued. |
 | Refuse to rejoin without a majority | Two of three machines must be able to rejoin through the third. Argued. |
 | Raise the seat of the running agent | A machine that had gone from this start to its rival would go back to an incarnation that it had buried. Argued. |
-| Take a new seat, with a new agent, if the clocks leave the order open and the rival is lost | Built first. Zombies took a new seat 83 times in 60,000 seeds of a harsh mix (below), 24 times from a successor that was alive but out of reach. |
+| Take a new seat, with a new agent, if the clocks leave the order open and the rival is lost | Built first. Zombies took a new seat 96 times in 60,000 seeds of a harsh mix (below), 24 times from a successor that was alive but out of reach. |
 | **The same, unless a machine that knew this start has gone over to the rival** | Chosen. That fell to 16 and 9 in 48,000 seeds. Ten of the 16 had been met by nobody before their successor was seated. All 4 starts that had been seated too early rejoined. |
 
 A new agent means a new incarnation, so cards never change and every machine still only moves up one order. The ranks see `agent_lost` once.
 A start wins without waiting for the rival's loss if a machine that it met early has a clock in step with its own. That shows that the jump in the job's age was the informant's.
 
-The harsh mix has 24 faults in each seed, on three or four machines. Half are restarts or replacements, four pauses in five stop the clock, and no witnesses are asked. It is not kept.
+The harsh mix has about nine faults in each seed, on three or four machines. Half are restarts or replacements, most pauses stop the clock, and no witnesses are asked. It is not kept.
 
-**A wrong guess.** We expected a comparison of clocks to expose nearly every zombie. Most got past it in this mix, where a witness's clock has often stood still too.
+**A wrong guess.** We expected a comparison of clocks to expose nearly every zombie. It let 96 through, probably because in this mix a witness's clock has often stood still too.
 What exposes them is the order in which a witness met the two starts, which needs no clock.
 
 **What is left.** If the earlier start is alive and reaches the informant first, the informant goes over to it, and the later start has to be started again. No seed has shown that.

@@ -178,7 +178,7 @@ TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {
   second.await("sent");
   ::kill(first.process(), SIGKILL);
   ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
-  std::ofstream{scratch_ / "go"};
+  std::ofstream(scratch_ / "go") << "go\n";
   EXPECT_EQ(second.wait(), 0);
   EXPECT_THAT(second.output(), testing::ContainsRegex("leave.*rank 0"));
 }
