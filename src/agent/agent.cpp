@@ -40,7 +40,7 @@ Agent::Agent(Inheritance inheritance)
                 engine_),
       movers_(cores_, plan_.machine, settings_.checksum),
       network_(plan_.secret, std::move(inheritance.sockets), poller_, engine_, movers_,
-               profile_of(settings_.network), settings_.checksum) {
+               SharedSettings::of(settings_)) {
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
   poller_.watch(movers_.board().doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   if (cores_.movers == 0)

@@ -30,6 +30,9 @@ Outcome<Inheritance> Inheritance::collect() {
   if (!table) return tl::unexpected(table.error());
   if (plan->machine.value >= table->machines.size())
     return failure("this machine is not in the job");
+  const auto equal = require_equal(SharedSettings::of(*settings), "for this agent", table->settings,
+                                   "for its job");
+  if (!equal) return tl::unexpected(equal.error());
 
   Inheritance inheritance{*settings, *plan};
   inheritance.table = std::make_shared<const wire::JobTable>(std::move(*table));

@@ -11,13 +11,14 @@ static_assert(wire::beat_limit <= transport::Datagrams::length_limit);
 }  // namespace
 
 Network::Network(const Secret& secret, transport::AgentSockets sockets, const Poller& poller,
-                 core::Engine& engine, Movers& movers, const NetworkProfile& profile, bool checked)
+                 core::Engine& engine, Movers& movers, SharedSettings settings)
     : poller_(poller),
       engine_(engine),
       movers_(movers),
-      checked_(checked),
-      card_(profile.emulated()
-                ? std::make_shared<EmulatedCard>(profile, poller, engine.directory().self().id)
+      settings_(settings),
+      card_(profile_of(settings.network).emulated()
+                ? std::make_shared<EmulatedCard>(profile_of(settings.network), poller,
+                                                 engine.directory().self().id)
                 : nullptr),
       datagrams_(std::move(sockets.datagrams), secret),
       discovery_(engine.directory().self().card, secret),
@@ -164,7 +165,7 @@ void Network::dial_lane(wire::MachineId machine, std::uint64_t lane) {
 
 void Network::start_dial(const wire::NetworkAddress& address, wire::Greeting greeting,
                          Greeters::Errand errand) {
-  greeting.checked = checked_ ? 1 : 0;
+  greeting.settings = settings_;
   const auto start = [=, this] {
     if (!greeters_.dial(address, greeting, errand)) broken_.push_back(errand.machine);
   };
@@ -177,10 +178,10 @@ Network::Control& Network::control_of(wire::MachineId machine) {
   return controls_[machine.value];
 }
 
-void Network::install(wire::MachineId machine, Descriptor socket, bool awaits_hello, bool checked) {
+void Network::install(wire::MachineId machine, Descriptor socket, bool awaits_hello) {
   poller_.watch(socket, EPOLLIN, {Source::control, machine.value});
   control_of(machine) = {.socket = std::move(socket),
-                         .checks = checked ? std::make_unique<Checks>() : nullptr,
+                         .checks = settings_.checksum != 0 ? std::make_unique<Checks>() : nullptr,
                          .awaits_hello = awaits_hello,
                          .serial = ++last_serial_};
 }
@@ -193,7 +194,7 @@ void Network::on_greeted(Greeters::Ended ended) {
   } else if (ended.errand->lane) {
     movers_.dialled(ended.errand->machine, *ended.errand->lane, std::move(ended.socket));
   } else {
-    install(ended.errand->machine, std::move(ended.socket), true, checked_);
+    install(ended.errand->machine, std::move(ended.socket), true);
   }
 }
 
@@ -205,17 +206,28 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
     return replies_.start(std::move(socket), engine_.census().encode());
   }
   if (greeting.purpose != wire::Purpose::control && greeting.purpose != wire::Purpose::bulk) return;
+  if (!has_equal_settings(greeting)) return;
   const auto accepted = engine_.accept(greeting);
   if (!accepted) return;
-  const bool checked = greeting.checked != 0;
   if (greeting.purpose == wire::Purpose::bulk)
-    return movers_.accepted(accepted->machine, std::move(socket), checked);
+    return movers_.accepted(accepted->machine, std::move(socket));
 
-  install(accepted->machine, std::move(socket), false, checked);
+  install(accepted->machine, std::move(socket), false);
   Control& control = control_of(accepted->machine);
   if (control.send(bytes_of(accepted->answer)) < sizeof(wire::Hello) || control.backed_up()) {
     engine_.connection_broke(accepted->machine);
   }
+}
+
+/// Launchers and ranks refuse a difference sooner, and with a better error. This check makes sure
+/// that no connection ever goes without the checksums that one of its ends has asked for.
+bool Network::has_equal_settings(const wire::Greeting& greeting) {
+  const auto equal = require_equal(greeting.settings, "there", settings_, "here");
+  if (!equal && !std::exchange(warned_of_settings_, true)) {
+    fmt::print(stderr, "orrery-agent: refusing the agent at {}: {}\n",
+               transport::to_string(greeting.dialler.address), equal.error());
+  }
+  return equal.has_value();
 }
 
 void Network::on_control(wire::MachineId machine, std::uint32_t events) {

@@ -15,7 +15,7 @@ namespace orrery::agent {
 class Network {
  public:
   Network(const Secret& secret, transport::AgentSockets sockets, const Poller& poller,
-          core::Engine& engine, Movers& movers, const NetworkProfile& profile, bool checked);
+          core::Engine& engine, Movers& movers, SharedSettings settings);
 
   /// True if it was traffic, rather than housekeeping.
   bool on_event(Token token, std::uint32_t events, Instant now);
@@ -77,9 +77,10 @@ class Network {
   void start_dial(const wire::NetworkAddress& address, wire::Greeting greeting,
                   Greeters::Errand errand);
   Control& control_of(wire::MachineId machine);
-  void install(wire::MachineId machine, Descriptor socket, bool awaits_hello, bool checked);
+  void install(wire::MachineId machine, Descriptor socket, bool awaits_hello);
   void on_greeted(Greeters::Ended ended);
   void on_caller(Descriptor socket, const wire::Greeting& greeting);
+  bool has_equal_settings(const wire::Greeting& greeting);
   void on_control(wire::MachineId machine, std::uint32_t events);
   void read_control(wire::MachineId machine);
   void read_control_through_card(wire::MachineId machine);
@@ -89,7 +90,7 @@ class Network {
   const Poller& poller_;
   core::Engine& engine_;
   Movers& movers_;
-  const bool checked_;
+  const SharedSettings settings_;
   const std::shared_ptr<EmulatedCard> card_;  ///< Null unless a network is emulated.
   transport::Datagrams datagrams_;
   /// Not watched, as waking costs more than all else that a beat does.
@@ -100,6 +101,7 @@ class Network {
   std::vector<Control> controls_;  ///< By machine.
   std::uint64_t last_serial_ = 0;
   bool warned_of_version_ = false;
+  bool warned_of_settings_ = false;
   std::vector<wire::MachineId> broken_;
   std::vector<LaneEvent> lane_events_;
   ByteQueue reading_;

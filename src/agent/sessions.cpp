@@ -182,7 +182,8 @@ void Sessions::hear_applicant(Applicant applicant) {
   });
   Session* session = id ? &(*this)[*id] : nullptr;
   if (!attached) {
-    const wire::AttachReply refusal{.refusal = attached.error()};
+    const wire::AttachReply refusal{.refusal = attached.error(),
+                                    .address = {.settings = SharedSettings::of(settings_)}};
     std::ignore =
         transport::send_packet(id ? session->socket : applicant.socket, bytes_of(refusal));
     if (!id) return;
@@ -216,6 +217,8 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
     return tl::unexpected(AttachRefusal::wrong_secret);
   }
   if (!listener_) return tl::unexpected(AttachRefusal::agent_finished);
+  if (request.settings != SharedSettings::of(settings_))
+    return tl::unexpected(AttachRefusal::other_settings);
 
   auto channel = Mapping::of_shared_memory(take_file(files, AttachDescriptor::channel));
   auto arena = Mapping::of_shared_memory(take_file(files, AttachDescriptor::arena));

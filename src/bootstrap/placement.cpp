@@ -42,7 +42,9 @@ Outcome<Placement> place_under_launcher(std::string agent_name) {
 /// Starts the agent of a job that has one machine, and a rank in `slot` if that is one.
 Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret, wire::Slot slot,
                                     Cores cores, int errors) {
-  wire::JobTable table{.machines = {post.new_card({})}};
+  const auto settings = Settings::from_environment();
+  if (!settings) return tl::unexpected(settings.error());
+  wire::JobTable table{.machines = {post.new_card({})}, .settings = SharedSettings::of(*settings)};
   table.machines[0].job = random_value<std::uint64_t>();
   if (slot != wire::no_slot) table.ranks.push_back({.slot = slot});
   return start_detached_agent({.post = post,

@@ -92,6 +92,8 @@ struct Notice {
     wire::Card card;                        ///< Rank 0's `job` is the job's.
     std::array<char, 64> agent_name{};
     Secret secret;  ///< From rank 0 only, and only if the user has given none.
+    SharedSettings settings;
+    std::uint32_t unused = 0;
   };
   Head head;
   std::vector<pmix_rank_t> ranks;
@@ -123,7 +125,10 @@ Outcome<Notice> read_notice(Session& session, pmix_rank_t rank) {
 }
 
 Outcome<> publish_notice(Session& session, const AgentPost& post, std::vector<pmix_rank_t> ranks) {
-  Notice notice{{.card = post.new_card({})}, std::move(ranks)};
+  const auto settings = Settings::from_environment();
+  if (!settings) return tl::unexpected(settings.error());
+  Notice notice{{.card = post.new_card({}), .settings = SharedSettings::of(*settings)},
+                std::move(ranks)};
   notice.head.card.job = random_value<std::uint64_t>();
   post.name.copy(notice.head.agent_name.data(), notice.head.agent_name.size() - 1);
   if (session.rank() == 0 && !read_variable(Secret::variable)) {
@@ -141,6 +146,10 @@ Outcome<wire::JobTable> gather_table(Session& session) {
     if (table.ranks[first] != wire::any_peer) continue;
     const auto notice = read_notice(session, first);
     if (!notice) return tl::unexpected(notice.error());
+    if (first == 0) table.settings = notice->head.settings;
+    const auto equal = require_equal(notice->head.settings, fmt::format("for rank {}", first),
+                                     table.settings, "for rank 0");
+    if (!equal) return tl::unexpected(equal.error());
     wire::Card& card = table.machines.emplace_back(notice->head.card);
     card.job = table.machines[0].job;
     card.machine = {static_cast<std::uint16_t>(table.machines.size() - 1)};
@@ -197,7 +206,11 @@ Outcome<Placement> place_through_pmix() {
     return failure("PMIx doesn't list this rank among those of its machine");
   }
   if (session.rank() != local->front()) {
-    return session.fence().and_then([&] { return read_placement(session, *local); });
+    // The table is gathered only for its checks. If they fail, no agent starts, and every rank says
+    // why.
+    return session.fence()
+        .and_then([&] { return gather_table(session); })
+        .and_then([&](const wire::JobTable&) { return read_placement(session, *local); });
   }
   return lead(session, *local,
               session.job_size() == local->size() ? Reach::this_host : Reach::network);

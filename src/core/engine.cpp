@@ -53,7 +53,10 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   const std::uint16_t generation = endpoints_.seat_of(endpoint).member.generation;
   return Attached{&endpoint,
                   endpoint.id,
-                  {.agent = card, .slot = endpoint.id.slot, .generation = generation},
+                  {.agent = card,
+                   .slot = endpoint.id.slot,
+                   .generation = generation,
+                   .settings = SharedSettings::of(environment_.settings)},
                   generation > 0 || !card.original()};
 }
 

@@ -89,6 +89,11 @@ Outcome<Join> Hub::check_join(const Member& member, ByteView body) const {
 void Hub::seat(Member& member, ByteView body) {
   const auto join = check_join(member, body);
   if (!join) return member.link->send(Message::stop({exit_status::bad_usage, join.error()}));
+  // Either side may be the mistaken one, so the whole job is refused.
+  const auto equal =
+      require_equal(join->settings, fmt::format("on machine {}", join->card.machine.value),
+                    plan_.settings, "on machine 0");
+  if (!equal) return stop({exit_status::bad_usage, equal.error()});
   member.join = *join;
   seats_[join->card.machine.value] = &member;
   if (++seated_ == seats_.size()) hand_out_table();
@@ -96,7 +101,7 @@ void Hub::seat(Member& member, ByteView body) {
 
 void Hub::hand_out_table() {
   const auto job = random_value<std::uint64_t>();
-  wire::JobTable table;
+  wire::JobTable table{.settings = plan_.settings};
   for (const Member* member : seats_) {
     wire::Card& card = table.machines.emplace_back(member->join->card);
     card.job = job;

@@ -42,6 +42,11 @@ Outcome<> check(const Options& options) {
   return {};
 }
 
+Outcome<> read_settings(JobPlan& plan) {
+  return Settings::from_environment().map(
+      [&](const Settings& settings) { plan.settings = SharedSettings::of(settings); });
+}
+
 Outcome<> choose_secret(JobPlan& plan) {
   if (const std::string& name = plan.options.secret_file; !name.empty()) {
     std::ifstream file(name);
@@ -106,7 +111,7 @@ std::filesystem::path name_folder() {
 tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
   JobPlan plan{.options = options};
   const auto usable = check(options)
-                          .and_then([] { return Settings::from_environment().map([](auto) {}); })
+                          .and_then([&] { return read_settings(plan); })
                           .and_then([&] { return choose_secret(plan); })
                           .and_then([&] { return find_addresses(plan); })
                           .and_then([&] { return place_machines(plan); });

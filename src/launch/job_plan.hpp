@@ -40,6 +40,7 @@ struct JobPlan {
   std::filesystem::path program;
   std::string phrase;
   Secret secret;
+  SharedSettings settings;
   std::vector<LocalMachine> local_machines;
   std::optional<wire::NetworkAddress> contact;  ///< From `meet` or `rejoin`.
   std::optional<wire::NetworkAddress> listen;

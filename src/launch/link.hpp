@@ -33,6 +33,8 @@ struct Join {
   wire::Card card;  ///< The hub fills in the job.
   std::uint32_t machines = 0;
   std::uint32_t ranks = 0;
+  SharedSettings settings;
+  std::uint32_t unused = 0;
 };
 
 /// An encoded message, shared by all the links that it goes out on.

@@ -58,7 +58,7 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine, D
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());
   const Join join{opened->second, static_cast<std::uint32_t>(plan.options.machines),
-                  static_cast<std::uint32_t>(plan.options.ranks_per_machine)};
+                  static_cast<std::uint32_t>(plan.options.ranks_per_machine), plan.settings};
   const Frame frame =
       encode({.kind = Message::Kind::join, .body = {bytes_of(join).begin(), bytes_of(join).end()}});
 
@@ -99,6 +99,8 @@ tl::expected<Seat, Failure> rejoin(const JobPlan& plan, wire::MachineId machine,
   if (machine.value >= table->machines.size()) {
     return failed(fmt::format("the job has no machine {}", machine.value));
   }
+  const auto equal = require_equal(plan.settings, "on this machine", table->settings, "in the job");
+  if (!equal) return tl::unexpected(Failure{exit_status::bad_usage, equal.error()});
   ask_witnesses(*table, machine, plan.secret);
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());

@@ -1,5 +1,7 @@
 #include "provider/peers.hpp"
 
+#include "provider/provider.hpp"
+
 namespace orrery::provider {
 namespace {
 
@@ -21,7 +23,10 @@ void Peers::append(std::span<const Address> addresses) {
 
 bool Peers::try_append(std::span<const Address> addresses) {
   const auto first = group_.add(addresses);
-  if (!first) return false;
+  if (!first) {
+    if (addresses.size() == 1) warn(first.error().message());
+    return false;
+  }
   for (Rank rank = *first; rank.value < group_.size(); ++rank.value) {
     members_.push_back({ranks_.size()});
     ranks_.push_back(rank);

@@ -37,6 +37,7 @@ Step judge(wire::AttachRefusal refusal) {
     case too_many_endpoints: return lasting("the agent has too many endpoints");
     case bad_memory: return lasting("the agent cannot reach this process's memory");
     case agent_finished: return passing("the agent has finished");
+    case other_settings: return lasting("the agent has other settings");
   }
   return lasting("the agent refuses for a reason unknown to this version of Orrery");
 }
@@ -120,6 +121,7 @@ class Attempt {
         .guard_address = address_of(made_.guard),
         .arena_address = reinterpret_cast<std::uintptr_t>(arena_.bytes().data()),
         .launched_as = bootstrap::launched_rank(),
+        .settings = options_.settings,
         .nonce = nonce_,
         .proof = placement_.secret.prove(wire::rank_purpose, {challenge.nonce})};
     const Descriptor memory(::open("/proc/self/mem", O_RDWR | O_CLOEXEC));
@@ -131,6 +133,11 @@ class Attempt {
 
   Step take_reply() {
     if (auto received = receive(writable_bytes_of(made_.reply)); !received) return received;
+    if (made_.reply.refusal == wire::AttachRefusal::other_settings) {
+      const auto equal = require_equal(options_.settings, "for this process",
+                                       made_.reply.address.settings, "for its agent");
+      if (!equal) return lasting(equal.error());
+    }
     if (auto accepted = judge(made_.reply.refusal); !accepted) return accepted;
     if (!placement_.secret.verify(made_.reply.proof, wire::agent_purpose, {nonce_})) {
       return judge(wire::AttachRefusal::wrong_secret);

@@ -36,6 +36,7 @@ struct AttachFailure {
 };
 
 struct AttachOptions {
+  SharedSettings settings;  ///< This process's. An agent that has others refuses it.
   bool survivor = false;
   int interrupt = -1;  ///< A descriptor that ends the attempt when it turns readable.
 };

@@ -13,6 +13,14 @@ using Origin = Members::Origin;
 
 constexpr Refusal reserved_context{Cause::bad_argument, "contexts from 2^31 up are Orrery's own"};
 
+/// Agents with different settings refuse each other's connections, which would look like a cut.
+Outcome<> require_equal_settings(Session& session, const Address& address) {
+  const auto theirs = std::bit_cast<wire::EndpointAddress>(address);
+  if (theirs.wire_version != wire::version) return {};
+  return require_equal(theirs.settings, "for that peer", session.identity().address.settings,
+                       "for this process");
+}
+
 /// The agent's name for each address. Many are asked for before any is waited for.
 std::vector<Result<wire::PeerId>> resolve(Session& session, std::span<const Address> addresses) {
   constexpr std::size_t batch = 1024;
@@ -120,6 +128,11 @@ Result<Rank> GroupState::add(std::span<const Address> addresses) {
   const std::lock_guard only_one(session_->membership_mutex());
   reintroduce();
   const Rank first{size()};
+  for (Rank rank = first; const Address& address : addresses) {
+    const auto equal = require_equal_settings(*session_, address);
+    if (!equal) return error(Operation::group, Cause::bad_setting, equal.error(), rank);
+    ++rank.value;
+  }
   std::vector<wire::PeerId> peers;
   for (auto& peer : resolve(*session_, addresses)) {
     if (!peer) {

@@ -9,7 +9,7 @@ namespace {
 
 /// Asks again for a while if the agent is on its way out or being replaced.
 Outcome<Attachment> attach_first(const Session::Placer& place, const Arena& arena,
-                                 bootstrap::Placement& placement) {
+                                 SharedSettings settings, bootstrap::Placement& placement) {
   std::optional<Deadline> deadline;
   for (bool placed = false;; placed = placement.slot != wire::no_slot) {
     if (!placed) {
@@ -17,7 +17,7 @@ Outcome<Attachment> attach_first(const Session::Placer& place, const Arena& aren
       if (!found) return tl::unexpected(found.error());
       placement = std::move(*found);
     }
-    auto attachment = attach(placement, arena);
+    auto attachment = attach(placement, arena, {.settings = settings});
     if (attachment) return std::move(*attachment);
     if (!deadline) deadline.emplace(lease_duration);
     if (attachment.error().lasting || deadline->passed()) {
@@ -35,7 +35,7 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
   const auto arena = Arena::of_this_process(Operation::join);
   if (!arena) return tl::unexpected(arena.error());
   bootstrap::Placement placement;
-  auto attachment = attach_first(place, **arena, placement);
+  auto attachment = attach_first(place, **arena, SharedSettings::of(*settings), placement);
   if (!attachment) return error(Operation::join, Cause::system, attachment.error());
 
   std::shared_ptr<Session> session(

@@ -26,7 +26,7 @@ struct AttachRequest {
   std::uint64_t guard_address = 0;
   std::uint64_t arena_address = 0;  ///< Where the rank has mapped the arena.
   Rank launched_as = no_rank;       ///< See Owner.
-  std::uint32_t unused = 0;
+  SharedSettings settings;          ///< This process's, which must equal the agent's.
   Nonce nonce{};
   Proof proof{};  ///< Of `rank_purpose`, over the agent's nonce.
 };
@@ -48,6 +48,7 @@ enum class AttachRefusal : std::uint8_t {
   too_many_endpoints,
   bad_memory,
   agent_finished,
+  other_settings,  ///< The reply's address holds the agent's settings.
 };
 
 /// Agent to rank, with the descriptors below unless it refuses.

@@ -29,7 +29,7 @@ struct Hello {
 /// Only `control` and `bulk` use more than the purpose.
 struct Greeting {
   Purpose purpose{};
-  std::uint32_t checked = 0;  ///< Whether the rest comes in records. The dialler decides.
+  SharedSettings settings;  ///< The dialler's. The acceptor hangs up unless its own are equal.
   Card dialler;
   Incarnation wanted;  ///< The agent that the dialler means to reach.
   Hello hello;

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/bytes.hpp"
+#include "base/shared_settings.hpp"
 #include "base/time.hpp"
 #include "orrery/types.hpp"
 
@@ -79,7 +80,8 @@ struct EndpointAddress {
   Slot slot;
   std::uint16_t generation = 0;  ///< How many processes had the slot before, under this agent.
   std::uint32_t wire_version = version;
-  std::array<std::byte, 8> unused{};
+  SharedSettings settings;  ///< The agent's.
+  std::array<std::byte, 4> unused{};
 };
 static_assert(Plain<EndpointAddress> && sizeof(EndpointAddress) == sizeof(Address));
 

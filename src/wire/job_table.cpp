@@ -5,10 +5,12 @@
 namespace orrery::wire {
 namespace {
 
-struct Counts {
+struct Header {
   std::uint32_t machines = 0;
   std::uint32_t ranks = 0;
   Duration age{};
+  SharedSettings settings;
+  std::uint32_t unused = 0;
 };
 
 bool is_possible(Duration age) {
@@ -66,25 +68,26 @@ void JobTable::seat(Card card) {
 }
 
 std::vector<std::byte> JobTable::encode() const {
-  const Counts counts{static_cast<std::uint32_t>(machines.size()),
-                      static_cast<std::uint32_t>(ranks.size()), age};
+  const Header header{static_cast<std::uint32_t>(machines.size()),
+                      static_cast<std::uint32_t>(ranks.size()), age, settings};
   const ByteView cards = std::as_bytes(std::span{machines});
   const ByteView places = std::as_bytes(std::span{ranks});
-  std::vector<std::byte> bytes(sizeof(counts) + cards.size() + places.size());
-  copy_bytes(bytes.data(), bytes_of(counts));
-  copy_bytes(bytes.data() + sizeof(counts), cards);
-  copy_bytes(bytes.data() + sizeof(counts) + cards.size(), places);
+  std::vector<std::byte> bytes(sizeof(header) + cards.size() + places.size());
+  copy_bytes(bytes.data(), bytes_of(header));
+  copy_bytes(bytes.data() + sizeof(header), cards);
+  copy_bytes(bytes.data() + sizeof(header) + cards.size(), places);
   return bytes;
 }
 
 Outcome<JobTable> JobTable::decode(ByteView bytes) {
-  const auto counts = take<Counts>(bytes);
-  if (!counts || counts->machines == 0 || counts->machines >= machine_limit ||
-      bytes.size() != counts->machines * sizeof(Card) + counts->ranks * sizeof(PeerId)) {
+  const auto header = take<Header>(bytes);
+  if (!header || header->machines == 0 || header->machines >= machine_limit ||
+      bytes.size() != header->machines * sizeof(Card) + header->ranks * sizeof(PeerId)) {
     return failure("the job's table has the wrong length");
   }
-  JobTable table{.age = counts->age};
-  while (table.machines.size() < counts->machines) table.machines.push_back(*take<Card>(bytes));
+  if (header->unused != 0) return failure("the job's table has an unknown field");
+  JobTable table{.age = header->age, .settings = header->settings};
+  while (table.machines.size() < header->machines) table.machines.push_back(*take<Card>(bytes));
   while (const auto rank = take<PeerId>(bytes)) table.ranks.push_back(*rank);
   return check(table).map([&] { return std::move(table); });
 }

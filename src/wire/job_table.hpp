@@ -20,6 +20,8 @@ struct JobTable {
   /// How long the job has run, as the longest that any machine is known to have counted. It is no
   /// wall clock: it only tells which of two starts came later, for those who missed one of them.
   Duration age{};
+  /// What every machine of the job runs with, and so what one that rejoins must have.
+  SharedSettings settings;
 
   /// Whom a machine asks for their tables before it rejoins, since its informant may be behind.
   [[nodiscard]] std::vector<Card> witnesses_for(MachineId machine) const;

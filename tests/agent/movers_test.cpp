@@ -35,7 +35,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   void connect(std::uint64_t lane) {
     Descriptor socket = transport::local_address(listener).and_then(transport::dial).value();
     ASSERT_TRUE(transport::await(listener, POLLIN, Clock::now() + 1min));
-    movers.accepted(machine, transport::accept_from(listener), way == Way::checked);
+    movers.accepted(machine, transport::accept_from(listener));
     movers.dialled(machine, lane, std::move(socket));
   }
 

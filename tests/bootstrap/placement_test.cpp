@@ -57,6 +57,17 @@ TEST_F(Placement, LoneJobsWithOneSecretTalkByAddress) {
   EXPECT_FALSE(share_an_agent(secret_, secret_, {"rank"}));
 }
 
+TEST_F(Placement, AnAddressFromAJobWithOtherSharedSettingsIsRefused) {
+  Variables checked = secret_;
+  checked["ORRERY_CHECKSUM"] = "on";
+  Command first({NATIVE_RANKS, "endpoint", home_ / "", "a", "b", "rank"}, checked);
+  Command second({NATIVE_RANKS, "endpoint", home_ / "", "b", "a", "rank"}, secret_);
+  EXPECT_EQ(first.wait(), 1);
+  EXPECT_EQ(second.wait(), 1);
+  EXPECT_THAT(first.errors(),
+              HasSubstr("ORRERY_CHECKSUM is 'off' for that peer but 'on' for this process"));
+}
+
 TEST_F(Placement, EndpointsWithOneSecretShareAnAgent) {
   EXPECT_TRUE(share_an_agent(secret_, secret_));
 }

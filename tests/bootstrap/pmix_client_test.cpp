@@ -65,5 +65,17 @@ TEST(Slurm, ANativeJobSpansTwoNodes) {
   EXPECT_THAT(job.errors(), HasSubstr("use `srun --mpi=pmix`"));
 }
 
+TEST(Slurm, NodesThatDifferInASharedSettingAreRefusedAtEveryRank) {
+  if (::geteuid() != 0) GTEST_SKIP() << "starting Slurm needs root";
+  const std::string task =
+      fmt::format("[ $SLURM_NODEID = 1 ] && export ORRERY_CHECKSUM=on; exec {} sum", NATIVE_RANKS);
+  Command job(
+      {WITH_SLURM, "srun", "--mpi=pmix", "--nodes=2", "--ntasks-per-node=2", "sh", "-c", task},
+      beside_pmix);
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(find_all(job.errors(), "(ORRERY_CHECKSUM is 'on' for rank 2 but 'off' for rank 0)"),
+              SizeIs(4));
+}
+
 }  // namespace
 }  // namespace orrery::test

@@ -87,7 +87,7 @@ void run(Input input) {
     movers.board().expect(peer, {job, &memory});
   }
   test::SocketPair sockets;
-  movers.accepted(peer, std::move(sockets.near), checked);
+  movers.accepted(peer, std::move(sockets.near));
 
   agent::CheckedWriter writer;
   for (int round = 0; round < 12 && !input.empty(); ++round) {

@@ -100,6 +100,41 @@ TEST_F(RealMachines, TheWrongSecretOrShapeIsRefusedAndHarmsNobody) {
   EXPECT_EQ(first.wait(), 0);
 }
 
+TEST_F(RealMachines, AJobWhoseMachinesDifferInASharedSettingIsRefused) {
+  const std::map<std::string, std::string> refusals{
+      {"--checksum on", "ORRERY_CHECKSUM is 'on' on machine 1 but 'off' on machine 0"},
+      {"--network ethernet-1",
+       "ORRERY_NETWORK is 'ethernet-1' on machine 1 but 'native' on machine 0"}};
+  for (const auto& [option, refusal] : refusals) {
+    launchers_.clear();
+    meet(0, 2, "", {"echo", "started"});
+    meet(1, 2, option, {"echo", "started"});
+    for (Command& launcher : launchers_) {
+      EXPECT_EQ(launcher.wait(), 2);
+      EXPECT_THAT(launcher.errors(), HasSubstr(refusal));
+      EXPECT_EQ(launcher.output(), "");
+    }
+  }
+}
+
+TEST_F(RealMachines, MayDifferInTheirOwnBudgetsAndChoices) {
+  meet(0, 2, "--checksum on", {NATIVE_RANKS, "sum"});
+  meet(1, 2, "--checksum on --unexpected-bytes 1M --protocol pipeline --couriers off",
+       {NATIVE_RANKS, "sum"});
+  for (Command& launcher : launchers_) EXPECT_EQ(launcher.wait(), 0);
+}
+
+TEST_F(RealMachines, AMachineCannotRejoinWithOtherSharedSettings) {
+  const Words program = shell("echo ready; exec sleep 600");
+  Command& first = meet(0, 2, "--checksum on --on-failure continue -v", program);
+  meet(1, 2, "--checksum on --on-failure continue", program).await("ready");
+  const std::string agent = first.await(R"(agent of machine 0 is process \d+ at (.*)\n)")[0];
+  Command& late = start("--machine-index 1 --rejoin " + agent, {"true"});
+  EXPECT_EQ(late.wait(), 2);
+  EXPECT_THAT(late.errors(),
+              HasSubstr("ORRERY_CHECKSUM is 'off' on this machine but 'on' in the job"));
+}
+
 TEST_F(RealMachines, AMeetingThatNeverFillsNamesWhoIsMissing) {
   Command& first = meet(0, 3, "--meet-timeout 1", {"true"});
   EXPECT_EQ(first.wait(), 1);

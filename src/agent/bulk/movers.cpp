@@ -93,7 +93,7 @@ void Movers::open(LaneSet& lanes, std::uint64_t number, Descriptor file) {
   std::swap(*found, lanes.outgoing[lanes.open_count++]);
 }
 
-void Movers::accepted(wire::MachineId machine, Descriptor socket, bool checked) {
+void Movers::accepted(wire::MachineId machine, Descriptor socket) {
   std::vector<std::shared_ptr<Lane>>& lanes = by_machine_[machine].incoming;
   if (lanes.size() == incoming_limit) return;
   const auto start = [&](const auto& lane) {
@@ -103,7 +103,7 @@ void Movers::accepted(wire::MachineId machine, Descriptor socket, bool checked) 
     lane->start();
   };
   const std::uint64_t number = ++lanes_opened_;
-  if (checked) {
+  if (checked_) {
     start(std::make_shared<CheckedReceivingLane>(board_, machine, number, std::move(socket)));
   } else {
     start(std::make_shared<ReceivingLane>(board_, machine, number, std::move(socket)));

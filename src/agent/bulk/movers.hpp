@@ -35,7 +35,7 @@ class Movers {
   /// Adds an idle lane, to be dialled. Nothing if there are as many as are of use for such slices.
   std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job);
   void dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket);
-  void accepted(wire::MachineId machine, Descriptor socket, bool checked);
+  void accepted(wire::MachineId machine, Descriptor socket);
   /// On return, no lane of that machine touches memory any more.
   void disconnect(wire::MachineId machine);
   [[nodiscard]] bool is_open(std::uint64_t lane) { return find(lane) != nullptr; }
