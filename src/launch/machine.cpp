@@ -61,7 +61,7 @@ Outcome<> Machine::start_pmix() {
   const auto connected = [this](Rank rank) {
     if (rank == Rank{0}) report(describe_mpi_transport(plan_));
   };
-  pmix_.emplace(loop_, seat_.table, PmixServer::Host{fence, abort, connected});
+  pmix_.emplace(loop_, seat_.table, plan_.secret, PmixServer::Host{fence, abort, connected});
   const std::filesystem::path folder = plan_.folder_of(place_.id);
   if (::mkdir(folder.c_str(), S_IRWXU) != 0) return system_failure("create " + folder.string());
   return pmix_->start(place_.id, folder, plan_.on_one_host());

@@ -10,8 +10,14 @@ foreach(program IN ITEMS mpi_ranks mpi_answers)
   set_target_properties(${program} PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
 endforeach()
 
-set_target_properties(native_ranks mpi_ranks mpi_answers PROPERTIES RUNTIME_OUTPUT_DIRECTORY
-                                                                    ${PROJECT_BINARY_DIR}/tests)
+# Nor does libpmix.
+pkg_check_modules(pmix_client REQUIRED IMPORTED_TARGET pmix)
+add_executable(pmix_intruder pmix_intruder.c)
+target_link_libraries(pmix_intruder PRIVATE PkgConfig::pmix_client)
+set_target_properties(pmix_intruder PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
+
+set_target_properties(native_ranks mpi_ranks mpi_answers pmix_intruder
+                      PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 add_library(test_commands STATIC command.cpp)
 target_include_directories(test_commands PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -26,5 +32,6 @@ target_compile_options(test_commands PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe
 add_dependencies(test_commands orrery_command orrery-agent native_ranks mpi_ranks)
 
 orrery_tests(launch orrery_launch test_commands)
-target_compile_definitions(launch_test PRIVATE MPI_ANSWERS="$<TARGET_FILE:mpi_answers>")
-add_dependencies(launch_test mpi_answers)
+target_compile_definitions(launch_test PRIVATE MPI_ANSWERS="$<TARGET_FILE:mpi_answers>"
+                                               PMIX_INTRUDER="$<TARGET_FILE:pmix_intruder>")
+add_dependencies(launch_test mpi_answers pmix_intruder)

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "bootstrap/listen_address.hpp"
+#include "launch/mpi/pmix_port.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -24,6 +25,12 @@ pmix_value_t text_value(const char* text, pmix_data_type_t type = PMIX_STRING) {
 
 pmix_value_t count_value(std::size_t count) {
   return {PMIX_UINT32, {.uint32 = static_cast<std::uint32_t>(count)}};
+}
+
+/// A client has to know this name. The job's id is public, so the secret goes into it too.
+std::string name_job(const wire::JobTable& table, const Secret& secret) {
+  const Proof digest = secret.prove("PMIx namespace", {bytes_of(table.machines[0].job)});
+  return fmt::format("orrery-{:02x}", fmt::join(digest, ""));
 }
 
 /// Names need only differ, so a real machine doesn't learn those of the others.
@@ -99,11 +106,9 @@ struct PmixServer::Upcalls {
   }
 };
 
-PmixServer::PmixServer(EventLoop& loop, const wire::JobTable& table, Host host)
-    : loop_(loop),
-      table_(table),
-      host_(std::move(host)),
-      job_name_(fmt::format("orrery-{:016x}", table.machines[0].job)) {}
+PmixServer::PmixServer(EventLoop& loop, const wire::JobTable& table, const Secret& secret,
+                       Host host)
+    : loop_(loop), table_(table), host_(std::move(host)), job_name_(name_job(table, secret)) {}
 
 Outcome<> PmixServer::start(wire::MachineId machine, const std::filesystem::path& folder,
                             bool simulated) {
@@ -127,6 +132,7 @@ Outcome<> PmixServer::start(wire::MachineId machine, const std::filesystem::path
       pmix_info(PMIX_SERVER_TMPDIR, text_value(folder.c_str())),
       pmix_info(PMIX_SYSTEM_TMPDIR, text_value(folder.c_str())),
   };
+  guard_pmix_port();
   return pmix_
       ->check("start the PMIx server",
               pmix_->server_init(&upcalls, settings.data(), settings.size()))

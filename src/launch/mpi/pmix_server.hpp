@@ -25,7 +25,7 @@ class PmixServer {
     std::function<void(Rank)> connected;
   };
 
-  PmixServer(EventLoop& loop, const wire::JobTable& table, Host host);
+  PmixServer(EventLoop& loop, const wire::JobTable& table, const Secret& secret, Host host);
   PmixServer(const PmixServer&) = delete;
 
   /// Keeps its files in `folder`.
