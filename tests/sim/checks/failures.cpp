@@ -238,7 +238,8 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
       // Until it hears of a successor, a process knows the slot as that of a rank that has left.
       const auto is_known_leaver = [&](const Process& other) {
         return has_left(other) &&
-               (occupant == nullptr || other.leave_operation->called_at >= standing.returned_at);
+               (occupant == nullptr || other.leave_operation->called_at >= standing.returned_at ||
+                standing.returned_as == other.incarnation());
       };
       world_.timeline.require(any_occupant(*process, peer, is_known_leaver),
                               "promise 4: {} has not been told in 5 s that {} is lost", *process,
