@@ -77,7 +77,7 @@ struct Error {
   Completion matched;   ///< The message, if a receive had matched one. Always after truncation.
   std::string detail;
 
-  /// Such as "receive from rank 17 failed: its machine has been silent for a whole lease".
+  /// Such as "receive from rank 17 failed: its machine cannot be reached".
   [[nodiscard]] std::string message() const;
 };
 

@@ -65,7 +65,7 @@ enum class Cause : std::uint8_t {
   peer_left,          ///< The peer left cleanly.
   peer_died,          ///< The peer's process ended, or its machine was replaced.
   peer_stopped,       ///< The peer's process has not run for a whole lease.
-  peer_unreachable,   ///< The peer's machine has been silent for a whole lease.
+  peer_unreachable,   ///< The peer's machine is silent, or the path to it drops large packets.
   peer_returned,      ///< The peer is back, which has not been acknowledged yet.
   self_stopped,       ///< This process did not run for a whole lease, so its peers gave it up.
   agent_lost,         ///< This machine's agent died, or was ended for its silence.

@@ -74,6 +74,9 @@ class Agent final : core::Host {
     return network_.transmit(machine, bytes);
   }
   void disconnect(wire::MachineId machine) override { network_.disconnect(machine); }
+  bool large_packets_are_stuck(wire::MachineId machine) override {
+    return network_.large_packets_are_stuck(machine);
+  }
   Instant register_region(std::uint64_t bytes) override { return network_.register_region(bytes); }
   void open_lanes(wire::MachineId machine) override { network_.open_lanes(machine); }
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override {

@@ -107,6 +107,13 @@ void Network::disconnect(wire::MachineId machine) {
   movers_.disconnect(machine);
 }
 
+bool Network::large_packets_are_stuck(wire::MachineId machine) {
+  transport::SendProgress control;
+  control.add(control_of(machine).socket);
+  return control.large_packets_are_stuck() ||
+         movers_.send_progress(machine).large_packets_are_stuck();
+}
+
 void Network::open_lanes(wire::MachineId machine) {
   const core::SliceJob largest{.memory = {.length = wire::slice_limit}};
   while (const auto lane = movers_.add_lane(machine, largest)) dial_lane(machine, *lane);

@@ -34,6 +34,7 @@ class Network {
             const wire::Greeting& greeting);
   std::size_t transmit(wire::MachineId machine, ByteView bytes);
   void disconnect(wire::MachineId machine);
+  bool large_packets_are_stuck(wire::MachineId machine);
   Instant register_region(std::uint64_t bytes) {
     return card_ ? card_->register_region(bytes) : Instant{};
   }

@@ -64,6 +64,9 @@ class Host {
   /// Ends the control connection, any dial and all bulk lanes, and drops their slice jobs. On
   /// return, none of those touches memory any more. Their events may still arrive.
   virtual void disconnect(wire::MachineId machine) = 0;
+  /// Whether the present connection to this machine, or its bulk lanes, have yet to deliver a large
+  /// packet, and are trying in vain to do so.
+  virtual bool large_packets_are_stuck(wire::MachineId /*machine*/) { return false; }
 
   /// A hint that slices for this machine, which is connected, will soon follow.
   virtual void open_lanes(wire::MachineId /*machine*/) {}

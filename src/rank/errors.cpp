@@ -33,8 +33,7 @@ Wording wording(Cause cause) {
     case Cause::peer_left: return {"peer_left", "the peer left"};
     case Cause::peer_died: return {"peer_died", "the peer died"};
     case Cause::peer_stopped: return {"peer_stopped", "its process has not run for a whole lease"};
-    case Cause::peer_unreachable:
-      return {"peer_unreachable", "its machine has been silent for a whole lease"};
+    case Cause::peer_unreachable: return {"peer_unreachable", "its machine cannot be reached"};
     case Cause::peer_returned:
       return {"peer_returned", "the peer is back, which has not been acknowledged yet"};
     case Cause::self_stopped: return {"self_stopped", "this process did not run for a whole lease"};

@@ -26,7 +26,7 @@ void PeerLog::correct(PeerEvent& event) {
       event.incarnation == *known.acknowledged ? PeerChange::resumed : PeerChange::restarted;
 }
 
-void PeerLog::record(PeerEvent event) {
+void PeerLog::record(PeerEvent event, bool black_hole) {
   correct(event);
   Peer& peer = peers_[event.peer];
   const bool lost = event.change == PeerChange::lost;
@@ -42,6 +42,7 @@ void PeerLog::record(PeerEvent event) {
   (lost ? peer.lost_at : peer.returned_at) = ++now_;
   peer.standing = lost ? Standing::lost : Standing::returned;
   peer.serial = event.serial;
+  peer.black_hole = black_hole;
   untaken_.emplace(now_, event);
 }
 
@@ -58,6 +59,11 @@ void PeerLog::acknowledge(const PeerEvent& event) {
 std::optional<PeerEvent> PeerLog::take_event() {
   if (untaken_.empty()) return std::nullopt;
   return untaken_.extract(untaken_.begin()).mapped();
+}
+
+bool PeerLog::is_behind_black_hole(wire::PeerId peer) const {
+  const auto found = peers_.find(peer.packed());
+  return found != peers_.end() && found->second.black_hole;
 }
 
 Rank PeerLog::lost_member(const RankTable& members, Stamp since) const {

@@ -14,7 +14,8 @@ class PeerLog {
   /// Orders the events, from 1.
   using Stamp = std::uint64_t;
 
-  void record(PeerEvent event);
+  /// `black_hole` is as in a wire::PeerReport.
+  void record(PeerEvent event, bool black_hole = false);
   /// For a new agent. It knows nothing of the restarts that the application has seen, so its
   /// reports are corrected by what is kept of those.
   void start_over();
@@ -24,6 +25,9 @@ class PeerLog {
 
   [[nodiscard]] bool has_events() const { return !untaken_.empty(); }
   std::optional<PeerEvent> take_event();
+
+  /// Whether the peer's latest event came from a path that drops large packets.
+  [[nodiscard]] bool is_behind_black_hole(wire::PeerId peer) const;
 
   [[nodiscard]] Stamp now() const { return now_; }
   /// Of the members lost after `since`, or whose return has not been acknowledged, the first lost.
@@ -42,6 +46,7 @@ class PeerLog {
 
   struct Peer {
     Standing standing = Standing::good;
+    bool black_hole = false;
     std::uint32_t serial = 0;  ///< Of the latest event.
     Stamp lost_at = 0;
     Stamp returned_at = 0;

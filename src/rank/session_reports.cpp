@@ -6,6 +6,8 @@ namespace orrery::rank {
 namespace {
 
 constexpr std::size_t reports_ahead = 32;
+constexpr const char* black_hole_detail =
+    "small packets pass but large ones are lost, so check the MTU along the path";
 
 }  // namespace
 
@@ -78,6 +80,8 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
       .length = report.length,
       .immediate = request.operation == Operation::group ? report.peer.packed() : report.value,
       .protocol = report.protocol};
+  if (report.cause == Cause::peer_unreachable && peers_.is_behind_black_hole(report.peer))
+    request.detail = black_hole_detail;
   finish(request, report.cause);
 }
 
@@ -88,7 +92,8 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                  .incarnation = report.incarnation,
                  .peer = report.peer.packed(),
                  .serial = report.serial,
-                 .epoch = epoch().value});
+                 .epoch = epoch().value},
+                report.black_hole != 0);
   has_events_ = true;
   ++disturbances_;
 }

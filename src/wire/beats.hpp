@@ -34,6 +34,9 @@ struct Beat {
   std::uint16_t part = 0;
   /// The sender's own clock, which wraps. It shows a receiver that its clock has stood still.
   std::uint32_t uptime_ms = 0;
+  /// Not 0 if the epoch before `epoch` ended because the path drops large packets.
+  std::uint8_t black_hole = 0;
+  std::array<std::uint8_t, 7> unused{};
 };
 
 /// An endpoint of the sender that has died or stopped lately, or that is overdue: it has been

@@ -29,7 +29,7 @@ struct PeerReport {
   ReportKind kind = ReportKind::peer;
   PeerChange change{};
   Cause cause{};
-  std::uint8_t unused = 0;
+  std::uint8_t black_hole = 0;  ///< Not 0 if it is unreachable because large packets are dropped.
   PeerId peer;
   std::uint32_t serial = 0;
   std::uint32_t unused_too = 0;

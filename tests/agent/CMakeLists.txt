@@ -1,14 +1,18 @@
 add_executable(steady_ranks steady_ranks.cpp)
 target_link_libraries(steady_ranks PRIVATE orrery fmt::fmt-header-only)
 
+add_executable(one_transfer one_transfer.cpp)
+target_link_libraries(one_transfer PRIVATE orrery fmt::fmt-header-only)
+
 add_executable(damaged_agent damage.cpp ${PROJECT_SOURCE_DIR}/src/agent/main.cpp)
 target_link_libraries(damaged_agent PRIVATE orrery_agent)
 target_link_options(damaged_agent PRIVATE LINKER:--wrap=recv)
 
-set_target_properties(steady_ranks damaged_agent PROPERTIES RUNTIME_OUTPUT_DIRECTORY
-                                                            ${PROJECT_BINARY_DIR}/tests)
+set_target_properties(steady_ranks one_transfer damaged_agent
+                      PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 orrery_tests(agent orrery_agent orrery_rank test_commands)
 target_compile_definitions(agent_test PRIVATE STEADY_RANKS="$<TARGET_FILE:steady_ranks>"
+                                              ONE_TRANSFER="$<TARGET_FILE:one_transfer>"
                                               DAMAGED_AGENT="$<TARGET_FILE:damaged_agent>")
-add_dependencies(agent_test steady_ranks damaged_agent)
+add_dependencies(agent_test steady_ranks one_transfer damaged_agent)

@@ -93,6 +93,8 @@ class Lane {
   void close();
 
   [[nodiscard]] std::uint64_t number() const { return number_; }
+  /// For the control thread, which alone opens and closes it.
+  [[nodiscard]] const Descriptor& file() const { return file_; }
 
  protected:
   enum class Step : std::uint8_t { moved, waits, broke };

@@ -125,6 +125,14 @@ void Movers::disconnect(wire::MachineId machine) {
   board_.forget_all(machine);
 }
 
+transport::SendProgress Movers::send_progress(wire::MachineId machine) {
+  transport::SendProgress progress;
+  if (const auto lanes = by_machine_.find(machine); lanes != by_machine_.end()) {
+    for (const auto& lane : lanes->second.opened()) progress.add(lane->file());
+  }
+  return progress;
+}
+
 bool Movers::lend_a_hand(Help help) {
   std::array<epoll_event, 1> event;
   if (board_.poller.wait(event, 0ns).empty()) return false;

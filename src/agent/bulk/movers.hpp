@@ -9,6 +9,7 @@
 #include "agent/bulk/lane.hpp"
 #include "agent/bulk/strain.hpp"
 #include "agent/cores.hpp"
+#include "transport/tcp/send_progress.hpp"
 
 namespace orrery::agent {
 
@@ -39,6 +40,8 @@ class Movers {
   /// On return, no lane of that machine touches memory any more.
   void disconnect(wire::MachineId machine);
   [[nodiscard]] bool is_open(std::uint64_t lane) { return find(lane) != nullptr; }
+  /// Of the open lanes to another machine.
+  transport::SendProgress send_progress(wire::MachineId machine);
 
   /// Whether work may be waiting that no mover is free for.
   [[nodiscard]] bool short_handed() const {

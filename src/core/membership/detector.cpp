@@ -135,6 +135,8 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
   if (beat.epoch > link.epoch || (beat.stamp != 0 && beat.echo != 0)) {
     machine.gossip.doubted_us_at = environment_.now;
   }
+  if (beat.epoch > link.epoch && beat.black_hole != 0)
+    links_.give_up_in_black_hole(machine, beat.epoch);
   if (beat.epoch > link.epoch) links_.give_up(machine, beat.epoch);
   ending_.hear(machine, beat);
 

@@ -51,6 +51,7 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   disconnect(machine);
   link.epoch = next_epoch;
   link.greeted = false;
+  link.black_hole = {};
   link.evictions = {};
   machine.failures.clear();
   link.acknowledgement = Urgency::none;
@@ -58,6 +59,11 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   machine.lease.start(environment_.now);
   observer_.link_lost(machine, cause);
   link.told_up_to = 0;
+}
+
+void Links::give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch) {
+  machine.link.epoch_after_black_hole = next_epoch;
+  give_up(machine, next_epoch);
 }
 
 void Links::evict(Machine& machine, wire::Slot slot, Cause cause) {
@@ -161,6 +167,7 @@ void Links::tick(Duration elapsed, Duration missed) {
     if (++link.quiet_ticks == ticks_before_trim) link.stream.trim();
     if (link.connection == ConnectionState::none) connect(machine);
     watch_progress(machine, elapsed, missed);
+    if (link.black_hole.is_watching()) watch_for_black_hole(machine, elapsed);
   }
 }
 
@@ -224,10 +231,19 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   }
   link.evictions.connected(hello);
   link.connection = ConnectionState::up;
+  link.black_hole.connected();
   ++environment_.statistics.connected_machines;
   list(machine);
   observer_.link_connected(machine);
   return true;
+}
+
+void Links::watch_for_black_hole(Machine& machine, Duration elapsed) {
+  Link& link = machine.link;
+  if (machine.lease.suspect(environment_.now)) link.black_hole = {};
+  if (link.connection != ConnectionState::up || !machine.lease.fresh(environment_.now)) return;
+  link.black_hole.sample(environment_.host.large_packets_are_stuck(machine.id), elapsed);
+  if (link.black_hole.has_found_one()) give_up_in_black_hole(machine, link.epoch + 1);
 }
 
 /// After a cut, TCP backs off for longer than a lease. A fresh connection doesn't.

@@ -47,6 +47,8 @@ class Links {
   /// Ends the epoch, and goes on to `next_epoch`.
   void give_up(Machine& machine, std::uint32_t next_epoch, Cause cause = Cause::peer_unreachable);
   void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }
+  /// The same, where either end has found that the path drops large packets.
+  void give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch);
   /// Gives up one member alone. The next connection says so, before any frame can pass.
   void evict(Machine& machine, wire::Slot slot, Cause cause);
   /// A successor has taken the machine's place.
@@ -107,6 +109,7 @@ class Links {
   void disconnect(Machine& machine);
   bool exchange_evictions(Machine& machine);
   bool resume(Machine& machine, const wire::Hello& hello);
+  void watch_for_black_hole(Machine& machine, Duration elapsed);
   void watch_progress(Machine& machine, Duration elapsed, Duration missed);
 
   Environment& environment_;

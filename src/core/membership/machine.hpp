@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/membership/black_hole_watch.hpp"
 #include "core/membership/evictions.hpp"
 #include "core/membership/failure_list.hpp"
 #include "core/membership/lease.hpp"
@@ -76,6 +77,8 @@ struct Link {
   Evictions evictions;
 
   Stall stall;
+  BlackHoleWatch black_hole;
+  std::optional<std::uint32_t> epoch_after_black_hole;
   std::uint64_t acknowledged_at_tick = 0;
   std::uint32_t quiet_ticks = 0;
 
@@ -85,6 +88,8 @@ struct Link {
   }
   /// Whether the machine has yet to acknowledge a frame that was for all machines.
   [[nodiscard]] bool has_unheard_notice() const { return stream.acknowledged() < told_up_to; }
+  /// Whether the last epoch ended because the path drops large packets.
+  [[nodiscard]] bool ended_in_black_hole() const { return epoch_after_black_hole == epoch; }
   [[nodiscard]] bool wanted() const {
     return state == LinkState::opening || state == LinkState::open;
   }

@@ -328,7 +328,8 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
                       .incarnation = incarnation});
 }
 
-void Losses::announce(Endpoint& endpoint, const wire::PeerReport& report) {
+void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
+  report.black_hole = directory_[report.peer.machine].link.ended_in_black_hole() ? 1 : 0;
   if (endpoint.session) environment_.host.announce(*endpoint.session, report);
 }
 

@@ -53,7 +53,7 @@ class Losses {
   template <typename Dropped>
   void drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause, Dropped dropped);
   void report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement);
-  void announce(Endpoint& endpoint, const wire::PeerReport& report);
+  void announce(Endpoint& endpoint, wire::PeerReport report);
 
   Environment& environment_;
   Directory& directory_;

@@ -1,0 +1,36 @@
+#include "transport/tcp/send_progress.hpp"
+
+// The C library's own tcp_info lacks the newer fields, and its header clashes with this one.
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+namespace orrery::transport {
+namespace {
+
+/// Heartbeats can be this long, so a path that drops less is simply broken.
+constexpr int small_packet_bytes = 1200;
+
+}  // namespace
+
+void SendProgress::add(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  int undelivered_bytes = 0;
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0 ||
+      ::ioctl(socket.get(), SIOCOUTQ, &undelivered_bytes) != 0) {
+    return;
+  }
+  any_has_delivered_ |= info.tcpi_bytes_acked > small_packet_bytes;
+  if (undelivered_bytes <= small_packet_bytes || info.tcpi_snd_wnd == 0) return;
+  const bool lost_on_the_way = info.tcpi_backoff > 0;
+  const bool refused_by_this_host = info.tcpi_unacked == 0;
+  repeats_large_packet_ |= lost_on_the_way || refused_by_this_host;
+}
+
+bool SendProgress::large_packets_are_stuck() const {
+  return repeats_large_packet_ && !any_has_delivered_;
+}
+
+}  // namespace orrery::transport

@@ -1,0 +1,42 @@
+#include "core/membership/black_hole_watch.hpp"
+
+#include <gtest/gtest.h>
+
+namespace orrery::core {
+namespace {
+
+class BlackHoleWatchTest : public testing::Test {
+ protected:
+  BlackHoleWatchTest() { watch.connected(); }
+
+  void spend(Duration time, bool stuck) {
+    for (; time > 0ns && watch.is_watching(); time -= 50ms) watch.sample(stuck, 50ms);
+  }
+
+  BlackHoleWatch watch;
+};
+
+TEST_F(BlackHoleWatchTest, ASoundConnectionIsWatchedForASecondOnly) {
+  spend(1s, false);
+  EXPECT_FALSE(watch.is_watching());
+}
+
+TEST_F(BlackHoleWatchTest, TheTimeAddsUpOverConnectionsThatAllGetStuck) {
+  spend(2s, true);
+  EXPECT_FALSE(watch.has_found_one());
+  watch.connected();
+  spend(300ms, false);
+  spend(BlackHoleWatch::limit - 2s, true);
+  EXPECT_TRUE(watch.has_found_one());
+}
+
+TEST_F(BlackHoleWatchTest, AConnectionThatRecoversClearsTheRecord) {
+  spend(2s, true);
+  spend(50ms, false);
+  watch.connected();
+  spend(2s, true);
+  EXPECT_FALSE(watch.has_found_one());
+}
+
+}  // namespace
+}  // namespace orrery::core
