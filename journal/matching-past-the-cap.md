@@ -53,7 +53,7 @@ The figures in the first column are from the simulation.
 
 In that fault job, waits of over 0.25 s went from 842 to none in one run, and 12 in another. A Bloom filter would rule out more than the bits do, but it can't answer for a masked tag, and thousands of tags would fill it.
 
-The gradual start first outlived its hold, so that a burst long afterwards took four round trips (fixed in 2480c94). It still costs a round trip for each factor of eight while there is a backlog.
+The gradual start first outlived its hold, so that a burst long afterwards took four round trips (fixed in 2480c94). It still costs a round trip for each factor of eight while there is a backlog. It [now begins with 32](timing-every-simulated-transfer.md#what-the-strict-checks-found).
 
 **Not solved.** A program that takes a long held line from its far end, one receive at a time, pays for the line each time. And a match past the cap takes at least three round trips:
 at 100 ms each, 0.30 s against a bound of 0.25. The simulation's links have 10 ms at most.
