@@ -20,5 +20,6 @@ test of derived types wrong, and it would make a program's answers depend on whe
 and docs/mpi.md names what it adds. One of its ten failures, `rma_contig`, is a benchmark that had not finished after 200 s on a loaded host.
 
 **Interfaces.** The launcher used to name loopback for simulated machines, and nothing for real ones, where Open MPI tries every interface but loopback. It now names
-the interface of the agent's address, which is known to reach the other machines. The first version did so unless a variable said otherwise. With
+the interface of the agent's address, which is known to reach the other machines. In two network namespaces that each also had an address on a dead-end
+device, as under Docker, a job hung without that setting and finished with it. The first version did so unless a variable said otherwise. With
 `btl_tcp_if_exclude` in a parameter file, Open MPI then called the two exclusive, dropped TCP, and the job failed. So the launcher reads the two usual files as well.
