@@ -95,6 +95,7 @@ void Engine::tick() {
   const Duration gap = environment_.now - last_tick_;
   const Duration elapsed = std::min(gap, 2 * tick_interval);
   environment_.clock.note_tick(std::exchange(last_tick_, environment_.now), environment_.now);
+  environment_.host_load.note_tick(gap - tick_interval);
   tenancy_.tick();
   detector_.tick();
   links_.tick(elapsed, gap - elapsed);

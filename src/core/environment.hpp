@@ -4,6 +4,7 @@
 #include "base/time.hpp"
 #include "core/agent_clock.hpp"
 #include "core/host.hpp"
+#include "core/host_load.hpp"
 #include "core/insight/tracer.hpp"
 
 namespace orrery::core {
@@ -20,6 +21,7 @@ struct Environment {
   Tracer tracer;
   Instant accessed_at;
   AgentClock clock;
+  HostLoad host_load;
 
   /// The time by the host's clock, which never skips.
   [[nodiscard]] Instant host_now() const { return now - clock.skipped(); }

@@ -346,6 +346,29 @@ TEST(Deadline, ALongLinkThatLookedShortWhileAClockStoodStillIsFilledAgain) {
   }
 }
 
+/// Lets the two agents run in turn, each for 2 ms in every 40, as on a host with far too few cores.
+void starve_agents(CheckedWorld& world, Duration span) {
+  for (const Instant end = world.now() + span; world.now() < end;) {
+    for (const Site site : {0, 1}) {
+      world.wake(world.agent(site));
+      world.run_for(2ms);
+      world.pause(site);
+      world.run_for(18ms);
+    }
+  }
+}
+
+TEST(Deadline, WaitingForACoreIsNotTakenForAQueueInTheNetwork) {
+  Traffic traffic(2, 100 * gigabit);
+  traffic.send(0, 1, block);
+  traffic.world.run_for(100ms);
+  starve_agents(traffic.world, 1s);
+  const Operation& receive = traffic.send(0, 1, block);
+  // A window takes 40 ms to come back. Sixteen of 1 MB would not be done in this time.
+  starve_agents(traffic.world, 400ms);
+  EXPECT_TRUE(receive.succeeded());
+}
+
 TEST(Deadline, ALanesDiallingStartsWithTheRequestToWrite) {
   Traffic traffic(2, 10 * gigabit, 10ms);
   Process& target = traffic.world.rank(1);

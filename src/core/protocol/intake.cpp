@@ -56,7 +56,7 @@ void Intake::asked(Source& source, std::uint64_t bytes, std::size_t own_transfer
 }
 
 void Intake::landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now) {
-  if (!source.local_) source.pacer_.measure(bytes, now);
+  source.pacer_.measure(bytes, now);
   source.pacer_.returned(bytes, now - asked_at);
   if (!source.local_) port_.landed(source.user_, bytes, asked_at, now);
 }

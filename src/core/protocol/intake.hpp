@@ -49,6 +49,11 @@ class Intake {
                                           std::size_t all_transfers) const;
 
   void asked(Source& source, std::uint64_t bytes, std::size_t own_transfers, Instant now);
+  /// Before `landed`.
+  void note_overload(Source& source, bool host_overloaded) {
+    source.pacer_.note_overload(host_overloaded);
+    port_.note_overload(host_overloaded);
+  }
   /// Before `settled`.
   void landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now);
   /// The slice is no longer under way, for whatever reason.

@@ -29,6 +29,7 @@ bool Outlet::receive(Machine& machine, const wire::ReceiptFrame& frame) {
   if (slice == route.under_way.end()) return true;
   const Instant forgotten_before =
       route.user.is_silent() ? Instant::max() : slice->left_at - presumed_lost;
+  port_.note_overload(environment_.host_load.overloaded());
   port_.landed(route.user, slice->length, slice->left_at, environment_.now);
   port_.give_back(route.user, slice->length);
   route.under_way.erase(slice);

@@ -48,6 +48,7 @@ class Pacer {
                         ? std::min(window_bytes_, fresh_window(round_trip))
                         : fresh_window(round_trip);
   }
+  void note_overload(bool host_overloaded) { host_overloaded_ = host_overloaded; }
   void take(std::uint64_t bytes) {
     if (used_bytes_ == 0) rate_.begin_spell(woken_at_);
     used_bytes_ += bytes;
@@ -93,9 +94,7 @@ class Pacer {
     average_in(bytes, queued);
     if (turnaround > aim) {
       const std::uint64_t excess = bytes * (turnaround - aim) / turnaround;
-      const std::uint64_t least = std::clamp(rate_.bytes_per_second() / (1s / blameless),
-                                             limits_.least_bytes, most_blameless);
-      window_bytes_ = std::max(window_bytes_ - std::min(excess, window_bytes_) / 2, least);
+      window_bytes_ = std::max(window_bytes_ - std::min(excess, window_bytes_) / 2, floor_bytes());
     } else if (2 * used_bytes_ >= window_bytes_ && usual_queue_ <= aim - round_trip) {
       window_bytes_ = std::min(window_bytes_ + growth(bytes, std::max(queued, usual_queue_),
                                                       aim - round_trip, round_trip),
@@ -113,7 +112,17 @@ class Pacer {
   static constexpr Duration blameless = 20ms;
   /// But the link may since have come to be shared with many, somewhere between the two ports.
   static constexpr std::uint64_t most_blameless = mebibyte;
+  /// On an overloaded host, every round trip waits for several threads to get a core. A small
+  /// window can't shorten those waits, and makes a transfer suffer more of them. So both limits
+  /// rise.
+  static constexpr Duration blameless_if_overloaded = 200ms;
+  static constexpr std::uint64_t most_blameless_if_overloaded = 4 * mebibyte;
 
+  [[nodiscard]] std::uint64_t floor_bytes() const {
+    const Duration time = host_overloaded_ ? blameless_if_overloaded : blameless;
+    return std::clamp(rate_.bytes_per_second() / (1s / time), limits_.least_bytes,
+                      host_overloaded_ ? most_blameless_if_overloaded : most_blameless);
+  }
   [[nodiscard]] bool has_rested(Instant now) const {
     return now - woken_at_ >= rest && used_bytes_ == 0;
   }
@@ -157,6 +166,7 @@ class Pacer {
   Instant woken_at_{-1h};
   bool has_run_ = false;
   bool probes_doubted_ = false;
+  bool host_overloaded_ = false;
 };
 
 }  // namespace orrery::core

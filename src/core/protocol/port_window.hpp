@@ -53,6 +53,7 @@ class PortWindow {
   [[nodiscard]] const RateMeter& rate() const { return pacer_.rate(); }
   [[nodiscard]] std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
 
+  void note_overload(bool host_overloaded) { pacer_.note_overload(host_overloaded); }
   /// Before `take`.
   void wake(User& user, Instant now, Duration round_trip);
   void take(User& user, std::uint64_t bytes, std::size_t transfers, Instant now);

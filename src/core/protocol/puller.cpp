@@ -65,6 +65,7 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
   Route& route = route_from(machine.id);
   const auto found = route.slices.find(slice);
   if (found == route.slices.end()) return;
+  intake_.note_overload(route.source, environment_.host_load.overloaded());
   intake_.landed(route.source, found->second.range.length, found->second.asked_at,
                  environment_.now);
   route.stall = {};
