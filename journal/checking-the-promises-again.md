@@ -52,7 +52,7 @@ stalls lay in those. (In the run before, it had stayed within 3 ms.) That points
 The first ten minutes of `overload` shared the host with that same large job, and had 269 stalls of up to 3.2 s, all while it ran and none in the
 last 380 s. There was no error or wrong byte. The control accounts for 95. During the other 174 it was near its usual level. They came in bursts
 of about 5 s, at all machines at once, and never hit a transfer within a machine. Either the host's network stack was saturated, or bulk between machines
-starves more than other work when cores are short. The records can't say which.
+starves more than other work when cores are short. The records can't say which. ([It was the second](stalls-under-overload-and-after-a-heal.md).)
 
 ## Every run
 
