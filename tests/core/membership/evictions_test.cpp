@@ -45,8 +45,8 @@ TEST(Evictions, AnyOfAMachinesEndpointsCanBeEvictedAlone) {
 }
 
 TEST(Evictions, ADeathBehindACutIsReportedInTimeIfTheMachineIsHeardOnlyBriefly) {
-  for (Duration lull = 0ms; lull < 500ms; lull += 20ms) {
-    Simulated world({.machines = 2, .ranks_per_machine = 2});
+  for (Duration lull = 0ms; lull < 500ms; lull += 10ms) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 5ms}});
     Process& victim = world.rank(0);
     world.talk(world.rank(2), victim);
     const Operation& receive = world.rank(2).receive(victim.id(), {});
