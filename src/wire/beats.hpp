@@ -68,7 +68,7 @@ struct Notice {
   Card subject;
 };
 
-/// These keep a datagram within the smallest IPv6 packet. No beat carries both kinds.
+/// These keep a datagram within the smallest IPv6 packet. Both kinds share the room.
 inline constexpr std::size_t notices_per_beat = 19;
 inline constexpr std::size_t failures_per_beat = 100;
 inline constexpr std::size_t beat_limit =

@@ -14,6 +14,8 @@ constexpr Duration news_after_loss = 2 * news_interval;
 constexpr Duration overdue_age = 2s;
 /// Shorter than `news_interval`, so that each repeat is passed on, and no copy of it is.
 constexpr Duration news_memory = 800ms;
+/// Long enough that machines can't keep old news alive by reminding each other of it.
+constexpr Duration reminder_memory = 2 * RecentNews::lifetime + 100ms;
 /// Ranks that fall silent within this of each other share one warning.
 constexpr Duration warning_interval = 250ms;
 constexpr std::uint8_t hop_limit = 40;
@@ -74,7 +76,7 @@ void Detector::receive(ByteView datagram) {
     return;
   check_own_clock(*machine, *beat);
   hear(*machine, *beat, failures);
-  while (const auto notice = take<wire::Notice>(datagram)) hear(*machine, *notice);
+  while (const auto notice = take<wire::Notice>(datagram)) hear(*machine, *notice, beat->echo != 0);
   ending_.count_finished();
 }
 
@@ -149,7 +151,9 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
     // At leisure, one exchange of three datagrams renews the leases at both ends.
     const bool ageing = machine.leased_at_leisure() && machine.lease.ageing(environment_.now);
     if ((doubted || ageing) && beat.echo == 0) answer.stamp = herald_.stamp();
-    herald_.send(machine.card.address, answer);
+    herald_.send(
+        machine.card.address, answer,
+        machine.neighbour ? recent_news_.reminders(environment_.now) : std::vector<wire::Notice>{});
   }
   if (beat.epoch != link.epoch) return;
   if (const auto challenged_at = herald_.challenge_time(beat.echo))
@@ -188,7 +192,7 @@ void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat
   if (machine.leased_at_leisure()) machine.lease.prolong(challenged_at);
 }
 
-void Detector::hear(Machine& sender, const wire::Notice& notice) {
+void Detector::hear(Machine& sender, const wire::Notice& notice, bool reminder) {
   if (notice.subject.job != directory_.self().card.job) return;
   Machine* subject = directory_.place_of(notice.subject);
   if (subject == nullptr || directory_.is_self(*subject)) return;
@@ -196,7 +200,7 @@ void Detector::hear(Machine& sender, const wire::Notice& notice) {
     case wire::NoticeKind::look: {
       const Gossip& gossip = subject->gossip;
       if (notice.hops_left > 0 && notice.version <= gossip.forwarded_version &&
-          environment_.now - gossip.forwarded_at < news_memory) {
+          environment_.now - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
         return;
       }
       if (notice.subject.succeeds(subject->card)) succession_.challenge_claimant(notice.subject, 0);
@@ -363,6 +367,7 @@ void Detector::flood(Machine& subject, std::uint32_t version, std::uint8_t hops,
   subject.gossip.forwarded_at = environment_.now;
   subject.gossip.forwarded_version = std::max(subject.gossip.forwarded_version, version);
   const wire::Notice notice{wire::NoticeKind::look, hops, overdue, version, subject.card};
+  if (hops > 0) recent_news_.add(environment_.now, notice);
   for (const Machine* neighbour : neighbours_) {
     if (neighbour != &subject) herald_.tell(neighbour->id, notice);
   }

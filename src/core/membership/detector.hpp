@@ -8,6 +8,7 @@
 
 #include "core/membership/ending.hpp"
 #include "core/membership/neighbourhood.hpp"
+#include "core/membership/recent_news.hpp"
 #include "core/membership/succession.hpp"
 
 namespace orrery::core {
@@ -50,7 +51,7 @@ class Detector {
   void check_own_clock(const Machine& machine, const wire::Beat& beat);
   void hear(Machine& machine, const wire::Beat& beat, ByteView failures);
   void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo, ByteView failures);
-  void hear(Machine& sender, const wire::Notice& notice);
+  void hear(Machine& sender, const wire::Notice& notice, bool reminder);
 
   [[nodiscard]] bool may_miss_news(std::size_t unheard) const;
   void look_at(Machine& machine, bool overdue, Instant since = Instant::max());
@@ -74,6 +75,7 @@ class Detector {
   Herald herald_{environment_, directory_};
   Succession succession_{environment_, directory_, links_, herald_};
   Ending ending_{environment_, directory_, herald_, neighbours_};
+  RecentNews recent_news_;
   std::size_t next_neighbour_ = 0;
   std::size_t ticks_ = 0;
   std::size_t lost_machines_ = 0;  ///< At the last tick.

@@ -52,11 +52,12 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
 
 void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,
                   std::span<const wire::Notice> notices) {
-  beat.echo != 0 ? send_echo(address, beat) : transmit(address, beat, std::as_bytes(notices));
+  beat.echo != 0 ? send_echo(address, beat, notices) : transmit(address, beat, {}, notices);
 }
 
 /// An echo renews a lease, so it has to tell of every endpoint that the lease doesn't vouch for.
-void Herald::send_echo(const wire::NetworkAddress& address, wire::Beat echo) {
+void Herald::send_echo(const wire::NetworkAddress& address, wire::Beat echo,
+                       std::span<const wire::Notice> notices) {
   const Instant now = environment_.now;
   echo.silence_ms = in_milliseconds(now - tidings.oldest_pulse.value_or(now));
   std::span rest{std::as_const(tidings.failures)};
@@ -69,17 +70,22 @@ void Herald::send_echo(const wire::NetworkAddress& address, wire::Beat echo) {
     }
     rest = rest.subspan(echo.failures);
     echo.more_parts = !rest.empty();
-    transmit(address, echo, std::as_bytes(std::span{part}.first(echo.failures)));
+    transmit(address, echo, std::span{part}.first(echo.failures), notices);
     ++echo.part;
     echo.stamp = 0;
   } while (!rest.empty());
 }
 
-void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat, ByteView rest) {
+/// Notices that the failures leave no room for are left out.
+void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat,
+                      std::span<const wire::Failure> failures,
+                      std::span<const wire::Notice> notices) {
   beat.uptime_ms = uptime_ms();
   std::array<std::byte, wire::beat_limit> datagram;
+  const std::size_t room = datagram.size() - sizeof(beat) - failures.size_bytes();
+  notices = notices.first(std::min(notices.size(), room / sizeof(wire::Notice)));
   std::size_t length = 0;
-  for (const ByteView part : {bytes_of(beat), rest}) {
+  for (const ByteView part : {bytes_of(beat), std::as_bytes(failures), std::as_bytes(notices)}) {
     copy_bytes(datagram.data() + length, part);
     length += part.size();
   }

@@ -57,8 +57,10 @@ class Herald {
   [[nodiscard]] std::uint32_t uptime_ms() const {
     return static_cast<std::uint32_t>((environment_.host_now() - started_at_) / 1ms);
   }
-  void send_echo(const wire::NetworkAddress& address, wire::Beat echo);
-  void transmit(const wire::NetworkAddress& address, wire::Beat beat, ByteView rest);
+  void send_echo(const wire::NetworkAddress& address, wire::Beat echo,
+                 std::span<const wire::Notice> notices);
+  void transmit(const wire::NetworkAddress& address, wire::Beat beat,
+                std::span<const wire::Failure> failures, std::span<const wire::Notice> notices);
 
   Environment& environment_;
   Directory& directory_;

@@ -326,6 +326,37 @@ TEST(Detector, ABriefCutThatSwallowsTheFirstNewsDoesNotMakeALossLate) {
   }
 }
 
+TEST(Detector, NorDoBriefCutsThatSwallowItsRepeatsToo) {
+  for (Duration start = 0s; start <= 1100ms; start += 100ms) {
+    Simulated world({.machines = 16});
+    const Operation& wildcard = world.rank(0).receive(wire::any_peer, {});
+    world.run_for(1010ms);
+    world.crash(5, false);
+    world.run_for(start);
+    for (int count = 0; count < 3; ++count) {
+      Outage& cut = world.cut({0});
+      world.run_for(200ms);
+      world.heal(cut);
+      world.run_for(core::news_interval - 200ms);
+    }
+    EXPECT_EQ(world.outcome(wildcard, 1550ms - start), Cause::peer_unreachable) << start / 1ms;
+  }
+}
+
+TEST(Detector, NewsOfALossDiesDown) {
+  Simulated world({.machines = 16, .network = {.loss = 5}});
+  world.run_for(1s);
+  const auto bytes_in_a_while = [&] {
+    const std::uint64_t before = world.network.traffic(0).datagram_bytes;
+    world.run_for(10s);
+    return world.network.traffic(0).datagram_bytes - before;
+  };
+  const std::uint64_t calm = bytes_in_a_while();
+  world.kill(world.rank(5));
+  world.run_for(10s);
+  EXPECT_LT(bytes_in_a_while(), calm * 5 / 4);
+}
+
 TEST(Detector, ARackThatIsBrieflyCutOffMissesNoLossMeanwhile) {
   // Most neighbours of a machine in the middle of it are in the rack too.
   std::vector<Site> rack(20);

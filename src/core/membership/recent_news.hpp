@@ -1,0 +1,46 @@
+// The notices that this machine has flooded lately, which ride on its echoes to its neighbours.
+//
+// A brief cut or pause can swallow a flood, and another its repeat. But a machine pings its
+// neighbours twice a second, so it is reminded in the first lull, at no cost in datagrams.
+#pragma once
+
+#include <vector>
+
+#include "core/membership/herald.hpp"
+
+namespace orrery::core {
+
+class RecentNews {
+ public:
+  /// A notice is kept until its repeat is due.
+  static constexpr Duration lifetime = news_interval;
+
+  /// It replaces any other on the same machine. Past what a datagram holds, the oldest is dropped.
+  void add(Instant now, const wire::Notice& notice) {
+    std::erase_if(items_, [&](const Item& item) { return item.notice.subject == notice.subject; });
+    if (items_.size() == wire::notices_per_beat) items_.erase(items_.begin());
+    items_.push_back({now, notice});
+  }
+
+  [[nodiscard]] std::vector<wire::Notice> reminders(Instant now) const {
+    std::vector<wire::Notice> notices;
+    for (const auto& [flooded_at, notice] : items_) {
+      if (now - flooded_at >= lifetime) continue;
+      notices.push_back(notice);
+      if (now - flooded_at >= late) notices.back().overdue = 1;
+    }
+    return notices;
+  }
+
+ private:
+  struct Item {
+    Instant flooded_at;
+    wire::Notice notice;
+  };
+  /// Whoever hears a notice this much later than the others has no time for a usual lease.
+  static constexpr Duration late = 500ms;
+
+  std::vector<Item> items_;
+};
+
+}  // namespace orrery::core
