@@ -71,9 +71,11 @@ void Detector::receive(ByteView datagram) {
     succession_.look_for_successor(*beat, datagram);
   }
   Machine* machine = directory_.place_of(beat->sender);
-  if (machine == nullptr || directory_.is_self(*machine) ||
-      !succession_.settle_identity(*machine, *beat))
-    return;
+  if (machine == nullptr || directory_.is_self(*machine)) return;
+  const bool known = beat->sender == machine->card;
+  if (!succession_.settle_identity(*machine, *beat)) return;
+  // Its predecessor is lost, which those who can't hear the successor have to find out themselves.
+  if (!known && machine->neighbour) flood(*machine, 0, hop_limit);
   check_own_clock(*machine, *beat);
   hear(*machine, *beat, failures);
   while (const auto notice = take<wire::Notice>(datagram)) hear(*machine, *notice, beat->echo != 0);
@@ -156,16 +158,25 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
         machine.neighbour ? recent_news_.reminders(environment_.now) : std::vector<wire::Notice>{});
   }
   if (beat.epoch != link.epoch) return;
+  const Instant roster_wanted_at = roster_wanted_since(machine);
   if (const auto challenged_at = herald_.challenge_time(beat.echo))
     confirm(machine, *challenged_at, beat, failures);
 
   // Rosters travel only in streams, which keep them in order with messages.
   if (beat.wants_connection != 0 || (beat.roster_changed != 0 && directory_.in_job(machine.id))) {
-    links_.want(machine);
+    links_.want(machine, roster_wanted_at);
   }
   const bool half_open = beat.wants_connection != 0 && link.connection == ConnectionState::up &&
                          beat.connection == link.connection_number;
   if (half_open) links_.reconnect(machine);
+}
+
+/// A restarted agent has missed the news of all earlier failures, and echoes no longer list them.
+/// So a roster that it first hears of has been due since its start.
+Instant Detector::roster_wanted_since(const Machine& machine) const {
+  const bool first_word =
+      machine.gossip.answered_for < started_at_ && environment_.now - started_at_ < lease_duration;
+  return first_word && !directory_.self().card.original() ? started_at_ : environment_.now;
 }
 
 void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo,

@@ -50,6 +50,7 @@ class Detector {
  private:
   void check_own_clock(const Machine& machine, const wire::Beat& beat);
   void hear(Machine& machine, const wire::Beat& beat, ByteView failures);
+  [[nodiscard]] Instant roster_wanted_since(const Machine& machine) const;
   void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo, ByteView failures);
   void hear(Machine& sender, const wire::Notice& notice, bool reminder);
 
@@ -76,6 +77,7 @@ class Detector {
   Succession succession_{environment_, directory_, links_, herald_};
   Ending ending_{environment_, directory_, herald_, neighbours_};
   RecentNews recent_news_;
+  Instant started_at_ = environment_.now;
   std::size_t next_neighbour_ = 0;
   std::size_t ticks_ = 0;
   std::size_t lost_machines_ = 0;  ///< At the last tick.

@@ -59,6 +59,7 @@ void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,
 void Herald::send_echo(const wire::NetworkAddress& address, wire::Beat echo,
                        std::span<const wire::Notice> notices) {
   const Instant now = environment_.now;
+  echo.roster_changed = tidings.roster_changed;
   echo.silence_ms = in_milliseconds(now - tidings.oldest_pulse.value_or(now));
   std::span rest{std::as_const(tidings.failures)};
   do {

@@ -24,11 +24,11 @@ Links::Links(Environment& environment, Directory& directory, LinkObserver& obser
   directory_.self().link.state = LinkState::open;
 }
 
-void Links::open(Machine& machine) {
+void Links::open(Machine& machine, Instant since) {
   if (machine.link.wanted()) return;
   // The first post may have waited for this agent to wake.
   const bool lost = machine.link.state == LinkState::lost;
-  const Instant wanted_at = lost ? environment_.now : environment_.inputs_since();
+  const Instant wanted_at = lost ? environment_.now : std::min(since, environment_.inputs_since());
   // A silence that is being timed already must not be forgiven, or wildcards would fail late.
   if (lost || !machine.lease.held()) machine.lease.start(environment_.now, wanted_at);
   machine.link.state = LinkState::opening;

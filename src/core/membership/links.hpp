@@ -36,12 +36,13 @@ class Links {
  public:
   Links(Environment& environment, Directory& directory, LinkObserver& observer);
 
-  /// Makes sure that the link is opened, unless it is lost.
-  void want(Machine& machine) {
-    if (machine.link.state == LinkState::dormant) open(machine);
+  /// Makes sure that the link is opened, unless it is lost. The time for that may run `since`
+  /// earlier.
+  void want(Machine& machine, Instant since = Instant::max()) {
+    if (machine.link.state == LinkState::dormant) open(machine, since);
   }
   /// Also for a lost machine, which must just have answered a challenge.
-  void open(Machine& machine);
+  void open(Machine& machine, Instant since = Instant::max());
   /// Replaces a connection that has broken or seems stuck.
   void reconnect(Machine& machine);
   /// Ends the epoch, and goes on to `next_epoch`.

@@ -326,20 +326,50 @@ TEST(Detector, ABriefCutThatSwallowsTheFirstNewsDoesNotMakeALossLate) {
   }
 }
 
-TEST(Detector, NorDoBriefCutsThatSwallowItsRepeatsToo) {
-  for (Duration start = 0s; start <= 1100ms; start += 100ms) {
-    Simulated world({.machines = 16});
-    const Operation& wildcard = world.rank(0).receive(wire::any_peer, {});
-    world.run_for(1010ms);
-    world.crash(5, false);
+TEST(Detector, NorDoTwoPausesThatSwallowItsRepeatToo) {
+  for (int trial = 0; trial < 50; ++trial) {
+    const Duration start = 500ms + trial % 10 * 60ms;
+    Simulated world({.machines = 24});
+    const Operation& wildcard = world.rank(21).receive(wire::any_peer, {});
+    world.run_for(1s + trial / 10 * 100ms);
+    world.crash(15, false);
     world.run_for(start);
-    for (int count = 0; count < 3; ++count) {
-      Outage& cut = world.cut({0});
-      world.run_for(200ms);
-      world.heal(cut);
-      world.run_for(core::news_interval - 200ms);
+    for (const Duration length : {500ms, 2000ms}) {
+      world.pause(21);
+      world.agent(21).fill_socket();
+      world.run_for(length);
+      world.wake(world.agent(21));
+      world.run_for(560ms);
     }
-    EXPECT_EQ(world.outcome(wildcard, 1550ms - start), Cause::peer_unreachable) << start / 1ms;
+    EXPECT_EQ(world.outcome(wildcard, 1230ms - start), Cause::peer_unreachable) << trial;
+  }
+}
+
+TEST(Detector, AQuickRestartDoesNotHideALossFromAMachineThatCannotHearTheSuccessor) {
+  Simulated world({.machines = 9});
+  const Operation& wildcard = world.rank(3).receive(wire::any_peer, {});
+  world.run_for(120ms);
+  world.crash(0, false);
+  world.cut({0}, {3});
+  world.run_for(550ms);
+  world.rejoin(0, 1);
+  EXPECT_EQ(world.outcome(wildcard, 4300ms), Cause::peer_unreachable);
+}
+
+TEST(Detector, ARestartedMachineLearnsOfAnOldDeathInTimeThoughItHearsOnlyOneEcho) {
+  for (Duration lull = 0ms; lull < 400ms; lull += 10ms) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 5ms}});
+    world.kill(world.rank(1));
+    world.crash(1, false);
+    world.run_for(10s);
+    Outage& cut = world.cut({1});
+    world.rejoin(1, 0);
+    const Operation& wildcard = world.rank(2).receive(wire::any_peer, {});
+    world.run_for(2s);
+    world.heal(cut);
+    world.run_for(lull);
+    world.cut({1});
+    EXPECT_NE(world.outcome(wildcard, 2850ms - lull), Cause::timed_out) << lull / 1ms;
   }
 }
 
