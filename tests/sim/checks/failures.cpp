@@ -286,8 +286,10 @@ bool FailureCheck::is_explained(const Operation& operation) {
            process.agent().engine().directory()[peer.machine].card != named.agent().card();
   }
   if (operation.kind == Kind::leave) {
-    return cause == Cause::none || (cause == Cause::peer_unreachable &&
-                                    is_justified(process, {.cause = cause, .peer = peer}));
+    // It names the first loss that it met, even if it then had to wait for other machines.
+    return cause == Cause::none ||
+           (cause == Cause::peer_unreachable &&
+            is_justified(process, {.cause = cause, .peer = peer}, operation.called_at));
   }
   if (is_loss(cause)) {
     const Standing& standing = process.standings[peer];
@@ -345,7 +347,7 @@ bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step 
 void FailureCheck::rejoining(Agent& agent) {
   if (!world_.superseded(agent)) return;
   const auto has_missed_it = [&](Site other) {
-    return other != agent.site() && had_long_silence(other, agent.site());
+    return other != agent.site() && had_long_silence(other, agent.site(), world_.now() - deadline);
   };
   world_.timeline.require(
       std::ranges::any_of(world_.agents, &Agent::clock_has_stood_still) &&
@@ -353,8 +355,8 @@ void FailureCheck::rejoining(Agent& agent) {
       "promise 1: a zombie at site {} displaced its successor", agent.site());
 }
 
-/// Whether the two have had more of a silence than they must ride out, in the last 5 s.
-bool FailureCheck::had_long_silence(Site one, Site other) const {
+/// Whether the two have had more of a silence than they must ride out, that ended after `since`.
+bool FailureCheck::had_long_silence(Site one, Site other, Instant since) const {
   Instant start{-1h};
   Instant end{-1h};
   for (const Outage& outage : world_.outages.all()) {
@@ -362,7 +364,7 @@ bool FailureCheck::had_long_silence(Site one, Site other) const {
     if (is_a_lull(one, other, end, outage.start)) start = outage.start;
     if (outage.kind == Outage::Kind::crash) start = Instant{-1h};
     end = std::max(end, std::min(outage.end, world_.now()));
-    if (end - start > harmless_silence && end >= world_.now() - deadline) return true;
+    if (end - start > harmless_silence && end >= since) return true;
   }
   return false;
 }
@@ -392,7 +394,8 @@ bool FailureCheck::was_stopped_for_long(const Process& process) {
   });
 }
 
-bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report) {
+bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report,
+                                Instant noticed_at) {
   Agent& here = process.agent();
   Agent& there = world_.agent_named(here, report.peer.machine);
   const auto was_stopped = [&](const Process& other) { return was_stopped_for_long(other); };
@@ -412,7 +415,8 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
     case Cause::peer_unreachable:
       return world_.superseded(here) || world_.superseded(there) ||
              (replaced && !here.is_rank(report.peer) && !knows_occupant) ||
-             had_long_silence(here.site(), there.site());
+             had_long_silence(here.site(), there.site(),
+                              std::min(noticed_at, world_.now()) - deadline);
     default: return false;
   }
 }

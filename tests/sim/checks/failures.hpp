@@ -44,14 +44,15 @@ class FailureCheck final : public Observer {
   void check_job_told_of(Agent& lost);
   void check_told(Agent& listener, Agent& lost, Instant since, const Process* only = nullptr);
   void check_pair_told(Agent& one, Agent& other);
-  [[nodiscard]] bool had_long_silence(Site one, Site other) const;
+  [[nodiscard]] bool had_long_silence(Site one, Site other, Instant since) const;
   [[nodiscard]] bool is_a_lull(Site one, Site other, Instant start, Instant end) const;
   bool was_stopped_for_long(const Process& process);
   void check_wildcard(const Operation& receive);
   bool is_explained(const Operation& operation);
   bool met_bad_buffer(const Operation& send);
   bool gave_up_on(const Process& process, const Process& peer, Step since);
-  bool is_justified(Process& process, const wire::PeerReport& report);
+  bool is_justified(Process& process, const wire::PeerReport& report,
+                    Instant noticed_at = Instant::max());
   template <typename Holds>
   bool any_occupant(Process& process, wire::PeerId peer, Holds holds);
 
