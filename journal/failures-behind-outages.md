@@ -1,0 +1,57 @@
+# Failures behind outages
+
+**The problem.** Promise 4 gives two allowances: cuts with less than 0.5 s between them may count as one, and a paused machine has 0.5 s from its waking.
+The simulation's checks gave far more. They started the 5 s again when an outage ended, when an agent woke from a long pause, and when a zombie woke. Reading them
+showed further excuses that no page mentioned:
+
+- Outages up to 2 s apart added up to a silence that justified an error.
+- A death was forgotten once the slot or the machine had a successor, and a rank that was killed while stopped got a new 5 s.
+- An operation was timed from when its agent took it, not from the call.
+- Nobody had to be told of a slot in which any process had ever stopped receiving, and a zombie's own operations had no deadline.
+
+With those gone, the system failed 48 of 2,000 plain seeds, 261 of 2,000 at 24 machines, 3 with `--stops` and 17 with the new `--flaps`. Separately, the set of
+[overdue ranks](a-stop-and-then-an-outage.md) was a bitmap of 256 slots, in both the echo and the hello.
+
+## Telling of failed endpoints
+
+Only the last option was built. The others were argued.
+
+| Option | |
+|---|---|
+| A bitmap of all 65,535 slots | 8 KB in each echo and hello, and it can't say when or how a rank failed. |
+| Mark overdue ranks in the control stream | No limit on their number. But in a lull of 0.5 s it needs an echo, a new connection and the stream's backlog, or the whole machine is lost. |
+| The hello names a version of the list instead of the slots | Both sides must then agree on the set exactly. With one slot too many, the fence drops a message that is about to be acknowledged. |
+| **Echoes list each failure with its age, in as many datagrams as it takes. The evicted slots are the first bytes of the next connection.** | One echo in a lull is enough. Deaths are listed too, so every failure has a timer at every listener. |
+
+**A rank's silence now includes its machine's pauses.** The old rule took 0.7 s off them, and no rule can do that and keep the deadline. Compare a stop at 0 s, a pause until 2 s
+and a death at 3 s, with a pause until 2 s, a stop until 4 s and a cut from 3 to 5 s. They look the same from outside. So a pause and a stop that adjoin have to count as one.
+The agent's own verdict keeps the discount, and nothing is held against a rank that it has not watched for 0.2 s.
+
+## A machine's own pauses
+
+After a pause of a second, an agent takes a lease on every machine, dated from before the pause. A first post that has waited for it is dated likewise.
+
+A clock that stood still was harder, as nothing on the machine shows the pause.
+
+| Option | |
+|---|---|
+| Take a jump in the job's age for a pause | No new field. But the age also jumps at every start, and a false pause loses peers. Argued only. |
+| Compare each peer's uptime with the last echo's, up to 5 s old | Built first. A pause that was found out late was added to a stop that had begun after it: 3 false losses in 26,000 seeds. |
+| **The same, up to 0.65 s old** | A neighbour always answers within that. The engine's clock skips the missing time, so no other part knows of the case. |
+
+Where no neighbour can tell it, nothing can, and that is the one allowance beyond the contract that [the checks](../docs/simulation.md) keep.
+
+## What the search found next
+
+| What went wrong | How often | The fix |
+|---|---|---|
+| A tick that took no time looked like a pulse. | 2 in 26,000 | The host says whether it found one. |
+| A rank stopped before its agent first looked at it. | 1 in 60,000 | Attaching is a sign of life. |
+| One side had waited through a whole cut, and the other had dialled just before its end. TCP backed off past the lull. | 2 in 40,000 with `--flaps` | A dial is repeated when a silence ends. |
+| A first post waited out a pause, got one echo, and no roster. | 1 in 32,000 | The pause counts towards the stream's stall. |
+| Two pauses swallowed the news of a death and its repeat. | 1 in 11,000 with `--flaps` at 24 machines | Echoes remind neighbours of recent news. Repeating floods every 0.45 s would have cost 2.4 times their datagrams. |
+| A machine restarted before it was suspected, and a third could not hear the successor. | 1 in 80,000 | Neighbours flood the change. |
+| A restarted machine got one echo, and no roster, from a machine with a long dead rank. | 2 in 80,000 | That roster is due from its start. |
+
+The new checks were too strict in three places. A process that attaches late is timed from then, not from its agent's start. A process that knows a slot only as that of a rank that
+left need not mourn a successor that it never heard of. And a leave may name a loss from up to 5 s before its call, however long it then waits for others.
