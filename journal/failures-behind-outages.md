@@ -51,6 +51,7 @@ Where no neighbour can tell it, nothing can, and that is the one allowance beyon
 | A first post waited out a pause, got one echo, and no roster. | 1 in 32,000 | The pause counts towards the stream's stall. |
 | Two pauses swallowed the news of a death and its repeat. | 1 in 11,000 with `--flaps` at 24 machines | Echoes remind neighbours of recent news. Repeating floods every 0.45 s would have cost 2.4 times their datagrams. |
 | A machine restarted before it was suspected, and a third could not hear the successor. | 1 in 80,000 | Neighbours flood the change. |
+| The news of a death got through, and a cut held up the answer to a send. | 1 in about 20,000 | A peer that is known to be lost is evicted too, if its link stalls. |
 | A restarted machine got one echo, and no roster, from a machine with a long dead rank. | 2 in 80,000 | That roster is due from its start. |
 
 The new checks were too strict in three places. A process that attaches late is timed from then, not from its agent's start. A process that knows a slot only as that of a rank that

@@ -9,6 +9,7 @@
 //       ^----------- the connection breaks ---------+
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -20,6 +21,9 @@ class Evictions {
  public:
   /// The connection must be down, so that the next hello counts this one.
   void add(wire::Slot slot) { own_.push_back(slot); }
+  [[nodiscard]] bool contains(wire::Slot slot) const {
+    return std::ranges::find(own_, slot) != own_.end();
+  }
   [[nodiscard]] std::size_t count() const { return own_.size(); }
 
   void connected(const wire::Hello& hello) {

@@ -60,6 +60,22 @@ TEST(Evictions, ADeathBehindACutIsReportedInTimeIfTheMachineIsHeardOnlyBriefly) 
   }
 }
 
+TEST(Evictions, ASendFailsInTimeIfItsAnswerIsCutOffJustAfterTheNewsOfItsPeersDeath) {
+  for (Duration lull = 0us; lull < 400us; lull += 10us) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2});
+    Process& victim = world.rank(0);
+    world.talk(world.rank(2), victim);
+    world.pause(1);
+    world.kill(victim);
+    const Operation& send = world.rank(2).send(victim.id(), {});
+    world.run_for(2500ms);
+    world.wake(world.agent(1));
+    world.run_for(lull);
+    world.cut({1}, {0}, true, false);
+    EXPECT_NE(world.outcome(send, 2350ms), Cause::timed_out) << lull / 1us << " us";
+  }
+}
+
 TEST(Evictions, AStopBehindAPauseOfItsMachineIsReportedInTimeWheneverThatMachineDies) {
   for (const bool clock_runs : {true, false}) {
     for (const Duration pause : {1s, 2s, 3s}) {
