@@ -61,18 +61,22 @@ TEST(Evictions, ADeathBehindACutIsReportedInTimeIfTheMachineIsHeardOnlyBriefly) 
 }
 
 TEST(Evictions, ASendFailsInTimeIfItsAnswerIsCutOffJustAfterTheNewsOfItsPeersDeath) {
-  for (Duration lull = 0us; lull < 400us; lull += 10us) {
-    Simulated world({.machines = 2, .ranks_per_machine = 2});
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2, .seed = seed});
+    const Duration latency = world.network.shape.latency;
     Process& victim = world.rank(0);
-    world.talk(world.rank(2), victim);
-    world.pause(1);
-    world.kill(victim);
+    world.run_for(1100ms);
+    // The link is still opening, so the message leaves only when its machine wakes.
     const Operation& send = world.rank(2).send(victim.id(), {});
+    world.run_for(world.random().between(4 * latency, 8 * latency));
+    world.pause(1);
+    world.run_for(2 * latency);
+    world.kill(victim);
     world.run_for(2500ms);
     world.wake(world.agent(1));
-    world.run_for(lull);
+    world.run_for(world.random().between(0s, 4 * latency));
     world.cut({1}, {0}, true, false);
-    EXPECT_NE(world.outcome(send, 2350ms), Cause::timed_out) << lull / 1us << " us";
+    EXPECT_NE(world.outcome(send, 2350ms), Cause::timed_out) << seed;
   }
 }
 
