@@ -188,8 +188,15 @@ void Machine::on_agent_ending(const Ending& ending) {
       ending.clean() ? exit_status::failed : ending.status(),
       fmt::format("the agent of machine {} {}", place_.id.value,
                   rejoins ? "was taken for older than an earlier start" : ending.describe())};
-  if (rejoins) agent_.take_new_seat();
-  if (plan_.options.on_failure == FailurePolicy::stop && !rejoins) return fail(failure);
+  if (rejoins) {
+    // Another start may have taken over from these ranks, so they must never reach the job again.
+    signal_ranks(SIGKILL);
+    if (plan_.options.on_failure != FailurePolicy::restart && state_ == State::running)
+      return fail({failure.status, failure.reason + "; start this machine again with --rejoin"});
+    agent_.take_new_seat();
+  } else if (plan_.options.on_failure == FailurePolicy::stop) {
+    return fail(failure);
+  }
   if (state_ == State::lingering) return report(failure.reason + " after its last rank");
   if (!agent_restarts_.spend(Clock::now())) {
     return fail({failure.status, failure.reason + ", and has used up its restarts"});

@@ -61,7 +61,7 @@ struct AgentPlan {
 static_assert(Plain<AgentPlan>);
 
 /// An owned agent exits with this status if it was seated below an earlier start of its machine.
-/// The owner starts another, with a new seat at the job's present age.
+/// The owner ends its ranks, and may start another with a new seat at the job's present age.
 inline constexpr int rejoin_status = 75;
 
 /// From the agent to its owner, whenever it finds the job older than it thought, as after a pause

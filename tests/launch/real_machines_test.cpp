@@ -49,11 +49,12 @@ class RealMachines : public testing::Test {
   }
 
   /// Starts a machine that rejoins through an informant which gives it `table`, and is then gone.
-  Command& rejoin_with(const wire::JobTable& table, int index, const Words& program) {
+  Command& rejoin_with(const wire::JobTable& table, int index, const Words& program,
+                       const std::string& policy = "continue") {
     const Descriptor listener =
         transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
     Command& launcher =
-        start(fmt::format("--on-failure continue --machine-index {} --rejoin {}", index,
+        start(fmt::format("--on-failure {} --machine-index {} --rejoin {}", policy, index,
                           transport::to_string(transport::local_address(listener).value())),
               program);
     const Instant deadline = Clock::now() + 1min;
@@ -65,6 +66,18 @@ class RealMachines : public testing::Test {
     for (const ByteView part : {bytes_of(length), ByteView{bytes}})
       EXPECT_TRUE(transport::send_all(caller, part, deadline));
     return launcher;
+  }
+
+  /// Machine 2 knows of a start of machine 1 at 2 h. The next is given a table that is 1 h old.
+  /// Returns that one's launcher.
+  Command& seat_below_a_dead_start(const Words& program, const std::string& policy) {
+    wire::JobTable table = table_of_a_dead_job(3);
+    table.age = 1h;
+    wire::JobTable later = table;
+    later.age = later.machines[1].seated_at = 2h;
+    later.machines[1].incarnation = random_value<Incarnation>();
+    rejoin_with(later, 2, {NATIVE_RANKS, "greet"});
+    return rejoin_with(table, 1, program, policy);
   }
 
   const Secret secret_{"open sesame"};
@@ -193,17 +206,18 @@ TEST_F(RealMachines, TwoThatRejoinFindEachOtherThoughTheirInformantIsGone) {
   for (Command* launcher : rejoined) launcher->await("carried on");
 }
 
-TEST_F(RealMachines, AStartThatIsSeatedBelowADeadOneRejoinsByItself) {
-  // Machine 2 knows of a start of machine 1 at 2 h. The next is given a table that is 1 h old.
-  wire::JobTable table = table_of_a_dead_job(3);
-  table.age = 1h;
-  wire::JobTable later = table;
-  later.age = later.machines[1].seated_at = 2h;
-  later.machines[1].incarnation = random_value<Incarnation>();
-  Command& other = rejoin_with(later, 2, {NATIVE_RANKS, "greet"});
-  Command& outranked = rejoin_with(table, 1, {NATIVE_RANKS, "greet"});
-  for (Command* launcher : {&other, &outranked}) launcher->await("carried on");
+TEST_F(RealMachines, AStartThatIsSeatedBelowADeadOneRejoinsByItselfWithNewRanks) {
+  Command& outranked = seat_below_a_dead_start({NATIVE_RANKS, "greet"}, "restart");
+  for (Command& launcher : launchers_) launcher.await("carried on");
   EXPECT_THAT(outranked.errors(), HasSubstr("was taken for older than an earlier start"));
+  EXPECT_THAT(outranked.errors(), HasSubstr("restarting it"));
+}
+
+TEST_F(RealMachines, ItEndsInsteadIfItsRanksMayNotBeRestarted) {
+  Command& outranked = seat_below_a_dead_start({NATIVE_RANKS, "greet"}, "continue");
+  EXPECT_NE(outranked.wait(), 0);
+  EXPECT_THAT(outranked.errors(), HasSubstr("start this machine again with --rejoin"));
+  EXPECT_EQ(outranked.output(), "");
 }
 
 TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {

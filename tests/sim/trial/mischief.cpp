@@ -12,7 +12,9 @@ constexpr std::uint64_t packets_to_greet = 6;
 
 Mischief::Mischief(World& world, Workload& workload, Temper temper)
     : world_(world), workload_(workload), random_(world.random()), temper_(temper) {
-  world_.populate = std::bind_front(&Mischief::populate, this);
+  world_.populate = [this](Agent& successor, const Agent& predecessor) {
+    populate(successor, predecessor, {});
+  };
   world_.after_step = [this](Agent& agent) {
     if (steps_left_ == 0 || --steps_left_ > 0) return;
     world_.timeline.after(random_.up_to(world_.loop_time),

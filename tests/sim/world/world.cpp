@@ -160,11 +160,11 @@ void World::seat_again(Agent& outranked) {
   wire::Card card = outranked.card();
   card.incarnation = {random().next()};
   table.seat(card);
-  const std::set<wire::Slot> survivors = outranked.present_slots();
+  const std::set<wire::Slot> slots = outranked.present_slots();
   outranked.crash(true);
   Agent& successor = start_successor(outranked.site(), std::move(table));
-  if (populate) return populate(successor, outranked, survivors);
-  for (const wire::Slot slot : survivors) successor.attach(slot, true);
+  if (populate) return populate(successor, outranked);
+  for (const wire::Slot slot : slots) successor.attach(slot);
 }
 
 Agent& World::start_successor(Site site, wire::JobTable table) {

@@ -93,11 +93,8 @@ class World {
   std::vector<Observer*> observers;
   std::function<void(Agent&)> after_step;
   std::function<void(Agent&)> after_flush;
-  /// Gives ranks to the agent that `seat_again` has started. If empty, the survivors attach at
-  /// once.
-  std::function<void(Agent& successor, const Agent& predecessor,
-                     const std::set<wire::Slot>& survivors)>
-      populate;
+  /// Gives new ranks to the agent that `seat_again` has started. If empty, they attach at once.
+  std::function<void(Agent& successor, const Agent& predecessor)> populate;
   Action after_fault;  ///< Whenever one begins or ends, resets aside.
 
  private:
