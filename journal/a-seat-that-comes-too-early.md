@@ -20,8 +20,8 @@ What can be had is that no mistake gives a wrong answer, and that mistakes are r
 | Take a new seat, with a new agent, if the clocks leave the order open and the rival is lost | Built first. Zombies took a new seat 96 times in 60,000 seeds of a harsh mix (below), 24 times from a successor that was alive but out of reach. |
 | **The same, unless a machine that knew this start has gone over to the rival** | Chosen. That fell to 16 and 9 in 48,000 seeds. Ten of the 16 had been met by nobody before their successor was seated. All 4 starts that had been seated too early rejoined. |
 
-A new agent means a new incarnation, so cards never change and every machine still only moves up one order. The ranks see `agent_lost` once.
-A start wins without waiting for the rival's loss if a machine that it met early has a clock in step with its own. That shows that the jump in the job's age was the informant's.
+A new agent means a new incarnation, so cards never change and every machine still only moves up one order.
+At first the ranks lived on, and a start also won without the rival's loss if a machine that it met early had a clock in step with its own. Both were mistakes, as the next section says.
 
 The harsh mix has about nine faults in each seed, on three or four machines. Half are restarts or replacements, most pauses stop the clock, and no witnesses are asked. It is not kept.
 
@@ -29,6 +29,22 @@ The harsh mix has about nine faults in each seed, on three or four machines. Hal
 What exposes them is the order in which a witness met the two starts, which needs no clock.
 
 **What is left.** If the earlier start is alive and reaches the informant first, the informant goes over to it, and the later start has to be started again. No seed has shown that.
+
+## Two mistakes that a review found
+
+**A clock that is in step proves nothing.** A zombie and its only witness can be frozen together, as two virtual machines of one host are. A test of that showed the zombie
+displacing a successor that had never been lost. That case looks the same to every machine as a late start whose earlier start is still alive, so one of the two must come out wrong.
+
+| Option | Frozen zombie, live successor | Start seated too early, live earlier start |
+|---|---|---|
+| Win on a clock that is in step (the first design) | The successor is displaced at every machine, and its messages that were set aside are dropped. | Right. |
+| **Win only if the rival is lost** | Right. | The later start is displaced at the machines that had met it, and says so. |
+
+We chose the second. The machines whose clocks kept running stay with the start that answers them, and a dispute never removes a start that the job still hears.
+The test that expected the later start to win against a live rival now expects every machine to agree on the rival.
+
+**The ranks outlived the dispute.** They saw only `agent_lost`, and carried on with their memory, though a successor might have done their work since. The winner can't show that
+it is the later start, so its launcher now kills them. It restarts them under `--on-failure restart`, and otherwise ends without taking the seat.
 
 ## The address
 

@@ -81,9 +81,7 @@ void SeatDispute::open_dispute() {
 void SeatDispute::judge() {
   length_ += tick_interval;
   const bool rival_is_gone = rival_lost_ && length_ - rival_vouched_for_at_ >= refusal_interval;
-  const bool timed_out = length_ >= hearing_time;
-  if ((timed_out && rival_is_gone) ||
-      ((timed_out || all_have_answered()) && some_clock_is_in_step())) {
+  if (rival_is_gone && length_ >= hearing_time) {
     state_ = State::won;
   } else if (rival_vouched_for_at_ >= longest_dispute) {
     state_ = State::conceded;
@@ -111,19 +109,6 @@ bool SeatDispute::may_be_the_later_start() const {
     slept = std::max(slept, witness.lead);
   }
   return own.seated_at + herald_.adopted_age() - slept > rival_seated_at_;
-}
-
-bool SeatDispute::all_have_answered() const {
-  return std::ranges::all_of(witnesses_ | std::views::values, [&](const Witness& witness) {
-    return !met_before_rival(witness) || witness.heard_in_dispute;
-  });
-}
-
-bool SeatDispute::some_clock_is_in_step() const {
-  return std::ranges::any_of(witnesses_ | std::views::values, [&](const Witness& witness) {
-    return met_before_rival(witness) && witness.heard_in_dispute &&
-           std::chrono::abs(witness.lead) <= clock_tolerance;
-  });
 }
 
 }  // namespace orrery::core

@@ -10,9 +10,9 @@
 //      ^                                                |       |
 //      +--a witness shows that this start came first----+       +--> conceded: the rival lives on
 //
-// The dispute is won if a witness's clock has kept step with this one's, or if the job has lost the
-// rival. The winner gets a new agent, so no card ever changes and no incarnation comes back after
-// its successor.
+// The dispute is won only if the job has lost the rival. A witness can show that this start is a
+// zombie, but never that it isn't, as the two may have been frozen together. The winner gets a new
+// agent and new ranks, so no card ever changes and no incarnation comes back after its successor.
 #pragma once
 
 #include <map>
@@ -54,8 +54,6 @@ class SeatDispute {
   void judge();
   void ask_witnesses();
   [[nodiscard]] bool may_be_the_later_start() const;
-  [[nodiscard]] bool all_have_answered() const;
-  [[nodiscard]] bool some_clock_is_in_step() const;
   [[nodiscard]] bool met_before_rival(const Witness& witness) const {
     return witness.met_at < rival_seated_at_;
   }

@@ -41,7 +41,8 @@ TEST(SeatDispute, AStartThatAStaleInformantSeatedBelowADeadOneStillRejoins) {
   }
 }
 
-TEST(SeatDispute, ItAlsoTakesThePlaceOfAnEarlierStartThatIsAlive) {
+/// To every machine this looks like the zombie that was frozen together with its witness, below.
+TEST(SeatDispute, ItYieldsToAnEarlierStartThatStillAnswersAndAllAgreeOnThat) {
   Simulated world({.machines = 3});
   Agent& earlier = make_a_stale_informant(world);
   ASSERT_TRUE(earlier.card().succeeds(world.rejoin(2, 1).card()));
@@ -49,6 +50,21 @@ TEST(SeatDispute, ItAlsoTakesThePlaceOfAnEarlierStartThatIsAlive) {
   world.wake(world.agent(0));
   // This is too soon for the earlier start to be passed over for being lost.
   world.run_for(500ms);
+  world.wake(earlier);
+  world.run_for(15s);
+  EXPECT_EQ(earlier.engine().successor(), std::nullopt);
+  EXPECT_EQ(world.agent(2).engine().successor(), earlier.card());
+  for (const Site other : {0, 1})
+    EXPECT_EQ(world.agent(other).engine().directory()[{2}].card, earlier.card());
+}
+
+TEST(SeatDispute, ItTakesThePlaceOfAnEarlierStartThatIsAliveButLost) {
+  Simulated world({.machines = 3});
+  Agent& earlier = make_a_stale_informant(world);
+  ASSERT_TRUE(earlier.card().succeeds(world.rejoin(2, 1).card()));
+  world.run_for(1s);
+  world.wake(world.agent(0));
+  world.run_for(5s);
   world.wake(earlier);
   world.run_for(3s);
   EXPECT_EQ(earlier.engine().successor(), world.agent(2).card());
@@ -89,6 +105,31 @@ TEST(SeatDispute, OneThatNobodyEverMetYieldsForGoodToASuccessorThatAnswers) {
   world.run_for(10s);
   ASSERT_TRUE(zombie.alive());
   EXPECT_EQ(zombie.engine().successor(), successor);
+}
+
+TEST(SeatDispute, AZombieThatWasFrozenTogetherWithItsWitnessYieldsToASuccessorThatAnswers) {
+  Simulated world({.machines = 3});
+  Outage& cut = world.cut({0});
+  world.crash(2, false);
+  Agent& zombie = world.rejoin(2, 1);
+  world.run_for(1s);
+  world.pause(1, false);
+  world.pause(2, false);
+  world.run_for(2s);
+  world.heal(cut);
+  world.run_for(1s);
+  const wire::Card successor = world.rejoin(2, 0).card();
+  world.run_for(2s);
+  // A harmless pause keeps the witness from meeting the successor at once.
+  world.pause(2);
+  world.timeline.after(1500ms, [&, &paused = world.agent(2)] { world.wake(paused); });
+  world.wake(world.agent(1));
+  world.wake(zombie);
+  world.run_for(15s);
+  EXPECT_EQ(world.agent(2).card(), successor);
+  ASSERT_TRUE(zombie.alive());
+  EXPECT_EQ(zombie.engine().successor(), successor);
+  for (const std::size_t other : {0, 1}) resume_and_talk(world, other, 2);
 }
 
 }  // namespace

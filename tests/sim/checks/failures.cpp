@@ -9,6 +9,8 @@ using Kind = Operation::Kind;
 using State = Process::State;
 
 constexpr Duration sweep_interval = 250ms;
+/// A job age that is behind by more than this has come from a clock that stood still.
+constexpr Duration harmless_lag = 100ms;
 
 bool names_a_peer(const Operation& operation) {
   return operation.kind <= Kind::access && !operation.wildcard();
@@ -342,25 +344,35 @@ bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step 
 }
 
 /// Where stopped clocks hide the order of two starts, the contract lets a fresh challenge settle
-/// it. So a zombie may rejoin only if its successor has failed one, by a silence that isn't
-/// harmless.
+/// it. So a zombie may rejoin only if its own idea of the job's age was behind, and its successor
+/// has failed a challenge, by a silence of its own that isn't harmless.
 void FailureCheck::rejoining(Agent& agent) {
   if (!world_.superseded(agent)) return;
-  const auto has_missed_it = [&](Site other) {
-    return other != agent.site() && had_long_silence(other, agent.site(), world_.now() - deadline);
+  const Agent& successor = world_.agent(agent.site());
+  const auto silences_it = [&](const Outage& outage) {
+    return outage.end > successor.started_at() &&
+           (outage.kind == Outage::Kind::cut || outage.near[successor.site()]);
   };
+  const auto has_missed_it = [&](Site other) {
+    return other != agent.site() && world_.agent(other).card().job == agent.card().job &&
+           had_long_silence(other, agent.site(), world_.now() - deadline, silences_it);
+  };
+  const bool began_behind =
+      agent.table().age + harmless_lag < agent.started_at().time_since_epoch();
   world_.timeline.require(
-      std::ranges::any_of(world_.agents, &Agent::clock_has_stood_still) &&
+      (agent.clock_has_stood_still() || began_behind) &&
           std::ranges::any_of(std::views::iota(Site{0}, world_.sites()), has_missed_it),
       "promise 1: a zombie at site {} displaced its successor", agent.site());
 }
 
 /// Whether the two have had more of a silence than they must ride out, that ended after `since`.
-bool FailureCheck::had_long_silence(Site one, Site other, Instant since) const {
+bool FailureCheck::had_long_silence(Site one, Site other, Instant since,
+                                    const std::function<bool(const Outage&)>& counts) const {
   Instant start{-1h};
   Instant end{-1h};
   for (const Outage& outage : world_.outages.all()) {
     if (outage.kind == Outage::Kind::reset || !outage.touches(one, other)) continue;
+    if (counts && !counts(outage)) continue;
     if (is_a_lull(one, other, end, outage.start)) start = outage.start;
     if (outage.kind == Outage::Kind::crash) start = Instant{-1h};
     end = std::max(end, std::min(outage.end, world_.now()));

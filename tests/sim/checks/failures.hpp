@@ -44,7 +44,8 @@ class FailureCheck final : public Observer {
   void check_job_told_of(Agent& lost);
   void check_told(Agent& listener, Agent& lost, Instant since, const Process* only = nullptr);
   void check_pair_told(Agent& one, Agent& other);
-  [[nodiscard]] bool had_long_silence(Site one, Site other, Instant since) const;
+  [[nodiscard]] bool had_long_silence(Site one, Site other, Instant since,
+                                      const std::function<bool(const Outage&)>& counts = {}) const;
   [[nodiscard]] bool is_a_lull(Site one, Site other, Instant start, Instant end) const;
   bool was_stopped_for_long(const Process& process);
   void check_wildcard(const Operation& receive);
