@@ -326,6 +326,23 @@ TEST(Detector, ABriefCutThatSwallowsTheFirstNewsDoesNotMakeALossLate) {
   }
 }
 
+TEST(Detector, NorDoBriefCutsThatSwallowItsRepeatsToo) {
+  for (Duration start = 0s; start <= 1100ms; start += 100ms) {
+    Simulated world({.machines = 16});
+    const Operation& wildcard = world.rank(0).receive(wire::any_peer, {});
+    world.run_for(1010ms);
+    world.crash(5, false);
+    world.run_for(start);
+    for (int count = 0; count < 3; ++count) {
+      Outage& cut = world.cut({0});
+      world.run_for(200ms);
+      world.heal(cut);
+      world.run_for(core::news_interval - 200ms);
+    }
+    EXPECT_EQ(world.outcome(wildcard, 1550ms - start), Cause::peer_unreachable) << start / 1ms;
+  }
+}
+
 TEST(Detector, NorDoTwoPausesThatSwallowItsRepeatToo) {
   for (int trial = 0; trial < 50; ++trial) {
     const Duration start = 500ms + trial % 10 * 60ms;

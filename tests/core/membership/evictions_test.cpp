@@ -60,6 +60,22 @@ TEST(Evictions, ADeathBehindACutIsReportedInTimeIfTheMachineIsHeardOnlyBriefly) 
   }
 }
 
+TEST(Evictions, SoIsADeathBehindACutOnAShortLink) {
+  for (Duration lull = 0ms; lull < 500ms; lull += 20ms) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2});
+    Process& victim = world.rank(0);
+    world.talk(world.rank(2), victim);
+    const Operation& receive = world.rank(2).receive(victim.id(), {});
+    Outage& cut = world.cut({0});
+    world.kill(victim);
+    world.run_for(2s);
+    world.heal(cut);
+    world.run_for(lull);
+    world.crash(0, false);
+    EXPECT_NE(world.outcome(receive, 2800ms - lull), Cause::timed_out) << lull / 1ms << " ms";
+  }
+}
+
 TEST(Evictions, ASendFailsInTimeIfItsAnswerIsCutOffJustAfterTheNewsOfItsPeersDeath) {
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     Simulated world({.machines = 2, .ranks_per_machine = 2, .seed = seed});
@@ -77,6 +93,22 @@ TEST(Evictions, ASendFailsInTimeIfItsAnswerIsCutOffJustAfterTheNewsOfItsPeersDea
     world.run_for(world.random().between(0s, 4 * latency));
     world.cut({1}, {0}, true, false);
     EXPECT_NE(world.outcome(send, 2350ms), Cause::timed_out) << seed;
+  }
+}
+
+TEST(Evictions, SoDoesASendOnALinkThatIsAlreadyOpen) {
+  for (Duration lull = 0us; lull < 400us; lull += 10us) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2});
+    Process& victim = world.rank(0);
+    world.talk(world.rank(2), victim);
+    world.pause(1);
+    world.kill(victim);
+    const Operation& send = world.rank(2).send(victim.id(), {});
+    world.run_for(2500ms);
+    world.wake(world.agent(1));
+    world.run_for(lull);
+    world.cut({1}, {0}, true, false);
+    EXPECT_NE(world.outcome(send, 2350ms), Cause::timed_out) << lull / 1us << " us";
   }
 }
 

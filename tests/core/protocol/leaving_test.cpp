@@ -131,5 +131,26 @@ TEST(LeavingAtTheEnd, NoAgentExitsWhileAnotherWaitsForItsAcknowledgement) {
   }
 }
 
+TEST(LeavingAtTheEnd, NorDoesOneThatEndsSoonAfterTheFirstContact) {
+  for (const bool same_job : {true, false}) {
+    for (Duration delay = 0ms; delay < 60ms; delay += 1ms) {
+      Simulated world({.machines = same_job ? 2U : 1U,
+                       .strangers = same_job ? 0U : 1U,
+                       .network = {.latency = 5ms}});
+      const wire::PeerId name = world.rank(0).resolve(world.rank(1)).report->peer;
+      ASSERT_EQ(world.outcome(world.rank(0).send(name, {})), Cause::none);
+      world.run_for(delay);
+      const Operation& leave = world.rank(0).leave();
+      world.agent(0).finish();
+      // Machine 1 hears of that leave and of the end, but a harmless cut keeps its answers back.
+      world.timeline.after(1s, [&, &cut = world.cut({1}, {0}, true, false)] { world.heal(cut); });
+      world.run_for(6ms);
+      world.rank(1).leave();
+      world.agent(1).finish();
+      EXPECT_EQ(world.outcome(leave), Cause::none) << same_job << ", " << delay / 1ms << " ms";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
