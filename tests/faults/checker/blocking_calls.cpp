@@ -72,7 +72,7 @@ Involvement involvement_of(const History& history, const Life& life, const Entry
 /// A fault of a peer that the call surely involves, and whose 5 s it outlived. No other fault
 /// extends those. A stopped rank's machine still takes messages, so only an error involves it.
 const Fault* outlived_fault(const History& history, Located call, const Involvement& involvement) {
-  for (const auto [peer, by] : involvement.certain) {
+  for (const auto& [peer, by] : involvement.certain) {
     for (const Fault* fault : history.between(*call.life, peer).faults) {
       const bool blamed = reports_a_loss(*call.entry) && call.entry->reported_peer == peer;
       if (fault->start + fault->margin < by && (blamed || fault->what != What::stop_rank) &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "faults/checker/checks.hpp"
+#include "faults/checker/leaves.hpp"
 
 namespace orrery::faults {
 namespace {
@@ -17,11 +18,9 @@ bool surely_cut_off(const History& history, const Entry& entry, const Fault& fau
 /// Such a message may be received whether or not the leaver's successor has been acknowledged.
 bool is_from_a_replaced_leaver(const History& history, Located receive) {
   if (!is_delivery(*receive.entry)) return false;
-  const Life* sender = history.find(receive.entry->peer, receive.entry->value).life;
-  return sender != nullptr &&
-         std::ranges::any_of(receive.life->notices(receive.entry->peer), [&](const Notice& notice) {
-           return notice.follows_a_leave_of(*sender);
-         });
+  const Located send = history.find(receive.entry->peer, receive.entry->value);
+  const Entry* news = news_of_clean_succession(history, *receive.life, send);
+  return news != nullptr && news->still_unfinished <= receive.entry->finished;
 }
 
 void check_request(const History& history, Located request, Verdict& verdict) {
@@ -57,19 +56,28 @@ bool had_acknowledged(const Life& life, Rank member, const Fault& fault, Time by
          life.knew_lost(member, fault.start);
 }
 
-/// Whether the leave of `member` had returned before the fault, or had begun and word of it reached
-/// `life` in time.
-bool left_cleanly(const History& history, const Life& life, Rank member, const Fault& fault) {
-  const auto had_returned = [&](const Life& leaver) {
-    return leaver.has_announced_leave() &&
-           leaver.leave->finished <= fault.start + history.tolerances.skew;
-  };
+/// Whether `leaver` had left before the fault, as far as `life` is concerned. Either its leave had
+/// returned and must have been heard there, or it had begun and word of it came in time.
+bool had_left(const History& history, const Life& life, const Life& leaver, const Fault& fault) {
+  const Time skew = history.tolerances.skew;
+  const Entry* leave = leaver.leave;
+  if (leave == nullptr || leave->posted > fault.start + skew) return false;
   const auto tells_of_it = [&](const Entry& entry) {
-    return entry.cause == Cause::peer_left && entry.peer == member &&
-           entry.finished <= fault.start + error_deadline;
+    return entry.cause == Cause::peer_left && entry.peer == leaver.header.rank &&
+           entry.finished + skew >= leave->posted && entry.finished <= fault.start + error_deadline;
   };
-  return std::ranges::any_of(history.lives_of(member.value), had_returned) ||
-         (history.has_left(member, fault.start) && std::ranges::any_of(life.entries, tells_of_it));
+  return (must_know_of_leave(history, life, leaver) && leave->finished <= fault.start + skew) ||
+         std::ranges::any_of(life.entries, tells_of_it);
+}
+
+/// Whether `member` had left before the fault, with no successor that `life` knew or should know.
+bool left_cleanly(const History& history, const Life& life, Rank member, const Fault& fault) {
+  if (!history.has_left(member, fault.start)) return false;
+  return std::ranges::any_of(history.lives_of(member.value), [&](const Life& leaver) {
+    if (!had_left(history, life, leaver, fault)) return false;
+    const Entry* news = first_restart_after(history, life, leaver);
+    return news == nullptr || news->finished > fault.start;
+  });
 }
 
 template <typename Action>

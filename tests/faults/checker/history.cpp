@@ -13,10 +13,6 @@ constexpr Time longest_agent_pause = 3500 * millisecond;
 
 }  // namespace
 
-bool Notice::follows_a_leave_of(const Life& leaver) const {
-  return event->cause == Cause::peer_left && leaver.leave != nullptr;
-}
-
 Life::Life(const Header& the_header, std::span<const Entry> all)
     : header(the_header), entries(all) {
   while (!entries.empty() && entries.back().kind == Kind::none) {

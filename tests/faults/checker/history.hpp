@@ -13,8 +13,6 @@
 
 namespace orrery::faults {
 
-class Life;
-
 /// A peer event, with what became of it.
 struct Notice {
   const Entry* event = nullptr;
@@ -23,8 +21,6 @@ struct Notice {
   const Entry* return_answer = nullptr;  ///< The acknowledgement of that.
 
   [[nodiscard]] PeerChange change() const { return static_cast<PeerChange>(event->tag); }
-  /// Whether it tells of a successor to `leaver`, whose messages then stay receivable.
-  [[nodiscard]] bool follows_a_leave_of(const Life& leaver) const;
 };
 
 /// One process of a rank.

@@ -24,7 +24,7 @@ void Lateness::print(std::size_t examples) const {
     if (job.late == 0) continue;
     fmt::print("LATE {}, {} times. The worst took {}\n    By second:", name, job.late,
                job.worst_example);
-    for (const auto [start, count] : job.late_by_second) fmt::print(" {}:{}", start, count);
+    for (const auto& [start, count] : job.late_by_second) fmt::print(" {}:{}", start, count);
     fmt::print("\n");
   }
   fmt::print("\n");

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "faults/checker/checks.hpp"
+#include "faults/checker/leaves.hpp"
 
 namespace orrery::faults {
 namespace {
@@ -162,9 +163,10 @@ void Messages::check_incarnations(Located receive, Located send) {
         event.incarnation == got.incarnation &&
         (notice.peer_return == nullptr || notice.peer_return->still_unfinished > got.finished ||
          differ(notice.peer_return->incarnation, got.incarnation));
-    const bool succeeded_since =
-        notice.change() == PeerChange::restarted && !notice.follows_a_leave_of(*send.life) &&
-        differ(event.incarnation, got.incarnation) && sent.posted + skew_ < event.still_unfinished;
+    const bool succeeded_since = notice.change() == PeerChange::restarted &&
+                                 differ(event.incarnation, got.incarnation) &&
+                                 sent.posted + skew_ < event.still_unfinished &&
+                                 news_of_clean_succession(history_, *receive.life, send) == nullptr;
     const bool given_up = notice.answer != nullptr && notice.answer->kind == Kind::give_up &&
                           sent.succeeded() && sent.kind != Kind::send_buffered &&
                           sent.finished + skew_ < event.still_unfinished &&
@@ -353,23 +355,27 @@ bool Messages::is_withheld(Located send, Located idle) const {
   const Incarnation holder =
       sent->kind == Kind::send_buffered ? sent->addressed : sent->incarnation;
   const bool held = was_held(*sender, *sent);
+  const Entry* leave = sender->leave;
+  const bool heard_leave =
+      must_know_of_leave(history_, *receiver, *sender) && !differ(sent->own, leave->own);
+  const bool outlives_sender =
+      heard_leave || news_of_clean_succession(history_, *receiver, send) != nullptr;
   for (const Notice& notice : receiver->notices(source)) {
     if (notice.return_answer && notice.return_answer->finished + skew_ <= sent->posted) continue;
     if (notice.event->still_unfinished > ended) break;
     // After a loss, only what was acknowledged is kept, and only until a successor or `give_up`.
     if (!held || holder != receive->own ||
-        (notice.change() == PeerChange::restarted && !notice.follows_a_leave_of(*sender)) ||
+        (notice.change() == PeerChange::restarted && !outlives_sender) ||
         receiver->gave_up_between(source, sent->posted - skew_, ended)) {
       return false;
     }
   }
   if (receiver->start() > sent->posted) return false;
-  const Entry* leave = sender->leave;
   if (held && leave != nullptr && leave->posted <= ended + skew_) {
     if (receive->cause == Cause::peer_left) return true;
     if (reports_a_loss(*receive) && receive->cause != Cause::agent_lost &&
         receive->cause != Cause::self_stopped) {
-      return leave->succeeded() && leave->finished + skew_ < receive->posted;
+      return heard_leave && leave->finished + skew_ < receive->posted;
     }
   }
   const Time ready = std::max(sent->posted, receive->posted) + skew_;

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "faults/checker/checks.hpp"
+#include "faults/checker/leaves.hpp"
 
 namespace orrery::faults {
 namespace {
@@ -36,7 +37,10 @@ void check_witness(const History& history, Located seen, Verdict& verdict) {
   const Life* old = counterpart(history, *seen.entry);
   if (old == nullptr) return;
   const Entry* news = news_of_successor(history, *seen.life, *old);
-  if (news != nullptr && is_delivery(*seen.entry) && Notice{news}.follows_a_leave_of(*old)) return;
+  if (news != nullptr && is_delivery(*seen.entry)) {
+    const Located send = history.find(seen.entry->reported_peer, seen.entry->value);
+    if (news_of_clean_succession(history, *seen.life, send) != nullptr) return;
+  }
   if (news != nullptr && (news->finished < seen.entry->still_unfinished ||
                           (seen.entry->kind == Kind::event && news < seen.entry))) {
     verdict.violation("zombie", "a process was heard from after its successor",
