@@ -77,14 +77,29 @@ TEST(Restart, ARankThatReturnsOneFromMainRejoins) {
               testing::AllOf(SizeIs(3), testing::Each("saw restarted, and heard rank 3")));
 }
 
+/// The rank may attach to the new agent before it is killed. That is an incarnation of its own, so
+/// its peers may be told of two restarts.
 TEST(Restart, AnAgentAndItsRankComeBackTogether) {
-  Command job(orrery_run("--machines 3 --on-failure restart -v", {NATIVE_RANKS, "successor", "1"}));
+  Command job(
+      orrery_run("--machines 3 --on-failure restart -v", {NATIVE_RANKS, "successor", "1", "2"}));
   job.await("is waiting", 3);
   const std::string agent = job.await(R"(agent of machine 1 is process (\d+))")[0];
   const std::string rank = job.await(R"(rank 1 is process (\d+))")[0];
   kill_process(agent);
   kill_process(rank);
   EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "heard the successor"), SizeIs(2));
+}
+
+TEST(Restart, ARankThatDiesAfterItsAgentWasReplacedRestartsTwice) {
+  Command job(
+      orrery_run("--machines 3 --on-failure restart -v", {NATIVE_RANKS, "successor", "1", "2"}));
+  job.await("is waiting", 3);
+  kill_process(job.await(R"(agent of machine 1 is process (\d+))")[0]);
+  job.await("saw a restart", 2);
+  kill_process(job.await(R"(rank 1 is process (\d+))")[0]);
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "saw a restart"), SizeIs(4));
   EXPECT_THAT(find_all(job.output(), "heard the successor"), SizeIs(2));
 }
 

@@ -1,7 +1,9 @@
 // A native program for the tests of launching. Its first argument says what it does:
 //
 //   sum [FILE]       adds up the ranks and prints the job's shape; then waits for FILE to exist
-//   successor RANK   RANK waits to be killed; its successor greets the others, who wait for that
+//   successor RANK [RESTARTS]
+//                    RANK waits to be killed; its successor greets the others, who wait for that
+//                    through at most RESTARTS restarts (default 1)
 //   relapse RANK     RANK returns 1 from main; the others print their events and hear its successor
 //   outlive FILE     once FILE exists, ranks 1 and 2 greet each other
 //   greet            the same at once, and without a barrier first
@@ -59,19 +61,37 @@ void greet_survivors(const Group& world) {
   }
 }
 
-void successor(Rank victim) {
+/// Acknowledges all events up to the next restart of `victim`, and returns its new incarnation.
+Incarnation await_restart(const Job& job, Rank victim) {
+  for (;;) {
+    const auto event = job.next_event(forever);
+    if (!event) std::_Exit(1);
+    job.acknowledge(*event);
+    if (event->rank != victim || event->change != PeerChange::restarted) continue;
+    fmt::print("rank {} saw a restart\n", job.world().rank().value);
+    std::fflush(stdout);
+    return event->incarnation;
+  }
+}
+
+bool tells_of_a_restart(const Error& error) {
+  return error.cause == Cause::peer_died || error.cause == Cause::peer_returned;
+}
+
+void successor(Rank victim, int most_restarts) {
   const Job job = must(Job::join());
   const Group world = job.world();
   if (job.restarted()) return greet_survivors(world);
   must(world.barrier());
   fmt::print("rank {} is waiting as process {}\n", world.rank().value, ::getpid());
   while (world.rank() == victim) ::pause();
-  while (const auto event = job.next_event(forever)) {
-    job.acknowledge(*event);
-    if (event->rank == victim && event->change == PeerChange::restarted) break;
+  for (int restarts = 1;; ++restarts) {
+    const Incarnation latest = await_restart(job, victim);
+    auto greeting = world.receive(victim, Tag{2}, {}).wait();
+    if (!greeting && restarts < most_restarts && tells_of_a_restart(greeting.error())) continue;
+    if (must(std::move(greeting)).incarnation != latest) std::_Exit(1);
+    return fmt::print("rank {} heard the successor\n", world.rank().value);
   }
-  must(world.receive(victim, Tag{2}, {}).wait());
-  fmt::print("rank {} heard the successor\n", world.rank().value);
 }
 
 int relapse(Rank quitter) {
@@ -150,7 +170,7 @@ int main(int argument_count, char** arguments) {
   if (words[0] == "sum") {
     sum(words);
   } else if (words[0] == "successor") {
-    successor(Rank{std::stoi(words.at(1))});
+    successor(Rank{std::stoi(words.at(1))}, words.size() > 2 ? std::stoi(words[2]) : 1);
   } else if (words[0] == "outlive") {
     outlive(words.at(1));
   } else if (words[0] == "greet") {
