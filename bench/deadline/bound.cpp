@@ -122,7 +122,8 @@ std::vector<double> wire_times(std::span<const Transfer> transfers, std::span<co
   for (std::size_t own = 0; own < transfers.size(); ++own) {
     for (const std::size_t link : links.of(own))
       times[own] = std::max(times[own], time_on(link, own));
-    if (!links.is_local(own)) times[own] += capacity.round_trip;
+    const int round_trips = transfers[own].first_contact ? 3 : 1;
+    if (!links.is_local(own)) times[own] += round_trips * capacity.round_trip;
   }
   return times;
 }

@@ -1,6 +1,7 @@
 #include "bench/deadline/cases.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "bench/harness/random.hpp"
 
@@ -17,6 +18,23 @@ class Author {
  public:
   Author(const Options& options, const Capacity& capacity)
       : options_(options), capacity_(capacity), layout_(options.layout), random_(options.seed) {}
+
+  /// Every machine sends a halo to every other. The receives are posted only when the case starts,
+  /// since a receive that names a peer may open a connection to it.
+  Case first_contact() {
+    for (int from = 0; from < layout_.machines; ++from) {
+      for (int to = 0; to < layout_.machines; ++to) {
+        if (from == to) continue;
+        add({.group = "halos",
+             .source = rank(from, 0),
+             .target = rank(to, 0),
+             .length = 4 * kibibyte,
+             .receive_at = std::numeric_limits<double>::min(),
+             .first_contact = true});
+      }
+    }
+    return finish("first_contact");
+  }
 
   Case lone() {
     add({"block", sender_, receiver_, megabytes(256)});
@@ -163,6 +181,7 @@ std::vector<Case> deadline_cases(const Options& options, const Capacity& capacit
                           author.behind_burst()};
   const Layout layout = options.layout;
   if (layout.machines > 1 && layout.ranks_per_machine > 1) cases.push_back(author.local());
+  if (layout.machines > 1) cases.insert(cases.begin(), author.first_contact());
   if (!options.only.empty()) {
     std::erase_if(cases, [&](const Case& each) { return each.name != options.only; });
   }

@@ -17,6 +17,8 @@ struct Transfer {
   /// A receive at zero is posted before the case starts. A read is posted at this time.
   double receive_at = 0;
   bool read = false;
+  /// The two machines may never have spoken, so the contract allows three round trips, not one.
+  bool first_contact = false;
 };
 
 /// What the links can carry, in bytes per second.

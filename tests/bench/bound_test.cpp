@@ -42,6 +42,14 @@ TEST(Bound, OnlyTransfersThatOverlapOnTheBusierLinkCount) {
   EXPECT_THAT(wire_times(transfers, starts, four_machines()), near({3, 3, 3, 1, 0.1, 1}));
 }
 
+TEST(Bound, FirstContactGetsThreeRoundTrips) {
+  Capacity capacity = four_machines();
+  capacity.round_trip = 0.5;
+  const std::vector<Transfer> transfers{
+      {.source = 0, .target = 1, .length = 1000, .first_contact = true}, {"", 2, 3, 1000}};
+  EXPECT_THAT(wire_times(transfers, std::vector<double>{0, 0}, capacity), near({2.5, 1.5}));
+}
+
 TEST(Bound, AHaloBehindBlocksGetsLittleMoreThanTheRoundTrip) {
   Capacity capacity = four_machines();
   capacity.round_trip = 0.5;
