@@ -20,8 +20,12 @@ calculated, and only the last was built. The figures are for 64 MB.
 The dead peers here are flooded one after another, which is the worst order. The kept rule leaves 2 / (n + 1) of the last eighth then, which
 shrinks slowly and needs no knowledge of machines or of failures. If they are sent to in turns, as halos are, they take none of it.
 
-**What it costs.** A program with one peer has 56 MB where it had 64, and a message of more than 56 MB is always refused. Each send looks its
+**What it costs.** A program with one peer has 56 MB where it had 64. Each send looks its
 peer up in a hash table twice. A long message to a live peer can still be refused until the loss is reported.
+
+**The first version refused a message of 56 to 64 MB for ever,** although the contract's budget is 64 MB. One message may now take the
+whole budget when nothing else is held. If its peer dies, live peers share only what it leaves until the loss is reported. Charging such
+a message only 56 MB would have kept their shares, but the copies could then have reached 72 MB, so the total was kept instead.
 
 **Requests were a second way to block the others.** Messages of 8 B would have used up the endpoint's 2 million requests with a quarter of the
 budget, and then even receives are refused. A message now counts as at least 64 B, which is the block that it takes anyway.

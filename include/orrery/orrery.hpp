@@ -249,6 +249,7 @@ class Group {
   Request send_synchronous(Rank to, Tag tag, ConstBytes data, SendOptions options = {}) const;
   /// Copies the data and claims no delivery: `Endpoint::flush` reports a loss. Fails with
   /// `try_again` past the setting `buffered_bytes`, of which one peer may take seven eighths.
+  /// One message may take all of it, if no other buffer-only send is unfinished.
   Result<> send_buffered(Rank to, Tag tag, ConstBytes data, SendOptions options = {}) const;
 
   Request receive(Rank from, TagFilter filter, Bytes buffer) const;

@@ -13,17 +13,19 @@ namespace orrery::rank {
 /// first served. Past that, a peer may hold what would be left free, divided by the number of peers
 /// that hold anything. The peers that filled the budget are then refused, and the others are not.
 /// Dead peers that take their shares one after another still leave 2 / (n + 1) of the last eighth.
+/// When nothing is held, one message may take up to the whole budget, as it could never go
+/// otherwise.
 class CopyBudget {
  public:
   explicit CopyBudget(std::uint64_t bytes) : bytes_(bytes), common_bytes_(bytes - bytes / 8) {}
 
   [[nodiscard]] bool could_ever_admit(std::size_t length) const {
-    return charge_for(length) <= common_bytes_;
+    return charge_for(length) <= bytes_;
   }
   [[nodiscard]] bool admits(wire::PeerId peer, std::size_t length) const {
     if (!could_ever_admit(length)) return false;
     const std::uint64_t used = used_bytes_ + charge_for(length);
-    if (used <= common_bytes_) return true;
+    if (used <= common_bytes_ || used_bytes_ == 0) return true;
     const auto found = held_bytes_.find(peer.packed());
     const std::uint64_t held = found != held_bytes_.end() ? found->second : 0;
     const std::uint64_t holders = holders_ + (held == 0 ? 1 : 0);

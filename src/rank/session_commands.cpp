@@ -8,9 +8,9 @@ namespace {
 
 constexpr Refusal over_budget{
     Cause::try_again,
-    "unfinished buffer-only sends fill this peer's share of ORRERY_BUFFERED_BYTES"};
+    "unfinished buffer-only sends leave this one no room in ORRERY_BUFFERED_BYTES"};
 constexpr Refusal beyond_budget{Cause::try_again,
-                                "this message alone is longer than 7/8 of ORRERY_BUFFERED_BYTES"};
+                                "this message alone is longer than ORRERY_BUFFERED_BYTES"};
 
 }  // namespace
 

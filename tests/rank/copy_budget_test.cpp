@@ -25,9 +25,22 @@ TEST(CopyBudget, ALonePeerGetsSevenEighthsAndNotAByteMore) {
   budget.take(peer(0), 56 * mebibyte - 400);
   EXPECT_TRUE(budget.admits(peer(0), 400));
   EXPECT_FALSE(budget.admits(peer(0), 401));
-  EXPECT_TRUE(budget.could_ever_admit(56 * mebibyte));
-  EXPECT_FALSE(budget.could_ever_admit(56 * mebibyte + 1));
   EXPECT_FALSE(budget.admits(peer(1), ~std::size_t{0}));
+}
+
+TEST(CopyBudget, OneMessageMayTakeAllOfItWhenNothingElseIsHeld) {
+  CopyBudget budget(total);
+  EXPECT_TRUE(budget.could_ever_admit(total));
+  EXPECT_FALSE(budget.could_ever_admit(total + 1));
+  EXPECT_TRUE(budget.admits(peer(0), total));
+  EXPECT_FALSE(budget.admits(peer(0), total + 1));
+
+  budget.take(peer(1), 0);
+  EXPECT_FALSE(budget.admits(peer(0), 57 * mebibyte));
+  budget.give_back(peer(1), 0);
+  budget.take(peer(0), 61 * mebibyte);
+  EXPECT_FALSE(budget.admits(peer(0), 0));
+  EXPECT_EQ(fill(budget, peer(1), kibibyte), 1024);
 }
 
 TEST(CopyBudget, PeersThatAreFloodedInTurnLeaveRoomAndNeverPassTheTotal) {

@@ -30,6 +30,16 @@ TEST_F(BufferedBudget, ASilentPeerLeavesTheOthersAShare) {
   EXPECT_EQ(failures(), "");
 }
 
+TEST_F(BufferedBudget, SharesAreOfWhatTheLongestMessageLeaves) {
+  cut();
+  large.length = 9700;
+  Entry& refusal = refuse(2, 12);
+  refusal.length = 101;
+  EXPECT_EQ(failures(), "");
+  refusal.length = 99;
+  EXPECT_EQ(failures(), "starved");
+}
+
 TEST_F(BufferedBudget, ALostPeerHoldsNothing) {
   cut();
   refuse(2, 12.9);

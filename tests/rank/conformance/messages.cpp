@@ -182,6 +182,25 @@ TEST_F(Messages, BufferOnlySendsStopAtTheirBudgetUntilSomeAreReceived) {
       });
 }
 
+TEST_F(Messages, ABufferOnlySendMayBeAsLongAsTheBudget) {
+  constexpr std::size_t budget = 64 * mebibyte;
+  play(
+      [&] {
+        const Buffer data = filled(budget + 1, 1);
+        const auto refused = group.send_buffered(receiver, Tag{1}, std::span{data});
+        ASSERT_EQ(cause_of(refused), Cause::try_again);
+        EXPECT_THAT(refused.error().message(),
+                    testing::HasSubstr("longer than ORRERY_BUFFERED_BYTES"));
+        must(group.send_buffered(receiver, Tag{1}, std::span{data}.first(budget)));
+        must(job().flush());
+      },
+      [&] {
+        Buffer buffer(budget);
+        must(group.receive(sender, Tag{1}, std::span{buffer}).wait());
+        EXPECT_TRUE(is_filled(buffer, 1));
+      });
+}
+
 TEST_F(Messages, AProbeDescribesAMessageAndLeavesIt) {
   play(
       [&] {
