@@ -150,7 +150,8 @@ struct FinishFrame {
   std::uint64_t value = 0;  ///< What an atomic found.
 };
 
-enum class MemberState : std::uint8_t { unknown, present, stopped, dead, left };
+/// `left_earlier` is only ever in a roster, for a leaver that has a successor.
+enum class MemberState : std::uint8_t { unknown, present, stopped, dead, left, left_earlier };
 
 /// The state of one of the speaker's endpoints. It comes after all that the endpoint sent before.
 struct MemberFrame {
@@ -161,8 +162,8 @@ struct MemberFrame {
   Life life;
 };
 
-/// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. Within a job,
-/// the frame of a restarted rank follows that of its last predecessor that left cleanly.
+/// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. The frame of
+/// a restarted rank follows those of its predecessors that left cleanly.
 struct RosterFrame {
   FrameKind kind = FrameKind::roster;
 };

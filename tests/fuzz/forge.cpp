@@ -208,7 +208,7 @@ Record Forge::datagram(MachineId machine) {
                           .generation = input_.below<std::uint16_t>(2),
                           .life = {input_.below<std::uint16_t>(2)},
                           .age_ms = input_.among<std::uint16_t>({0, 2200, 4400}),
-                          .state = input_.below<MemberState>(5)};
+                          .state = input_.below<MemberState>(6)};
     record.insert(record.end(), bytes_of(failure).begin(), bytes_of(failure).end());
   }
   while (record.size() + sizeof(Notice) <= beat_limit && input_.one_in(4)) {

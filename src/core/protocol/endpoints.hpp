@@ -17,7 +17,8 @@ struct Seat {
   wire::MemberFrame member;
   std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left.
   bool restart_expected = false;       ///< The launcher has announced a successor, yet to attach.
-  std::optional<wire::MemberFrame> last_leaver;  ///< Of the processes that have a successor here.
+  /// The processes that have left and have a successor here, oldest first.
+  std::vector<wire::MemberFrame> earlier_leavers;
   RankLiveness liveness;
 };
 

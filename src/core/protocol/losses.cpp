@@ -56,6 +56,7 @@ void Losses::drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Caus
 }
 
 bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
+  if (frame.state == MemberState::left_earlier) return receive_earlier_leave(machine, frame);
   if (frame.slot == wire::no_slot || cause_of(frame.state) == Cause::bad_rank) return false;
   const wire::PeerId peer{machine.id, frame.slot};
   const Member now{wire::incarnation_of(machine.card, frame.slot, frame.generation), frame.life,
@@ -99,6 +100,14 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
     if (now.state == MemberState::left) inbox_.fail_hopeless_receives(endpoint);
   });
   return true;
+}
+
+/// It matters only if this machine knows of somebody in that slot.
+bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
+  if (frame.slot == wire::no_slot) return false;
+  if (make_member(machine, frame.slot).state == MemberState::unknown) return true;
+  frame.state = MemberState::left;
+  return receive(machine, frame);
 }
 
 /// The slot passes to the successor without a loss. If that one is away already, its loss follows.

@@ -45,6 +45,7 @@ class Losses {
 
  private:
   void lose(wire::PeerId peer, Cause cause);
+  bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
   void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);

@@ -13,12 +13,21 @@ constexpr Duration forewarning = 1100ms;
 constexpr Duration late_warning = 1500ms;
 /// Echoes list a stop or death until its deadline has passed at every machine.
 constexpr Duration failure_lifetime = 6s;
+/// For each slot. Past this the oldest is forgotten, and a machine that has missed its leave takes
+/// it for dead.
+constexpr std::size_t earlier_leaver_limit = 64;
 
 FailureList::Entry failure_of(const Seat& seat, MemberState state, Instant silent_since) {
   const wire::MemberFrame& member = seat.member;
   return {
       {.slot = member.slot, .generation = member.generation, .life = member.life, .state = state},
       silent_since};
+}
+
+void remember_leaver(Seat& seat) {
+  std::vector<wire::MemberFrame>& leavers = seat.earlier_leavers;
+  if (leavers.size() == earlier_leaver_limit) leavers.erase(leavers.begin());
+  leavers.emplace_back(seat.member).state = MemberState::left_earlier;
 }
 
 void note_untold(Endpoint& leaver, const Machine& machine) {
@@ -60,7 +69,7 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot) {
     // An incarnation's number must never come round again.
     if (seat.member.generation == UINT16_MAX)
       return tl::unexpected(AttachRefusal::too_many_endpoints);
-    if (seat.member.state == MemberState::left) seat.last_leaver = seat.member;
+    if (seat.member.state == MemberState::left) remember_leaver(seat);
     seat.endpoint = std::make_unique<Endpoint>(id, environment_.settings.unexpected_bytes);
     ++seat.member.generation;
     ++seat.member.life.value;
@@ -140,7 +149,7 @@ void Tenancy::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
   for (const Seat& seat : endpoints_.seats()) {
     // A machine that had no link when a rank left would take its successor for news of a death.
-    if (seat.last_leaver && directory_.in_job(machine.id)) stream.append(*seat.last_leaver);
+    for (const wire::MemberFrame& leaver : seat.earlier_leavers) stream.append(leaver);
     stream.append(seat.member);
   }
   stream.append(wire::RosterFrame{});

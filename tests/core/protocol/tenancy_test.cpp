@@ -257,6 +257,37 @@ TEST(Tenancy, ALeaversSlotIsTakenOnlyOnceForEachRestartThatTheLauncherAnnounces)
   EXPECT_EQ(agent.attach({0}), nullptr);
 }
 
+TEST(Tenancy, AMachineThatMissedSeveralLeavesInOneSlotTakesNoneForADeath) {
+  Simulated world({.machines = 2});
+  Outage& cut = world.cut({0});
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_EQ(world.outcome(world.rank(0).leave()), Cause::none);
+    ASSERT_NE(world.restart_leaver(world.rank(0)), nullptr);
+  }
+  world.heal(cut);
+  world.run_for(2s);
+  ASSERT_EQ(world.rank(1).reports.size(), 1);
+  EXPECT_EQ(world.rank(1).reports[0].cause, Cause::peer_left);
+  EXPECT_EQ(world.rank(1).reports[0].incarnation, world.rank(0).incarnation());
+}
+
+TEST(Tenancy, AStrangerHearsOfAnEarlierLeaveOnlyIfItKnewTheLeaver) {
+  for (const bool knew_leaver : {true, false}) {
+    Simulated world({.machines = 1, .strangers = 1});
+    Process& stranger = world.rank(1);
+    Outage& cut = world.cut({0});
+    if (knew_leaver) stranger.resolve(world.rank(0));
+    ASSERT_EQ(world.outcome(world.rank(0).leave()), Cause::none);
+    Process& successor = *world.restart_leaver(world.rank(0));
+    world.heal(cut);
+    ASSERT_EQ(world.outcome(successor.send(successor.resolve(stranger).report->peer, {})),
+              Cause::none);
+    ASSERT_EQ(stranger.reports.size(), knew_leaver ? 1 : 0);
+    for (const wire::PeerReport& report : stranger.reports)
+      EXPECT_EQ(report.cause, Cause::peer_left);
+  }
+}
+
 /// Rank 1 shares the leaver's machine, rank 2 is on a neighbour, and rank 10 has no link to it.
 TEST(Tenancy, ALeaversSuccessorIsReportedEverywhereWithoutALoss) {
   Simulated world({.machines = 12, .ranks_per_machine = 2});
