@@ -16,7 +16,8 @@ constexpr std::uint64_t large_seeds = 3;
 void expect_promises_kept(const TrialPlan& plan) {
   EXPECT_EQ(run_trial(plan).violation, "")
       << "replay with: simulate --verbose --seed " << plan.seed << " --machines " << plan.machines
-      << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "");
+      << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "")
+      << (plan.leavers ? " --leavers" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -37,6 +38,12 @@ TEST(Simulation, StopsThatEndInCutsKeepThePromises) {
 TEST(Simulation, OutagesInQuickSuccessionKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     expect_promises_kept({.seed = seed, .flaps = true});
+  }
+}
+
+TEST(Simulation, LeaversThatAreRestartedKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    expect_promises_kept({.seed = seed, .leavers = true});
   }
 }
 

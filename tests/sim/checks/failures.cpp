@@ -254,11 +254,23 @@ void FailureCheck::check_reunited() {
   for (Process& process : world_.processes) {
     if (!process.present() || world_.superseded(process.agent())) continue;
     for (const auto& [peer, standing] : process.standings) {
-      if (standing.state != Standing::State::lost) continue;
       Agent& there = world_.agent_named(process.agent(), peer.machine);
       const Process* other = there.occupant(peer.slot);
-      world_.timeline.require(other == nullptr || !other->present() || world_.superseded(there),
+      if (other == nullptr || !other->present() || world_.superseded(there)) continue;
+      world_.timeline.require(standing.state != Standing::State::lost,
                               "promise 4: {} was never told that {} is back", process, peer);
+      // A machine of another job is owed news of restarts only once something has been posted
+      // between the two.
+      const Agent& here = process.agent();
+      if (here.card().job != there.card().job && !first_posts_.contains(pair_of(here, there)) &&
+          !first_posts_.contains(pair_of(there, here)))
+        continue;
+      // The successor of a leaver comes without a loss, so the standing may be good all along.
+      const auto last_named =
+          standing.state == Standing::State::returned ? standing.returned_as : standing.known;
+      world_.timeline.require(last_named.value_or(other->incarnation()) == other->incarnation(),
+                              "promise 4: {} was never told that {} has a successor", process,
+                              peer);
     }
   }
 }

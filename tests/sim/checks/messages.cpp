@@ -109,7 +109,7 @@ void MessageCheck::check_match(Operation& receive) {
   if (receive.kind == Kind::receive) matches_[&receiver].push_back(&receive);
   if (!has_bytes(receive)) return;
 
-  const bool orphaned = outlives_its_slot(message);
+  const bool orphaned = outlives_its_slot(message, receiver);
   timeline.require(orphaned || receiver.standings[report.peer].state == Standing::State::good,
                    "promise 1: {} got {} after being told of the sender's loss", receive, message);
   const bool fenced = message.lost_its_peer() &&
@@ -192,7 +192,7 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
   const bool own_doing = lost.cancelled && lost.ended_with(Cause::cancelled);
   // A leaver's messages wait only for its loss to be acknowledged, as it will never resume.
   const bool acknowledged =
-      outlives_its_slot(later) &&
+      outlives_its_slot(later, *receive.owner) &&
       std::ranges::any_of(at_receiver.loss_acknowledgements, [&](Moment moment) {
         return lost.posted.step < moment.step && moment.step < receive.completed.step;
       });
@@ -217,16 +217,33 @@ bool MessageCheck::has_successor(const Process& sender) {
   return world_.superseded(origin) || origin.occupant(sender.id().slot) != &sender;
 }
 
-/// Whether its messages may have been dropped. Nothing excuses that after a leave that succeeded.
-bool MessageCheck::counts_as_dead(const Process& sender) {
-  if (sender.left_cleanly()) return false;
+/// Whether the listener has heard of the leave, or had nothing to keep it from hearing. To any
+/// other machine, a leave that failed looks like a death.
+bool MessageCheck::left_within_earshot(const Process& sender, const Agent& listener) {
+  if (listener.has_heard_leave_of(sender)) return true;
+  if (sender.state != Process::State::left) return false;
+  const auto interfered = [&](const Outage& outage) {
+    const Agent& origin = sender.agent();
+    const bool made_a_zombie = outage.kind == Outage::Kind::crash && outage.near[origin.site()] &&
+                               outage.start > origin.started_at();
+    return outage.touches(origin.site(), listener.site()) && outage.kind != Outage::Kind::reset &&
+           outage.start <= sender.changed_at &&
+           (made_a_zombie || outage.end > sender.leave_operation->called_at - 5s);
+  };
+  return std::ranges::none_of(world_.outages.all(), interfered);
+}
+
+/// Whether its messages may have been dropped at the listener. Nothing excuses that after a leave
+/// that succeeded, or that failed only for the sake of other machines.
+bool MessageCheck::counts_as_dead(const Process& sender, const Agent& listener) {
+  if (sender.left_cleanly() || left_within_earshot(sender, listener)) return false;
   return sender.state == Process::State::dead || !sender.agent().alive() || has_successor(sender);
 }
 
-/// Whether the message's sender has asked to leave, and its name has passed to a successor since.
-/// What the receiver is told of that successor has no bearing on the message.
-bool MessageCheck::outlives_its_slot(const Operation& message) {
-  return message.owner->leave_operation != nullptr && has_successor(*message.owner);
+/// Whether the receiver's machine has heard the sender leave, and the sender's name has passed to a
+/// successor. What the receiver is told of that successor has no bearing on the message.
+bool MessageCheck::outlives_its_slot(const Operation& message, const Process& receiver) {
+  return receiver.agent().has_heard_leave_of(*message.owner) && has_successor(*message.owner);
 }
 
 /// A send that reported success must really have succeeded.
@@ -248,7 +265,8 @@ void MessageCheck::check_kept(const Operation& message, bool drained) {
   if (!drained || !receiver->present() || !receiver->receiving) return;
 
   Agent& origin = message.owner->agent();
-  const bool sender_gone = counts_as_dead(*message.owner) || world_.superseded(receiver->agent());
+  const bool sender_gone =
+      counts_as_dead(*message.owner, receiver->agent()) || world_.superseded(receiver->agent());
   const bool given_up = std::ranges::any_of(receiver->standings, [&](const auto& entry) {
     return entry.second.gave_up > message.posted.step &&
            entry.first.slot == message.owner->id().slot &&

@@ -33,8 +33,9 @@ class MessageCheck final : public Observer {
   void check_order(const Operation& receive);
   void check_kept(const Operation& message, bool drained);
   bool has_successor(const Process& sender);
-  bool counts_as_dead(const Process& sender);
-  bool outlives_its_slot(const Operation& message);
+  bool left_within_earshot(const Process& sender, const Agent& listener);
+  bool counts_as_dead(const Process& sender, const Agent& listener);
+  bool outlives_its_slot(const Operation& message, const Process& receiver);
   bool may_be_missing(const Operation& lost, const Operation& later, const Operation& receive);
   bool may_have_matched(const Operation& message, const Process& receiver, Step before);
   [[nodiscard]] const Operation& message_of(const Operation& receive) const {

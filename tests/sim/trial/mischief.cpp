@@ -57,6 +57,7 @@ void Mischief::strike(Site site) {
   arm_again();
   if (temper_ == Temper::stops && !random_.one_in(4)) return stop_and_cut(site);
   if (temper_ == Temper::flaps && !random_.one_in(8)) return flap(site);
+  if (temper_ == Temper::leavers && random_.one_in(2)) return make_rank_leave(site);
   if (choice < 3) return world_.reset_a_connection(site);
   if (choice < 7) return cut(site);
   if (choice < 8) return cut_a_tenth(site);
@@ -198,6 +199,35 @@ void Mischief::kill_rank(Site site) {
   });
 }
 
+/// It leaves with messages under way, and another fault may come before or during the leave.
+void Mischief::make_rank_leave(Site site) {
+  Process* process = running_process(site);
+  if (process == nullptr || !process->receiving || !process->agent().is_rank(process->id())) return;
+  workload_.burst(process);
+  if (random_.one_in(2)) {
+    const Site victim = random_.one_in(2) ? site : another_site(site);
+    world_.timeline.after(random_.up_to(100ms), [this, victim] { strike(victim); });
+  }
+  world_.timeline.after(random_.up_to(3s), [this, process] {
+    if (relented_ || process->state != Process::State::running || !process->receiving) return;
+    process->stop_receiving();
+    process->leave();
+    restart_once_left(*process);
+  });
+}
+
+void Mischief::restart_once_left(Process& process) {
+  world_.timeline.after(1ms + random_.up_to(2s), [this, &process] {
+    Agent& agent = process.agent();
+    if (relented_ || !agent.alive() || world_.superseded(agent)) return;
+    if (process.state != Process::State::left || agent.state() != Agent::State::running)
+      return restart_once_left(process);
+    Process* successor = world_.restart_leaver(process);
+    world_.after_fault();
+    workload_.burst(successor);
+  });
+}
+
 /// The launcher starts the successor, with the table that it gave the predecessor.
 void Mischief::replace_agent(Site site) {
   Agent& predecessor = world_.agent(site);
@@ -237,7 +267,8 @@ void Mischief::populate(Agent& successor, const Agent& predecessor,
                         const std::set<wire::Slot>& survivors) {
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
     const Process* before = predecessor.occupant(slot);
-    if (before != nullptr && before->state == Process::State::left) {
+    if (before != nullptr && before->state == Process::State::left &&
+        !before->failed_after_leaving) {
       left_.emplace(successor.site(), slot);
     }
     if (left_.contains({successor.site(), slot})) {

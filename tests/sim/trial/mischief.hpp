@@ -10,6 +10,7 @@ enum class Temper : std::uint8_t {
   harmless,  ///< Only what must cause no error at all.
   stops,     ///< Mostly stops that are overdue when their machine is cut off.
   flaps,     ///< Mostly harmless outages in quick succession, with a lasting fault among them.
+  leavers,   ///< Anything, and many ranks that leave, fail and are restarted.
 };
 
 class Mischief {
@@ -40,6 +41,8 @@ class Mischief {
   void stop_rank(Site site);
   void stop_and_cut(Site site);
   void kill_rank(Site site);
+  void make_rank_leave(Site site);
+  void restart_once_left(Process& process);
   void replace_agent(Site site);
   void restart_machine(Site site, bool as_zombie);
   void populate(Agent& successor, const Agent& predecessor, const std::set<wire::Slot>& survivors);

@@ -22,9 +22,9 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note =
-      fmt::format("crashed in: simulate --seed {} --machines {}{}{}\n", plan.seed, plan.machines,
-                  plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "");
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}\n", plan.seed,
+                           plan.machines, plan.stops ? " --stops" : "",
+                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -79,6 +79,7 @@ Layout some_layout(const TrialPlan& plan) {
 Temper some_temper(const TrialPlan& plan, Random& random) {
   if (plan.stops) return Temper::stops;
   if (plan.flaps) return Temper::flaps;
+  if (plan.leavers) return Temper::leavers;
   return random.one_in(5) ? Temper::harmless : Temper::anything;
 }
 

@@ -15,6 +15,7 @@ struct TrialPlan {
   std::size_t machines = 0;  ///< If 0, the seed picks from 2 to 12, and rarely up to 40.
   bool stops = false;        ///< Whether most faults are a long stop with a cut near its end.
   bool flaps = false;        ///< Whether to favour harmless outages in quick succession.
+  bool leavers = false;      ///< Favours ranks that leave, fail and are restarted.
   bool verbose = false;
 };
 

@@ -67,6 +67,7 @@ class Agent final : core::Host, Station {
   [[nodiscard]] Process* occupant(wire::Slot slot) const;
   /// The slots of the processes that would outlive this agent.
   [[nodiscard]] std::set<wire::Slot> present_slots() const;
+  [[nodiscard]] bool has_heard_leave_of(const Process& leaver) const;
   [[nodiscard]] std::uint64_t slices_asked_for() const { return slices_asked_for_; }
   /// Only while the agent is alive.
   core::Engine& engine() { return *engine_; }
@@ -133,6 +134,7 @@ class Agent final : core::Host, Station {
   Connection& adopt(const SocketHandle& socket, wire::MachineId machine);
   void on_caller(const SocketHandle& socket, const wire::Greeting& greeting);
   void on_frames(wire::MachineId machine, ByteView bytes);
+  std::size_t read_frames(wire::MachineId machine, ByteView bytes);
   void on_piece(Connection& connection, const Segment& piece);
   void add_lane(wire::MachineId machine);
   void pump_soon(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);
@@ -164,6 +166,7 @@ class Agent final : core::Host, Station {
   std::map<wire::MachineId, Wires> wires_;
   std::vector<std::unique_ptr<Connection>> connections_;
   Connection own_lane_;
+  std::set<Incarnation> leaves_heard_;                   ///< From other machines.
   std::map<wire::SliceId, std::uint64_t> stored_bytes_;  ///< Of guarded slices.
   std::uint64_t slices_asked_for_ = 0;
 };

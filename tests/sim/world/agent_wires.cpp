@@ -120,8 +120,30 @@ void Agent::on_frames(wire::MachineId machine, ByteView bytes) {
   ByteQueue reading = std::move(wires_[machine].partial);
   wires_[machine].partial = {};
   reading.append(bytes);
-  reading.drop_front(engine_->receive(machine, reading.bytes()));
+  reading.drop_front(read_frames(machine, reading.bytes()));
   if (socket->open && !reading.empty()) wires_[machine].partial = std::move(reading);
+}
+
+/// The engine forgets a leave when it hears of a successor. So where that may happen, it is given
+/// the bytes in steps that are too short for both.
+std::size_t Agent::read_frames(wire::MachineId machine, ByteView bytes) {
+  const std::size_t step =
+      world_.has_restarted_a_leaver() ? sizeof(wire::MemberFrame) : bytes.size();
+  std::size_t taken = 0;
+  for (std::size_t offered = 0; offered < bytes.size();) {
+    offered = std::min(offered + step, bytes.size());
+    taken += engine_->receive(machine, bytes.subspan(taken, offered - taken));
+    for (const core::Member& member : engine_->directory()[machine].members) {
+      if (member.state == wire::MemberState::left) leaves_heard_.insert(member.incarnation);
+    }
+  }
+  return taken;
+}
+
+bool Agent::has_heard_leave_of(const Process& leaver) const {
+  if (leaver.leave_operation == nullptr) return false;
+  return &leaver.agent() == this ? leaver.leave_operation->posted.step != 0
+                                 : leaves_heard_.contains(leaver.incarnation());
 }
 
 void Agent::expect_slice(wire::MachineId machine, const core::SliceJob& job) {

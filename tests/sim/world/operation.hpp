@@ -100,6 +100,7 @@ struct Standing {
   Step gave_up = 0;
   std::vector<Moment> resumptions;  ///< Acknowledgements of a return.
   std::vector<Moment> loss_acknowledgements;
+  std::vector<Moment> overtaken_resumptions;  ///< Of a return that a later one had followed.
 
   [[nodiscard]] bool fails_wildcards() const { return state != State::good && !loss_acknowledged; }
   [[nodiscard]] bool returned_after(Incarnation incarnation, Step step) const {

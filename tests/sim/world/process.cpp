@@ -158,6 +158,8 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
       standing.state = Standing::State::good;
       standing.known = standing.returned_as;
       standing.resumptions.push_back(world_.moment());
+    } else if (standing.state != Standing::State::good && report.change == PeerChange::restarted) {
+      standing.overtaken_resumptions.push_back(world_.moment());
     }
     agent_.execute(*this, bytes_of(wire::AcknowledgeCommand{
                               .give_up = give_up, .peer = report.peer, .serial = report.serial}));

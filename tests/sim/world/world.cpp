@@ -97,7 +97,7 @@ void World::kill(Process& process) {
 
 Process* World::restart_leaver(Process& process) {
   timeline.trace("{} fails after leaving", process);
-  process.failed_after_leaving = true;
+  process.failed_after_leaving = has_restarted_a_leaver_ = true;
   process.agent().notice_exit({.slot = process.id().slot, .restarts = 1});
   return process.agent().attach(process.id().slot);
 }

@@ -54,6 +54,7 @@ class World {
   /// A rank that has left exits with a failure, and its launcher restarts it. Returns the
   /// successor.
   Process* restart_leaver(Process& process);
+  [[nodiscard]] bool has_restarted_a_leaver() const { return has_restarted_a_leaver_; }
   void stop(Process& process);
   void resume(Process& process);
 
@@ -109,6 +110,7 @@ class World {
   void faulted() const;
 
   std::vector<Place> sites_;
+  bool has_restarted_a_leaver_ = false;
 };
 
 }  // namespace orrery::sim
