@@ -195,7 +195,7 @@ void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat
                        ByteView failures) {
   // A repeat, or the echo of a replayed challenge, must not undo what the first has said.
   if (challenged_at <= machine.gossip.answered_for) return;
-  if (!machine.failures.add_part(challenged_at, echo, failures)) return;
+  if (!machine.failures.add_part(environment_.now, challenged_at, echo, failures)) return;
   machine.gossip.answered_for = challenged_at;
   if (!environment_.clock.has_skipped_since(challenged_at))
     machine.clock.compare(environment_.clock, challenged_at, echo.uptime_ms);

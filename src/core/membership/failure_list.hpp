@@ -4,7 +4,9 @@
 // in order. If one is lost, the reply counts as lost, and the next ping asks for the list again.
 #pragma once
 
+#include <algorithm>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -19,8 +21,8 @@ class FailureList {
     Instant silent_since;
   };
 
-  /// Takes one part of the reply to the ping of `pinged_at`. True if that completes the list.
-  bool add_part(Instant pinged_at, const wire::Beat& reply, ByteView failures) {
+  /// Takes one part of the reply to the ping of `pinged_at`. True if that completes the reply.
+  bool add_part(Instant now, Instant pinged_at, const wire::Beat& reply, ByteView failures) {
     if (reply.part == 0) {
       arriving_.clear();
       arriving_for_ = pinged_at;
@@ -33,7 +35,8 @@ class FailureList {
       arriving_.push_back({*failure, pinged_at - failure->age_ms * 1ms});
     }
     if (reply.more_parts != 0) return false;
-    entries_ = std::exchange(arriving_, {});
+    if (!was_overtaken(now)) entries_ = std::move(arriving_);
+    arriving_ = {};
     return true;
   }
   void clear() { entries_ = {}; }
@@ -43,6 +46,23 @@ class FailureList {
  private:
   /// Enough for every slot to have failed twice. Entries past it are dropped.
   static constexpr std::size_t entry_limit = 2 * wire::slot_limit;
+  /// A machine lists a stop or death for longer than this.
+  static constexpr Duration surely_listed = 5s;
+
+  /// A machine that wakes answers the pings that have waited in any order, and the network may
+  /// reorder its replies. So the reply to a later ping can be from before a failure that is known
+  /// here. Stops and deaths are listed in the order found, so such a reply lacks the last of them.
+  [[nodiscard]] bool was_overtaken(Instant now) const {
+    const auto last = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
+      return entry.failure.state != wire::MemberState::present &&
+             now - entry.silent_since < surely_listed;
+    });
+    const auto identity = [](const Entry& entry) {
+      return std::tuple(entry.failure.slot, entry.failure.life, entry.failure.state);
+    };
+    return last != entries_.rend() &&
+           std::ranges::find(arriving_, identity(*last), identity) == arriving_.end();
+  }
 
   std::vector<Entry> entries_;
   std::vector<Entry> arriving_;

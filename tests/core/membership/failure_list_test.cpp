@@ -9,7 +9,7 @@ constexpr Instant ping{1h};
 constexpr wire::Failure failure{.age_ms = 2500};
 
 bool add(FailureList& list, Instant pinged_at, std::uint16_t part, bool more) {
-  return list.add_part(pinged_at, {.more_parts = more, .part = part}, bytes_of(failure));
+  return list.add_part(pinged_at, pinged_at, {.more_parts = more, .part = part}, bytes_of(failure));
 }
 
 TEST(FailureList, CountsOnlyOnceEveryPartHasArrived) {
@@ -28,6 +28,21 @@ TEST(FailureList, AReplyWithAMissingPartLeavesTheLastListStanding) {
   EXPECT_FALSE(add(list, ping + 1s, 2, false));
   EXPECT_FALSE(add(list, ping + 2s, 1, false));
   EXPECT_EQ(list.entries().size(), 1);
+}
+
+TEST(FailureList, AReplyFromBeforeADeathDoesNotEraseIt) {
+  constexpr std::array deaths{
+      wire::Failure{.slot = {1}, .age_ms = 4900, .state = wire::MemberState::dead},
+      wire::Failure{.slot = {2}, .age_ms = 2500, .state = wire::MemberState::dead}};
+  FailureList list;
+  const auto reply = [&](Instant pinged_at, std::size_t listed) {
+    return list.add_part(pinged_at, pinged_at, {}, std::as_bytes(std::span{deaths}.first(listed)));
+  };
+  ASSERT_TRUE(reply(ping, 2));
+  EXPECT_TRUE(reply(ping + 200ms, 1));
+  EXPECT_EQ(list.entries().size(), 2);
+  EXPECT_TRUE(reply(ping + 4s, 0));
+  EXPECT_TRUE(list.entries().empty());
 }
 
 }  // namespace
