@@ -127,6 +127,9 @@ void Tenancy::note_loss(const Machine& machine, Cause cause) {
     // The messages have gone with the agent that kept them, and so have their receivers.
     endpoints_.for_each([&](Endpoint& endpoint) { endpoint.message_holders.erase(machine.id); });
   } else if (machine.link.has_unheard_notice()) {
+    // A machine of another job that was never reached holds no messages, and may just have ended.
+    if (!directory_.in_job(machine.id) && std::ranges::none_of(machine.members, &Member::vouched))
+      return;
     for (const auto& endpoint : departing_) note_untold(*endpoint, machine);
   }
 }

@@ -64,5 +64,20 @@ TEST_F(Ending, AJobThatLostNothingEndsWithoutARollCall) {
   EXPECT_LT(world.network.traffic(0).datagrams, world.sites() / 2);
 }
 
+TEST(EndingOfAnotherJob, FailsNoLeaveIfThatJobWasNeverReached) {
+  Simulated world({.machines = 1, .strangers = 1});
+  Process& leaver = world.rank(0);
+  Process& stranger = *world.agent(1).occupant({0});
+  const Operation& resolved = leaver.resolve(stranger);
+  ASSERT_EQ(world.outcome(resolved), Cause::none);
+  stranger.leave();
+  world.agent(1).finish();
+  ASSERT_TRUE(world.run_until([&] { return !world.agent(1).alive(); }, 1s));
+
+  leaver.receive(resolved.report->peer, {});
+  world.run_for(1ms);
+  EXPECT_EQ(world.outcome(leaver.leave()), Cause::none);
+}
+
 }  // namespace
 }  // namespace orrery::sim
