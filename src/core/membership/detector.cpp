@@ -180,7 +180,10 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
   }
   const bool half_open = beat.wants_connection != 0 && link.connection == ConnectionState::up &&
                          beat.connection == link.connection_number;
-  if (half_open) links_.reconnect(machine);
+  if (!half_open) return;
+  links_.reconnect(machine);
+  // The machine has dropped the connection, perhaps after waiting through a silence.
+  link.stall.follows_silence = true;
 }
 
 /// A restarted agent has missed the news of all earlier failures, and echoes no longer list them.

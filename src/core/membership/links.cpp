@@ -33,6 +33,7 @@ void Links::open(Machine& machine, Instant since) {
   if (lost || !machine.lease.held()) machine.lease.start(environment_.now, wanted_at);
   machine.link.state = LinkState::opening;
   machine.link.stall = {.missed = environment_.now - wanted_at};
+  machine.link.stall.follows_silence = machine.link.stall.missed >= Lease::suspicion_age;
   observer_.link_opening(machine);
   connect(machine);
 }
@@ -199,6 +200,7 @@ void Links::give_turns() {
 void Links::connect(Machine& machine) {
   if (!dials(machine)) return observer_.link_needs_dial(machine);
   machine.link.connection = ConnectionState::dialling;
+  machine.link.stall.dialled_at = machine.link.stall.length;
   ++machine.link.connection_number;
   environment_.host.dial(machine.id, machine.card.address,
                          greeting_for(machine, wire::Purpose::control));
@@ -262,14 +264,16 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
   }
   // The next cut may follow in half a second, so each lull has to be used. A dial that was made in
   // the silence has backed off, and the other side may have waited for much longer than this one.
+  const bool dialling = link.connection == ConnectionState::dialling;
   if (machine.lease.suspect(environment_.now)) {
-    const bool dialling = link.connection == ConnectionState::dialling;
     link.stall.next_redial = dialling ? 0ns : Stall::first_redial;
+    link.stall.follows_silence = true;
   }
   const Duration limit = std::max(stall_limit - link.stall.missed, least_stall);
   if (link.stall.length >= limit || link.stream.overflows()) {
     give_up(machine);
-  } else if (machine.lease.fresh(environment_.now) && link.stall.calls_for_redial()) {
+  } else if (machine.lease.fresh(environment_.now) &&
+             (link.stall.calls_for_redial() || (dialling && link.stall.calls_for_second_try()))) {
     disconnect(machine);
     connect(machine);
   }

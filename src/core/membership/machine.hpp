@@ -47,16 +47,24 @@ enum class Urgency : std::uint8_t {
 /// Time without progress, counted in ticks so that this machine's own pause is left out.
 struct Stall {
   static constexpr Duration first_redial = 1s;
+  static constexpr Duration second_try_after = 300ms;
 
   Duration length{};
   Duration missed{};  ///< What those pauses add to it.
   Duration next_redial = first_redial;
+  Duration dialled_at{};         ///< What `length` was at the latest dial.
+  bool follows_silence = false;  ///< Of either machine, and the second try is still to be made.
 
   /// True each time that the stall has grown long enough to try a fresh connection.
   bool calls_for_redial() {
     if (length < next_redial) return false;
     next_redial = std::max(2 * length, first_redial);
     return true;
+  }
+  /// For a dial that is unanswered. A cut too brief to be noticed may have swallowed it, and after
+  /// a silence the next redial would be too late. True only once, so a slow host still gets time.
+  bool calls_for_second_try() {
+    return length - dialled_at >= second_try_after && std::exchange(follows_silence, false);
   }
 };
 

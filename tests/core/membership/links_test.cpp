@@ -39,5 +39,40 @@ TEST(Links, IdleLinksTakeTurnsToHearThatRanksHaveLeft) {
   EXPECT_EQ(waiting.back()->report->cause, Cause::peer_left);
 }
 
+TEST(Links, ADialThatIsLostOnWakingIsRepeatedWithinTheLull) {
+  for (const Site sleeper : {0, 1}) {
+    Simulated world({.machines = 2});
+    world.run_for(1s);
+    world.pause(sleeper);
+    const Operation& send = world.rank(sleeper).send(world.rank(1 - sleeper).id(), {});
+    world.run_for(1900ms);
+    Outage& cut = world.cut({sleeper});
+    world.wake(world.agent(sleeper));
+    world.run_for(10ms);
+    world.heal(cut);
+    world.run_for(least_gap);
+    EXPECT_TRUE(send.succeeded()) << sleeper;
+  }
+}
+
+TEST(Links, ARedialThatABriefCutSwallowsIsRepeatedWithinTheLull) {
+  for (Duration gap = 0ms; gap < 500ms; gap += 10ms) {
+    for (const Site site : {0, 1}) {
+      Simulated world({.machines = 2, .network = {.latency = 5ms}});
+      const auto cut_for = [&](Duration length, Duration lull) {
+        Outage& cut = world.cut({0});
+        world.run_for(length);
+        world.heal(cut);
+        world.run_for(lull);
+      };
+      world.talk(world.rank(0), world.rank(1));
+      const Operation& send = world.rank(site).send(world.rank(1 - site).id(), {});
+      cut_for(1300ms, gap);
+      cut_for(170ms, 600ms);
+      EXPECT_TRUE(send.succeeded()) << gap / 1ms << " ms";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
