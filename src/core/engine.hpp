@@ -151,6 +151,7 @@ class Engine final : LinkObserver {
   void member_forsaken(wire::PeerId member, Cause cause) override {
     losses_.forsake(member, cause);
   }
+  void predecessors_forsaken(wire::PeerId member) override { losses_.forsake_predecessors(member); }
   void link_interrupted(Machine& machine) override;
   void link_lost(Machine& machine, Cause cause) override;
   void link_needs_dial(Machine& machine) override { detector_.challenge(machine); }

@@ -33,16 +33,10 @@ constexpr std::size_t seconds_between_round_trips = 16;
 /// up to 4.25 s, has had its say by then, unless the control stream is held up.
 constexpr Duration eviction_age = 4400ms;
 
-/// The stream has told of the failure and then stalled. Operations on that member may still be
-/// waiting for its agent's answers, which only an eviction lets them do without.
-bool answers_are_held_up(const Machine& machine, const wire::Failure& failure) {
+bool answers_are_held_up(const Machine& machine) {
   constexpr Duration long_stall = 300ms;
-  const Link& link = machine.link;
-  if (!link.wanted() || failure.slot.value >= machine.members.size()) return false;
-  const wire::MemberState state = machine.members[failure.slot.value].state;
-  return (state == wire::MemberState::dead || state == wire::MemberState::stopped) &&
-         (machine.lease.ignored() || link.stall.length >= long_stall) &&
-         !link.evictions.contains(failure.slot);
+  return machine.link.wanted() &&
+         (machine.lease.ignored() || machine.link.stall.length >= long_stall);
 }
 
 bool has_overdue_member(const Machine& machine) {
@@ -291,14 +285,25 @@ void Detector::make_up_for_pause() {
 void Detector::evict_failed(Machine& machine) {
   const Instant now = environment_.now;
   for (const auto& [failure, silent_since] : machine.failures.entries()) {
-    if (now - silent_since >= eviction_age && answers_are_held_up(machine, failure)) {
-      links_.evict(machine, failure.slot, machine.members[failure.slot.value].lost);
-    }
+    if (now - silent_since >= eviction_age && answers_are_held_up(machine))
+      stop_waiting_for_answers(machine, failure.slot);
     if (!machine.has_yet_to_lose(failure)) continue;
     const bool died = failure.state == wire::MemberState::dead;
     // The last messages of a dead rank may still be in the stream, so that gets all the time.
     if (now - silent_since >= eviction_age || (!died && machine.lease.suspect(now)))
       links_.evict(machine, failure.slot, died ? Cause::peer_died : Cause::peer_stopped);
+  }
+}
+
+/// The stream may have told of the failure and then stalled. Operations on that member would still
+/// be waiting for its agent's answers, which only an eviction lets them do without.
+void Detector::stop_waiting_for_answers(Machine& machine, wire::Slot slot) {
+  if (slot.value >= machine.members.size()) return;
+  const Member& member = machine.members[slot.value];
+  if (member.state == wire::MemberState::dead || member.state == wire::MemberState::stopped) {
+    if (!machine.link.evictions.contains(slot)) links_.evict(machine, slot, member.lost);
+  } else if (member.follows_death) {
+    links_.evict_predecessors(machine, slot);
   }
 }
 

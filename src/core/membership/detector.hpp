@@ -59,6 +59,7 @@ class Detector {
   void look_at_everyone(Instant since = Instant::max());
   void make_up_for_pause();
   void evict_failed(Machine& machine);
+  void stop_waiting_for_answers(Machine& machine, wire::Slot slot);
   void stand_in_for(Machine& machine);
   [[nodiscard]] bool wants_early_renewal(const Machine& machine) const;
   void watch(Machine& machine);

@@ -74,6 +74,11 @@ void Links::evict(Machine& machine, wire::Slot slot, Cause cause) {
   observer_.member_forsaken({machine.id, slot}, cause);
 }
 
+void Links::evict_predecessors(Machine& machine, wire::Slot slot) {
+  disconnect(machine);
+  observer_.predecessors_forsaken({machine.id, slot});
+}
+
 void Links::replace(Machine& machine, const wire::Card& successor) {
   give_up(machine, 0, Cause::peer_died);
 

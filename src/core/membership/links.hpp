@@ -25,6 +25,8 @@ class LinkObserver {
   virtual void link_connected(Machine& machine) = 0;
   /// The member is given up, with the connection down. The epoch goes on.
   virtual void member_forsaken(wire::PeerId member, Cause cause) = 0;
+  /// The connection is down, and no more answers about the dead incarnations are waited for.
+  virtual void predecessors_forsaken(wire::PeerId member) = 0;
   /// The host has dropped the machine's slice jobs. The epoch goes on.
   virtual void link_interrupted(Machine& machine) = 0;
   virtual void link_lost(Machine& machine, Cause cause) = 0;
@@ -52,6 +54,8 @@ class Links {
   void give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch);
   /// Gives up one member alone. The next connection says so, before any frame can pass.
   void evict(Machine& machine, wire::Slot slot, Cause cause);
+  /// The same for a dead incarnation whose successor is known already, and is not affected.
+  void evict_predecessors(Machine& machine, wire::Slot slot);
   /// A successor has taken the machine's place.
   void replace(Machine& machine, const wire::Card& successor);
 

@@ -20,6 +20,8 @@ struct Member {
   wire::MemberState state = wire::MemberState::unknown;
   Cause lost = Cause::none;
   bool vouched = false;  ///< By its own agent. Until then, all this is presumed from the table.
+  /// It has succeeded a dead incarnation, for which operations may still await the agent's answers.
+  bool follows_death = false;
 
   [[nodiscard]] bool can_be_lost() const {
     return state == wire::MemberState::present && lost == Cause::none;

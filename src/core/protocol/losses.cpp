@@ -82,8 +82,10 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
                         (member.lost == Cause::peer_stopped || member.lost == Cause::peer_died);
   const bool lost_anew = member.lost == Cause::none || succeeded || forsaken;
   if (lost_anew && (away || succeeded || now.life != member.life)) lose(peer, cause);
+  const bool follows_death = succeeded || member.follows_death;
   member = now;
   member.vouched = true;
+  member.follows_death = follows_death;
   member.lost = away ? cause : Cause::none;
 
   if (now.state == MemberState::present) puller_.fence_writes(peer);
@@ -172,6 +174,13 @@ void Losses::forsake(wire::PeerId peer, Cause cause) {
   lose(peer, cause);
   outbox_.forsake(peer, cause);
   puller_.forsake(peer, cause);
+}
+
+void Losses::forsake_predecessors(wire::PeerId peer) {
+  Member& member = *directory_.find(peer);
+  member.follows_death = false;
+  outbox_.forsake(peer, Cause::peer_died, member.incarnation);
+  puller_.forsake(peer, Cause::peer_died);
 }
 
 void Losses::fence(const Machine& machine, std::uint64_t acknowledged) {

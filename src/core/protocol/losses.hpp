@@ -28,6 +28,9 @@ class Losses {
   void lose(Machine& machine, Cause cause);
   /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.
   void forsake(wire::PeerId peer, Cause cause);
+  /// Ends the operations that still await answers about the peer's dead incarnations. The
+  /// connection must be down. Nothing needs fencing, since a successor refuses their frames.
+  void forsake_predecessors(wire::PeerId peer);
   /// Drops what the machine sent past the last acknowledgement that it saw. It has failed those
   /// sends, so they must not take effect once the two sides resume.
   void fence(const Machine& machine, std::uint64_t acknowledged);

@@ -68,7 +68,8 @@ class Outbox {
   /// The peer's agent has forgotten what it held back or declined.
   void abort(wire::PeerId peer, Cause cause);
   /// After `abort`, with the lanes closed: what waits for the peer's answer ends without it.
-  void forsake(wire::PeerId peer, Cause cause);
+  /// Operations that were sent to the incarnation `spared` go on.
+  void forsake(wire::PeerId peer, Cause cause, Incarnation spared = {});
   /// No answer will come for anything sent to this machine.
   void abort(Machine& machine, Cause cause);
 

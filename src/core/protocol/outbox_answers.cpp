@@ -124,10 +124,11 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
   give_turn(directory_[peer.machine], route, line);
 }
 
-void Outbox::forsake(wire::PeerId peer, Cause cause) {
+void Outbox::forsake(wire::PeerId peer, Cause cause, Incarnation spared) {
   for (PoolIndex index = 0; index < operations_.extent(); ++index) {
     Outgoing& operation = operations_[index];
     if (operation.report.peer != peer || operation.endpoint == nullptr) continue;
+    if (operation.report.incarnation == spared) continue;
     if (operation.stage == Stage::parked) {
       operation.lent = false;
       abort_one(index, cause);

@@ -132,7 +132,9 @@ void Puller::forsake(wire::PeerId source, Cause cause) {
   Route& route = route_from(source.machine);
   for (auto next = route.slices.begin(); next != route.slices.end();) {
     const auto& [id, slice] = *next++;
-    if (transfers_[slice.transfer].pull.report.peer == source) settle(route, id, cause);
+    const Transfer& transfer = transfers_[slice.transfer];
+    if (transfer.pull.report.peer == source && transfer.failure != Cause::none)
+      settle(route, id, cause);
   }
 }
 

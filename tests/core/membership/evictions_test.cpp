@@ -112,6 +112,32 @@ TEST(Evictions, SoDoesASendOnALinkThatIsAlreadyOpen) {
   }
 }
 
+TEST(Evictions, ASendFailsInTimeIfItsAnswerIsCutOffJustAfterTheNewsOfItsPeersSuccessor) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    Simulated world({.machines = 2, .seed = seed});
+    const Duration latency = world.network.shape.latency;
+    Process& sender = world.rank(1);
+    world.talk(sender, world.rank(0));
+    world.run_for(1100ms);
+    world.pause(1);
+    const Operation& send = sender.send(world.rank(0).id(), {});
+    world.kill(world.rank(0));
+    world.run_for(100ms);
+    Process& successor = *world.agent(0).attach({0});
+    world.run_for(1900ms);
+    world.wake(world.agent(1));
+    world.run_for(world.random().between(0s, 4 * latency));
+    Outage& cut = world.cut({1});
+    EXPECT_NE(world.outcome(send, 2900ms), Cause::timed_out) << seed;
+
+    world.heal(cut);
+    world.run_for(1s);
+    catch_up(sender);
+    catch_up(successor);
+    world.talk(sender, successor);
+  }
+}
+
 TEST(Evictions, AStopBehindAPauseOfItsMachineIsReportedInTimeWheneverThatMachineDies) {
   for (const bool clock_runs : {true, false}) {
     for (const Duration pause : {1s, 2s, 3s}) {
