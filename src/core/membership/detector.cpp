@@ -177,7 +177,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
   if (!half_open) return;
   links_.reconnect(machine);
   // The machine has dropped the connection, perhaps after waiting through a silence.
-  link.stall.follows_silence = true;
+  link.stall.note_silence();
 }
 
 /// A restarted agent has missed the news of all earlier failures, and echoes no longer list them.

@@ -33,7 +33,7 @@ void Links::open(Machine& machine, Instant since) {
   if (lost || !machine.lease.held()) machine.lease.start(environment_.now, wanted_at);
   machine.link.state = LinkState::opening;
   machine.link.stall = {.missed = environment_.now - wanted_at};
-  machine.link.stall.follows_silence = machine.link.stall.missed >= Lease::suspicion_age;
+  if (machine.link.stall.missed >= Lease::suspicion_age) machine.link.stall.note_silence();
   observer_.link_opening(machine);
   connect(machine);
 }
@@ -272,13 +272,13 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
   const bool dialling = link.connection == ConnectionState::dialling;
   if (machine.lease.suspect(environment_.now)) {
     link.stall.next_redial = dialling ? 0ns : Stall::first_redial;
-    link.stall.follows_silence = true;
+    link.stall.note_silence();
   }
   const Duration limit = std::max(stall_limit - link.stall.missed, least_stall);
   if (link.stall.length >= limit || link.stream.overflows()) {
     give_up(machine);
   } else if (machine.lease.fresh(environment_.now) &&
-             (link.stall.calls_for_redial() || (dialling && link.stall.calls_for_second_try()))) {
+             (link.stall.calls_for_redial() || (dialling && link.stall.calls_for_quick_try()))) {
     disconnect(machine);
     connect(machine);
   }

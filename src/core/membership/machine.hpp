@@ -49,13 +49,15 @@ enum class Urgency : std::uint8_t {
 /// Time without progress, counted in ticks so that this machine's own pause is left out.
 struct Stall {
   static constexpr Duration first_redial = 1s;
-  static constexpr Duration second_try_after = 300ms;
+  static constexpr Duration quick_try_after = 300ms;
+  /// A cut that swallows more than these also leaves pings unanswered, which puts the next one off.
+  static constexpr int quick_tries = 2;
 
   Duration length{};
   Duration missed{};  ///< What those pauses add to it.
   Duration next_redial = first_redial;
-  Duration dialled_at{};         ///< What `length` was at the latest dial.
-  bool follows_silence = false;  ///< Of either machine, and the second try is still to be made.
+  Duration dialled_at{};  ///< What `length` was at the latest dial.
+  int quick_tries_left = 0;
 
   /// True each time that the stall has grown long enough to try a fresh connection.
   bool calls_for_redial() {
@@ -63,10 +65,14 @@ struct Stall {
     next_redial = std::max(2 * length, first_redial);
     return true;
   }
-  /// For a dial that is unanswered. A cut too brief to be noticed may have swallowed it, and after
-  /// a silence the next redial would be too late. True only once, so a slow host still gets time.
-  bool calls_for_second_try() {
-    return length - dialled_at >= second_try_after && std::exchange(follows_silence, false);
+  /// Either machine has been silent, so the usual redial might come too late.
+  void note_silence() { quick_tries_left = quick_tries; }
+  /// For an unanswered dial, which a cut too brief to be noticed may have swallowed. These tries
+  /// are few, so that a host that is only slow still gets its time.
+  bool calls_for_quick_try() {
+    if (quick_tries_left == 0 || length - dialled_at < quick_try_after) return false;
+    --quick_tries_left;
+    return true;
   }
 };
 

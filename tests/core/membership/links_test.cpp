@@ -57,7 +57,7 @@ TEST(Links, ADialThatIsLostOnWakingIsRepeatedWithinTheLull) {
 
 TEST(Links, ARedialThatABriefCutSwallowsIsRepeatedWithinTheLull) {
   for (Duration gap = 0ms; gap < 500ms; gap += 10ms) {
-    for (const Site site : {0, 1}) {
+    for (const auto& [site, brief] : {std::pair{0U, 170ms}, {1, 170ms}, {0, 400ms}, {1, 400ms}}) {
       Simulated world({.machines = 2, .network = {.latency = 5ms}});
       const auto cut_for = [&](Duration length, Duration lull) {
         Outage& cut = world.cut({0});
@@ -67,9 +67,9 @@ TEST(Links, ARedialThatABriefCutSwallowsIsRepeatedWithinTheLull) {
       };
       world.talk(world.rank(0), world.rank(1));
       const Operation& send = world.rank(site).send(world.rank(1 - site).id(), {});
-      cut_for(1300ms, gap);
-      cut_for(170ms, 600ms);
-      EXPECT_TRUE(send.succeeded()) << gap / 1ms << " ms";
+      cut_for(1100ms, gap);
+      cut_for(brief, 600ms);
+      EXPECT_TRUE(send.succeeded()) << gap / 1ms << " ms, then " << brief / 1ms << " ms";
     }
   }
 }
