@@ -124,6 +124,12 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     estrangement.returned_serial = 0;
     estrangement.returned_at = {UINT64_MAX};
   });
+  // A read of the leaver would be refused as if it had died, and wait for that news for ever.
+  puller_.abort_if(
+      [&](const Pull& pull) {
+        return pull.purpose == Pull::Purpose::read && pull.report.peer == peer;
+      },
+      Cause::peer_left);
   member = {successor.incarnation, successor.life, MemberState::present};
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Estrangement* estrangement = endpoint.estrangement(peer))

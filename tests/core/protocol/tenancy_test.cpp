@@ -271,6 +271,22 @@ TEST(Tenancy, AMachineThatMissedSeveralLeavesInOneSlotTakesNoneForADeath) {
   EXPECT_EQ(world.rank(1).reports[0].incarnation, world.rank(0).incarnation());
 }
 
+/// Seed 30564 of `--leavers` found this.
+TEST(Tenancy, AReadThatReachesALeaversSuccessorFails) {
+  Simulated world({.machines = 2, .network = {.latency = 5ms}});
+  Process& leaver = world.rank(0);
+  world.talk(world.rank(1), leaver);
+  Region* region = leaver.expose(mebibyte).region;
+  world.run_for(1s);
+  // The successor attaches while the read is on its way.
+  const Operation& leave = leaver.leave();
+  world.run_for(4ms);
+  const Operation& read = world.rank(1).access(leaver.id(), region, {.length = mebibyte});
+  ASSERT_FALSE(leave.done());
+  ASSERT_NE(world.restart_leaver(leaver), nullptr);
+  EXPECT_EQ(world.outcome(read), Cause::peer_left);
+}
+
 TEST(Tenancy, AStrangerHearsOfAnEarlierLeaveOnlyIfItKnewTheLeaver) {
   for (const bool knew_leaver : {true, false}) {
     Simulated world({.machines = 1, .strangers = 1});
