@@ -15,7 +15,7 @@ constexpr int most_quiet_steps = 20;
 constexpr int progress_lines = 20;
 
 struct History {
-  Samples ratio, step_ms, added_ms, compute_ms, quiet_compute_ms;
+  Samples ratio, step_ms, added_ms, compute_ms, quiet_compute_ms, overhead_cpu_s, lost_ms;
   std::array<Samples, phases.size()> phase_ms;
   std::uint64_t wire_bound_steps = 0;
   double first_step_ms = 0;
@@ -25,6 +25,8 @@ struct History {
     step_ms.add(times.step_ms);
     added_ms.add(times.step_ms - times.compute_ms);
     compute_ms.add(times.compute_ms);
+    overhead_cpu_s.add(times.costs.overhead_cpu_s);
+    lost_ms.add(times.costs.lost_ms);
     for (std::size_t phase = 0; phase < phases.size(); ++phase) {
       phase_ms[phase].add(times.phase_ms[phase]);
     }
@@ -85,6 +87,9 @@ void report_times(Run& run, const History& history) {
       report.add(fmt::format("each_step/{}", phases[phase].first),
                  history.phase_ms[phase].values());
   }
+  report.add("lost_ms", history.lost_ms.median(), "lost by the mean rank while it computed, ms");
+  report.add("overhead_cpu_s", history.overhead_cpu_s.median(),
+             "CPU besides the compute, s per machine and step");
   report.add("compute_ms", history.compute_ms.median(), "compute, ms");
   report.add("quiet_compute_ms", history.quiet_compute_ms.median(), "compute with no traffic, ms");
   if (run.options.link_gbit > 0) {

@@ -1,7 +1,10 @@
 #include "bench/larkspur/stepper.hpp"
 
+#include <unistd.h>
+
 #include "bench/harness/compute.hpp"
 #include "bench/harness/samples.hpp"
+#include "bench/harness/usage.hpp"
 
 namespace orrery::bench {
 
@@ -12,6 +15,7 @@ Stepper::Stepper(Run& run, Team& team, int thread, double work_rate)
       thread_(thread),
       work_rate_(work_rate),
       pieces_(static_cast<int>(run.options.compute_ms * pieces_per_millisecond)),
+      agent_(run.layout.place_of(run.rank) == 0 ? run.agent() : std::nullopt),
       neighbours_(run.layout, run.options.seed),
       walk_(run),
       backlog_(run, walk_.slots().count),
@@ -26,6 +30,7 @@ StepTimes Stepper::step(int number) {
   const int silence_start = static_cast<int>(plan.silence_start(run_.rank) * pieces_);
   line_up();
 
+  const Duration cpu_at_start = cpu_time();
   const Instant start = Clock::now();
   exchange_.start();
   walk_.start();
@@ -38,6 +43,7 @@ StepTimes Stepper::step(int number) {
   const Instant exchanged = Clock::now();
   const double sum = backend_.combined(run_.rank + number, Combine::sum);
   const Duration step_time = Clock::now() - start;
+  const Duration cpu_used = cpu_time() - cpu_at_start;
 
   // This also keeps the verifying from competing with a rank whose clock still runs.
   std::array times{in_milliseconds(step_time),
@@ -48,6 +54,8 @@ StepTimes Stepper::step(int number) {
                    in_milliseconds(exchanged - walked),
                    static_cast<double>(backend_.errors())};
   take_largest(times);
+  const StepCosts costs = average(cpu_used - run_.options.variations.threads * compute_time,
+                                  computed - start - compute_time);
   const double ranks = run_.layout.ranks();
   if (sum != ranks * (number + (ranks - 1) / 2)) backend_.count_error("the allreduce is wrong");
   // No collective follows, so one rank checks a large block while another fills the next.
@@ -57,7 +65,8 @@ StepTimes Stepper::step(int number) {
           times[1],
           wire_milliseconds(),
           {times[2], times[3], times[4], times[5]},
-          times[6] == 0};
+          times[6] == 0,
+          costs};
 }
 
 double Stepper::quiet_step() {
@@ -90,6 +99,16 @@ Duration Stepper::compute(int silence_start) {
     if (run_.options.testsome && done % pieces_per_millisecond == 0) backend_.poll();
   }
   return work.cpu_time();
+}
+
+Duration Stepper::cpu_time() const {
+  return process_cpu_time(::getpid()) + (agent_ ? process_cpu_time(*agent_) : Duration{});
+}
+
+StepCosts Stepper::average(Duration overhead, Duration lost) {
+  std::array sums{in_seconds(overhead), in_milliseconds(lost)};
+  backend_.allreduce(sums, Combine::sum);
+  return {sums[0] / run_.layout.machines, sums[1] / run_.layout.ranks()};
 }
 
 /// The time that the busiest machine's link needs for the step's messages, in one direction.

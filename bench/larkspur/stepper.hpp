@@ -16,6 +16,14 @@ inline constexpr std::array<std::pair<const char*, const char*>, 4> phases{{
     {"last_messages_ms", "  finishing the messages, ms"},
 }};
 
+/// What a step cost besides its compute, as a mean over the job.
+struct StepCosts {
+  /// The CPU time of one machine's ranks and agent, polling included.
+  double overhead_cpu_s = 0;
+  /// How much later than its compute alone a rank reached the end of its compute.
+  double lost_ms = 0;
+};
+
 /// The largest of each over all ranks and threads.
 struct StepTimes {
   double step_ms = 0;
@@ -23,6 +31,7 @@ struct StepTimes {
   double wire_ms = 0;
   std::array<double, phases.size()> phase_ms{};
   bool healthy = true;  ///< Whether no rank had counted an error by the step's end.
+  StepCosts costs;
 
   [[nodiscard]] double ratio() const { return step_ms / std::max(compute_ms, wire_ms); }
 };
@@ -45,6 +54,8 @@ class Stepper {
   void take_largest(std::span<double> values);
   Duration compute(int silence_start);
   double wire_milliseconds();
+  [[nodiscard]] Duration cpu_time() const;
+  StepCosts average(Duration overhead, Duration lost);
 
   Run& run_;
   Backend& backend_;
@@ -52,6 +63,7 @@ class Stepper {
   int thread_;
   double work_rate_;
   int pieces_;
+  std::optional<pid_t> agent_;  ///< Only for the one rank of each machine that accounts for it.
   Neighbours neighbours_;
   TreeWalk walk_;
   Backlog backlog_;
