@@ -120,6 +120,8 @@ std::span<const SettingDescription> setting_descriptions() {
              "whether a thread in each rank spares large transfers their staging copies"),
       choice("give_way", &Settings::give_way, {"off", "on"},
              "whether a rank that shares its own core with the agent lowers its priority"),
+      choice("host_congestion_control", &Settings::host_congestion_control, {"off", "on"},
+             "whether TCP keeps the host's congestion control, instead of cubic or reno"),
       choice("allow_stopped", &Settings::allow_stopped, {"off", "on"},
              "whether a stopped rank, as in a debugger, counts as alive"),
       optional_text("metrics", &Settings::metrics, check_host_and_port,

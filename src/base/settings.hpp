@@ -25,6 +25,7 @@ struct Settings {
   bool cross_memory = true;
   bool couriers = true;
   bool give_way = true;
+  bool host_congestion_control = false;
   bool allow_stopped = false;
   std::string metrics;       ///< Empty for none.
   std::string trace_folder;  ///< The same.

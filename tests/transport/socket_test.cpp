@@ -37,6 +37,17 @@ TEST_F(Socket, BothEndsResendALostSegmentWithinTheDeadlinesAllowance) {
   EXPECT_LT(least_retransmission_time(far).value(), 25ms);
 }
 
+/// A connection that begins under BBR keeps its pacing timers after a switch, so the choice must be
+/// the listener's already.
+TEST(Listener, HasChosenTheCongestionControlBeforeAnybodyCalls) {
+  const Descriptor listener = resolve("127.0.0.1").and_then(listen_at).value();
+  std::array<char, 16> name{};
+  socklen_t length = name.size() - 1;
+  ASSERT_EQ(::getsockopt(listener.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &length), 0);
+  const std::string_view chosen = name.data();
+  EXPECT_TRUE(chosen == "cubic" || chosen == "reno") << chosen;
+}
+
 TEST_F(Socket, AWidenedWindowHasRoomForASliceAndStillWakesForOneByte) {
   widen_receive_window(far);
 

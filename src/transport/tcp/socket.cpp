@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/settings.hpp"
+
 namespace orrery::transport {
 namespace {
 
@@ -49,9 +51,14 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 /// Receivers pace the bulk themselves. Where BBR is the default, its pacing would only add timers,
 /// and its pauses to measure the path would hold a transfer up for 200 ms. So would the loss of a
 /// lone segment, which is what a control stream mostly sends, with the usual retransmission timer.
+///
+/// This must come before the connection opens, and a listener passes it on to those it accepts. A
+/// connection that has begun under BBR keeps its pacing timers, whatever it is switched to.
 void tune(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, least_retransmission_option, least_retransmission_time / 1us);
+  static const Settings settings = Settings::from_environment().value_or(Settings{});
+  if (settings.host_congestion_control) return;
   for (const std::string_view control : {"cubic", "reno"}) {
     const auto length = static_cast<socklen_t>(control.size());
     if (::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, control.data(), length) == 0)
@@ -164,6 +171,7 @@ Outcome<wire::NetworkAddress> local_address(const Descriptor& socket) {
 
 Outcome<Descriptor> listen_at(const wire::NetworkAddress& address) {
   auto socket = bind_at(address, SOCK_STREAM);
+  if (socket) tune(*socket);
   if (socket && ::listen(socket->get(), SOMAXCONN) != 0) return system_failure("listen");
   return socket;
 }
@@ -209,19 +217,17 @@ Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark) {
 Outcome<Descriptor> dial(const wire::NetworkAddress& address) {
   const SocketAddress kernel(address);
   Descriptor socket(::socket(kernel.family(), SOCK_STREAM | socket_flags, 0));
+  if (socket) tune(socket);
   if (!socket ||
       (::connect(socket.get(), kernel.get(), kernel.length()) != 0 && errno != EINPROGRESS)) {
     const int error = errno;
     return system_failure("connect to " + to_string(address), error);
   }
-  tune(socket);
   return socket;
 }
 
 Descriptor accept_from(const Descriptor& listener) {
-  Descriptor socket(::accept4(listener.get(), nullptr, nullptr, socket_flags));
-  if (socket) tune(socket);
-  return socket;
+  return Descriptor(::accept4(listener.get(), nullptr, nullptr, socket_flags));
 }
 
 /// SO_RCVBUF is capped low, and would end the kernel's own tuning. Making room for a low-water mark
