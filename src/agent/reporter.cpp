@@ -52,6 +52,10 @@ void Reporter::announce(const wire::PeerReport& report) {
   write_in_order(report);
 }
 
+void Reporter::describe(const wire::RegionReport& report) {
+  if (backlog_.empty()) write(report);
+}
+
 std::optional<Instant> Reporter::next_visit(Instant now) const {
   // A rank that made room before the agent said that it sleeps has not rung.
   if (!backlog_.empty() && channel_.reports.released.load() != full_at_) return now;

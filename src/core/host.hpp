@@ -42,6 +42,8 @@ class Host {
   virtual void complete(SessionId session, const wire::CompletionReport& report,
                         ByteView payload) = 0;
   virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
+  /// A hint, which the host may drop. If it doesn't, it keeps its place among the reports.
+  virtual void describe(SessionId /*session*/, const wire::RegionReport& /*report*/) {}
   /// These take effect before they return. False if the memory isn't there.
   virtual bool read(SessionId session, std::uint64_t address, ByteSpan into) = 0;
   virtual bool write(SessionId session, std::uint64_t address, ByteView bytes) = 0;

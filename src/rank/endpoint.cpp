@@ -46,6 +46,7 @@ Region::~Region() {
 void Region::withdraw() {
   const std::shared_ptr<Session> session = std::move(session_);
   if (session == nullptr || session->inherited()) return;
+  session->revoke(key_);
   for (;; std::this_thread::yield()) {
     const auto done = call(*session, Operation::withdraw, wire::WithdrawCommand{.key = key_});
     if (done) return;
@@ -90,9 +91,8 @@ Result<Region> Endpoint::expose(Bytes memory, Access access) const {
   if (const auto refusal = check_region(memory, access)) {
     return rank::error(Operation::expose, refusal);
   }
-  const wire::ExposeCommand command{.access = access, .memory = rank::extent_of(memory)};
-  return call(*session_, Operation::expose, command).map([&](const Completion& done) {
-    return Handles::region(session_, Key{done.immediate});
+  return session_->expose(memory, access).map([&](Key key) {
+    return Handles::region(session_, key);
   });
 }
 

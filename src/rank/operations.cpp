@@ -74,12 +74,16 @@ Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, Ta
   return found;
 }
 
+/// `landing` is the buffer of a read.
 Request access(GroupState& group, Operation operation, Remote place, wire::AccessCommand command,
-               Refusal refusal) {
+               Refusal refusal, ByteSpan landing = {}) {
   if (!group.has(place.owner)) refusal = {Cause::bad_rank};
   command.key = place.key;
   command.offset = place.offset;
-  return post_unless(refusal, group.session(), group.intent(operation, place.owner), command);
+  const Intent intent = group.intent(operation, place.owner);
+  if (refusal || operation != Operation::read)
+    return post_unless(refusal, group.session(), intent, command);
+  return Handles::request(group.session().read(intent, command, landing));
 }
 
 Request atomic(GroupState& group, wire::AccessMode mode, Remote target, Width width,
@@ -181,7 +185,7 @@ Request Claim::receive(Bytes buffer) && {
 Request Group::read(Remote source, Bytes buffer) const {
   return rank::access(*state_, Operation::read, source,
                       {.mode = AccessMode::read, .buffer = rank::extent_of(buffer)},
-                      rank::check_buffer(buffer));
+                      rank::check_buffer(buffer), buffer);
 }
 
 Request Group::write(Remote target, ConstBytes data) const {

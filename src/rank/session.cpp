@@ -27,6 +27,11 @@ Outcome<Attachment> attach_first(const Session::Placer& place, const Arena& aren
   }
 }
 
+/// A small arena is left to the application.
+ByteSpan memory_for_bouncing(Arena& arena) {
+  return arena.bytes().size() >= gibibyte ? arena.take(BounceBuffers::total_bytes) : ByteSpan{};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
@@ -48,13 +53,14 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
   return session;
 }
 
-Session::Session(bootstrap::Placement placement, const Arena& arena, Attachment first,
+Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
                  std::uint64_t buffered_bytes)
     : channel_(&first.channel()),
       commands_(channel_->commands),
       reports_(channel_->reports),
       copy_budget_(buffered_bytes),
       copies_(buffered_bytes),
+      bounce_buffers_(memory_for_bouncing(arena)),
       restarted_(first.reply.restarted != 0),
       job_(std::move(first.table)),
       world_(new Members(Members::Origin::world)),
@@ -68,6 +74,7 @@ Session::Session(bootstrap::Placement placement, const Arena& arena, Attachment 
 
 Session::~Session() {
   keeper_.stop();
+  Arena::give_back(bounce_buffers_.memory());
   world_->release();
 }
 
@@ -106,7 +113,9 @@ bool Session::lose_agent() {
   if (phase() == Phase::closed) return false;
   attachments_.back().retire();
   // The agent may have died holding the reports' lock, so that is not asked for.
+  key_words_.revoke_all();
   read_reports();
+  local_regions_.forget_all();
   fail_unfinished(Cause::agent_lost);
   phase_ = phase() == Phase::attached ? Phase::orphaned : Phase::closed;
   wake_sleepers();
@@ -161,6 +170,7 @@ Result<> Session::say_farewell() {
     phase_ = Phase::closed;
     return error(Operation::leave, Cause::agent_lost);
   }
+  key_words_.revoke_all();
   // An error may name any rank of the job.
   RequestState& request = submit({Operation::leave, world_, any_source}, command, {});
   phase_ = Phase::leaving;

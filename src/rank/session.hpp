@@ -10,10 +10,13 @@
 
 #include "base/invariant.hpp"
 #include "rank/attachment.hpp"
+#include "rank/bounce_buffers.hpp"
 #include "rank/copy_budget.hpp"
 #include "rank/copy_pool.hpp"
 #include "rank/deadline.hpp"
 #include "rank/keeper.hpp"
+#include "rank/key_words.hpp"
+#include "rank/local_regions.hpp"
 #include "rank/peer_log.hpp"
 #include "rank/request_table.hpp"
 #include "rank/spin_lock.hpp"
@@ -31,6 +34,7 @@ struct Intent {
   Members* members = nullptr;
   Rank peer = no_rank;
   bool claims = false;
+  bool buffered = false;  ///< A buffer-only send, which has a copy of its own.
 };
 
 class Session {
@@ -79,7 +83,7 @@ class Session {
     if (phase() == Phase::attached && epoch == this->epoch()) write(command);
   }
   RequestState& refuse(const Intent& intent, Refusal refusal);
-  Result<> send_buffered(const Intent& intent, wire::SendCommand command, ByteView data);
+  Result<> send_buffered(Intent intent, wire::SendCommand command, ByteView data);
   /// Turns a finished claim into the receive of its message.
   void receive_claimed(RequestState& claim, ByteSpan buffer, Refusal refusal);
   void cancel(RequestState& request, bool abandon = false);
@@ -88,6 +92,13 @@ class Session {
   /// The same without waiting or cancelling, for a request that has no buffer.
   void detach(RequestState& request);
   void acknowledge(const PeerEvent& event, bool give_up);
+
+  // Regions (session_regions.cpp).
+
+  Result<Key> expose(ByteSpan memory, Access access);
+  /// Stops the ranks of this machine from reading the region. The agent must be told next.
+  void revoke(Key key);
+  RequestState& read(const Intent& intent, wire::AccessCommand command, ByteSpan buffer);
 
   // Reports, and waiting for them (session_reports.cpp).
 
@@ -134,8 +145,11 @@ class Session {
 
   /// The numbers past this are kept for withdrawing and leaving, which must not be refused.
   static constexpr std::uint32_t ordinary_request_limit = wire::request_limit - 1024;
+  /// A payload goes into the command ring while the agent is less than this far behind. Past that,
+  /// payloads would fill the ring, and this thread would wait for the agent instead of computing.
+  static constexpr std::size_t inline_backlog_limit = transport::Ring::capacity / 16;
 
-  Session(bootstrap::Placement placement, const Arena& arena, Attachment first,
+  Session(bootstrap::Placement placement, Arena& arena, Attachment first,
           std::uint64_t buffered_bytes);
   ~Session();
   void disown();
@@ -155,6 +169,8 @@ class Session {
     return held;
   }
   void await_room(Lock& held, std::size_t length);
+  RequestState* try_to_read_locally(const Intent& intent, wire::AccessCommand& command,
+                                    ByteSpan buffer);
 
   // The rest is called under the lock, except for the waits.
 
@@ -183,17 +199,15 @@ class Session {
     } else if constexpr (requires { command.peer; }) {
       command.peer = intent.members->table.peer_of(intent.peer);
     }
-    write(command, is_worth_copying(payload) ? payload : ByteView{});
+    if constexpr (std::is_same_v<Command, wire::SendCommand>) {
+      if (!payload.empty() && !commands_.backlog_below(inline_backlog_limit))
+        payload = divert(intent, request, command, payload);
+    }
+    write(command, payload);
     return request;
   }
-  /// A copy in the ring saves the agent a system call. But when the agent is behind, copies would
-  /// fill the ring, and this thread would wait for it instead of computing.
-  bool is_worth_copying(ByteView payload) {
-    constexpr std::size_t tiny_bytes = 256;
-    constexpr std::size_t capacity = transport::Ring::capacity;
-    return !payload.empty() &&
-           commands_.backlog_below(payload.size() <= tiny_bytes ? capacity * 7 / 8 : capacity / 16);
-  }
+  ByteView divert(const Intent& intent, RequestState& request, wire::SendCommand& command,
+                  ByteView payload);
   template <Plain Command>
   void write(const Command& command, ByteView payload = {}) {
     const bool written = commands_.write(command, payload);
@@ -248,6 +262,9 @@ class Session {
   std::optional<Error> buffered_error_;
   CopyBudget copy_budget_;
   CopyPool copies_;
+  BounceBuffers bounce_buffers_;
+  KeyWords key_words_;
+  LocalRegions local_regions_;
 
   std::uint32_t sleep_ticket_ = 0;
   PeerLog peers_;

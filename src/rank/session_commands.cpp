@@ -1,6 +1,7 @@
 // The way from the application to the agent.
 #include <sys/eventfd.h>
 
+#include "base/switches.hpp"
 #include "rank/session.hpp"
 
 namespace orrery::rank {
@@ -78,6 +79,18 @@ RequestState& Session::begin(const Intent& intent) {
   return request;
 }
 
+/// For a payload that finds the agent behind. Returns what is to go into the ring all the same.
+ByteView Session::divert(const Intent& intent, RequestState& request, wire::SendCommand& command,
+                         ByteView payload) {
+  constexpr std::size_t tiny_bytes = 256;
+  // A tiny payload gets a bounce buffer too, for when it has to wait in the agent for its turn.
+  if (!intent.buffered && ORRERY_SWITCH(X_BOUNCE, 1)) request.copy = bounce_buffers_.copy(payload);
+  if (!request.copy.empty()) command.buffer = extent_of(request.copy);
+  const bool fits =
+      payload.size() <= tiny_bytes && commands_.backlog_below(transport::Ring::capacity * 7 / 8);
+  return fits ? payload : ByteView{};
+}
+
 RequestState& Session::refuse(const Intent& intent, Refusal refusal) {
   const Lock held(lock_);
   return create_refused(intent, refusal);
@@ -93,7 +106,8 @@ RequestState& Session::create_refused(const Intent& intent, Refusal refusal) {
                            .detail = refusal.detail};
 }
 
-Result<> Session::send_buffered(const Intent& intent, wire::SendCommand command, ByteView data) {
+Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteView data) {
+  intent.buffered = true;
   const auto refused = [&](Refusal refusal) {
     return error(Operation::send, refusal, intent.peer);
   };

@@ -42,6 +42,8 @@ void Session::read_reports() {
       const auto report = take<wire::CompletionReport>(record);
       ORRERY_INVARIANT(report && report->unplaced <= record.size());
       take_completion(*report, record.first(report->unplaced));
+    } else if (static_cast<wire::ReportKind>(record[0]) == wire::ReportKind::region) {
+      local_regions_.learn(take<wire::RegionReport>(record).value());
     } else {
       const auto report = take<wire::PeerReport>(record);
       ORRERY_INVARIANT(report && report->kind == wire::ReportKind::peer);
@@ -94,6 +96,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                  .serial = report.serial,
                  .epoch = epoch().value},
                 report.black_hole != 0);
+  local_regions_.forget_all();
   has_events_ = true;
   ++disturbances_;
 }
@@ -102,6 +105,8 @@ void Session::finish(RequestState& request, Cause cause) {
   request.cause = cause;
   if (cause != Cause::none) request.claims = false;
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
+  if (request.owner != Owner::flush && !request.copy.empty())
+    bounce_buffers_.give_back(std::exchange(request.copy, {}));
   request.pending.store(false, std::memory_order_release);
   switch (request.owner) {
     case Owner::handle:
@@ -119,6 +124,7 @@ void Session::finish_buffered(RequestState& request) {
   }
   copies_.give_back(request.copy);
   copy_budget_.give_back(request.charged, request.copy.size());
+  request.copy = {};
   buffered_.remove(request);
   const RequestState* oldest = buffered_.front();
   buffered_settled_.store(oldest != nullptr ? oldest->mark : buffered_count_,

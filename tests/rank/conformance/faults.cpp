@@ -1,6 +1,7 @@
 // The library's own part in surviving a failure. Each case needs a job of two machines with two
 // ranks each to itself.
 #include <csignal>
+#include <fstream>
 
 #include "rank/conformance/harness.hpp"
 
@@ -8,6 +9,13 @@ namespace orrery::conformance {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+/// Above its lowest level, Yama lets an ordinary user's ranks be read by their agent only.
+bool ranks_may_read_each_other() {
+  int scope = 0;
+  std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> scope;
+  return scope == 0;
+}
 
 class Fault : public Conformance {
  protected:
@@ -23,6 +31,18 @@ class Fault : public Conformance {
       must(group.receive(any_source, Tag{50}, {}).wait());
     }
     std::this_thread::sleep_for(200ms);
+  }
+
+  /// Returns where the region of this machine's other rank lies. The agent serves the first read.
+  Remote read_once_from_neighbour(const Region& own) {
+    std::vector<Key> keys(group.size());
+    const Key key = own.key();
+    must(group.allgather(one(key), std::span{keys}));
+    const Remote place{Rank{self.value ^ 1}, keys[self.value ^ 1]};
+    std::uint64_t seen = 0;
+    must(group.read(place, one(seen)).wait());
+    must(group.barrier());
+    return place;
   }
 
   static void acknowledge_returns(int count) {
@@ -183,6 +203,68 @@ TEST_F(Fault, KilledAgentIsSucceeded) {
 
 TEST_F(Fault, StoppedAgentIsEndedAndSucceeded) {
   lose_agent_by(SIGSTOP);
+}
+
+TEST_F(Fault, LocalReadsNeedNoAgentAndEndAtAWithdrawal) {
+  std::uint64_t word = 7;
+  Region region = must(job().expose(one(word), Access::read));
+  const Remote place = read_once_from_neighbour(region);
+  const pid_t paused = agent();
+  must(group.barrier());
+  if (self == Rank{3} && ranks_may_read_each_other()) {
+    ::kill(paused, SIGSTOP);
+    std::this_thread::sleep_for(100ms);
+    std::uint64_t seen = 0;
+    Request read = group.read(place, one(seen));
+    EXPECT_TRUE(read.test());
+    ::kill(paused, SIGCONT);
+    EXPECT_EQ(must(read.wait()).peer, place.owner);
+    EXPECT_EQ(seen, 7);
+  }
+  must(group.barrier());
+  region.withdraw();
+  must(group.barrier());
+  std::uint64_t seen = 1;
+  EXPECT_EQ(cause_of(group.read(place, one(seen)).wait()), Cause::bad_key);
+  EXPECT_EQ(seen, 1);
+  must(group.barrier());
+}
+
+/// A stopped owner's memory is still there to be read.
+TEST_F(Fault, LocalReadsEndWithTheirOwnersLoss) {
+  std::uint64_t word = ::getpid();
+  const Region region = must(job().expose(one(word), Access::read));
+  const Remote place = read_once_from_neighbour(region);
+  // This ends when the rank wakes, and finds that it was given up.
+  if (self == Rank{2}) std::ignore = group.receive(Rank{3}, Tag{1}, {}).wait();
+  if (self != Rank{3}) return;
+  std::uint64_t owner = 0;
+  must(group.read(place, one(owner)).wait());
+  ::kill(static_cast<pid_t>(owner), SIGSTOP);
+  const auto stopped_at = Clock::now();
+  Cause cause = Cause::none;
+  for (std::uint64_t seen = 0; cause == Cause::none && Clock::now() - stopped_at < 5s;) {
+    cause = cause_of(group.read(place, one(seen)).wait());
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(cause, Cause::peer_stopped);
+  ::kill(static_cast<pid_t>(owner), SIGCONT);
+}
+
+TEST_F(Fault, LocalReadsEndWithTheAgent) {
+  std::uint64_t word = 7;
+  const Region region = must(job().expose(one(word), Access::read));
+  const Remote place = read_once_from_neighbour(region);
+  const pid_t old_agent = agent();
+  Request unmatched = group.receive(self, Tag{1}, {});
+  gather_at(Rank{3});
+  if (self == Rank{3}) ::kill(old_agent, SIGKILL);
+  if (!on_victim_machine()) return;
+  EXPECT_EQ(cause_of(unmatched.wait()), Cause::agent_lost);
+  while (!job().statistics()) std::this_thread::sleep_for(10ms);
+  std::uint64_t seen = 1;
+  EXPECT_NE(cause_of(group.read(place, one(seen)).wait()), Cause::none);
+  EXPECT_EQ(seen, 1);
 }
 
 TEST_F(Fault, PausedAgentCausesNoErrorEvenWithAFullRing) {
