@@ -61,12 +61,8 @@ StepTimes Stepper::step(int number) {
   // No collective follows, so one rank checks a large block while another fills the next.
   walk_.verify();
   exchange_.verify();
-  return {times[0],
-          times[1],
-          wire_milliseconds(),
-          {times[2], times[3], times[4], times[5]},
-          times[6] == 0,
-          costs};
+  return {times[0],      times[1], wire_milliseconds(), {times[2], times[3], times[4], times[5]},
+          times[6] == 0, costs};
 }
 
 double Stepper::quiet_step() {

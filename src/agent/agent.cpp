@@ -23,8 +23,10 @@ constexpr Duration idle_flush_interval = 50us;
 constexpr Duration mover_licence = 1s;
 /// Reads come in chains, so after one, others are expected for this long.
 constexpr Duration chain_time = 10ms;
-constexpr Duration gathering_time = 60us;
-constexpr std::size_t least_gathered = 12;
+/// What the control thread copies at a time, and so the most that a read waits behind. A rank's own
+/// thread takes four times as much.
+constexpr std::size_t piece_bytes = 128 * kibibyte;
+constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr Duration attach_patience = 120s;
 
@@ -33,48 +35,112 @@ constexpr Duration attach_patience = 120s;
 Agent::Agent(Inheritance inheritance)
     : settings_(inheritance.settings),
       plan_(inheritance.plan),
-      cores_(CorePlan::make(plan_.spare_cores != 0)),
+      cores_(plan_.cores, cores_of(0)),
       owner_(std::move(inheritance.owner)),
       engine_(*this, settings_, inheritance.table, plan_.machine, now_),
       sessions_(settings_, plan_, *inheritance.table, std::move(inheritance.rank_listener), poller_,
-                engine_),
+                engine_, cores_),
       movers_(cores_, plan_.machine, settings_.checksum),
       network_(plan_.secret, std::move(inheritance.sockets), poller_, engine_, movers_,
                SharedSettings::of(settings_)) {
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
   poller_.watch(movers_.board().doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
-  if (cores_.movers == 0)
-    poller_.watch(movers_.board().poller.descriptor(), EPOLLIN, {Source::lanes});
+  poller_.watch(movers_.board().poller.descriptor(), EPOLLIN, {Source::lanes});
   if (owner_) poller_.watch(owner_, EPOLLIN, {Source::owner});
 }
 
 int Agent::run() {
-  cores_.adopt_as_control();
+  placement_.begin();
   // Ranks that ended before this agent began must be known before any roster is written.
   if (owner_) hear_owner(EPOLLIN);
+  plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks();
+  return must_rejoin() ? wire::rejoin_status : 0;
+}
+
+void Agent::run_on_own_core() {
   while (!over_) {
     advance_clock();
-    if (work()) {
+    if (poll()) {
       worked_at_ = Clock::now();
-      wanderer_.move_on_if_due(worked_at_);
     } else {
       idle();
     }
   }
-  return must_rejoin() ? wire::rejoin_status : 0;
 }
 
-/// One round of everything that is ready. False if nothing was.
-bool Agent::work() {
-  bool commanded = sessions_.take_commands();
-  commanded |= network_.take_results();
+/// Serves whatever is ready, each kind as soon as it is found. False if nothing was.
+bool Agent::poll() {
+  bool commanded = sessions_.take_commands() > 0;
+  if (network_.take_results()) {
+    cores_.set_waiting(sessions_.waiting_cores());
+    commanded = true;
+  }
   commanded |= engine_.has_more_to_flush();
   if (commanded) flush(false);
-  const bool quiet = cores_.polls && now_ - traffic_at_ > quiet_after;
-  const bool looks = !std::exchange(woke_for_little_, false) &&
-                     (!quiet || now_ - polled_at_ >= quiet_poll_interval);
-  const bool heard = looks && dispatch(poller_.wait(events_, 0ns));
+  if (now_ - traffic_at_ > quiet_after && now_ - polled_at_ < quiet_poll_interval) return commanded;
+  polled_at_ = now_;
+  const auto events = poller_.wait(events_, 0ns);
+  if (events.empty()) return commanded;
+  const bool heard = handle(events);
+  flush(false);
   return commanded || heard;
+}
+
+void Agent::idle() {
+  if (now_ - worked_at_ < reply_time) return;
+  if (engine_.owes_acknowledgements() || now_ - flushed_at_ >= idle_flush_interval) {
+    flush(true);
+    flushed_at_ = now_;
+    // Two jobs that were given the same spare core would otherwise wait out each other's slices.
+    if (now_ - worked_at_ >= idle_flush_interval) ::sched_yield();
+  }
+  if (movers_.workers().has_backlog() && ORRERY_SWITCH(X_HAND, 1)) {
+    // Each link of a chain of reads may wait behind this at both ends.
+    const bool reads_expected = now_ - engine_.accessed_at() < chain_time;
+    cores_.set_waiting(sessions_.waiting_cores());
+    movers_.workers().work_here(reads_expected ? piece_bytes_beside_reads : piece_bytes);
+    worked_at_ = traffic_at_ = now_;
+  } else if (now_ - worked_at_ >= polling_time) {
+    if (handle(sleep())) worked_at_ = now_;
+    flush(true);
+  }
+}
+
+/// Here every system call is taken from a rank's compute. So each round sends to a machine once,
+/// and under load the rounds come on a timer.
+void Agent::run_among_ranks() {
+  for (std::span<const epoll_event> events; !over_;) {
+    advance_clock();
+    const Instant round_start = now_;
+    const bool work_is_left = serve_round(events);
+    placement_.review(Clock::now());
+    const bool goes_on = over_ || work_is_left || await_batch(round_start);
+    events = goes_on ? poller_.wait(events_, 0ns) : sleep();
+  }
+}
+
+/// True if work is left for another round.
+bool Agent::serve_round(std::span<const epoll_event> events) {
+  handle(events);
+  const std::size_t commands = sessions_.take_commands();
+  operations_ += commands;
+  network_.take_results();
+  flush(true);
+  cores_.set_waiting(sessions_.waiting_cores());
+  if (network_.take_news_of_slices()) movers_.workers().dispatch();
+  // Commands that have only just come can wait for the next batch, but not those past a turn's end.
+  const bool turn_was_cut = commands >= core::Turn::most_pulls && sessions_.has_commands();
+  return network_.take_news_of_full_read() || turn_was_cut || engine_.has_more_to_flush();
+}
+
+/// Lets work gather until the next round is due. False if the load is too light for that, or a rank
+/// is waiting.
+bool Agent::await_batch(Instant round_start) {
+  batching_.note_round(std::exchange(operations_, 0));
+  const Duration period = batching_.period();
+  // However long a round takes, the rank gets its core back for half a period.
+  const Duration delay = std::max(period - (Clock::now() - round_start), period / 2);
+  return period > 0ns && sessions_.let_commands_gather(delay);
 }
 
 void Agent::flush(bool bare_acknowledgements) {
@@ -82,49 +148,16 @@ void Agent::flush(bool bare_acknowledgements) {
   bare_acknowledgements |= now_ - acknowledged_at_ >= acknowledgement_interval;
   engine_.flush(bare_acknowledgements);
   sessions_.flush(now_);
-  borrow_cores();
   if (bare_acknowledgements || !engine_.owes_acknowledgements()) acknowledged_at_ = now_;
 }
 
-void Agent::idle() {
-  if (cores_.polls && now_ - worked_at_ < reply_time) return;
-  if (!cores_.polls || engine_.owes_acknowledgements() ||
-      now_ - flushed_at_ >= idle_flush_interval) {
-    flush(true);
-    flushed_at_ = now_;
-    // Two jobs that were given the same spare core would otherwise wait out each other's slices.
-    if (cores_.polls && now_ - worked_at_ >= idle_flush_interval) ::sched_yield();
-  }
-  if (cores_.polls && movers_.short_handed() && lend_a_hand()) {
-    worked_at_ = traffic_at_ = now_;
-  } else if (!cores_.polls && should_let_work_gather()) {
-    napped_at_ = Clock::now();
-    std::this_thread::sleep_for(gathering_time);
-  } else if (!cores_.polls || now_ - worked_at_ >= polling_time) {
-    sleep();
-  }
+void Agent::dispatch_lanes() {
+  cores_.set_waiting(sessions_.waiting_cores());
+  movers_.workers().dispatch();
 }
 
-void Agent::borrow_cores() {
-  const bool wanted = cores_.polls && movers_.overworked(now_);
-  if (std::exchange(borrowing_, wanted) || wanted)
-    movers_.seat_guests(sessions_.borrow_cores(wanted));
-}
-
-/// Each link of a chain of reads may wait behind this at both ends.
-bool Agent::lend_a_hand() {
-  const bool reads_expected = now_ - engine_.accessed_at() < chain_time;
-  return movers_.lend_a_hand(reads_expected ? Movers::Help::brief : Movers::Help::full);
-}
-
-/// Among computing ranks, waking for each command and packet costs many times the work itself.
-/// But a lone operation is waited for, and so are all of them once a rank has nothing else to do.
-bool Agent::should_let_work_gather() {
-  return worked_at_ > napped_at_ && engine_.operations_under_way() >= least_gathered &&
-         !sessions_.any_rank_waits();
-}
-
-void Agent::sleep() {
+/// Returns the events that ended the sleep.
+std::span<const epoll_event> Agent::sleep() {
   movers_.board().control_asleep = true;
   const bool may_sleep =
       !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
@@ -132,15 +165,11 @@ void Agent::sleep() {
   const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);
   movers_.board().control_asleep = false;
   sessions_.wake();
-  woke_for_little_ = !dispatch(events);
-  if (!woke_for_little_) worked_at_ = now_;
+  return events;
 }
 
 /// True if there was traffic.
-bool Agent::dispatch(std::span<const epoll_event> events) {
-  polled_at_ = now_;
-  if (events.empty()) return false;
-
+bool Agent::handle(std::span<const epoll_event> events) {
   bool traffic = false;
   for (const epoll_event& event : events) {
     // Timers come before input, also if this process was paused since it last read the clock.
@@ -149,7 +178,10 @@ bool Agent::dispatch(std::span<const epoll_event> events) {
     switch (token.source) {
       case Source::doorbell: break;
       case Source::owner: hear_owner(event.events); break;
-      case Source::lanes: traffic |= lend_a_hand(); break;
+      case Source::lanes:
+        dispatch_lanes();
+        traffic = true;
+        break;
       case Source::metrics: instruments_.serve_metrics(now_); break;
       case Source::applicant:
         // The launcher reports a rank's exit before it restarts the rank, and so must be heard
@@ -162,7 +194,6 @@ bool Agent::dispatch(std::span<const epoll_event> events) {
     }
   }
   if (traffic) traffic_at_ = now_;
-  flush(false);
   return traffic;
 }
 

@@ -1,6 +1,8 @@
 // One machine's agent: the engine, given a clock, sockets, threads and ranks.
 #pragma once
 
+#include "agent/batching.hpp"
+#include "agent/control_placement.hpp"
 #include "agent/insight/instruments.hpp"
 #include "agent/network.hpp"
 #include "agent/sessions.hpp"
@@ -27,14 +29,16 @@ class Agent final : core::Host {
   int run();
 
  private:
-  bool work();
-  void flush(bool bare_acknowledgements);
+  void run_on_own_core();
+  void run_among_ranks();
+  bool poll();
   void idle();
-  void borrow_cores();
-  bool lend_a_hand();
-  [[nodiscard]] bool should_let_work_gather();
-  void sleep();
-  bool dispatch(std::span<const epoll_event> events);
+  bool serve_round(std::span<const epoll_event> events);
+  bool await_batch(Instant round_start);
+  void flush(bool bare_acknowledgements);
+  void dispatch_lanes();
+  std::span<const epoll_event> sleep();
+  bool handle(std::span<const epoll_event> events);
   void advance_clock();
   void tick();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
@@ -49,12 +53,18 @@ class Agent final : core::Host {
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override {
+    ++operations_;
     sessions_[session].reporter.complete(report, payload);
   }
   void announce(core::SessionId session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
   }
+  void describe(core::SessionId session, const wire::RegionReport& report) override {
+    // Where spare cores carry all the traffic, a rank loses less time by leaving its reads to them.
+    if (!cores_.are_enough()) sessions_[session].reporter.describe(report);
+  }
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override {
+    ++operations_;
     return sessions_[session].memory.read(address, into);
   }
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override {
@@ -93,7 +103,7 @@ class Agent final : core::Host {
 
   const Settings settings_;
   const wire::AgentPlan plan_;
-  const CorePlan cores_;
+  Cores cores_;
   Descriptor owner_;
   Instant now_ = Clock::now();
   const Instant started_at_ = now_;
@@ -106,16 +116,15 @@ class Agent final : core::Host {
   Network network_;
 
   std::array<epoll_event, 64> events_{};
-  Wanderer wanderer_{cores_};
-  Instant napped_at_;
+  ControlPlacement placement_{cores_};
+  Batching batching_;
+  std::size_t operations_ = 0;  ///< Commands, completions and reads since the thread last slept.
   Instant worked_at_;
   Instant traffic_at_;
   Instant polled_at_;
   Instant flushed_at_;
   Instant acknowledged_at_;
-  bool borrowing_ = false;
   bool finished_ = false;
-  bool woke_for_little_ = false;  ///< Such as a beat, so the sockets need no second look.
   bool over_ = false;
   bool warned_of_successor_ = false;
 };

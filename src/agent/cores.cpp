@@ -1,89 +1,100 @@
 #include "agent/cores.hpp"
 
-#include <sched.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <array>
 
+#include "base/switches.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
 namespace {
 
-constexpr int most_movers = 7;
-/// Among ranks, more threads would only take their time in smaller pieces.
-constexpr int movers_among_ranks = 2;
+using wire::CoreLayout;
 
-/// How much of one rank's time a wandering thread takes before it moves on.
-constexpr Duration stay = 6ms;
-
-/// From Linux 6.12, a thread that asks for short slices is run sooner when it wakes.
-constexpr Duration control_slice = 100us;
-
-/// Needs no privilege. A `slice` of zero is the usual one. The C library has no wrapper for this.
-void ask_for_slice(std::uint32_t policy, Duration slice) {
-  struct {
-    std::uint32_t size;
-    std::uint32_t policy;
-    std::uint64_t flags;
-    std::int32_t nice;
-    std::uint32_t priority;
-    std::int64_t runtime;
-    std::array<std::uint64_t, 2> for_deadline_policy;
-  } wish{sizeof(wish), policy, 0, ::getpriority(PRIO_PROCESS, 0), 0, slice / 1ns};
-  if (::sched_getscheduler(0) == SCHED_OTHER) ::syscall(SYS_sched_setattr, 0, &wish, 0);
-}
+/// With more spare cores than this, the kernel knows best which are free, and this many are used.
+constexpr std::size_t most_spare_cores = 8;
+/// The control thread's, and one for each of two copy workers.
+constexpr std::size_t unplaced_threads = 3;
+/// A spare core carries the traffic of this many ranks. With fewer, the ranks' cores share the
+/// work.
+constexpr std::size_t ranks_per_spare_core = 4;
+/// A core's account falls no further behind than this, so a long wait runs up no debt.
+constexpr Duration longest_memory = 12ms;
+/// Below the cost of any core that computes.
+constexpr Cores::Cost idle_cost = -1s;
 
 }  // namespace
 
-CorePlan CorePlan::make(bool spare) {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof(cores), &cores) != 0 || !spare) {
-    return {.movers = movers_among_ranks};
-  }
-  CorePlan plan{.polls = true, .movers = std::min(CPU_COUNT(&cores) - 1, most_movers)};
-  // With cores to choose from, the scheduler knows best which are free.
-  if (CPU_COUNT(&cores) > plan.movers + 1) return plan;
-  for (int core = 0; std::ssize(plan.cores) <= plan.movers; ++core) {
-    if (CPU_ISSET(core, &cores)) plan.cores.push_back(core);
-  }
-  return plan;
+Cores::Cost Cores::lead() {
+  return ORRERY_SWITCH(X_LEAD, 400) * 1us;
 }
 
-void CorePlan::adopt_as_control() const {
-  if (!cores.empty()) confine(0, cores[0]);
-  if (!polls) ask_for_slice(SCHED_OTHER, control_slice);
-}
-
-void CorePlan::adopt_as_mover(int index) const {
-  if (!cores.empty()) confine(0, cores[1 + index]);
-  // A mover can wait for a rank's turn to end, and must not push the control thread aside.
-  if (!polls) ask_for_slice(SCHED_BATCH, {});
-}
-
-bool adopt_as_guest(int core) {
-  // With the usual slice, it would finish that before the rank had its core back.
-  ask_for_slice(SCHED_BATCH, control_slice);
-  return confine(0, core);
-}
-
-void Wanderer::look(Instant now) {
-  next_look_ = now + stay / 2;
-  const Duration cpu = thread_cpu_time();
-  cpu_set_t allowed;
-  if (cpu - cpu_at_arrival_ < stay || ::sched_getaffinity(0, sizeof(allowed), &allowed) != 0)
+Cores::Cores(CoreLayout layout, const transport::CoreSet& own)
+    : layout_(layout), cores_(most_spare_cores + cores_of_host()), known_(own) {
+  if (layout == CoreLayout::spare) spare_count_ = own.count();
+  if (layout == CoreLayout::unknown || spare_count_ > most_spare_cores || own.none()) {
+    known_.set();
+    while (size() < (spare_count_ > 0 ? most_spare_cores : unplaced_threads)) add(any_core, false);
     return;
-  cpu_at_arrival_ = cpu;
-  int core = ::sched_getcpu();
-  do {
-    core = (core + 1) % CPU_SETSIZE;
-  } while (!CPU_ISSET(core, &allowed));
-  // Once there, it is free again to take a core that falls idle.
-  confine(0, core);
-  ::sched_setaffinity(0, sizeof(allowed), &allowed);
+  }
+  for (std::size_t number = 0; number < own.size(); ++number) {
+    if (own[number]) add(static_cast<int>(number), layout == CoreLayout::full);
+  }
+}
+
+void Cores::add_rank(const transport::CoreSet& cores) {
+  if (layout_ != CoreLayout::spare) return;
+  for (std::size_t number = 0; number < cores.size(); ++number) {
+    if (cores[number] && !known_[number]) add(static_cast<int>(number), true);
+  }
+  known_ |= cores;
+}
+
+void Cores::add(int number, bool has_rank) {
+  if (size() == cores_.size()) return;
+  Core& core = cores_[size()];
+  core.number = number;
+  core.has_rank = has_rank;
+  core.idle = !has_rank;
+  size_.store(size() + 1, std::memory_order_release);
+  enough_ = size() <= spare_count_ * (1 + ranks_per_spare_core);
+}
+
+void Cores::set_waiting(const transport::CoreSet& cores) {
+  for (Core& core : std::span{cores_}.first(size())) {
+    const bool idle = !core.has_rank || (cores[core.number] && ORRERY_SWITCH(X_IDLE, 1));
+    if (core.idle.load(std::memory_order_relaxed) != idle)
+      core.idle.store(idle, std::memory_order_relaxed);
+  }
+}
+
+Cores::Cost Cores::cost_of(Index core) const {
+  if (is_idle(core)) return cores_[core].has_rank ? idle_cost : 2 * idle_cost;
+  if (are_enough()) return unavailable;
+  return std::max(cores_[core].taken.load(std::memory_order_relaxed),
+                  most_taken_.load(std::memory_order_relaxed) - longest_memory);
+}
+
+/// Two threads may race here and lose a charge, which costs no more than a little balance.
+void Cores::charge(Index core, Duration time) {
+  const Cost before = cost_of(core);
+  if (before < Cost{} || before == unavailable) return;
+  cores_[core].taken.store(before + time, std::memory_order_relaxed);
+  if (before + time > most_taken_.load(std::memory_order_relaxed))
+    most_taken_.store(before + time, std::memory_order_relaxed);
+}
+
+void Cores::move_to(Index core) const {
+  if (cores_[core].number != any_core) confine(0, cores_[core].number);
+}
+
+transport::CoreSet cores_of(pid_t process) {
+  transport::CoreSet cores;
+  cpu_set_t allowed;
+  if (::sched_getaffinity(process, sizeof(allowed), &allowed) != 0) return cores;
+  for (std::size_t number = 0; number < cores.size(); ++number) {
+    cores[number] = CPU_ISSET(number, &allowed);
+  }
+  return cores;
 }
 
 }  // namespace orrery::agent

@@ -1,45 +1,91 @@
-// How the agent's threads use the cores that it was started on.
+// The cores that the agent may work on, and how much time it has taken from the rank on each.
+//
+// A step is as slow as its slowest rank. So the agent's work goes to a core that no rank needs if
+// there is one, and otherwise to the core whose rank has lost the least time so far.
 #pragma once
 
+#include <sys/types.h>
+
+#include <atomic>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "base/time.hpp"
+#include "transport/local/core_set.hpp"
+#include "wire/core_layout.hpp"
 
 namespace orrery::agent {
 
-struct CorePlan {
-  /// Reads this thread's affinity. `spare` says whether no rank runs on those cores.
-  static CorePlan make(bool spare);
-
-  void adopt_as_control() const;
-  void adopt_as_mover(int index) const;
-
-  /// Whether the control thread has a core to itself, and so may poll, and lend the movers a hand.
-  bool polls = false;
-  int movers = 0;
-  std::vector<int> cores;  ///< One for each thread, the control thread's first, or none.
-};
-
-/// Moves this thread to a rank's core. False if it may not run there.
-bool adopt_as_guest(int core);
-
-/// A step is as slow as its slowest rank. Left alone, a thread that shares cores with ranks stays
-/// on one, and that rank pays for the whole machine's traffic. This moves it on as it works.
-class Wanderer {
+/// The control thread adds cores and says which are idle. Any thread may call the rest.
+class Cores {
  public:
-  explicit Wanderer(const CorePlan& plan) : wanders_(!plan.polls) {}
+  /// A place in this table, which is not the kernel's number for the core.
+  using Index = std::size_t;
 
-  /// For the thread to call often.
-  void move_on_if_due(Instant now) {
-    if (wanders_ && now >= next_look_) look(now);
+  /// What work on a core costs the ranks. Only the order of two costs has a meaning.
+  using Cost = Duration;
+  /// The cost of a core that must be left to its rank.
+  static constexpr Cost unavailable = Cost::max();
+  /// A core may be this far ahead of the cheapest before it is worth leaving for that one.
+  static Cost lead();
+
+  /// `own` are the cores that the agent was started on.
+  Cores(wire::CoreLayout layout, const transport::CoreSet& own);
+
+  [[nodiscard]] wire::CoreLayout layout() const { return layout_; }
+  [[nodiscard]] Index size() const { return size_.load(std::memory_order_acquire); }
+
+  /// Whether there are enough spare cores that the agent never takes one from a computing rank.
+  [[nodiscard]] bool are_enough() const { return enough_.load(std::memory_order_relaxed); }
+
+  /// Adds the cores of a rank that has attached, where the agent was started on others.
+  void add_rank(const transport::CoreSet& cores);
+  /// Takes the cores on which a rank is waiting in the library.
+  void set_waiting(const transport::CoreSet& cores);
+
+  [[nodiscard]] bool is_idle(Index core) const {
+    return cores_[core].idle.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] Cost cost_of(Index core) const;
+  /// Records that the agent has used this much CPU time on the core.
+  void charge(Index core, Duration time);
+
+  /// Confines the calling thread to the core, unless the kernel is left to place it.
+  void move_to(Index core) const;
+
+  /// Where the control thread is. Copy workers keep off that core while they have a choice.
+  std::atomic<Index> control = 0;
+  /// Which cores have a copy worker at work. The control thread keeps off those likewise.
+  void set_copying(Index core, bool copying) {
+    cores_[core].copying.store(copying, std::memory_order_relaxed);
+  }
+  [[nodiscard]] bool is_copying(Index core) const {
+    return cores_[core].copying.load(std::memory_order_relaxed);
   }
 
  private:
-  void look(Instant now);
+  static constexpr int any_core = -1;
 
-  bool wanders_;
-  Instant next_look_;
-  Duration cpu_at_arrival_{};
+  struct alignas(cache_line_bytes) Core {
+    int number = any_core;
+    bool has_rank = false;
+    std::atomic<bool> idle = true;
+    std::atomic<bool> copying = false;
+    std::atomic<Duration> taken{};
+  };
+
+  void add(int number, bool has_rank);
+
+  const wire::CoreLayout layout_;
+  std::vector<Core> cores_;  ///< Never resized, so that other threads can read it.
+  std::atomic<Index> size_ = 0;
+  transport::CoreSet known_;
+  std::size_t spare_count_ = 0;
+  std::atomic<bool> enough_ = false;
+  std::atomic<Duration> most_taken_{};
 };
+
+/// The cores that a process may run on, or for 0 the calling thread.
+transport::CoreSet cores_of(pid_t process);
 
 }  // namespace orrery::agent

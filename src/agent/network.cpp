@@ -162,6 +162,7 @@ void Network::on_landed(const LaneEvent& event) {
 }
 
 void Network::queue_slice(wire::MachineId machine, const SliceEnd& source) {
+  queued_slice_ = true;
   if (const auto lane = movers_.send(machine, source)) dial_lane(machine, *lane);
 }
 
@@ -259,6 +260,7 @@ void Network::read_control(wire::MachineId machine) {
   const auto count = transport::receive_some(control.socket, reading_.extend(read_bytes));
   if (!count) return engine_.connection_broke(machine);
   reading_.drop_back(read_bytes - *count);
+  read_to_limit_ |= *count == read_bytes;
   if (control.checks) return take_bytes(machine, reading_.bytes());
   take_frames(machine);
 }

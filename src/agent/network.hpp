@@ -24,6 +24,11 @@ class Network {
   /// False if there are results to take first.
   [[nodiscard]] bool prepare_to_sleep() const;
   void tick(Instant now);
+  /// Whether a slice has been given to a lane since the last call.
+  bool take_news_of_slices() { return std::exchange(queued_slice_, false); }
+  /// Whether a read has stopped at its limit since the last call, and so may have left bytes
+  /// behind.
+  bool take_news_of_full_read() { return std::exchange(read_to_limit_, false); }
 
   // As in core::Host.
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) {
@@ -103,6 +108,8 @@ class Network {
   std::uint64_t last_serial_ = 0;
   bool warned_of_version_ = false;
   bool warned_of_settings_ = false;
+  bool queued_slice_ = false;
+  bool read_to_limit_ = false;
   std::vector<wire::MachineId> broken_;
   std::vector<LaneEvent> lane_events_;
   ByteQueue reading_;

@@ -1,6 +1,7 @@
 // Waiting for descriptors, and waking a thread that waits.
 #pragma once
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -26,7 +27,6 @@ enum class Source : std::uint8_t {
   metrics,
   lanes,
   lane,
-  stop,
 };
 
 /// Events carry a number rather than a pointer, so one that outlives its object is harmless.
@@ -64,6 +64,14 @@ class Poller {
     const int count = ::epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
                                    static_cast<int>(milliseconds.count()));
     return events.first(count > 0 ? count : 0);
+  }
+
+  /// Waits to the microsecond, and throws the events away.
+  void await(Duration patience) const {
+    pollfd watched{epoll_.get(), POLLIN, 0};
+    const timespec limit{patience / 1s, patience % 1s / 1ns};
+    std::array<epoll_event, 64> events;
+    if (::ppoll(&watched, 1, &limit, nullptr) > 0) wait(events, 0ns);
   }
 
   /// Readable while `wait` would return something.

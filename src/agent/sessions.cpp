@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "base/switches.hpp"
 #include "transport/local/local_socket.hpp"
 
 namespace orrery::agent {
@@ -26,12 +27,13 @@ Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping cha
 
 Sessions::Sessions(const Settings& settings, const wire::AgentPlan& plan,
                    const wire::JobTable& table, Descriptor listener, const Poller& poller,
-                   core::Engine& engine)
+                   core::Engine& engine, Cores& cores)
     : settings_(settings),
       plan_(plan),
       listener_(std::move(listener)),
       poller_(poller),
       engine_(engine),
+      cores_(cores),
       own_process_(open_process(::getpid()).value_or(Descriptor{})),
       table_file_(create_memory_file("orrery-table", table.encode()).value_or(Descriptor{})) {
   poller_.watch(listener_, EPOLLIN, {Source::rank_listener});
@@ -48,19 +50,27 @@ void Sessions::on_event(Token token) {
   }
 }
 
-bool Sessions::take_commands() {
-  bool took = false;
+std::size_t Sessions::take_commands() {
+  std::size_t count = 0;
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];
-    if (!session.commands.ready() || session.ended) continue;
-    take_commands(session);
-    took = true;
+    if (session.commands.ready() && !session.ended) count += take_commands(session);
   }
-  return took;
+  return count;
 }
 
-void Sessions::take_commands(Session& session) {
-  if (session.endpoint == nullptr) return end(session);
+bool Sessions::has_commands() const {
+  return std::ranges::any_of(active_, [&](core::SessionId id) {
+    return !by_id_[id.value]->ended && by_id_[id.value]->commands.ready();
+  });
+}
+
+std::size_t Sessions::take_commands(Session& session) {
+  if (session.endpoint == nullptr) {
+    end(session);
+    return 1;
+  }
+  std::size_t count = 0;
   core::Turn turn = engine_.turn_for(*session.endpoint);
   // A lone command has nothing to overlap with, so the first is never looked at ahead.
   for (std::size_t until_look = 1; session.endpoint != nullptr && !session.ended; --until_look) {
@@ -72,9 +82,12 @@ void Sessions::take_commands(Session& session) {
     const ByteView record = reader.read();
     if (record.empty() || !turn.admits(record)) break;
     session.commands = reader;
+    ++count;
     if (!engine_.command(*session.endpoint, record)) end(session);
   }
   session.commands.release();
+  // A turn that only prepared for its first command is work too.
+  return std::max<std::size_t>(count, 1);
 }
 
 void Sessions::flush(Instant now) {
@@ -103,17 +116,22 @@ void Sessions::tick(Instant now) {
 }
 
 bool Sessions::prepare_to_sleep() {
-  for (const core::SessionId id : active_)
-    (*this)[id].channel.agent_asleep.store(1, std::memory_order_relaxed);
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  return std::ranges::none_of(active_, [&](core::SessionId id) {
-    return !(*this)[id].ended && (*this)[id].commands.ready();
-  });
+  announce(transport::AgentState::asleep);
+  return !has_commands();
 }
 
-void Sessions::wake() {
+bool Sessions::let_commands_gather(Duration delay) {
+  announce(transport::AgentState::batching);
+  const bool gathers = waiting_cores().none();
+  if (gathers) doorbells_.await(delay);
+  wake();
+  return gathers;
+}
+
+void Sessions::announce(transport::AgentState state) {
   for (const core::SessionId id : active_)
-    (*this)[id].channel.agent_asleep.store(0, std::memory_order_relaxed);
+    (*this)[id].channel.agent_state.store(state, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
 Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
@@ -124,24 +142,10 @@ Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
   return earliest;
 }
 
-bool Sessions::any_rank_waits() const {
-  return std::ranges::any_of(active_, [&](core::SessionId id) {
-    return by_id_[id.value]->channel.rank_asleep.load(std::memory_order_relaxed) != 0;
-  });
-}
-
-std::span<const int> Sessions::borrow_cores(bool wanted) {
-  lent_cores_.clear();
-  for (const core::SessionId id : active_) {
-    transport::Channel& channel = (*this)[id].channel;
-    if ((channel.cores_wanted.load(std::memory_order_relaxed) != 0) != wanted)
-      channel.cores_wanted.store(wanted ? 1 : 0);
-    // A rank that has been woken can't say so until it has its core back.
-    if (!wanted || channel.rank_asleep.load(std::memory_order_relaxed) == 0) continue;
-    const std::uint32_t lent = channel.core_lent.load(std::memory_order_relaxed);
-    if (lent != 0 && lent <= CPU_SETSIZE) lent_cores_.push_back(static_cast<int>(lent - 1));
-  }
-  return lent_cores_;
+transport::CoreSet Sessions::waiting_cores() const {
+  transport::CoreSet cores;
+  for (const core::SessionId id : active_) by_id_[id.value]->channel.waiting_cores.add_to(cores);
+  return cores;
 }
 
 void Sessions::stop_listening() {
@@ -163,8 +167,10 @@ void Sessions::greet_applicant() {
 
 std::size_t Sessions::couriers_per_rank() const {
   if (!settings_.couriers) return 0;
-  // Without spare cores there are no guests, and two movers seldom serve one rank at once.
-  const std::size_t useful = plan_.spare_cores != 0 ? transport::courier_limit : 1;
+  // The two copy workers that the kernel places seldom serve one rank at once.
+  const std::size_t useful = plan_.cores == wire::CoreLayout::unknown
+                                 ? 1
+                                 : ORRERY_SWITCH(X_HELPERS, transport::courier_limit);
   // They only save a copy, so they leave half of the descriptors to ranks and connections.
   const std::size_t ranks =
       std::max<std::size_t>(engine_.directory().ranks_on(plan_.machine), active_.size());
@@ -197,8 +203,10 @@ void Sessions::hear_applicant(Applicant applicant) {
   poller_.watch(session->socket, EPOLLIN, {Source::session, id->value});
   poller_.watch(session->process, EPOLLIN, {Source::session, id->value});
   poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
+  doorbells_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
+  cores_.add_rank(cores_of(applicant.process));
   const wire::AttachReply reply{.restarted = attached->restarted,
-                                .spare_cores = plan_.spare_cores,
+                                .cores = plan_.cores,
                                 .self = attached->id,
                                 .address = attached->address,
                                 .proof = plan_.secret.prove(wire::agent_purpose, {request.nonce})};
@@ -245,6 +253,7 @@ void Sessions::end(Session& session) {
   poller_.ignore(session.socket);
   poller_.ignore(session.process);
   poller_.ignore(session.doorbell);
+  doorbells_.ignore(session.doorbell);
   if (session.endpoint != nullptr) engine_.rank_died(*session.endpoint);
 }
 

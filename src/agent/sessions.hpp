@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "agent/cores.hpp"
 #include "agent/poller.hpp"
 #include "agent/reporter.hpp"
 #include "agent/unmapper.hpp"
@@ -37,25 +38,26 @@ class Sessions {
   static constexpr std::size_t applicant_limit = 1024;
 
   Sessions(const Settings& settings, const wire::AgentPlan& plan, const wire::JobTable& table,
-           Descriptor listener, const Poller& poller, core::Engine& engine);
+           Descriptor listener, const Poller& poller, core::Engine& engine, Cores& cores);
 
   Session& operator[](core::SessionId id) { return *by_id_[id.value]; }
 
   void on_event(Token token);
-  /// Takes a batch of commands from each rank. False if there were none.
-  bool take_commands();
+  /// Takes a batch of commands from each rank. Returns how many there were.
+  std::size_t take_commands();
+  [[nodiscard]] bool has_commands() const;
   void flush(Instant now);
   /// Beats the agent's pulse, and feels each rank's.
   void tick(Instant now);
 
   /// Asks the ranks to ring. False if one has written meanwhile. `wake` undoes it either way.
   bool prepare_to_sleep();
-  void wake();
+  void wake() { announce(transport::AgentState::awake); }
+  /// Lets commands gather for that long, unless a rank waits or begins to. False if one does.
+  bool let_commands_gather(Duration delay);
   [[nodiscard]] Instant next_visit(Instant now, Instant at_the_latest) const;
 
-  [[nodiscard]] bool any_rank_waits() const;
-  /// Tells the ranks whether their cores are wanted. If so, returns those that are lent just now.
-  std::span<const int> borrow_cores(bool wanted);
+  [[nodiscard]] transport::CoreSet waiting_cores() const;
 
   void stop_listening();
   [[nodiscard]] bool empty() const { return active_.empty(); }
@@ -73,7 +75,8 @@ class Sessions {
   void hear_applicant(Applicant applicant);
   tl::expected<core::SessionId, wire::AttachRefusal> open_session(
       Applicant& applicant, const wire::AttachRequest& request, std::vector<Descriptor> files);
-  void take_commands(Session& session);
+  std::size_t take_commands(Session& session);
+  void announce(transport::AgentState state);
   void end(Session& session);
   void remove_ended();
   void destroy(std::unique_ptr<Session> session);
@@ -84,13 +87,14 @@ class Sessions {
   const Poller& poller_;
   core::Engine& engine_;
   Unmapper unmapper_;  ///< Before the sessions, so that their sockets close before it is awaited.
+  Cores& cores_;
+  Poller doorbells_;  ///< Watches nothing else.
   Descriptor own_process_;
   Descriptor table_file_;
   std::map<std::uint64_t, Applicant> applicants_;
   std::uint64_t last_applicant_ = 0;
   std::vector<std::unique_ptr<Session>> by_id_;
   std::vector<core::SessionId> active_;
-  std::vector<int> lent_cores_;
   bool any_ended_ = false;
 };
 

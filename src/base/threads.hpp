@@ -2,7 +2,11 @@
 #pragma once
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <array>
 #include <ctime>
 
 #include "base/time.hpp"
@@ -16,6 +20,26 @@ inline bool confine(pid_t thread, int core) {
   CPU_ZERO(&one);
   CPU_SET(core, &one);
   return ::sched_setaffinity(thread, sizeof(one), &one) == 0;
+}
+
+/// All that the host has, whether or not this process may use them.
+inline std::size_t cores_of_host() {
+  return static_cast<std::size_t>(::sysconf(_SC_NPROCESSORS_CONF));
+}
+
+/// From Linux 6.12, a thread with short time slices runs ahead of a computing one when it wakes.
+/// It gets no larger share for that, so this needs no privilege. The C library has no wrapper.
+inline void ask_for_short_time_slices(Duration slice) {
+  struct {
+    std::uint32_t size;
+    std::uint32_t policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::int64_t runtime;
+    std::array<std::uint64_t, 2> for_deadline_policy;
+  } wish{sizeof(wish), SCHED_OTHER, 0, ::getpriority(PRIO_PROCESS, 0), 0, slice / 1ns};
+  if (::sched_getscheduler(0) == SCHED_OTHER) ::syscall(SYS_sched_setattr, 0, &wish, 0);
 }
 
 inline Duration thread_cpu_time() {

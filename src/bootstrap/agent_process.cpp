@@ -12,7 +12,7 @@ namespace {
 
 Outcome<Descriptor> write_plan(const AgentStart& start, bool owned) {
   const wire::AgentPlan plan{start.secret, start.machine, static_cast<std::uint8_t>(owned),
-                             static_cast<std::uint8_t>(start.spare_cores)};
+                             start.layout};
   std::vector<std::byte> content = start.table.encode();
   content.insert(content.begin(), bytes_of(plan).begin(), bytes_of(plan).end());
   return create_memory_file("orrery-plan", content);

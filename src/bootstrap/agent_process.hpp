@@ -29,7 +29,7 @@ struct AgentStart {
   Secret secret;
   wire::MachineId machine;
   Cores cores;
-  bool spare_cores = false;
+  wire::CoreLayout layout{};
   int errors = STDERR_FILENO;  ///< The agent's standard error.
 };
 

@@ -51,7 +51,8 @@ Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret,
                                .table = table,
                                .secret = secret,
                                .cores = std::move(cores),
-                               .spare_cores = polling_is_requested(),
+                               .layout = polling_is_requested() ? wire::CoreLayout::spare
+                                                                : wire::CoreLayout::unknown,
                                .errors = errors})
       .map([&] {
         return Placement{post.name, secret, slot};

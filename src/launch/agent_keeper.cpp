@@ -18,7 +18,7 @@ Outcome<> AgentKeeper::start() {
                                              .secret = plan_.secret,
                                              .machine = machine_.id,
                                              .cores = machine_.cores.agent,
-                                             .spare_cores = machine_.cores.polls});
+                                             .layout = machine_.cores.layout});
   if (!agent) return tl::unexpected(agent.error());
   agent_ = std::move(*agent);
   if (plan_.options.verbose) {

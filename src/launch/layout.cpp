@@ -36,7 +36,12 @@ MachineCores divide(std::span<const Cores> share, const Options& options) {
     machine.spare = joined(share);
   }
   machine.agent = machine.spare.empty() ? machine.ranks : machine.spare;
-  machine.polls = options.poll || (options.binding == Binding::core && !machine.spare.empty());
+  if (options.poll || (options.binding == Binding::core && !machine.spare.empty())) {
+    machine.layout = wire::CoreLayout::spare;
+  } else if (machine.ranks.size() == cores_for_ranks(options)) {
+    // Where a rank's core has a second hardware thread, the kernel finds that by itself.
+    machine.layout = wire::CoreLayout::full;
+  }
   return machine;
 }
 

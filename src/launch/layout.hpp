@@ -5,6 +5,7 @@
 
 #include "bootstrap/process.hpp"
 #include "launch/options.hpp"
+#include "wire/core_layout.hpp"
 
 namespace orrery::launch {
 
@@ -22,7 +23,7 @@ struct MachineCores {
   std::vector<Cores> own;  ///< By slot, if there is a core for each rank.
   Cores spare;             ///< What is left over after those.
   Binding binding = Binding::none;
-  bool polls = false;
+  wire::CoreLayout layout{};
 
   [[nodiscard]] const Cores& of_rank(std::size_t slot) const {
     return binding == Binding::core && !own.empty() ? own[slot] : ranks;

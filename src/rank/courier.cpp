@@ -4,6 +4,11 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <utility>
+
+#include "base/switches.hpp"
+#include "base/threads.hpp"
+
 namespace orrery::rank {
 
 Courier::Courier(transport::Errand& errand, Descriptor outward, Descriptor inward)
@@ -20,6 +25,8 @@ Courier::~Courier() {
 
 void Courier::run() {
   errand_.thread.store(::gettid(), std::memory_order_release);
+  ask_for_short_time_slices(ORRERY_SWITCH(X_WS, 1200) * 1us);
+  Duration used = thread_cpu_time();
   for (std::uint32_t answered = 0;;) {
     const std::uint32_t asked = errand_.asked.load();
     if (stopping_) return;
@@ -28,6 +35,8 @@ void Courier::run() {
       continue;
     }
     errand_.result.store(perform(), std::memory_order_relaxed);
+    const Duration used_before = std::exchange(used, thread_cpu_time());
+    errand_.cpu_time.store(used - used_before, std::memory_order_relaxed);
     errand_.answered.store(answered = asked, std::memory_order_release);
     transport::wake_all_on(errand_.answered);
   }

@@ -97,8 +97,7 @@ void Session::use(Attachment attachment) {
   reports_ = transport::RingReader(channel_->reports);
   next_report_ = &channel_->reports.word_at(0);
   polled_channel_ = channel_;
-  // Without a core to spare, a spinning rank only keeps the agent from answering it.
-  spin_time_ = attachment.reply.spare_cores != 0 ? Duration{20ms} : Duration{2us};
+  layout_ = attachment.reply.cores;
   attachment.table = {};
   attachments_.push_back(std::move(attachment));
 }

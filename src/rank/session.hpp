@@ -214,7 +214,8 @@ class Session {
     ORRERY_INVARIANT(written);
     wake_agent();
   }
-  void wake_agent();
+  /// Rings if the agent is in that state.
+  void wake_agent(transport::AgentState from = transport::AgentState::asleep);
   void restart_as_receive(RequestState& claim, ByteSpan buffer);
   void release(RequestState& request);
 
@@ -232,7 +233,7 @@ class Session {
   void publish_news();
   void wake_sleepers();
   bool spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline, Duration nap);
-  void lend_core_unless(const std::function<bool()>& holds, Duration nap);
+  void end_batching();
   void sleep_unless(const std::function<bool()>& holds, Duration nap);
 
   const Lineage lineage_;
@@ -254,7 +255,7 @@ class Session {
   std::atomic<std::uint64_t> buffered_settled_ = 0;  ///< How many from the first have finished.
   std::atomic<bool> has_finished_ = false;
   std::atomic<bool> has_events_ = false;
-  std::atomic<Duration> spin_time_;
+  std::atomic<wire::CoreLayout> layout_;
 
   alignas(cache_line_bytes) RequestList finished_;  ///< Announced, and not yet taken.
   RequestList buffered_;                            ///< Unfinished, oldest first.

@@ -3,6 +3,7 @@
 
 #include "base/switches.hpp"
 #include "rank/session.hpp"
+#include "rank/wait_policy.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -16,7 +17,7 @@ constexpr Refusal beyond_budget{Cause::try_again,
 }  // namespace
 
 void Session::await_room(Lock& held, std::size_t length) {
-  const Instant spin_end = Clock::now() + spin_time_.load();
+  const Instant spin_end = Clock::now() + WaitPolicy::times_for(layout_).sleep_after;
   while (phase() == Phase::attached && !commands_.has_room(length)) {
     wake_agent();
     drain();
@@ -30,10 +31,11 @@ void Session::await_room(Lock& held, std::size_t length) {
   }
 }
 
-void Session::wake_agent() {
+void Session::wake_agent(transport::AgentState from) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (channel_->agent_asleep.load(std::memory_order_relaxed) != 0 &&
-      channel_->agent_asleep.exchange(0) != 0) [[unlikely]] {
+  if (channel_->agent_state.load(std::memory_order_relaxed) == from &&
+      channel_->agent_state.compare_exchange_strong(from, transport::AgentState::awake))
+      [[unlikely]] {
     ::eventfd_write(attachments_.back().doorbell.get(), 1);
   }
 }

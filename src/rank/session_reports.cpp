@@ -1,6 +1,6 @@
 // The way from the agent to the application.
 #include "rank/session.hpp"
-#include "rank/vigil.hpp"
+#include "rank/wait_policy.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -8,6 +8,19 @@ namespace {
 constexpr std::size_t reports_ahead = 32;
 constexpr const char* black_hole_detail =
     "small packets pass but large ones are lost, so check the MTU along the path";
+
+/// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
+class CoreOffer {
+ public:
+  explicit CoreOffer(transport::SharedCoreSet& cores) : cores_(cores) { cores_.insert(core_); }
+  CoreOffer(const CoreOffer&) = delete;
+  CoreOffer& operator=(const CoreOffer&) = delete;
+  ~CoreOffer() { cores_.erase(core_); }
+
+ private:
+  transport::SharedCoreSet& cores_;
+  const unsigned core_ = ::sched_getcpu();
+};
 
 }  // namespace
 
@@ -149,31 +162,31 @@ void Session::wake_sleepers() {
 
 bool Session::spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline,
                               Duration nap) {
-  constexpr int spins_per_look_at_clock = 32;
-  std::optional<Vigil> vigil;
+  const wire::CoreLayout layout = layout_.load(std::memory_order_relaxed);
+  const int spins_per_look_at_clock = layout == wire::CoreLayout::full ? 1 : 32;
+  std::optional<WaitPolicy> policy;
+  std::optional<CoreOffer> offer;
   for (;;) {
     for (int spin = 0; spin < spins_per_look_at_clock; ++spin) {
       spin_pause();
       if (holds()) return true;
     }
     const Instant now = Clock::now();
-    if (!vigil) vigil.emplace(now, spin_time_.load(std::memory_order_relaxed));
+    if (!policy) policy.emplace(now, layout);
     if (deadline.passed(now)) return holds();
-    const transport::Channel& channel = *polled_channel_.load(std::memory_order_acquire);
-    switch (vigil->next(now, channel.cores_wanted.load(std::memory_order_relaxed) != 0)) {
-      case Vigil::Move::spin: break;
-      case Vigil::Move::yield: std::this_thread::yield(); break;
-      case Vigil::Move::sleep: sleep_unless(holds, std::min(nap, deadline.left(now))); break;
-      case Vigil::Move::lend: lend_core_unless(holds, std::min(nap, deadline.left(now))); break;
+    const WaitPolicy::Move move = policy->next(now);
+    if (!offer && policy->offers_core()) {
+      offer.emplace(polled_channel_.load(std::memory_order_acquire)->waiting_cores);
+      end_batching();
     }
+    if (move == WaitPolicy::Move::yield) std::this_thread::yield();
+    if (move == WaitPolicy::Move::sleep) sleep_unless(holds, std::min(nap, deadline.left(now)));
   }
 }
 
-void Session::lend_core_unless(const std::function<bool()>& holds, Duration nap) {
-  transport::Channel& channel = *polled_channel_.load(std::memory_order_acquire);
-  channel.core_lent.store(::sched_getcpu() + 1, std::memory_order_relaxed);
-  sleep_unless(holds, nap);
-  channel.core_lent.store(0, std::memory_order_relaxed);
+void Session::end_batching() {
+  const Lock held(lock_);
+  wake_agent(transport::AgentState::batching);
 }
 
 /// Every report is either drained here, or written after the word was set, and then the agent

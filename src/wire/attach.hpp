@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/secret.hpp"
+#include "wire/core_layout.hpp"
 #include "wire/identity.hpp"
 
 namespace orrery::wire {
@@ -55,7 +56,8 @@ enum class AttachRefusal : std::uint8_t {
 struct AttachReply {
   AttachRefusal refusal{};
   std::uint8_t restarted = 0;
-  std::uint16_t spare_cores = 0;  ///< Whether a waiting rank may spin.
+  CoreLayout cores{};  ///< Decides how a rank waits.
+  std::uint8_t unused = 0;
   PeerId self;
   EndpointAddress address;
   Proof proof{};  ///< Of `agent_purpose`, over the rank's nonce.

@@ -5,6 +5,7 @@
 
 #include "base/outcome.hpp"
 #include "base/secret.hpp"
+#include "wire/core_layout.hpp"
 #include "wire/identity.hpp"
 
 namespace orrery::wire {
@@ -55,8 +56,7 @@ struct AgentPlan {
   Secret secret;
   MachineId machine;
   std::uint8_t owned = 0;
-  /// Whether the agent's cores are its alone, so that it and the ranks may poll.
-  std::uint8_t spare_cores = 0;
+  CoreLayout cores{};
 };
 static_assert(Plain<AgentPlan>);
 

@@ -46,7 +46,9 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
     const Instant deadline = Clock::now() + 1min;
     for (std::size_t sent = 0;
          (landed.size() < count || sent < count) && Clock::now() < deadline;) {
-      if (!movers.lend_a_hand()) std::this_thread::yield();
+      movers.workers().dispatch();
+      movers.workers().work_here(128 * kibibyte);
+      std::this_thread::yield();
       movers.board().take_events(events);
       for (const LaneEvent& event : events) {
         EXPECT_NE(event.kind, LaneEvent::Kind::broke);
@@ -68,7 +70,8 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   const ByteSpan target = pool.last(slice_count * slice_bytes);
   const Descriptor listener =
       transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
-  Movers movers{{.movers = 3}, {}, way == Way::checked};
+  Cores cores{wire::CoreLayout::unknown, {}};
+  Movers movers{cores, {}, way == Way::checked};
 };
 
 TEST_P(Lanes, CarrySlicesSideBySide) {
@@ -143,6 +146,7 @@ TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     start(end_in(source, slice), end_in(target, slice));
   }
+  movers.workers().dispatch();
   movers.disconnect(machine);
   std::memset(target.data(), 0, target.size());
   std::this_thread::sleep_for(50ms);
@@ -151,7 +155,8 @@ TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
 
 TEST(Movers, AMachineGetsTheLanesThatItIsDueFromTwoToEight) {
   for (const auto& [due, expected] : {std::pair{0U, 2}, {5, 5}, {256, 8}}) {
-    Movers movers{{.movers = 1}, {}, false};
+    Cores cores(wire::CoreLayout::unknown, {});
+    Movers movers{cores, {}, false};
     int lanes = 0;
     while (movers.add_lane({1}, {.lanes_due = due})) ++lanes;
     EXPECT_EQ(lanes, expected);
@@ -161,14 +166,18 @@ TEST(Movers, AMachineGetsTheLanesThatItIsDueFromTwoToEight) {
 TEST(Movers, ShortSlicesShareATurn) {
   const test::OwnMemory own;
   const transport::RankMemory memory = own.open().value();
-  Movers movers{{.movers = 0}, {}, false};
+  // The only core is the control thread's, so no worker takes a turn.
+  Cores cores(wire::CoreLayout::spare, transport::CoreSet().set(::sched_getcpu()));
+  Movers movers{cores, {}, false};
   const wire::Extent page{test::address_of(own.arena.bytes().data()), page_bytes};
   for (std::uint64_t slice = 0; slice < 8; ++slice) {
     movers.board().expect(
         {}, {{.slice = {slice}, .memory = {page.address + page_bytes, page_bytes}}, &memory});
     movers.send({}, {{.slice = {slice}, .memory = page}, &memory});
   }
-  ASSERT_TRUE(movers.lend_a_hand());
+  movers.workers().dispatch();
+  ASSERT_TRUE(movers.workers().has_backlog());
+  movers.workers().work_here(128 * kibibyte);
   std::vector<LaneEvent> events;
   movers.board().take_events(events);
   EXPECT_EQ(std::ranges::count(events, LaneEvent::Kind::sent, &LaneEvent::kind), 4);
@@ -186,9 +195,10 @@ TEST(Movers, IdleLanesTakeTurns) {
   const wire::Extent extent{test::address_of(own.arena.bytes().data()), page_bytes};
   const Descriptor listener =
       transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
-  Movers movers({.movers = 3}, {}, false);
+  Cores cores(wire::CoreLayout::unknown, {});
+  Movers movers(cores, {}, false);
   std::vector<Descriptor> far_ends;
-  while (const auto lane = movers.add_lane(machine, {.memory = extent})) {
+  while (const auto lane = movers.add_lane(machine, {.memory = extent, .lanes_due = 3})) {
     movers.dialled(machine, *lane,
                    transport::local_address(listener).and_then(transport::dial).value());
     ASSERT_TRUE(transport::await(listener, POLLIN, Clock::now() + 1min));
@@ -199,7 +209,7 @@ TEST(Movers, IdleLanesTakeTurns) {
   std::vector<LaneEvent> sent;
   for (std::uint64_t slice = 0; slice < far_ends.size(); ++slice) {
     movers.send(machine, {{.slice = {slice}, .memory = extent}, &memory});
-    while (!movers.board().has_events()) std::this_thread::yield();
+    while (!movers.board().has_events()) movers.workers().dispatch();
     movers.board().take_events(sent);
   }
   for (const Descriptor& socket : far_ends)

@@ -80,7 +80,9 @@ void check_memory(const transport::RankMemory& memory, bool checked) {
 void run(Input input) {
   const bool checked = input.one_in(2);
   const transport::RankMemory memory = PretendedMemory{}.open();
-  agent::Movers movers({}, {}, checked);
+  // The only core is the control thread's, so all turns are taken on this thread.
+  agent::Cores cores(wire::CoreLayout::spare, transport::CoreSet(1));
+  agent::Movers movers(cores, {}, checked);
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     const core::SliceJob job{
         .slice = {slice}, .memory = target_of(slice), .registered = input.one_in(2)};
@@ -97,7 +99,8 @@ void run(Input input) {
     const std::size_t split = std::min(bytes.size(), input.below(40));
     for (const ByteView part : {ByteView{bytes}.first(split), ByteView{bytes}.subspan(split)}) {
       transport::send_some(sockets.far, part);
-      while (movers.lend_a_hand()) continue;
+      movers.workers().dispatch();
+      while (movers.workers().has_backlog()) movers.workers().work_here(128 * kibibyte);
     }
   }
 

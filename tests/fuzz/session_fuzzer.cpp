@@ -21,7 +21,7 @@ class LocalAgent final : core::Host {
       : name(fmt::format("orrery-fuzz-{}", ::getpid())),
         engine_(*this, settings_, Rig::job_table(), Rig::self, now_),
         sessions_(settings_, plan, *Rig::job_table(), transport::listen_locally(name).value(),
-                  poller_, engine_) {}
+                  poller_, engine_, cores_) {}
 
   void turn(Duration time = {}) {
     if (engine_.advance(now_ += time)) sessions_.tick(now_);
@@ -33,6 +33,7 @@ class LocalAgent final : core::Host {
     }
     engine_.flush();
     sessions_.flush(now_);
+    cores_.set_waiting(sessions_.waiting_cores());
     sessions_.prepare_to_sleep();
     sessions_.wake();
   }
@@ -69,6 +70,7 @@ class LocalAgent final : core::Host {
   std::uint64_t last_key_ = 0;
   agent::Poller poller_;
   core::Engine engine_;
+  agent::Cores cores_{wire::CoreLayout::unknown, {}};
   agent::Sessions sessions_;
 };
 
@@ -132,7 +134,7 @@ void scribble(Input& input, Process& process) {
   const std::size_t ahead = input.below(8) * cache_line_bytes + input.below(16) * 4;
   auto* place = static_cast<std::byte*>(input.among<void*>(
       {&channel.reports.released, &channel.reports_locked, &channel.commands.released,
-       &channel.rank_asleep, &channel.agent_asleep, &channel.rank_pulse,
+       &channel.rank_asleep, &channel.agent_state, &channel.rank_pulse,
        channel.reports.at(process.reports.position()) + ahead,
        channel.reports.at(process.reports.position()) + ahead,
        channel.commands.at(process.commands.position()) + ahead,

@@ -22,15 +22,15 @@ TEST(Layout, TheReferenceSettingGivesEachAgentTwoCoresOfItsOwn) {
   EXPECT_THAT(last.of_rank(0), ElementsAre(20));
   EXPECT_THAT(last.of_rank(7), ElementsAre(27));
   EXPECT_THAT(last.agent, ElementsAre(28, 29));
-  EXPECT_TRUE(last.polls);
+  EXPECT_EQ(last.layout, wire::CoreLayout::spare);
 }
 
-TEST(Layout, InTheCrowdedSettingTheAgentFloatsAndDoesNotPoll) {
+TEST(Layout, InTheFullSettingTheAgentSharesTheRanksCores) {
   const MachineCores last =
       share_cores(host(32), 3, {.ranks_per_machine = 2, .cores_per_machine = 2})->back();
   EXPECT_THAT(last.of_rank(1), ElementsAre(5));
   EXPECT_THAT(last.agent, ElementsAre(4, 5));
-  EXPECT_FALSE(last.polls);
+  EXPECT_EQ(last.layout, wire::CoreLayout::full);
 }
 
 TEST(Layout, RanksWithThreadsGetSeveralCoresAndTheAgentStillPolls) {
@@ -38,13 +38,13 @@ TEST(Layout, RanksWithThreadsGetSeveralCoresAndTheAgentStillPolls) {
       share_cores(host(32), 3, {.ranks_per_machine = 2, .cores_per_rank = 4})->back();
   EXPECT_THAT(last.of_rank(1), ElementsAre(24, 25, 26, 27));
   EXPECT_THAT(last.agent, ElementsAre(28, 29));
-  EXPECT_TRUE(last.polls);
+  EXPECT_EQ(last.layout, wire::CoreLayout::spare);
 }
 
 TEST(Layout, RanksThatOutnumberTheirCoresShareThem) {
   const MachineCores last = share_cores(host(4), 2, {.ranks_per_machine = 3})->back();
   EXPECT_THAT(last.of_rank(2), ElementsAre(2, 3));
-  EXPECT_FALSE(last.polls);
+  EXPECT_EQ(last.layout, wire::CoreLayout::unknown);
 }
 
 TEST(Layout, NothingIsPinnedWhenMachinesOutnumberCores) {
@@ -59,6 +59,13 @@ TEST(Layout, SiblingThreadsStayWithOneRankWhileCoresSuffice) {
   EXPECT_THAT(only.agent, ElementsAre(2, 5));
 }
 
+TEST(Layout, AMachineWithIdleSiblingThreadsIsNotFull) {
+  const MachineCores only =
+      share_cores(host(2, 2), 1, {.ranks_per_machine = 2, .cores_per_machine = 2})->back();
+  EXPECT_THAT(only.agent, ElementsAre(0, 2, 1, 3));
+  EXPECT_EQ(only.layout, wire::CoreLayout::unknown);
+}
+
 TEST(Layout, ThreadsCountAsCoresWhenCoresAreTooFew) {
   const MachineCores last = share_cores(host(16, 2), 3, {.ranks_per_machine = 8})->back();
   EXPECT_THAT(last.of_rank(0), ElementsAre(10));
@@ -69,7 +76,7 @@ TEST(Layout, BindingToTheMachineLetsRanksUseTheSpareCores) {
   const MachineCores last = share_cores(host(4), 2, {.binding = Binding::machine})->back();
   EXPECT_THAT(last.of_rank(0), ElementsAre(2, 3));
   EXPECT_THAT(last.spare, ElementsAre(3));
-  EXPECT_FALSE(last.polls);
+  EXPECT_EQ(last.layout, wire::CoreLayout::unknown);
 }
 
 TEST(Layout, AskingForCoresThatAreNotThereIsAnError) {

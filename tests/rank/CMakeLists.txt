@@ -9,12 +9,15 @@ target_include_directories(rank_conformance PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rank_conformance PRIVATE orrery GTest::gmock Threads::Threads)
 
 # conformance(NAME FILTER [LAUNCH options...] [SETTINGS variables...] [UNDER command...]
-# [RANKS_UNDER command...]). Without LAUNCH, the program is started alone. Nothing is pinned, or jobs
-# that run side by side would spin on the same cores.
+# [RANKS_UNDER command...]). Without LAUNCH, the program is started alone. Only a job that names its
+# cores is pinned, or jobs that run side by side would spin on the same ones.
 function(conformance name filter)
   cmake_parse_arguments(PARSE_ARGV 2 job "" "" "LAUNCH;SETTINGS;UNDER;RANKS_UNDER")
+  if(NOT "--cores-per-machine" IN_LIST job_LAUNCH)
+    set(binding --bind none)
+  endif()
   if(job_LAUNCH)
-    set(launcher $<TARGET_FILE:orrery_command> run --bind none ${job_LAUNCH} --)
+    set(launcher $<TARGET_FILE:orrery_command> run ${binding} ${job_LAUNCH} --)
   endif()
   add_test(NAME conformance.${name} COMMAND ${job_UNDER} ${launcher} ${job_RANKS_UNDER}
                                             $<TARGET_FILE:rank_conformance> --gtest_filter=${filter})
@@ -68,8 +71,17 @@ conformance(profile ${usual} LAUNCH ${network} --network ethernet-10)
 conformance(checksum ${usual}:Staging* LAUNCH ${network} SETTINGS ORRERY_CHECKSUM=on)
 conformance(alone Groups*:Endpoints*:BadInput*:OneSided*)
 conformance(polling Messages.Bursts*:Waiting* LAUNCH --machines 2 --ranks-per-machine 1 --poll)
-# Ranks that wait for blocks lend their cores, if nothing else wants those.
-conformance(guests Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll)
+# With a rank on every core, the agent works on theirs, and in batches. These jobs are pinned.
+cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
+foreach(machines 1 2)
+  math(EXPR needed "2 * ${machines}")
+  if(cores GREATER_EQUAL needed)
+    conformance(full.${machines} -Fault*:Flooded*:Huge*:Large*:Many* LAUNCH --machines ${machines} --ranks-per-machine 2
+                --cores-per-machine 2)
+    set_tests_properties(conformance.full.${machines} PROPERTIES RUN_SERIAL ON)
+  endif()
+endforeach()
+conformance(polling.blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll)
 # Alone, since a user may have only so many large pipes, and a rank without them has no courier.
 conformance(couriers Staging*Little LAUNCH ${network})
 set_tests_properties(conformance.couriers PROPERTIES RUN_SERIAL ON)
@@ -85,7 +97,8 @@ if(NOT ORRERY_SANITIZERS)
 endif()
 
 # Each of these leaves its job damaged, and so has one to itself.
-foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine)
+foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsNeedNoAgent
+              LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent)
   conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2
               --on-failure continue)
 endforeach()

@@ -68,6 +68,23 @@ TEST_F(Couriers, CarryBytesBothWays) {
   EXPECT_EQ(landed, data);
 }
 
+TEST_F(Couriers, TwoCopyFromOneBufferToAnotherEvenInOneProcess) {
+  transport::Couriers all;
+  all.open(2, *channel, ::getpid(), memory);
+  const std::vector<int> ends = all.rank_ends();
+  const Courier first(channel->errands[0], Descriptor(::dup(ends[0])), Descriptor(::dup(ends[1])));
+  // With only one, the pages that it has lent have nowhere to go, and must not stay in its pipe.
+  while (channel->errands[0].asked == 0)
+    EXPECT_FALSE(all.copy(extent(landed), all, extent(data).address));
+  const Courier second(channel->errands[1], Descriptor(::dup(ends[2])), Descriptor(::dup(ends[3])));
+
+  const auto moved = persist([&] { return all.copy(extent(data), all, extent(landed).address); });
+  EXPECT_EQ(moved.count, length);
+  EXPECT_TRUE(moved.placed);
+  EXPECT_EQ(landed, data);
+  EXPECT_EQ(data[1], std::byte{1});
+}
+
 TEST_F(Couriers, APipeIsLargeOnlyWhileItIsInUse) {
   const auto size = [&] {
     return static_cast<std::size_t>(::fcntl(line->rank_ends()[0], F_GETPIPE_SZ));
@@ -114,6 +131,16 @@ TEST_F(Couriers, AStoppedOneDelaysNoSliceAndTouchesNothingWhenItWakes) {
   start_courier();
   while (channel->errands[0].answered != channel->errands[0].asked) continue;
   EXPECT_EQ(std::ranges::count(landed, std::byte{7}), length);
+}
+
+TEST_F(Couriers, AStoppedRankIsWaitedForOnlyOnce) {
+  transport::Couriers all;
+  all.open(transport::courier_limit, *channel, ::getpid(), memory);
+  pretend_courier();
+  for (transport::Errand& errand : channel->errands) errand.thread = ::gettid();
+  for (int piece = 0; piece < 3; ++piece) EXPECT_FALSE(all.send(sockets.near, extent(data)));
+  EXPECT_EQ(std::ranges::count(channel->errands, 1U, [](auto& one) { return one.asked.load(); }),
+            1);
 }
 
 TEST_F(Couriers, PagesLentTooLateAreNeverSent) {

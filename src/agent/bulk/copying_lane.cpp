@@ -1,5 +1,7 @@
 #include "agent/bulk/copying_lane.hpp"
 
+#include "base/switches.hpp"
+
 namespace orrery::agent {
 
 Lane::Step CopyingLane::step(ByteSpan scratch) {
@@ -9,10 +11,8 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
   if (copied_ == 0) target_ = board_.claim(machine_, job.slice);
   ORRERY_INVARIANT(target_ && target_->job.memory.length == job.memory.length);
 
-  const ByteSpan piece = scratch.first(std::min(job.memory.length - copied_, scratch.size()));
-  const Cause cause = copy(*source, piece);
-  copied_ += piece.size();
-  book(piece.size());
+  const auto helped = copy_through_ranks(*source, pieces_per_errand * scratch.size());
+  const Cause cause = helped ? *helped : copy_in_agent(*source, scratch);
   if (cause == Cause::none && copied_ < job.memory.length) return Step::moved;
 
   const LaneEvent landed{LaneEvent::Kind::landed, machine_, job.slice.value, cause, job.registered};
@@ -20,6 +20,31 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
   finish_current();
   board_.post(landed);
   return Step::moved;
+}
+
+/// Nothing if the agent has to copy the next piece itself, or can do that as cheaply.
+std::optional<Cause> CopyingLane::copy_through_ranks(const SliceEnd& source, std::size_t most) {
+  const std::size_t length = std::min(source.job.memory.length - copied_, most);
+  if (!source.suits_courier(length) || !target_->suits_courier(length) ||
+      source.direct() != nullptr || target_->direct() != nullptr || !ORRERY_SWITCH(X_LOCAL, 1)) {
+    return std::nullopt;
+  }
+  const auto moved =
+      source.couriers->copy(source.job.memory.part(copied_, length), *target_->couriers,
+                            target_->job.memory.address + copied_);
+  if (!moved || moved->count.value_or(0) == 0) return std::nullopt;
+  copied_ += *moved->count;
+  book(*moved);
+  return slice_outcome(wire::SourceState::intact, moved->placed);
+}
+
+Cause CopyingLane::copy_in_agent(const SliceEnd& source, ByteSpan scratch) {
+  const ByteSpan piece =
+      scratch.first(std::min(source.job.memory.length - copied_, scratch.size()));
+  const Cause cause = copy(source, piece);
+  copied_ += piece.size();
+  book(piece.size());
+  return cause;
 }
 
 Cause CopyingLane::copy(const SliceEnd& source, ByteSpan piece) {

@@ -51,9 +51,9 @@ void LaneBoard::take_events(std::vector<LaneEvent>& into) {
   has_events_.store(false, std::memory_order_relaxed);
 }
 
-void Lane::take_turn(ByteSpan scratch, int pieces) {
+Lane::Turn Lane::take_turn(ByteSpan scratch, int pieces) {
   const std::lock_guard lock(turn_);
-  if (closed_) return;
+  if (closed_) return {};
   Step last = Step::moved;
   if (throttle_) scratch = throttle_->piece_of(scratch);
   // Short slices count for what they are, or each would cost a whole turn's system calls.
@@ -63,11 +63,24 @@ void Lane::take_turn(ByteSpan scratch, int pieces) {
     last = step(scratch);
     used += std::clamp(booked_bytes_, scratch.size() / most_steps_per_piece, scratch.size());
   }
+  Turn turn{.rank_cpu_time = std::exchange(rank_cpu_time_, {})};
   if (throttle_ && throttle_->keeps_turn(last == Step::moved)) {
-    return board_.poller.watch(throttle_->alarm(), EPOLLIN | EPOLLONESHOT, {Source::lane, number_});
+    board_.poller.watch(throttle_->alarm(), EPOLLIN | EPOLLONESHOT, {Source::lane, number_});
+  } else if (last == Step::broke) {
+    board_.post({LaneEvent::Kind::broke, machine_, number_});
+  } else if (last == Step::waits) {
+    end_turn();
+  } else {
+    turn.still_ready = true;
   }
-  if (last == Step::broke) return board_.post({LaneEvent::Kind::broke, machine_, number_});
-  end_turn();
+  return turn;
+}
+
+Lane::Step Lane::book(const transport::CourierLine::Moved& moved) {
+  if (!moved.count) return Step::broke;
+  book(*moved.count);
+  rank_cpu_time_ += moved.rank_cpu_time;
+  return moved.exhausted ? Step::waits : Step::moved;
 }
 
 void Lane::close() {

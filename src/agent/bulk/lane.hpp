@@ -26,6 +26,11 @@ struct SliceEnd {
     return memory->is_gone() ? wire::SourceState::exiting : wire::SourceState::unreadable;
   }
 
+  /// Whether this much of the slice is worth moving through a thread of the rank.
+  [[nodiscard]] bool suits_courier(std::size_t length) const {
+    return couriers != nullptr && job.registered && length >= transport::CourierLine::least_bytes;
+  }
+
   /// Null unless the slice may move with no staging copy: registered, and mapped by the agent.
   [[nodiscard]] std::byte* direct() const {
     return job.registered ? memory->mapped(job.memory) : nullptr;
@@ -85,8 +90,15 @@ class Lane {
       : board_(board), machine_(machine), number_(number) {}
   virtual ~Lane() = default;
 
-  /// Moves up to `pieces` pieces the size of `scratch`, and asks for another turn if it needs one.
-  void take_turn(ByteSpan scratch, int pieces);
+  struct Turn {
+    /// If so, the caller must give it another turn. If not, the poller reports it when it needs
+    /// one.
+    bool still_ready = false;
+    Duration rank_cpu_time{};  ///< What the ranks' threads have used for it, on the caller's core.
+  };
+
+  /// Moves up to `pieces` pieces the size of `scratch`.
+  Turn take_turn(ByteSpan scratch, int pieces);
   /// Before the first turn, if the lane is to pass through an emulated port.
   void throttle(transport::Port& port) { throttle_.emplace(port); }
   /// Waits out a turn in progress. The lane touches no memory afterwards.
@@ -98,6 +110,9 @@ class Lane {
 
  protected:
   enum class Step : std::uint8_t { moved, waits, broke };
+
+  /// A rank's own thread moves this many times a staged piece in about the same time.
+  static constexpr std::size_t pieces_per_errand = 4;
 
   virtual Step step(ByteSpan scratch) = 0;
   virtual void end_turn() = 0;
@@ -111,6 +126,9 @@ class Lane {
     return throttle_ ? throttle_->book(bytes) : Instant{};
   }
 
+  /// Books what a rank's own thread has helped to move, and says how the step ended.
+  Step book(const transport::CourierLine::Moved& moved);
+
   LaneBoard& board_;
   const wire::MachineId machine_;
   Descriptor file_;
@@ -120,6 +138,7 @@ class Lane {
   std::optional<Throttle> throttle_;
   std::mutex turn_;
   std::size_t booked_bytes_ = 0;  ///< In this step.
+  Duration rank_cpu_time_{};      ///< In this turn.
   bool closed_ = false;
 };
 

@@ -1,7 +1,5 @@
 #include "agent/bulk/movers.hpp"
 
-#include <pthread.h>
-
 #include <algorithm>
 
 #include "agent/bulk/checked_lanes.hpp"
@@ -12,16 +10,8 @@
 namespace orrery::agent {
 namespace {
 
-/// A staged piece should stay in the core's cache between its two copies.
-constexpr std::size_t piece_bytes = 256 * kibibyte;
-constexpr int pieces_per_turn = 4;
-/// What the control thread moves at a time, and so the most that a read waits behind. A courier
-/// takes four times as much.
-constexpr std::size_t helper_piece_bytes = 128 * kibibyte;
-constexpr std::size_t brief_piece_bytes = 24 * kibibyte;
-
 /// Only a link that is fast enough for the receiver to ask for slices like this gets more lanes
-/// than the agent has threads, for guests at either end to work.
+/// than it is due, so that several cores at either end can share a block.
 constexpr std::size_t fast_slice_bytes = 512 * kibibyte;
 constexpr std::size_t most_lanes = 8;
 /// Ports may be shared by connection, so a machine with many transfers needs more than one to get
@@ -30,14 +20,14 @@ constexpr std::size_t least_lanes = 2;
 
 }  // namespace
 
-Movers::Movers(const CorePlan& cores, wire::MachineId self, bool checked)
-    : cores_(cores), self_(self), checked_(checked) {
-  board_.poller.watch(stop_, EPOLLIN, {Source::stop});
-}
+Movers::Movers(Cores& cores, wire::MachineId self, bool checked)
+    : cores_(cores),
+      self_(self),
+      checked_(checked),
+      workers_(cores, board_.poller, std::bind_front(&Movers::take_turn, this)) {}
 
 Movers::~Movers() {
   board_.licensed_until = Instant::max();
-  ring(stop_);
 }
 
 std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEnd& source) {
@@ -59,11 +49,11 @@ std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEn
 
 std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const core::SliceJob& job) {
   std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
-  const bool fast = cores_.polls && job.memory.length >= fast_slice_bytes;
-  const std::size_t threads = cores_.movers + (cores_.polls ? 1 : 0);
+  const bool fast =
+      cores_.layout() != wire::CoreLayout::unknown && job.memory.length >= fast_slice_bytes;
   const std::size_t useful =
       fast ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
-  if (lanes.size() >= std::max(threads, useful)) return std::nullopt;
+  if (lanes.size() >= useful) return std::nullopt;
   const std::uint64_t number = ++lanes_opened_;
   if (machine == self_) {
     lanes.push_back(std::make_shared<CopyingLane>(board_, machine, number));
@@ -133,21 +123,7 @@ transport::SendProgress Movers::send_progress(wire::MachineId machine) {
   return progress;
 }
 
-bool Movers::lend_a_hand(Help help) {
-  std::array<epoll_event, 1> event;
-  if (board_.poller.wait(event, 0ns).empty()) return false;
-  strain_.note(Clock::now());
-  helper_scratch_.resize(helper_piece_bytes);
-  const ByteSpan scratch =
-      ByteSpan{helper_scratch_}.first(help == Help::brief ? brief_piece_bytes : helper_piece_bytes);
-  if (const auto lane = find(Token::of(event[0]).number)) lane->take_turn(scratch, 1);
-  return true;
-}
-
 void Movers::add(const std::shared_ptr<Lane>& lane) {
-  while (std::ssize(threads_) < cores_.movers) {
-    threads_.emplace_back([this, index = static_cast<int>(threads_.size())] { work(index); });
-  }
   const std::lock_guard lock(mutex_);
   by_number_.emplace(lane->number(), lane);
 }
@@ -158,33 +134,10 @@ std::shared_ptr<Lane> Movers::find(std::uint64_t number) {
   return found != by_number_.end() ? found->second : nullptr;
 }
 
-void Movers::work(int index) {
-  ::pthread_setname_np(::pthread_self(), "orrery-mover");
-  cores_.adopt_as_mover(index);
-  std::vector<std::byte> scratch(piece_bytes);
-  std::array<epoll_event, 1> event;
-  Wanderer wanderer(cores_);
-  while (true) {
-    if (board_.poller.wait(event, 1h).empty()) continue;
-    const Token token = Token::of(event[0]);
-    if (token.source == Source::stop) return;
-    take_turn(token.number, scratch, pieces_per_turn);
-    wanderer.move_on_if_due(Clock::now());
-  }
-}
-
-void Movers::work_as_guest(std::vector<std::byte>& scratch) {
-  std::array<epoll_event, 1> event;
-  if (board_.poller.wait(event, 1ms).empty() || Token::of(event[0]).source == Source::stop) return;
-  scratch.resize(piece_bytes);
-  take_turn(Token::of(event[0]).number, scratch, 1);
-}
-
-void Movers::take_turn(std::uint64_t number, ByteSpan scratch, int pieces) {
+Lane::Turn Movers::take_turn(std::uint64_t number, ByteSpan scratch, int pieces) {
   while (Clock::now() > board_.licensed_until.load()) std::this_thread::sleep_for(1ms);
-  if (++busy_ > cores_.movers) strain_.prolong(Clock::now());
-  if (const auto lane = find(number)) lane->take_turn(scratch, pieces);
-  --busy_;
+  const auto lane = find(number);
+  return lane ? lane->take_turn(scratch, pieces) : Lane::Turn{};
 }
 
 }  // namespace orrery::agent

@@ -3,12 +3,8 @@
 
 #include <map>
 #include <memory>
-#include <thread>
 
-#include "agent/bulk/guests.hpp"
-#include "agent/bulk/lane.hpp"
-#include "agent/bulk/strain.hpp"
-#include "agent/cores.hpp"
+#include "agent/bulk/copy_workers.hpp"
 #include "transport/tcp/send_progress.hpp"
 
 namespace orrery::agent {
@@ -19,7 +15,7 @@ class Movers {
   static constexpr std::size_t incoming_limit = 16;
 
   /// `checked` is for the lanes that this machine dials.
-  Movers(const CorePlan& cores, wire::MachineId self, bool checked);
+  Movers(Cores& cores, wire::MachineId self, bool checked);
   ~Movers();
 
   LaneBoard& board() { return board_; }
@@ -43,17 +39,7 @@ class Movers {
   /// Of the open lanes to another machine.
   transport::SendProgress send_progress(wire::MachineId machine);
 
-  /// Whether work may be waiting that no mover is free for.
-  [[nodiscard]] bool short_handed() const {
-    return lanes_opened_ > 0 && busy_.load(std::memory_order_relaxed) >= cores_.movers;
-  }
-  enum class Help : std::uint8_t { brief, full };
-  /// Moves one piece on the calling thread. False if none was waiting.
-  bool lend_a_hand(Help help = Help::full);
-
-  /// Whether there has been more to move than the movers can, for long enough to be worth guests.
-  [[nodiscard]] bool overworked(Instant now) const { return strain_.lasts(now); }
-  void seat_guests(std::span<const int> cores) { guests_.seat_on(cores); }
+  CopyWorkers& workers() { return workers_; }
 
  private:
   struct LaneSet {
@@ -70,27 +56,20 @@ class Movers {
   static void open(LaneSet& lanes, std::uint64_t number, Descriptor file);
   void add(const std::shared_ptr<Lane>& lane);
   std::shared_ptr<Lane> find(std::uint64_t number);
-  void work(int index);
-  void take_turn(std::uint64_t number, ByteSpan scratch, int pieces);
-  void work_as_guest(std::vector<std::byte>& scratch);
+  Lane::Turn take_turn(std::uint64_t number, ByteSpan scratch, int pieces);
 
-  const CorePlan cores_;
+  const Cores& cores_;
   const wire::MachineId self_;
   const bool checked_;
   std::shared_ptr<transport::Port> outward_;
   std::shared_ptr<transport::Port> inward_;
   LaneBoard board_;
-  Descriptor stop_ = make_doorbell();
   std::map<wire::MachineId, LaneSet> by_machine_;
   std::uint64_t lanes_opened_ = 0;
-  std::vector<std::byte> helper_scratch_;
-  std::atomic<int> busy_ = 0;
-  Strain strain_;
 
   std::mutex mutex_;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<Lane>> by_number_;
-  std::vector<std::jthread> threads_;  ///< Started with the first lane.
-  Guests guests_{[this, scratch = std::vector<std::byte>()]() mutable { work_as_guest(scratch); }};
+  CopyWorkers workers_;  ///< Last, so that its threads stop before the lanes go.
 };
 
 }  // namespace orrery::agent

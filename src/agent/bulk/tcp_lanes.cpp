@@ -8,13 +8,6 @@ namespace orrery::agent {
 namespace {
 
 constexpr std::size_t least_appetite = 32 * kibibyte;
-/// A courier moves this many times a staged piece in about the same time.
-constexpr std::size_t pieces_per_errand = 4;
-
-bool suits_courier(const SliceEnd& end, std::size_t length) {
-  return end.couriers != nullptr && end.job.registered &&
-         length >= transport::CourierLine::least_bytes;
-}
 
 wire::SliceHeader header_of(const core::SliceJob& job) {
   return {job.slice, static_cast<std::uint32_t>(job.memory.length), job.registered ? 1U : 0U};
@@ -63,7 +56,7 @@ Lane::Step SendingLane::step(ByteSpan scratch) {
 /// Sends the rank's own pages. Nothing if the next piece has to be copied instead.
 std::optional<Lane::Step> SendingLane::lend(const SliceEnd& source, std::size_t most) {
   const std::size_t length = std::min({source.job.memory.length - body_sent_, most, appetite_});
-  if (!source.job.may_lend || state_ != wire::SourceState::intact || !suits_courier(source, length))
+  if (!source.job.may_lend || state_ != wire::SourceState::intact || !source.suits_courier(length))
     return std::nullopt;
   if (header_sent_ < sizeof(wire::SliceHeader)) {
     const wire::SliceHeader header = header_of(source.job);
@@ -73,11 +66,9 @@ std::optional<Lane::Step> SendingLane::lend(const SliceEnd& source, std::size_t 
   }
   const auto moved = source.couriers->send(file_, source.job.memory.part(body_sent_, length));
   if (!moved) return std::nullopt;
-  if (!moved->count) return Step::broke;
-  body_sent_ += *moved->count;
-  book(*moved->count);
-  adapt_appetite(*moved->count, moved->exhausted);
-  return moved->exhausted ? Step::waits : Step::moved;
+  body_sent_ += moved->count.value_or(0);
+  adapt_appetite(moved->count.value_or(0), moved->exhausted);
+  return book(*moved);
 }
 
 void SendingLane::adapt_appetite(std::size_t taken, bool full) {
@@ -143,18 +134,16 @@ void ReceivingLane::place_held() {
 /// Nothing if the next piece has to be staged instead, or needs no courier.
 std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
   const std::size_t length = std::min(header_.length - body_read_, most);
-  if (!target_ || !placed_ || held_ || !suits_courier(*target_, length) ||
+  if (!target_ || !placed_ || held_ || !target_->suits_courier(length) ||
       target_->direct() != nullptr) {
     return std::nullopt;
   }
   const auto moved =
       target_->couriers->receive(file_, target_->job.memory.part(body_read_, length));
   if (!moved) return std::nullopt;
-  if (!moved->count) return Step::broke;
-  body_read_ += *moved->count;
-  book(*moved->count);
+  body_read_ += moved->count.value_or(0);
   placed_ = moved->placed;
-  return moved->exhausted ? Step::waits : Step::moved;
+  return book(*moved);
 }
 
 Lane::Step ReceivingLane::read_body(ByteSpan scratch) {

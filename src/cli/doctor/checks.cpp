@@ -33,9 +33,14 @@ bool has_spare_cores(const HostFacts& host, const JobShape& job) {
   return host.cores / machines_here(job) > job.ranks_per_machine;
 }
 
+/// If so, the agent has a copy worker on each core.
+bool has_core_for_each_rank(const HostFacts& host, const JobShape& job) {
+  return host.cores / machines_here(job) >= job.ranks_per_machine;
+}
+
 std::uint64_t couriers_per_rank(const HostFacts& host, const JobShape& job) {
   if (!host.couriers) return 0;
-  return has_spare_cores(host, job) ? transport::courier_limit : 1;
+  return has_core_for_each_rank(host, job) ? transport::courier_limit : 1;
 }
 
 Diagnosis check_agent(const HostFacts& host, const JobShape&) {
@@ -88,7 +93,7 @@ Diagnosis check_open_files(const HostFacts& host, const JobShape& job) {
 }
 
 Diagnosis check_tasks(const HostFacts& host, const JobShape& job) {
-  const std::uint64_t movers = has_spare_cores(host, job) ? host.cores : 0;
+  const std::uint64_t movers = has_core_for_each_rank(host, job) ? host.cores : 0;
   const std::uint64_t needed = (tasks_per_rank + couriers_per_rank(host, job)) * ranks_here(job) +
                                tasks_per_machine * machines_here(job) + movers;
   const std::string finding =

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/silence.hpp"
+#include "transport/local/core_set.hpp"
 #include "transport/local/ring.hpp"
 
 namespace orrery::transport {
@@ -26,6 +27,14 @@ struct alignas(2 * cache_line_bytes) Errand {
   std::atomic<std::uint64_t> address;
   std::atomic<std::uint64_t> length;
   std::atomic<std::int64_t> result;
+  std::atomic<Duration> cpu_time;  ///< What the thread has used since its last answer.
+};
+
+/// When a rank must ring the agent's doorbell.
+enum class AgentState : std::uint32_t {
+  awake,     ///< Never.
+  asleep,    ///< After any command.
+  batching,  ///< When it begins to wait, as the agent is letting commands gather on a timer.
 };
 
 struct Channel {
@@ -35,13 +44,11 @@ struct Channel {
   /// To sleep, a side sets its word, fences, and looks at its ring once more. After writing
   /// records, the other fences, and if it finds the word set, clears it and wakes the sleeper:
   /// the agent by its doorbell, and the rank's threads by a futex on the word.
-  Word<std::uint32_t> agent_asleep;
+  Word<AgentState> agent_state;
   Word<std::uint32_t> rank_asleep;
 
-  /// While the agent has more to move than its threads can, it sets the first. A rank with nothing
-  /// to do then sleeps instead of polling, and names its core in the second, plus one.
-  Word<std::uint32_t> cores_wanted;
-  Word<std::uint32_t> core_lent;
+  /// The cores on which a thread of the rank waits in the library. The agent works there first.
+  alignas(2 * cache_line_bytes) SharedCoreSet waiting_cores;
 
   /// Held by the rank from reading reports until it has released them, and by the agent while it
   /// places payloads that the rank has left lying. Both only ever try it.

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <vector>
 
+#include "base/switches.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::transport {
@@ -68,7 +69,7 @@ std::unique_ptr<CourierLine> CourierLine::open(Errand& errand, pid_t process,
   return opened && can_splice(line->outward_.read, line->sink_) ? std::move(line) : nullptr;
 }
 
-std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wire::Extent memory) {
+std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn pass_on) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !outward_.enlarge() || !summon()) return std::nullopt;
   if (outward_dirty_) discard_outward();
@@ -80,13 +81,21 @@ std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wi
     return std::nullopt;
   }
 
-  const ssize_t sent = splice_some(outward_.read, socket, lent, SPLICE_F_MORE);
-  const bool waits = sent < 0 && errno == EAGAIN;
+  auto moved = pass_on(outward_.read, lent);
   // The pipe must not keep pages of a buffer whose send may end before the next call.
-  if (sent < lent) discard_outward();
+  if (!moved || moved->count != lent) discard_outward();
   outward_dirty_ = false;
-  if (sent <= 0 && !waits) return Moved{};
-  return Moved{.count = waits ? 0 : sent, .exhausted = sent < lent};
+  if (moved) moved->rank_cpu_time += cpu_time();
+  return moved;
+}
+
+std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wire::Extent memory) {
+  return lend(memory, [&](const Descriptor& pipe, std::size_t length) {
+    const ssize_t sent = splice_some(pipe, socket, length, SPLICE_F_MORE);
+    if (sent < 0 && errno == EAGAIN) return Moved{.count = 0, .exhausted = true};
+    if (sent <= 0) return Moved{};
+    return Moved{.count = sent, .exhausted = static_cast<std::size_t>(sent) < length};
+  });
 }
 
 std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
@@ -101,7 +110,15 @@ std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
   memory.length = count;
   const bool taken = memory.length >= least_bytes && run(Errand::Kind::take, memory) == count &&
                      bytes_in(inward_.read) == 0;
-  return Moved{.count = memory.length, .placed = taken || place_leftover(memory)};
+  return Moved{.count = memory.length,
+               .placed = taken || place_leftover(memory),
+               .rank_cpu_time = taken ? cpu_time() : 0ns};
+}
+
+/// Of the last call. The rank could write anything there, so it is believed only within reason.
+Duration CourierLine::cpu_time() const {
+  return std::clamp<Duration>(errand_.cpu_time.load(std::memory_order_relaxed), 0ns,
+                              courier_patience);
 }
 
 void CourierLine::trim() {
@@ -136,10 +153,13 @@ std::optional<std::int64_t> CourierLine::run(Errand::Kind kind, wire::Extent mem
   while (true) {
     const std::uint32_t answered = errand_.answered.load(std::memory_order_acquire);
     const Instant now = Clock::now();
-    if (now - start > slow_errand) rests_until_ = now + rest_after_slow_errand;
+    if (now - start > ORRERY_SWITCH(X_SLOW, 20) * 1ms) rests_until_ = now + rest_after_slow_errand;
     if (answered == asked_) return errand_.result.load(std::memory_order_relaxed);
-    const Duration left = start + courier_patience - now;
-    if (left <= 0ns) return std::nullopt;
+    const Duration left = start + ORRERY_SWITCH(X_PATIENCE, 8) * 1ms - now;
+    if (left <= 0ns) {
+      abandoned_.store(asked_, std::memory_order_relaxed);
+      return std::nullopt;
+    }
     sleep_on(errand_.answered, answered, left);
   }
 }

@@ -11,6 +11,8 @@
 // or stopped, the mover empties the pipe itself, after which the late call can touch nothing.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <mutex>
 
 #include "transport/local/channel.hpp"
@@ -30,6 +32,7 @@ class CourierLine {
     std::optional<std::size_t> count;  ///< As from `send_some`.
     bool exhausted = false;            ///< Whether the socket has no more room, or no more bytes.
     bool placed = true;                ///< False if the rank's memory isn't there.
+    Duration rank_cpu_time{};          ///< What the ranks' threads have used for this.
   };
 
   /// Null if there are no descriptors left, or if this process may not splice.
@@ -42,8 +45,18 @@ class CourierLine {
 
   /// Any thread may call these. Nothing if the courier is busy or absent: copy instead. The kernel
   /// reads what was sent until the other end has received it.
+  /// `pass_on` is given a pipe that holds the pages, and their length. What it leaves is dropped.
+  using PassOn =
+      absl::FunctionRef<std::optional<Moved>(const Descriptor& pipe, std::size_t length)>;
+  std::optional<Moved> lend(wire::Extent memory, PassOn pass_on);
   std::optional<Moved> send(const Descriptor& socket, wire::Extent memory);
   std::optional<Moved> receive(const Descriptor& socket, wire::Extent memory);
+
+  /// Whether the agent has stopped waiting for a call that has still not been answered.
+  [[nodiscard]] bool is_overdue() const {
+    const std::uint64_t abandoned = abandoned_.load(std::memory_order_relaxed);
+    return abandoned == errand_.answered.load(std::memory_order_relaxed) + std::uint64_t{1};
+  }
 
   /// Large pipes count against a limit for each user. This gives back those that have not been used
   /// since the last call.
@@ -61,6 +74,16 @@ class CourierLine {
     bool used = false;
   };
 
+  /// A lock that is only ever tried, perhaps by the thread that holds it.
+  struct Claim {
+    bool try_lock() { return !held.exchange(true, std::memory_order_acquire); }
+    void unlock() { held.store(false, std::memory_order_release); }
+
+    std::atomic<bool> held = false;
+  };
+
+  [[nodiscard]] Duration cpu_time() const;
+
   CourierLine(Errand& errand, pid_t process, const RankMemory& memory)
       : errand_(errand), process_(process), memory_(memory) {}
 
@@ -76,8 +99,9 @@ class CourierLine {
   Pipe inward_;
   Descriptor sink_;
 
-  std::mutex mutex_;
+  Claim mutex_;
   std::uint32_t asked_ = 0;
+  std::atomic<std::uint32_t> abandoned_ = 0;  ///< The last call that took too long.
   int core_ = -1;
   Instant rests_until_;
   bool outward_dirty_ = false;

@@ -29,10 +29,17 @@ class Couriers {
 
   /// As for one line. Nothing if none is free.
   std::optional<CourierLine::Moved> send(const Descriptor& socket, wire::Extent memory) {
-    return on_any_line(&CourierLine::send, socket, memory);
+    return on_any_line([&](CourierLine& line) { return line.send(socket, memory); });
   }
   std::optional<CourierLine::Moved> receive(const Descriptor& socket, wire::Extent memory) {
-    return on_any_line(&CourierLine::receive, socket, memory);
+    return on_any_line([&](CourierLine& line) { return line.receive(socket, memory); });
+  }
+  /// Copies the start of `from` straight into another rank of this machine, or into this one.
+  std::optional<CourierLine::Moved> copy(wire::Extent from, Couriers& target, std::uint64_t to) {
+    const auto place = [&](const Descriptor& pipe, std::size_t length) {
+      return target.receive(pipe, {to, length});
+    };
+    return on_any_line([&](CourierLine& line) { return line.lend(from, place); });
   }
 
   void trim() {
@@ -42,12 +49,13 @@ class Couriers {
  private:
   /// Each core starts at a line of its own, so that couriers seldom have to move.
   template <typename Call>
-  std::optional<CourierLine::Moved> on_any_line(Call call, const Descriptor& socket,
-                                                wire::Extent memory) {
+  std::optional<CourierLine::Moved> on_any_line(Call call) {
     const auto first = static_cast<std::size_t>(::sched_getcpu());
     for (std::size_t offset = 0; offset < lines_.size(); ++offset) {
+      // The rank may be stopped, and a lane must not wait for each of its threads in turn.
+      if (std::ranges::any_of(lines_, &CourierLine::is_overdue)) break;
       CourierLine& line = *lines_[(first + offset) % lines_.size()];
-      if (const auto moved = (line.*call)(socket, memory)) return moved;
+      if (const auto moved = call(line)) return moved;
     }
     return std::nullopt;
   }

@@ -212,8 +212,7 @@ TEST_F(Staging, APullOfAllocatorMemoryHasNone) {
 /// With no couriers, every one of them stages all of its bytes at both ends.
 TEST_F(Staging, APullOfOrdinaryMemoryHasLittle) {
   const std::string forced = setting("ORRERY_PROTOCOL");
-  if (!between_machines() || !can_pin() || !(forced.empty() || forced == "pull") ||
-      setting("ORRERY_COURIERS") == "off") {
+  if (!can_pin() || !(forced.empty() || forced == "pull") || setting("ORRERY_COURIERS") == "off") {
     GTEST_SKIP();
   }
   constexpr std::size_t size = 4 * mebibyte;

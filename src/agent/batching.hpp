@@ -1,0 +1,40 @@
+// Interrupt moderation for a control thread that shares its cores with computing ranks.
+//
+// A wake-up costs a rank tens of microseconds, and a small operation costs it one or two. So under
+// load the thread works on a timer, and serves all that has gathered in one round. The load is the
+// number of operations that a round finds. A chain of dependent requests never raises that, however
+// fast it runs, and so is always served at once.
+#pragma once
+
+#include <algorithm>
+
+#include "base/switches.hpp"
+#include "base/time.hpp"
+
+namespace orrery::agent {
+
+class Batching {
+ public:
+  /// Takes the number of operations that were found since the thread last slept.
+  void note_round(std::size_t operations) {
+    const auto counted = static_cast<double>(std::min(operations, most_counted));
+    load_ += (counted - load_) * weight_of_round;
+  }
+
+  /// The time between two rounds. Zero means that the thread should wake for each arrival.
+  [[nodiscard]] Duration period() const {
+    if (load_ < ORRERY_SWITCH(X_LOAD, least_load)) return {};
+    return std::min(std::chrono::duration_cast<Duration>(load_ * ORRERY_SWITCH(X_PER_OP, 20) * 1us),
+                    Duration(ORRERY_SWITCH(X_PERIOD, 400) * 1us));
+  }
+
+ private:
+  static constexpr long least_load = 4;
+  /// So that one burst is forgotten within a dozen rounds.
+  static constexpr std::size_t most_counted = 128;
+  static constexpr double weight_of_round = 0.25;
+
+  double load_ = 0;
+};
+
+}  // namespace orrery::agent

@@ -1,0 +1,115 @@
+#include "agent/bulk/copy_workers.hpp"
+
+#include <absl/container/inlined_vector.h>
+#include <pthread.h>
+
+#include "base/switches.hpp"
+#include "base/threads.hpp"
+
+namespace orrery::agent {
+namespace {
+
+/// A staged piece should stay in the core's cache between its two copies.
+constexpr std::size_t worker_piece_bytes = 256 * kibibyte;
+constexpr int pieces_per_turn = 4;
+
+}  // namespace
+
+CopyWorkers::~CopyWorkers() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+    for (Worker& worker : workers_) worker.state = Worker::State::stopped;
+  }
+  for (Worker& worker : workers_) worker.state.notify_one();
+  for (Worker& worker : workers_) worker.thread.join();
+}
+
+void CopyWorkers::dispatch() {
+  while (workers_.size() < cores_.size()) {
+    std::unique_lock lock(mutex_);
+    Worker& worker = workers_.emplace_back();
+    worker.core = workers_.size() - 1;
+    lock.unlock();
+    worker.thread = std::jthread([this, &worker] { run(worker); });
+  }
+  hand_out(nullptr, std::nullopt);
+}
+
+void CopyWorkers::work_here(std::size_t piece_bytes) {
+  std::unique_lock lock(mutex_);
+  if (ready_.empty()) return;
+  const std::uint64_t lane = ready_.front();
+  ready_.pop_front();
+  lock.unlock();
+  control_scratch_.resize(worker_piece_bytes);
+  const Lane::Turn turn = work_(lane, ByteSpan{control_scratch_}.first(piece_bytes), 1);
+  hand_out(nullptr, turn.still_ready ? std::optional{lane} : std::nullopt);
+}
+
+void CopyWorkers::run(Worker& worker) {
+  ::pthread_setname_np(::pthread_self(), "orrery-copy");
+  cores_.move_to(worker.core);
+  ask_for_short_time_slices(ORRERY_SWITCH(X_WS, 1200) * 1us);
+  std::vector<std::byte> scratch;
+  for (Duration used = thread_cpu_time();;) {
+    worker.state.wait(Worker::State::free);
+    if (worker.state == Worker::State::stopped) return;
+    scratch.resize(worker_piece_bytes);
+    const Lane::Turn turn = work_(worker.lane, scratch, ORRERY_SWITCH(X_PIECES, pieces_per_turn));
+    const Duration used_before = std::exchange(used, thread_cpu_time());
+    cores_.charge(worker.core, used - used_before + turn.rank_cpu_time);
+    hand_out(&worker, turn.still_ready ? std::optional{worker.lane} : std::nullopt);
+  }
+}
+
+/// `finished` is the calling worker, if a worker calls.
+void CopyWorkers::hand_out(Worker* finished, std::optional<std::uint64_t> still_ready) {
+  std::array<epoll_event, 64> events;
+  const std::span found = lanes_.wait(events, 0ns);
+  absl::InlinedVector<Worker*, 16> assigned;
+  {
+    const std::lock_guard lock(mutex_);
+    if (stopping_) return;
+    for (const epoll_event& event : found) ready_.push_back(Token::of(event).number);
+    if (still_ready) ready_.push_back(*still_ready);
+    if (finished != nullptr) {
+      finished->state = Worker::State::free;
+      cores_.set_copying(finished->core, false);
+    }
+    for (Worker* next = nullptr; !ready_.empty() && (next = cheapest_free(finished)) != nullptr;) {
+      next->lane = ready_.front();
+      ready_.pop_front();
+      next->state = Worker::State::assigned;
+      cores_.set_copying(next->core, true);
+      assigned.push_back(next);
+    }
+    has_backlog_.store(!ready_.empty(), std::memory_order_relaxed);
+  }
+  for (Worker* worker : assigned) worker->state.notify_one();
+}
+
+/// Null if there is none. The worker that is `awake` needs no wake-up, and so is preferred a
+/// little.
+CopyWorkers::Worker* CopyWorkers::cheapest_free(const Worker* awake) {
+  const Cores::Index control = cores_.control.load(std::memory_order_relaxed);
+  Worker* cheapest = nullptr;
+  Cores::Cost least = Cores::unavailable;
+  for (Worker& worker : workers_) {
+    Cores::Cost cost = cores_.cost_of(worker.core);
+    if (worker.state != Worker::State::free || cost == Cores::unavailable) continue;
+    // A turn would keep the control thread from its core, and every small operation with it.
+    if (worker.core == control && (cores_.layout() != wire::CoreLayout::full ||
+                                   (cores_.size() > 2 && !ORRERY_SWITCH(X_BESIDE, 0))))
+      continue;
+    if (worker.core == control) cost += 4 * Cores::lead();
+    if (&worker == awake) cost -= Cores::lead();
+    if (cost < least) {
+      least = cost;
+      cheapest = &worker;
+    }
+  }
+  return cheapest;
+}
+
+}  // namespace orrery::agent

@@ -1,0 +1,64 @@
+// The threads that move the bytes of large transfers: one for each core that the agent may use.
+//
+// A lane that is ready waits in one queue, and its next turn goes to the free worker whose core
+// costs the ranks least. Workers never wait on sockets themselves. The control thread finds ready
+// lanes in its rounds, and so does a worker that has finished a turn.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "agent/bulk/lane.hpp"
+#include "agent/cores.hpp"
+
+namespace orrery::agent {
+
+/// Only the control thread calls in.
+class CopyWorkers {
+ public:
+  /// Gives the lane with this number one turn, with that scratch memory and number of pieces.
+  using Work = std::function<Lane::Turn(std::uint64_t lane, ByteSpan scratch, int pieces)>;
+
+  /// `lanes` reports each ready lane once, until that lane asks for another turn.
+  CopyWorkers(Cores& cores, const Poller& lanes, Work work)
+      : cores_(cores), lanes_(lanes), work_(std::move(work)) {}
+  ~CopyWorkers();
+
+  /// Hands the lanes that are ready to the workers that are free. The first call starts those.
+  void dispatch();
+
+  /// Whether a lane is ready that no worker was free for.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_.load(std::memory_order_relaxed); }
+  /// Moves one piece of at most that size from the backlog, on the calling thread.
+  void work_here(std::size_t piece_bytes);
+
+ private:
+  struct Worker {
+    enum class State : std::uint32_t { free, assigned, stopped };
+
+    Cores::Index core = 0;
+    std::uint64_t lane = 0;
+    std::atomic<State> state = State::free;
+    std::jthread thread;
+  };
+
+  void run(Worker& worker);
+  void hand_out(Worker* finished, std::optional<std::uint64_t> still_ready);
+  Worker* cheapest_free(const Worker* awake);
+
+  Cores& cores_;
+  const Poller& lanes_;
+  const Work work_;
+  std::vector<std::byte> control_scratch_;
+  std::atomic<bool> has_backlog_ = false;
+
+  std::mutex mutex_;                 ///< Never held during a system call.
+  std::deque<std::uint64_t> ready_;  ///< Holds each lane at most once.
+  std::deque<Worker> workers_;
+  bool stopping_ = false;
+};
+
+}  // namespace orrery::agent

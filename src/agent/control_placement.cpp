@@ -1,0 +1,50 @@
+#include "agent/control_placement.hpp"
+
+#include <sys/prctl.h>
+
+#include <utility>
+
+#include "base/switches.hpp"
+#include "base/threads.hpp"
+
+namespace orrery::agent {
+namespace {
+
+/// Reading the CPU clock is a system call, so it is not done in every round.
+constexpr Duration review_interval = 100us;
+/// A move takes tens of microseconds, so the thread works for this long between two.
+constexpr Duration shortest_stay = 200us;
+
+}  // namespace
+
+void ControlPlacement::begin() {
+  cores_.move_to(cores_.control);
+  if (cores_.layout() != wire::CoreLayout::spare)
+    ask_for_short_time_slices(ORRERY_SWITCH(X_CS, 100) * 1us);
+  // The usual slack would add 50 us to the time between two batches.
+  ::prctl(PR_SET_TIMERSLACK, 1000);
+}
+
+void ControlPlacement::review(Instant now) {
+  if (cores_.layout() != wire::CoreLayout::full || now - reviewed_at_ < review_interval) return;
+  reviewed_at_ = now;
+  const Cores::Index here = cores_.control;
+  const Duration cpu = thread_cpu_time();
+  cores_.charge(here, cpu - std::exchange(charged_cpu_, cpu));
+  if (cpu - cpu_at_arrival_ < shortest_stay || !ORRERY_SWITCH(X_MOVE, 1)) return;
+
+  Cores::Index cheapest = here;
+  Cores::Cost least = cores_.cost_of(here) - ORRERY_SWITCH(X_STAY, 2) * Cores::lead();
+  for (Cores::Index core = 0; core < cores_.size(); ++core) {
+    if (const Cores::Cost cost = cores_.cost_of(core); cost < least && !cores_.is_copying(core)) {
+      least = cost;
+      cheapest = core;
+    }
+  }
+  if (cheapest == here) return;
+  cpu_at_arrival_ = cpu;
+  cores_.control = cheapest;
+  cores_.move_to(cheapest);
+}
+
+}  // namespace orrery::agent

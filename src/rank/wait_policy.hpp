@@ -1,0 +1,63 @@
+// What a thread that waits in the library does between two looks at its completions.
+//
+//   spin --> yield --> sleep
+//
+// It goes to sleep early if another thread turns out to want its core.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "base/switches.hpp"
+#include "base/time.hpp"
+#include "wire/core_layout.hpp"
+
+namespace orrery::rank {
+
+class WaitPolicy {
+ public:
+  enum class Move : std::uint8_t { spin, yield, sleep };
+
+  /// Each is counted from the start of the wait.
+  struct Times {
+    Duration yield_after;
+    Duration sleep_after;
+    Duration offer_core_after;
+  };
+
+  static Times times_for(wire::CoreLayout layout) {
+    switch (layout) {
+      // The agent needs a rank's core only for blocks. A wait for a small operation is shorter than
+      // a millisecond, so no copy delays its end.
+      case wire::CoreLayout::spare: return {20us, 20ms, 1ms};
+      // The answer may need this very core, which is slow to wake once it has been idle.
+      case wire::CoreLayout::full: return {0us, ORRERY_SWITCH(X_SPIN, 20000) * 1us, 0us};
+      default: return {2us, 2us, 0us};
+    }
+  }
+
+  WaitPolicy(Instant now, wire::CoreLayout layout)
+      : times_(times_for(layout)), start_(now), looked_at_(now) {}
+
+  Move next(Instant now) {
+    const Duration away = now - std::exchange(looked_at_, now);
+    if (now - start_ >= times_.sleep_after ||
+        (last_ == Move::yield && away >= ORRERY_SWITCH(X_YIELD, 200) * 1us))
+      last_ = Move::sleep;
+    if (last_ == Move::spin && now - start_ >= times_.yield_after) last_ = Move::yield;
+    return last_;
+  }
+
+  /// Whether the agent may now count the thread's core as idle.
+  [[nodiscard]] bool offers_core() const {
+    return last_ == Move::sleep || looked_at_ - start_ >= times_.offer_core_after;
+  }
+
+ private:
+  Times times_;
+  Instant start_;
+  Instant looked_at_;
+  Move last_ = Move::spin;
+};
+
+}  // namespace orrery::rank
