@@ -94,7 +94,7 @@ void Agent::idle() {
     // Two jobs that were given the same spare core would otherwise wait out each other's slices.
     if (now_ - worked_at_ >= idle_flush_interval) ::sched_yield();
   }
-  if (movers_.workers().has_backlog() && ORRERY_SWITCH(X_HAND, 1)) {
+  if (movers_.workers().has_backlog()) {
     // Each link of a chain of reads may wait behind this at both ends.
     const bool reads_expected = now_ - engine_.accessed_at() < chain_time;
     cores_.set_waiting(sessions_.waiting_cores());

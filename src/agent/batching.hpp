@@ -8,7 +8,6 @@
 
 #include <algorithm>
 
-#include "base/switches.hpp"
 #include "base/time.hpp"
 
 namespace orrery::agent {
@@ -23,13 +22,16 @@ class Batching {
 
   /// The time between two rounds. Zero means that the thread should wake for each arrival.
   [[nodiscard]] Duration period() const {
-    if (load_ < ORRERY_SWITCH(X_LOAD, least_load)) return {};
-    return std::min(std::chrono::duration_cast<Duration>(load_ * ORRERY_SWITCH(X_PER_OP, 20) * 1us),
-                    Duration(ORRERY_SWITCH(X_PERIOD, 400) * 1us));
+    if (load_ < least_load) return {};
+    return std::min(std::chrono::duration_cast<Duration>(load_ * period_per_operation),
+                    longest_period);
   }
 
  private:
-  static constexpr long least_load = 4;
+  static constexpr double least_load = 4;
+  /// A light load is a few long chains of requests, each of which a long period would slow.
+  static constexpr Duration period_per_operation = 20us;
+  static constexpr Duration longest_period = 400us;
   /// So that one burst is forgotten within a dozen rounds.
   static constexpr std::size_t most_counted = 128;
   static constexpr double weight_of_round = 0.25;

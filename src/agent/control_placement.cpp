@@ -4,12 +4,13 @@
 
 #include <utility>
 
-#include "base/switches.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
 namespace {
 
+/// The shortest that the kernel gives, so that no other thread runs ahead of this one.
+constexpr Duration control_time_slice = 100us;
 /// Reading the CPU clock is a system call, so it is not done in every round.
 constexpr Duration review_interval = 100us;
 /// A move takes tens of microseconds, so the thread works for this long between two.
@@ -19,8 +20,7 @@ constexpr Duration shortest_stay = 200us;
 
 void ControlPlacement::begin() {
   cores_.move_to(cores_.control);
-  if (cores_.layout() != wire::CoreLayout::spare)
-    ask_for_short_time_slices(ORRERY_SWITCH(X_CS, 100) * 1us);
+  if (cores_.layout() != wire::CoreLayout::spare) ask_for_short_time_slices(control_time_slice);
   // The usual slack would add 50 us to the time between two batches.
   ::prctl(PR_SET_TIMERSLACK, 1000);
 }
@@ -31,10 +31,11 @@ void ControlPlacement::review(Instant now) {
   const Cores::Index here = cores_.control;
   const Duration cpu = thread_cpu_time();
   cores_.charge(here, cpu - std::exchange(charged_cpu_, cpu));
-  if (cpu - cpu_at_arrival_ < shortest_stay || !ORRERY_SWITCH(X_MOVE, 1)) return;
+  if (cpu - cpu_at_arrival_ < shortest_stay) return;
 
+  // The thread leaves its cache behind, so it stays for longer than a copy worker would.
   Cores::Index cheapest = here;
-  Cores::Cost least = cores_.cost_of(here) - ORRERY_SWITCH(X_STAY, 2) * Cores::lead();
+  Cores::Cost least = cores_.cost_of(here) - 2 * Cores::lead;
   for (Cores::Index core = 0; core < cores_.size(); ++core) {
     if (const Cores::Cost cost = cores_.cost_of(core); cost < least && !cores_.is_copying(core)) {
       least = cost;

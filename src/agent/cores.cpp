@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/switches.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
@@ -23,10 +22,6 @@ constexpr Duration longest_memory = 12ms;
 constexpr Cores::Cost idle_cost = -1s;
 
 }  // namespace
-
-Cores::Cost Cores::lead() {
-  return ORRERY_SWITCH(X_LEAD, 400) * 1us;
-}
 
 Cores::Cores(CoreLayout layout, const transport::CoreSet& own)
     : layout_(layout), cores_(most_spare_cores + cores_of_host()), known_(own) {
@@ -61,7 +56,7 @@ void Cores::add(int number, bool has_rank) {
 
 void Cores::set_waiting(const transport::CoreSet& cores) {
   for (Core& core : std::span{cores_}.first(size())) {
-    const bool idle = !core.has_rank || (cores[core.number] && ORRERY_SWITCH(X_IDLE, 1));
+    const bool idle = !core.has_rank || cores[core.number];
     if (core.idle.load(std::memory_order_relaxed) != idle)
       core.idle.store(idle, std::memory_order_relaxed);
   }

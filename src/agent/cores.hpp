@@ -27,7 +27,7 @@ class Cores {
   /// The cost of a core that must be left to its rank.
   static constexpr Cost unavailable = Cost::max();
   /// A core may be this far ahead of the cheapest before it is worth leaving for that one.
-  static Cost lead();
+  static constexpr Cost lead = 400us;
 
   /// `own` are the cores that the agent was started on.
   Cores(wire::CoreLayout layout, const transport::CoreSet& own);
@@ -53,7 +53,7 @@ class Cores {
   /// Confines the calling thread to the core, unless the kernel is left to place it.
   void move_to(Index core) const;
 
-  /// Where the control thread is. Copy workers keep off that core while they have a choice.
+  /// Where the control thread is. Copy workers keep off that core.
   std::atomic<Index> control = 0;
   /// Which cores have a copy worker at work. The control thread keeps off those likewise.
   void set_copying(Index core, bool copying) {

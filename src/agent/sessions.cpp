@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include "base/switches.hpp"
 #include "transport/local/local_socket.hpp"
 
 namespace orrery::agent {
@@ -168,9 +167,8 @@ void Sessions::greet_applicant() {
 std::size_t Sessions::couriers_per_rank() const {
   if (!settings_.couriers) return 0;
   // The two copy workers that the kernel places seldom serve one rank at once.
-  const std::size_t useful = plan_.cores == wire::CoreLayout::unknown
-                                 ? 1
-                                 : ORRERY_SWITCH(X_HELPERS, transport::courier_limit);
+  const std::size_t useful =
+      plan_.cores == wire::CoreLayout::unknown ? 1 : transport::courier_limit;
   // They only save a copy, so they leave half of the descriptors to ranks and connections.
   const std::size_t ranks =
       std::max<std::size_t>(engine_.directory().ranks_on(plan_.machine), active_.size());

@@ -27,6 +27,10 @@ inline std::size_t cores_of_host() {
   return static_cast<std::size_t>(::sysconf(_SC_NPROCESSORS_CONF));
 }
 
+/// The time slice of a thread that copies large transfers. It is long enough for one turn, and
+/// shorter than the kernel's usual one.
+inline constexpr Duration copying_time_slice = 1200us;
+
 /// From Linux 6.12, a thread with short time slices runs ahead of a computing one when it wakes.
 /// It gets no larger share for that, so this needs no privilege. The C library has no wrapper.
 inline void ask_for_short_time_slices(Duration slice) {

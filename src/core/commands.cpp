@@ -1,6 +1,5 @@
 // Checks a rank's commands, and hands each to the part that it is for. The library never writes a
 // malformed one, so that is a sign of a scribbled ring.
-#include "base/switches.hpp"
 #include "core/engine.hpp"
 #include "core/protocol/selector.hpp"
 
@@ -165,7 +164,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   } else {
     // A read that the agent never sees would be missing from a trace.
     if (command.wants_region != 0 && environment_.settings.cross_memory &&
-        !environment_.tracer.recording() && ORRERY_SWITCH(X_DIRECT, 1)) {
+        !environment_.tracer.recording()) {
       regions_.describe(endpoint, command.peer, directory_.find(command.peer)->incarnation,
                         command.key);
     }

@@ -6,7 +6,6 @@
 
 #include <utility>
 
-#include "base/switches.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::rank {
@@ -25,7 +24,7 @@ Courier::~Courier() {
 
 void Courier::run() {
   errand_.thread.store(::gettid(), std::memory_order_release);
-  ask_for_short_time_slices(ORRERY_SWITCH(X_WS, 1200) * 1us);
+  ask_for_short_time_slices(copying_time_slice);
   Duration used = thread_cpu_time();
   for (std::uint32_t answered = 0;;) {
     const std::uint32_t asked = errand_.asked.load();

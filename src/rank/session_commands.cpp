@@ -1,7 +1,6 @@
 // The way from the application to the agent.
 #include <sys/eventfd.h>
 
-#include "base/switches.hpp"
 #include "rank/session.hpp"
 #include "rank/wait_policy.hpp"
 
@@ -86,7 +85,7 @@ ByteView Session::divert(const Intent& intent, RequestState& request, wire::Send
                          ByteView payload) {
   constexpr std::size_t tiny_bytes = 256;
   // A tiny payload gets a bounce buffer too, for when it has to wait in the agent for its turn.
-  if (!intent.buffered && ORRERY_SWITCH(X_BOUNCE, 1)) request.copy = bounce_buffers_.copy(payload);
+  if (!intent.buffered) request.copy = bounce_buffers_.copy(payload);
   if (!request.copy.empty()) command.buffer = extent_of(request.copy);
   const bool fits =
       payload.size() <= tiny_bytes && commands_.backlog_below(transport::Ring::capacity * 7 / 8);

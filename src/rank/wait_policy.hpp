@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <utility>
 
-#include "base/switches.hpp"
 #include "base/time.hpp"
 #include "wire/core_layout.hpp"
 
@@ -31,7 +30,7 @@ class WaitPolicy {
       // a millisecond, so no copy delays its end.
       case wire::CoreLayout::spare: return {20us, 20ms, 1ms};
       // The answer may need this very core, which is slow to wake once it has been idle.
-      case wire::CoreLayout::full: return {0us, ORRERY_SWITCH(X_SPIN, 20000) * 1us, 0us};
+      case wire::CoreLayout::full: return {0us, 20ms, 0us};
       default: return {2us, 2us, 0us};
     }
   }
@@ -41,8 +40,7 @@ class WaitPolicy {
 
   Move next(Instant now) {
     const Duration away = now - std::exchange(looked_at_, now);
-    if (now - start_ >= times_.sleep_after ||
-        (last_ == Move::yield && away >= ORRERY_SWITCH(X_YIELD, 200) * 1us))
+    if (now - start_ >= times_.sleep_after || (last_ == Move::yield && away >= long_yield))
       last_ = Move::sleep;
     if (last_ == Move::spin && now - start_ >= times_.yield_after) last_ = Move::yield;
     return last_;
@@ -54,6 +52,9 @@ class WaitPolicy {
   }
 
  private:
+  /// A yield that took this long went to another thread.
+  static constexpr Duration long_yield = 200us;
+
   Times times_;
   Instant start_;
   Instant looked_at_;

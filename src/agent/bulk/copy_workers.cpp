@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 #include <pthread.h>
 
-#include "base/switches.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
@@ -50,13 +49,13 @@ void CopyWorkers::work_here(std::size_t piece_bytes) {
 void CopyWorkers::run(Worker& worker) {
   ::pthread_setname_np(::pthread_self(), "orrery-copy");
   cores_.move_to(worker.core);
-  ask_for_short_time_slices(ORRERY_SWITCH(X_WS, 1200) * 1us);
+  ask_for_short_time_slices(copying_time_slice);
   std::vector<std::byte> scratch;
   for (Duration used = thread_cpu_time();;) {
     worker.state.wait(Worker::State::free);
     if (worker.state == Worker::State::stopped) return;
     scratch.resize(worker_piece_bytes);
-    const Lane::Turn turn = work_(worker.lane, scratch, ORRERY_SWITCH(X_PIECES, pieces_per_turn));
+    const Lane::Turn turn = work_(worker.lane, scratch, pieces_per_turn);
     const Duration used_before = std::exchange(used, thread_cpu_time());
     cores_.charge(worker.core, used - used_before + turn.rank_cpu_time);
     hand_out(&worker, turn.still_ready ? std::optional{worker.lane} : std::nullopt);
@@ -93,17 +92,17 @@ void CopyWorkers::hand_out(Worker* finished, std::optional<std::uint64_t> still_
 /// little.
 CopyWorkers::Worker* CopyWorkers::cheapest_free(const Worker* awake) {
   const Cores::Index control = cores_.control.load(std::memory_order_relaxed);
+  // A turn keeps the control thread from its core, and every small operation with it. Only a full
+  // machine of one or two cores can't do without that core.
+  const bool shares_control_core = cores_.layout() == wire::CoreLayout::full && cores_.size() <= 2;
   Worker* cheapest = nullptr;
   Cores::Cost least = Cores::unavailable;
   for (Worker& worker : workers_) {
     Cores::Cost cost = cores_.cost_of(worker.core);
     if (worker.state != Worker::State::free || cost == Cores::unavailable) continue;
-    // A turn would keep the control thread from its core, and every small operation with it.
-    if (worker.core == control && (cores_.layout() != wire::CoreLayout::full ||
-                                   (cores_.size() > 2 && !ORRERY_SWITCH(X_BESIDE, 0))))
-      continue;
-    if (worker.core == control) cost += 4 * Cores::lead();
-    if (&worker == awake) cost -= Cores::lead();
+    if (worker.core == control && !shares_control_core) continue;
+    if (worker.core == control) cost += 4 * Cores::lead;
+    if (&worker == awake) cost -= Cores::lead;
     if (cost < least) {
       least = cost;
       cheapest = &worker;

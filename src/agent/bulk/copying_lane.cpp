@@ -1,7 +1,5 @@
 #include "agent/bulk/copying_lane.hpp"
 
-#include "base/switches.hpp"
-
 namespace orrery::agent {
 
 Lane::Step CopyingLane::step(ByteSpan scratch) {
@@ -26,7 +24,7 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
 std::optional<Cause> CopyingLane::copy_through_ranks(const SliceEnd& source, std::size_t most) {
   const std::size_t length = std::min(source.job.memory.length - copied_, most);
   if (!source.suits_courier(length) || !target_->suits_courier(length) ||
-      source.direct() != nullptr || target_->direct() != nullptr || !ORRERY_SWITCH(X_LOCAL, 1)) {
+      source.direct() != nullptr || target_->direct() != nullptr) {
     return std::nullopt;
   }
   const auto moved =

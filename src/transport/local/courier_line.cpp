@@ -7,16 +7,15 @@
 #include <csignal>
 #include <vector>
 
-#include "base/switches.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::transport {
 namespace {
 
-/// A pipeful takes a tenth of this, or half if its pages are new.
-constexpr Duration courier_patience = 2ms;
+/// A pipeful takes a millisecond at most, but the thread may first wait out a rank's time slice.
+constexpr Duration courier_patience = 8ms;
 /// On a core with a long queue, each errand waits in it twice. Staging is then the quicker way.
-constexpr Duration slow_errand = 10ms;
+constexpr Duration slow_errand = 20ms;
 constexpr Duration rest_after_slow_errand = 500ms;
 
 ssize_t splice_some(const Descriptor& from, const Descriptor& to, std::size_t length,
@@ -70,7 +69,7 @@ std::unique_ptr<CourierLine> CourierLine::open(Errand& errand, pid_t process,
 }
 
 std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn pass_on) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const std::unique_lock lock(claim_, std::try_to_lock);
   if (!lock || !outward_.enlarge() || !summon()) return std::nullopt;
   if (outward_dirty_) discard_outward();
   outward_dirty_ = true;
@@ -100,7 +99,7 @@ std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wi
 
 std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
                                                        wire::Extent memory) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const std::unique_lock lock(claim_, std::try_to_lock);
   if (!lock || !inward_.enlarge() || !summon()) return std::nullopt;
   const ssize_t count =
       splice_some(socket, inward_.write, std::min<std::uint64_t>(memory.length, pipe_bytes));
@@ -122,7 +121,7 @@ Duration CourierLine::cpu_time() const {
 }
 
 void CourierLine::trim() {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const std::unique_lock lock(claim_, std::try_to_lock);
   // A late call may hold a pipe's lock for as long as its page fault lasts.
   if (!lock || errand_.answered.load(std::memory_order_acquire) != asked_) return;
   outward_.shrink_if_unused();
@@ -153,9 +152,9 @@ std::optional<std::int64_t> CourierLine::run(Errand::Kind kind, wire::Extent mem
   while (true) {
     const std::uint32_t answered = errand_.answered.load(std::memory_order_acquire);
     const Instant now = Clock::now();
-    if (now - start > ORRERY_SWITCH(X_SLOW, 20) * 1ms) rests_until_ = now + rest_after_slow_errand;
+    if (now - start > slow_errand) rests_until_ = now + rest_after_slow_errand;
     if (answered == asked_) return errand_.result.load(std::memory_order_relaxed);
-    const Duration left = start + ORRERY_SWITCH(X_PATIENCE, 8) * 1ms - now;
+    const Duration left = start + courier_patience - now;
     if (left <= 0ns) {
       abandoned_.store(asked_, std::memory_order_relaxed);
       return std::nullopt;

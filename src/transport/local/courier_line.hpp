@@ -99,7 +99,7 @@ class CourierLine {
   Pipe inward_;
   Descriptor sink_;
 
-  Claim mutex_;
+  Claim claim_;
   std::uint32_t asked_ = 0;
   std::atomic<std::uint32_t> abandoned_ = 0;  ///< The last call that took too long.
   int core_ = -1;
