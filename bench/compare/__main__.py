@@ -144,7 +144,7 @@ def main():
     plots.plot_figures(results, options.output / "figures.png")
     print(f"The table, plots, runs and logs are in {options.output}", file=sys.stderr)
     print(table.summary(results))
-    ours = [run for run in runs if run["contender"] in ("orrery", "mpi-over-orrery")]
+    ours = [run for run in runs if "orrery" in run["contender"]]
     failed = [run for run in ours if "failure" in run or run["exit_status"] != 0]
     return f"{len(failed)} runs of Orrery failed." if failed else 0
 

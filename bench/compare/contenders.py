@@ -142,6 +142,14 @@ def peer_family(name, title, start, thread_variable):
 
 CONTENDERS = [
     Contender("orrery", "Orrery", start_orrery, peer=False),
+    # The peers run on the host's congestion control, where Orrery picks its own.
+    Contender(
+        "orrery-host-tcp",
+        "Orrery, host's TCP",
+        start_orrery,
+        peer=False,
+        environment=["ORRERY_HOST_CONGESTION_CONTROL=on"],
+    ),
     Contender("mpi-over-orrery", "MPI over Orrery", start_mpi_over_orrery, peer=False),
     Contender("baseline", "Baseline", start_baseline, peer=False),
     *peer_family("openmpi", "Open MPI", start_openmpi, "OMPI_MCA_btl_tcp_progress_thread"),

@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 from contenders import Layout
 
 REFERENCE = Layout(machines=3, ranks_per_machine=8, cores_per_machine=10)
-CROWDED = Layout(machines=3, ranks_per_machine=8, cores_per_machine=8)
+FULL = Layout(machines=3, ranks_per_machine=8, cores_per_machine=8)
+DENSE = Layout(machines=2, ranks_per_machine=15, cores_per_machine=16)
 # Two spare cores on each machine, as in the reference setting.
 APART = Layout(machines=2, ranks_per_machine=1, cores_per_machine=3)
 TOGETHER = Layout(machines=1, ranks_per_machine=2, cores_per_machine=4)
@@ -43,10 +44,12 @@ OVER_TCP = (1, math.inf)
 NOT_OVER_TCP = (0, 0)
 MOSTLY_OVER_TCP = (2 / 3, math.inf)
 STEPS = ["larkspur", "--each-step"]
+SHORT_STEPS = [*STEPS, "--compute-ms", 10, "--scale", 0.025]
 # Ranks and agents that share their cores sleep instead of polling, which sets polling apart.
 SLEEPING_BLOCK = ["block", "--bind", "machine"]
 NOT_FOR_MPI = ("block-cpu", "allocator-cpu", "tcp")
 PLAIN = ("openmpi", "mpich")
+WITHOUT_THREADS = (*PLAIN, "openmpi-testsome")
 OPEN_MPI_THREAD = ("openmpi-thread",)
 
 
@@ -80,8 +83,10 @@ SMALL = [
     Experiment("tcp", APART, ["tcp"], OVER_TCP),
 ]
 EXPERIMENTS = [
+    Experiment("full", FULL, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
+    Experiment("short", FULL, SHORT_STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
+    Experiment("dense", DENSE, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
     Experiment("reference", REFERENCE, STEPS, MOSTLY_OVER_TCP, OPEN_MPI_THREAD),
-    Experiment("crowded", CROWDED, STEPS, MOSTLY_OVER_TCP, ("mpich", "openmpi-testsome")),
     *SMALL,
     *VARIATIONS,
 ]
@@ -106,19 +111,24 @@ def ours(bound):
 
 
 ADDED = {"orrery": 0.25, "mpi-over-orrery": 0.5}
-CROWDED_STEP = {"orrery": 1, "mpi-over-orrery": 1}
 MATCHING = {"orrery": 2, "mpi-over-orrery": 2}
 RATE = "million_messages_per_s"
 ROWS = [
+    Row("Full step, p50, ms", "full", "step_ms_p50", ours(0.85), BEST_PEER),
+    Row("Full step, p99, ms", "full", "step_ms_p99", ours(0.85), BEST_PEER),
+    Row("Its ratio, p50", "full", "ratio_p50", ours(1.15)),
+    Row("Its ratio, p99", "full", "ratio_p99", ours(1.25)),
+    Row("Its CPU s besides the compute, per machine", "full", "overhead_cpu_s"),
+    Row("Short step, p50, ms", "short", "step_ms_p50", ours(0.9), BEST_PEER),
+    Row("Dense step, p50, ms", "dense", "step_ms_p50"),
+    Row("Its ratio, p50", "dense", "ratio_p50", ours(1.1)),
     Row("Step ratio, p50", "reference", "ratio_p50", ours(1.03)),
-    Row("Step ratio, p99", "reference", "ratio_p99", ours(1.08)),
+    Row("Step ratio, p99", "reference", "ratio_p99", ours(1.05)),
     Row("Added to the step, p50, ms", "reference", "added_ms_p50", ADDED, BEST_PEER),
     Row("Added to the step, p99, ms", "reference", "added_ms_p99", ADDED, BEST_PEER),
     Row("Step, p50, ms", "reference", "step_ms_p50"),
     Row("Its compute, ms", "reference", "compute_ms"),
     Row("Compute with no traffic, ms", "reference", "quiet_compute_ms"),
-    Row("Crowded step, p50, ms", "crowded", "step_ms_p50", CROWDED_STEP, BEST_PEER),
-    Row("Crowded step, p99, ms", "crowded", "step_ms_p99", CROWDED_STEP, BEST_PEER),
     Row("256 B bursts between machines, M/s", "burst", RATE, ours(8), BEST_PEER, True),
     Row("256 B bursts on one machine, M/s", "local-burst", RATE, ours(2), BEST_PEER, True),
     Row("16 B one way between machines, us", "latency", "one_way_us", ours(1.3), BEST_PEER),

@@ -17,7 +17,7 @@ COLOURS = {
     "openmpi": "#00798c",
     "mpich": "#66717e",
 }
-DASHES = {"thread": "--", "roaming": "-.", "testsome": ":"}
+DASHES = {"thread": "--", "roaming": "-.", "testsome": ":", "host-tcp": ":"}
 
 
 def colour(contender):
@@ -26,7 +26,7 @@ def colour(contender):
 
 def plot_steps(results, path):
     """How the steps of all runs are spread, so that the tails show."""
-    settings = [s for s in ("reference", "crowded") if any(r.experiment == s for r in results.rows)]
+    settings = [s for s in ("full", "reference") if any(r.experiment == s for r in results.rows)]
     if not settings:
         return
     figure = Figure(figsize=(2 + 5 * len(settings), 4), layout="constrained")
