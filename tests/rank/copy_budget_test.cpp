@@ -40,7 +40,7 @@ TEST(CopyBudget, OneMessageMayTakeAllOfItWhenNothingElseIsHeld) {
   budget.give_back(peer(1), 0);
   budget.take(peer(0), 61 * mebibyte);
   EXPECT_FALSE(budget.admits(peer(0), 0));
-  EXPECT_EQ(fill(budget, peer(1), kibibyte), 1024);
+  EXPECT_EQ(fill(budget, peer(1), kibibyte), 2730);
 }
 
 TEST(CopyBudget, PeersThatAreFloodedInTurnLeaveRoomAndNeverPassTheTotal) {

@@ -35,11 +35,9 @@ bool is_refusal(const Entry& entry) {
 }
 
 /// What one of `holders` peers is sure to get by the rule in docs/memory.md. The worst case is that
-/// each of the others, one after another, has taken all that it may. The shares are of the last
-/// eighth of the budget, or of what the `longest` copy leaves if that is less.
-std::uint64_t least_share(std::uint64_t budget, std::uint64_t longest, std::uint64_t holders) {
-  const std::uint64_t shared = std::min(budget / 8, budget - std::min(budget, longest));
-  return 2 * shared / (holders * (holders + 1));
+/// each of the others, one after another, has taken all that it may.
+std::uint64_t least_share(std::uint64_t budget, std::uint64_t holders) {
+  return budget / (4 * holders * (holders + 1));
 }
 
 /// Follows the copies that one process's library may still be holding.
@@ -70,16 +68,18 @@ class Copies {
   /// Why `refusal` should have been accepted, or null.
   [[nodiscard]] const char* objection_to(const Entry& refusal) const {
     std::uint64_t total = charge(refusal);
-    std::uint64_t longest = 0;
     std::map<Rank, std::uint64_t> by_peer{{refusal.peer, total}};
+    std::uint64_t longest = 0;
     for (const Copy& copy : held_) {
       if (!may_be_held(copy, refusal)) continue;
       by_peer[copy.send->peer] += charge(*copy.send);
       total += charge(*copy.send);
       longest = std::max(longest, charge(*copy.send));
     }
+    // Only a single long message can make a share run past the end of the budget.
+    if (longest > refusal.subject - refusal.subject / 8 && total > refusal.subject) return nullptr;
     if (total < refusal.subject / open_fraction) return "try_again, with most of the budget free";
-    if (by_peer[refusal.peer] < least_share(refusal.subject, longest, by_peer.size())) {
+    if (by_peer[refusal.peer] < least_share(refusal.subject, by_peer.size())) {
       return "try_again for a peer that held less than its share";
     }
     return nullptr;

@@ -30,13 +30,13 @@ TEST_F(BufferedBudget, ASilentPeerLeavesTheOthersAShare) {
   EXPECT_EQ(failures(), "");
 }
 
-TEST_F(BufferedBudget, SharesAreOfWhatTheLongestMessageLeaves) {
+TEST_F(BufferedBudget, AShareEndsWhereTheBudgetDoes) {
   cut();
   large.length = 9700;
   Entry& refusal = refuse(2, 12);
-  refusal.length = 101;
+  refusal.length = 301;
   EXPECT_EQ(failures(), "");
-  refusal.length = 99;
+  refusal.length = 300;
   EXPECT_EQ(failures(), "starved");
 }
 
