@@ -30,8 +30,8 @@ std::optional<Cause> CopyingLane::copy_through_ranks(const SliceEnd& source, std
   const auto moved =
       source.couriers->copy(source.job.memory.part(copied_, length), *target_->couriers,
                             target_->job.memory.address + copied_);
-  if (!moved || moved->count.value_or(0) == 0) return std::nullopt;
-  copied_ += *moved->count;
+  if (!moved) return std::nullopt;
+  copied_ += moved->count.value_or(0);
   book(*moved);
   return slice_outcome(wire::SourceState::intact, moved->placed);
 }

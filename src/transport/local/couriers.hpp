@@ -36,10 +36,12 @@ class Couriers {
   }
   /// Copies the start of `from` straight into another rank of this machine, or into this one.
   std::optional<CourierLine::Moved> copy(wire::Extent from, Couriers& target, std::uint64_t to) {
+    // If the target declines, no other line of the source would fare better, and nothing has moved.
     const auto place = [&](const Descriptor& pipe, std::size_t length) {
-      return target.receive(pipe, {to, length});
+      return target.receive(pipe, {to, length}).value_or(CourierLine::Moved{.count = 0});
     };
-    return on_any_line([&](CourierLine& line) { return line.lend(from, place); });
+    const auto moved = on_any_line([&](CourierLine& line) { return line.lend(from, place); });
+    return moved && moved->count.value_or(0) > 0 ? moved : std::nullopt;
   }
 
   void trim() {
