@@ -61,6 +61,8 @@ void Agent::run_on_own_core() {
   while (!over_) {
     advance_clock();
     if (poll()) {
+      // Small operations that never let up must not starve the blocks.
+      if (movers_.workers().is_stalled()) copy_a_piece();
       worked_at_ = Clock::now();
     } else {
       idle();
@@ -95,15 +97,19 @@ void Agent::idle() {
     if (now_ - worked_at_ >= idle_flush_interval) ::sched_yield();
   }
   if (movers_.workers().has_backlog()) {
-    // Each link of a chain of reads may wait behind this at both ends.
-    const bool reads_expected = now_ - engine_.accessed_at() < chain_time;
-    cores_.set_waiting(sessions_.waiting_cores());
-    movers_.workers().work_here(reads_expected ? piece_bytes_beside_reads : piece_bytes);
+    copy_a_piece();
     worked_at_ = traffic_at_ = now_;
   } else if (now_ - worked_at_ >= polling_time) {
     if (handle(sleep())) worked_at_ = now_;
     flush(true);
   }
+}
+
+/// Each link of a chain of reads may wait behind this at both ends.
+void Agent::copy_a_piece() {
+  const bool reads_expected = now_ - engine_.accessed_at() < chain_time;
+  cores_.set_waiting(sessions_.waiting_cores());
+  movers_.workers().work_here(reads_expected ? piece_bytes_beside_reads : piece_bytes);
 }
 
 /// Here every system call is taken from a rank's compute. So each round sends to a machine once,

@@ -33,6 +33,7 @@ class Agent final : core::Host {
   void run_among_ranks();
   bool poll();
   void idle();
+  void copy_a_piece();
   bool serve_round(std::span<const epoll_event> events);
   bool await_batch(Instant round_start);
   void flush(bool bare_acknowledgements);

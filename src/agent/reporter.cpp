@@ -14,6 +14,10 @@ constexpr std::size_t kept_for_reports = transport::Ring::capacity / 2;
 
 constexpr std::size_t batch_bytes = 8 * kibibyte;
 
+/// In the ring, only a completion with a payload is longer than a completion.
+static_assert(std::max(sizeof(wire::PeerReport), sizeof(wire::RegionReport)) <=
+              sizeof(wire::CompletionReport));
+
 /// Reports are edited where they lie, in the ring or the backlog.
 template <typename Edit>
 void edit(std::byte* record, Edit change) {

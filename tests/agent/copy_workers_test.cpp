@@ -16,11 +16,11 @@ class CopyWorkersOnFourCores : public testing::Test {
   std::map<std::thread::id, int> take_turns(int count) {
     std::map<std::thread::id, int> turns;
     std::atomic<int> left = count;
-    CopyWorkers workers(cores, lanes, [&](std::uint64_t, ByteSpan, int) {
+    CopyWorkers workers(cores, board, [&](std::uint64_t, ByteSpan, int) {
       ++turns[std::this_thread::get_id()];
       return Lane::Turn{.still_ready = --left > 0, .rank_cpu_time = 1ms};
     });
-    lanes.watch(lane, EPOLLOUT | EPOLLONESHOT, {Source::lane});
+    board.poller.watch(lane, EPOLLOUT | EPOLLONESHOT, {Source::lane});
     workers.dispatch();
     while (left > 0) std::this_thread::yield();
     return turns;
@@ -29,7 +29,7 @@ class CopyWorkersOnFourCores : public testing::Test {
   // No host has cores with these numbers, so the workers stay wherever they are allowed.
   static constexpr std::size_t first_core = CPU_SETSIZE - 4;
   Cores cores{wire::CoreLayout::full, CoreSet(0b1111) << first_core};
-  Poller lanes;
+  LaneBoard board;
   Descriptor lane = make_doorbell();
 };
 
@@ -43,6 +43,28 @@ TEST_F(CopyWorkersOnFourCores, AWaitingRanksCoreTakesItAll) {
   cores.set_waiting(CoreSet().set(first_core + 2));
   EXPECT_EQ(take_turns(300).size(), 1);
   for (const Cores::Index core : {0, 1, 3}) EXPECT_EQ(cores.cost_of(core), 0ns);
+}
+
+TEST(CopyWorkers, TheControlThreadTakesAStalledLaneButNeverWaitsForItsOwnLicence) {
+  Cores cores(wire::CoreLayout::spare, CoreSet(1));
+  LaneBoard board;
+  int turns = 0;
+  CopyWorkers workers(cores, board, [&](std::uint64_t, ByteSpan, int) {
+    ++turns;
+    return Lane::Turn{};
+  });
+  const Descriptor lane = make_doorbell();
+  board.poller.watch(lane, EPOLLOUT | EPOLLONESHOT, {Source::lane});
+  workers.dispatch();
+  ASSERT_TRUE(workers.is_stalled());
+
+  board.licensed_until = Clock::now() - 1s;
+  workers.work_here(page_bytes);
+  EXPECT_EQ(turns, 0);
+  board.licensed_until = Instant::max();
+  workers.work_here(page_bytes);
+  EXPECT_EQ(turns, 1);
+  EXPECT_FALSE(workers.has_backlog());
 }
 
 }  // namespace

@@ -35,9 +35,15 @@ void CopyWorkers::dispatch() {
   hand_out(nullptr, std::nullopt);
 }
 
+bool CopyWorkers::is_stalled() const {
+  return has_backlog() && std::ranges::all_of(workers_, [](const Worker& worker) {
+           return worker.state == Worker::State::free;
+         });
+}
+
 void CopyWorkers::work_here(std::size_t piece_bytes) {
   std::unique_lock lock(mutex_);
-  if (ready_.empty()) return;
+  if (ready_.empty() || !board_.is_licensed()) return;
   const std::uint64_t lane = ready_.front();
   ready_.pop_front();
   lock.unlock();
@@ -54,6 +60,7 @@ void CopyWorkers::run(Worker& worker) {
   for (Duration used = thread_cpu_time();;) {
     worker.state.wait(Worker::State::free);
     if (worker.state == Worker::State::stopped) return;
+    while (!board_.is_licensed()) std::this_thread::sleep_for(1ms);
     scratch.resize(worker_piece_bytes);
     const Lane::Turn turn = work_(worker.lane, scratch, pieces_per_turn);
     const Duration used_before = std::exchange(used, thread_cpu_time());
@@ -65,7 +72,7 @@ void CopyWorkers::run(Worker& worker) {
 /// `finished` is the calling worker, if a worker calls.
 void CopyWorkers::hand_out(Worker* finished, std::optional<std::uint64_t> still_ready) {
   std::array<epoll_event, 64> events;
-  const std::span found = lanes_.wait(events, 0ns);
+  const std::span found = board_.poller.wait(events, 0ns);
   absl::InlinedVector<Worker*, 16> assigned;
   {
     const std::lock_guard lock(mutex_);

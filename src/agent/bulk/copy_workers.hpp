@@ -22,9 +22,9 @@ class CopyWorkers {
   /// Gives the lane with this number one turn, with that scratch memory and number of pieces.
   using Work = std::function<Lane::Turn(std::uint64_t lane, ByteSpan scratch, int pieces)>;
 
-  /// `lanes` reports each ready lane once, until that lane asks for another turn.
-  CopyWorkers(Cores& cores, const Poller& lanes, Work work)
-      : cores_(cores), lanes_(lanes), work_(std::move(work)) {}
+  /// The board's poller reports each ready lane once, until that lane asks for another turn.
+  CopyWorkers(Cores& cores, const LaneBoard& board, Work work)
+      : cores_(cores), board_(board), work_(std::move(work)) {}
   ~CopyWorkers();
 
   /// Hands the lanes that are ready to the workers that are free. The first call starts those.
@@ -32,7 +32,11 @@ class CopyWorkers {
 
   /// Whether a lane is ready that no worker was free for.
   [[nodiscard]] bool has_backlog() const { return has_backlog_.load(std::memory_order_relaxed); }
-  /// Moves one piece of at most that size from the backlog, on the calling thread.
+  /// Whether there is a backlog, and no worker is at work that would come to it.
+  [[nodiscard]] bool is_stalled() const;
+  /// Moves one piece of at most that size from the backlog, on the calling thread. After a long
+  /// pause it does nothing until the next tick, since only the calling thread can renew the
+  /// licence.
   void work_here(std::size_t piece_bytes);
 
  private:
@@ -50,7 +54,7 @@ class CopyWorkers {
   Worker* cheapest_free(const Worker* awake);
 
   Cores& cores_;
-  const Poller& lanes_;
+  const LaneBoard& board_;
   const Work work_;
   std::vector<std::byte> control_scratch_;
   std::atomic<bool> has_backlog_ = false;

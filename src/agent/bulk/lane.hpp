@@ -69,6 +69,8 @@ class LaneBoard {
   [[nodiscard]] bool has_events() const { return has_events_.load(); }
   void take_events(std::vector<LaneEvent>& into);
 
+  [[nodiscard]] bool is_licensed() const { return Clock::now() <= licensed_until.load(); }
+
   Poller poller;  ///< Of the lanes that have work, each to be taken by one thread.
   Descriptor doorbell = make_doorbell();
   std::atomic<bool> control_asleep = false;

@@ -24,7 +24,7 @@ Movers::Movers(Cores& cores, wire::MachineId self, bool checked)
     : cores_(cores),
       self_(self),
       checked_(checked),
-      workers_(cores, board_.poller, std::bind_front(&Movers::take_turn, this)) {}
+      workers_(cores, board_, std::bind_front(&Movers::take_turn, this)) {}
 
 Movers::~Movers() {
   board_.licensed_until = Instant::max();
@@ -135,7 +135,6 @@ std::shared_ptr<Lane> Movers::find(std::uint64_t number) {
 }
 
 Lane::Turn Movers::take_turn(std::uint64_t number, ByteSpan scratch, int pieces) {
-  while (Clock::now() > board_.licensed_until.load()) std::this_thread::sleep_for(1ms);
   const auto lane = find(number);
   return lane ? lane->take_turn(scratch, pieces) : Lane::Turn{};
 }
