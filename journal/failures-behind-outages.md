@@ -56,3 +56,25 @@ Where no neighbour can tell it, nothing can, and that is the one allowance beyon
 
 The new checks were too strict in three places. A process that attaches late is timed from then, not from its agent's start. A process that knows a slot only as that of a rank that
 left need not mourn a successor that it never heard of. And a leave may name a loss from up to 5 s before its call, however long it then waits for others.
+
+## A million seeds
+
+At bc947cd, 22 of the 1,150,298 seeds that were run failed. Seven had late transfers, and seven were the zombies described below. The other eight had five causes.
+
+| What went wrong | Seeds | The fix |
+|---|---|---|
+| A machine woke and answered old pings both before and after it noticed a death. The reply to the latest ping was from before, and erased the death from the listener's list. | 1758944, and 1012006 and 1019662 at 24 machines | A reply that lacks the last known stop or death leaves the list standing. Comparing the lists' lengths was tried first, and 1758944 still failed, as an older death made up the count. |
+| The news of a death and of its successor got through, and a cut held up the answers. The slot could not be evicted, as its successor was well. | 1147359, 1613812 | Only the operations on the dead incarnation are ended. They need no fence, since a successor refuses their frames. |
+| A first post had waited out a pause, and its dial was lost in the last 10 ms of a cut. The redial came after the lull, so a harmless outage caused an error. | 1672545 | After a silence, an unanswered dial is repeated within 0.3 s. |
+| A cut of 0.17 s, too brief to be noticed, swallowed the redial after a longer cut, with the same result. | 1047471 with `--stops` | The same. With one quick try, 1048070 then lost both dials in a cut of 0.35 s, so there are two. Repeating without end was not built, as a slow host might never finish a handshake. |
+| A leave failed because another job had ended cleanly before it was ever reached. | 1065986 with `--stops` | Such a machine holds no messages, so it fails no leave. |
+
+The search was repeated at ffc392d, with [these totals](../docs/simulation.md#a-million-seeds). What remains:
+
+- **Zombies:** 1008788, 1176055, 1380074, 1406464, 1449323, 1509238 and 1923401. A paused machine has a successor, wakes, answers a sender that still addresses it, and is cut off.
+  The sender sees just what it would see of any machine that wakes, and for those the check counts from the new cut. But `World::wake` doesn't tell the check of a zombie's waking.
+  With that one call added, all seven pass, no other seed changes its verdict (the 500-machine seeds were not repeated), and the slowest error is 4.85 s. Without it, `simulate` prints 12.2 s, as a failed seed runs on.
+- **Late transfers:** 1469078, 1608336, 1853663 and 1922937, and 1036009 and 1040874 with `--stops`. All but the last are on links with 5 ms of latency. In 1469078 the target replaced the connection
+  just after a bystander's death. 1853663 and 1922937 have a cap of under 20 envelopes. None was traced further.
+- **Slow reunions,** seen in between in 1000247 at 500 machines. A machine that has lost many others pings each only every 3.2 s. Two such turns seem to have fallen into harmless cuts, and a process that attached 6 s after the
+  heal was still told of the loss. The seed passes now, but nothing was done about it.
