@@ -101,6 +101,57 @@ TEST_F(Checks, AnAcknowledgedLossAllowsAHoleBeforeALeaversMessage) {
   EXPECT_EQ(world.verdict(), "");
 }
 
+/// Rank 0 has links to both other machines, and leaves just after machine 1 has been cut off.
+class LeaveChecks : public Checks {
+ protected:
+  Operation& leave_behind_a_cut() {
+    transfer(8, 2);
+    cut = &world.cut({0}, {1});
+    return world.rank(0).leave();
+  }
+  /// Keeps the leave's real completion from the check, which is told of it `time` after the call.
+  void delay_completion(Operation& leave, Duration time) {
+    std::erase(world.observers, &world.leaves);
+    world.run_for(leave.called_at + time - world.now());
+    ASSERT_EQ(leave.report.value().cause, Cause::peer_unreachable);
+    world.leaves.completed(leave);
+  }
+
+  Outage* cut = nullptr;
+};
+
+TEST_F(LeaveChecks, ALeaveHasFiveSeconds) {
+  Operation& leave = leave_behind_a_cut();
+  world.run_for(1s);
+  delay_completion(leave, 5s);
+  EXPECT_EQ(world.verdict(), "");
+}
+
+TEST_F(LeaveChecks, ASecondFaultDoesNotExtendThem) {
+  Operation& leave = leave_behind_a_cut();
+  world.run_for(1s);
+  world.crash(2, false);
+  delay_completion(leave, 5100ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("0.10 s late"));
+}
+
+TEST_F(LeaveChecks, NorDoesTheHealingOfTheCut) {
+  Operation& leave = leave_behind_a_cut();
+  world.run_for(1s);
+  world.timeline.after(3800ms, [&] { world.heal(*cut); });
+  delay_completion(leave, 5100ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("0.10 s late"));
+}
+
+TEST_F(LeaveChecks, ALeaveThatNeverEndsIsLate) {
+  leave_behind_a_cut();
+  world.run_for(1s);
+  std::erase(world.observers, &world.leaves);
+  world.run_for(5s);
+  world.leaves.conclude(false);
+  EXPECT_THAT(world.verdict(), HasSubstr("1.00 s late"));
+}
+
 TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
   IdealLink link(1);
   const Instant start;

@@ -3,6 +3,7 @@
 
 #include "sim/checks/accesses.hpp"
 #include "sim/checks/failures.hpp"
+#include "sim/checks/leaves.hpp"
 #include "sim/checks/messages.hpp"
 #include "sim/checks/progress.hpp"
 #include "sim/checks/resources.hpp"
@@ -12,7 +13,7 @@ namespace orrery::sim {
 class CheckedWorld : public World {
  public:
   explicit CheckedWorld(const Layout& layout) : World(layout) {
-    observers = {&messages, &accesses, &failures, &resources, &progress};
+    observers = {&messages, &accesses, &failures, &leaves, &resources, &progress};
   }
 
   /// Runs the checks that need hindsight. Returns the first violation, or nothing.
@@ -26,6 +27,7 @@ class CheckedWorld : public World {
   MessageCheck messages{*this};
   AccessCheck accesses{*this};
   FailureCheck failures{*this};
+  LeaveCheck leaves{*this};
   ResourceCheck resources{*this};
   ProgressCheck progress{*this};
 };

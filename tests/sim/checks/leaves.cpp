@@ -1,0 +1,96 @@
+#include "sim/checks/leaves.hpp"
+
+#include <ranges>
+
+namespace orrery::sim {
+namespace {
+
+/// Whether it is a cut between the two, or a pause or crash of the other.
+bool hides(const Outage& outage, Site here, Site other) {
+  if (outage.kind == Outage::Kind::reset) return false;
+  return outage.kind == Outage::Kind::cut ? outage.touches(here, other) : outage.near[other];
+}
+
+}  // namespace
+
+void LeaveCheck::posted(Operation& operation) {
+  if (operation.kind != Operation::Kind::leave) return;
+  Agent& here = operation.owner->agent();
+  Leave& leave = pending_[operation.number] = {.operation = &operation};
+  for (const core::Machine* machine : here.engine().directory().met()) {
+    if (machine->card != here.card() && machine->link.wanted() && machine->has_live_members())
+      leave.linked.push_back(&world_.agent_believed(here, machine->id));
+  }
+}
+
+void LeaveCheck::completed(Operation& operation) {
+  if (const auto entry = pending_.extract(operation.number)) check(entry.mapped(), world_.now());
+}
+
+/// A leave that never ended was pending for as long as its process and its agent lived.
+void LeaveCheck::conclude(bool /*drained*/) {
+  for (const Leave& leave : pending_ | std::views::values) {
+    const Process& process = *leave.operation->owner;
+    Instant until = process.state == Process::State::dead ? process.changed_at : world_.now();
+    if (!process.agent().alive()) until = std::min(until, process.agent().halted_at());
+    check(leave, until);
+  }
+}
+
+void LeaveCheck::check(const Leave& leave, Instant pending_until) {
+  if (pending_until <= leave.operation->called_at + error_deadline) return;
+  const Instant due = std::min(due_for(leave), pending_until);
+  world_.timeline.require(pending_until == due, "promise 4: {} is {:.2f} s late", *leave.operation,
+                          seconds(pending_until - due));
+}
+
+Instant LeaveCheck::due_for(const Leave& leave) {
+  const Operation& operation = *leave.operation;
+  Instant due = due_after_last_fault(operation, std::nullopt);
+  for (const Agent* other : leave.linked) {
+    // One that has heard of the leave may have answered before a later fault.
+    const bool heard = other->has_heard_leave_of(*operation.owner);
+    const Instant began_by = heard ? operation.posted.time : Instant::max();
+    due = std::min(due, due_for_lasting_silence(operation, other->site(), began_by));
+  }
+  if (!operation.lost_its_peer()) return due;
+  const Site named =
+      world_.agent_named(operation.owner->agent(), operation.report->peer.machine).site();
+  return std::min({due, due_for_lasting_silence(operation, named, Instant::max()),
+                   due_after_last_fault(operation, named)});
+}
+
+/// The deadline of the first silence of the other machine that lasts for all of its 5 s.
+Instant LeaveCheck::due_for_lasting_silence(const Operation& leave, Site other, Instant began_by) {
+  const Agent& here = leave.owner->agent();
+  Instant start = Instant::min();
+  Instant end = Instant::min();
+  for (const Outage& outage : world_.outages.all()) {
+    if (!hides(outage, here.site(), other)) continue;
+    if (outage.start > end) start = outage.start;
+    if (start > began_by) break;
+    end = std::max(end, outage.end);
+    const Instant since = std::max(start, leave.called_at);
+    if (end >= since + error_deadline) return error_due(world_, here, since);
+  }
+  return Instant::max();
+}
+
+/// Where no silence lasts, any fault that began before the leave was due may be the one that
+/// counts.
+Instant LeaveCheck::due_after_last_fault(const Operation& leave, std::optional<Site> only_with) {
+  const Agent& here = leave.owner->agent();
+  Instant due = error_due(world_, here, leave.called_at);
+  for (const Outage& outage : world_.outages.all()) {
+    if (outage.start > due) break;
+    const auto counts = [&](Site other) {
+      return other != here.site() && only_with.value_or(other) == other &&
+             hides(outage, here.site(), other);
+    };
+    if (std::ranges::any_of(std::views::iota(Site{0}, world_.sites()), counts))
+      due = std::max(due, error_due(world_, here, outage.start));
+  }
+  return due;
+}
+
+}  // namespace orrery::sim
