@@ -59,7 +59,6 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   link.stream.start_epoch();
   machine.lease.start(environment_.now);
   observer_.link_lost(machine, cause);
-  link.told_up_to = 0;
 }
 
 void Links::give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch) {
@@ -101,15 +100,6 @@ void Links::flush(bool bare_acknowledgements) {
     link.listed = link.deferred = false;
     return true;
   });
-}
-
-bool Links::all_have_heard() {
-  for (; all_have_heard_before_ < directory_.met().size(); ++all_have_heard_before_) {
-    const Machine& machine = *directory_.met()[all_have_heard_before_];
-    if (machine.link.wanted() && machine.link.has_unheard_notice() && machine.has_live_members())
-      return false;
-  }
-  return true;
 }
 
 void Links::write_acknowledgement(Link& link) {

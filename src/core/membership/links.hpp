@@ -10,6 +10,7 @@
 
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
+#include "core/membership/notice.hpp"
 
 namespace orrery::core {
 
@@ -72,17 +73,16 @@ class Links {
   /// For every linked machine. Where there are many, an idle link waits up to 3.2 s for a turn, or
   /// for other traffic. When a whole job speaks at once, it would otherwise drown its own beats.
   template <typename Frame>
-  void tell_all_at_leisure(const Frame& frame) {
+  Notice tell_all_at_leisure(const Frame& frame) {
+    Notice notice;
     for (Machine* machine : directory_.met()) {
       if (!machine->link.wanted()) continue;
       list_or_defer(*machine);
       machine->link.stream.append(frame);
-      machine->link.told_up_to = machine->link.stream.end();
+      notice.await(*machine);
     }
-    all_have_heard_before_ = 0;
+    return notice;
   }
-  /// Whether each has acknowledged that, or is lost, or has nobody left to care.
-  bool all_have_heard();
   void owe_acknowledgement(Machine& machine, Urgency urgency) {
     machine.link.acknowledgement = std::max(machine.link.acknowledgement, urgency);
     if (urgency == Urgency::awaited) list(machine);
@@ -123,7 +123,6 @@ class Links {
   std::vector<Machine*> listed_;
   std::deque<Machine*> deferred_;  ///< One whose link has sent something since is passed over.
   std::size_t ticks_to_wait_ = 0;
-  std::size_t all_have_heard_before_ = 0;  ///< Among the machines met.
 };
 
 }  // namespace orrery::core

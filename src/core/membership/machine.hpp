@@ -89,7 +89,6 @@ struct Link {
   std::uint64_t received = 0;
   std::uint64_t reported = 0;  ///< How much of that has been acknowledged.
   Stream stream;
-  std::uint64_t told_up_to = 0;  ///< The end of the last frame that was for all machines.
   Evictions evictions;
 
   Stall stall;
@@ -102,8 +101,6 @@ struct Link {
   [[nodiscard]] std::uint16_t connection_mark() const {
     return static_cast<std::uint16_t>(1 + connection_number % UINT16_MAX);
   }
-  /// Whether the machine has yet to acknowledge a frame that was for all machines.
-  [[nodiscard]] bool has_unheard_notice() const { return stream.acknowledged() < told_up_to; }
   /// Whether the last epoch ended because the path drops large packets.
   [[nodiscard]] bool ended_in_black_hole() const { return epoch_after_black_hole == epoch; }
   [[nodiscard]] bool wanted() const {

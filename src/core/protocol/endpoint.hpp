@@ -14,6 +14,7 @@
 #include "core/match/posted_queue.hpp"
 #include "core/match/unexpected_queue.hpp"
 #include "core/membership/machine_set.hpp"
+#include "core/membership/notice.hpp"
 #include "core/protocol/hold.hpp"
 #include "wire/census.hpp"
 
@@ -84,6 +85,7 @@ struct Endpoint {
   bool alive = true;
   bool receiving = true;
   std::optional<wire::RequestId> leave_request;
+  Notice leave_notice;  ///< Its own, so that a later leave on this machine does not hold it up.
   /// A peer whose machine was lost before it had heard of the leave, which therefore fails.
   std::optional<wire::PeerId> untold_peer;
   MachineSet message_holders;  ///< The machines that may keep messages of this endpoint unmatched.

@@ -126,11 +126,13 @@ void Tenancy::note_loss(const Machine& machine, Cause cause) {
   if (cause == Cause::peer_died) {
     // The messages have gone with the agent that kept them, and so have their receivers.
     endpoints_.for_each([&](Endpoint& endpoint) { endpoint.message_holders.erase(machine.id); });
-  } else if (machine.link.has_unheard_notice()) {
-    // A machine of another job that was never reached holds no messages, and may just have ended.
-    if (!directory_.in_job(machine.id) && std::ranges::none_of(machine.members, &Member::vouched))
-      return;
-    for (const auto& endpoint : departing_) note_untold(*endpoint, machine);
+  }
+  // A machine of another job that was never reached holds no messages, and may just have ended.
+  const bool reached =
+      directory_.in_job(machine.id) || std::ranges::any_of(machine.members, &Member::vouched);
+  for (const auto& endpoint : departing_) {
+    const bool unheard = endpoint->leave_notice.give_up(machine);
+    if (unheard && reached && cause != Cause::peer_died) note_untold(*endpoint, machine);
   }
 }
 
@@ -198,7 +200,10 @@ void Tenancy::tell_of_endpoints() {
 void Tenancy::change(Seat& seat, MemberState state) {
   seat.member.state = state;
   // Leaving fails no wildcard, so it is told only to those who ask, and without haste.
-  if (state == MemberState::left) return links_.tell_all_at_leisure(seat.member);
+  if (state == MemberState::left) {
+    seat.endpoint->leave_notice = links_.tell_all_at_leisure(seat.member);
+    return;
+  }
   for (Machine* machine : directory_.met()) links_.reply(*machine, seat.member);
   if (directory_.is_rank({directory_.self().id, seat.member.slot})) {
     detector_.announce_roster_change(state == MemberState::stopped);
@@ -229,7 +234,8 @@ bool Tenancy::dismiss(Endpoint& endpoint) {
   if (endpoint.unfinished > (endpoint.leave_request ? 1 : 0)) return false;
   // Once the call has returned, the machine may be switched off. Those who had not heard would
   // then take the rank for lost, and never hand over what it sent.
-  if (endpoint.leave_request && endpoint.alive && !links_.all_have_heard()) return false;
+  if (endpoint.leave_request && endpoint.alive && !endpoint.leave_notice.all_have_heard())
+    return false;
   if (endpoint.leave_request && endpoint.untold_peer) {
     endpoints_.fail(endpoint, *endpoint.leave_request, Cause::peer_unreachable,
                     *endpoint.untold_peer);

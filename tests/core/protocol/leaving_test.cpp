@@ -152,5 +152,19 @@ TEST(LeavingAtTheEnd, NorDoesOneThatEndsSoonAfterTheFirstContact) {
   }
 }
 
+TEST(TwoLeaves, ALaterOneOnTheSameMachineDoesNotHoldUpTheFirst) {
+  Simulated world({.machines = 3, .ranks_per_machine = 2});
+  for (const std::size_t other : {2, 4}) world.rank(0).send(world.rank(other).id(), {});
+  world.run_for(5s);
+  world.crash(1, false);
+  const Operation& leave = world.rank(0).leave();
+  world.run_for(2500ms);
+  ASSERT_FALSE(leave.done());
+  world.crash(2, false);
+  world.rank(1).leave();
+  world.run_for(2500ms);
+  EXPECT_TRUE(leave.ended_with(Cause::peer_unreachable));
+}
+
 }  // namespace
 }  // namespace orrery::sim
