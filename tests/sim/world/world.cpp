@@ -124,7 +124,8 @@ void World::pause(Site site, bool clock_runs) {
 void World::wake(Agent& sleeper) {
   if (sleeper.state() != Agent::State::paused) return;
   timeline.trace("FAULT site {} wakes{}", sleeper.site(), superseded(sleeper) ? ", a zombie" : "");
-  if (!superseded(sleeper)) set_outage(sleeper.site(), std::nullopt);
+  // The outage of a zombie ended when its successor started, but those who address it see it wake.
+  superseded(sleeper) ? faulted() : set_outage(sleeper.site(), std::nullopt);
   sleeper.wake();
 }
 
