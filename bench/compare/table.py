@@ -30,7 +30,9 @@ class Results:
         ]
 
     def values(self, experiment, figure, contender):
-        return [run[figure] for run in self.select(experiment, contender) if "failure" not in run]
+        # An older baseline may not report every figure.
+        runs = self.select(experiment, contender)
+        return [run[figure] for run in runs if "failure" not in run and figure in run]
 
     def median(self, experiment, figure, contender):
         values = self.values(experiment, figure, contender)

@@ -74,6 +74,11 @@ class Verdicts(unittest.TestCase):
             results = bursts(orrery=runs, openmpi=[1])
             self.assertIn(verdict, results.verdict(results.rows[0], "orrery"))
 
+    def test_a_baseline_may_lack_a_figure(self):
+        results = bursts(baseline=[9])
+        del results.runs[0][RATE]
+        self.assertEqual(results.cell(results.rows[0], "baseline"), "")
+
     def test_there_is_no_verdict_without_a_peer(self):
         results = bursts(orrery=[9], openmpi=[None])
         self.assertIn("not measured", results.verdict(results.rows[0], "orrery"))
