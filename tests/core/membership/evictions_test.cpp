@@ -44,35 +44,31 @@ TEST(Evictions, AnyOfAMachinesEndpointsCanBeEvictedAlone) {
   world.talk(sender, sleeper);
 }
 
+/// Rank 0 dies behind a cut of 2 s. Its machine is then heard for the lull, and crashes.
+void expect_death_reported_after(Duration lull, Simulated& world) {
+  Process& victim = world.rank(0);
+  world.talk(world.rank(2), victim);
+  const Operation& receive = world.rank(2).receive(victim.id(), {});
+  Outage& cut = world.cut({0});
+  world.kill(victim);
+  world.run_for(2s);
+  world.heal(cut);
+  world.run_for(lull);
+  world.crash(0, false);
+  EXPECT_NE(world.outcome(receive, 2800ms - lull), Cause::timed_out) << lull / 1ms << " ms";
+}
+
 TEST(Evictions, ADeathBehindACutIsReportedInTimeIfTheMachineIsHeardOnlyBriefly) {
   for (Duration lull = 0ms; lull < 500ms; lull += 10ms) {
     Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 5ms}});
-    Process& victim = world.rank(0);
-    world.talk(world.rank(2), victim);
-    const Operation& receive = world.rank(2).receive(victim.id(), {});
-    Outage& cut = world.cut({0});
-    world.kill(victim);
-    world.run_for(2s);
-    world.heal(cut);
-    world.run_for(lull);
-    world.crash(0, false);
-    EXPECT_NE(world.outcome(receive, 2800ms - lull), Cause::timed_out) << lull / 1ms << " ms";
+    expect_death_reported_after(lull, world);
   }
 }
 
 TEST(Evictions, SoIsADeathBehindACutOnAShortLink) {
   for (Duration lull = 0ms; lull < 500ms; lull += 20ms) {
     Simulated world({.machines = 2, .ranks_per_machine = 2});
-    Process& victim = world.rank(0);
-    world.talk(world.rank(2), victim);
-    const Operation& receive = world.rank(2).receive(victim.id(), {});
-    Outage& cut = world.cut({0});
-    world.kill(victim);
-    world.run_for(2s);
-    world.heal(cut);
-    world.run_for(lull);
-    world.crash(0, false);
-    EXPECT_NE(world.outcome(receive, 2800ms - lull), Cause::timed_out) << lull / 1ms << " ms";
+    expect_death_reported_after(lull, world);
   }
 }
 
