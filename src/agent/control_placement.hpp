@@ -5,12 +5,12 @@
 
 namespace orrery::agent {
 
-/// Only the control thread may use it. It does nothing unless a rank computes on every core.
+/// Only the control thread may use it. The thread moves only if a rank computes on every core.
 class ControlPlacement {
  public:
   explicit ControlPlacement(Cores& cores) : cores_(cores) {}
 
-  /// Puts the thread on its first core.
+  /// Puts the thread on its first core, and sets its time slice and timer slack.
   void begin();
   /// For the thread to call between its rounds. Charges its core, and may move it to a cheaper one.
   void review(Instant now);

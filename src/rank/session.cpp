@@ -111,8 +111,8 @@ bool Session::lose_agent() {
   const Lock held(lock_);
   if (phase() == Phase::closed) return false;
   attachments_.back().retire();
-  // The agent may have died holding the reports' lock, so that is not asked for.
   key_words_.revoke_all();
+  // The agent may have died holding the reports' lock, so that is not asked for.
   read_reports();
   local_regions_.forget_all();
   fail_unfinished(Cause::agent_lost);

@@ -14,7 +14,7 @@ class Movers {
   /// From one machine at a time. Any more are closed.
   static constexpr std::size_t incoming_limit = 16;
 
-  /// `checked` is for the lanes that this machine dials.
+  /// `checked` says whether all lanes to and from other machines carry checksums.
   Movers(Cores& cores, wire::MachineId self, bool checked);
   ~Movers();
 

@@ -30,11 +30,11 @@ struct alignas(2 * cache_line_bytes) Errand {
   std::atomic<Duration> cpu_time;  ///< What the thread has used since its last answer.
 };
 
-/// When a rank must ring the agent's doorbell.
+/// What the agent is doing, which tells a rank when to ring its doorbell.
 enum class AgentState : std::uint32_t {
-  awake,     ///< Never.
-  asleep,    ///< After any command.
-  batching,  ///< When it begins to wait, as the agent is letting commands gather on a timer.
+  awake,     ///< The agent will find a command by itself, so the rank never rings.
+  asleep,    ///< The rank rings after any command.
+  batching,  ///< Commands are gathering on a timer, so the rank rings only when it begins to wait.
 };
 
 struct Channel {

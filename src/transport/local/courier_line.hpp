@@ -43,11 +43,12 @@ class CourierLine {
     return {outward_.write.get(), inward_.read.get()};
   }
 
-  /// Any thread may call these. Nothing if the courier is busy or absent: copy instead. The kernel
-  /// reads what was sent until the other end has received it.
-  /// `pass_on` is given a pipe that holds the pages, and their length. What it leaves is dropped.
+  /// Is given a pipe that holds the lent pages, and their length. What it leaves there is dropped.
   using PassOn =
       absl::FunctionRef<std::optional<Moved>(const Descriptor& pipe, std::size_t length)>;
+
+  /// Any thread may call these. Nothing if the courier is busy or absent: copy instead. The kernel
+  /// reads what was sent until the other end has received it.
   std::optional<Moved> lend(wire::Extent memory, PassOn pass_on);
   std::optional<Moved> send(const Descriptor& socket, wire::Extent memory);
   std::optional<Moved> receive(const Descriptor& socket, wire::Extent memory);
