@@ -5,6 +5,7 @@
 #include "bootstrap/placement.hpp"
 #include "rank/arena.hpp"
 #include "rank/courier.hpp"
+#include "rank/status_page.hpp"
 #include "transport/local/channel.hpp"
 #include "wire/attach.hpp"
 #include "wire/job_table.hpp"
@@ -43,6 +44,7 @@ struct AttachOptions {
 
 /// One attempt. It is patient with a busy agent, as thousands of ranks may start at once.
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
-                                               const Arena& arena, AttachOptions options = {});
+                                               const Arena& arena, const StatusPage& status,
+                                               AttachOptions options = {});
 
 }  // namespace orrery::rank

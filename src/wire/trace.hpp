@@ -1,5 +1,8 @@
 // The file in which one agent records its transfers: a TraceHeader, the encoded JobTable, and then
-// TraceEvents in the order that they happened. It may end in mid-event, if the agent was killed.
+// TraceEvents. It may end in mid-event, if the agent was killed.
+//
+// The events of one operation are in order. The file as a whole is not, because a rank's matcher
+// times its own events, and they reach the agent a little later.
 #pragma once
 
 #include <string_view>
@@ -30,6 +33,7 @@ enum class Milestone : std::uint8_t {
   completed,  ///< `protocol` is the one that carried the bytes.
   cut_short,  ///< The agent has stopped recording.
   quiet,      ///< Nothing has happened for a while, so what was unfinished still is.
+  died,       ///< The endpoint is dead, so its matcher will never tell how its receives ended.
 };
 
 struct TraceEvent {

@@ -38,7 +38,8 @@ TEST_F(Allocations, NoneOnceWarm) {
     }
   };
   const std::size_t cold = allocations;
-  round();
+  // Within these rounds, the two endpoints get the ring that they then keep.
+  for (int count = 0; count < 20; ++count) round();
   const std::size_t warm = allocations;
   for (int count = 0; count < 200; ++count) round();
   EXPECT_GT(warm, cold) << "the provider's allocations are not being counted";

@@ -19,30 +19,34 @@ class MetricsServer {
   static constexpr std::size_t request_limit = 8 * kibibyte;
   static constexpr Duration freshness = 500ms;
 
-  MetricsServer(Descriptor listener, std::function<std::string()> make_page);
+  /// `request_page` is called when a scraper finds no fresh page, and must lead to `publish`.
+  MetricsServer(Descriptor listener, std::function<void()> request_page);
 
   /// Readable when there is something to `serve`.
   [[nodiscard]] const Descriptor& descriptor() const { return poller_.descriptor(); }
   /// Never blocks.
   void serve(Instant now);
+  /// Answers the scrapers that wait, and those that come while the page is fresh.
+  void publish(std::string_view page, Instant now);
 
  private:
   struct Scraper {
     Descriptor socket;
     std::string request;
+    bool awaits_page = false;
   };
 
   void admit();
-  /// False once the connection is over.
+  // These two are false once the connection is over.
   bool hear(Scraper& scraper, Instant now);
-  std::string answer(std::string_view request, Instant now);
+  bool answer(Scraper& scraper, Instant now);
 
   Poller poller_;
   Descriptor listener_;
-  std::function<std::string()> make_page_;
+  std::function<void()> request_page_;
   std::map<std::uint64_t, Scraper> scrapers_;  ///< Oldest first.
   std::uint64_t last_number_ = 0;
-  std::string page_;
+  std::string page_;  ///< With its HTTP header.
   Instant page_expires_;
 };
 

@@ -4,22 +4,23 @@
 //   in good standing ----> estranged, away ----------> estranged, back ----------> in good standing
 //                               ^------------- lost again ---+
 //
-// While a peer is estranged, its messages are set aside. Those whose senders were never told of
-// their arrival, or whose senders have a successor, are dropped before they can match again.
+// While a peer is estranged, nothing goes to it. The endpoint's matcher sets its messages aside, as
+// the reports and directives from here tell it to (core/match/quarantine.hpp).
 //
 // A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
-// standing to "estranged, back", and the leaver's messages stay receivable as orphans.
+// standing to "estranged, back".
 #pragma once
 
-#include "core/protocol/inbox.hpp"
+#include "core/protocol/admission.hpp"
 #include "core/protocol/outbox.hpp"
+#include "core/protocol/puller.hpp"
 
 namespace orrery::core {
 
 class Losses {
  public:
   Losses(Environment& environment, Directory& directory, Endpoints& endpoints, Admission& admission,
-         Inbox& inbox, Outbox& outbox, Puller& puller);
+         HeadStarts& head_starts, Outbox& outbox, Puller& puller);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
@@ -37,7 +38,7 @@ class Losses {
   /// The same for one endpoint that the machine has forsaken, which may have resumed by itself.
   void fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
 
-  /// Tells a newly attached endpoint of the losses so far.
+  /// Tells a newly attached endpoint of the losses and leaves from before it existed.
   void brief(Endpoint& endpoint);
   /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
   /// reports those that are there.
@@ -50,12 +51,9 @@ class Losses {
   void lose(wire::PeerId peer, Cause cause);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
-  void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
-  void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
-  void set_messages_aside(Endpoint& endpoint, Cause cause);
-  template <typename Dropped>
-  void drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause, Dropped dropped);
+  void direct(Endpoint& endpoint, wire::Directive directive, wire::PeerId peer,
+              Cause cause = Cause::none, std::uint64_t value = 0);
   void report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement);
   void announce(Endpoint& endpoint, wire::PeerReport report);
 
@@ -63,7 +61,7 @@ class Losses {
   Directory& directory_;
   Endpoints& endpoints_;
   Admission& admission_;
-  Inbox& inbox_;
+  HeadStarts& head_starts_;
   Outbox& outbox_;
   Puller& puller_;
 };

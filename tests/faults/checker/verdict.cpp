@@ -14,8 +14,9 @@ constexpr std::array kinds{
     "send_buffered", "flush",      "receive", "probe",       "expose",
     "withdraw",      "read",       "write",   "count",       "count_shared",
     "trespass",      "collective", "event",   "acknowledge", "give_up",
-    "step",          "compute",    "budget"};
-constexpr std::array lanes{"", " halo", " block", " mail", " farewell", " silence", " pile"};
+    "step",          "compute",    "budget",  "cancel",      "neglect"};
+constexpr std::array lanes{"",         " halo", " block",       " mail",         " farewell",
+                           " silence", " pile", " short burst", " medium burst", " long burst"};
 constexpr std::array changes{" lost", " resumed", " restarted"};
 
 const char* variety(const Entry& entry) {
