@@ -7,8 +7,7 @@
 #   make test      formatting, layering, lint, and the tests plain and under the sanitizers
 #   make fuzz      run each libFuzzer target for a minute (FUZZ_SECONDS, FUZZERS=engine)
 #   make compare   run Orrery beside Open MPI and MPICH (ARGS=--help lists the options)
-#   make cliffs    look for workloads on which Orrery loses to them (ARGS=--help)
-#   make faults    check the promises under about 1,100 faults, as root (PLAN=short, ARGS=--help)
+#   make faults    check the promises under about 800 faults, as root (PLAN=short, ARGS=--help)
 #   make format    rewrite the sources in the project's format
 #   make lint      run clang-tidy (FILES=src/core narrows it to the paths that match)
 
@@ -27,7 +26,7 @@ SOURCES = $(shell find $(wildcard include src tests bench examples) -name '*.[ch
 SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target
 MAKEFLAGS += --no-print-directory
 
-.PHONY: all product demo install deb test fuzz compare cliffs faults
+.PHONY: all product demo install deb test fuzz compare faults
 .PHONY: format check-format check-layers check-faults lint packages clean
 
 all: build-release
@@ -58,9 +57,6 @@ fuzz: configure-fuzz
 
 compare: build-release
 	/usr/bin/python3 bench/compare $(ARGS)
-
-cliffs: build-release
-	/usr/bin/python3 bench/compare/cliffs.py $(ARGS)
 
 faults: build-release
 	@/usr/bin/python3 tests/faults/injector $(PLAN) $(ARGS)

@@ -40,28 +40,7 @@ void add_measuring_options(CLI::App& app, Options& options) {
   app.add_option("--launched-at", options.launched_at)->group("");
 }
 
-void add_shape_options(CLI::App& app, Variations& variations) {
-  const auto factor = CLI::Range(0.0, 100.0).description("");
-  const auto share = CLI::Range(0.0, 1.0).description("");
-  const auto length = CLI::Range(1, 1 << 24).description("");
-  const auto add = [&](const char* name, auto& value, const CLI::Validator& range,
-                       const char* help) {
-    return app.add_option(name, value, help)->check(range)->group("The shape of larkspur");
-  };
-  add("--halo-factor", variations.halo_factor, factor, "Multiplies the number of halos");
-  add("--block-factor", variations.block_factor, factor, "Multiplies the length of blocks");
-  add("--read-factor", variations.read_factor, factor, "Multiplies the number of reads");
-  add("--smallest-halo", variations.smallest_halo_bytes, length, "In bytes");
-  add("--largest-halo", variations.largest_halo_bytes, length, "In bytes");
-  add("--wildcard-share", variations.wildcard_share, share, "The share of halo receives with one");
-  add("--skew", variations.skew, factor, "The n-th busiest neighbour gets 1/n^SKEW as many halos");
-  add("--silent-share", variations.silent_share, share, "The share of compute without a call");
-  add("--imbalance", variations.imbalance, CLI::Range(0.0, 0.9).description(""),
-      "Ranks compute up to this share less than rank 0");
-}
-
 void add_variations(CLI::App& app, Variations& variations) {
-  add_shape_options(app, variations);
   const std::vector<CLI::Option*> added = {
       app.add_option("--late-share", variations.late_share, "The share of receives posted late")
           ->check(CLI::Range(0.0, 1.0).description("")),
@@ -101,10 +80,6 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
     add_size_options(parser, command.options);
     add_measuring_options(parser, command.options);
     if (scenario.function == larkspur) add_variations(parser, command.options.variations);
-    if (scenario.function == latency || scenario.function == message_rate) {
-      parser.add_option("--bytes", command.options.message_bytes, "The length of each message")
-          ->check(CLI::Range(1, 1 << 24).description(""));
-    }
     if (scenario.function == deadline) {
       parser.add_option("--case", command.options.only, "Run this case alone");
     }
@@ -113,9 +88,6 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
                       "Put every message at an address that was never registered");
     }
     parser.callback([&] {
-      const Variations& variations = command.options.variations;
-      if (variations.smallest_halo_bytes > variations.largest_halo_bytes)
-        throw CLI::ValidationError("--smallest-halo", "it is above --largest-halo");
       command.options.launcher_arguments = app.remaining(true);
       chosen = &command;
     });

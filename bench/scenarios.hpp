@@ -14,7 +14,6 @@ void pinning(Run& run);
 Outcome<Arguments> prepare_pinning(const Options& options, const TrialJob& trial);
 void latency(Run& run);
 void burst(Run& run);
-void message_rate(Run& run);
 void read_while_computing(Run& run);
 void read_while_blocks_flow(Run& run);
 void block(Run& run);

@@ -1,7 +1,5 @@
 # A direct path between ranks, or a shorter one through the agent
 
-**This no longer stands.** [A rank now matches its own messages](matching-in-the-rank.md), with a progress thread.
-
 **The problem.** On one machine, 16 B took 2.5 times as long as with Open MPI, and bursts of 256 B ran at 1.7 times MPICH's rate. The targets are 2 and 2.
 Orrery's figures also varied twofold between runs. A message crosses two rings where theirs cross one, so the obvious cure is to leave the agent out.
 

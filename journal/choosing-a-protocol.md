@@ -93,7 +93,7 @@ The misses were at 1 to 4 MB, where we chose pipeline, and staged copies are abo
 | Probe the host's rate of copying | Needs a model from that rate to a message's time, fitted to two hosts. Not built. |
 | **Time both ways on the program's own messages** (8dfaa55) | 1.04, 1.02 and 1.03 on the EPYC, in turn with 1.55, 1.47 and 1.48. On the Xeon, 1.02 at these sizes. |
 
-(This timing, and the copying of first uses, [were later deleted](switching-off-each-mechanism.md#first-use-timing).) The price is one first use in 16 that goes the slower way. The sweep's medians hide that: it is 3% of the mean on the EPYC.
+The price is one first use in 16 that goes the slower way. The sweep's medians hide that: it is 3% of the mean on the EPYC.
 
 On all 32 cores of the Xeon, 16 MB also missed, at 1.12. Its last slice was 1 MB, for one thread to copy after the last registration. Cutting by what is left, and not by the whole length, gave 0.99 and 1.00 (9e3ec07).
 **That was wrong for transfers that share a route,** which take turns by slices: one near its end lost its share, and `slow_receiver` over `tc` at 10 Gbit/s went from 44 ms to 52. Now only a lone one gets finer (6335a19), and it takes 42.

@@ -1,7 +1,5 @@
 # Completions past a full ring
 
-**This no longer stands.** [A rank now matches its own messages](matching-in-the-rank.md), with a progress thread.
-
 **The problem.** Promise 5 says that a completion is ready with no call. A rank's report ring holds 8,000 to 16,000 completions, and
 further ones waited in the agent until the rank's next call made room. Two ranks on two machines each posted 100,000 receives and
 100,000 sends of 2 KB, and then slept. At the first look, 17,000 to 20,000 of a rank's requests were not ready.

@@ -84,7 +84,7 @@ The search was repeated at ffc392d, with [these totals](../docs/simulation.md#a-
 A review found that nothing timed a `leave` in the simulation, as it names no peer. The new check failed at once, in 1 of 3,000 seeds: a leave also waited for the notices of later leaves on its machine.
 Each leave now waits for its own. The call that tells the check of a zombie's waking went in at the same time, after a second reader had agreed that it treats a zombie like any other machine that wakes.
 
-At 23e0941, the million has no other late error, and **68 late leaves,** by 0.02 to 2.5 s. They were [fixed later](ending-a-leave-in-time.md). The four that were read have three causes:
+At 23e0941, the million has no other late error, and **68 late leaves,** by 0.02 to 2.5 s. They are not fixed. The four that were read have three causes:
 
 - **A second fault.** In 1003741 one machine has lost its power, and the leave goes on waiting for another, which wakes and then fails too. It should end with the first loss.
 - **A zombie's leave.** In 1045729 and 1052085 the leaver's own machine was paused and replaced. After waking it takes a whole lease to give the others up, where the contract allows 0.5 s.

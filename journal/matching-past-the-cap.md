@@ -1,7 +1,5 @@
 # Matching past the cap
 
-The sender now [searches its own line](searching-at-the-sender.md), and shows all of it only as a last resort.
-
 At the cap on envelopes, a rank's senders are held back, and the message that a receive waits for may lie behind thousands that nothing matches. The contract allows two
 outcomes: a match made at the sender, or a clear error. The first design took the error, as the cheaper. It tried the head of each held line at every tick, and failed
 a receive once nothing from its source's machine had got in for half a second.

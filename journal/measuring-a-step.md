@@ -76,20 +76,3 @@ rank gets about as many halos; `--hot-ranks` undoes that. Blocks pick a random n
   wrong in a first, short run on a busy host: Open MPI's median ratio was 2.00 on the spare cores and 2.16 free, and MPICH's 2.41
   and about 2.9. But MPICH served a read in 14 us with a free thread and in 35 us with a bound one (one run each), so both
   stay in the comparison, and the better counts.
-
-## Sixteen ms of compute for ten
-
-On one host, the short setting reported 16 ms of compute in steps without traffic. That run's log is lost, so each suspect was tried on both kinds of host that we use.
-
-| CPU time of 10 ms of work, median of 41, while the other cores | Xeon, 7 others | EPYC, 31 others |
-|---|---|---|
-| are idle, do the same work, spin with `pause`, yield, or run a busy loop | 9.9 | 9.9 to 10.0 |
-| copy memory | 10.0 | 10.2 to 10.4 |
-| are idle, and this one has just slept for 30 ms | 10.1 | 10.0 |
-
-- **Not hyperthread siblings, spinning waiters or frequency.** The work is one chain of dependent multiplications, which leaves most of a core unused, so a sibling takes little from it. The worst single sample was 12.3 ms.
-- **Not the calibration's short span.** It lasts 3 ms in this setting, and five in a row were within 0.4% on the EPYC and 3% on the Xeon. The slowest of 24 ranks then took 10.3 to 10.6 ms.
-- **A work rate from the other host gives that figure.** The EPYC does 536,000 rounds in a ms and the Xeon 328,000, which is 1.63 times fewer. With `--work-rate 536000`, the Xeon reported 16.4 to 17.1 ms without traffic.
-
-So the likely cause is a rate that was carried over, by hand or by `make compare --resume` or `--merge`, which reuse the first saved run's. That is an inference from the matching figure, and no proof.
-The benchmark accepted such a rate in silence. It now calibrates in any case, and warns if the given rate is more than 15% off.

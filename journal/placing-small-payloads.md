@@ -1,7 +1,5 @@
 # Placing small payloads
 
-**This no longer stands.** [A rank now matches its own messages](matching-in-the-rank.md), with a progress thread.
-
 **This was decided by argument,** from the costs of the system calls, which were measured alone beforehand. The rejected designs
 were not built, and the two constants were not tuned.
 

@@ -59,7 +59,7 @@ This was a noisier host, on which the prototype took 483, 480 and 473 ms, and 13
 
 **The last three can't be told from the noise in this table.** Direct reads and bounce buffers stay because they leave fewer reads at the end in every run, and because of the table above.
 The single local copy has shown no gain in a whole step. It should be worth about 4 ms, which needs longer runs to see. A lone local block went from 12 to 18 GB/s, but the new workers have a part in that.
-Head starts, first-use timing and prefetching were [switched off later](switching-off-each-mechanism.md).
+Head starts, first-use timing and prefetching have not been switched off yet.
 
 ## Choices that were argued, not measured
 

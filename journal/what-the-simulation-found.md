@@ -142,89 +142,3 @@ older ones. Doubtful edits were undone or narrowed on seeds 0 to 29,999, none of
 **Where the checks still allow what the contract doesn't.** A rank that dies or stops is timed from the last start or end of an outage of its machine,
 and a listener gets a whole 5 s from waking, even after a harmless pause. That is how the simulation missed the late report that ea206b5 fixed. The three round
 trips of first contact are granted once in each direction. And a successful send may vanish if its sender's agent has died, even when the sender had left cleanly before.
-
-## The matcher in the rank
-
-When matching moved into the rank, the simulated rank stopped being a list of commands. It now runs `core::RankEngine` over the real rings, and reads its reports only when one of its threads would.
-So a rank and its agent can disagree for up to a tick, or for the whole of a stop. We expected bugs in the rings and offers, which were new. The seeds found none there. Both bugs were about the order of reports.
-
-| Promise | What went wrong | How often | The fix, and its test |
-|---|---|---|---|
-| 1 | A rank acknowledged a restart just as its agent reported the next loss. The agent ignored that acknowledgement, and later called the same incarnation restarted again. | 20 in 2,000 seeds | The rank knows whom it has accepted, and corrects the report. `Losses.ASuccessorThatTheRankHasAcceptedIsNotReportedAsRestartedAgain` |
-| 4 | An agent had just begun to refuse messages for a dead rank before announcing the death. A send that was abandoned meanwhile failed with `peer_died`, of which its rank had not been told. | 1,421 in a million | It ends as cancelled. `Outbox.AnAbandonedSendDoesNotTellOfADeathBeforeItsReport` |
-
-**The first workload hardly used a ring:** 363 ring messages in 500 seeds, and no ring ever filled, although every seed with a fitting budget asked for rings. A sender may use its ring only once the receiver has caught up with
-all that went through the agent, and a burst is over before that. The counts of paths showed this, and no check would have. With conversations that pause, a million seeds send 28 million ring messages, fill 208,000 rings, grow 295,000,
-seal 108,000 with records left, copy 2.2 million offers and withdraw 178,000 during the copy.
-
-### Planted bugs
-
-Each was planted alone, and run on 300 seeds of `--pairs`, unless the table says otherwise.
-
-| The bug | Seeds that failed | What the first of them said |
-|---|---:|---|
-| A ring is dropped without being read or sealed | 99 | "succeeded, and never arrived" |
-| It is read to its end, but not sealed | 0, then 7 of 600 | "succeeded, and never arrived" |
-| It is sealed only after the loss has been reported | 2 | "which overtook" |
-| The offer is not checked after the copy | 65 | "does not hold the bytes" |
-| A failed send doesn't withdraw its offer | 140 | "read 1024 B that are not lent to it" |
-| The sender ignores `admitted` | 246 | "hangs" |
-| It only checks that `admitted` is not 0 | 125 | "which overtook" |
-| A message through the agent doesn't wait for the ring to be read | 51 | "which overtook" |
-| The sender doesn't look whether the receiver lives | 0, then 4 of 600 | "succeeded after its receiver had gone" |
-| A write rings no doorbell | 37 | "took 0.636 s, over its bound of 0.050 s" |
-| A ring is never shut | 51 | "passed its budget of unexpected bytes" |
-| Credit for a payload is returned on arrival | 162 | "passed its budget of unexpected bytes" |
-| The directive `still_lost` is dropped | 0, and 70 of 600 with `--stops` | "failed, and was delivered after the two resumed" |
-| `superseded` | 52 | "dealt with a successor that nobody acknowledged" |
-| `left` | 102 | "late for a lost peer" |
-| `leaver_replaced` | 97 | "succeeded, and never arrived" |
-| `fence_set_aside`, and `fence_all` | 2, and 1 | "failed, and was delivered after the two resumed" |
-| `hold_ended` | 15 | "took 0.272 s, over its bound of 0.050 s" |
-| `context_closed` | 0, then 61 of 100 | A receive outlasted the closing of its context. |
-| `briefed` | A crash at seed 24 | |
-
-Three got past at first, and each showed a gap. A rank that ran again had always read its reports before the application's next call, so nobody wrote to a ring that its reader had dropped.
-No check said that a ring send needs a live receiver. And the workload never closed a context.
-
-### What the checks had to learn
-
-| The change | Why |
-|---|---|
-| A stopped rank has 0.5 s from its resumption for an error, and its own transfers are counted apart | The contract treats it as paused. Its neighbours' transfers are timed as before. |
-| A failed message may reach a receiver that has yet to read of the loss | The fence holds "once the two sides have resumed". The check had taken the sender's being told for that, which was the same thing while the agent matched. |
-| A loss needs a cause as of when the agent reported it, and so does a failed resolve | The rank may read the report seconds later. |
-| A send's `bad_buffer` is judged at the end of the run | The sender may now hear of it before the receiver does. |
-| A send counts as cancelled or withdrawn once its agent has said so | Its rank may be stopped, or die before it reads that. |
-| A post is no first contact if the rank has an unread loss of that peer, or dies before its agent sees the command | No agent ever acts on it. |
-
-Two failures were the simulated world's. Its copy within a machine paid the agent's loop time for every piece, and so ran far below the rate that the check assumes: 5 of 12,000 seeds of `--pairs` were late, all with the slowest loop.
-And calls that were made during a pause reached the agent only some time after it woke, so that a second pause could hide them.
-
-### What a review took back
-
-A review found that some of those allowances went further than their reasons. Now only an unread loss of that very sender lifts the fence, a stopped sender excuses only what its agent doesn't hold yet,
-and a resolve may fail only as its agent answered. The count of envelopes is current, and allows nothing for claims that it doesn't include. `--tight` keeps the earlier mix of budgets and faults.
-
-The stricter fence found a bug in 1 of 4,000 seeds with `--stops`. A sender resumes once the receiver's agent has *reported* the fence. A receive that was posted after that, but before the rank had read
-its reports, took the failed message. Now a receive that may match another machine's message first reads any reports that wait. The price is a second copy of an eager payload that is among them,
-which has not been measured. A count of fences in shared memory would avoid that copy. To make the sender wait until the rank has read the fence would let a stopped rank hold up its whole machine's link.
-
-The cap on envelopes needed one allowance. The agent reuses a rank's room as soon as it knows that the rank has died or left, while a dead rank's queues and a leaver's unread reports still exist in the simulation.
-Nothing can match those, and a lost peer may hold no queue that others need.
-
-### What is still open
-
-The search in [simulation.md](../docs/simulation.md#a-million-seeds) ran at c27152b. Apart from the second bug above, these seeds failed. Where we have read the trace, no ring or offer is involved.
-
-| Seeds | What they show |
-|---|---|
-| 1447256, 1992501, and 1015830 and 1047848 with `--flaps` | A false `peer_unreachable`. In the traces that we read, it came within a cut of under 2 s that closely followed another outage, or some time after one. The cause is not known. |
-| 1141631, and 1005780 with `--pairs --stops` | A false `peer_stopped`. In the first, the rank had been stopped for 0.3 s, just after two pauses of its machine that had been reported as a loss. |
-| 1315654, 1899192 | A stopped rank is not reported within 5 s. In both, its machine is paused during the stop, and is cut off or loses power within microseconds of waking. |
-| 1797135 | A `leave` that is 0.43 s late. Not examined. |
-| 1116074 with `--pairs` | A rank is never told of a successor in another job. It may be one more post that made no contact. |
-| 1039546 and 1187716 with `--pairs` | A leaver's messages stay set aside until the loss of its successor is acknowledged, as that loss voids earlier acknowledgements. The agent's matcher had the same rule. |
-| 1633847, and 1042836 with `--stops` | A receive at a cap of 70 envelopes over 5 ms of latency takes 1.19 of its bound, and a short one on a link of 1 Gbit/s just over its bound. |
-
-An earlier search also had a rank told of an older start of a machine as if it were a newer one (seed 1389627), after stopped clocks had hidden the order of the two.

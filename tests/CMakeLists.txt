@@ -24,4 +24,4 @@ orrery_tests(wire orrery_wire)
 
 add_test(NAME Explain COMMAND orrery_command explain --network ethernet-1 --link-gbit 0.1)
 set_tests_properties(Explain PROPERTIES LABELS progress PASS_REGULAR_EXPRESSION
-                                        "0.1 Gbit/s:\n[^\n]*8 KB +eager[^\n]*\n[^\n]*64 KB +eager[^\n]*\n +longer")
+                                        "0.1 Gbit/s:\n[^\n]*8 KB +eager[^\n]*\n[^\n]*64 KB +eager[^\n]*\n +under")

@@ -18,7 +18,7 @@ MAY_INCLUDE = {
     "transport": _BOTTOM,
     "agent": _BOTTOM | {"core", "transport"},
     "bootstrap": _BOTTOM | {"core", "transport", "agent"},
-    "rank": _BOTTOM | {"core", "transport", "bootstrap", "interface"},
+    "rank": _BOTTOM | {"transport", "bootstrap", "interface"},
     "provider": _BOTTOM | {"transport", "bootstrap", "interface", "rank"},
     "launch": _BELOW_LAUNCH,
     "cli": _BELOW_LAUNCH | {"launch"},

@@ -2,9 +2,6 @@
 
 #include <mpi.h>
 
-#include <numeric>
-#include <utility>
-
 namespace orrery::bench {
 namespace {
 
@@ -53,25 +50,23 @@ class MpiBackend final : public Backend {
     found_statuses_.resize(count);
     messages_.reserve(count);
     messages_.clear();
-    used_for_reads_.assign(count, false);
-    messages_stale_ = true;
+    listed_.assign(count, false);
   }
 
   void send(Slot slot, int to, int tag, ByteView data) override {
     MPI_Isend(data.data(), count_of(data), MPI_BYTE, to, tag, world_, &requests_[slot]);
-    messages_stale_ = true;
+    list_message(slot);
   }
 
   void receive(Slot slot, int from, int tag, ByteSpan buffer) override {
     MPI_Irecv(buffer.data(), count_of(buffer), MPI_BYTE, from == anything ? MPI_ANY_SOURCE : from,
               tag == anything ? MPI_ANY_TAG : tag, world_, &requests_[slot]);
-    messages_stale_ = true;
+    list_message(slot);
   }
 
   void read(Slot slot, int owner, std::uint64_t offset, ByteSpan buffer) override {
     MPI_Rget(buffer.data(), count_of(buffer), MPI_BYTE, owner, static_cast<MPI_Aint>(offset),
              count_of(buffer), MPI_BYTE, window_, &requests_[slot]);
-    used_for_reads_[slot] = true;
   }
 
   void wait_all(SlotRange slots) override {
@@ -80,9 +75,7 @@ class MpiBackend final : public Backend {
     for (Slot first = slots.first; first < end;) {
       Slot past = first;
       while (past < end && requests_[past] != MPI_REQUEST_NULL) ++past;
-      if (past == first + 1) {
-        MPI_Wait(&requests_[first], &statuses_[first]);
-      } else if (past > first) {
+      if (past > first) {
         MPI_Waitall(static_cast<int>(past - first), &requests_[first], &statuses_[first]);
       }
       first = past + 1;
@@ -104,7 +97,10 @@ class MpiBackend final : public Backend {
 
   /// One MPI_Testsome, over the unfinished messages only, so that it costs as little as it can.
   void poll() override {
-    list_unfinished_messages();
+    std::erase_if(messages_, [this](Slot slot) {
+      listed_[slot] = requests_[slot] != MPI_REQUEST_NULL;
+      return !listed_[slot];
+    });
     int found = 0;
     if (messages_.empty()) {
       // With nothing to test, MPI_Testsome would not serve the other ranks' reads.
@@ -157,15 +153,9 @@ class MpiBackend final : public Backend {
  private:
   static constexpr int unused_tag = 32767;
 
-  /// Posting doesn't keep this list up to date, because that would slow every message down.
-  void list_unfinished_messages() {
-    if (std::exchange(messages_stale_, false)) {
-      messages_.resize(requests_.size());
-      std::iota(messages_.begin(), messages_.end(), 0);
-    }
-    std::erase_if(messages_, [this](Slot slot) {
-      return requests_[slot] == MPI_REQUEST_NULL || used_for_reads_[slot];
-    });
+  void list_message(Slot slot) {
+    if (!listed_[slot]) messages_.push_back(slot);
+    listed_[slot] = true;
   }
 
   MPI_Comm world_;
@@ -174,9 +164,8 @@ class MpiBackend final : public Backend {
   MPI_Win window_ = MPI_WIN_NULL;
   std::vector<MPI_Request> requests_;
   std::vector<MPI_Status> statuses_;
-  std::vector<Slot> messages_;        ///< The sends and receives that may be unfinished.
-  bool messages_stale_ = false;       ///< Whether one has been posted since they were listed.
-  std::vector<bool> used_for_reads_;  ///< By slot, since the last `reserve`.
+  std::vector<Slot> messages_;  ///< The sends and receives that may be unfinished.
+  std::vector<bool> listed_;    ///< By slot: whether it is in `messages_`.
 
   // Kept between calls only to save allocating them.
   std::vector<MPI_Request> polled_;

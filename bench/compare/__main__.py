@@ -10,8 +10,8 @@ from pathlib import Path
 
 import plots
 import table
-from contenders import BUILD, PRESENT
-from experiments import EXPERIMENTS, MESSAGES, SMALL, VARIATIONS
+from contenders import BASELINE_VARIABLE, BUILD, CONTENDERS
+from experiments import EXPERIMENTS, SMALL, VARIATIONS
 from runner import run_once
 
 
@@ -29,10 +29,12 @@ def some_of(candidates, default, **groups):
 
 def parse_options():
     parser = argparse.ArgumentParser(prog="bench/compare", description=__doc__)
-    peers = [contender for contender in PRESENT if contender.peer]
-    groups = {"messages": MESSAGES, "small": SMALL, "variations": VARIATIONS}
-    parser.add_argument("--experiments", **some_of(EXPERIMENTS, EXPERIMENTS, **groups))
-    parser.add_argument("--contenders", **some_of(PRESENT, None, peers=peers))
+    present = [c for c in CONTENDERS if c.name != "baseline" or BASELINE_VARIABLE in os.environ]
+    peers = [contender for contender in present if contender.peer]
+    parser.add_argument(
+        "--experiments", **some_of(EXPERIMENTS, EXPERIMENTS, small=SMALL, variations=VARIATIONS)
+    )
+    parser.add_argument("--contenders", **some_of(present, present, peers=peers))
     parser.add_argument(
         "--best-peers", action="store_true", help="leave out the peers that have lost before"
     )
@@ -68,9 +70,8 @@ def fits(experiment):
 def schedule(options):
     """Within an experiment the contenders take turns, so that a slow spell hits them all."""
     for experiment in filter(fits, options.experiments):
-        contenders = options.contenders or list(filter(experiment.usually_runs, PRESENT))
         for turn in range(1, options.runs + 1):
-            for contender in filter(experiment.suits, contenders):
+            for contender in filter(experiment.suits, options.contenders):
                 has_lost = contender.peer and contender.name not in experiment.rivals
                 if not (options.best_peers and has_lost):
                     yield experiment, contender, turn
@@ -88,7 +89,9 @@ def measure(options, experiment, contender, turn, runs):
         arguments += ["--work-rate", rates[0]]
     command = contender.command(experiment.layout, arguments)
     log = options.output / "logs" / f"{experiment.name}.{contender.name}.{turn}.log"
-    return run_once(command, experiment.tcp_share, time_limit, contender.time_to_exit(), log)
+    # Orrery has to end well, and so is given time to.
+    time_to_exit = 0.5 if contender.peer else 30
+    return run_once(command, experiment.tcp_share, time_limit, time_to_exit, log)
 
 
 def describe(options, runs):
@@ -97,13 +100,7 @@ def describe(options, runs):
     if steps := [run["steps"] for run in runs if "steps" in run]:
         text += f" Larkspur steps in a run: {span(steps)}."
         text += " A true p99 takes 300." if min(steps) < 300 else ""
-    return text + (f" With `{options.extra}`." if options.extra else "") + warning(runs)
-
-
-def warning(runs):
-    """A run that is resumed on another host is given a work rate that is wrong there."""
-    found = [run["warning"] for run in runs if "warning" in run]
-    return f"\n\n**In {len(found)} of the runs, {found[0]}.**\n" if found else ""
+    return text + (f" With `{options.extra}`." if options.extra else "")
 
 
 def span(numbers):
@@ -146,7 +143,7 @@ def main():
     plots.plot_steps(results, options.output / "steps.png")
     plots.plot_figures(results, options.output / "figures.png")
     print(f"The table, plots, runs and logs are in {options.output}", file=sys.stderr)
-    print(table.summary(results) + warning(runs))
+    print(table.summary(results))
     ours = [run for run in runs if "orrery" in run["contender"]]
     failed = [run for run in ours if "failure" in run or run["exit_status"] != 0]
     return f"{len(failed)} runs of Orrery failed." if failed else 0

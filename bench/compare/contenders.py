@@ -118,10 +118,6 @@ class Contender:
     testsome: bool = False
     threads_roam: bool = False
 
-    def time_to_exit(self):
-        """In seconds after its result. Orrery has to end well, and so is given time to."""
-        return 0.5 if self.peer else 30
-
     def command(self, layout, arguments):
         variables = self.environment + (placement(layout, self.threads_roam) if self.peer else [])
         arguments = [*arguments, "--testsome"] if self.testsome else arguments
@@ -159,4 +155,3 @@ CONTENDERS = [
     *peer_family("openmpi", "Open MPI", start_openmpi, "OMPI_MCA_btl_tcp_progress_thread"),
     *peer_family("mpich", "MPICH", start_mpich, "MPIR_CVAR_ASYNC_PROGRESS"),
 ]
-PRESENT = [c for c in CONTENDERS if c.name != "baseline" or BASELINE_VARIABLE in os.environ]

@@ -29,11 +29,6 @@ class Experiment:
     # The peers that have been the best here, or near it, in runs of all of them. Without any, the
     # experiment is for Orrery alone.
     rivals: tuple = ()
-    # Unless contenders are named, a quick experiment runs only Orrery, a baseline and the rivals.
-    quick: bool = False
-
-    def usually_runs(self, contender):
-        return not self.quick or contender.name in ("orrery", "baseline", *self.rivals)
 
     def suits(self, contender):
         if contender.peer:
@@ -87,38 +82,11 @@ SMALL = [
     Experiment("idle", APART, ["idle"], ANY_TRANSPORT),
     Experiment("tcp", APART, ["tcp"], OVER_TCP),
 ]
-
-
-def messages(name, layout, scenario, length):
-    # The launcher of 30 ranks sends as much over TCP as a few in a hundred of their messages hold.
-    transport = OVER_TCP if layout.machines > 1 else (0, 0.05)
-    arguments = [scenario, "--bytes", length, "--steps", 15]
-    return Experiment(name, layout, arguments, transport, PLAIN, quick=True)
-
-
-def one_machine(ranks, spare_cores):
-    return Layout(machines=1, ranks_per_machine=ranks, cores_per_machine=ranks + spare_cores)
-
-
-LENGTHS = {"8b": 8, "16kb": 16 << 10, "1mb": 1 << 20}
-RANK_COUNTS = (8, 16, 30)
-# An experiment whose name ends in "-full" has a rank on every core.
-MESSAGES = [
-    *(
-        messages(f"local-{name}{suffix}", one_machine(2, spare_cores), "latency", length)
-        for name, length in LENGTHS.items()
-        for suffix, spare_cores in (("", 1), ("-full", 0))
-    ),
-    *(messages(f"rate-{ranks}", one_machine(ranks, 2), "rate", 8) for ranks in RANK_COUNTS),
-    *(messages(f"rate-{ranks}-full", one_machine(ranks, 0), "rate", 8) for ranks in RANK_COUNTS),
-    messages("remote-8b-full", Layout(2, ranks_per_machine=1, cores_per_machine=1), "latency", 8),
-]
 EXPERIMENTS = [
     Experiment("full", FULL, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
     Experiment("short", FULL, SHORT_STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
     Experiment("dense", DENSE, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
     Experiment("reference", REFERENCE, STEPS, MOSTLY_OVER_TCP, OPEN_MPI_THREAD),
-    *MESSAGES,
     *SMALL,
     *VARIATIONS,
 ]
@@ -145,35 +113,6 @@ def ours(bound):
 ADDED = {"orrery": 0.25, "mpi-over-orrery": 0.5}
 MATCHING = {"orrery": 2, "mpi-over-orrery": 2}
 RATE = "million_messages_per_s"
-
-
-def latency_row(title, experiment, bound=1, figure="one_way_us"):
-    return Row(f"{title}, us", experiment, figure, ours(bound), BEST_PEER)
-
-
-def rate_row(title, experiment):
-    return Row(f"{title}, M/s", experiment, RATE, ours(1), BEST_PEER, higher_is_better=True)
-
-
-MESSAGE_ROWS = [
-    *(
-        latency_row(f"{title} on one machine, {cores}", f"local-{name}{suffix}", figure=figure)
-        for title, name, figure in [
-            ("8 B one way", "8b", "one_way_us"),
-            ("16 KB one way", "16kb", "one_way_us"),
-            ("16 KB in the cache", "16kb", "cached_one_way_us"),
-            ("1 MB one way", "1mb", "one_way_us"),
-            ("1 MB in the cache", "1mb", "cached_one_way_us"),
-        ]
-        for suffix, cores in (("", "a spare core"), ("-full", "no spare core"))
-    ),
-    *(
-        rate_row(f"8 B messages of {ranks} ranks, {cores}", f"rate-{ranks}{suffix}")
-        for suffix, cores in (("", "two spare cores"), ("-full", "no spare core"))
-        for ranks in RANK_COUNTS
-    ),
-    latency_row("8 B one way between machines, no spare core", "remote-8b-full", bound=2),
-]
 ROWS = [
     Row("Full step, p50, ms", "full", "step_ms_p50", ours(0.85), BEST_PEER),
     Row("Full step, p99, ms", "full", "step_ms_p99", ours(0.85), BEST_PEER),
@@ -190,7 +129,6 @@ ROWS = [
     Row("Step, p50, ms", "reference", "step_ms_p50"),
     Row("Its compute, ms", "reference", "compute_ms"),
     Row("Compute with no traffic, ms", "reference", "quiet_compute_ms"),
-    *MESSAGE_ROWS,
     Row("256 B bursts between machines, M/s", "burst", RATE, ours(8), BEST_PEER, True),
     Row("256 B bursts on one machine, M/s", "local-burst", RATE, ours(2), BEST_PEER, True),
     Row("16 B one way between machines, us", "latency", "one_way_us", ours(1.3), BEST_PEER),

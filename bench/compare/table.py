@@ -90,26 +90,22 @@ def grid(header, lines):
 
 
 def summary(results):
-    """The README's table. A multiple is of the best peer's figure, or else of raw TCP's.
-    Of more than two peers, it shows only the best."""
-    few_peers = sum(contender.peer for contender in results.contenders) <= 2
-    shown = [c for c in results.contenders if few_peers or not c.peer]
+    """The README's table. A multiple is of the best peer's figure, or else of raw TCP's."""
+    ours = [c for c in results.contenders if not c.peer]
     lines = []
     for row in results.rows:
         peer = results.best_peer(row)
-        best = f"{results.cell(row, peer.name)} {peer.title}" if peer else ""
         native, mpi = (results.verdict(row, name) for name in ("orrery", "mpi-over-orrery"))
         lines.append(
             [
                 row.title,
                 f"`{row.experiment}`",
-                *(results.cell(row, contender.name) for contender in shown),
-                *([] if few_peers else [best]),
+                *(results.cell(row, contender.name) for contender in ours),
+                f"{results.cell(row, peer.name)} {peer.title}" if peer else "",
                 "; ".join(filter(None, [native, mpi and f"MPI {mpi}"])),
             ]
         )
-    titles = [contender.title for contender in shown] + ([] if few_peers else ["Best peer"])
-    return grid(["Figure", "`NAME`", *titles, "Target"], lines)
+    return grid(["Figure", "`NAME`", *(c.title for c in ours), "Best peer", "Target"], lines)
 
 
 def everyone(results):

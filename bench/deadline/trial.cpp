@@ -30,11 +30,6 @@ Duration as_duration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
-/// It races with the library's threads on purpose.
-__attribute__((no_sanitize("thread"))) std::uint64_t observe(ByteView bytes, std::size_t word) {
-  return reinterpret_cast<const volatile std::uint64_t*>(bytes.data())[word];
-}
-
 }  // namespace
 
 Trial::Trial(Run& run, std::span<const Transfer> transfers, const Capacity& capacity,
@@ -167,7 +162,8 @@ bool Trial::has_landed(Watched& watched) const {
   while (watched.seen_bytes < bytes.size()) {
     const std::size_t end = std::min<std::size_t>(watched.seen_bytes + page_bytes, bytes.size());
     const std::size_t word = end / sizeof(std::uint64_t) - 1;
-    if (observe(bytes, word) != expected.word(word)) {
+    if (reinterpret_cast<const volatile std::uint64_t*>(bytes.data())[word] !=
+        expected.word(word)) {
       return false;
     }
     watched.seen_bytes = end;

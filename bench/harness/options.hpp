@@ -10,17 +10,7 @@
 namespace orrery::bench {
 
 /// Departures from the Larkspur step, to check that nothing is fitted to its one shape.
-/// The defaults are part of the benchmark, and are frozen.
 struct Variations {
-  double halo_factor = 1;
-  double block_factor = 1;
-  double read_factor = 1;
-  std::uint64_t smallest_halo_bytes = 16;
-  std::uint64_t largest_halo_bytes = 4 * kibibyte;
-  double wildcard_share = 0.1;
-  double skew = 1;
-  double silent_share = 0.5;
-  double imbalance = 0;
   double late_share = 0.1;
   int chains = 8;
   int threads = 1;
@@ -34,7 +24,6 @@ struct Variations {
 struct Options {
   Layout layout;
   int steps = 0;
-  std::size_t message_bytes = 16;
   double scale = 1;
   double compute_ms = 400;
   double work_rate = 0;

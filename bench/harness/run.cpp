@@ -9,9 +9,6 @@
 namespace orrery::bench {
 namespace {
 
-/// One host's calibrations differ by a few percent, and those of two hosts by as much as 1.6 times.
-constexpr double widest_rate_gap = 1.15;
-
 std::uint64_t agree_on_nonce(Backend& backend) {
   return static_cast<std::uint64_t>(backend.combined(std::random_device()(), Combine::sum));
 }
@@ -40,18 +37,14 @@ void Run::verify(ByteView bytes, Pattern expected, std::string_view what) {
 }
 
 double Run::calibrate() {
-  // All ranks at once, as in a step, because busy cores may run at another speed.
-  const auto span = std::chrono::milliseconds(std::lround(options.compute_ms / 4));
-  backend.barrier();
-  const double measured = backend.combined(measure_work_rate(span), Combine::sum) / layout.ranks();
-  const double rate = options.work_rate > 0 ? options.work_rate : measured;
-  report.add("work_rate", rate);
-  if (std::max(rate / measured, measured / rate) > widest_rate_gap) {
-    const std::string warning =
-        fmt::format("at the given work rate, {:g} ms of compute take {:.1f} ms on this host",
-                    options.compute_ms, options.compute_ms * rate / measured);
-    report.add("warning", warning, "warning");
+  double rate = options.work_rate;
+  if (rate == 0) {
+    // All ranks at once, as in a step, because busy cores may run at another speed.
+    const auto span = std::chrono::milliseconds(std::lround(options.compute_ms / 4));
+    backend.barrier();
+    rate = backend.combined(measure_work_rate(span), Combine::sum) / layout.ranks();
   }
+  report.add("work_rate", rate);
   return rate;
 }
 

@@ -18,8 +18,7 @@ void Exchange::prepare(const Plan& plan, int step) {
 std::vector<Exchange::Transfer> Exchange::lay_out(const std::vector<Message>& messages,
                                                   Buffer& buffer, bool receiving) const {
   const auto capacity = [&](const Message& message) {
-    const bool any_source = receiving && message.wildcard == Wildcard::source;
-    return any_source ? run_.options.variations.largest_halo_bytes : message.length;
+    return receiving && message.wildcard == Wildcard::source ? largest_halo_bytes : message.length;
   };
   // Each gets malloc's alignment, and no more.
   const auto footprint = [&](const Message& message) {

@@ -9,6 +9,8 @@ namespace orrery::bench {
 namespace {
 
 constexpr int halos_per_rank = 3000;
+constexpr std::uint64_t smallest_halo_bytes = 16;
+constexpr double wildcard_share = 0.1;
 /// Of every ten halos or reads, this many cross machines.
 constexpr int remote_in_ten = 7;
 
@@ -111,17 +113,16 @@ std::vector<Message> Plan::messages(int source, int edge) const {
 }
 
 std::vector<Message> Plan::halos(int source, int edge) const {
-  const Variations& variations = options_.variations;
   Random draw = random(Draw::halos, source, edge);
-  double mean = halos_per_rank * variations.halo_factor * options_.scale * halo_share(edge);
-  if (variations.hot_ranks && neighbours_.target(source, edge) % hot_rank_period == 0) {
+  double mean = halos_per_rank * options_.scale * halo_share(edge);
+  if (options_.variations.hot_ranks && neighbours_.target(source, edge) % hot_rank_period == 0) {
     mean *= hot_rank_factor;
   }
   std::vector<Message> stream(draw.round(mean));
   for (Message& halo : stream) {
-    halo.length = draw.log_uniform(variations.smallest_halo_bytes, variations.largest_halo_bytes);
-    halo.late = draw.chance(variations.late_share);
-    if (draw.chance(variations.wildcard_share)) {
+    halo.length = draw.log_uniform(smallest_halo_bytes, largest_halo_bytes);
+    halo.late = draw.chance(options_.variations.late_share);
+    if (draw.chance(wildcard_share)) {
       halo.wildcard = draw.chance(0.5) ? Wildcard::source : Wildcard::tag;
     }
     halo.tag = halo.wildcard == Wildcard::source ? any_source_tag : draw.below(halo_tags);
@@ -133,17 +134,16 @@ std::vector<Message> Plan::halos(int source, int edge) const {
 }
 
 /// Among the remote edges, and among the local ones, the n-th busiest carries 1/n of what the
-/// busiest does, to the power of the skew. Which one is the busiest changes with the step.
+/// busiest does. Which one is the busiest changes with the step.
 double Plan::halo_share(int edge) const {
   const bool remote = edge < neighbours_.remote_count();
   const int alike = remote ? neighbours_.remote_count() : neighbours_.local_count();
   const double share_of_kind =
       alike == neighbours_.count() ? 1 : (remote ? remote_in_ten : 10 - remote_in_ten) / 10.0;
-  const double skew = options_.variations.skew;
   double total = 0;
-  for (int place = 1; place <= alike; ++place) total += 1.0 / std::pow(place, skew);
+  for (int place = 1; place <= alike; ++place) total += 1.0 / place;
   const int place = 1 + (edge + random(Draw::busy).below(alike)) % alike;
-  return share_of_kind / std::pow(place, skew) / total;
+  return share_of_kind / place / total;
 }
 
 std::array<Plan::Block, 3> Plan::blocks(int source) const {
@@ -169,8 +169,7 @@ std::array<Plan::Block, 3> Plan::blocks(int source) const {
       block.edge = stays ? remote + draw.below(local) : draw.below(remote);
       if (neighbours_.target(source, block.edge) % hot_rank_period == 0) break;
     }
-    const double length = bytes[index++] * options_.variations.block_factor;
-    block.length = options_.scaled(static_cast<std::size_t>(length));
+    block.length = options_.scaled(static_cast<std::size_t>(bytes[index++]));
     block.late = draw.chance(late_block_chance(neighbours_.target(source, block.edge)));
   }
   return result;
@@ -187,8 +186,7 @@ double Plan::late_block_chance(int target) const {
 
 double Plan::silence_start(int rank) const {
   // Multiples of the golden ratio spread evenly, and no two coincide.
-  return std::fmod(random(Draw::silence).fraction() + rank * std::numbers::phi, 1) *
-         (1 - options_.variations.silent_share);
+  return std::fmod(random(Draw::silence).fraction() + rank * std::numbers::phi, 1) / 2;
 }
 
 int Plan::node_count(const Options& options) {
@@ -201,9 +199,7 @@ std::uint64_t Plan::length_of(Node node) const {
 }
 
 int Plan::reads_per_chain() const {
-  const double reads = reads_per_rank * options_.variations.read_factor;
-  return static_cast<int>(
-      options_.scaled(static_cast<std::size_t>(reads) / options_.variations.chains));
+  return static_cast<int>(options_.scaled(reads_per_rank / options_.variations.chains));
 }
 
 Node Plan::follow(int reader, int chain, int depth, std::uint64_t link) const {

@@ -7,6 +7,7 @@
 
 namespace orrery::bench {
 
+inline constexpr std::uint64_t largest_halo_bytes = 4 * kibibyte;
 inline constexpr std::uint64_t largest_node_bytes = 4 * kibibyte;
 
 enum class Wildcard : std::uint8_t { none, source, tag };
@@ -46,7 +47,7 @@ class Plan {
   [[nodiscard]] std::vector<Message> sends(int rank) const;
   [[nodiscard]] std::vector<Message> receives(int rank) const;
 
-  /// Where the silent part of the rank's compute starts, as a share of the whole.
+  /// Where the silent half of the rank's compute starts, as a share of the whole: 0 to 0.5.
   [[nodiscard]] double silence_start(int rank) const;
 
   /// Every rank's tree has this many nodes, whatever the step.

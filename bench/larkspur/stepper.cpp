@@ -2,23 +2,11 @@
 
 #include <unistd.h>
 
-#include <numbers>
-
 #include "bench/harness/compute.hpp"
 #include "bench/harness/samples.hpp"
 #include "bench/harness/usage.hpp"
 
 namespace orrery::bench {
-namespace {
-
-/// With an imbalance, rank 0 has the whole compute and the others have less.
-int pieces_of(const Run& run) {
-  const double spared =
-      run.options.variations.imbalance * std::fmod(run.rank * std::numbers::phi, 1);
-  return static_cast<int>(run.options.compute_ms * pieces_per_millisecond * (1 - spared));
-}
-
-}  // namespace
 
 Stepper::Stepper(Run& run, Team& team, int thread, double work_rate)
     : run_(run),
@@ -26,7 +14,7 @@ Stepper::Stepper(Run& run, Team& team, int thread, double work_rate)
       team_(team),
       thread_(thread),
       work_rate_(work_rate),
-      pieces_(pieces_of(run)),
+      pieces_(static_cast<int>(run.options.compute_ms * pieces_per_millisecond)),
       agent_(run.layout.place_of(run.rank) == 0 ? run.agent() : std::nullopt),
       neighbours_(run.layout, run.options.seed),
       walk_(run),
@@ -96,11 +84,9 @@ void Stepper::take_largest(std::span<double> values) {
   team_.take_largest(thread_, values);
 }
 
-/// A silence of half the compute covers its middle, so the silence's end is the first chance for
-/// the late receives.
+/// The silence always covers the middle, so its end is the first chance for the late receives.
 Duration Stepper::compute(int silence_start) {
-  const int silent_pieces = static_cast<int>(pieces_ * run_.options.variations.silent_share);
-  const int silence_end = std::max(silence_start + silent_pieces, 1);
+  const int silence_end = silence_start + pieces_ / 2;
   Compute work(work_rate_);
   for (int done = 1; done <= pieces_; ++done) {
     work.run_piece();

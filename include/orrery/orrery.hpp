@@ -313,13 +313,11 @@ class Endpoint {
 
   [[nodiscard]] Result<Region> expose(Bytes memory, Access access) const;
   /// Waits for the buffer-only sends made so far. Reports the first lost since the last flush.
-  /// That error comes within 5 s, even if sends to other peers are still under way.
   Result<> flush(Timeout timeout = forever) const;
   /// Fills `cookies` from requests that were announced and have finished. Returns how many.
   std::size_t take_finished(std::span<std::uint64_t> cookies, Timeout timeout = {}) const;
 
-  /// The oldest event not yet taken. Only a peer's latest loss and latest return are kept, and
-  /// the latest return that told of a predecessor which left.
+  /// The oldest event not yet taken. Only a peer's latest loss and latest return are kept.
   std::optional<PeerEvent> next_event(Timeout timeout = {}) const;
   /// Acknowledging a return covers the loss before it. Has no effect if the peer has been lost
   /// again since the event. Operations posted afterwards see the result.

@@ -17,7 +17,7 @@ constexpr Duration quiet_after = 1ms;
 constexpr Duration reply_time = 2us;
 /// However busy the loop is, acknowledgements go out this often.
 constexpr Duration acknowledgement_interval = 20us;
-/// An idle loop still has backlogs to write, but need not look every round.
+/// An idle loop still has payloads to place and backlogs to write, but need not look every round.
 constexpr Duration idle_flush_interval = 50us;
 /// Movers go on for this long after the control thread last looked at the leases.
 constexpr Duration mover_licence = 1s;
@@ -77,6 +77,7 @@ bool Agent::poll() {
     cores_.set_waiting(sessions_.waiting_cores());
     commanded = true;
   }
+  commanded |= engine_.has_more_to_flush();
   if (commanded) flush(false);
   if (now_ - traffic_at_ > quiet_after && now_ - polled_at_ < quiet_poll_interval) return commanded;
   polled_at_ = now_;
@@ -135,7 +136,7 @@ bool Agent::serve_round(std::span<const epoll_event> events) {
   if (network_.take_news_of_slices()) movers_.workers().dispatch();
   // Commands that have only just come can wait for the next batch, but not those past a turn's end.
   const bool turn_was_cut = commands >= core::Turn::most_pulls && sessions_.has_commands();
-  return network_.take_news_of_full_read() || turn_was_cut;
+  return network_.take_news_of_full_read() || turn_was_cut || engine_.has_more_to_flush();
 }
 
 /// Lets work gather until the next round is due. False if the load is too light for that, or a rank
@@ -152,15 +153,8 @@ void Agent::flush(bool bare_acknowledgements) {
   if (!engine_.owes_acknowledgements()) acknowledged_at_ = now_;
   bare_acknowledgements |= now_ - acknowledged_at_ >= acknowledgement_interval;
   engine_.flush(bare_acknowledgements);
-  sessions_.flush();
+  sessions_.flush(now_);
   if (bare_acknowledgements || !engine_.owes_acknowledgements()) acknowledged_at_ = now_;
-  if (engine_.census_is_ready()) publish_census();
-}
-
-void Agent::publish_census() {
-  const wire::Census census = engine_.census();
-  network_.send_census(census);
-  instruments_.publish_metrics(census, now_);
 }
 
 void Agent::dispatch_lanes() {
@@ -171,8 +165,10 @@ void Agent::dispatch_lanes() {
 /// Returns the events that ended the sleep.
 std::span<const epoll_event> Agent::sleep() {
   movers_.board().control_asleep = true;
-  const bool may_sleep = sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
-  const auto events = poller_.wait(events_, may_sleep ? engine_.next_tick() - now_ : 0ns);
+  const bool may_sleep =
+      !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
+  const Instant until = sessions_.next_visit(now_, engine_.next_tick());
+  const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);
   movers_.board().control_asleep = false;
   sessions_.wake();
   return events;

@@ -37,7 +37,6 @@ class Agent final : core::Host {
   bool serve_round(std::span<const epoll_event> events);
   bool await_batch(Instant round_start);
   void flush(bool bare_acknowledgements);
-  void publish_census();
   void dispatch_lanes();
   std::span<const epoll_event> sleep();
   bool handle(std::span<const epoll_event> events);
@@ -58,16 +57,8 @@ class Agent final : core::Host {
     ++operations_;
     sessions_[session].reporter.complete(report, payload);
   }
-  void report(core::SessionId session, ByteView report, ByteView payload) override {
-    ++operations_;
-    sessions_[session].reporter.report(report, payload);
-  }
-  const wire::Usage& usage(core::SessionId session) override {
-    return sessions_[session].channel.usage;
-  }
-  core::PairHandOver share_pair(core::SessionId sender, core::SessionId receiver,
-                                std::uint32_t capacity) override {
-    return sessions_.share_pair(sender, receiver, capacity);
+  void announce(core::SessionId session, const wire::PeerReport& report) override {
+    sessions_[session].reporter.announce(report);
   }
   void describe(core::SessionId session, const wire::RegionReport& report) override {
     // Where spare cores carry all the traffic, a rank loses less time by leaving its reads to them.
@@ -81,9 +72,6 @@ class Agent final : core::Host {
     return sessions_[session].memory.write(address, bytes);
   }
   bool is_exiting(core::SessionId session) override { return sessions_[session].memory.is_gone(); }
-  bool has_died(core::SessionId session) override {
-    return sessions_[session].signals.has_lost_thread();
-  }
   void release(core::SessionId session) override { sessions_[session].endpoint = nullptr; }
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
     network_.send_datagram(address, datagram);

@@ -50,13 +50,6 @@ void Network::tick(Instant now) {
   greeters_.tick(now);
 }
 
-void Network::send_census(const wire::Census& census) {
-  if (census_callers_.empty()) return;
-  const std::vector<std::byte> encoded = census.encode();
-  for (Descriptor& socket : std::exchange(census_callers_, {}))
-    replies_.start(std::move(socket), encoded);
-}
-
 bool Network::take_results() {
   const bool delayed = card_ && card_->run_due();
   if (!has_results()) return delayed;
@@ -218,8 +211,7 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
     return replies_.start(std::move(socket), engine_.current_table().encode());
   }
   if (greeting.purpose == wire::Purpose::census) {
-    if (census_callers_.size() < Replies::reply_limit) census_callers_.push_back(std::move(socket));
-    return engine_.prepare_census();
+    return replies_.start(std::move(socket), engine_.census().encode());
   }
   if (greeting.purpose != wire::Purpose::control && greeting.purpose != wire::Purpose::bulk) return;
   if (!has_equal_settings(greeting)) return;

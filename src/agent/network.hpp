@@ -24,8 +24,6 @@ class Network {
   /// False if there are results to take first.
   [[nodiscard]] bool prepare_to_sleep() const;
   void tick(Instant now);
-  /// Answers those who have called for a census.
-  void send_census(const wire::Census& census);
   /// Whether a slice has been given to a lane since the last call.
   bool take_news_of_slices() { return std::exchange(queued_slice_, false); }
   /// Whether a read has stopped at its limit since the last call, and so may have left bytes
@@ -106,8 +104,6 @@ class Network {
   Discovery discovery_;  ///< Read at each tick, too.
   Greeters greeters_;
   Replies replies_;
-  /// They wait for the ranks' snapshots. Past `Replies::reply_limit`, a caller is hung up on.
-  std::vector<Descriptor> census_callers_;
   std::vector<Control> controls_;  ///< By machine.
   std::uint64_t last_serial_ = 0;
   bool warned_of_version_ = false;

@@ -1,68 +1,174 @@
 #include "agent/reporter.hpp"
 
-#include <sys/eventfd.h>
-
 namespace orrery::agent {
 namespace {
 
+/// How long a payload may lie in the ring before the agent places it.
+constexpr Duration lying_limit = 2ms;
+/// Staged payloads are placed before they outgrow the cache.
+constexpr std::size_t staged_limit = 256 * kibibyte;
+
+/// A report that finds the ring full is not ready at the rank's next look. So payloads, which would
+/// fill it with a hundred messages, leave this much to reports alone.
+constexpr std::size_t kept_for_reports = transport::Ring::capacity / 2;
+
 constexpr std::size_t batch_bytes = 8 * kibibyte;
-/// A rank that is away is woken at this much, so that it has made room before the ring is full.
-constexpr std::size_t urgent_backlog = transport::Ring::capacity / 2;
+
+/// In the ring, only a completion with a payload is longer than a completion.
+static_assert(std::max(sizeof(wire::PeerReport), sizeof(wire::RegionReport)) <=
+              sizeof(wire::CompletionReport));
+
+/// Reports are edited where they lie, in the ring or the backlog.
+template <typename Edit>
+void edit(std::byte* record, Edit change) {
+  wire::CompletionReport report;
+  std::memcpy(&report, record, sizeof(report));
+  change(report);
+  std::memcpy(record, &report, sizeof(report));
+}
 
 }  // namespace
 
 void Reporter::complete(wire::CompletionReport report, ByteView payload) {
-  // A small payload needs no system call if it goes through the ring. It never joins the backlog,
-  // where no budget would bound it.
-  if (payload.size() <= wire::inline_limit && backlog_.empty()) {
-    report.unplaced = static_cast<std::uint32_t>(payload.size());
-    if (write(bytes_of(report), payload)) return;
-    report.unplaced = 0;
+  if (payload.empty()) return write_in_order(report);
+  if (payload.size() > wire::inline_limit ||
+      memory_.mapped({report.address, payload.size()}) != nullptr) {
+    if (!memory_.write(report.address, payload)) report.cause = Cause::bad_buffer;
+    return write_in_order(report);
   }
-  if (!payload.empty() && !memory_.write(report.address, payload)) report.cause = Cause::bad_buffer;
-  this->report(bytes_of(report), {});
+
+  report.unplaced = static_cast<std::uint32_t>(payload.size());
+  const std::uint64_t start = writer_.position();
+  const bool has_room =
+      backlog_.empty() && writer_.backlog_below(transport::Ring::capacity - kept_for_reports);
+  if (has_room && rank_is_looking() && write(report, payload)) {
+    if (lying_start_ == lying_end_) lying_start_ = start;
+    lying_end_ = writer_.position();
+    return;
+  }
+  staged_reports_.push_back({backlog_.size(), staged_.size(), payload.size()});
+  backlog_.append(bytes_of(report));
+  staged_.append(payload);
+  if (staged_.size() >= staged_limit) place_staged();
 }
 
-void Reporter::report(ByteView report, ByteView payload) {
-  urgent_ |= wire::is_urgent(report);
-  if (backlog_.empty() && write(report, payload)) return;
-  backlog_.push(report, payload);
+void Reporter::announce(const wire::PeerReport& report) {
+  write_in_order(report);
 }
 
 void Reporter::describe(const wire::RegionReport& report) {
-  if (backlog_.empty()) write(bytes_of(report));
+  if (backlog_.empty()) write(report);
+}
+
+std::optional<Instant> Reporter::next_visit(Instant now) const {
+  // A rank that made room before the agent said that it sleeps has not rung.
+  if (!backlog_.empty() && channel_.reports.released.load() != full_at_) return now;
+  if (lying_since_) return std::max(*lying_since_ + lying_limit, now + lying_limit / 2);
+  return std::nullopt;
+}
+
+template <typename Report>
+void Reporter::write_in_order(const Report& report) {
+  if (!backlog_.empty() || !write(report)) backlog_.append(bytes_of(report));
 }
 
 /// A round's first report goes out at once, as it may be all that the rank waits for.
-bool Reporter::write(ByteView report, ByteView payload) {
-  if (!writer_.stage_bytes(report, payload)) return false;
+template <typename Report>
+bool Reporter::write(const Report& report, ByteView payload) {
+  if (!writer_.stage(report, payload)) return false;
   if (!std::exchange(written_, true) || writer_.staged_bytes() >= batch_bytes) writer_.publish();
   return true;
 }
 
-void Reporter::catch_up() {
-  if (!backlog_.empty()) write_backlog();
+bool Reporter::rank_is_looking() {
+  if (idle_at_ && *idle_at_ != channel_.reports.released.load(std::memory_order_relaxed)) {
+    idle_at_.reset();
+  }
+  return !idle_at_;
+}
+
+void Reporter::catch_up(Instant now) {
+  if (!backlog_.empty()) {
+    place_staged();
+    write_backlog();
+  }
   writer_.publish();
-  urgent_ |= !backlog_.empty() || !writer_.backlog_below(urgent_backlog);
-  wake_rank();
-  written_ = urgent_ = false;
+  if (!lying_since_ && lying_start_ != lying_end_) lying_since_ = now;
+  if (lying_since_ && now - *lying_since_ >= lying_limit) place_lying(now);
+
+  if (!std::exchange(written_, false)) return;
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (channel_.rank_asleep.load(std::memory_order_relaxed) != 0) {
+    channel_.rank_asleep.store(0);
+    transport::wake_all_on(channel_.rank_asleep);
+  }
+}
+
+void Reporter::place_staged() {
+  for (const Staged& staged : staged_reports_) {
+    piece_reports_.push_back(backlog_.bytes().data() + staged.report);
+    pieces_.push_back({.bytes = staged_.bytes().subspan(staged.start, staged.length)});
+  }
+  place();
+  staged_reports_.clear();
+  staged_.clear();
 }
 
 void Reporter::write_backlog() {
   full_at_ = channel_.reports.released.load(std::memory_order_acquire);
-  while (!backlog_.empty() && write(backlog_.front())) backlog_.pop();
+  while (!backlog_.empty()) {
+    ByteView rest = backlog_.bytes();
+    const bool completion =
+        static_cast<wire::ReportKind>(rest.front()) == wire::ReportKind::completion;
+    if (!(completion ? write(*take<wire::CompletionReport>(rest))
+                     : write(*take<wire::PeerReport>(rest)))) {
+      return;
+    }
+    backlog_.drop_front(backlog_.size() - rest.size());
+  }
+  backlog_.trim(mebibyte);
 }
 
-void Reporter::wake_rank() {
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (written_ && channel_.rank_asleep.load(std::memory_order_relaxed) != 0) {
-    channel_.rank_asleep.store(0);
-    transport::wake_all_on(channel_.rank_asleep);
+void Reporter::place_lying(Instant now) {
+  const auto released = [&] { return channel_.reports.released.load(std::memory_order_acquire); };
+  if (const std::uint64_t seen = released(); seen > lying_start_) {
+    // The rank is taking them itself. What is left gets its own time.
+    lying_start_ = std::min(seen, lying_end_);
+    lying_since_ = lying_start_ != lying_end_ ? std::optional{now} : std::nullopt;
+    return;
   }
-  // A thread of the application reads the reports when it wakes, so a second need not be woken.
-  if ((status_.sleep.load() & wire::RankStatus::waiter_asleep) != 0) return;
-  if (wake_ups_.should_ring(status_, wire::RankStatus::progress_thread_asleep, urgent_))
-    ::eventfd_write(doorbell_.get(), 1);
+  if (!channel_.try_lock_reports()) return;
+  idle_at_ = released();
+  transport::RingReader reader(channel_.reports, std::max(*idle_at_, lying_start_));
+  // The rank can write to these records, but can only misdirect its own payloads.
+  while (reader.position() < lying_end_) {
+    const ByteSpan record = reader.read();
+    if (record.empty()) break;
+    if (record.size() <= sizeof(wire::CompletionReport)) continue;
+    piece_reports_.push_back(record.data());
+    pieces_.push_back({.bytes = record.subspan(sizeof(wire::CompletionReport))});
+  }
+  place();
+  channel_.unlock_reports();
+  lying_start_ = lying_end_;
+  lying_since_.reset();
+  written_ = true;  // The rank may have found the lock taken, and gone to sleep.
+}
+
+/// Writes each of `pieces_` to where its report says, and notes that in the report.
+void Reporter::place() {
+  for (std::size_t index = 0; index < pieces_.size(); ++index) {
+    edit(piece_reports_[index], [&](auto& report) { pieces_[index].address = report.address; });
+  }
+  memory_.write_all(pieces_);
+  for (std::size_t index = 0; index < pieces_.size(); ++index) {
+    edit(piece_reports_[index], [&](wire::CompletionReport& report) {
+      report.unplaced = 0;
+      if (!pieces_[index].written) report.cause = Cause::bad_buffer;
+    });
+  }
+  pieces_.clear();
+  piece_reports_.clear();
 }
 
 }  // namespace orrery::agent

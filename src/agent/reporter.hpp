@@ -1,69 +1,85 @@
-// Gets reports, and the payloads that come with them, into one rank's ring, and wakes the rank.
+// Gets completions, and the small payloads that come with them, into one rank.
 #pragma once
 
-#include "agent/report_backlog.hpp"
-#include "base/settings.hpp"
+#include <optional>
+#include <vector>
+
+#include "base/byte_queue.hpp"
 #include "transport/local/channel.hpp"
 #include "transport/local/rank_memory.hpp"
-#include "wire/rank_status.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::agent {
 
-/// When the ring is full, reports wait here until the rank has made room. The rank's requests and
-/// its credit for messages bound them. A rank that lets them pass `backlog_limit` all the same has
-/// scribbled on its counts, and is ended.
+/// A rank that is looking gets a small payload through the ring, with no system call. One that
+/// turns out to be computing has its payloads written into its buffers, many to a call, so they
+/// are in place whether or not it ever looks.
+///
+/// When the ring is full, reports wait here until the rank's background thread has made room.
+/// There is at most one for each of the rank's requests, and `backlog_limit` bounds the rest.
 class Reporter {
  public:
-  /// `doorbell` wakes the rank's progress thread.
-  Reporter(transport::Channel& channel, const transport::RankMemory& memory,
-           const wire::RankStatus& status, const Descriptor& doorbell)
-      : channel_(channel),
-        memory_(memory),
-        status_(status),
-        doorbell_(doorbell),
-        writer_(channel.reports.view()) {}
+  static constexpr std::size_t backlog_limit =
+      2 * sizeof(wire::CompletionReport) * wire::request_limit;
 
-  static constexpr std::uint64_t backlog_limit(const Settings& settings) {
-    constexpr std::uint64_t report_bytes = 2 * sizeof(wire::ArrivalReport);
-    return report_bytes * (wire::request_limit + settings.envelope_limit) +
-           settings.unexpected_bytes;
-  }
+  Reporter(transport::Channel& channel, const transport::RankMemory& memory)
+      : channel_(channel), memory_(memory), writer_(channel.reports) {}
 
   void complete(wire::CompletionReport report, ByteView payload);
-  void report(ByteView report, ByteView payload);
+  void announce(const wire::PeerReport& report);
   /// Drops the report if the ring is full. The rank asks again with its next read.
   void describe(const wire::RegionReport& report);
 
-  /// Ends a round of reports, and wakes the rank if it needs that.
-  void flush() {
-    if (written_ || !backlog_.empty()) catch_up();
+  /// Ends a round of reports, and wakes the rank if it sleeps.
+  void flush(Instant now) {
+    if (written_ || lying_since_ || !backlog_.empty()) catch_up(now);
   }
-  /// Whether the rank has made room for the backlog, perhaps before it could know that the agent
-  /// was going to sleep.
-  [[nodiscard]] bool can_catch_up() const {
-    return !backlog_.empty() && channel_.reports.released.load() != full_at_;
+  /// When `flush` must be called again, though nothing else happens.
+  [[nodiscard]] std::optional<Instant> next_visit(Instant now) const;
+  /// True once each time that `flush` has filled the ring and has reports left over.
+  [[nodiscard]] bool take_ring_full() {
+    return !backlog_.empty() && std::exchange(told_full_at_, full_at_) != full_at_;
   }
-  [[nodiscard]] std::uint64_t backlog_bytes() const { return backlog_.bytes(); }
+  [[nodiscard]] bool overflows() const { return backlog_.size() > backlog_limit; }
 
  private:
-  /// False if the ring is full.
-  bool write(ByteView report, ByteView payload = {});
-  void catch_up();
+  /// A payload that waits for the end of the round. Offsets are into the backlog and `staged_`.
+  struct Staged {
+    std::size_t report;
+    std::size_t start;
+    std::size_t length;
+  };
+
+  template <typename Report>
+  void write_in_order(const Report& report);
+  template <typename Report>
+  bool write(const Report& report, ByteView payload = {});
+  bool rank_is_looking();
+  void catch_up(Instant now);
+  void place_staged();
   void write_backlog();
-  void wake_rank();
+  void place_lying(Instant now);
+  void place();
 
   transport::Channel& channel_;
   const transport::RankMemory& memory_;
-  const wire::RankStatus& status_;
-  const Descriptor& doorbell_;
-  RingWriter writer_;
-  wire::WakeUpFilter wake_ups_;
+  transport::RingWriter writer_;
   bool written_ = false;
-  bool urgent_ = false;  ///< Whether this round has a report that can't wait for the rank's timer.
 
-  ReportBacklog backlog_;
+  ByteQueue backlog_;
   std::uint64_t full_at_ = 0;  ///< Where the rank stood when the backlog was last tried.
+  std::uint64_t told_full_at_ = UINT64_MAX;
+  ByteQueue staged_;
+  std::vector<Staged> staged_reports_;
+  std::vector<transport::RankMemory::Piece> pieces_;
+  std::vector<std::byte*> piece_reports_;
+
+  /// The stretch of the ring that may hold payloads which are not in their buffers yet.
+  std::uint64_t lying_start_ = 0;
+  std::uint64_t lying_end_ = 0;
+  std::optional<Instant> lying_since_;
+  /// Where the rank stood when it was found not to be looking.
+  std::optional<std::uint64_t> idle_at_;
 };
 
 }  // namespace orrery::agent

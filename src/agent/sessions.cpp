@@ -1,10 +1,8 @@
 #include "agent/sessions.hpp"
 
-#include <fcntl.h>
 #include <sys/socket.h>
 
 #include "transport/local/local_socket.hpp"
-#include "wire/pair.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -14,37 +12,17 @@ Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor whic
   return index < files.size() ? std::move(files[index]) : Descriptor{};
 }
 
-std::optional<RankSignals> take_signals(std::vector<Descriptor>& files) {
-  Descriptor file = take_file(files, wire::AttachDescriptor::status);
-  auto status = Mapping::of_shared_memory_to_read(file);
-  Descriptor doorbell = take_file(files, wire::AttachDescriptor::doorbell);
-  // The agent must never block on a descriptor that a rank has chosen.
-  if (!status || status->bytes().size() < sizeof(wire::RankStatus) ||
-      ::fcntl(doorbell.get(), F_SETFL, O_NONBLOCK) != 0) {
-    return std::nullopt;
-  }
-  return RankSignals{std::move(file), std::move(*status), std::move(doorbell)};
-}
-
-bool introduce(const Session& session, const Descriptor& pair_memory, const Session& other) {
-  const std::array handed{pair_memory.get(), other.signals.status_file.get(),
-                          other.signals.doorbell.get()};
-  return transport::send_packet(session.socket, bytes_of(wire::PairDescriptors{}), handed)
-      .has_value();
-}
-
 }  // namespace
 
 Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-                 transport::RankMemory rank_memory, RankSignals rank_signals)
+                 transport::RankMemory rank_memory)
     : socket(std::move(local_socket)),
       process(std::move(process_handle)),
       mapping(std::move(channel_memory)),
       channel(*reinterpret_cast<transport::Channel*>(mapping.bytes().data())),
       memory(std::move(rank_memory)),
-      signals(std::move(rank_signals)),
-      commands(channel.commands.view()),
-      reporter(channel, memory, signals.page(), signals.doorbell) {}
+      commands(channel.commands),
+      reporter(channel, memory) {}
 
 Sessions::Sessions(const Settings& settings, const wire::AgentPlan& plan,
                    const wire::JobTable& table, Descriptor listener, const Poller& poller,
@@ -92,29 +70,35 @@ std::size_t Sessions::take_commands(Session& session) {
     return 1;
   }
   std::size_t count = 0;
-  core::Turn turn = engine_.begin_turn();
-  while (session.endpoint != nullptr && !session.ended && turn.admits_another()) {
-    const ByteView record = session.commands.read();
-    if (record.empty()) break;
+  core::Turn turn = engine_.turn_for(*session.endpoint);
+  // A lone command has nothing to overlap with, so the first is never looked at ahead.
+  for (std::size_t until_look = 1; session.endpoint != nullptr && !session.ended; --until_look) {
+    transport::RingReader reader = session.commands;
+    if (until_look == 0) {
+      until_look = engine_.lookahead().at_commands(*session.endpoint,
+                                                   [reader]() mutable { return reader.read(); });
+    }
+    const ByteView record = reader.read();
+    if (record.empty() || !turn.admits(record)) break;
+    session.commands = reader;
     ++count;
     if (!engine_.command(*session.endpoint, record)) end(session);
   }
   session.commands.release();
-  return count;
+  // A turn that only prepared for its first command is work too.
+  return std::max<std::size_t>(count, 1);
 }
 
-void Sessions::flush() {
-  for (const core::SessionId id : active_) (*this)[id].reporter.flush();
+void Sessions::flush(Instant now) {
+  for (const core::SessionId id : active_) {
+    Session& session = (*this)[id];
+    session.reporter.flush(now);
+    // If the socket has no room, the rank has earlier notices to read, which do as well.
+    if (session.reporter.take_ring_full()) [[unlikely]] {
+      std::ignore = transport::send_packet(session.socket, bytes_of(wire::RingFullNotice{}));
+    }
+  }
   if (any_ended_) remove_ended();
-}
-
-core::PairHandOver Sessions::share_pair(core::SessionId sender, core::SessionId receiver,
-                                        std::uint32_t capacity) {
-  using enum core::PairHandOver;
-  (*this)[sender].signals.note_thread();
-  const auto memory = create_shared_memory("orrery-pair", wire::PairMemory::bytes_for(capacity));
-  if (!memory || !introduce((*this)[receiver], *memory, (*this)[sender])) return to_neither;
-  return introduce((*this)[sender], *memory, (*this)[receiver]) ? to_both : to_receiver;
 }
 
 void Sessions::tick(Instant now) {
@@ -122,10 +106,7 @@ void Sessions::tick(Instant now) {
     Session& session = (*this)[id];
     transport::beat(session.channel.agent_pulse, now);
     session.couriers.trim();
-    session.signals.note_thread();
-    const bool overflows = session.reporter.backlog_bytes() > Reporter::backlog_limit(settings_);
-    if (overflows || session.memory.was_found_gone() || session.signals.has_lost_thread())
-      end(session);
+    if (session.reporter.overflows() || session.memory.was_found_gone()) end(session);
     if (session.ended || session.endpoint == nullptr) continue;
 
     if (settings_.allow_stopped) continue;
@@ -135,9 +116,7 @@ void Sessions::tick(Instant now) {
 
 bool Sessions::prepare_to_sleep() {
   announce(transport::AgentState::asleep);
-  return !has_commands() && std::ranges::none_of(active_, [&](core::SessionId id) {
-    return (*this)[id].reporter.can_catch_up();
-  });
+  return !has_commands();
 }
 
 bool Sessions::let_commands_gather(Duration delay) {
@@ -152,6 +131,14 @@ void Sessions::announce(transport::AgentState state) {
   for (const core::SessionId id : active_)
     (*this)[id].channel.agent_state.store(state, std::memory_order_relaxed);
   std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
+  Instant earliest = at_the_latest;
+  for (const core::SessionId id : active_) {
+    earliest = std::min(earliest, by_id_[id.value]->reporter.next_visit(now).value_or(earliest));
+  }
+  return earliest;
 }
 
 transport::CoreSet Sessions::waiting_cores() const {
@@ -218,15 +205,12 @@ void Sessions::hear_applicant(Applicant applicant) {
   cores_.add_rank(cores_of(applicant.process));
   const wire::AttachReply reply{.restarted = attached->restarted,
                                 .cores = plan_.cores,
-                                .tracing = engine_.tracer().recording(),
                                 .self = attached->id,
                                 .address = attached->address,
                                 .proof = plan_.secret.prove(wire::agent_purpose, {request.nonce})};
   std::vector handed{session->doorbell.get(), own_process_.get(), table_file_.get()};
   session->couriers.open(couriers_per_rank(), session->channel, applicant.process, session->memory);
   std::ranges::copy(session->couriers.rank_ends(), std::back_inserter(handed));
-  // The rank is to know of the losses so far by the time that it can post anything.
-  session->reporter.flush();
   if (!transport::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
 }
 
@@ -245,9 +229,7 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
   auto channel = Mapping::of_shared_memory(take_file(files, AttachDescriptor::channel));
   auto arena = Mapping::of_shared_memory(take_file(files, AttachDescriptor::arena));
   auto process = open_process(applicant.process);
-  auto signals = take_signals(files);
-  if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process ||
-      !signals) {
+  if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
     return tl::unexpected(AttachRefusal::bad_memory);
   }
   auto memory =
@@ -259,8 +241,7 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
                                   settings_.cross_memory);
   if (!memory) return tl::unexpected(AttachRefusal::bad_memory);
   by_id_.push_back(std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
-                                             std::move(*channel), std::move(*memory),
-                                             std::move(*signals)));
+                                             std::move(*channel), std::move(*memory)));
   return core::SessionId{static_cast<std::uint32_t>(by_id_.size() - 1)};
 }
 

@@ -13,32 +13,9 @@
 
 namespace orrery::agent {
 
-/// What other processes need to see whether a rank is alive, and to wake it.
-struct RankSignals {
-  [[nodiscard]] const wire::RankStatus& page() const {
-    return *reinterpret_cast<const wire::RankStatus*>(status.bytes().data());
-  }
-  /// Remembers the first progress thread that the page names.
-  void note_thread() {
-    if (thread == 0) thread = page().live_thread();
-  }
-  /// Other ranks take such a rank for dead and wait to be told so, even if it has only scribbled.
-  /// So once this is true, it stays true.
-  bool has_lost_thread() {
-    lost_thread |= page().thread_has_ended() || (thread != 0 && page().live_thread() != thread);
-    return lost_thread;
-  }
-
-  Descriptor status_file;
-  Mapping status;
-  Descriptor doorbell;
-  std::uint32_t thread = 0;
-  bool lost_thread = false;
-};
-
 struct Session {
   Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-          transport::RankMemory rank_memory, RankSignals rank_signals);
+          transport::RankMemory rank_memory);
 
   Descriptor socket;
   Descriptor process;
@@ -46,8 +23,7 @@ struct Session {
   Mapping mapping;
   transport::Channel& channel;
   transport::RankMemory memory;
-  RankSignals signals;
-  RingReader commands;
+  transport::RingReader commands;
   Reporter reporter;
   transport::Couriers couriers;
 
@@ -70,19 +46,16 @@ class Sessions {
   /// Takes a batch of commands from each rank. Returns how many there were.
   std::size_t take_commands();
   [[nodiscard]] bool has_commands() const;
-  void flush();
-  /// As core::Host::share_pair says.
-  core::PairHandOver share_pair(core::SessionId sender, core::SessionId receiver,
-                                std::uint32_t capacity);
+  void flush(Instant now);
   /// Beats the agent's pulse, and feels each rank's.
   void tick(Instant now);
 
-  /// Asks the ranks to ring. False if one has written or made room meanwhile. `wake` undoes it
-  /// either way.
+  /// Asks the ranks to ring. False if one has written meanwhile. `wake` undoes it either way.
   bool prepare_to_sleep();
   void wake() { announce(transport::AgentState::awake); }
   /// Lets commands gather for that long, unless a rank waits or begins to. False if one does.
   bool let_commands_gather(Duration delay);
+  [[nodiscard]] Instant next_visit(Instant now, Instant at_the_latest) const;
 
   [[nodiscard]] transport::CoreSet waiting_cores() const;
 

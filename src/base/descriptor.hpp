@@ -37,8 +37,6 @@ class Mapping {
   /// Maps all of a file made by `create_shared_memory`. Refuses one that could still shrink,
   /// because its other user could then crash this process.
   static Outcome<Mapping> of_shared_memory(const Descriptor& file);
-  /// The same for memory that this process must not be able to scribble on.
-  static Outcome<Mapping> of_shared_memory_to_read(const Descriptor& file);
 
   Mapping() = default;
   /// Takes over what mmap returned.

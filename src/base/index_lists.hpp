@@ -12,7 +12,6 @@ namespace orrery {
 /// Any number of lists, each named by its oldest entry. An index is in at most one.
 class IndexLists {
  public:
-  void prepare() { links_.grow_to(1); }
   void append(PoolIndex& head, PoolIndex index) {
     links_.grow_to(index + 1);
     if (head == no_index) {
@@ -52,6 +51,10 @@ class IndexLists {
   }
 
   void prefetch(PoolIndex index) const { prefetch_line(&links_[index]); }
+  void prefetch_neighbours(PoolIndex index) const {
+    prefetch(links_[index].previous);
+    prefetch(links_[index].next);
+  }
 
  private:
   struct Links {
@@ -65,7 +68,6 @@ class IndexLists {
 /// One list, in the order of appending, from which any entry can be removed.
 class IndexList {
  public:
-  void prepare() { links_.prepare(); }
   void append(PoolIndex index) { links_.append(head_, index); }
   void remove(PoolIndex index) {
     const PoolIndex next = links_.unlink(index);
@@ -84,6 +86,7 @@ class IndexList {
     links_.for_each(head_, visit);
   }
   void prefetch(PoolIndex index) const { links_.prefetch(index); }
+  void prefetch_neighbours(PoolIndex index) const { links_.prefetch_neighbours(index); }
 
  private:
   IndexLists links_;

@@ -17,12 +17,6 @@ template <typename Value, std::size_t chunk_size = 64>
 class Pool {
  public:
   PoolIndex add(const Value& value) {
-    const PoolIndex index = add_unchanged();
-    (*this)[index] = value;
-    return index;
-  }
-  /// The object has whatever value it was left with.
-  PoolIndex add_unchanged() {
     PoolIndex index = extent_;
     if (!vacant_.empty()) {
       index = vacant_.back();
@@ -30,13 +24,8 @@ class Pool {
     } else {
       objects_.grow_to(++extent_);
     }
+    (*this)[index] = value;
     return index;
-  }
-
-  /// Takes the first chunk now, so that no short use allocates later.
-  void prepare() {
-    objects_.grow_to(1);
-    vacant_.reserve(chunk_size);
   }
 
   /// The object keeps its value until its index is given out again.

@@ -4,7 +4,6 @@
 #include <sstream>
 
 #include "bootstrap/agent_process.hpp"
-#include "bootstrap/core_layout.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "bootstrap/pmix_library.hpp"
 
@@ -172,16 +171,22 @@ Outcome<Placement> read_placement(Session& session, const std::vector<pmix_rank_
                    {static_cast<std::uint16_t>(slot)}};
 }
 
+wire::CoreLayout layout_for(const wire::JobTable& table, wire::MachineId machine) {
+  if (polling_is_requested()) return wire::CoreLayout::spare;
+  const auto ranks = std::ranges::count(table.ranks, machine, &wire::PeerId::machine);
+  return ranks == ::sysconf(_SC_NPROCESSORS_ONLN) ? wire::CoreLayout::full
+                                                  : wire::CoreLayout::unknown;
+}
+
 Outcome<> start_agent(Session& session, const AgentPost& post, const Secret& secret) {
   return gather_table(session).and_then([&](const wire::JobTable& table) {
     const wire::MachineId machine = table.ranks[session.rank()].machine;
-    const auto ranks = std::ranges::count(table.ranks, machine, &wire::PeerId::machine);
     return start_detached_agent({.post = post,
                                  .table = table,
                                  .secret = secret,
                                  .machine = machine,
                                  .cores = all_cores(),
-                                 .layout = layout_for_ranks(ranks),
+                                 .layout = layout_for(table, machine),
                                  .errors = null_device});
   });
 }

@@ -1,9 +1,6 @@
-// `orrery explain`: the size ranges of the protocols, from the very limits that ranks and agents
-// use.
+// `orrery explain`: the size ranges of the protocols, from the very code that agents choose with.
 #include "cli/commands.hpp"
-#include "core/protocol/pair_broker.hpp"
 #include "core/protocol/selector.hpp"
-#include "wire/pair.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -43,29 +40,16 @@ void print_ranges(const Thresholds& thresholds) {
     print_row("up to " + size(thresholds.idle_eager_limit), "eager",
               "if the stream is idle, so that it delays nothing; else as below");
   }
+  if (thresholds.register_from > thresholds.idle_eager_limit) {
+    print_row("under " + size(thresholds.register_from), "pull",
+              "but pipeline for a buffer's first use, if copying has proved quicker than the " +
+                  time(thresholds.cost_of_registering) + " of registering");
+  }
   print_row("longer", "pull", "paced slices on lanes of their own, which delay no halo or read");
 }
 
-/// What the two ranks leave to the agent goes by the agent's own thresholds.
-void print_local_ranges(const Settings& settings) {
-  const std::uint64_t in_ring = wire::PairMemory::payload_limit_for(wire::largest_pair_ring);
-  if (settings.trace_folder.empty()) {
-    fmt::print("Within a machine, once a pair of ranks has a ring of its own:\n");
-    print_row("up to " + size(in_ring), "eager",
-              "the sender writes it into the ring, which grows to fit");
-    if (settings.cross_memory) {
-      print_row("up to " + size(PairBroker::offer_limit), "pull",
-                "the receiver copies it from the sender's buffer, as it does a synchronous send");
-    }
-    print_row("longer", "", "through the agent, as below");
-    fmt::print("\n");
-  }
-  fmt::print("Within a machine, through the agent:\n");
-  print_ranges(Thresholds::on({.local = true}));
-}
-
 void print_forced_ranges(Protocol protocol) {
-  fmt::print("ORRERY_PROTOCOL overrides the choice, and sends local messages through the agent:\n");
+  fmt::print("ORRERY_PROTOCOL overrides the choice, on every link:\n");
   if (protocol != Protocol::eager) {
     return print_row("any size", protocol == Protocol::pull ? "pull" : "pipeline", "as set");
   }
@@ -73,7 +57,7 @@ void print_forced_ranges(Protocol protocol) {
   print_row("longer", "pull", "one frame holds no more");
 }
 
-void print_remote_ranges(const NetworkProfile& profile, Assumptions given) {
+void print_automatic_ranges(const NetworkProfile& profile, Assumptions given) {
   if (given.gigabits_per_s == 0) {
     given.gigabits_per_s = profile.emulated() ? profile.gigabits_per_s : usual_gigabits_per_s;
   }
@@ -82,9 +66,11 @@ void print_remote_ranges(const NetworkProfile& profile, Assumptions given) {
   if (given.round_trip_microseconds > 0) {
     link.round_trip = std::llround(1e3 * given.round_trip_microseconds) * 1ns;
   }
+  fmt::print("Within a machine:\n");
+  print_ranges(Thresholds::on({.local = true}, profile));
   fmt::print("\nBetween machines, on a link that measures {} there and back, and {:g} Gbit/s:\n",
              time(link.round_trip), given.gigabits_per_s);
-  print_ranges(Thresholds::on(link));
+  print_ranges(Thresholds::on(link, profile));
 }
 
 int explain(const Assumptions& given) {
@@ -97,8 +83,7 @@ int explain(const Assumptions& given) {
         time(profile.registration_time(mebibyte)));
   }
   if (settings.protocol == Protocol::automatic) {
-    print_local_ranges(settings);
-    print_remote_ranges(profile, given);
+    print_automatic_ranges(profile, given);
   } else {
     print_forced_ranges(settings.protocol);
   }

@@ -66,7 +66,6 @@ const char* name(Wait wait) {
   switch (wait) {
     case Wait::message: return "message";
     case Wait::receive: return "receive";
-    case Wait::ring_room: return "ring_room";
     case Wait::envelope_room: return "envelope_room";
     case Wait::link: return "link";
     case Wait::turn: return "turn";
@@ -80,7 +79,6 @@ const char* explain(Wait wait) {
   switch (wait) {
     case Wait::message: return "a matching send";
     case Wait::receive: return "a matching receive";
-    case Wait::ring_room: return "the peer to make room in their ring";
     case Wait::envelope_room: return "room under the peer's envelope_limit";
     case Wait::link: return "a connection to the peer's machine";
     case Wait::turn: return "its turn on the link";

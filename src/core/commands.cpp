@@ -4,6 +4,18 @@
 #include "core/protocol/selector.hpp"
 
 namespace orrery::core {
+namespace {
+
+/// No process has addresses this high, and sums of such numbers can't wrap.
+constexpr std::uint64_t address_limit = std::uint64_t{1} << 57;
+/// Members of one context.
+constexpr std::size_t member_limit = std::size_t{1} << 22;
+
+bool is_possible(wire::Extent memory) {
+  return memory.length < address_limit && (memory.length == 0 || memory.address < address_limit);
+}
+
+}  // namespace
 
 bool Engine::command(Endpoint& endpoint, ByteView record) {
   using namespace wire;
@@ -12,27 +24,18 @@ bool Engine::command(Endpoint& endpoint, ByteView record) {
     rank_watched(endpoint, Silence(tick_interval));
   switch (static_cast<CommandKind>(record.front())) {
     case CommandKind::send: return decode<SendCommand>(endpoint, record);
-    case CommandKind::abandon: return decode<AbandonCommand>(endpoint, record);
+    case CommandKind::receive: return decode<ReceiveCommand>(endpoint, record);
+    case CommandKind::receive_claimed: return decode<ReceiveClaimedCommand>(endpoint, record);
+    case CommandKind::cancel: return decode<CancelCommand>(endpoint, record);
     case CommandKind::access: return decode<AccessCommand>(endpoint, record);
     case CommandKind::expose: return decode<ExposeCommand>(endpoint, record);
     case CommandKind::withdraw: return decode<WithdrawCommand>(endpoint, record);
     case CommandKind::resolve: return decode<ResolveCommand>(endpoint, record);
+    case CommandKind::enroll: return decode<EnrollCommand>(endpoint, record);
     case CommandKind::acknowledge: return decode<AcknowledgeCommand>(endpoint, record);
     case CommandKind::statistics: return decode<StatisticsCommand>(endpoint, record);
     case CommandKind::stop_receiving: return decode<StopReceivingCommand>(endpoint, record);
     case CommandKind::leave: return decode<LeaveCommand>(endpoint, record);
-    case CommandKind::pull: return decode<PullCommand>(endpoint, record);
-    case CommandKind::prefetch: return decode<PrefetchCommand>(endpoint, record);
-    case CommandKind::finish: return decode<FinishCommand>(endpoint, record);
-    case CommandKind::decision: return decode<DecisionCommand>(endpoint, record);
-    case CommandKind::invitation: return decode<InvitationCommand>(endpoint, record);
-    case CommandKind::want: return decode<WantCommand>(endpoint, record);
-    case CommandKind::watch: return decode<WatchCommand>(endpoint, record);
-    case CommandKind::pair: return decode<PairCommand>(endpoint, record);
-    case CommandKind::trace: return decode<TraceCommand>(endpoint, record);
-    case CommandKind::snapshot_entry: return decode<SnapshotEntryCommand>(endpoint, record);
-    case CommandKind::snapshot_loss: return decode<SnapshotLossCommand>(endpoint, record);
-    case CommandKind::snapshot_end: return decode<SnapshotEndCommand>(endpoint, record);
   }
   return false;
 }
@@ -52,7 +55,6 @@ bool Engine::decode(Endpoint& endpoint, ByteView record) {
     RequestRecord& request = endpoint.requests[command->request.value];
     request.posted = Stamp(environment_.now);
     if constexpr (requires { command->context; }) request.context = command->context;
-    if constexpr (requires { command->send; }) request.context = command->send.context;
   }
   return true;
 }
@@ -60,18 +62,76 @@ bool Engine::decode(Endpoint& endpoint, ByteView record) {
 bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy) {
   if (command.protocol > Protocol::pipeline || !Endpoints::begin(endpoint, command.request))
     return false;
-  if (!command.buffer.is_possible()) {
+  if (!is_possible(command.buffer)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
-  } else {
+  } else if (!take_shortcut(endpoint, command, copy)) {
     outbox_.send(endpoint, command, copy);
   }
   return true;
 }
 
-bool Engine::execute(Endpoint& endpoint, const wire::AbandonCommand& command) {
+/// A message for a rank of this machine need not go round by the stream, if it would be the very
+/// next frame read from there, and would meet its receive. False if nothing was done.
+bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy) {
+  Machine& self = directory_.self();
+  const std::uint64_t length = command.buffer.length;
+  if (command.peer.machine != self.id || copy.size() != length || length > always_eager_limit ||
+      propose(environment_.settings, command.protocol, length) != Protocol::eager) {
+    return false;
+  }
+  // A trace pairs a send with its receive by their place in the stream.
+  if (environment_.tracer.recording() || !self.link.stream.unsent().empty() ||
+      endpoints_.obstacle(sender, command.peer) != Cause::none || !outbox_.is_clear(command.peer)) {
+    return false;
+  }
+  const Member& member = self.members[command.peer.slot.value];
+  const auto target = endpoints_.addressed(command.peer.slot, member.life);
+  const Envelope envelope{.tag = command.tag,
+                          .immediate = command.immediate,
+                          .length = length,
+                          .proposal = Protocol::eager,
+                          .source = sender.id};
+  if (!target || !inbox_.deliver_if_awaited(**target, command.context, envelope, copy))
+    return false;
+  endpoints_.complete(sender, {.protocol = Protocol::eager,
+                               .request = command.request,
+                               .peer = command.peer,
+                               .incarnation = member.incarnation,
+                               .tag = command.tag,
+                               .length = length,
+                               .value = command.immediate});
+  return true;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::ReceiveCommand& command) {
+  if (command.mode > wire::ReceiveMode::claim || !Endpoints::begin(endpoint, command.request)) {
+    return false;
+  }
+  if (is_possible(command.buffer)) {
+    inbox_.post(endpoint, command);
+  } else {
+    endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.source);
+  }
+  return true;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
+  if (!endpoint.claims.contains(command.request)) return false;
+  endpoint.requests[command.request.value] = {};
+  Endpoints::begin(endpoint, command.request);
+  // The claim is used up either way. With no buffer, the receive fails as truncated.
+  inbox_.post(endpoint, is_possible(command.buffer)
+                            ? command
+                            : wire::ReceiveClaimedCommand{.request = command.request});
+  return true;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
   if (command.request.value >= endpoint.requests.size()) return true;
   const RequestRecord record = endpoint.requests[command.request.value];
-  if (record.place == RequestRecord::Place::outbox) outbox_.abandon(record.index);
+  if (record.place == RequestRecord::Place::posted) inbox_.cancel(endpoint, record);
+  if (record.place == RequestRecord::Place::outbox && command.abandon != 0)
+    outbox_.abandon(record.index);
   return true;
 }
 
@@ -85,8 +145,8 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   const Protocol proposal =
       moves_bytes ? propose(environment_.settings, Protocol::automatic, length) : Protocol::eager;
   Cause cause = endpoints_.obstacle(endpoint, command.peer);
-  if (!command.buffer.is_possible()) cause = Cause::bad_buffer;
-  if (command.offset >= wire::address_limit) cause = Cause::out_of_bounds;
+  if (!is_possible(command.buffer)) cause = Cause::bad_buffer;
+  if (command.offset >= address_limit) cause = Cause::out_of_bounds;
 
   if (cause != Cause::none) {
     endpoints_.fail(endpoint, command.request, cause, command.peer);
@@ -117,7 +177,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::ExposeCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
   if (command.access < Access::read || command.access > Access::read_write) {
     endpoints_.fail(endpoint, command.request, Cause::bad_argument);
-  } else if (!command.memory.is_possible()) {
+  } else if (!is_possible(command.memory)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
   } else {
     regions_.expose(endpoint, command);
@@ -160,6 +220,18 @@ bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
   return true;
 }
 
+bool Engine::execute(Endpoint& endpoint, const wire::EnrollCommand& command) {
+  ContextQueues& queues = endpoint.queues(command.context);
+  if (directory_.find(command.peer) == nullptr || queues.members.size() >= member_limit)
+    return false;
+  queues.members.insert(command.peer.packed());
+  if (queues.members_watched && !directory_.is_rank(command.peer)) {
+    links_.want(directory_[command.peer.machine]);
+  }
+  if (endpoint.estrangement(command.peer) != nullptr) inbox_.fail_hopeless_receives(endpoint);
+  return true;
+}
+
 bool Engine::execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
   losses_.acknowledge(endpoint, command);
   return true;
@@ -169,26 +241,22 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
   if (command.buffer.length != sizeof(Statistics) || !Endpoints::begin(endpoint, command.request)) {
     return false;
   }
-  admission_.update_statistics();
   Statistics statistics = environment_.statistics;
-  const wire::Usage& usage = environment_.host.usage(*endpoint.session);
-  statistics.unexpected_bytes = usage.unexpected_bytes.get() + endpoint.head_starts.used_bytes();
-  statistics.unexpected_peak_bytes =
-      std::max({statistics.unexpected_bytes, usage.unexpected_peak_bytes.get(),
-                endpoint.head_starts.peak_bytes()});
+  statistics.unexpected_bytes = endpoint.payloads.used_bytes();
+  statistics.unexpected_peak_bytes = endpoint.payloads.peak_bytes();
   endpoints_.complete(endpoint, {.request = command.request, .address = command.buffer.address},
                       bytes_of(statistics));
   return true;
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::StopReceivingCommand&) {
-  admission_.stop_receiving(endpoint);
+  inbox_.close(endpoint, Cause::closed);
   return true;
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::LeaveCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
-  tenancy_.leave(endpoint, command);
+  tenancy_.leave(endpoint, command.request);
   return true;
 }
 

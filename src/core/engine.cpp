@@ -11,6 +11,7 @@ Engine::Engine(Host& host, const Settings& settings, std::shared_ptr<const wire:
       directory_(std::move(table), self) {}
 
 void Engine::flush(bool bare_acknowledgements) {
+  outbox_.begin_round();
   do {
     outbox_.flush();
     puller_.flush();
@@ -41,14 +42,12 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   endpoint.owner = owner;
   endpoints_.seat_of(endpoint).liveness.attached(environment_.now, environment_.clock.skipped());
   environment_.tracer.attached(endpoint.id, directory_.find(endpoint.id)->incarnation, owner);
-  endpoints_.report_backlog(endpoint);
   losses_.brief(endpoint);
   if (survivor) {
     losses_.estrange_from_all(endpoint, Cause::agent_lost);
     // This agent's table may name incarnations that the survivor knows to be dead.
     for (Machine* machine : directory_.met()) links_.want(*machine);
     losses_.reconcile(endpoint);
-    endpoints_.report(endpoint, wire::DirectiveReport{.directive = wire::Directive::briefed});
   }
   const wire::Card& card = directory_.self().card;
   const std::uint16_t generation = endpoints_.seat_of(endpoint).member.generation;
@@ -88,15 +87,8 @@ wire::JobTable Engine::current_table() const {
   return table;
 }
 
-void Engine::prepare_census() {
-  snapshots_.start(CensusTaker::share_of_lists(directory_, endpoints_));
-}
-
 wire::Census Engine::census() {
-  admission_.update_statistics();
-  wire::Census census = CensusTaker(environment_, directory_, endpoints_, outbox_, puller_).take();
-  snapshots_.finish();
-  return census;
+  return CensusTaker(environment_, directory_, endpoints_, outbox_, puller_).take();
 }
 
 void Engine::tick() {
@@ -104,11 +96,11 @@ void Engine::tick() {
   const Duration elapsed = std::min(gap, 2 * tick_interval);
   environment_.clock.note_tick(std::exchange(last_tick_, environment_.now), environment_.now);
   environment_.host_load.note_tick(gap - tick_interval);
+  tenancy_.tick();
   detector_.tick();
   links_.tick(elapsed, gap - elapsed);
-  tenancy_.tick();
   puller_.tick(elapsed);
-  admission_.tick();
+  inbox_.tick();
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.
@@ -128,12 +120,6 @@ bool Engine::read_own_stream() {
 void Engine::link_opening(Machine& machine) {
   tenancy_.write_roster(machine);
   // The first windows are sized by the round trip, so it can't wait for the next tick.
-  if (machine.lease.round_trip() == 0ns) detector_.challenge(machine);
-}
-
-void Engine::link_connected(Machine& machine) {
-  outbox_.reopen_lanes(machine);
-  // A ping takes less time than a dial, so the one that went with the first dial may be lost.
   if (machine.lease.round_trip() == 0ns) detector_.challenge(machine);
 }
 

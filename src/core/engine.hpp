@@ -4,8 +4,7 @@
 // What the engine wants done, it asks of its Host.
 #pragma once
 
-#include "core/insight/snapshot_collector.hpp"
-#include "core/protocol/pair_broker.hpp"
+#include "core/protocol/lookahead.hpp"
 #include "core/protocol/server.hpp"
 #include "core/protocol/tenancy.hpp"
 #include "core/protocol/turn.hpp"
@@ -44,6 +43,8 @@ class Engine final : LinkObserver {
   /// acknowledgements for a moment lets a rank's reply carry them.
   void flush(bool bare_acknowledgements = true);
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
+  /// If so, the host must `flush` again soon, with or without an event.
+  [[nodiscard]] bool has_more_to_flush() const { return outbox_.waits_for_next_round(); }
 
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
@@ -51,7 +52,9 @@ class Engine final : LinkObserver {
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that takes only what this admits in each round serves all its ranks promptly.
-  [[nodiscard]] Turn begin_turn() const { return Turn(puller_); }
+  [[nodiscard]] Turn turn_for(Endpoint& endpoint) const { return {endpoint, puller_}; }
+  /// A host that shows it the coming commands has them matched sooner in deep queues.
+  Lookahead& lookahead() { return lookahead_; }
   /// At each tick, with what the host has seen of the rank's pulse.
   void rank_watched(Endpoint& endpoint, const Silence& silence);
 
@@ -100,13 +103,8 @@ class Engine final : LinkObserver {
 
   Directory& directory() { return directory_; }
   Endpoints& endpoints() { return endpoints_; }
-  /// What the ranks count themselves is included as of the last tick.
   Statistics& statistics() { return environment_.statistics; }
   Tracer& tracer() { return environment_.tracer; }
-  /// Asks the ranks for their snapshots. The host takes the census once `census_is_ready`.
-  void prepare_census();
-  [[nodiscard]] bool census_is_ready() const { return snapshots_.is_done(); }
-  /// It holds what the agent knows, and the snapshots that have come since `prepare_census`.
   [[nodiscard]] wire::Census census();
   [[nodiscard]] std::size_t operations_under_way() const { return outbox_.size(); }
   /// When a small one-sided operation was last posted or served here.
@@ -124,33 +122,19 @@ class Engine final : LinkObserver {
   template <typename Command>
   bool decode(Endpoint& endpoint, ByteView record);
   bool execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy);
-  bool execute(Endpoint& endpoint, const wire::AbandonCommand& command);
+  bool take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy);
+  bool execute(Endpoint& endpoint, const wire::ReceiveCommand& command);
+  bool execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
+  bool execute(Endpoint& endpoint, const wire::CancelCommand& command);
   bool execute(Endpoint& endpoint, const wire::AccessCommand& command);
   bool execute(Endpoint& endpoint, const wire::ExposeCommand& command);
   bool execute(Endpoint& endpoint, const wire::WithdrawCommand& command);
   bool execute(Endpoint& endpoint, const wire::ResolveCommand& command);
+  bool execute(Endpoint& endpoint, const wire::EnrollCommand& command);
   bool execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
   bool execute(Endpoint& endpoint, const wire::StatisticsCommand& command);
   bool execute(Endpoint& endpoint, const wire::StopReceivingCommand& command);
   bool execute(Endpoint& endpoint, const wire::LeaveCommand& command);
-
-  // matcher_commands.cpp
-  bool execute(Endpoint& endpoint, const wire::PullCommand& command);
-  bool execute(Endpoint& endpoint, const wire::PrefetchCommand& command);
-  bool execute(Endpoint& endpoint, const wire::FinishCommand& command);
-  bool execute(Endpoint& endpoint, const wire::DecisionCommand& command);
-  bool execute(Endpoint& endpoint, const wire::InvitationCommand& command);
-  bool execute(Endpoint& endpoint, const wire::WantCommand& command);
-  bool execute(Endpoint& endpoint, const wire::WatchCommand& command);
-  bool execute(Endpoint& endpoint, const wire::PairCommand& command);
-  bool execute(Endpoint& endpoint, const wire::TraceCommand& command);
-  bool execute(Endpoint& endpoint, const wire::SnapshotEntryCommand& command);
-  bool execute(Endpoint& endpoint, const wire::SnapshotLossCommand& command);
-  bool execute(Endpoint& endpoint, const wire::SnapshotEndCommand& command);
-  /// Whether a rank could have been told of such a send.
-  bool is_plausible(const wire::WaitingSend& send);
-  /// Whether its sender may still wait for an answer under that ticket.
-  bool may_be_waiting(const wire::WaitingSend& send);
 
   // frames.cpp
   enum class Reading : std::uint8_t { taken, incomplete, malformed };
@@ -163,7 +147,7 @@ class Engine final : LinkObserver {
   void link_greeted(Machine& machine, std::uint64_t acknowledged) override {
     losses_.fence(machine, acknowledged);
   }
-  void link_connected(Machine& machine) override;
+  void link_connected(Machine& machine) override { outbox_.reopen_lanes(machine); }
   void member_forsaken(wire::PeerId member, Cause cause) override {
     losses_.forsake(member, cause);
   }
@@ -178,22 +162,21 @@ class Engine final : LinkObserver {
   Links links_{environment_, directory_, *this};
   Detector detector_{environment_, directory_, links_};
   Endpoints endpoints_{environment_, directory_};
+  Lookahead lookahead_{directory_, endpoints_};
   PinCache pins_{environment_};
   Regions regions_{environment_, endpoints_, pins_};
-  Outbox outbox_{environment_, directory_, links_, endpoints_};
+  Outbox outbox_{environment_, directory_, links_, endpoints_, pins_};
   Outlet outlet_{environment_, directory_, outbox_};
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
 
   HeadStarts head_starts_{environment_, directory_, links_};
   Admission admission_{environment_, directory_, links_, endpoints_, head_starts_};
-  PairBroker pair_broker_{environment_, endpoints_, admission_};
-  Server server_{environment_, links_,  endpoints_, pins_,     regions_,
-                 outbox_,      outlet_, puller_,    admission_};
-  Losses losses_{environment_, directory_, endpoints_, admission_, head_starts_, outbox_, puller_};
-  Tenancy tenancy_{environment_, directory_,
-                   links_,       detector_,
-                   endpoints_,   {admission_, outbox_, puller_, server_, regions_, pins_, losses_}};
-  SnapshotCollector snapshots_{environment_, directory_, endpoints_};
+  Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_};
+  Server server_{environment_, links_,  endpoints_, pins_, regions_,
+                 outbox_,      outlet_, puller_,    inbox_};
+  Losses losses_{environment_, directory_, endpoints_, admission_, inbox_, outbox_, puller_};
+  Tenancy tenancy_{environment_, directory_, links_,
+                   detector_,    endpoints_, {inbox_, outbox_, puller_, regions_, pins_, losses_}};
   ByteQueue own_frames_;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.
 };

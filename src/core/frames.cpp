@@ -31,7 +31,9 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
     return offered - bytes.size();
   if (!bytes.empty()) sender.link.evictions.note_heard();
   Reading reading = Reading::taken;
-  while (reading == Reading::taken && !bytes.empty()) {
+  // A lone frame has nothing to overlap with, so the first is never looked at ahead.
+  for (std::size_t until_look = 1; reading == Reading::taken && !bytes.empty(); --until_look) {
+    if (until_look == 0) until_look = lookahead_.at_frames(machine, bytes);
     reading = read_frame(sender, bytes);
     // The frame has cost it its connection. The next hello asks for the rest again.
     if (sender.link.connection != ConnectionState::up) break;
@@ -92,14 +94,10 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     case FrameKind::acknowledgement:
       return read<AcknowledgementFrame>(machine, bytes, Urgency::none, to(outbox_));
     case FrameKind::envelope:
-      return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(admission_));
-    case FrameKind::decision:
-      return read<DecisionFrame>(machine, bytes, Urgency::idle, to(outbox_));
+      return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(inbox_));
     case FrameKind::verdict: return read<VerdictFrame>(machine, bytes, Urgency::idle, to(outbox_));
     case FrameKind::invitation:
       return read<InvitationFrame>(machine, bytes, Urgency::idle, to(outbox_));
-    case FrameKind::want: return read<WantFrame>(machine, bytes, Urgency::idle, to(outbox_));
-    case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(admission_));
     case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::receipt: return read<ReceiptFrame>(machine, bytes, Urgency::idle, to(outlet_));

@@ -6,7 +6,6 @@
 #include "wire/frames.hpp"
 #include "wire/greeting.hpp"
 #include "wire/reports.hpp"
-#include "wire/usage.hpp"
 
 namespace orrery::core {
 
@@ -33,9 +32,6 @@ struct SliceJob {
   bool guarded = false;
 };
 
-/// Which of a pair's ranks have been sent its memory. The receiver always comes first.
-enum class PairHandOver : std::uint8_t { to_neither, to_receiver, to_both };
-
 /// No method may call back into the core.
 class Host {
  public:
@@ -45,12 +41,7 @@ class Host {
   /// report fails with `bad_buffer` instead.
   virtual void complete(SessionId session, const wire::CompletionReport& report,
                         ByteView payload) = 0;
-  /// Any other report, with the payload that follows it.
-  virtual void report(SessionId session, ByteView report, ByteView payload) = 0;
-  /// The counts that the rank's matcher keeps for its agent.
-  virtual const wire::Usage& usage(SessionId session) = 0;
-  /// Creates a wire::PairMemory, and hands it to both ranks for the PairReports that follow.
-  virtual PairHandOver share_pair(SessionId sender, SessionId receiver, std::uint32_t capacity) = 0;
+  virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
   /// A hint, which the host may drop. If it doesn't, it keeps its place among the reports.
   virtual void describe(SessionId /*session*/, const wire::RegionReport& /*report*/) {}
   /// These take effect before they return. False if the memory isn't there.
@@ -58,9 +49,6 @@ class Host {
   virtual bool write(SessionId session, std::uint64_t address, ByteView bytes) = 0;
   /// Asked after an access has failed. If true, `Engine::rank_died` is sure to follow.
   virtual bool is_exiting(SessionId /*session*/) { return false; }
-  /// The same, if the host can tell without a system call. Asked before anything is accepted for a
-  /// rank, as the news of its death may be behind the frames that waited during a pause.
-  virtual bool has_died(SessionId /*session*/) { return false; }
   /// The core will never name this session again.
   virtual void release(SessionId session) = 0;
 

@@ -70,9 +70,8 @@ Outcome<Mapping> map_guard() {
 
 class Attempt {
  public:
-  Attempt(const bootstrap::Placement& placement, const Arena& arena, const StatusPage& status,
-          AttachOptions options)
-      : placement_(placement), arena_(arena), status_(status), options_(options) {}
+  Attempt(const bootstrap::Placement& placement, const Arena& arena, AttachOptions options)
+      : placement_(placement), arena_(arena), options_(options) {}
 
   tl::expected<Attachment, AttachFailure> run() {
     return connect()
@@ -126,11 +125,9 @@ class Attempt {
         .nonce = nonce_,
         .proof = placement_.secret.prove(wire::rank_purpose, {challenge.nonce})};
     const Descriptor memory(::open("/proc/self/mem", O_RDWR | O_CLOEXEC));
-    const std::array descriptors{channel_file_.get(), arena_.file().get(), status_.file().get(),
-                                 status_.doorbell().get(), memory.get()};
-    const auto sent =
-        transport::send_packet(made_.socket, bytes_of(request),
-                               std::span{descriptors}.first(descriptors.size() - (memory ? 0 : 1)));
+    const std::array descriptors{channel_file_.get(), arena_.file().get(), memory.get()};
+    const auto sent = transport::send_packet(made_.socket, bytes_of(request),
+                                             std::span{descriptors}.first(memory ? 3 : 2));
     return sent ? Step{} : passing(sent.error());
   }
 
@@ -184,7 +181,6 @@ class Attempt {
 
   const bootstrap::Placement& placement_;
   const Arena& arena_;
-  const StatusPage& status_;
   const AttachOptions options_;
   const Deadline deadline_{attach_patience};
   const Nonce nonce_ = random_value<Nonce>();
@@ -204,9 +200,8 @@ void Attachment::retire() {
 }
 
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
-                                               const Arena& arena, const StatusPage& status,
-                                               AttachOptions options) {
-  return Attempt(placement, arena, status, options).run();
+                                               const Arena& arena, AttachOptions options) {
+  return Attempt(placement, arena, options).run();
 }
 
 }  // namespace orrery::rank

@@ -5,7 +5,6 @@
 #include "bootstrap/placement.hpp"
 #include "rank/arena.hpp"
 #include "rank/courier.hpp"
-#include "rank/status_page.hpp"
 #include "transport/local/channel.hpp"
 #include "wire/attach.hpp"
 #include "wire/job_table.hpp"
@@ -44,7 +43,6 @@ struct AttachOptions {
 
 /// One attempt. It is patient with a busy agent, as thousands of ranks may start at once.
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
-                                               const Arena& arena, const StatusPage& status,
-                                               AttachOptions options = {});
+                                               const Arena& arena, AttachOptions options = {});
 
 }  // namespace orrery::rank

@@ -10,7 +10,7 @@ using rank::Handles;
 using rank::Session;
 
 template <Plain Command>
-Result<Completion> call(Session& session, Operation operation, Command command) {
+Result<Completion> call(Session& session, Operation operation, const Command& command) {
   return Handles::request(session.post({operation}, command)).wait();
 }
 
@@ -97,9 +97,7 @@ Result<Region> Endpoint::expose(Bytes memory, Access access) const {
 }
 
 Result<> Endpoint::flush(Timeout timeout) const {
-  // Promise 4 wants a loss reported within 5 s, even if other sends are still under way.
-  constexpr Timeout patience_after_loss = 4500ms;
-  return session_->flush(Deadline(timeout), Deadline(patience_after_loss));
+  return session_->flush(Deadline(timeout));
 }
 
 std::size_t Endpoint::take_finished(std::span<std::uint64_t> cookies, Timeout timeout) const {

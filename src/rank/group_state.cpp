@@ -29,7 +29,7 @@ std::vector<Result<wire::PeerId>> resolve(Session& session, std::span<const Addr
   while (peers.size() < addresses.size()) {
     const auto rest = addresses.subspan(peers.size());
     for (const Address& address : rest.first(std::min(batch, rest.size()))) {
-      wire::ResolveCommand command{.address = std::bit_cast<wire::EndpointAddress>(address)};
+      const wire::ResolveCommand command{.address = std::bit_cast<wire::EndpointAddress>(address)};
       requests.push_back(Handles::request(
           command.address.wire_version == wire::version
               ? session.post({Operation::group}, command)
@@ -167,9 +167,9 @@ void GroupState::enroll_in_own_context() {
 void GroupState::enroll(Context context, std::size_t first_rank) {
   const auto enroll_one = [&](wire::PeerId peer) {
     if (peer == wire::any_peer) return;
-    session_->enroll(members_.epoch, peer, context);
+    session_->notify(members_.epoch, wire::EnrollCommand{.peer = peer, .context = context});
   };
-  // With nobody enrolled, the matcher would take the job's ranks for the members.
+  // With nobody enrolled, the agent would take the job's ranks for the members.
   if (members_.table.size() == 0) enroll_one(session_->identity().self);
   for (auto rank = static_cast<int>(first_rank); rank < size(); ++rank) {
     enroll_one(members_.table.peer_of(Rank{rank}));

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -12,6 +13,12 @@ namespace orrery::rank {
 namespace {
 
 constexpr Duration beat = transport::pulse_interval / 2;
+constexpr Duration drain_retry_interval = 1ms;
+
+void discard_notice(const Descriptor& socket) {
+  wire::RingFullNotice notice;
+  ::recv(socket.get(), &notice, sizeof(notice), MSG_DONTWAIT);
+}
 
 /// Whether any of `watched` became ready in time.
 bool poll_for(std::span<pollfd> watched, Duration time) {
@@ -43,12 +50,19 @@ void Keeper::run() {
 bool Keeper::watch(const Attachment& attachment) {
   transport::Channel& channel = attachment.channel();
   std::array watched{pollfd{stop_event_.get(), POLLIN}, pollfd{attachment.agent.get(), POLLIN},
-                     pollfd{attachment.socket.get(), POLLRDHUP}};
+                     pollfd{attachment.socket.get(), POLLIN | POLLRDHUP}};
+  const auto& [stop, process, socket] = watched;
   transport::PulseWatch agent(transport::pulse_interval);
+  bool ring_full = false;
   while (true) {
     transport::beat(channel.rank_pulse, Clock::now());
-    session_.clock().refresh();
-    if (poll_for(watched, beat)) return watched.front().revents == 0;
+    if (poll_for(watched, ring_full ? drain_retry_interval : beat)) {
+      if (stop.revents != 0) return false;
+      if (process.revents != 0 || socket.revents != POLLIN) return true;
+      discard_notice(attachment.socket);
+      ring_full = true;
+    }
+    if (ring_full) ring_full = !session_.try_progress();
     if (agent.feel(channel.agent_pulse, Clock::now()).length() >= lease_duration) {
       ::syscall(SYS_pidfd_send_signal, attachment.agent.get(), SIGKILL, nullptr, 0);
     }
@@ -58,7 +72,7 @@ bool Keeper::watch(const Attachment& attachment) {
 const Attachment* Keeper::attach_again() {
   std::array stop{pollfd{stop_event_.get(), POLLIN}};
   for (Duration pause = 10ms; !poll_for(stop, pause); pause = std::min(2 * pause, 2 * beat)) {
-    auto attachment = attach(placement_, arena_, status_,
+    auto attachment = attach(placement_, arena_,
                              {.settings = session_.identity().address.settings,
                               .survivor = true,
                               .interrupt = stop_event_.get()});

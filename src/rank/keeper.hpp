@@ -7,14 +7,14 @@ namespace orrery::rank {
 
 /// A session's thread. It shows the agent that this process runs, however long the application
 /// computes, and it sees to it that a lost agent is gone for good before anything is failed.
+/// When the report ring fills up, it takes the reports in, so that no completion waits for a call.
 ///
 ///     watching --(silent for a lease: kill it)--> watching
 ///     watching --(it has exited, or closed the socket)--> attaching --(a successor)--> watching
 class Keeper {
  public:
-  Keeper(Session& session, bootstrap::Placement placement, const Arena& arena,
-         const StatusPage& status)
-      : session_(session), placement_(std::move(placement)), arena_(arena), status_(status) {}
+  Keeper(Session& session, bootstrap::Placement placement, const Arena& arena)
+      : session_(session), placement_(std::move(placement)), arena_(arena) {}
   Keeper(const Keeper&) = delete;
   Keeper& operator=(const Keeper&) = delete;
   ~Keeper() { stop(); }
@@ -33,7 +33,6 @@ class Keeper {
   Session& session_;
   const bootstrap::Placement placement_;
   const Arena& arena_;
-  const StatusPage& status_;
   const Attachment* attachment_ = nullptr;
   Descriptor stop_event_;
   QuietThread thread_;

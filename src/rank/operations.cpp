@@ -1,7 +1,6 @@
 // Sends, receives, probes and one-sided operations: their arguments checked and made into commands.
 //
-// A post checks the first `wire::inline_limit` bytes of its buffer. Whoever copies more checks
-// then.
+// The library checks the part of a buffer that it may copy itself. The agent finds the rest bad.
 #include "rank/group_state.hpp"
 #include "rank/page_check.hpp"
 
@@ -38,32 +37,33 @@ Refusal check_source(const GroupState& group, Rank rank) {
   return rank == any_source ? Refusal{} : check_rank(group, rank);
 }
 
-Refusal check_send(const GroupState& group, Rank to, ByteView data, const SendOptions& options) {
+Refusal check_send(const GroupState& group, Rank to, ByteView data, SendOptions options) {
   if (options.protocol > Protocol::pipeline) return {Cause::bad_argument, "no such protocol"};
   const Refusal refusal = check_rank(group, to);
   return refusal ? refusal : check_data(data);
 }
 
-template <typename Command>
-Request post_unless(Refusal refusal, Session& session, const Intent& intent, Command&& command) {
+template <Plain Command>
+Request post_unless(Refusal refusal, Session& session, const Intent& intent, const Command& command,
+                    ByteView payload = {}) {
   if (refusal) [[unlikely]] {
     return Handles::request(session.refuse(intent, refusal));
   }
-  return Handles::request(session.post(intent, command));
+  return Handles::request(session.post(intent, command, payload));
 }
 
 /// Leaves `probe` finished, and holding the message if it claims one.
-Result<Completion> look(GroupState& group, core::ReceiveMode mode, Rank from, TagFilter filter,
+Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, TagFilter filter,
                         Timeout timeout, Request& probe) {
   const bool waits = timeout > Timeout::zero();
   Intent intent = group.intent(Operation::probe, from);
-  intent.claims = mode == core::ReceiveMode::claim;
+  intent.claims = mode == wire::ReceiveMode::claim;
   probe = post_unless(check_source(group, from), group.session(), intent,
-                      core::Receive{.mode = mode,
-                                    .waits = waits,
-                                    .context = group.context(),
-                                    .tag = filter.tag,
-                                    .ignore = filter.ignore});
+                      wire::ReceiveCommand{.mode = mode,
+                                           .waits = waits,
+                                           .context = group.context(),
+                                           .tag = filter.tag,
+                                           .ignore = filter.ignore});
   RequestState& state = *Handles::state(probe);
   const bool gave_up = waits && !group.session().wait(state, Deadline(timeout));
   if (gave_up) group.session().cancel(state);
@@ -102,21 +102,20 @@ Request atomic(GroupState& group, wire::AccessMode mode, Remote target, Width wi
 
 }  // namespace
 
-Request GroupState::send(Context context, Rank to, Tag tag, ByteView data,
-                         const SendOptions& options, bool synchronous) {
+Request GroupState::send(Context context, Rank to, Tag tag, ByteView data, SendOptions options,
+                         bool synchronous) {
   return post_unless(check_send(*this, to, data, options), *session_, intent(Operation::send, to),
                      wire::SendCommand{.protocol = options.protocol,
                                        .synchronous = synchronous,
                                        .context = context,
                                        .tag = tag,
                                        .immediate = options.immediate,
-                                       .buffer = extent_of(data)});
+                                       .buffer = extent_of(data)},
+                     inline_part(data));
 }
 
 void GroupState::close_context(Context context, Rank at, std::uint64_t value) {
-  // Messages in the rings would otherwise pile up until the agent's directive has come.
-  if (at == self()) session_->close_own_context(context, value);
-  wire::AccessCommand command{
+  const wire::AccessCommand command{
       .mode = wire::AccessMode::close_context, .key = {context.value}, .operand = value};
   session_->detach(
       *Handles::release(post_unless({}, *session_, intent(Operation::send, at), command)));
@@ -126,10 +125,10 @@ Request GroupState::receive(Context context, Rank from, TagFilter filter, ByteSp
   const Refusal refusal = check_source(*this, from);
   return post_unless(refusal ? refusal : check_buffer(buffer), *session_,
                      intent(Operation::receive, from),
-                     core::Receive{.context = context,
-                                   .tag = filter.tag,
-                                   .ignore = filter.ignore,
-                                   .buffer = extent_of(buffer)});
+                     wire::ReceiveCommand{.context = context,
+                                          .tag = filter.tag,
+                                          .ignore = filter.ignore,
+                                          .buffer = extent_of(buffer)});
 }
 
 }  // namespace orrery::rank
@@ -167,12 +166,12 @@ Request Group::receive(Rank from, TagFilter filter, Bytes buffer) const {
 
 Result<Completion> Group::probe(Rank from, TagFilter filter, Timeout timeout) const {
   Request probe;
-  return rank::look(*state_, core::ReceiveMode::peek, from, filter, timeout, probe);
+  return rank::look(*state_, wire::ReceiveMode::peek, from, filter, timeout, probe);
 }
 
 Result<Claim> Group::claim(Rank from, TagFilter filter, Timeout timeout) const {
   Request probe;
-  return rank::look(*state_, core::ReceiveMode::claim, from, filter, timeout, probe)
+  return rank::look(*state_, wire::ReceiveMode::claim, from, filter, timeout, probe)
       .map([&](const Completion& message) { return Handles::claim(message, std::move(probe)); });
 }
 

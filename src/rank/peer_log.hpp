@@ -8,7 +8,7 @@
 
 namespace orrery::rank {
 
-/// What one agent has reported of lost peers. It holds at most three events for each of them.
+/// What one agent has reported of lost peers. It holds at most two events for each of them.
 class PeerLog {
  public:
   /// Orders the events, from 1.
@@ -50,7 +50,6 @@ class PeerLog {
     std::uint32_t serial = 0;  ///< Of the latest event.
     Stamp lost_at = 0;
     Stamp returned_at = 0;
-    Stamp left_at = 0;  ///< Of an earlier return, which told of a leaver's successor.
   };
 
   Stamp now_ = 0;

@@ -32,7 +32,7 @@ struct alignas(cache_line_bytes) RequestState {
   Operation operation{};
   Cause cause{};
   bool matched = false;
-  bool claims = false;     ///< The matcher keeps, or will keep, a message under this number.
+  bool claims = false;     ///< The agent keeps, or will keep, a message under this number.
   bool announced = false;  ///< `mark` is a cookie, to be listed when the request has finished.
   bool listed = false;
   Rank peer;                                    ///< As posted.
@@ -73,6 +73,9 @@ class RequestList {
 /// Requests by number. They never move, and the one freed last is taken first, as it is warm.
 class RequestTable {
  public:
+  /// About as many as stay in a core's cache.
+  static constexpr std::uint32_t cached_count = 8192;
+
   [[nodiscard]] std::uint32_t in_use() const { return in_use_; }
   [[nodiscard]] std::uint32_t capacity() const {
     return static_cast<std::uint32_t>(chunks_.size()) * chunk_length;

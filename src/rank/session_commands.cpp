@@ -1,4 +1,6 @@
-// The way from the application to the engine and the agent.
+// The way from the application to the agent.
+#include <sys/eventfd.h>
+
 #include "rank/session.hpp"
 #include "rank/wait_policy.hpp"
 
@@ -15,8 +17,8 @@ constexpr Refusal beyond_budget{Cause::try_again,
 
 void Session::await_room(Lock& held, std::size_t length) {
   const Instant spin_end = Clock::now() + WaitPolicy::times_for(layout_).sleep_after;
-  while (phase() == Phase::attached && !commands_->has_room(length)) {
-    commands_->wake_agent();
+  while (phase() == Phase::attached && !commands_.has_room(length)) {
+    wake_agent();
     drain();
     held.unlock();
     if (Clock::now() < spin_end) {
@@ -28,26 +30,13 @@ void Session::await_room(Lock& held, std::size_t length) {
   }
 }
 
-void Session::set_busy(bool busy) {
-  busy_.store(busy, std::memory_order_relaxed);
-  constexpr std::uint32_t sleeper = wire::RankStatus::progress_thread_asleep;
-  if (!busy || !status_.says_asleep(sleeper)) return;
-  status_.announce(sleeper, false);
-  status_.ring();
-}
-
-void Session::enroll(Epoch epoch, wire::PeerId peer, Context context) {
-  const Lock held(lock_);
-  if (phase() != Phase::attached || epoch != this->epoch()) return;
-  engine_->enroll(peer, context);
-  note_work();
-}
-
-void Session::close_own_context(Context context, std::uint64_t value) {
-  const Lock held(lock_);
-  if (phase() != Phase::attached) return;
-  engine_->matcher().close_context(context, value);
-  note_work();
+void Session::wake_agent(transport::AgentState from) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (channel_->agent_state.load(std::memory_order_relaxed) == from &&
+      channel_->agent_state.compare_exchange_strong(from, transport::AgentState::awake))
+      [[unlikely]] {
+    ::eventfd_write(attachments_.back().doorbell.get(), 1);
+  }
 }
 
 Refusal Session::admit_unusual(const Intent& intent) {
@@ -91,6 +80,18 @@ RequestState& Session::begin(const Intent& intent) {
   return request;
 }
 
+/// For a payload that finds the agent behind. Returns what is to go into the ring all the same.
+ByteView Session::divert(const Intent& intent, RequestState& request, wire::SendCommand& command,
+                         ByteView payload) {
+  constexpr std::size_t tiny_bytes = 256;
+  // A tiny payload gets a bounce buffer too, for when it has to wait in the agent for its turn.
+  if (!intent.buffered) request.copy = bounce_buffers_.copy(payload);
+  if (!request.copy.empty()) command.buffer = extent_of(request.copy);
+  const bool fits =
+      payload.size() <= tiny_bytes && commands_.backlog_below(transport::Ring::capacity * 7 / 8);
+  return fits ? payload : ByteView{};
+}
+
 RequestState& Session::refuse(const Intent& intent, Refusal refusal) {
   const Lock held(lock_);
   return create_refused(intent, refusal);
@@ -106,10 +107,13 @@ RequestState& Session::create_refused(const Intent& intent, Refusal refusal) {
                            .detail = refusal.detail};
 }
 
-Result<> Session::send_buffered(const Intent& intent, wire::SendCommand command, ByteView data) {
+Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteView data) {
+  intent.buffered = true;
   const auto refused = [&](Refusal refusal) {
     return error(Operation::send, refusal, intent.peer);
   };
+  const bool rides_inline = data.size() <= wire::inline_limit;
+  const ByteView payload = rides_inline ? data : ByteView{};
 
   Lock held = lock_with_room(sizeof(command));
   if (const Refusal refusal = admit_copy(intent, data.size())) return refused(refusal);
@@ -119,7 +123,7 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand command,
   const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
   copy_budget_.take(peer, copy.size());
 
-  if (data.size() <= wire::inline_limit) {
+  if (rides_inline) {
     copy_bytes(block, data);
   } else {
     held.unlock();
@@ -133,18 +137,17 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand command,
   }
 
   command.buffer = extent_of(copy);
-  RequestState& request = begin(intent);
+  RequestState& request = submit(intent, command, payload);
   request.owner = Owner::flush;
   request.copy = copy;
   request.charged = peer;
   request.mark = buffered_count_++;
   buffered_.push_back(request);
-  start(intent, request, command);
   return {};
 }
 
 void Session::receive_claimed(RequestState& claim, ByteSpan buffer, Refusal refusal) {
-  const Lock held = lock_with_room(sizeof(wire::PullCommand));
+  const Lock held = lock_with_room(sizeof(wire::ReceiveClaimedCommand));
   claim.operation = Operation::receive;
   claim.peer = claim.completion.peer;
   if (phase() >= Phase::leaving) {
@@ -158,18 +161,15 @@ void Session::receive_claimed(RequestState& claim, ByteSpan buffer, Refusal refu
 }
 
 void Session::restart_as_receive(RequestState& claim, ByteSpan buffer) {
-  if (reports_->ready()) drain();  // One of them may fence the claimed message.
   claim.claims = false;
   claim.pending.store(true, std::memory_order_relaxed);
-  engine_->receive_claimed(claim.id, extent_of(buffer));
-  note_work();
+  write(wire::ReceiveClaimedCommand{.request = claim.id, .buffer = extent_of(buffer)});
 }
 
 void Session::cancel(RequestState& request, bool abandon) {
-  const Lock held = lock_with_room(sizeof(wire::AbandonCommand));
+  const Lock held = lock_with_room(sizeof(wire::CancelCommand));
   if (phase() != Phase::attached || request.finished()) return;
-  engine_->cancel(request.id, abandon);
-  note_work();
+  write(wire::CancelCommand{.abandon = abandon, .request = request.id});
 }
 
 void Session::drop(RequestState& request) {
@@ -182,12 +182,13 @@ void Session::drop(RequestState& request) {
 
 void Session::detach(RequestState& request) {
   Lock held(lock_);
-  if (request.claims && phase() == Phase::attached) [[unlikely]] {
-    restart_as_receive(request, {});
-  }
   if (request.listed) {
     finished_.remove(request);
     has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
+  }
+  if (request.claims) [[unlikely]] {
+    await_room(held, sizeof(wire::ReceiveClaimedCommand));
+    if (request.claims && phase() == Phase::attached) restart_as_receive(request, {});
   }
   request.owner = Owner::nobody;
   if (request.finished()) release(request);
@@ -210,8 +211,7 @@ void Session::acknowledge(const PeerEvent& event, bool give_up) {
   if (phase() != Phase::attached || event.epoch != epoch().value) return;
   if (!peers_.knows(event)) return;
   peers_.acknowledge(event);
-  engine_->acknowledge(command);
-  note_work();
+  write(command);
 }
 
 }  // namespace orrery::rank

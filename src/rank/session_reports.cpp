@@ -1,21 +1,13 @@
-// The way from the agent and the other ranks to the application.
+// The way from the agent to the application.
 #include "rank/session.hpp"
 #include "rank/wait_policy.hpp"
 
 namespace orrery::rank {
 namespace {
 
-/// Tells the rank's senders, for as long as it lives, that they need not wake its progress thread.
-class Presence {
- public:
-  explicit Presence(wire::RankStatus& status) : waiters_(status.waiters) { ++waiters_; }
-  Presence(const Presence&) = delete;
-  Presence& operator=(const Presence&) = delete;
-  ~Presence() { --waiters_; }
-
- private:
-  std::atomic<std::uint32_t>& waiters_;
-};
+constexpr std::size_t reports_ahead = 32;
+constexpr const char* black_hole_detail =
+    "small packets pass but large ones are lost, so check the MTU along the path";
 
 /// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
 class CoreOffer {
@@ -32,45 +24,94 @@ class CoreOffer {
 
 }  // namespace
 
-void Session::lock_and_drain() {
+void Session::try_to_drain() {
   const Lock held(lock_);
-  lock_.give_way();
   drain();
 }
 
-bool Session::drain_in_background(bool rung) {
-  constexpr std::uint32_t sleeper = wire::RankStatus::progress_thread_asleep;
-  clock_.refresh();
-  Lock held(lock_);
-  // This comes first, so that a sender whose ring fills up again meanwhile rings again.
-  status_.announce(sleeper, false);
-  const bool had_traffic = rung || has_records() || news() != news_at_last_tick_;
-  for (drain(); engine_ && engine_->has_bytes_to_copy(); drain()) lock_.give_way();
-  news_at_last_tick_ = news();
-  // Beside a sleeper, whom the agent wakes, ticks would only take time from a crowded host.
-  if (engine_ && ((had_traffic && sleepers_ == 0) || busy_)) return false;
-
-  status_.announce(sleeper, true);
-  if (!engine_ || !has_records()) return true;
-  status_.announce(sleeper, false);
-  return false;
+bool Session::try_progress() {
+  const Lock held(lock_, std::try_to_lock);
+  return held && drain();
 }
 
-void Session::drain() {
-  if (!engine_) return;
-  if (reports_->ready()) read_reports();
-  engine_->poll();
-  commands_->flush();
-  note_work();
+bool Session::drain() {
+  if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return true;
+  if (!channel_->try_lock_reports()) return false;
+  const std::uint64_t start = reports_.position();
+  read_reports();
+  channel_->unlock_reports();
+  // The agent may have found the ring full, and gone to sleep on the rest.
+  if (reports_.position() - start >= transport::Ring::capacity / 4) wake_agent();
+  return true;
 }
 
 void Session::read_reports() {
-  const std::uint64_t start = reports_->position();
-  for (ByteView record; !(record = reports_->read()).empty();) engine_->take_report(record);
-  reports_->release();
-  next_report_.store(&reports_->next_word(), std::memory_order_release);
-  // The agent may have found the ring full, and gone to sleep on the rest.
-  if (reports_->position() - start >= transport::Ring::capacity / 4) commands_->wake_agent();
+  const bool deep = requests_.in_use() >= RequestTable::cached_count;
+  for (std::size_t count = 0;; ++count) {
+    if (deep && count % reports_ahead == 0) prefetch_requests();
+    ByteView record = reports_.read();
+    if (record.empty()) break;
+    if (static_cast<wire::ReportKind>(record[0]) == wire::ReportKind::completion) [[likely]] {
+      const auto report = take<wire::CompletionReport>(record);
+      ORRERY_INVARIANT(report && report->unplaced <= record.size());
+      take_completion(*report, record.first(report->unplaced));
+    } else if (static_cast<wire::ReportKind>(record[0]) == wire::ReportKind::region) {
+      local_regions_.learn(take<wire::RegionReport>(record).value());
+    } else {
+      const auto report = take<wire::PeerReport>(record);
+      ORRERY_INVARIANT(report && report->kind == wire::ReportKind::peer);
+      take_peer_report(*report);
+    }
+  }
+  reports_.release();
+  next_report_.store(&channel_->reports.word_at(reports_.position()), std::memory_order_release);
+  publish_news();
+}
+
+/// So that the next reports miss the cache together, and not one after another.
+void Session::prefetch_requests() {
+  transport::RingReader reader = reports_;
+  for (std::size_t count = 0; count < reports_ahead; ++count) {
+    ByteView record = reader.read();
+    const auto report = take<wire::CompletionReport>(record);
+    if (!report || report->kind != wire::ReportKind::completion) return;
+    if (report->request.value < requests_.capacity()) prefetch(requests_[report->request]);
+    if (report->unplaced != 0) prefetch_line(reinterpret_cast<std::byte*>(report->address));
+  }
+}
+
+void Session::take_completion(const wire::CompletionReport& report, ByteView payload) {
+  ORRERY_INVARIANT(report.request.value < requests_.capacity());
+  RequestState& request = requests_[report.request];
+  ORRERY_INVARIANT(!request.finished());
+  copy_bytes(reinterpret_cast<std::byte*>(report.address), payload);
+
+  request.matched = report.matched != 0;
+  request.completion = {
+      .peer =
+          request.members != nullptr ? request.members->table.rank_of(report.peer) : request.peer,
+      .incarnation = report.incarnation,
+      .tag = report.tag,
+      .length = report.length,
+      .immediate = request.operation == Operation::group ? report.peer.packed() : report.value,
+      .protocol = report.protocol};
+  if (report.cause == Cause::peer_unreachable && peers_.is_behind_black_hole(report.peer))
+    request.detail = black_hole_detail;
+  finish(request, report.cause);
+}
+
+void Session::take_peer_report(const wire::PeerReport& report) {
+  peers_.record({.change = report.change,
+                 .cause = report.cause,
+                 .rank = world_->table.rank_of(report.peer),
+                 .incarnation = report.incarnation,
+                 .peer = report.peer.packed(),
+                 .serial = report.serial,
+                 .epoch = epoch().value},
+                report.black_hole != 0);
+  local_regions_.forget_all();
+  has_events_ = true;
+  ++disturbances_;
 }
 
 void Session::finish(RequestState& request, Cause cause) {
@@ -80,7 +121,6 @@ void Session::finish(RequestState& request, Cause cause) {
   if (request.owner != Owner::flush && !request.copy.empty())
     bounce_buffers_.give_back(std::exchange(request.copy, {}));
   request.pending.store(false, std::memory_order_release);
-  publish_news();
   switch (request.owner) {
     case Owner::handle:
       if (request.announced) list_finished(request);
@@ -94,7 +134,6 @@ void Session::finish_buffered(RequestState& request) {
   if (request.cause != Cause::none && !buffered_error_) [[unlikely]] {
     buffered_error_ = request.error();
     buffered_error_->operation = Operation::flush;
-    has_buffered_error_ = true;
   }
   copies_.give_back(request.copy);
   copy_budget_.give_back(request.charged, request.copy.size());
@@ -112,36 +151,34 @@ void Session::list_finished(RequestState& request) {
 
 void Session::publish_news() {
   news_.store(news_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
-  wake_sleepers();
 }
 
-/// A sleeper that wakes before the lock is free sees the rest of the changes when it takes it.
-void Session::interrupt_sleep() {
-  if (channel_->rank_asleep.exchange(0) != 0) transport::wake_all_on(channel_->rank_asleep);
+/// For changes that don't come through the report ring. For those that do, the agent wakes them.
+void Session::wake_sleepers() {
+  if (channel_->rank_asleep.load() != 0 && channel_->rank_asleep.exchange(0) != 0) {
+    transport::wake_all_on(channel_->rank_asleep);
+  }
 }
 
 bool Session::spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline,
                               Duration nap) {
   const wire::CoreLayout layout = layout_.load(std::memory_order_relaxed);
-  const bool local = awaits_local_rank_.load(std::memory_order_relaxed) && !incoming_.empty();
-  const WaitPolicy::Times times = WaitPolicy::times_for(layout, local);
-  const Presence presence(status_.status());
+  const int spins_per_look_at_clock = layout == wire::CoreLayout::full ? 1 : 32;
   std::optional<WaitPolicy> policy;
   std::optional<CoreOffer> offer;
-  for (int spins = times.yield_after > 0ns ? 32 : 1;;) {
-    for (int spin = 0; spin < spins; ++spin) {
+  for (;;) {
+    for (int spin = 0; spin < spins_per_look_at_clock; ++spin) {
       spin_pause();
       if (holds()) return true;
     }
     const Instant now = Clock::now();
-    if (!policy) policy.emplace(now, times);
+    if (!policy) policy.emplace(now, layout);
     if (deadline.passed(now)) return holds();
     const WaitPolicy::Move move = policy->next(now);
     if (!offer && policy->offers_core()) {
       offer.emplace(polled_channel_.load(std::memory_order_acquire)->waiting_cores);
       end_batching();
     }
-    if (move != WaitPolicy::Move::spin && layout == wire::CoreLayout::full) spins = 1;
     if (move == WaitPolicy::Move::yield) std::this_thread::yield();
     if (move == WaitPolicy::Move::sleep) sleep_unless(holds, std::min(nap, deadline.left(now)));
   }
@@ -149,47 +186,35 @@ bool Session::spin_then_sleep(const std::function<bool()>& holds, const Deadline
 
 void Session::end_batching() {
   const Lock held(lock_);
-  commands_->wake_agent(transport::AgentState::batching);
+  wake_agent(transport::AgentState::batching);
 }
 
-/// Every record is either drained here, or written after the sleep was announced. The agent then
-/// wakes all sleepers. Another rank wakes the progress thread, which does that when it has news.
-/// Each sleeper sets a value of its own, or it could sleep through a wake-up that a second sleeper
-/// has hidden by setting the word again.
+/// Every report is either drained here, or written after the word was set, and then the agent
+/// wakes all sleepers. So a thread that drains another's completion has nobody to wake. Each
+/// sleeper sets a value of its own, or it could sleep through a wake-up that a second sleeper has
+/// hidden by setting the word again.
 void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
-  constexpr std::uint32_t sleeper = wire::RankStatus::waiter_asleep;
   Lock held(lock_);
   std::atomic<std::uint32_t>& word = channel_->rank_asleep;
   const std::uint32_t ticket = (sleep_ticket_ += 2) | 1;
   word.store(ticket);
-  ++sleepers_;
-  status_.announce(sleeper, true);
-  drain();
-  const bool copying = engine_ && engine_->has_bytes_to_copy();
-  if (engine_) engine_->hurry_receivers();
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (!drain()) nap = std::min<Duration>(nap, 50us);
   held.unlock();
-  if (!copying && !holds()) transport::sleep_on(word, ticket, nap);
-  held.lock();
-  if (--sleepers_ == 0) status_.announce(sleeper, false);
-  drain();  // The agent has left its reports to this thread for as long as it slept.
+  if (!holds()) transport::sleep_on(word, ticket, nap);
 }
 
-Result<> Session::flush(const Deadline& deadline, const Deadline& error_due) {
+Result<> Session::flush(const Deadline& deadline) {
   Lock held(lock_);
   const std::uint64_t count = buffered_count_;
   held.unlock();
   const auto settled = [&] { return buffered_settled_.load(std::memory_order_acquire) >= count; };
-  const auto over = [&] { return settled() || (has_buffered_error_ && error_due.passed()); };
-  // The wait is repeated if another thread's flush has taken the error meanwhile.
-  while (wait_until(over, deadline)) {
-    const Lock held_again(lock_);
-    has_buffered_error_ = false;
-    if (auto lost = std::exchange(buffered_error_, std::nullopt)) {
-      return tl::unexpected(std::move(*lost));
-    }
-    if (settled()) return {};
+  if (!wait_until(settled, deadline)) return error(Operation::flush, Cause::timed_out);
+  held.lock();
+  if (auto lost = std::exchange(buffered_error_, std::nullopt)) {
+    return tl::unexpected(std::move(*lost));
   }
-  return error(Operation::flush, Cause::timed_out);
+  return {};
 }
 
 void Session::announce(RequestState& request, std::uint64_t cookie) {

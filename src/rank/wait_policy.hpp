@@ -24,19 +24,19 @@ class WaitPolicy {
     Duration offer_core_after;
   };
 
-  /// `local` says that the answer may come straight from another rank, without the agent.
-  static Times times_for(wire::CoreLayout layout, bool local = false) {
+  static Times times_for(wire::CoreLayout layout) {
     switch (layout) {
       // The agent needs a rank's core only for blocks. A wait for a small operation is shorter than
       // a millisecond, so no copy delays its end.
       case wire::CoreLayout::spare: return {20us, 20ms, 1ms};
       // The answer may need this very core, which is slow to wake once it has been idle.
-      case wire::CoreLayout::full: return local ? Times{30us, 20ms, 30us} : Times{0us, 20ms, 0us};
+      case wire::CoreLayout::full: return {0us, 20ms, 0us};
       default: return {2us, 2us, 0us};
     }
   }
 
-  WaitPolicy(Instant now, Times times) : times_(times), start_(now), looked_at_(now) {}
+  WaitPolicy(Instant now, wire::CoreLayout layout)
+      : times_(times_for(layout)), start_(now), looked_at_(now) {}
 
   Move next(Instant now) {
     const Duration away = now - std::exchange(looked_at_, now);

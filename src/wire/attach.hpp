@@ -1,5 +1,5 @@
 // How an endpoint attaches to its agent: three packets on a local socket, which then stays open so
-// that each side notices the other's end. From then on it carries only PairDescriptors.
+// that each side notices the other's end. From then on it carries only RingFullNotices.
 #pragma once
 
 #include "base/secret.hpp"
@@ -34,11 +34,9 @@ struct AttachRequest {
 
 /// The last one may be left out.
 enum class AttachDescriptor : std::uint8_t {
-  channel,   ///< Shared memory that holds a Channel.
-  arena,     ///< Shared memory behind the allocator.
-  status,    ///< Shared memory that holds a RankStatus.
-  doorbell,  ///< An eventfd that wakes the rank's progress thread.
-  memory,  ///< /proc/self/mem, open for reading and writing, for where process_vm_readv is denied.
+  channel,  ///< Shared memory that holds a Channel.
+  arena,    ///< Shared memory behind the allocator.
+  memory,   ///< /proc/self/mem, open for reading and writing, for where process_vm_readv is denied.
 };
 
 enum class AttachRefusal : std::uint8_t {
@@ -58,8 +56,8 @@ enum class AttachRefusal : std::uint8_t {
 struct AttachReply {
   AttachRefusal refusal{};
   std::uint8_t restarted = 0;
-  CoreLayout cores{};        ///< Decides how a rank waits.
-  std::uint8_t tracing = 0;  ///< Whether the matcher is to send TraceCommands.
+  CoreLayout cores{};  ///< Decides how a rank waits.
+  std::uint8_t unused = 0;
   PeerId self;
   EndpointAddress address;
   Proof proof{};  ///< Of `agent_purpose`, over the rank's nonce.
@@ -73,15 +71,8 @@ enum class ReplyDescriptor : std::uint8_t {
              ///< reads.
 };
 
-/// Agent to rank, ahead of a PairReport, with the descriptors below.
-struct PairDescriptors {
-  enum Index : std::uint8_t {
-    memory,    ///< Shared memory that holds a PairMemory.
-    status,    ///< The other rank's.
-    doorbell,  ///< The same.
-    count,
-  };
-
+/// Agent to rank: the report ring is full, and more reports are waiting for room.
+struct RingFullNotice {
   std::uint8_t unused = 0;
 };
 

@@ -21,12 +21,14 @@ constexpr Activity activity_of(AccessMode mode) {
   if (mode == AccessMode::read) return Activity::read;
   return mode == AccessMode::write ? Activity::write : Activity::atomic;
 }
+constexpr Activity activity_of(ReceiveMode mode) {
+  return mode == ReceiveMode::take ? Activity::receive : Activity::probe;
+}
 
-/// What must happen for an operation to go on. Only the first four are up to another rank.
+/// What must happen for an operation to go on. Only the first three are up to an application.
 enum class Wait : std::uint8_t {
   message,        ///< A matching send.
   receive,        ///< A matching receive.
-  ring_room,      ///< The receiver, a rank of the same machine, must read the pair's ring.
   envelope_room,  ///< The receiver is at `envelope_limit`.
   link,           ///< A connection to the peer's machine.
   turn,           ///< Room in a window that other operations share.
@@ -60,9 +62,6 @@ struct CensusEndpoint {
   std::uint64_t messages = 0;
   std::uint64_t losses = 0;
   std::uint64_t unexpected_bytes = 0;
-  /// Not 0 if the rank gave no snapshot. The census then has only what the agent knows: no receive
-  /// that waits for a message, no list of messages, and no loss's acknowledgement.
-  std::uint64_t silent = 0;
 };
 
 /// A peer that an endpoint has been told is lost.

@@ -17,33 +17,19 @@ inline constexpr std::size_t inline_limit = 8 * kibibyte;
 
 enum class CommandKind : std::uint8_t {
   send = 1,
-  abandon,
+  receive,
+  receive_claimed,
+  cancel,
   access,
   expose,
   withdraw,
   resolve,
+  enroll,
   acknowledge,
   statistics,
   stop_receiving,
   leave,
-  // The rank's matcher writes the rest of its own accord.
-  pull,
-  prefetch,
-  finish,
-  decision,
-  invitation,
-  watch,
-  pair,
-  trace,
-  snapshot_entry,
-  snapshot_loss,
-  snapshot_end,
-  want,
 };
-
-/// Numbers the messages that one rank sends to another of its machine through the agent, from 1 up
-/// to this and then from 1 again.
-inline constexpr std::uint32_t last_sequence = (std::uint32_t{1} << 30) - 1;
 
 /// May be followed by a copy of the payload, if that is within `inline_limit`. Even then, `buffer`
 /// must stay as it is until the completion: a receiver may decline the copy and ask again later.
@@ -57,14 +43,36 @@ struct SendCommand {
   Tag tag;
   std::uint64_t immediate = 0;
   Extent buffer;
-  std::uint32_t sequence = 0;  ///< See `PairHeader::admitted`. It is 0 for other machines.
-  std::uint32_t unused = 0;
 };
 
-/// Ends a send that would wait for its receive. Ignored if the request has completed meanwhile.
-struct AbandonCommand {
-  CommandKind kind = CommandKind::abandon;
+enum class ReceiveMode : std::uint8_t { take, peek, claim };
+
+struct ReceiveCommand {
+  CommandKind kind = CommandKind::receive;
+  ReceiveMode mode{};
+  std::uint16_t waits = 1;  ///< If not, it fails with `no_message` unless it matches at once.
+  RequestId request;
+  PeerId source;  ///< May be `any_peer`.
+  Context context;
+  Tag tag;
+  std::uint64_t ignore = 0;
+  Extent buffer;
+};
+
+/// Receives the message that a claim found. The rank keeps the claim's request number for this,
+/// and for nothing else. An empty buffer discards the message.
+struct ReceiveClaimedCommand {
+  CommandKind kind = CommandKind::receive_claimed;
   std::array<std::uint8_t, 3> unused{};
+  RequestId request;
+  Extent buffer;
+};
+
+/// Ends a receive that has not matched. Ignored if the request has completed meanwhile.
+struct CancelCommand {
+  CommandKind kind = CommandKind::cancel;
+  std::uint8_t abandon = 0;  ///< Also end a send that would wait for its receive.
+  std::uint16_t unused = 0;
   RequestId request;
 };
 
@@ -121,6 +129,15 @@ struct ResolveCommand {
   EndpointAddress address;
 };
 
+/// Makes `peer` a member of `context`, so that its loss fails the wildcard receives there.
+/// A context in which nobody was enrolled has the job's ranks as members.
+struct EnrollCommand {
+  CommandKind kind = CommandKind::enroll;
+  std::array<std::uint8_t, 3> unused{};
+  PeerId peer;
+  Context context;
+};
+
 struct AcknowledgeCommand {
   CommandKind kind = CommandKind::acknowledge;
   std::uint8_t give_up = 0;
@@ -146,9 +163,7 @@ struct StopReceivingCommand {
 /// Completes after every other request of the endpoint, once nothing can touch its memory.
 struct LeaveCommand {
   CommandKind kind = CommandKind::leave;
-  /// The library flushes before it sends this command, and the 5 s of promise 4 cover both.
-  std::uint8_t flush_failed = 0;
-  std::uint16_t flush_ms = 0;
+  std::array<std::uint8_t, 3> unused{};
   RequestId request;
 };
 

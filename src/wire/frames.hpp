@@ -31,9 +31,6 @@ enum class FrameKind : std::uint8_t {
   member,
   roster,
   receipt,
-  decision,
-  want,
-  search,
 };
 
 /// Everything up to `position` has taken effect, except what a verdict has said otherwise of.
@@ -47,22 +44,23 @@ struct AcknowledgementFrame {
 struct EnvelopeFrame {
   FrameKind kind = FrameKind::envelope;
   Protocol proposal{};
+  std::uint8_t synchronous = 0;
+  std::uint8_t resumes = 0;  ///< The first since `Invitation::envelopes`.
   Slot source;
   Slot target;
   Life life;
+  std::uint16_t unused = 0;
   Context context;
-  std::uint32_t synchronous : 1 = 0;
-  std::uint32_t resumes : 1 = 0;    ///< The first since `Invitation::envelopes`.
-  std::uint32_t sequence : 30 = 0;  ///< As in the SendCommand.
   Tag tag;
   std::uint64_t immediate = 0;
   std::uint64_t length = 0;
 };
 
 enum class Verdict : std::uint8_t {
-  deferred,     ///< The envelope is kept, and the payload will be fetched after the match.
-  declined,     ///< The same, for lack of room: send this target no more payloads until invited.
-  provisional,  ///< There is no room for the envelope, so the target's matcher will decide.
+  deferred,  ///< The envelope is kept, and the payload will be fetched after the match.
+  declined,  ///< The same, for lack of room: send this target no more payloads until invited.
+  held,      ///< Nothing is kept: send this target no more envelopes until invited.
+  passed,    ///< Nothing is kept, but a receive waits: show this target the later envelopes.
 };
 
 /// The receiver's answer to an envelope that it didn't take as proposed.
@@ -73,67 +71,16 @@ struct VerdictFrame {
   Ticket ticket;
 };
 
-enum class Decision : std::uint8_t {
-  taken,  ///< The target has the envelope, and will fetch the payload or finish the send.
-  held,   ///< Nothing is kept: send this target only what it wants, until invited.
-};
-
-/// One follows each provisional verdict, in the same order for each target, unless a MemberFrame
-/// tells first that the target has gone or stopped.
-struct DecisionFrame {
-  FrameKind kind = FrameKind::decision;
-  Decision decision{};
-  Slot target;
-  std::uint32_t unused = 0;
-  Ticket ticket;
-};
-
 enum class Invitation : std::uint8_t {
   payloads,   ///< Lifts `declined`.
-  envelopes,  ///< Lifts `held`: start over from the oldest.
-  wants,      ///< Forget the wants so far. A new list follows, and then a `held`.
+  envelopes,  ///< Lifts `held` and `passed`: start over from the oldest.
+  rest,       ///< Turns `held` into `passed`.
 };
 
 struct InvitationFrame {
   FrameKind kind = FrameKind::invitation;
   Invitation invitation{};
   Slot target;
-};
-
-/// What a receive waits for, at a rank that holds a machine's messages back.
-struct Want {
-  enum class Scope : std::uint16_t {
-    pattern,     ///< One message that fits the other fields.
-    everything,  ///< Stands for all receives up to `order`, which are too many to list.
-    nothing,     ///< No message of `source` can match, whatever the other wants say.
-  };
-
-  Scope scope{};
-  Slot source;  ///< `no_slot` for any.
-  Context context;
-  Tag tag;
-  std::uint64_t ignore = 0;
-  std::uint64_t order = 0;  ///< Of the receive. It rises from each want to the next.
-};
-
-/// The most wants in one hold. At one more, the receiver's agent invites the sender to start over.
-inline constexpr std::uint32_t want_limit = 8192;
-
-struct WantFrame {
-  FrameKind kind = FrameKind::want;
-  std::uint8_t unused = 0;
-  Slot target;
-  std::uint32_t padding = 0;
-  Want want;
-};
-
-/// From here on, an envelope for `target` overtakes none that a want up to `last_order` accepts.
-struct SearchFrame {
-  FrameKind kind = FrameKind::search;
-  std::uint8_t unused = 0;
-  Slot target;
-  std::uint32_t padding = 0;
-  std::uint64_t last_order = 0;
 };
 
 /// A one-sided operation, answered by a FinishFrame. The payload of an eager write follows. Any
@@ -174,9 +121,6 @@ struct FetchFrame {
   std::uint32_t transfers = 0;
   /// From `offset` to the end of the whole transfer, which fails untouched if out of bounds.
   std::uint64_t reach = 0;
-  /// For a ticket: the endpoint that asks, which must be the one that the send or write is for.
-  Slot receiver = no_slot;
-  std::array<std::uint16_t, 3> unused{};
 };
 
 /// A slice has landed. This only paces the source, which must not count on getting it.
@@ -204,9 +148,6 @@ struct FinishFrame {
   std::uint32_t length = 0;
   Ticket ticket;
   std::uint64_t value = 0;  ///< What an atomic found.
-  /// Set if a rank has named the ticket, which must then be of a send to that rank.
-  Slot receiver = no_slot;
-  std::array<std::uint16_t, 3> unused_too{};
 };
 
 /// `left_earlier` is only ever in a roster, for a leaver that has a successor.

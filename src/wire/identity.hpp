@@ -17,7 +17,7 @@ static_assert(std::endian::native == std::endian::little,
               "structures travel as they lie in memory");
 
 /// Agents, and an agent and a library, talk only if theirs are equal.
-inline constexpr std::uint32_t version = 6;
+inline constexpr std::uint32_t version = 5;
 
 /// A job's machines are numbered from 0, alike at every agent. Each agent numbers machines from
 /// outside its job after those, as it meets them.
@@ -94,9 +94,6 @@ constexpr bool is_later(Incarnation one, Incarnation other) {
   return one != other && one.value - other.value <= UINT32_MAX;
 }
 
-/// No process has addresses this high, and sums of such numbers can't wrap.
-inline constexpr std::uint64_t address_limit = std::uint64_t{1} << 57;
-
 /// Memory of a rank, by its address in that rank's process.
 struct Extent {
   std::uint64_t address = 0;
@@ -104,9 +101,6 @@ struct Extent {
 
   [[nodiscard]] constexpr Extent part(std::uint64_t offset, std::uint64_t part_length) const {
     return {address + offset, part_length};
-  }
-  [[nodiscard]] constexpr bool is_possible() const {
-    return length < address_limit && (length == 0 || address < address_limit);
   }
   [[nodiscard]] constexpr bool holds(std::uint64_t offset, std::uint64_t part_length) const {
     return offset <= length && part_length <= length - offset;

@@ -1,8 +1,5 @@
 // The file in which one agent records its transfers: a TraceHeader, the encoded JobTable, and then
-// TraceEvents. It may end in mid-event, if the agent was killed.
-//
-// The events of one operation are in order. The file as a whole is not, because a rank's matcher
-// times its own events, and they reach the agent a little later.
+// TraceEvents in the order that they happened. It may end in mid-event, if the agent was killed.
 #pragma once
 
 #include <string_view>
@@ -33,7 +30,6 @@ enum class Milestone : std::uint8_t {
   completed,  ///< `protocol` is the one that carried the bytes.
   cut_short,  ///< The agent has stopped recording.
   quiet,      ///< Nothing has happened for a while, so what was unfinished still is.
-  died,       ///< The endpoint is dead, so its matcher will never tell how its receives ended.
 };
 
 struct TraceEvent {

@@ -45,28 +45,6 @@ TEST_F(CopyWorkersOnFourCores, AWaitingRanksCoreTakesItAll) {
   for (const Cores::Index core : {0, 1, 3}) EXPECT_EQ(cores.cost_of(core), 0ns);
 }
 
-TEST(CopyWorkers, OnlyAFewComputingRanksAreInterruptedAtOnce) {
-  Cores cores(wire::CoreLayout::full, CoreSet(0xff) << (CPU_SETSIZE - 8));
-  LaneBoard board;
-  std::atomic<bool> released = false;
-  std::atomic<int> turns = 0;
-  CopyWorkers workers(cores, board, [&](std::uint64_t, ByteSpan, int) {
-    released.wait(false);
-    ++turns;
-    return Lane::Turn{};
-  });
-  std::array<Descriptor, 4> lanes;
-  for (Descriptor& lane : lanes) {
-    lane = make_doorbell();
-    board.poller.watch(lane, EPOLLOUT | EPOLLONESHOT, {Source::lane});
-  }
-  workers.dispatch();
-  EXPECT_TRUE(workers.has_backlog());
-  released = true;
-  released.notify_all();
-  while (turns < std::ssize(lanes)) std::this_thread::yield();
-}
-
 TEST(CopyWorkers, TheControlThreadTakesAStalledLaneButNeverWaitsForItsOwnLicence) {
   Cores cores(wire::CoreLayout::spare, CoreSet(1));
   LaneBoard board;

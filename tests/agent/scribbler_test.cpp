@@ -1,5 +1,6 @@
 // A rank gone wild, beside others that are at work. The test process takes rank 3's place.
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <random>
@@ -7,12 +8,53 @@
 
 #include "agent/reporter.hpp"
 #include "agent/steady_job.hpp"
-#include "agent/wild_rank.hpp"
+#include "rank/attachment.hpp"
 
 namespace orrery::test {
 namespace {
 
 using namespace wire;
+
+class WildRank {
+ public:
+  explicit WildRank(const bootstrap::Placement& placement) {
+    const rank::Arena& arena = *rank::Arena::of_this_process(Operation::join).value();
+    // The agent may not have noticed the predecessor's end yet.
+    EXPECT_TRUE(eventually([&] {
+      return rank::attach(placement, arena)
+          .map([&](auto made) { tie = std::move(made); })
+          .has_value();
+    }));
+    // This rank does all its own harm. A courier would obey the noise, in this very process.
+    tie.couriers.clear();
+    commands_.emplace(tie.channel().commands);
+  }
+
+  void ring() const {
+    ++tie.channel().rank_pulse;
+    ::eventfd_write(tie.doorbell.get(), 1);
+  }
+  /// False if the agent has thrown this rank out instead of making room.
+  bool post(const auto& command) {
+    for (; !commands_->write(command); std::this_thread::sleep_for(100us)) {
+      ring();
+      if (thrown_out()) return false;
+    }
+    return true;
+  }
+  [[nodiscard]] bool thrown_out() const {
+    pollfd watched{tie.socket.get(), POLLIN};
+    return ::poll(&watched, 1, 0) > 0;
+  }
+  [[nodiscard]] bool gets_thrown_out() const {
+    return eventually([&] { return ring(), thrown_out(); });
+  }
+
+  rank::Attachment tie;
+
+ private:
+  std::optional<transport::RingWriter> commands_;
+};
 
 class Scribbler : public testing::Test {
  protected:
@@ -30,8 +72,8 @@ TEST_F(Scribbler, NoiseOverItsWholeChannelEndsOnlyItself) {
     // Traffic first, so that the noise finds the agent in the middle of things.
     const PeerId self = rank.tie.reply.self;
     for (std::uint32_t request = 0; request < 2000; request += 2) {
-      rank.post(SendCommand{.request = {request}, .peer = self});
-      rank.post(SendCommand{.synchronous = 1, .request = {request + 1}, .peer = self});
+      rank.post(ReceiveCommand{.request = {request}, .source = self, .buffer = {8, 64}});
+      rank.post(SendCommand{.request = {request + 1}, .peer = self});
     }
     rank.ring();
     const ByteSpan channel = rank.tie.channel_memory.bytes();
@@ -47,9 +89,8 @@ TEST_F(Scribbler, NoiseOverItsWholeChannelEndsOnlyItself) {
 TEST_F(Scribbler, ARequestNumberPastTheLimitEndsOnlyItself) {
   for (const std::uint32_t number : {request_limit, UINT32_MAX}) {
     WildRank rank(place);
-    const PeerId self = rank.tie.reply.self;
-    rank.post(SendCommand{.request = {request_limit - 1}, .peer = self});
-    rank.post(SendCommand{.request = {number}, .peer = self});
+    rank.post(ReceiveCommand{.request = {request_limit - 1}, .source = any_peer});
+    rank.post(ReceiveCommand{.request = {number}, .source = any_peer});
     EXPECT_TRUE(rank.gets_thrown_out());
   }
 }
@@ -70,7 +111,7 @@ TEST_F(Scribbler, AFullOrBusyDoorbellHoldsNobodyUp) {
 
 TEST_F(Scribbler, ReportsThatAreNeverReadAreBounded) {
   WildRank rank(place);
-  const std::size_t fitting = agent::Reporter::backlog_limit({}) / sizeof(CompletionReport);
+  const std::size_t fitting = agent::Reporter::backlog_limit / sizeof(CompletionReport);
   // Each fails at once, which frees its number in the agent's eyes.
   for (std::size_t count = 0; count < fitting + 100'000 && rank.post(WithdrawCommand{}); ++count) {
   }

@@ -2,21 +2,16 @@
 // makes trouble around them. Any error or wrong byte ends the job.
 //
 //     steady_ranks COUNT    the first COUNT ranks take part, until they get SIGUSR1
-//
-// If STEADY_RANKS_BEFRIEND names a further rank, the last of these also deals with that one on a
-// second thread. Those operations may fail or hang, but must end when they are dropped.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <csignal>
 #include <orrery/orrery.hpp>
-#include <thread>
 #include <vector>
 
 namespace {
 
 using namespace orrery;
-using namespace std::chrono_literals;
 using Words = std::span<std::uint64_t>;
 
 constexpr std::array<std::size_t, 6> word_counts{1, 30, 700, 5000, 20'000, 150'000};
@@ -43,35 +38,6 @@ void check(Words words, Rank rank, std::uint64_t round) {
   }
 }
 
-/// Ends the job if what runs during its life takes longer than a failure may.
-class Deadline {
- public:
-  explicit Deadline(const char* activity) : activity_(activity) {}
-  Deadline(const Deadline&) = delete;
-  Deadline& operator=(const Deadline&) = delete;
-  ~Deadline() {
-    if (std::chrono::steady_clock::now() > end_) fail(fmt::format("{} took over 5 s", activity_));
-  }
-
- private:
-  const char* activity_;
-  const std::chrono::steady_clock::time_point end_ = std::chrono::steady_clock::now() + 5s;
-};
-
-void deal_with(const std::stop_token& stop, const Job& job, Rank suspect) {
-  const Group world = job.world();
-  std::vector<std::uint64_t> outgoing(word_counts[4]);
-  std::vector<std::uint64_t> incoming(word_counts.back());
-  for (std::size_t round = 0; !stop.stop_requested(); ++round) {
-    while (const auto event = job.next_event()) job.acknowledge(*event);
-    const Deadline deadline("ending operations with the suspect");
-    const Region region = must(job.expose(Words{outgoing}, Access::read));
-    const Request send = world.send(suspect, Tag{}, Words{outgoing}.first(word_counts[round % 5]));
-    const Request receive = world.receive(suspect, Tag{}, Words{incoming});
-    std::this_thread::sleep_for(2ms);
-  }
-}
-
 }  // namespace
 
 int main(int, char** arguments) {
@@ -93,14 +59,7 @@ int main(int, char** arguments) {
   std::vector<Key> keys(ring.size());
   must(ring.allgather(std::span{&key, 1}, std::span{keys}));
 
-  const char* suspect = std::getenv("STEADY_RANKS_BEFRIEND");
-  std::jthread dealer;
-  if (suspect != nullptr && next == Rank{0})
-    dealer = std::jthread(deal_with, std::cref(job), Rank{std::atoi(suspect)});
-
   for (std::uint64_t round = 0, stop = 0; stop == 0; ++round) {
-    std::optional<Deadline> deadline;
-    if (suspect != nullptr) deadline.emplace("a round");
     const std::size_t count = word_counts[round % word_counts.size()];
     const Words mine = Words{exposed}.first(count);
     const Words theirs = Words{incoming}.first(count);

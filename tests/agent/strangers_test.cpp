@@ -52,10 +52,9 @@ class Strangers : public testing::Test {
   }
   auto attach(const char* phrase) {
     return rank::attach({name, Secret(phrase)},
-                        *rank::Arena::of_this_process(Operation::join).value(), status);
+                        *rank::Arena::of_this_process(Operation::join).value());
   }
 
-  const rank::StatusPage status = rank::StatusPage::create().value();
   SteadyJob job;
   const wire::NetworkAddress address = job.agent_address();
   const std::string name = job.agent_name();

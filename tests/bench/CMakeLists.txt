@@ -15,13 +15,9 @@ bench_test(LarkspurAlone ${bench} larkspur --machines 1 --ranks-per-machine 1 ${
 bench_test(LarkspurVaried ${bench} larkspur --machines 2 --ranks-per-machine 2 --allocator
            --fresh-buffers --hot-ranks --chains 1 --late-share 0.5 --threads 3 --backlog 5000
            --bind none ${small})
-bench_test(LarkspurReshaped ${bench} larkspur --machines 2 --ranks-per-machine 2 --halo-factor 4
-           --smallest-halo 8192 --largest-halo 100000 --wildcard-share 1 --late-share 0.5 --skew 3
-           --block-factor 0.01 --read-factor 0 --silent-share 0 --imbalance 0.5 --bind none ${small})
-foreach(scenario latency burst rate read busy-read block matching tcp)
+foreach(scenario latency burst read busy-read block matching tcp)
   bench_test(${scenario} ${bench} ${scenario} ${small})
 endforeach()
-bench_test(LongLatency ${bench} latency --bytes 100000 ${small})
 # Deep enough for the agent and the ranks to look ahead.
 bench_test(DeepMatching ${bench} matching --steps 2 --scale 0.1)
 bench_test(DeepMatchingApart ${bench} matching --machines 2 --ranks-per-machine 1 --steps 2 --scale 0.1)

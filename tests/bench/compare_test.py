@@ -8,8 +8,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "bench" / "compare"))
 
-import workloads
-from cliffs import SETTINGS, judge
 from experiments import RATE
 from runner import interpret, watch
 from table import Results, merged
@@ -84,38 +82,6 @@ class Verdicts(unittest.TestCase):
     def test_there_is_no_verdict_without_a_peer(self):
         results = bursts(orrery=[9], openmpi=[None])
         self.assertIn("not measured", results.verdict(results.rows[0], "orrery"))
-
-
-def judged(setting, **steps):
-    """Each contender's step is in ms, with 100 of compute. None stands for a run that failed."""
-    runs = [
-        {"experiment": "a workload", "contender": contender, "exit_status": 0}
-        | ({"failure": "not done"} if ms is None else {"step_ms_p50": ms, "added_ms_p50": ms - 100})
-        for contender, ms in steps.items()
-    ]
-    return judge(SETTINGS[setting], runs)
-
-
-class Cliffs(unittest.TestCase):
-    def test_with_spare_cores_orrery_may_add_half_of_what_the_best_peer_adds(self):
-        self.assertTrue(judged("reference", orrery=110, openmpi=120, mpich=200).passed())
-        self.assertFalse(judged("reference", orrery=111, openmpi=200, mpich=120).passed())
-
-    def test_without_them_it_may_be_as_slow_as_the_best_peer(self):
-        self.assertTrue(judged("full", orrery=120, openmpi=120, mpich=None).passed())
-        self.assertFalse(judged("full", orrery=121, openmpi=120, mpich=200).passed())
-
-    def test_the_worst_workload_is_the_one_whose_step_suffers_most(self):
-        slight = judged("reference", orrery=101, openmpi=100.1)
-        self.assertLess(slight.excess, judged("reference", orrery=150, openmpi=150).excess)
-
-    def test_a_failure_of_orrery_is_a_miss_and_one_of_every_peer_is_no_verdict(self):
-        self.assertFalse(judged("full", orrery=None, openmpi=None).passed())
-        self.assertIn("not judged", judged("full", orrery=500, openmpi=None).verdict)
-
-    def test_a_seed_always_gives_the_same_workload(self):
-        self.assertEqual(workloads.drawn(7), workloads.drawn(7))
-        self.assertNotEqual(workloads.drawn(7).options, workloads.drawn(8).options)
 
 
 if __name__ == "__main__":

@@ -92,8 +92,8 @@ class LoneBackend final : public Backend {
     }
     const std::size_t length = std::min(send->data.size(), receive.buffer.size());
     copy_bytes(receive.buffer.data(), send->data.first(length));
-    if (strikes(length > Variations{}.largest_halo_bytes ? Defect::flips_a_block_byte
-                                                         : Defect::flips_a_halo_byte)) {
+    if (strikes(length > largest_halo_bytes ? Defect::flips_a_block_byte
+                                            : Defect::flips_a_halo_byte)) {
       receive.buffer[length - 1] ^= std::byte{0x80};
     }
     arrivals_[receive.slot] = {0, send->tag, send->data.size()};
@@ -122,14 +122,6 @@ std::uint64_t errors_with(Defect defect, Variations variations = {}) {
 
 TEST(Larkspur, PassesOnACorrectLibrary) {
   EXPECT_EQ(errors_with(Defect::none), 0);
-}
-
-TEST(Larkspur, WarnsOfAWorkRateThatIsAnotherHosts) {
-  LoneBackend backend(Defect::none);
-  const Options options{.compute_ms = 10, .work_rate = 1e9};
-  bench::Run run(backend, options);
-  EXPECT_EQ(run.calibrate(), options.work_rate);
-  EXPECT_NE(run.report.as_text().find("10 ms of compute take"), std::string::npos);
 }
 
 TEST(Larkspur, CatchesOneFlippedBit) {

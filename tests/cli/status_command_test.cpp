@@ -42,41 +42,6 @@ TEST(Status, PointsOutATagMismatch) {
   EXPECT_GE(status["ranks"][1]["unexpected_bytes"], 100);
 }
 
-TEST(Status, SeesMessagesThatNeverReachedTheAgent) {
-  const WaitingJob job(scene("--ranks-per-machine 2", "mismatch-in-ring"), 2);
-  const Json status = job.status_with("tag_mismatch");
-  EXPECT_EQ(status["ranks"][1]["messages"], 2);
-  EXPECT_GE(status["ranks"][1]["unexpected_bytes"], 100);
-  EXPECT_THAT(job.status(),
-              AllOf(ContainsRegex("rank 0 +send to rank 1 +tag 9 +1 MB +pull .* matching receive"),
-                    ContainsRegex("rank 1 +receive from rank 0 +tag 7 .* matching send"),
-                    ContainsRegex("message from rank 0 +tag 8 +100 B +eager .* bytes here"),
-                    ContainsRegex("message from rank 0 +tag 9 +1 MB +pull .* at the sender")));
-}
-
-TEST(Status, ShowsWhatTheAgentKnowsOfAStoppedRank) {
-  const WaitingJob job(scene("--ranks-per-machine 2 --allow-stopped on", "mismatch"), 2);
-  const pid_t rank = job.status_with("tag_mismatch")["ranks"][1]["process"];
-  ::kill(rank, SIGSTOP);
-  const Json status = job.status_with("silent_rank");
-  EXPECT_EQ(status["ranks"][0]["state"], "running");
-  EXPECT_EQ(status["ranks"][1]["state"], "not answering");
-  EXPECT_EQ(status["ranks"][1]["messages"], 1);
-  EXPECT_THAT(job.status(), AllOf(HasSubstr("rank 1 not answering"),
-                                  HasSubstr("Unmatched messages: 1, with 0 listed")));
-
-  ::kill(rank, SIGCONT);
-  EXPECT_EQ(job.status_with("tag_mismatch")["ranks"][1]["state"], "running");
-}
-
-TEST(Status, AReceivesAgeLeavesOutTheIdleTimeBeforeIt) {
-  const Instant start = Clock::now();
-  WaitingJob job(scene("", "late-receive"), 1);
-  job.await("(posted)", 1);
-  const Json status = job.status_with(R"("operation":"receive")");
-  EXPECT_LT(status["operations"][0]["age_ms"], (Clock::now() - start - 1s) / 1ms);
-}
-
 TEST(Status, NamesTheRankThatHoldsUpABarrier) {
   const WaitingJob job(scene("--machines 2 --ranks-per-machine 3", "straggler"), 6);
   const Json status = job.status_with("holds up ranks 0, 2-5");

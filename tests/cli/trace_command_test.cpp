@@ -77,10 +77,7 @@ TEST(Trace, BothEndsGiveTheReasonForTheProtocol) {
 TEST(Trace, AJobThatHangsAndIsInterruptedStillLeavesOne) {
   const Scratch scratch;
   const std::string file = scratch / "trace.json";
-  // On two machines, one rank could be told of the other's end before its own launcher stops it.
-  WaitingJob(
-      orrery_run("--machines 1 --ranks-per-machine 2 --trace " + file, {WAITING_RANKS, "mismatch"}),
-      2)
+  WaitingJob(orrery_run("--machines 2 --trace " + file, {WAITING_RANKS, "mismatch"}), 2)
       .status_with("tag_mismatch");
   EXPECT_EQ(Timeline(file).details("receive from rank 0", 7)["outcome"], "unfinished");
 }
@@ -95,35 +92,6 @@ TEST(Trace, AHangLastsUntilTheJobEnds) {
     ASSERT_TRUE(eventually([&] { return age() > 2000; }));
   }
   EXPECT_GT(Timeline(file).slices("receive from rank 0", 7).back()["dur"], 1e6);
-}
-
-TEST(Trace, AReceiveEndsWithItsRank) {
-  const Scratch scratch;
-  const std::string file = scratch / "trace.json";
-  Command(
-      orrery_run("--machines 2 --on-failure continue --trace " + file, {WAITING_RANKS, "death"}))
-      .wait();
-  EXPECT_EQ(Timeline(file).details("receive from rank 0", 7)["outcome"], "peer_died");
-}
-
-TEST(Trace, LocalMessagesAreAllInItAndNoPhaseRunsBackwards) {
-  const Scratch scratch;
-  const std::string file = scratch / "trace.json";
-  WaitingJob(
-      orrery_run("--ranks-per-machine 2 --trace " + file, {WAITING_RANKS, "mismatch-in-ring"}), 2)
-      .status_with("tag_mismatch");
-  const Json timeline = Json::parse(read_file(file));
-  std::map<int, double> free_from;
-  int arrows = 0;
-  for (const Json& event : timeline["traceEvents"]) {
-    if (event["ph"] != "X") continue;
-    EXPECT_GE(event["dur"], 0) << event;
-    arrows += event.value("flow_in", false) ? 1 : 0;
-    if (event["cat"] != "transfer") continue;
-    EXPECT_GE(event["ts"], free_from[event["tid"]]) << event;
-    free_from[event["tid"]] = event["ts"].get<double>() + event["dur"].get<double>();
-  }
-  EXPECT_EQ(arrows, 200);
 }
 
 TEST(Trace, MpiRanksAndTagsKeepTheirNames) {

@@ -53,46 +53,6 @@ void flood(const Job& job) {
   ::pause();
 }
 
-/// Ranks 0 and 1 exchange messages until each has a ring to the other.
-void open_rings(const Group& world) {
-  const Rank other = next(world);
-  for (int round = 0; round < 100; ++round) {
-    std::ignore = world.send(other, Tag{0}, {}).wait();
-    std::ignore = world.receive(other, Tag{0}, {}).wait();
-  }
-}
-
-/// Rank 0 sends a small and a large message through its ring, and rank 1 waits for neither.
-void mismatch_in_ring(const Job& job) {
-  const Group world = job.world();
-  open_rings(world);
-  std::vector<char> block(large);
-  if (world.rank() == Rank{0}) {
-    std::ignore = world.send(Rank{1}, Tag{8}, std::span{block}.first(100)).wait();
-    std::ignore = world.send(Rank{1}, Tag{9}, std::span{block}).wait();
-  } else {
-    std::ignore = world.receive(Rank{0}, Tag{7}, std::span{block}).wait();
-  }
-}
-
-/// The rank is idle for 2 s before it posts a receive.
-void late_receive(const Job& job) {
-  ::sleep(2);
-  const Request receive = job.world().receive(any_source, Tag{7}, {});
-  std::puts("posted");
-  std::fflush(stdout);
-  ::pause();
-}
-
-/// Rank 1 dies while it waits for a message, and rank 0 ends well after that.
-void death(const Job& job) {
-  const Group world = job.world();
-  const Request receive = world.receive(next(world), Tag{7}, {});
-  std::ignore = world.barrier();
-  if (world.rank() == Rank{1}) ::_exit(1);
-  std::ignore = world.receive(Rank{1}, Tag{0}, {}).wait();
-}
-
 /// One transfer for each reason that a protocol can have, told apart by their tags.
 void traffic(const Job& job) {
   const Group world = job.world();
@@ -118,15 +78,9 @@ void traffic(const Job& job) {
 }  // namespace
 
 int main(int, char** arguments) {
-  const std::map<std::string, void (*)(const Job&)> scenes{{"cycle", cycle},
-                                                           {"mismatch", mismatch},
-                                                           {"straggler", straggler},
-                                                           {"loss", loss},
-                                                           {"flood", flood},
-                                                           {"traffic", traffic},
-                                                           {"mismatch-in-ring", mismatch_in_ring},
-                                                           {"late-receive", late_receive},
-                                                           {"death", death}};
+  const std::map<std::string, void (*)(const Job&)> scenes{
+      {"cycle", cycle}, {"mismatch", mismatch}, {"straggler", straggler},
+      {"loss", loss},   {"flood", flood},       {"traffic", traffic}};
   const auto job = Job::join();
   if (!job) return 1;
   std::puts("joined");

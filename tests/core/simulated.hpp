@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "core/printers.hpp"
 #include "sim/checks/checked_world.hpp"
 
 namespace orrery::sim {
@@ -40,10 +39,12 @@ inline void catch_up(Process& process) {
   for (const wire::PeerReport& report : std::vector(process.reports)) process.acknowledge(report);
 }
 
-/// As of now, whereas the engine's statistics are as of its last tick.
-inline std::uint64_t waiting_envelopes(Agent& agent) {
-  std::ignore = agent.engine().census();
-  return agent.engine().statistics().waiting_envelopes;
+}  // namespace orrery::sim
+
+namespace orrery {
+
+inline void PrintTo(Cause cause, std::ostream* out) {
+  *out << fmt::format("{}", cause);
 }
 
-}  // namespace orrery::sim
+}  // namespace orrery

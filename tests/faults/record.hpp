@@ -70,9 +70,7 @@ enum class Kind : std::uint8_t {
   give_up,
   step,  ///< One exchange with one neighbour.
   compute,
-  budget,   ///< `value` is a peak that the agent reports, and `subject` its limit.
-  cancel,   ///< The call that cancels or drops the request whose position is in `subject`.
-  neglect,  ///< A stretch at the end of a job in which the rank reposts no receive for bursts.
+  budget,  ///< `value` is a peak that the agent reports, and `subject` its limit.
 };
 
 /// Except in a pile, every receive in a lane accepts every tag of that lane, so each lane from one
@@ -85,10 +83,6 @@ enum class Lane : std::uint8_t {
   farewell,  ///< Sent last. Odd ranks receive it after even ranks have left.
   silence,   ///< Never sent, so that only a loss can end its wildcard receive.
   pile,      ///< Received out of order. Each receive and probe has its filter in `subject`.
-  /// These three come in bursts, mostly from the same machine, and are received in every way.
-  short_burst,
-  medium_burst,
-  long_burst,
 };
 
 constexpr std::uint64_t filter_from(std::uint32_t wanted, std::uint32_t ignored) {

@@ -33,8 +33,6 @@ class Story {
     return process;
   }
 
-  Entry& join_of(Process process) { return scripts_[process].entries.front(); }
-
   void end_without_leaving(Process process, double time) {
     scripts_[process].leaves = false;
     scripts_[process].header.last_look = from_seconds(time);

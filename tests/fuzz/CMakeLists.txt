@@ -1,4 +1,4 @@
-add_library(fuzz_rig STATIC checking_host.cpp forge.cpp pretended_rank.cpp rank_rig.cpp rig.cpp)
+add_library(fuzz_rig STATIC checking_host.cpp forge.cpp rig.cpp)
 target_include_directories(fuzz_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_rig PUBLIC orrery_agent)
 
@@ -27,7 +27,6 @@ fuzzer(datagram 1000)
 fuzzer(engine 2000)
 fuzzer(handshake 2000)
 fuzzer(lane 500)
-fuzzer(pair 500)
 fuzzer(scrape 500)
 fuzzer(session 300)
 fuzzer(table 2000)

@@ -1,11 +1,7 @@
 #include "fuzz/checking_host.hpp"
 
-#include <bit>
-
 #include "fuzz/input.hpp"
 #include "wire/beats.hpp"
-#include "wire/matcher_commands.hpp"
-#include "wire/pair.hpp"
 
 namespace orrery::fuzz {
 namespace {
@@ -26,6 +22,9 @@ Grant grant_of(const Command& command) {
     if (command.mode > AccessMode::write) return {command.kind};
     const bool fills = command.mode == AccessMode::read;
     return {command.kind, command.buffer, fills ? Access::write : Access::read};
+  } else if constexpr (std::is_same_v<Command, ReceiveCommand>) {
+    if (command.mode != ReceiveMode::take) return {command.kind};
+    return {command.kind, command.buffer, Access::write};
   } else if constexpr (std::is_same_v<Command, ExposeCommand>) {
     return {command.kind, command.memory, command.access};
   } else if constexpr (std::is_same_v<Command, WithdrawCommand>) {
@@ -50,33 +49,12 @@ void note(CheckingHost::Session& session, ByteView record) {
   (note_if<Commands>(session, record), ...);
 }
 
-void note_arrival(CheckingHost::Session& rank, const wire::ArrivalReport& report,
-                  ByteView payload) {
-  using Sender = wire::ArrivalReport::Sender;
-  require(payload.size() == (report.has_payload != 0 ? report.length : 0) &&
-              (report.sender != Sender::finished || report.has_payload != 0),
-          "a payload is whole, and a finished send has one");
-  require(report.proposal <= Protocol::pipeline && report.length < wire::address_limit,
-          "an envelope fits the matcher's fields");
-  rank.arrivals.push_back(report);
-  rank.undecided += report.sender == Sender::provisional;
-}
-
-void note_pair(CheckingHost::Session& rank, const wire::PairReport& report) {
-  require(std::exchange(rank.unreported_rings, 0) == (report.capacity != 0 ? 1 : 0),
-          "a ring's descriptors and its report stay in step");
-  rank.last_pair = report;
-}
-
 }  // namespace
 
 void CheckingHost::note_command(core::SessionId session, ByteView record) {
   using namespace wire;
-  note<SendCommand, PullCommand, AccessCommand, ExposeCommand, WithdrawCommand, ResolveCommand,
-       StatisticsCommand, LeaveCommand>(live(session), record);
-  const auto kind = take<CommandKind>(record);
-  if (kind == CommandKind::decision) --live(session).undecided;
-  if (kind == CommandKind::snapshot_end) live(session).owes_snapshot = false;
+  note<SendCommand, ReceiveCommand, ReceiveClaimedCommand, AccessCommand, ExposeCommand,
+       WithdrawCommand, ResolveCommand, StatisticsCommand, LeaveCommand>(live(session), record);
 }
 
 void CheckingHost::complete(core::SessionId session, const wire::CompletionReport& report,
@@ -102,29 +80,8 @@ void CheckingHost::complete(core::SessionId session, const wire::CompletionRepor
   check_lanes();
 }
 
-void CheckingHost::report(core::SessionId session, ByteView report, ByteView payload) {
-  using namespace wire;
-  Session& rank = live(session);
-  const auto kind = static_cast<ReportKind>(report.front());
-  if (kind == ReportKind::peer) rank.last_news = take<PeerReport>(report).value();
-  if (kind == ReportKind::arrival) note_arrival(rank, take<ArrivalReport>(report).value(), payload);
-  if (kind == ReportKind::snapshot) rank.owes_snapshot = true;
-  if (kind == ReportKind::pair) note_pair(rank, take<PairReport>(report).value());
-}
-
-core::PairHandOver CheckingHost::share_pair(core::SessionId sender, core::SessionId receiver,
-                                            std::uint32_t capacity) {
-  require(sender != receiver && std::has_single_bit(capacity) &&
-              capacity >= wire::smallest_pair_ring && capacity <= wire::largest_pair_ring,
-          "a ring joins two ranks, and has a size that they can map");
-  const auto hand_to = [](Session& rank) {
-    if (rank.refuses_rings) return false;
-    require(rank.unreported_rings++ == 0, "each ring is reported before the next is handed over");
-    ++rank.rings;
-    return true;
-  };
-  if (!hand_to(live(receiver))) return core::PairHandOver::to_neither;
-  return hand_to(live(sender)) ? core::PairHandOver::to_both : core::PairHandOver::to_receiver;
+void CheckingHost::announce(core::SessionId session, const wire::PeerReport& report) {
+  live(session).last_news = report;
 }
 
 bool CheckingHost::read(core::SessionId session, std::uint64_t address, ByteSpan into) {

@@ -12,8 +12,7 @@
 namespace orrery::fuzz {
 
 /// Aborts if the engine touches a byte that no unfinished request or open region covers with that
-/// right, leaves a slice on a lane past the end of that cover, completes a request twice,
-/// or writes a report that the rank's matcher could not rely on.
+/// right, leaves a slice on a lane past the end of that cover, or completes a request twice.
 class CheckingHost final : public core::Host {
  public:
   /// What one request or region lets the agent do.
@@ -28,15 +27,7 @@ class CheckingHost final : public core::Host {
     std::map<Key, Grant> regions;
     wire::CompletionReport last_completion;
     wire::PeerReport last_news;
-    std::vector<wire::ArrivalReport> arrivals;
-    std::size_t undecided = 0;  ///< Provisional arrivals, less the rank's DecisionCommands.
-    std::size_t rings = 0;      ///< That the rank has been handed.
-    std::size_t unreported_rings = 0;
-    wire::PairReport last_pair;
-    wire::Usage usage{};
-    bool owes_snapshot = false;
-    bool refuses_rings = false;  ///< Whether its socket is full.
-    bool unmapped = false;       ///< Whether copies fail.
+    bool unmapped = false;  ///< Whether copies fail.
   };
   struct Connection {
     std::optional<wire::Greeting> dial;
@@ -53,10 +44,7 @@ class CheckingHost final : public core::Host {
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
-  void report(core::SessionId session, ByteView report, ByteView payload) override;
-  const wire::Usage& usage(core::SessionId session) override { return live(session).usage; }
-  core::PairHandOver share_pair(core::SessionId sender, core::SessionId receiver,
-                                std::uint32_t capacity) override;
+  void announce(core::SessionId session, const wire::PeerReport& report) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
   void release(core::SessionId session) override;

@@ -147,25 +147,13 @@ class Script {
       process = rig_.attach(slot.value < 2 ? slot : wire::no_slot, input_.one_in(4));
       return;
     }
-    CheckingHost::Session& session = rig_.host.sessions[process.session];
-    switch (input_.below(9)) {
+    switch (input_.below(5)) {
       case 0: return rig_.engine.rank_watched(*process.endpoint, Silence(core::tick_interval));
       case 1: return rig_.engine.rank_watched(*process.endpoint, some_silence());
       case 2: return rig_.kill(process);
-      case 3: session.unmapped ^= true; return;
-      case 5: session.refuses_rings ^= true; return;
-      case 6:
-      case 7: return return_credit(session);
-      case 8: return input_.one_in(3) ? check_census() : rig_.engine.prepare_census();
+      case 3: rig_.host.sessions[process.session].unmapped ^= true; return;
       default: rig_.engine.finish(); return void(rig_.engine.may_exit());
     }
-  }
-
-  /// The counts are in the rank's hands, so they may be anything.
-  void return_credit(CheckingHost::Session& session) {
-    session.usage.released_envelopes.add(input_.among<std::uint64_t>({1, 16, UINT64_MAX}));
-    session.usage.released_bytes.add(input_.among<std::uint64_t>({64, 4096, gibibyte, UINT64_MAX}));
-    input_.spoil(std::as_writable_bytes(std::span{&session.usage, 1}), 4);
   }
 
   void check_census() {
@@ -188,18 +176,11 @@ class Script {
   void check_that_a_newcomer_is_served() {
     Rig::Process process = rig_.attach(wire::no_slot);
     const wire::PeerId self = process.endpoint->id;
-    const CheckingHost::Session& session = rig_.host.sessions.at(process.session);
-    const wire::SendCommand send{.synchronous = 1, .request = {1}, .peer = self, .buffer = {16, 8}};
-    rig_.command(process, bytes_of(send));
-    rig_.flush();
-    require(session.arrivals.size() == 1, "a new endpoint's message is passed on");
-    const wire::ArrivalReport& arrival = session.arrivals.front();
-    if (session.undecided > 0) rig_.command(process, bytes_of(wire::DecisionCommand{}));
+    rig_.command(process, bytes_of(wire::ReceiveCommand{.source = self, .buffer = {8, 8}}));
     rig_.command(process,
-                 bytes_of(wire::PullCommand{.send = {self, {}, arrival.incarnation, arrival.ticket},
-                                            .length = 8,
-                                            .buffer = {8, 8}}));
+                 bytes_of(wire::SendCommand{.request = {1}, .peer = self, .buffer = {16, 8}}));
     rig_.wait_out_leases();
+    const CheckingHost::Session& session = rig_.host.sessions.at(process.session);
     require(session.requests.empty() && session.last_completion.cause == Cause::none,
             "a new endpoint can still send and receive");
   }

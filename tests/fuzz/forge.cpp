@@ -41,19 +41,18 @@ Value Forge::recent(const std::vector<Value>& values) {
 Record Forge::command(const CheckingHost::Session& session) {
   switch (input_.below(32)) {
     case 24:
-    case 25: return record_of(AbandonCommand{.request = {input_.below<std::uint32_t>(8)}});
+    case 25:
+      return record_of(CancelCommand{.abandon = input_.below<std::uint8_t>(2),
+                                     .request = {input_.below<std::uint32_t>(8)}});
     case 26:
     case 27:
       return record_of(AcknowledgeCommand{
           .give_up = input_.one_in(4), .peer = peer(), .serial = session.last_news.serial});
-    case 1:
-    case 7:
-    case 8:
-    case 13:
-    case 19:
-    case 20:
     case 28:
-    case 29: return matcher_command(session);
+      return record_of(EnrollCommand{.peer = peer(), .context = {input_.below<std::uint32_t>(2)}});
+    case 29:
+      return record_of(
+          ReceiveClaimedCommand{.request = session.last_completion.request, .buffer = buffer()});
     case 30:
       if (input_.one_in(2)) return record_of(StopReceivingCommand{});
       return record_of(LeaveCommand{.request = new_request(session)});
@@ -65,7 +64,6 @@ Record Forge::request(const CheckingHost::Session& session) {
   const RequestId id = new_request(session);
   switch (input_.below(12)) {
     case 0:
-    case 1:
     case 5:
     case 6: {
       const SendCommand send{.protocol = input_.below<Protocol>(4),
@@ -74,10 +72,21 @@ Record Forge::request(const CheckingHost::Session& session) {
                              .peer = peer(),
                              .context = {input_.one_in(8)},
                              .tag = {input_.below(2)},
-                             .buffer = buffer(),
-                             .sequence = input_.below<std::uint32_t>(4)};
+                             .buffer = buffer()};
       return record_of(send, send.buffer.length <= inline_limit ? send.buffer.length : 0);
     }
+    case 1:
+    case 7:
+    case 8:
+      return record_of(ReceiveCommand{
+          .mode = input_.one_in(3) ? input_.below<ReceiveMode>(3) : ReceiveMode::take,
+          .waits = !input_.one_in(8),
+          .request = id,
+          .source = input_.one_in(3) ? any_peer : peer(),
+          .context = {input_.one_in(8)},
+          .tag = {input_.below(2)},
+          .ignore = input_.below(2),
+          .buffer = buffer()});
     case 2:
       return record_of(
           ExposeCommand{.access = input_.among({Access::read_write, Access::read, Access::write}),
@@ -100,66 +109,6 @@ Record Forge::request(const CheckingHost::Session& session) {
                                      .offset = input_.one_in(4) ? length() : 0,
                                      .buffer = buffer()});
   }
-}
-
-Want Forge::want() {
-  return {.scope = input_.one_in(4) ? input_.below<Want::Scope>(4) : Want::Scope::pattern,
-          .source = input_.one_in(2) ? no_slot : Slot{input_.below<std::uint16_t>(2)},
-          .tag = {input_.below(2)},
-          .ignore = input_.below(2),
-          .order = input_.below(4)};
-}
-
-Record Forge::matcher_command(const CheckingHost::Session& session) {
-  // Now and then it names a message that was passed on to another rank.
-  const auto& addressee = input_.one_in(8) ? rig_.host.sessions.begin()->second : session;
-  const ArrivalReport arrival = recent(addressee.arrivals);
-  if (session.undecided > 0 && !input_.one_in(4))
-    return record_of(DecisionCommand{.decision = input_.below<Decision>(2)});
-  if (session.owes_snapshot && !input_.one_in(4)) return snapshot_command();
-  switch (input_.below(12)) {
-    case 1:
-    case 2: return record_of(FinishCommand{.cause = cause(), .send = waiting_send(arrival)});
-    case 3:
-    case 4:
-      return record_of(PrefetchCommand{.send = waiting_send(arrival), .length = arrival.length});
-    case 5:
-      if (input_.one_in(2))
-        return record_of(WantCommand{.machine = arrival.source.machine, .want = want()});
-      return record_of(
-          InvitationCommand{.invitation = input_.among({Invitation::envelopes, Invitation::wants}),
-                            .machine = arrival.source.machine});
-    case 6: return record_of(PairCommand{.larger = input_.one_in(2), .receiver = peer().slot});
-    case 7:
-      if (input_.one_in(2)) return record_of(WatchCommand{.machine = peer().machine});
-      return record_of(TraceCommand{.event = {.milestone = input_.below<Milestone>(10)}});
-    default:
-      return record_of(PullCommand{
-          .proposal = arrival.proposal,
-          .request = new_request(session),
-          .send = waiting_send(arrival),
-          .length = arrival.length,
-          .buffer = {buffer().address,
-                     input_.one_in(4) ? std::min(length(), arrival.length) : arrival.length}});
-  }
-}
-
-Record Forge::snapshot_command() {
-  switch (input_.below(4)) {
-    case 0: return record_of(SnapshotEndCommand{.operations = input_.below<std::uint32_t>(4)});
-    case 1: return record_of(SnapshotLossCommand{.loss = {.cause = cause(), .peer = peer()}});
-    default:
-      return record_of(SnapshotEntryCommand{.list = input_.below<SnapshotEntryCommand::List>(2),
-                                            .entry = {.activity = input_.below<Activity>(3),
-                                                      .wait = input_.below<Wait>(3),
-                                                      .peer = peer()}});
-  }
-}
-
-WaitingSend Forge::waiting_send(const ArrivalReport& arrival) {
-  const Ticket earlier{arrival.ticket.value - sizeof(EnvelopeFrame)};
-  return {arrival.source, arrival.context, arrival.incarnation,
-          input_.one_in(16) ? earlier : arrival.ticket};
 }
 
 Record Forge::frame(MachineId machine) {
@@ -190,8 +139,7 @@ Record Forge::question(MachineId machine) {
           .source = of_region ? key().value : recent(overhear(machine).tickets).first.value,
           .offset = input_.one_in(4) ? length() : 0,
           .length = static_cast<std::uint32_t>(wanted),
-          .reach = wanted,
-          .receiver = source});
+          .reach = wanted});
     }
     case 4:
       return frame_of(MemberFrame{.state = input_.among({MemberState::present, MemberState::stopped,
@@ -202,12 +150,12 @@ Record Forge::question(MachineId machine) {
     default:
       return frame_of(EnvelopeFrame{
           .proposal = input_.among({Protocol::eager, Protocol::pull, Protocol::pipeline}),
+          .synchronous = input_.one_in(4),
+          .resumes = input_.one_in(2),
           .source = source,
           .target = target,
           .life = life_of(target),
           .context = {input_.one_in(8)},
-          .synchronous = input_.one_in(4),
-          .resumes = input_.one_in(2),
           .tag = {input_.below(2)},
           .length = length()});
   }
@@ -216,14 +164,11 @@ Record Forge::question(MachineId machine) {
 Record Forge::answer(MachineId machine) {
   const Asked& asked = overhear(machine);
   const auto [ticket, ticket_length] = recent(asked.tickets);
-  switch (input_.below(6)) {
+  switch (input_.below(5)) {
     case 0: return frame_of(AcknowledgementFrame{.position = asked.position});
-    case 1: return frame_of(VerdictFrame{.verdict = input_.below<Verdict>(3), .ticket = ticket});
+    case 1: return frame_of(VerdictFrame{.verdict = input_.below<Verdict>(4), .ticket = ticket});
     case 2:
-      if (input_.one_in(2))
-        return frame_of(WantFrame{.target = {input_.below<std::uint16_t>(2)}, .want = want()});
-      if (input_.one_in(4)) return frame_of(SearchFrame{.last_order = input_.below(4)});
-      return frame_of(InvitationFrame{.invitation = input_.below<Invitation>(3),
+      return frame_of(InvitationFrame{.invitation = input_.below<Invitation>(2),
                                       .target = {input_.below<std::uint16_t>(2)}});
     case 3: {
       const FetchFrame fetch = recent(asked.fetches);
@@ -233,17 +178,12 @@ Record Forge::answer(MachineId machine) {
                     .length = refusal == Cause::none ? static_cast<std::uint32_t>(fetch.length) : 0,
                     .slice = fetch.slice});
     }
-    case 5:
-      return frame_of(DecisionFrame{.decision = input_.below<Decision>(2),
-                                    .target = {input_.below<std::uint16_t>(2)},
-                                    .ticket = ticket});
     default:
       return frame_of(
           FinishFrame{.cause = cause(),
                       .protocol = input_.below<Protocol>(4),
                       .length = input_.one_in(2) ? static_cast<std::uint32_t>(ticket_length) : 0,
-                      .ticket = ticket,
-                      .receiver = named_receiver()});
+                      .ticket = ticket});
   }
 }
 
@@ -296,13 +236,14 @@ Forge::Asked& Forge::overhear(MachineId machine) {
     }
   };
   while (take_frame<AcknowledgementFrame, EnvelopeFrame, VerdictFrame, InvitationFrame, AccessFrame,
-                    FetchFrame, ReceiptFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
-                    DecisionFrame, WantFrame, SearchFrame>(bytes, hear)) {
+                    FetchFrame, ReceiptFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame>(
+      bytes, hear)) {
   }
   transmitted.drop_front(transmitted.size() - bytes.size());
   return asked;
 }
 
+/// May be one that a claim still holds, which is a mistake worth trying too.
 RequestId Forge::new_request(const CheckingHost::Session& session) {
   RequestId id{input_.below<std::uint32_t>(8)};
   while (session.requests.contains(id)) ++id.value;
@@ -336,10 +277,6 @@ Card Forge::card() {
   card.incarnation.value += card.replacements * (std::uint64_t{3} << 38);
   card.job += input_.one_in(3);
   return card;
-}
-
-Slot Forge::named_receiver() {
-  return input_.among<Slot>({no_slot, {0}, {1}});
 }
 
 Key Forge::key() {

@@ -4,8 +4,6 @@
 
 #include "fuzz/input.hpp"
 #include "fuzz/rig.hpp"
-#include "wire/matcher_commands.hpp"
-#include "wire/snapshot.hpp"
 
 namespace orrery::fuzz {
 
@@ -28,9 +26,6 @@ class Forge {
   };
 
   Record request(const CheckingHost::Session& session);
-  Record matcher_command(const CheckingHost::Session& session);
-  Record snapshot_command();
-  wire::WaitingSend waiting_send(const wire::ArrivalReport& arrival);
   Record question(wire::MachineId machine);
   Record answer(wire::MachineId machine);
   Asked& overhear(wire::MachineId machine);
@@ -43,10 +38,8 @@ class Forge {
   wire::PeerId peer();
   wire::Life life_of(wire::Slot slot);
   wire::Card card();
-  wire::Slot named_receiver();
   Key key();
   Cause cause();
-  wire::Want want();
 
   Input& input_;
   Rig& rig_;

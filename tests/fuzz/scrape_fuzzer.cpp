@@ -34,14 +34,10 @@ void run(Input input) {
   constexpr std::string_view scrape = "GET /metrics HTTP/1.1\r\n\r\n";
   Listener listener;
   int pages = 0;
-  bool requested = false;
-  agent::MetricsServer server(std::move(listener.socket), [&] { requested = true; });
+  agent::MetricsServer server(std::move(listener.socket), [&] { return std::to_string(++pages); });
   const auto say = [&](const Descriptor& caller, std::string_view text) {
     transport::send_some(caller, std::as_bytes(std::span{text}));
-    for (int round = 0; round < 2; ++round) {
-      server.serve({});
-      if (std::exchange(requested, false)) server.publish(std::to_string(++pages), {});
-    }
+    for (int round = 0; round < 2; ++round) server.serve({});
   };
 
   std::array<Descriptor, agent::MetricsServer::scraper_limit + 4> callers;

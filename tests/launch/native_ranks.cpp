@@ -8,8 +8,6 @@
 //   outlive FILE     once FILE exists, ranks 1 and 2 greet each other
 //   greet            the same at once, and without a barrier first
 //   part FILE        rank 1 sends to rank 0, which never ends; once FILE exists, rank 1 leaves
-//   flush-and-part FILE
-//                    once FILE exists, rank 0 makes a buffer-only send, and times its leave
 //   endpoint FOLDER NAME OTHER [rank]
 //                    swaps addresses with another process through files, and then a message
 #include <fmt/format.h>
@@ -151,21 +149,6 @@ void part(const std::string& file) {
   fmt::print("{}\n", left ? "left" : left.error().message());
 }
 
-/// Rank 0 has links to both other ranks. Once the file exists, it makes a buffer-only send to rank
-/// 1 and leaves.
-void flush_and_part(const std::string& file) {
-  Job job = must(Job::join());
-  while (job.world().rank() != Rank{0}) ::pause();
-  for (const Rank other : {Rank{1}, Rank{2}}) must(job.world().send(other, Tag{1}, {}).wait());
-  fmt::print("sent\n");
-  await_file(file);
-  must(job.world().send_buffered(Rank{1}, Tag{1}, {}));
-  const auto called_at = std::chrono::steady_clock::now();
-  const Result<> left = job.leave();
-  const std::chrono::duration<double> took = std::chrono::steady_clock::now() - called_at;
-  fmt::print("after {} s: {}\n", took.count(), left ? "left" : left.error().message());
-}
-
 void swap_and_greet(const Endpoint& endpoint, const std::vector<std::string>& words) {
   const std::filesystem::path folder = words[1];
   std::array<Address, 2> pair{endpoint.address()};
@@ -194,8 +177,6 @@ int main(int argument_count, char** arguments) {
     greet_stubbornly(must(Job::join()));
   } else if (words[0] == "part") {
     part(words.at(1));
-  } else if (words[0] == "flush-and-part") {
-    flush_and_part(words.at(1));
   } else if (words.size() > 4) {
     swap_and_greet(must(Job::join()), words);
   } else {

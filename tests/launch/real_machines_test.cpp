@@ -232,20 +232,6 @@ TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {
   EXPECT_THAT(second.output(), testing::ContainsRegex("leave.*rank 0"));
 }
 
-TEST_F(RealMachines, ASecondCrashDuringItsFlushDoesNotPutOffALeavesError) {
-  const Words program{NATIVE_RANKS, "flush-and-part", scratch_ / "go"};
-  Command& leaver = meet(0, 3, "--on-failure continue", program);
-  Command& first = meet(1, 3, "--on-failure continue", program);
-  Command& second = meet(2, 3, "--on-failure continue", program);
-  leaver.await("sent");
-  ::kill(first.process(), SIGKILL);
-  ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
-  std::ofstream(scratch_ / "go") << "go\n";
-  std::this_thread::sleep_for(2500ms);
-  ::kill(second.process(), SIGKILL);
-  EXPECT_LE(std::stod(leaver.await("after (.*) s: flush.*rank 1")[0]), 5.0);
-}
-
 TEST_F(RealMachines, AMachineThatRejoinsHasACoreForEachOfItsRanks) {
   const Words program{"sh", "-c", "echo rank $ORRERY_RANK on cores $ORRERY_RANK_CORES; sleep 60"};
   Command& first = meet(0, 2, "--on-failure continue -v", program);

@@ -13,9 +13,9 @@ class Sender {
  public:
   explicit Sender(const Layout& layout) : world_(layout) { world_.run_for(1s); }
 
-  Operation& post(std::uint64_t length) {
+  Operation& post(std::uint64_t length, std::uint64_t address = 0) {
     Operation& receive = world_.rank(1).receive(world_.rank(0).id(), {.length = length});
-    world_.rank(0).send(world_.rank(1).id(), {.length = length});
+    world_.rank(0).send(world_.rank(1).id(), {.length = length, .address = address});
     return receive;
   }
   Protocol protocol_of(const Operation& receive) {
@@ -23,7 +23,9 @@ class Sender {
     world_.run_for(5ms);
     return receive.report.value().protocol;
   }
-  Protocol send(std::uint64_t length) { return protocol_of(post(length)); }
+  Protocol send(std::uint64_t length, std::uint64_t address = 0) {
+    return protocol_of(post(length, address));
+  }
 
  private:
   CheckedWorld world_;
@@ -57,13 +59,6 @@ TEST(Choice, OnlyAnIdleStreamTakesALongEagerMessage) {
   EXPECT_EQ(sender.protocol_of(second), Protocol::pull);
 }
 
-TEST(Choice, AnAgentWithOtherWorkLeavesALongMessageToTheCopyWorkers) {
-  Sender sender({.network = {.latency = 5ms}});
-  sender.send(8);
-  for (int count = 0; count < 10; ++count) sender.post(8);
-  EXPECT_EQ(sender.send(128 * kibibyte), Protocol::pull);
-}
-
 TEST(Choice, ABackedUpStreamStillCarriesTheSmallestPayloads) {
   Sender sender({.network = slow_link});
   for (int count = 0; count < 100; ++count) sender.post(8 * kibibyte);
@@ -73,9 +68,28 @@ TEST(Choice, ABackedUpStreamStillCarriesTheSmallestPayloads) {
   EXPECT_EQ(sender.protocol_of(middling), Protocol::pull);
 }
 
-TEST(Choice, ANewBufferIsPulledEvenWhereRegisteringTakesTime) {
+TEST(Choice, WhereRegisteringCostsABufferIsRegisteredOnItsSecondUse) {
+  constexpr std::uint64_t address = std::uint64_t{1} << 40;
   Sender sender({.settings = {.network = NetworkName::infiniband_100}, .network = fast_link});
-  EXPECT_EQ(sender.send(mebibyte), Protocol::pull);
+  EXPECT_EQ(sender.send(mebibyte, address), Protocol::pipeline);
+  EXPECT_EQ(sender.send(mebibyte, address), Protocol::pull);
+  EXPECT_EQ(sender.send(mebibyte / 2, address + page_bytes), Protocol::pull);
+  EXPECT_EQ(sender.send(4 * mebibyte), Protocol::pipeline);
+  EXPECT_EQ(sender.send(8 * mebibyte), Protocol::pull);
+}
+
+TEST(Choice, FirstUsesGoBothWaysUntilEachHasBeenTimedAndThenMostlyOne) {
+  Sender sender({.settings = {.network = NetworkName::infiniband_100}, .network = fast_link});
+  std::uint64_t address = std::uint64_t{1} << 40;
+  const auto pulled_of = [&](int count) {
+    int pulled = 0;
+    while (count-- > 0)
+      pulled += sender.send(mebibyte, address += 2 * mebibyte) == Protocol::pull ? 1 : 0;
+    return pulled;
+  };
+  EXPECT_EQ(pulled_of(6), 3);
+  // Simulated copies are free, and a pull has to be confirmed.
+  EXPECT_EQ(pulled_of(32), 2);
 }
 
 TEST(Choice, WithinAMachineNothingIsChargedOrMeasured) {

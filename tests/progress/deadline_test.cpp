@@ -379,21 +379,6 @@ TEST(Deadline, ALanesDiallingStartsWithTheRequestToWrite) {
   EXPECT_TRUE(traffic.world.run_until([&] { return write.succeeded(); }, 70ms));
 }
 
-/// Seed 1608336 found this. Without a round trip, the first window is sized for a short link.
-TEST(Deadline, ALostFirstPingDoesNotSlowTheFirstBlock) {
-  // Either of the two may be the one that dials.
-  for (const auto& [receiver, sender] : {std::pair{0U, 11U}, std::pair{11U, 0U}}) {
-    Traffic traffic(24, 10 * gigabit, 5ms);
-    Outage& loss = traffic.world.cut({receiver}, {sender});
-    traffic.world.rank(receiver).send(traffic.world.rank(sender).id(), {});
-    traffic.world.run_for(1ms);
-    traffic.world.heal(loss);
-    traffic.world.run_for(60ms);
-    traffic.send(static_cast<int>(sender), static_cast<int>(receiver), 2 * mebibyte);
-    EXPECT_LE(traffic.worst_over_bound(), 1) << "to machine " << receiver;
-  }
-}
-
 TEST(Deadline, SilentSendersDoNotHoldTheMachinesWindow) {
   Traffic traffic(6);
   for (int sender = 1; sender <= 4; ++sender) traffic.send(sender, 0, block);

@@ -38,8 +38,7 @@ TEST_F(Allocations, NoneOnceWarm) {
     }
   };
   const std::size_t cold = allocations;
-  // Within these rounds, the two endpoints get the ring that they then keep.
-  for (int count = 0; count < 20; ++count) round();
+  round();
   const std::size_t warm = allocations;
   for (int count = 0; count < 200; ++count) round();
   EXPECT_GT(warm, cold) << "the provider's allocations are not being counted";

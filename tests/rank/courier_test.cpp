@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "transport/local/couriers.hpp"
-#include "transport/one_core.hpp"
 #include "transport/own_memory.hpp"
 #include "transport/socket_pair.hpp"
 #include "transport/tcp/socket.hpp"
@@ -92,41 +91,11 @@ TEST_F(Couriers, APipeIsLargeOnlyWhileItIsInUse) {
   };
   EXPECT_EQ(size(), page_bytes);
   start_courier();
-  const auto look = [&](const Descriptor&, std::size_t) {
-    EXPECT_EQ(size(), CourierLine::pipe_bytes);
-    return CourierLine::Moved{.count = 0};
-  };
-  persist([&] { return line->lend(extent(data), look); });
-  EXPECT_EQ(size(), page_bytes);
-}
-
-TEST_F(Couriers, APipeShrinksOnceALateCallHasBeenAnswered) {
-  pretend_courier();
-  EXPECT_FALSE(line->send(sockets.near, extent(data)));
-  start_courier();
-  while (channel->errands[0].answered != channel->errands[0].asked) continue;
+  persist([&] { return line->send(sockets.near, extent(data)); });
   line->trim();
-  EXPECT_EQ(::fcntl(line->rank_ends()[0], F_GETPIPE_SZ), page_bytes);
-}
-
-TEST_F(Couriers, OneThatACpusetHoldsBackStillLendsButLeavesTheCopyToTheAgent) {
-  transport::Couriers all;
-  all.open(1, *channel, ::getpid(), memory);
-  const std::vector<int> ends = all.rank_ends();
-  transport::Errand& errand = channel->errands[0];
-  const Courier only(errand, Descriptor(::dup(ends[0])), Descriptor(::dup(ends[1])));
-  test::as_in_cpuset_of_one_core([&] {
-    std::optional<CourierLine::Moved> sent;
-    for (const Instant end = Clock::now() + 5s; !sent && Clock::now() < end;)
-      sent = all.send(sockets.near, extent(data));
-    ASSERT_TRUE(sent);
-    const std::uint32_t asked = errand.asked;
-    EXPECT_FALSE(all.receive(sockets.far, extent(landed)));
-    EXPECT_FALSE(all.copy(extent(data), all, extent(landed).address));
-    EXPECT_EQ(errand.asked, asked);
-  });
-  ASSERT_EQ(transport::receive_some(sockets.far, landed), length);
-  EXPECT_EQ(landed, data);
+  EXPECT_EQ(size(), CourierLine::pipe_bytes);
+  line->trim();
+  EXPECT_EQ(size(), page_bytes);
 }
 
 TEST_F(Couriers, OneThatIsAbsentLeavesTheWorkToAnother) {

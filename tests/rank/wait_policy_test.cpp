@@ -11,7 +11,7 @@ using wire::CoreLayout;
 const Instant start{1h};
 
 TEST(WaitPolicy, BesideSpareCoresAShortWaitKeepsItsCore) {
-  WaitPolicy policy(start, WaitPolicy::times_for(CoreLayout::spare));
+  WaitPolicy policy(start, CoreLayout::spare);
   EXPECT_EQ(policy.next(start + 10us), Move::spin);
   Instant now = start + 10us;
   while (!policy.offers_core()) EXPECT_EQ(policy.next(now += 10us), Move::yield);
@@ -21,20 +21,20 @@ TEST(WaitPolicy, BesideSpareCoresAShortWaitKeepsItsCore) {
 }
 
 TEST(WaitPolicy, OnAFullMachineTheCoreIsOfferedAtOnceAndKeptAwake) {
-  WaitPolicy policy(start, WaitPolicy::times_for(CoreLayout::full));
+  WaitPolicy policy(start, CoreLayout::full);
   EXPECT_EQ(policy.next(start), Move::yield);
   EXPECT_TRUE(policy.offers_core());
 }
 
 TEST(WaitPolicy, AThreadSleepsOnceAnotherHasWantedItsCore) {
-  WaitPolicy policy(start, WaitPolicy::times_for(CoreLayout::spare));
+  WaitPolicy policy(start, CoreLayout::spare);
   EXPECT_EQ(policy.next(start + 30us), Move::yield);
   EXPECT_EQ(policy.next(start + 500us), Move::sleep);
   EXPECT_TRUE(policy.offers_core());
 }
 
 TEST(WaitPolicy, WhereCoresMayBeSharedAThreadSleepsAtOnce) {
-  WaitPolicy policy(start, WaitPolicy::times_for(CoreLayout::unknown));
+  WaitPolicy policy(start, CoreLayout::unknown);
   EXPECT_EQ(policy.next(start + 10us), Move::sleep);
 }
 

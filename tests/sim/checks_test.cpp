@@ -72,97 +72,12 @@ TEST_F(Checks, ATransferThatOverlapsACutIsCountedApart) {
   EXPECT_EQ(world.progress.timings().slow_apart, 1);
 }
 
-TEST_F(Checks, AStoppedRankExcusesItsOwnTransfersOnly) {
-  world.stop(world.rank(2));
-  Operation& own = world.rank(0).receive(world.rank(2).id(), {});
-  world.rank(2).send(world.rank(0).id(), {});
-  Operation& bystanders = transfer(8);
-  world.resume(world.rank(2));
-  world.run_for(1ms);
-  world.stop(world.rank(2));
-  world.run_for(1s);
-  ASSERT_TRUE(own.succeeded());
-  pretend_it_took(own, 1s);
-  EXPECT_EQ(world.verdict(), "");
-  pretend_it_took(bystanders, 51ms);
-  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
-}
-
-TEST_F(Checks, AStoppedSenderDoesNotExcuseWhatItsAgentCarries) {
-  Operation& send = world.rank(0).send(world.rank(1).id(), {.length = megabyte});
-  Operation& receive = world.rank(1).receive(world.rank(0).id(), {.length = megabyte});
-  world.run_for(1ms);
-  world.stop(world.rank(0));
-  world.run_for(1s);
-  world.resume(world.rank(0));
-  world.run_for(1s);
-  ASSERT_TRUE(receive.succeeded() && send.succeeded());
-  ASSERT_GT(send.took(), 1s);
-  EXPECT_EQ(world.verdict(), "");
-  send.answered_at = send.posted.time + 67ms;
-  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
-}
-
-TEST_F(Checks, AResolveMayFailOnlyAsItsAgentAnswered) {
-  Operation& resolve = world.rank(0).resolve(world.rank(1));
-  ASSERT_TRUE(world.run_until([&] { return resolve.succeeded(); }, 5s));
-  resolve.report->cause = Cause::peer_died;
-  world.failures.completed(resolve);
-  EXPECT_THAT(world.verdict(), HasSubstr("for no reason"));
-}
-
-TEST_F(Checks, AClaimMakesNoRoomForUnclaimedEnvelopes) {
-  Process& receiver = world.rank(1);
-  receiver.receive(world.rank(2).id(), {.mode = core::ReceiveMode::claim});
-  for (int count = 0; count < 3; ++count) world.rank(0).send(receiver.id(), {});
-  world.run_for(1s);
-  const_cast<Settings&>(world.settings).envelope_limit = 2;
-  world.run_for(1s);
-  EXPECT_THAT(world.verdict(), HasSubstr("passed its cap on envelopes"));
-}
-
-/// Rank 0's first message has failed in a cut, and the two have resumed. A probe finds a later
-/// message, and the check is told that it found the first.
-TEST_F(Checks, AnUnreadReportOfSomethingElseLiftsNoFence) {
-  Process& sender = world.rank(0);
-  Process& receiver = world.rank(1);
-  Outage& cut = world.cut({0}, {1});
-  const Operation& failed = sender.send(receiver.id(), {.length = 0});
-  world.run_for(6s);
-  world.heal(cut);
-  world.run_for(3s);
-  ASSERT_TRUE(failed.lost_its_peer());
-  for (Process* process : {&sender, &receiver}) process->acknowledge(process->reports.back());
-  sender.send(receiver.id(), {.length = 0});
-  Operation& probe = receiver.receive(sender.id(), {.mode = core::ReceiveMode::peek});
-  ASSERT_TRUE(world.run_until([&] { return probe.succeeded(); }, 5s));
-  world.stop(receiver);
-  world.rank(2).send(receiver.id(), {});
-  world.run_for(100ms);
-  // The sender hears of one more return, after the report that the receiver has not read.
-  sender.on_report(wire::PeerReport{sender.reports.back()});
-  ASSERT_EQ(world.verdict(), "");
-  probe.report->value = failed.number;
-  world.messages.completed(probe);
-  EXPECT_THAT(world.verdict(), HasSubstr("delivered after the two resumed"));
-}
-
-TEST_F(Checks, ARankThatWasStoppedHasHalfASecondForItsErrors) {
-  const Instant fault = world.now();
-  world.run_for(4s);
-  world.stop(world.rank(0));
-  EXPECT_EQ(error_due(world, world.rank(0), fault), Instant::max());
-  world.run_for(2s);
-  world.resume(world.rank(0));
-  EXPECT_EQ(error_due(world, world.rank(0), fault), fault + 6500ms);
-  EXPECT_EQ(error_due(world, world.rank(1), fault), fault + 5s);
-}
-
 TEST_F(Checks, APeersDeathDoesNotExplainABadBuffer) {
   world.kill(world.rank(1));
   Operation& send = world.rank(0).send(world.rank(1).id(), {.length = megabyte});
   ASSERT_TRUE(world.run_until([&] { return send.done(); }, 5s));
   send.report->cause = Cause::bad_buffer;
+  world.failures.completed(send);
   EXPECT_THAT(world.verdict(), HasSubstr("bad_buffer for no reason"));
 }
 
@@ -184,44 +99,6 @@ TEST_F(Checks, AnAcknowledgedLossAllowsAHoleBeforeALeaversMessage) {
   receiver.acknowledge(*std::ranges::find(receiver.reports, sender.id(), &wire::PeerReport::peer));
   EXPECT_TRUE(receiver.receive(sender.id(), {}).succeeded());
   EXPECT_EQ(world.verdict(), "");
-}
-
-/// Rank 1 has been restarted three times after leaving. Its second incarnation has sent a message,
-/// for which rank 0 has posted a wildcard receive.
-class RestartChecks : public Checks {
- protected:
-  RestartChecks() {
-    leave_and_restart();
-    world.rank(1).send(receiver.id(), {});
-    receive = &receiver.receive(wire::any_peer, {});
-    leave_and_restart();
-    leave_and_restart();
-  }
-  void leave_and_restart() {
-    world.rank(1).leave();
-    world.run_for(1s);
-    world.restart_leaver(world.rank(1));
-    world.run_for(1s);
-  }
-
-  Process& receiver = world.rank(0);
-  Operation* receive = nullptr;
-};
-
-TEST_F(RestartChecks, AMessageMayWaitUntilItsSendersArrivalIsAcknowledged) {
-  ASSERT_FALSE(receive->done());
-  receiver.acknowledge(receiver.reports.at(0));
-  EXPECT_TRUE(receive->succeeded());
-  EXPECT_EQ(world.verdict(), "");
-}
-
-TEST_F(RestartChecks, AcknowledgingASuccessorDoesNotRestartItsClock) {
-  receiver.acknowledge(receiver.reports.at(0));
-  world.run_for(1s);
-  receiver.acknowledge(receiver.reports.at(1));
-  world.run_for(1ms);
-  receive->completed = world.moment();
-  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
 }
 
 /// Rank 0 has links to both other machines, and leaves just after machine 1 has been cut off.

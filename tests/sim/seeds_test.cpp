@@ -12,27 +12,20 @@ constexpr std::uint64_t large_seeds = 1;
 constexpr std::uint64_t seeds_per_batch = 750;
 constexpr std::uint64_t large_seeds = 3;
 #endif
-constexpr std::uint64_t seeds_for_every_path = 500;
 
-TrialResult expect_promises_kept(const TrialPlan& plan) {
-  TrialResult result = run_trial(plan);
-  EXPECT_EQ(result.violation, "") << "replay with: simulate --verbose " << plan.options();
-  return result;
-}
-
-void expect_every_path_taken(const PathCounts& paths) {
-  for (std::size_t path = 0; path < PathCounts::names.size(); ++path)
-    EXPECT_GT(paths[path], 0) << PathCounts::names[path];
+void expect_promises_kept(const TrialPlan& plan) {
+  EXPECT_EQ(run_trial(plan).violation, "")
+      << "replay with: simulate --verbose --seed " << plan.seed << " --machines " << plan.machines
+      << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "")
+      << (plan.leavers ? " --leavers" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Seeds, KeepThePromises) {
-  PathCounts paths;
   for (std::uint64_t index = 0; index < seeds_per_batch; ++index) {
-    paths += expect_promises_kept({.seed = GetParam() * seeds_per_batch + index}).paths;
+    expect_promises_kept({.seed = GetParam() * seeds_per_batch + index});
   }
-  if (seeds_per_batch >= seeds_for_every_path) expect_every_path_taken(paths);
 }
 INSTANTIATE_TEST_SUITE_P(Batch, Seeds, testing::Range<std::uint64_t>(0, 4));
 
@@ -51,20 +44,6 @@ TEST(Simulation, OutagesInQuickSuccessionKeepThePromises) {
 TEST(Simulation, LeaversThatAreRestartedKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     expect_promises_kept({.seed = seed, .leavers = true});
-  }
-}
-
-TEST(Simulation, LocalPairsKeepThePromisesOnEveryPath) {
-  PathCounts paths;
-  for (std::uint64_t seed = 0; seed < seeds_per_batch; ++seed) {
-    paths += expect_promises_kept({.seed = seed, .pairs = true}).paths;
-  }
-  if (seeds_per_batch >= seeds_for_every_path) expect_every_path_taken(paths);
-}
-
-TEST(Simulation, TightBudgetsAndEarlyFaultsKeepThePromises) {
-  for (std::uint64_t seed = 0; seed < seeds_per_batch; ++seed) {
-    expect_promises_kept({.seed = seed, .tight = true});
   }
 }
 

@@ -17,8 +17,6 @@ int main(int count, char** arguments) {
   app.add_flag("--stops", plan.stops, "favour long stops that a cut follows");
   app.add_flag("--flaps", plan.flaps, "favour harmless outages in quick succession");
   app.add_flag("--leavers", plan.leavers, "favour ranks that leave, fail and are restarted");
-  app.add_flag("--pairs", plan.pairs, "favour rings between local ranks, and those ranks' faults");
-  app.add_flag("--tight", plan.tight, "favour tiny budgets, forced protocols and early faults");
   app.add_flag("--verbose", plan.verbose, "print every event");
   CLI11_PARSE(app, count, arguments);
 
@@ -35,15 +33,12 @@ int main(int count, char** arguments) {
     total.faults += result.faults;
     total.slowest_error = std::max(total.slowest_error, result.slowest_error);
     total.timings += result.timings;
-    total.paths += result.paths;
     if (result.violation.empty()) continue;
     ++failures;
     if (result.timings.late > 0) ++late_seeds;
     fmt::print("seed {}: {}\n", plan.seed, result.violation);
     std::fflush(stdout);
   }
-  for (std::size_t path = 0; path < sim::PathCounts::names.size(); ++path)
-    fmt::print("{:>12} {}\n", total.paths[path], sim::PathCounts::names[path]);
   const sim::Timings& timings = total.timings;
   fmt::print("{} transfers timed, {} late in {} seeds, worst {:.2f} of its bound; ", timings.timed,
              timings.late, late_seeds, timings.worst);

@@ -11,8 +11,6 @@ namespace {
 /// A staged piece should stay in the core's cache between its two copies.
 constexpr std::size_t worker_piece_bytes = 256 * kibibyte;
 constexpr int pieces_per_turn = 4;
-constexpr std::size_t least_at_once = 3;
-constexpr std::size_t cores_per_worker_at_once = 4;
 
 }  // namespace
 
@@ -22,7 +20,7 @@ CopyWorkers::~CopyWorkers() {
     stopping_ = true;
     for (Worker& worker : workers_) worker.state = Worker::State::stopped;
   }
-  for (Worker& worker : workers_) transport::wake_all_on(worker.state);
+  for (Worker& worker : workers_) worker.state.notify_one();
   for (Worker& worker : workers_) worker.thread.join();
 }
 
@@ -60,10 +58,7 @@ void CopyWorkers::run(Worker& worker) {
   ask_for_short_time_slices(copying_time_slice);
   std::vector<std::byte> scratch;
   for (Duration used = thread_cpu_time();;) {
-    // std::atomic::wait would yield first. A thread that has yielded to a computing rank can't be
-    // woken, and so would leave its next lane waiting for the rest of that rank's time slice.
-    while (worker.state == Worker::State::free)
-      transport::sleep_on(worker.state, Worker::State::free, 1h);
+    worker.state.wait(Worker::State::free);
     if (worker.state == Worker::State::stopped) return;
     while (!board_.is_licensed()) std::this_thread::sleep_for(1ms);
     scratch.resize(worker_piece_bytes);
@@ -97,18 +92,7 @@ void CopyWorkers::hand_out(Worker* finished, std::optional<std::uint64_t> still_
     }
     has_backlog_.store(!ready_.empty(), std::memory_order_relaxed);
   }
-  for (Worker* worker : assigned) {
-    if (worker != finished) transport::wake_all_on(worker->state);
-  }
-}
-
-/// Blocks take more CPU time in all when many cores copy at once. So beyond a few workers, no more
-/// are taken from computing ranks, and a lane waits for a turn to end.
-bool CopyWorkers::has_enough_at_work() const {
-  const auto at_work = std::ranges::count_if(
-      workers_, [](const Worker& worker) { return worker.state == Worker::State::assigned; });
-  return static_cast<std::size_t>(at_work) >=
-         std::max(least_at_once, cores_.size() / cores_per_worker_at_once);
+  for (Worker* worker : assigned) worker->state.notify_one();
 }
 
 /// Null if there is none. The worker that is `awake` needs no wake-up, and so is preferred a
@@ -118,13 +102,11 @@ CopyWorkers::Worker* CopyWorkers::cheapest_free(const Worker* awake) {
   // A turn keeps the control thread from its core, and every small operation with it. Only a full
   // machine of one or two cores can't do without that core.
   const bool shares_control_core = cores_.layout() == wire::CoreLayout::full && cores_.size() <= 2;
-  const bool only_idle_cores = has_enough_at_work();
   Worker* cheapest = nullptr;
   Cores::Cost least = Cores::unavailable;
   for (Worker& worker : workers_) {
     Cores::Cost cost = cores_.cost_of(worker.core);
     if (worker.state != Worker::State::free || cost == Cores::unavailable) continue;
-    if (only_idle_cores && !cores_.is_idle(worker.core)) continue;
     if (worker.core == control && !shares_control_core) continue;
     if (worker.core == control) cost += 4 * Cores::lead;
     if (&worker == awake) cost -= Cores::lead;

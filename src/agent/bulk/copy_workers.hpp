@@ -41,18 +41,16 @@ class CopyWorkers {
 
  private:
   struct Worker {
-    /// The values of `state`, which is a plain word so that the thread can sleep on it.
-    enum State : std::uint32_t { free, assigned, stopped };
+    enum class State : std::uint32_t { free, assigned, stopped };
 
     Cores::Index core = 0;
     std::uint64_t lane = 0;
-    std::atomic<std::uint32_t> state = State::free;
+    std::atomic<State> state = State::free;
     std::jthread thread;
   };
 
   void run(Worker& worker);
   void hand_out(Worker* finished, std::optional<std::uint64_t> still_ready);
-  [[nodiscard]] bool has_enough_at_work() const;
   Worker* cheapest_free(const Worker* awake);
 
   Cores& cores_;

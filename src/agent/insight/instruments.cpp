@@ -31,17 +31,13 @@ Instruments::Instruments(const Settings& settings, const Poller& poller, core::E
   }
   if (!settings.metrics.empty()) {
     if (auto listener = listen_for_scrapers(settings, self)) {
-      metrics_ = std::make_unique<MetricsServer>(std::move(*listener),
-                                                 [&engine] { engine.prepare_census(); });
+      metrics_ = std::make_unique<MetricsServer>(
+          std::move(*listener), [&engine] { return format_metrics(engine.census()); });
       poller.watch(metrics_->descriptor(), EPOLLIN, {Source::metrics});
     } else {
       do_without("metrics", self, listener.error());
     }
   }
-}
-
-void Instruments::publish_metrics(const wire::Census& census, Instant now) {
-  if (metrics_) metrics_->publish(format_metrics(census), now);
 }
 
 }  // namespace orrery::agent

@@ -13,7 +13,6 @@ class Instruments {
   Instruments(const Settings& settings, const Poller& poller, core::Engine& engine);
 
   void serve_metrics(Instant now) { metrics_->serve(now); }
-  void publish_metrics(const wire::Census& census, Instant now);
   void tick() {
     if (trace_) trace_->tick();
   }

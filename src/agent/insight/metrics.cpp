@@ -53,13 +53,11 @@ void add_traffic(Exposition& page, const Statistics& counted) {
 
 void add_endpoints(Exposition& page, const wire::Census& census) {
   std::uint64_t attached = 0;
-  std::uint64_t silent = 0;
   std::uint64_t operations = 0;
   std::uint64_t losses = 0;
   std::uint64_t fullest = 0;
   for (const wire::CensusEndpoint& endpoint : census.endpoints) {
     attached += endpoint.owner.process != 0 ? 1 : 0;
-    silent += endpoint.silent;
     operations += endpoint.operations;
     losses += endpoint.losses;
     fullest = std::max(fullest, endpoint.unexpected_bytes);
@@ -69,8 +67,6 @@ void add_endpoints(Exposition& page, const wire::Census& census) {
     oldest = std::max(oldest, operation.age_milliseconds);
   }
   page.add("endpoints", "Endpoints attached.", attached);
-  page.add("silent_endpoints", "Endpoints that gave no snapshot, so their receives are uncounted.",
-           silent);
   page.add("waiting_operations", "Operations posted and not complete.", operations);
   page.add("oldest_operation_seconds", "The age of the oldest waiting operation that is listed.",
            oldest / 1000);

@@ -10,15 +10,10 @@ std::string response(std::string_view status, std::string_view body) {
       status, body.size(), body);
 }
 
-/// A few kilobytes always fit in a new socket.
-void send_text(const Descriptor& socket, std::string_view text) {
-  std::ignore = transport::send_some(socket, std::as_bytes(std::span{text}));
-}
-
 }  // namespace
 
-MetricsServer::MetricsServer(Descriptor listener, std::function<void()> request_page)
-    : listener_(std::move(listener)), request_page_(std::move(request_page)) {
+MetricsServer::MetricsServer(Descriptor listener, std::function<std::string()> make_page)
+    : listener_(std::move(listener)), make_page_(std::move(make_page)) {
   poller_.watch(listener_, EPOLLIN, {Source::stream_listener});
 }
 
@@ -32,15 +27,6 @@ void MetricsServer::serve(Instant now) {
       if (!hear(found->second, now)) scrapers_.erase(found);
     }
   }
-}
-
-void MetricsServer::publish(std::string_view page, Instant now) {
-  page_ = response("200 OK", page);
-  page_expires_ = now + freshness;
-  std::erase_if(scrapers_, [&](const auto& entry) {
-    if (entry.second.awaits_page) send_text(entry.second.socket, page_);
-    return entry.second.awaits_page;
-  });
 }
 
 void MetricsServer::admit() {
@@ -58,21 +44,21 @@ bool MetricsServer::hear(Scraper& scraper, Instant now) {
   if (!length) return false;
   scraper.request.append(piece.data(), *length);
   if (!scraper.request.ends_with("\r\n\r\n")) return scraper.request.size() < request_limit;
-  return answer(scraper, now);
+  // A few kilobytes always fit in a new socket.
+  const std::string text = answer(scraper.request, now);
+  std::ignore = transport::send_some(scraper.socket, std::as_bytes(std::span{text}));
+  return false;
 }
 
-bool MetricsServer::answer(Scraper& scraper, Instant now) {
-  const std::string_view request = scraper.request;
+std::string MetricsServer::answer(std::string_view request, Instant now) {
   if (!request.starts_with("GET /metrics ") && !request.starts_with("GET /metrics?")) {
-    send_text(scraper.socket, response("404 Not Found", "There is only GET /metrics.\n"));
-  } else if (now < page_expires_) {
-    send_text(scraper.socket, page_);
-  } else {
-    scraper.awaits_page = true;
-    poller_.ignore(scraper.socket);
-    request_page_();
+    return response("404 Not Found", "There is only GET /metrics.\n");
   }
-  return scraper.awaits_page;
+  if (now >= page_expires_) {
+    page_ = make_page_();
+    page_expires_ = now + freshness;
+  }
+  return response("200 OK", page_);
 }
 
 }  // namespace orrery::agent

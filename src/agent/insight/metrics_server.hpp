@@ -19,34 +19,30 @@ class MetricsServer {
   static constexpr std::size_t request_limit = 8 * kibibyte;
   static constexpr Duration freshness = 500ms;
 
-  /// `request_page` is called when a scraper finds no fresh page, and must lead to `publish`.
-  MetricsServer(Descriptor listener, std::function<void()> request_page);
+  MetricsServer(Descriptor listener, std::function<std::string()> make_page);
 
   /// Readable when there is something to `serve`.
   [[nodiscard]] const Descriptor& descriptor() const { return poller_.descriptor(); }
   /// Never blocks.
   void serve(Instant now);
-  /// Answers the scrapers that wait, and those that come while the page is fresh.
-  void publish(std::string_view page, Instant now);
 
  private:
   struct Scraper {
     Descriptor socket;
     std::string request;
-    bool awaits_page = false;
   };
 
   void admit();
-  // These two are false once the connection is over.
+  /// False once the connection is over.
   bool hear(Scraper& scraper, Instant now);
-  bool answer(Scraper& scraper, Instant now);
+  std::string answer(std::string_view request, Instant now);
 
   Poller poller_;
   Descriptor listener_;
-  std::function<void()> request_page_;
+  std::function<std::string()> make_page_;
   std::map<std::uint64_t, Scraper> scrapers_;  ///< Oldest first.
   std::uint64_t last_number_ = 0;
-  std::string page_;  ///< With its HTTP header.
+  std::string page_;
   Instant page_expires_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
 #include <filesystem>
 
 namespace orrery::agent {
@@ -60,11 +59,7 @@ TraceFile::~TraceFile() {
 void TraceFile::record(wire::TraceEvent event) {
   if (room_ == 0) return;
   if (--room_ == 0) event = {.milestone = wire::Milestone::cut_short};
-  const Instant now = Clock::now();
-  // One wild time from a rank that has scribbled would stretch everybody's timeline.
-  const Instant time =
-      event.time != 0 ? std::clamp(Instant{event.time * 1ns}, created_at_, now) : now;
-  event.time = (time.time_since_epoch() + calendar_offset_) / 1ns;
+  event.time = (Clock::now().time_since_epoch() + calendar_offset_) / 1ns;
   recent_.push_back(event);
   if (recent_.size() == batch_events) flush();
 }

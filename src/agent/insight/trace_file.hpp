@@ -41,7 +41,6 @@ class TraceFile final : public core::Recorder {
 
   const Descriptor file_;
   const Duration calendar_offset_;
-  const Instant created_at_ = Clock::now();
   Batch recent_;
   int quiet_ticks_ = 0;
   std::size_t room_ = event_limit;

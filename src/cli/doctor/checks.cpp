@@ -13,12 +13,11 @@ constexpr std::uint64_t files_per_rank = 8;
 constexpr std::uint64_t files_per_courier = 5;
 constexpr std::uint64_t files_per_machine = 17;  // A control stream, and eight lanes each way.
 constexpr std::uint64_t files_to_spare = 64;
-/// A rank with its keeper and its progress thread, and an agent with its launcher. Couriers and
-/// movers come on top.
-constexpr std::uint64_t tasks_per_rank = 3;
+/// A rank with its keeper, and an agent with its launcher. Couriers and movers come on top.
+constexpr std::uint64_t tasks_per_rank = 2;
 constexpr std::uint64_t tasks_per_machine = 8;
-/// A pipe is large only while a copy worker uses it, and a copy within a machine takes two.
-constexpr std::uint64_t pipe_pages_per_worker = 2 * transport::CourierLine::pipe_bytes / page_bytes;
+constexpr std::uint64_t pipe_pages_per_courier =
+    2 * transport::CourierLine::pipe_bytes / page_bytes;
 /// For the PMIx server's files, and Open MPI's windows between ranks of one machine.
 constexpr std::uint64_t shm_bytes_per_rank = 4 * mebibyte;
 
@@ -51,26 +50,9 @@ Diagnosis check_agent(const HostFacts& host, const JobShape&) {
           "Install orrery-agent beside orrery, or name it in ORRERY_AGENT."};
 }
 
-/// For a host whose agents may read their ranks.
-Diagnosis check_reads_between_ranks(const char* subject, const HostFacts& host,
-                                    const JobShape& job) {
-  if (host.reads_between_ranks)
-    return {subject, good, "process_vm_readv works, also between ranks"};
-  if (job.ranks_per_machine == 1)
-    return {subject, good, "process_vm_readv works for agents, and no ranks share a machine"};
-  return {subject, warning,
-          "ranks may not read each other, so large messages, synchronous sends and reads within a "
-          "machine go through the agent, which is slower",
-          host.ptrace_scope > 0
-              ? "If its users trust their own processes, have Yama relaxed with `sysctl "
-                "kernel.yama.ptrace_scope=0`."
-              : "Have the security policy let processes of one user call process_vm_readv on each "
-                "other."};
-}
-
-Diagnosis check_cross_process_access(const HostFacts& host, const JobShape& job) {
+Diagnosis check_cross_process_access(const HostFacts& host, const JobShape&) {
   const char* subject = "cross-process access";
-  if (host.cross_process_calls) return check_reads_between_ranks(subject, host, job);
+  if (host.cross_process_calls) return {subject, good, "process_vm_readv works"};
   const std::string remedy =
       host.ptrace_scope > 1
           ? fmt::format(
@@ -81,8 +63,7 @@ Diagnosis check_cross_process_access(const HostFacts& host, const JobShape& job)
             "process_vm_writev, as with `--cap-add SYS_PTRACE`.";
   if (host.memory_file) {
     return {subject, warning,
-            host.cross_process_calls.error() +
-                ", so agents copy all large messages through /proc/PID/mem, which is slower",
+            host.cross_process_calls.error() + ", so agents use /proc/PID/mem, which is slower",
             remedy + " Memory from Orrery's allocator needs neither."};
   }
   return {subject, broken,
@@ -134,11 +115,10 @@ Diagnosis check_pipes(const HostFacts& host, const JobShape& job) {
             fmt::format("Have it raised with `sysctl fs.pipe-max-size={}`.", pipe_bytes)};
   }
   if (host.pipe_pages == UINT64_MAX) return {subject, good, "this user has no limit"};
-  const std::uint64_t couriers = couriers_per_rank(host, job) * ranks_here(job);
   const std::uint64_t wanted =
-      pipe_pages_per_worker * std::min<std::uint64_t>(host.cores, couriers);
+      pipe_pages_per_courier * couriers_per_rank(host, job) * ranks_here(job);
   const std::string finding = fmt::format(
-      "this user may have {}, and the job takes {} if all its cores move blocks at once",
+      "this user may have {}, and the job takes {} if all its ranks move blocks at once",
       format_bytes(host.pipe_pages * page_bytes), format_bytes(wanted * page_bytes));
   if (host.pipe_pages >= wanted) return {subject, good, finding};
   return {subject, warning, finding,

@@ -16,7 +16,6 @@ struct HostFacts {
   Outcome<std::string> agent_program;
 
   Outcome<> cross_process_calls;  ///< process_vm_readv on a process that is not a descendant.
-  Outcome<> reads_between_ranks;  ///< The same, on one that has not named the reader to Yama.
   Outcome<> memory_file;          ///< The fallback: /proc/self/mem, opened by the rank.
   Outcome<> process_handles;
   int ptrace_scope = 0;

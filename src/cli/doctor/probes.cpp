@@ -29,18 +29,15 @@ std::uint64_t hard_limit(int resource) {
   return limit.rlim_max;
 }
 
-/// A rank names its agent to Yama, but no other rank.
-enum class Reader : std::uint8_t { agent, other_rank };
-
-/// The child plays the reader: like one, it is no ancestor of the process that it reads. A seccomp
-/// filter may kill it rather than refuse.
-Outcome<> try_cross_process_calls(Reader reader) {
+/// The child plays the agent: like one, it is no ancestor of the process that it reads, which has
+/// named it to Yama. A seccomp filter may kill it rather than refuse.
+Outcome<> try_cross_process_calls() {
   auto go_ahead = create_pipe();
   if (!go_ahead) return tl::unexpected(go_ahead.error());
   const pid_t rank = ::getpid();
-  const pid_t child = ::fork();
-  if (child < 0) return system_failure("start a process");
-  if (child == 0) {
+  const pid_t agent = ::fork();
+  if (agent < 0) return system_failure("start a process");
+  if (agent == 0) {
     go_ahead->write = {};
     char byte = 0;
     std::ignore = ::read(go_ahead->read.get(), &byte, 1);
@@ -48,10 +45,10 @@ Outcome<> try_cross_process_calls(Reader reader) {
     const bool copied = ::process_vm_readv(rank, &place, 1, &place, 1, 0) == 1;
     ::_exit(copied ? 0 : errno);
   }
-  ::prctl(PR_SET_PTRACER, static_cast<unsigned long>(reader == Reader::agent ? child : 0), 0, 0, 0);
+  ::prctl(PR_SET_PTRACER, static_cast<unsigned long>(agent), 0, 0, 0);
   go_ahead->write = {};
   int status = 0;
-  ::waitpid(child, &status, 0);
+  ::waitpid(agent, &status, 0);
   if (!WIFEXITED(status)) return failure("process_vm_readv kills its caller");
   if (WEXITSTATUS(status) != 0) return system_failure("use process_vm_readv", WEXITSTATUS(status));
   return {};
@@ -111,10 +108,8 @@ HostFacts HostFacts::probe(const Settings& settings) {
   host.agent_program = bootstrap::find_agent_program().map(
       [](const std::filesystem::path& path) { return path.string(); });
 
-  host.cross_process_calls = settings.cross_memory ? try_cross_process_calls(Reader::agent)
+  host.cross_process_calls = settings.cross_memory ? try_cross_process_calls()
                                                    : failure("the setting cross_memory is off");
-  host.reads_between_ranks =
-      host.cross_process_calls.and_then([] { return try_cross_process_calls(Reader::other_rank); });
   host.memory_file = try_memory_file();
   host.process_handles = open_process(::getpid()).map([](const Descriptor&) {});
   host.ptrace_scope =

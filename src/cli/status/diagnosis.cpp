@@ -112,7 +112,7 @@ void find_stragglers(const Picture& picture, const WaitGraph& graph,
   std::vector<bool> counted(picture.parties.size());
   for (PartyIndex index = 0; index < picture.parties.size(); ++index) {
     const Party& party = picture.parties[index];
-    if (party.seen && (party.operations == 0 || party.silent) && graph.is_awaited(index)) {
+    if (party.seen && party.operations == 0 && graph.is_awaited(index)) {
       stragglers.emplace_back(index, graph.take_waiting_for(index, counted));
     }
   }
@@ -124,11 +124,11 @@ void find_stragglers(const Picture& picture, const WaitGraph& graph,
         party.process != 0
             ? fmt::format("is process {} on machine {}", party.process, party.machine)
             : fmt::format("is {}, on machine {}", party.state(), party.machine);
-    findings.push_back({Kind::straggler,
-                        {index},
-                        fmt::format("Look at {}, which {}. It {}, and holds up {}.", party.name,
-                                    where, party.silent ? "does not answer" : "has nothing posted",
-                                    behind.empty() ? "others" : picture.name_of(behind))});
+    findings.push_back(
+        {Kind::straggler,
+         {index},
+         fmt::format("Look at {}, which {}. It has nothing posted, and holds up {}.", party.name,
+                     where, behind.empty() ? "others" : picture.name_of(behind))});
   }
 }
 
@@ -164,18 +164,6 @@ void find_full_receivers(const Picture& picture, std::vector<Finding>& findings)
                                   picture.name_of(full))});
 }
 
-void find_silent_ranks(const Picture& picture, std::vector<Finding>& findings) {
-  std::vector<PartyIndex> silent;
-  for (PartyIndex party = 0; party < picture.parties.size(); ++party) {
-    if (picture.parties[party].silent) silent.push_back(party);
-  }
-  if (silent.empty()) return;
-  findings.push_back({Kind::silent_rank, silent,
-                      fmt::format("No answer from {}. A rank that is stopped or held by a debugger "
-                                  "matches nothing, and only what its agent knows is listed.",
-                                  picture.name_of(silent))});
-}
-
 }  // namespace
 
 const char* name(Kind kind) {
@@ -187,7 +175,6 @@ const char* name(Kind kind) {
     case Kind::straggler: return "straggler";
     case Kind::standstill: return "standstill";
     case Kind::envelope_limit: return "envelope_limit";
-    case Kind::silent_rank: return "silent_rank";
   }
   return "unknown";
 }
@@ -206,7 +193,6 @@ std::vector<Finding> diagnose(const Picture& picture) {
   find_stragglers(picture, graph, findings);
   if (cycles.empty()) find_standstill(picture, findings);
   find_full_receivers(picture, findings);
-  find_silent_ranks(picture, findings);
   std::ranges::stable_sort(findings, {}, &Finding::kind);
   return findings;
 }

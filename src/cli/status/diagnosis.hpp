@@ -1,6 +1,6 @@
 // What in a job's picture probably explains a hang.
 //
-// A census shows what is posted, but not whether the rank is blocked on it or computing. So these
+// An agent sees what is posted, but not whether its rank is blocked on it or computing. So these
 // are leads, each with its evidence, and not verdicts.
 #pragma once
 
@@ -14,10 +14,9 @@ struct Finding {
     tag_mismatch,
     context_mismatch,
     cycle,
-    straggler,   ///< Others wait for a rank that waits for nobody, or that is silent.
+    straggler,   ///< Others wait for a rank that waits for nobody.
     standstill,  ///< Every rank waits, in a pattern that wildcards hide.
     envelope_limit,
-    silent_rank,  ///< It gave no snapshot, so the other findings may be incomplete.
   };
 
   Kind kind{};

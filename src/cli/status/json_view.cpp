@@ -69,13 +69,12 @@ Json describe(const Picture& picture, const Entry& entry) {
 }
 
 Json describe(const Picture& picture, const Loss& loss) {
-  const bool silent = picture.parties[loss.party].silent;
   return {{"rank", reference_to(picture, loss.party)},
           {"peer", reference_to(picture, loss.peer)},
           {"cause", name(loss.details.cause)},
-          {"acknowledged", silent ? Json() : Json(loss.details.acknowledged != 0)},
+          {"acknowledged", loss.details.acknowledged != 0},
           {"returned", loss.details.returned != 0},
-          {"messages_set_aside", silent ? Json() : Json(loss.details.messages_set_aside)}};
+          {"messages_set_aside", loss.details.messages_set_aside}};
 }
 
 }  // namespace

@@ -61,7 +61,6 @@ class Painter {
       if (!party.seen || (has_attached && party.process == 0)) party.absence = endpoint.absence;
       if (is_there) party.process = endpoint.owner.process;
       party.seen = true;
-      party.silent |= endpoint.silent != 0;
       party.holds_senders |= endpoint.holds_senders != 0;
       party.operations += endpoint.operations;
       party.messages += endpoint.messages;
@@ -121,9 +120,7 @@ class Painter {
 const char* Party::state() const {
   if (!seen) return "unknown";
   switch (absence) {
-    case Cause::none:
-      if (silent) return "not answering";
-      return process != 0 ? "running" : "unattached";
+    case Cause::none: return process != 0 ? "running" : "unattached";
     case Cause::peer_stopped: return "stopped";
     case Cause::peer_left: return "left";
     default: return "dead";

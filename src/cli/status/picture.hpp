@@ -18,14 +18,13 @@ struct Party {
   bool seen = false;  ///< Whether its machine answered. If not, nothing below is known.
   int process = 0;    ///< 0 unless it is attached.
   Cause absence = Cause::none;
-  bool silent = false;  ///< Whether it gave no snapshot. If so, only its agent's view is known.
   bool holds_senders = false;
   std::uint64_t operations = 0;  ///< Listed or not, like the next two.
   std::uint64_t messages = 0;
   std::uint64_t losses = 0;
   std::uint64_t unexpected_bytes = 0;
 
-  /// "running", "not answering", "stopped", "dead", "left", "unattached" or "unknown".
+  /// "running", "stopped", "dead", "left", "unattached" or "unknown".
   [[nodiscard]] const char* state() const;
 };
 
@@ -52,7 +51,7 @@ struct MachineSight {
   std::vector<int> lost_machines;
 };
 
-/// Each agent and each rank is seen at one moment, but not all at the same one.
+/// Each machine is seen at one moment, but not all at the same one.
 struct Picture {
   static Picture of(const JobAccess& job, const std::vector<Response>& responses);
 

@@ -175,24 +175,21 @@ class Writer {
       std::vector<PartyIndex> lost;
       std::vector<PartyIndex> mourners;
       std::uint64_t set_aside = 0;
-      bool all_counted = true;
     };
     std::map<std::tuple<Cause, std::string, PartyIndex>, Sides> rows;
     for (const auto& [party, peer, loss] : picture_.losses) {
       const char* stage = loss.acknowledged != 0 ? "acknowledged" : "not acknowledged";
-      if (picture_.parties[party].silent) stage = "perhaps acknowledged";
       if (loss.returned != 0) stage = "back, which is not acknowledged";
       Sides& sides = rows[{loss.cause, stage, detail_ == Detail::full ? peer : anybody}];
       sides.lost.push_back(peer);
       sides.mourners.push_back(party);
       sides.set_aside += loss.messages_set_aside;
-      sides.all_counted &= !picture_.parties[party].silent;
     }
     Table table;
     for (const auto& [key, sides] : rows) {
       table.add({picture_.name_of(sides.lost), "lost to " + picture_.name_of(sides.mourners),
                  name(std::get<Cause>(key)), std::get<std::string>(key),
-                 sides.all_counted ? count_of(sides.set_aside, "message") + " set aside" : ""});
+                 count_of(sides.set_aside, "message") + " set aside"});
     }
     text_ += rows.empty() ? "\nLost peers: none\n" : "\nLost peers:\n" + table.text();
   }

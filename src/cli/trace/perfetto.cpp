@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
 #include <queue>
 
 #include "cli/wording.hpp"
@@ -24,8 +25,9 @@ std::vector<Phase> phases_of(const Transfer& transfer) {
     if (start) phases.push_back({name, *start});
   };
   const Activity activity = transfer.posted.activity;
+  const bool matches = activity == Activity::receive || activity == Activity::probe;
   const char* first = transfer.arrived ? "taking an unexpected message" : "waiting for a message";
-  add(transfer.takes_message() ? first : "queued", transfer.posted.time);
+  add(matches ? first : "queued", transfer.posted.time);
   add(transfer.proposal == Protocol::eager ? "sent, awaiting the answer" : "asking", transfer.sent);
   add(activity == Activity::send ? "waiting for the receive" : "waiting for a turn",
       transfer.parked);
@@ -64,7 +66,11 @@ class TimelineWriter {
   void write() {
     out_ << R"({"displayTimeUnit":"ns","traceEvents":[)";
     name_processes();
-    for (std::size_t index = 0; index < recording_.transfers.size(); ++index) write_transfer(index);
+    std::vector<std::size_t> order(recording_.transfers.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(
+        order, {}, [&](std::size_t index) { return recording_.transfers[index].posted.time; });
+    for (const std::size_t index : order) write_transfer(index);
     for (const auto& [machine, time] : recording_.cuts) {
       event(R"("ph":"i","s":"g","name":"machine {} stopped recording","ts":{})", machine.value,
             microseconds(time - recording_.start));

@@ -44,7 +44,6 @@ class FileReader {
         recording_.cuts.emplace_back(header_.card.machine, event.time);
         return;
       case Milestone::quiet: return;
-      case Milestone::died: return end_receives(event);
       default: break;
     }
     const auto found = open_.find({event.slot, event.request});
@@ -67,21 +66,6 @@ class FileReader {
     open_[{event.slot, event.request}] = recording_.transfers.size();
     recording_.transfers.push_back(
         {.posted = event, .owner = owners_[event.slot], .setting = header_.protocol_setting});
-  }
-
-  /// The agent goes on to end all other operations of a dead endpoint, once their bytes are still.
-  void end_receives(const wire::TraceEvent& death) {
-    for (auto next = open_.lower_bound({death.slot, {}});
-         next != open_.end() && next->first.first == death.slot;) {
-      Transfer& transfer = recording_.transfers[next->second];
-      if (!transfer.takes_message() || transfer.matched) {
-        ++next;
-        continue;
-      }
-      transfer.completed = death.time;
-      transfer.cause = Cause::peer_died;
-      next = open_.erase(next);
-    }
   }
 
   /// A request may be sent again, or a slice asked for again. The phase began the first time.
@@ -177,8 +161,11 @@ std::string proposal_reason(const Transfer& origin) {
                       : "the control stream was idle, and quick enough to carry it at once";
     case Protocol::pull:
       return is_short ? "the control stream was backed up, and it would have delayed others"
-                      : "too long for the control stream";
-    default: return "more small messages were queued than the receiver would keep";
+                      : "too long for the control stream, and worth registering";
+    default:
+      return is_short ? "more small messages were queued than the receiver would keep"
+                      : "too long for the control stream, and copied rather than registered for a "
+                        "first use";
   }
 }
 
@@ -210,8 +197,6 @@ Outcome<Recording> Recording::read(const std::filesystem::path& folder, Scope sc
     const auto found = ranks.find({recording.endpoints[transfer.owner].job, transfer.posted.peer});
     if (found != ranks.end()) transfer.peer_rank = found->second;
   }
-  std::ranges::stable_sort(recording.transfers, {},
-                           [](const Transfer& transfer) { return transfer.posted.time; });
   join_ends(recording.transfers);
   return recording;
 }

@@ -25,10 +25,6 @@ struct Transfer {
   Cause cause = Cause::none;
   /// The receive of a send, or the send of a receive, if that was recorded too.
   std::optional<std::size_t> partner;
-
-  [[nodiscard]] bool takes_message() const {
-    return posted.activity == wire::Activity::receive || posted.activity == wire::Activity::probe;
-  }
 };
 
 struct TracedEndpoint {
@@ -42,7 +38,7 @@ struct Recording {
   enum class Scope : std::uint8_t { everything, latest_job };
   static Outcome<Recording> read(const std::filesystem::path& folder, Scope scope);
 
-  std::vector<Transfer> transfers;  ///< In the order of the times at which they were posted.
+  std::vector<Transfer> transfers;  ///< Each endpoint's are in the order posted.
   std::map<Incarnation, TracedEndpoint> endpoints;
   std::int64_t start = INT64_MAX;
   std::int64_t end = 0;

@@ -1,19 +1,24 @@
 #include "core/insight/census_taker.hpp"
 
+#include "wire/contexts.hpp"
+
 namespace orrery::core {
 namespace {
 
 using wire::Activity;
 using wire::Wait;
 
-}  // namespace
-
-std::size_t CensusTaker::share_of_lists(Directory& directory, Endpoints& endpoints) {
-  std::size_t attached = 0;
-  endpoints.for_each([&](const Endpoint& endpoint) { attached += endpoint.session ? 1 : 0; });
-  const std::size_t limit = std::min(machine_list_limit, job_list_limit / directory.job_size());
-  return std::max<std::size_t>(1, limit / std::max<std::size_t>(1, attached));
+wire::Pending describe(const PostedReceive& receive, Context context) {
+  return {.activity = wire::activity_of(receive.mode),
+          .wait = Wait::message,
+          .peer = receive.pattern.source,
+          .context = context,
+          .tag = receive.pattern.tag,
+          .ignore = receive.pattern.ignore,
+          .length = receive.buffer.length};
 }
+
+}  // namespace
 
 CensusTaker::CensusTaker(const Environment& environment, Directory& directory, Endpoints& endpoints,
                          Outbox& outbox, const Puller& puller)
@@ -21,8 +26,12 @@ CensusTaker::CensusTaker(const Environment& environment, Directory& directory, E
       directory_(directory),
       endpoints_(endpoints),
       outbox_(outbox),
-      puller_(puller),
-      share_(share_of_lists(directory, endpoints)) {}
+      puller_(puller) {
+  std::size_t attached = 0;
+  endpoints_.for_each([&](const Endpoint& endpoint) { attached += endpoint.session ? 1 : 0; });
+  const std::size_t limit = std::min(machine_list_limit, job_list_limit / directory.job_size());
+  share_ = std::max<std::size_t>(1, limit / std::max<std::size_t>(1, attached));
+}
 
 wire::Census CensusTaker::take() && {
   const Settings& settings = environment_.settings;
@@ -34,42 +43,20 @@ wire::Census CensusTaker::take() && {
   for (const Seat& seat : endpoints_.seats()) {
     wire::CensusEndpoint& entry = census_.endpoints.emplace_back();
     entry = {.slot = seat.member.slot, .absence = cause_of(seat.member.state)};
-    if (seat.endpoint) add_endpoint(*seat.endpoint, entry);
+    if (!seat.endpoint) continue;
+    Endpoint& endpoint = *seat.endpoint;
+    entry.holds_senders = endpoint.held.empty() ? 0 : 1;
+    entry.owner = endpoint.owner;
+    entry.messages = endpoint.envelopes;
+    entry.losses = endpoint.estranged.size();
+    entry.unexpected_bytes = endpoint.payloads.used_bytes();
+    list_requests(endpoint);
+    list_messages(endpoint);
+    list_losses(endpoint);
   }
   list_pulls();
   list_links();
   return std::move(census_);
-}
-
-void CensusTaker::add_endpoint(Endpoint& endpoint, wire::CensusEndpoint& entry) {
-  entry.holds_senders = endpoint.held.empty() ? 0 : 1;
-  entry.owner = endpoint.owner;
-  entry.messages = endpoint.credit.envelopes();
-  entry.losses = endpoint.estranged.size();
-  entry.unexpected_bytes = endpoint.payload_bytes();
-  entry.silent = endpoint.owes_snapshot() ? 1 : 0;
-  if (endpoint.session) add_messages_from_rings(endpoint, entry);
-
-  entry.operations = list_requests(endpoint);
-  if (endpoint.snapshot.state != RankSnapshot::State::complete) return list_losses(endpoint);
-  entry.operations += endpoint.snapshot.operation_count;
-  list_snapshot(endpoint.snapshot);
-}
-
-/// These take no credit, so only the rank has counted them. It may have scribbled on its counts.
-void CensusTaker::add_messages_from_rings(const Endpoint& endpoint, wire::CensusEndpoint& entry) {
-  const Settings& settings = environment_.settings;
-  const wire::Usage& usage = environment_.host.usage(*endpoint.session);
-  entry.messages += std::min(usage.ring_envelopes.get(), settings.envelope_limit);
-  const std::uint64_t stored = std::min(usage.unexpected_bytes.get(), settings.unexpected_bytes);
-  entry.unexpected_bytes =
-      std::max(entry.unexpected_bytes, stored + endpoint.head_starts.used_bytes());
-}
-
-void CensusTaker::list_snapshot(const RankSnapshot& snapshot) {
-  std::ranges::copy(snapshot.operations, std::back_inserter(census_.operations));
-  std::ranges::copy(snapshot.messages, std::back_inserter(census_.messages));
-  std::ranges::copy(snapshot.losses, std::back_inserter(census_.losses));
 }
 
 void CensusTaker::list_links() {
@@ -83,23 +70,28 @@ void CensusTaker::list_links() {
 }
 
 /// Request numbers are taken lowest first, so those that are listed tend to be the oldest.
-std::uint32_t CensusTaker::list_requests(Endpoint& endpoint) {
+void CensusTaker::list_requests(Endpoint& endpoint) {
   using Place = RequestRecord::Place;
   const std::size_t end = census_.operations.size() + share_;
   std::uint32_t count = 0;
   for (const RequestRecord& record : endpoint.requests) {
-    if (record.place == Place::none) continue;
+    if (record.place == Place::none || record.place == Place::claimed) continue;
+    if (record.place == Place::posted && record.context == wire::fabric_notice_context) continue;
     ++count;
     if (census_.operations.size() == end) continue;
     if (record.place == Place::outbox) list(endpoint, record, describe_outgoing(record.index));
+    if (record.place == Place::posted) {
+      const PostedReceive& receive = endpoint.queues(record.context).posted[record.index];
+      list(endpoint, record, describe(receive, record.context));
+    }
   }
-  return count;
+  census_.endpoints[endpoint.id.slot.value].operations = count;
 }
 
 /// A write that is being fetched is listed by its origin alone.
 void CensusTaker::list_pulls() {
   const std::size_t end = census_.operations.size() + share_ * census_.endpoints.size();
-  const std::size_t limit = std::min(end, census_.operations.size() + machine_list_limit);
+  const std::size_t limit = std::min(end, 2 * machine_list_limit);
   const auto& transfers = puller_.transfers_;
   for (PoolIndex index = 0; index < transfers.extent() && census_.operations.size() < limit;
        ++index) {
@@ -119,15 +111,40 @@ void CensusTaker::list_pulls() {
   }
 }
 
-/// For a rank that gave no snapshot.
+void CensusTaker::list_messages(const Endpoint& endpoint) {
+  const auto in_use = static_cast<std::size_t>(std::ranges::count_if(
+      endpoint.contexts, [](const auto& entry) { return !entry.second.unexpected.empty(); }));
+  const std::size_t end = census_.messages.size() + share_;
+  for (const auto& entry : endpoint.contexts) {
+    if (entry.second.unexpected.empty() || census_.messages.size() >= end) continue;
+    const std::size_t most = std::max<std::size_t>(1, share_ / in_use);
+    entry.second.unexpected.for_oldest(most, [&](const Envelope& envelope, Stamp arrived) {
+      census_.messages.push_back({.activity = Activity::send,
+                                  .wait = Wait::receive,
+                                  .protocol = envelope.proposal,
+                                  .at_sender = envelope.at_sender,
+                                  .slot = endpoint.id.slot,
+                                  .peer = envelope.source,
+                                  .context = entry.first,
+                                  .tag = envelope.tag,
+                                  .length = envelope.length,
+                                  .age_milliseconds = arrived.milliseconds_before(environment_.now),
+                                  .ticket = envelope.ticket.value});
+    });
+  }
+}
+
 void CensusTaker::list_losses(const Endpoint& endpoint) {
   const std::size_t end = census_.losses.size() + share_;
   for (const auto& [peer, estrangement] : endpoint.estranged) {
     if (census_.losses.size() == end) return;
-    census_.losses.push_back({.slot = endpoint.id.slot,
-                              .cause = estrangement.cause,
-                              .peer = peer,
-                              .returned = estrangement.returned_serial != 0});
+    census_.losses.push_back(
+        {.slot = endpoint.id.slot,
+         .cause = estrangement.cause,
+         .acknowledged = estrangement.acknowledged,
+         .peer = peer,
+         .returned = estrangement.returned_serial != 0,
+         .messages_set_aside = static_cast<std::uint32_t>(estrangement.set_aside.size())});
   }
 }
 

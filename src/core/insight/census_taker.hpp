@@ -7,17 +7,13 @@
 
 namespace orrery::core {
 
-/// A census joins what the agent knows at one moment to the snapshots that its ranks have just
-/// given. It stays quick and small because the lists are cut short: each endpoint gets an equal
-/// share of them.
+/// A census is taken between two rounds of the engine, so it is one consistent moment. It stays
+/// quick and small because the lists are cut short: each endpoint gets an equal share of them.
 class CensusTaker {
  public:
   /// The longest that a list gets, on one machine and summed over a job.
   static constexpr std::size_t machine_list_limit = 8192;
   static constexpr std::size_t job_list_limit = std::size_t{1} << 19;
-
-  /// How many entries of each kind one endpoint may have listed.
-  static std::size_t share_of_lists(Directory& directory, Endpoints& endpoints);
 
   CensusTaker(const Environment& environment, Directory& directory, Endpoints& endpoints,
               Outbox& outbox, const Puller& puller);
@@ -26,13 +22,10 @@ class CensusTaker {
 
  private:
   void list_links();
-  void add_endpoint(Endpoint& endpoint, wire::CensusEndpoint& entry);
-  void add_messages_from_rings(const Endpoint& endpoint, wire::CensusEndpoint& entry);
-  /// Returns how many there are.
-  std::uint32_t list_requests(Endpoint& endpoint);
+  void list_requests(Endpoint& endpoint);
   void list_pulls();
+  void list_messages(const Endpoint& endpoint);
   void list_losses(const Endpoint& endpoint);
-  void list_snapshot(const RankSnapshot& snapshot);
   void list(const Endpoint& endpoint, const RequestRecord& record, wire::Pending operation);
 
   wire::Pending describe_outgoing(PoolIndex index);
@@ -44,7 +37,7 @@ class CensusTaker {
   Endpoints& endpoints_;
   Outbox& outbox_;
   const Puller& puller_;
-  const std::size_t share_;
+  std::size_t share_ = 0;
   wire::Census census_;
 };
 

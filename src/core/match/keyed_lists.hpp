@@ -18,11 +18,6 @@ class KeyedLists {
   /// A fuller table is smaller, and slower to search.
   explicit KeyedLists(std::size_t fullest_percent = 50) : fullest_percent_(fullest_percent) {}
 
-  void prepare() {
-    places_.grow_to(1);
-    lists_.prepare();
-  }
-
   /// `has_key` says whether an entry has the key that `hash` is of.
   template <typename HasKey>
   void append(PoolIndex index, std::uint32_t hash, HasKey has_key) {
@@ -59,6 +54,16 @@ class KeyedLists {
     for (std::size_t at = 0; at < places_.size(); ++at) lists_.for_each(places_[at].head, visit);
   }
 
+  /// What `find` is all but sure to give, without a look at any entry.
+  [[nodiscard]] PoolIndex guess(std::uint32_t hash) const {
+    return find(hash, [](PoolIndex) { return true; });
+  }
+  /// With the next few, where a search or the closing of a gap may go on.
+  void prefetch_place(std::uint32_t hash) const {
+    if (keys_ == 0) return;
+    prefetch_line(&places_[home(hash)]);
+    prefetch_line(&places_[std::min(home(hash) + 6, places_.size() - 1)]);
+  }
   void prefetch_entry(PoolIndex index) const { lists_.prefetch(index); }
 
  private:

@@ -47,23 +47,14 @@ inline Pattern Shape::pattern_for(wire::PeerId source, Tag tag) const {
   return {any_source ? wire::any_peer : source, tag, ignore};
 }
 
-/// How an envelope has come, which says whose credit it holds and who has its sender's answer.
-enum class Origin : std::uint8_t {
-  agent,
-  past_cap,  ///< Through the agent, but provisionally, and so without credit.
-  ring,  ///< Straight from a rank of this machine. If it is `at_sender`, the ticket is an offer.
-};
-
 /// A message that has arrived, whether or not its payload has.
 struct Envelope {
-  static constexpr int length_bits = 57;
-  static_assert(wire::address_limit == std::uint64_t{1} << length_bits);
+  static constexpr int length_bits = 59;
 
   Tag tag;
   std::uint64_t immediate = 0;
   std::uint64_t length : length_bits = 0;
   Protocol proposal : 3 {};
-  Origin origin : 2 {};
   bool at_sender : 1 = false;  ///< Whether the payload has yet to be fetched.
   /// Whether its sender has left cleanly and `source` now names a successor. No loss affects such a
   /// message. Nobody would answer to its ticket, so that field holds the sender's incarnation.

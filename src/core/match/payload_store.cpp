@@ -3,26 +3,15 @@
 #include <algorithm>
 
 namespace orrery::core {
-namespace {
-
-/// Copies up to a cell's worth, and returns how much. A whole cell needs no call.
-std::size_t copy_cell(std::byte* target, const std::byte* source, std::size_t left) {
-  if (left < wire::payload_cell_bytes) {
-    copy_bytes(target, {source, left});
-    return left;
-  }
-  std::memcpy(target, source, wire::payload_cell_bytes);
-  return wire::payload_cell_bytes;
-}
-
-}  // namespace
 
 PoolIndex PayloadStore::store(ByteView payload) {
   PoolQueue chain;
   while (!payload.empty()) {
-    const PoolIndex cell = cells_.add_unchanged();
-    payload = payload.subspan(copy_cell(cells_[cell].bytes.data(), payload.data(), payload.size()));
+    const std::size_t length = std::min(payload.size(), cell_bytes);
+    const PoolIndex cell = cells_.add({});
+    copy_bytes(cells_[cell].bytes.data(), payload.first(length));
     chain.push(cells_, cell);
+    payload = payload.subspan(length);
   }
   peak_bytes_ = std::max(peak_bytes_, used_bytes());
   return chain.front();
@@ -30,7 +19,9 @@ PoolIndex PayloadStore::store(ByteView payload) {
 
 void PayloadStore::take(PoolIndex payload, ByteSpan into) {
   for (PoolIndex cell = payload; cell != no_index; cell = cells_[cell].next) {
-    into = into.subspan(copy_cell(into.data(), cells_[cell].bytes.data(), into.size()));
+    const std::size_t length = std::min(into.size(), cell_bytes);
+    copy_bytes(into.data(), ByteView{cells_[cell].bytes}.first(length));
+    into = into.subspan(length);
     cells_.remove(cell);
   }
 }

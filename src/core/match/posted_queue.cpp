@@ -4,32 +4,16 @@
 
 namespace orrery::core {
 
-PostedQueue::PostedQueue() {
-  constexpr std::size_t usual_shapes = 4;
-  receives_.prepare();
-  unhashed_.prepare();
-  lists_.prepare();
-  shapes_.reserve(usual_shapes);
-}
-
 PoolIndex PostedQueue::push(const PostedReceive& receive) {
   ++count_for(receive.pattern);
   const PoolIndex index = receives_.add(receive);
-  unhashed_.append(index);
+  lists_.append(index, receive.pattern.hash(),
+                [&](PoolIndex entry) { return is_alike(entry, receive.pattern); });
+  ++use_of(receive.pattern.shape()).receives;
   return index;
 }
 
-PoolIndex PostedQueue::find(wire::PeerId source, Tag tag) {
-  const PoolIndex found = shapes_.empty() ? no_index : find_hashed(source, tag);
-  while (found == no_index && unhashed_.oldest() != no_index) {
-    const PoolIndex next = unhashed_.oldest();
-    if (receives_[next].pattern.accepts(source, tag)) return next;
-    hash(next);
-  }
-  return found;
-}
-
-PoolIndex PostedQueue::find_hashed(wire::PeerId source, Tag tag) const {
+PoolIndex PostedQueue::find(wire::PeerId source, Tag tag) const {
   PoolIndex oldest = no_index;
   for (const ShapeInUse& use : shapes_) {
     const Pattern key = use.shape.pattern_for(source, tag);
@@ -43,13 +27,9 @@ PoolIndex PostedQueue::find_hashed(wire::PeerId source, Tag tag) const {
 
 PostedReceive PostedQueue::take(PoolIndex index) {
   const PostedReceive receive = receives_[index];
+  lists_.remove(index, receive.pattern.hash());
   receives_.remove(index);
   --count_for(receive.pattern);
-  if (receive.order >= first_unhashed_order_) {
-    unhashed_.remove(index);
-    return receive;
-  }
-  lists_.remove(index, receive.pattern.hash());
   ShapeInUse& use = use_of(receive.pattern.shape());
   if (--use.receives == 0) {
     use = shapes_.back();
@@ -58,21 +38,25 @@ PostedReceive PostedQueue::take(PoolIndex index) {
   return receive;
 }
 
+const PostedReceive* PostedQueue::prefetch(wire::PeerId source, Tag tag, Reach reach) const {
+  for (const ShapeInUse& use : shapes_) {
+    const std::uint32_t hash = use.shape.hash(source, tag);
+    if (reach == Reach::place) {
+      lists_.prefetch_place(hash);
+    } else if (const PoolIndex index = lists_.guess(hash); index != no_index) {
+      if (reach == Reach::dependants) return &receives_[index];
+      orrery::prefetch(receives_[index]);
+      lists_.prefetch_entry(index);
+    }
+  }
+  return nullptr;
+}
+
 std::vector<PoolIndex> PostedQueue::all() const {
   std::vector<PoolIndex> indexes;
   if (!empty()) lists_.for_each([&](PoolIndex index) { indexes.push_back(index); });
   std::ranges::sort(indexes, {}, [&](PoolIndex index) { return receives_[index].order; });
-  unhashed_.for_each([&](PoolIndex index) { indexes.push_back(index); });
   return indexes;
-}
-
-void PostedQueue::hash(PoolIndex index) {
-  const PostedReceive& receive = receives_[index];
-  unhashed_.remove(index);
-  first_unhashed_order_ = receive.order + 1;
-  lists_.append(index, receive.pattern.hash(),
-                [&](PoolIndex entry) { return is_alike(entry, receive.pattern); });
-  ++use_of(receive.pattern.shape()).receives;
 }
 
 bool PostedQueue::is_alike(PoolIndex index, const Pattern& pattern) const {

@@ -3,41 +3,37 @@
 
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
+#include "core/match/reach.hpp"
 
 namespace orrery::core {
-
-enum class ReceiveMode : std::uint8_t { take, peek, claim };
 
 struct PostedReceive {
   Pattern pattern;
   wire::Extent buffer;
   wire::RequestId request;
-  ReceiveMode mode{};
+  wire::ReceiveMode mode{};
   std::uint64_t order = 0;  ///< Greater for each that is pushed.
 };
 
 /// An arrival costs one hash lookup for each shape in use, whatever the number of receives.
-///
-/// Messages often come in the order of their receives, and then need no lookup at all. So a receive
-/// is hashed only once a message has passed over it. Each hashed one is older than all the others.
 class PostedQueue {
  public:
-  /// It takes the memory for a short queue at once, whichever way the first messages then come.
-  PostedQueue();
-
   PoolIndex push(const PostedReceive& receive);
   /// The oldest receive that accepts such a message, or `no_index`.
-  [[nodiscard]] PoolIndex find(wire::PeerId source, Tag tag);
+  [[nodiscard]] PoolIndex find(wire::PeerId source, Tag tag) const;
   PostedReceive take(PoolIndex index);
+  /// Prepares for a `find` and `take`. At the last reach, gives a receive that they may come to.
+  const PostedReceive* prefetch(wire::PeerId source, Tag tag, Reach reach) const;
+  void prefetch_for_push(const Pattern& pattern) const { lists_.prefetch_place(pattern.hash()); }
 
   /// The indexes of all receives, oldest first.
   [[nodiscard]] std::vector<PoolIndex> all() const;
 
   const PostedReceive& operator[](PoolIndex index) const { return receives_[index]; }
   [[nodiscard]] bool empty() const { return receives_.empty(); }
-  /// No more receives than this accept anything from there.
-  [[nodiscard]] std::size_t most_awaiting(wire::MachineId machine) const {
-    return by_source_.back() + by_source_[machine.value % machine_classes];
+  /// False only if no receive accepts anything from there.
+  [[nodiscard]] bool may_await(wire::MachineId machine) const {
+    return by_source_.back() > 0 || by_source_[machine.value % machine_classes] > 0;
   }
 
  private:
@@ -48,15 +44,11 @@ class PostedQueue {
     std::size_t receives = 0;
   };
 
-  [[nodiscard]] PoolIndex find_hashed(wire::PeerId source, Tag tag) const;
-  void hash(PoolIndex index);
   ShapeInUse& use_of(const Shape& shape);
   std::uint32_t& count_for(const Pattern& pattern);
   [[nodiscard]] bool is_alike(PoolIndex index, const Pattern& pattern) const;
 
   Pool<PostedReceive> receives_;
-  IndexList unhashed_;
-  std::uint64_t first_unhashed_order_ = 0;
   KeyedLists lists_;
   std::vector<ShapeInUse> shapes_;
   std::array<std::uint32_t, machine_classes + 1> by_source_{};  ///< Wildcards are last.

@@ -11,29 +11,38 @@ constexpr std::size_t envelopes_kept = 16384;
 
 }  // namespace
 
-UnexpectedQueue::UnexpectedQueue() {
-  envelopes_.grow_to(1);
-  stamps_.grow_to(1);
-  arrivals_.prepare();
-}
-
 void UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   const PoolIndex index = allocate();
   envelopes_[index] = envelope;
   arrivals_.append(index);
   stamps_[index] = arrived;
   for (View& view : views()) index_in(view, index);
+  // Or a flood would outrun the steps.
+  if (undrafted_ != no_index) extend_draft(1);
 }
 
 PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
   if (empty()) return no_index;
+  if (undrafted_ != no_index) extend_draft();
   if (const auto found = find_as_is(pattern)) return *found;
-  if (!add_view(pattern.shape()))
+  if (!start_draft(pattern.shape()))
     return arrivals_.find([&](PoolIndex index) { return accepts(pattern, index); });
+  extend_draft();
   return search(views().back(), pattern).value_or(no_index);
 }
 
+bool UnexpectedQueue::prepare_for(const Pattern& pattern) {
+  if (undrafted_ == no_index) {
+    const View* view = view_of(pattern.shape());
+    const bool has_own_view = view != nullptr && view->shape == pattern.shape();
+    if (has_own_view || empty() || find_as_is(pattern) || !start_draft(pattern.shape()))
+      return true;
+  }
+  return extend_draft(indexing_step);
+}
+
 Envelope UnexpectedQueue::take(PoolIndex index) {
+  if (undrafted_ != no_index) extend_draft();
   const Envelope envelope = envelopes_[index];
   arrivals_.remove(index);
   for (View& view : views())
@@ -43,10 +52,35 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
   return envelope;
 }
 
+const Envelope* UnexpectedQueue::prefetch(const Pattern& pattern, Reach reach) const {
+  const View* view = view_of(pattern.shape());
+  if (view == nullptr) return nullptr;
+  const std::uint32_t hash = view->shape.hash(pattern.source, pattern.tag);
+  if (reach == Reach::place) {
+    view->lists.prefetch_place(hash);
+  } else if (const PoolIndex index = view->lists.guess(hash); index != no_index) {
+    if (reach == Reach::dependants) return &prefetch_dependants(index);
+    prefetch_entry(index);
+  }
+  return nullptr;
+}
+
 void UnexpectedQueue::prefetch_entry(PoolIndex index) const {
   orrery::prefetch(envelopes_[index]);
   arrivals_.prefetch(index);
   for (const View& view : views()) view.lists.prefetch_entry(index);
+}
+
+const Envelope& UnexpectedQueue::prefetch_dependants(PoolIndex index) const {
+  const Envelope& envelope = envelopes_[index];
+  arrivals_.prefetch_neighbours(index);
+  prefetch_for_push(envelope.source, envelope.tag);  // The same places.
+  prefetch_line(&stamps_[index]);                    // The next to arrive takes this index.
+  return envelope;
+}
+
+void UnexpectedQueue::prefetch_for_push(wire::PeerId source, Tag tag) const {
+  for (const View& view : views()) view.lists.prefetch_place(view.shape.hash(source, tag));
 }
 
 PoolIndex UnexpectedQueue::allocate() {
@@ -84,7 +118,7 @@ std::optional<PoolIndex> UnexpectedQueue::find_as_is(const Pattern& pattern) con
   return view != nullptr ? search(*view, pattern) : std::nullopt;
 }
 
-bool UnexpectedQueue::add_view(const Shape& shape) {
+bool UnexpectedQueue::start_draft(const Shape& shape) {
   // It takes the place of the one with sources, until that proves to be needed after all.
   const auto replaced = std::ranges::find(views(), shape.with_source(), &View::shape);
   if (replaced != views().end()) {
@@ -93,9 +127,18 @@ bool UnexpectedQueue::add_view(const Shape& shape) {
   }
   if (views_used_ == view_limit) return false;
   if (views_used_ == views_.size()) views_.emplace_back();
-  View& view = views_[views_used_++];
-  view.shape = shape;
-  arrivals_.for_each([&](PoolIndex index) { index_in(view, index); });
+  views_[views_used_].shape = shape;
+  undrafted_ = arrivals_.oldest();
+  return true;
+}
+
+bool UnexpectedQueue::extend_draft(std::size_t envelopes) {
+  for (; envelopes > 0 && undrafted_ != no_index; --envelopes) {
+    index_in(views_[views_used_], undrafted_);
+    undrafted_ = arrivals_.after(undrafted_);
+  }
+  if (undrafted_ != no_index) return false;
+  ++views_used_;
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include "core/insight/stamp.hpp"
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
+#include "core/match/reach.hpp"
 
 namespace orrery::core {
 
@@ -20,14 +21,17 @@ class UnexpectedQueue {
  public:
   /// Four masks, with and without a source. Receives of further shapes walk the queue.
   static constexpr std::size_t view_limit = 8;
-
-  /// It takes the memory for a short queue at once, as an early message may come at any time.
-  UnexpectedQueue();
+  static constexpr std::size_t indexing_step = 2048;
 
   void push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
   Envelope take(PoolIndex index);
+  /// Whether `find` has the view that it needs. If not, indexes a step's worth of envelopes more.
+  bool prepare_for(const Pattern& pattern);
+  /// Prepares for a `find` and `take`. At the last reach, gives the envelope that they may come to.
+  const Envelope* prefetch(const Pattern& pattern, Reach reach) const;
+  void prefetch_for_push(wire::PeerId source, Tag tag) const;
 
   /// Removes the envelopes that are `wanted`, and returns them oldest first.
   template <typename Wanted>
@@ -59,7 +63,6 @@ class UnexpectedQueue {
 
   const Envelope& operator[](PoolIndex index) const { return envelopes_[index]; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
-  [[nodiscard]] std::size_t size() const { return size_; }
 
  private:
   struct View {
@@ -70,6 +73,7 @@ class UnexpectedQueue {
   std::span<View> views() { return std::span{views_}.first(views_used_); }
   [[nodiscard]] std::span<const View> views() const { return std::span{views_}.first(views_used_); }
   void prefetch_entry(PoolIndex index) const;
+  const Envelope& prefetch_dependants(PoolIndex index) const;
   PoolIndex allocate();
   void start_over();
   [[nodiscard]] const View* view_of(const Shape& shape) const;
@@ -79,7 +83,9 @@ class UnexpectedQueue {
     return pattern.accepts(envelopes_[index].source, envelopes_[index].tag);
   }
   /// False if there are too many views.
-  bool add_view(const Shape& shape);
+  bool start_draft(const Shape& shape);
+  /// True once it has become a view.
+  bool extend_draft(std::size_t envelopes = SIZE_MAX);
   /// As `find`. Nothing if too many envelopes of other sources are in the way.
   [[nodiscard]] std::optional<PoolIndex> search(const View& view, const Pattern& pattern) const;
   void index_in(View& view, PoolIndex index);
@@ -93,6 +99,8 @@ class UnexpectedQueue {
   ChunkedArray<Stamp> stamps_;  ///< By index. Apart, as matching never looks at them.
   std::vector<View> views_;
   std::size_t views_used_ = 0;
+  /// While the view after those in use is being built, the oldest envelope that it lacks.
+  PoolIndex undrafted_ = no_index;
 };
 
 }  // namespace orrery::core

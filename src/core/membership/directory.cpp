@@ -38,9 +38,8 @@ Machine& Directory::make_record(wire::MachineId id, const wire::Card& card) {
   machine.card = card;
   // Ranks count as present from the start: their agent holds messages until they attach.
   for (wire::Slot slot; slot.value < ranks_on(id); ++slot.value) {
-    machine.members.push_back({.incarnation = wire::incarnation_of(card, slot, 0),
-                               .state = wire::MemberState::present,
-                               .vouched = id == self_});
+    machine.members.push_back(
+        {wire::incarnation_of(card, slot, 0), {}, wire::MemberState::present});
   }
   met_.push_back(&machine);
   return machine;

@@ -15,7 +15,6 @@ class Directory {
  public:
   Directory(std::shared_ptr<const wire::JobTable> table, wire::MachineId self);
 
-  [[nodiscard]] bool has(wire::MachineId id) const { return id.value < machines_.size(); }
   /// The id must be known.
   Machine& operator[](wire::MachineId id) {
     Machine* machine = machines_[id.value].get();
@@ -30,7 +29,7 @@ class Directory {
 
   /// Null unless the peer is known to exist, or to have existed.
   Member* find(wire::PeerId peer) {
-    if (!has(peer.machine)) return nullptr;
+    if (peer.machine.value >= machines_.size()) return nullptr;
     std::vector<Member>& members = (*this)[peer.machine].members;
     if (peer.slot.value >= members.size()) return nullptr;
     Member& member = members[peer.slot.value];

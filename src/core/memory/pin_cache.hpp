@@ -23,6 +23,9 @@ class PinCache {
   /// the caller copies instead. It never waits.
   std::optional<std::uint64_t> pin(SessionId session, wire::Extent memory);
   void unpin(SessionId session, wire::Extent memory);
+  [[nodiscard]] bool is_registered(SessionId session, std::uint64_t address) const {
+    return by_name_.contains(ChunkName{session.value, address / chunk_bytes});
+  }
   /// Drops a session's cached chunks. None may be pinned.
   void forget(SessionId session);
 

@@ -1,16 +1,14 @@
-// Flow control for the messages that reach this machine. The agent doesn't know which receives
-// wait, so it passes every message on to its rank's matcher, on credit. There are two budgets, and
-// neither needs a handshake until it runs out:
+// The receiver's say over messages that no receive is waiting for. There are two budgets, and
+// neither needs credit or a handshake until it runs out:
 //
-//   payloads:   passed on --budget full--> declined --half free--> invited, and passed on again
-//   envelopes:  passed on --cap reached--> provisional --the sender starts over--> passed on again
+//   payloads:   kept --budget full--> declined --half free--> invited, and kept again
+//   envelopes:  kept --cap reached--> held --room, or a waiting receive--> invited, and kept again
 //
-// The stream is always read to its end, and what is not kept is still with its sender. The matcher
-// decides about each provisional envelope, as core/match/holds.hpp tells.
+// The stream is always read to its end. What is not kept is still with its sender, who goes on
+// showing envelopes during a hold for as long as a receive might want one of them.
 #pragma once
 
 #include "core/protocol/head_starts.hpp"
-#include "wire/matcher_commands.hpp"
 
 namespace orrery::core {
 
@@ -19,56 +17,49 @@ class Admission {
   Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
             HeadStarts& head_starts);
 
-  /// False if the peer has broken the protocol.
-  bool receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);
-  bool receive(Machine& machine, const wire::SearchFrame& frame);
+  /// Null, unless an earlier envelope of that machine went back. This one then can't be kept for a
+  /// later receive, which would get it out of order.
+  static Hold* hold_before(Endpoint& endpoint, const Machine& machine,
+                           const wire::EnvelopeFrame& frame);
+  [[nodiscard]] bool has_room(const Endpoint& endpoint) const { return room_for(endpoint) > 0; }
+  /// Leaves the envelope just read with its sender.
+  void send_back(Endpoint& endpoint, Machine& machine, Context context, Tag tag);
 
-  /// Passes the matcher's word on to the sender. False if no envelope awaits a decision.
-  bool decide(Endpoint& endpoint, wire::Decision decision);
-  void invite(const Endpoint& endpoint, wire::MachineId machine, wire::Invitation invitation);
-  void pass_on(Endpoint& endpoint, const wire::WantCommand& command);
-
-  /// Takes back the credit that the rank has returned, and invites those who wait for it.
-  void review(Endpoint& endpoint);
-  /// Does that for every rank, as one may have made room for another, and updates the statistics.
-  void tick();
-  void update_statistics();
-
-  /// As wire::AccessMode::close_context says.
-  void close_context(Endpoint& endpoint, Context context, std::uint64_t value);
-  /// Sends to the endpoint fail from now on.
-  void stop_receiving(Endpoint& endpoint);
-  /// The machine's senders have forgotten what they were told about the endpoint.
-  void forget(Endpoint& endpoint, wire::MachineId machine);
-  void forget_all(Endpoint& endpoint);
-  /// The endpoint has gone, and all that it held with it.
-  void dismiss(Endpoint& endpoint);
-
-  /// Sets aside the room that `bytes` more of the endpoint's rings may take. False, with nothing
-  /// changed, if rings would then have more than half of either budget, or if it is in use.
-  bool reserve_for_rings(Endpoint& endpoint, std::uint64_t bytes);
-  /// How large the rings of a rank may be in all, if every rank has as much.
-  [[nodiscard]] std::uint64_t fair_share_for_rings() const;
-
- private:
-  /// Why the message can't be passed on, if there is a reason.
-  std::optional<wire::FinishFrame> refusal_for(const Endpoint& endpoint, Context context) const;
-  wire::ArrivalReport::Sender admit(Endpoint& endpoint, Machine& machine,
-                                    const wire::EnvelopeFrame& frame, bool has_payload);
-  bool has_room_for_payload(Endpoint& endpoint, std::uint64_t length);
-  bool has_room_for_envelope(Endpoint& endpoint);
-  [[nodiscard]] std::uint64_t room_for_envelopes(const Endpoint& endpoint) const;
-  [[nodiscard]] bool has_ample_room(const Endpoint& endpoint) const {
-    return room_for_envelopes(endpoint) > endpoint.credit.envelopes() / 8;
+  /// Counts the envelope, and stores the payload or leaves it with the sender.
+  void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
+            ByteView payload);
+  /// Before `release`. Places what has been fetched ahead of the match, and returns its length.
+  std::uint64_t place_head_start(Endpoint& endpoint, const Envelope& envelope,
+                                 wire::Extent buffer) {
+    return envelope.at_sender ? head_starts_.place(endpoint, envelope, buffer) : 0;
+  }
+  /// Frees what `keep` took, copying the start of a stored payload to `into`.
+  void release(Endpoint& endpoint, const Envelope& envelope, ByteSpan into = {});
+  /// Releases a message that will never be received, and tells a sender that still waits.
+  void drop(Endpoint& endpoint, const Envelope& envelope, Cause cause, std::uint64_t value = 0);
+  /// Unties a kept message from its sender, which has left and is about to get a successor.
+  void orphan(const Endpoint& endpoint, Envelope& envelope);
+  [[nodiscard]] bool sender_has_left(const Envelope& envelope) const {
+    return envelope.orphaned || directory_.find(envelope.source)->state == wire::MemberState::left;
   }
 
-  void take_back_credit(Endpoint& endpoint);
-  void recount(std::uint64_t held_before, std::uint64_t held_now);
-  void count_messages(Endpoint& endpoint);
+  /// Lets a held machine start over.
+  void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
+  /// The same for all of the endpoint's.
+  void invite_envelopes(Endpoint& endpoint);
+  /// At each tick. The same for as many as will fit, in turn. Other ranks may have made the room.
   void offer_room(Endpoint& endpoint);
-  void invite_envelopes(const Endpoint& endpoint, wire::MachineId machine, HeldMachine& held);
-  void hold(Endpoint& endpoint, Machine& machine);
-  void end_hold(Endpoint& endpoint, wire::MachineId machine);
+  /// Sees to it that the receive is shown all that the machines which it names hold back.
+  void look_for(Endpoint& endpoint, Context context, const PostedReceive& receive);
+  /// The source's envelopes could not match so far, so none may overtake those that went back.
+  void look_again(Endpoint& endpoint, wire::PeerId source);
+
+ private:
+  void send(const Endpoint& endpoint, wire::MachineId machine, wire::Invitation invitation);
+  [[nodiscard]] bool has_ample_room(const Endpoint& endpoint) const {
+    return room_for(endpoint) > endpoint.envelopes / 8;
+  }
+  [[nodiscard]] std::uint64_t room_for(const Endpoint& endpoint) const;
   void pronounce(Machine& machine, wire::Verdict verdict);
 
   Environment& environment_;
@@ -77,9 +68,7 @@ class Admission {
   Endpoints& endpoints_;
   HeadStarts& head_starts_;
   std::uint64_t reserve_;  ///< Envelopes that each endpoint may have, whatever the others do.
-  std::uint64_t envelopes_ = 0;
-  std::uint64_t in_reserves_ = 0;  ///< Of those.
-  std::uint64_t for_rings_ = 0;    ///< Envelopes that are set aside for all rings.
+  std::uint64_t in_reserves_ = 0;
 };
 
 }  // namespace orrery::core

@@ -53,7 +53,7 @@ class Endpoints {
   std::vector<Seat>& seats() { return seats_; }
   Seat& seat_of(const Endpoint& endpoint) { return seats_[endpoint.id.slot.value]; }
   /// Null unless there is one.
-  [[nodiscard]] Endpoint* in(wire::Slot slot) const {
+  [[nodiscard]] const Endpoint* in(wire::Slot slot) const {
     return slot.value < seats_.size() ? seats_[slot.value].endpoint.get() : nullptr;
   }
 
@@ -72,8 +72,6 @@ class Endpoints {
       return tl::unexpected(cause);
     }
     if (seat.member.life != life) return tl::unexpected(Cause::peer_died);
-    const std::optional<SessionId> session = seat.endpoint->session;
-    if (session && environment_.host.has_died(*session)) return tl::unexpected(Cause::peer_died);
     return seat.endpoint.get();
   }
 
@@ -99,37 +97,11 @@ class Endpoints {
     return true;
   }
 
-  [[nodiscard]] Incarnation incarnation_of(const Endpoint& endpoint) const {
-    return wire::incarnation_of(directory_.self().card, endpoint.id.slot,
-                                seats_[endpoint.id.slot.value].member.generation);
-  }
-
-  /// For any report but a completion. It waits here if the endpoint's process has not attached.
-  template <Plain Report>
-  void report(Endpoint& endpoint, const Report& head, ByteView payload = {}) {
-    if (!endpoint.alive || endpoint.leave_request) return;
-    if (endpoint.session) [[likely]] {
-      return environment_.host.report(*endpoint.session, bytes_of(head), payload);
-    }
-    endpoint.unattached_reports.append(bytes_of(Lengths{sizeof(head), payload.size()}));
-    endpoint.unattached_reports.append(bytes_of(head));
-    endpoint.unattached_reports.append(payload);
-  }
-  /// The endpoint's process has just attached.
-  void report_backlog(Endpoint& endpoint) {
-    const ByteQueue backlog = std::exchange(endpoint.unattached_reports, {});
-    for (ByteView rest = backlog.bytes(); const auto lengths = take<Lengths>(rest);) {
-      const auto [head, payload] = *lengths;
-      environment_.host.report(*endpoint.session, rest.first(head), rest.subspan(head, payload));
-      rest = rest.subspan(head + payload);
-    }
-  }
-
-  /// Every request that the agent has been given ends here, once, and only when nothing can touch
-  /// its buffer any more.
+  /// Every request ends here, once, and only when nothing can touch its buffer any more.
   void complete(Endpoint& endpoint, const wire::CompletionReport& report, ByteView payload = {}) {
     RequestRecord& record = endpoint.requests[report.request.value];
-    ORRERY_INVARIANT(record.place != RequestRecord::Place::none);
+    ORRERY_INVARIANT(record.place != RequestRecord::Place::none &&
+                     record.place != RequestRecord::Place::claimed);
     record.place = RequestRecord::Place::none;
     --endpoint.unfinished;
     environment_.tracer.reached(wire::Milestone::completed, endpoint.id, report, report.protocol);
@@ -142,8 +114,6 @@ class Endpoints {
   }
 
  private:
-  using Lengths = std::array<std::size_t, 2>;
-
   Environment& environment_;
   Directory& directory_;
   std::vector<Seat> seats_;

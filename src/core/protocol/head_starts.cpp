@@ -4,6 +4,7 @@ namespace orrery::core {
 namespace {
 
 constexpr std::uint64_t piece_bytes = 64 * kibibyte;
+constexpr std::uint64_t shortest_message = 8 * piece_bytes;
 /// Pieces come in the control stream, so these are what a halo or a read may wait behind.
 constexpr std::ptrdiff_t pieces_from_one_source = 4;
 constexpr std::size_t pieces_from_all = 8;
@@ -17,63 +18,51 @@ std::uint64_t HeadStarts::Message::unasked_bytes() const {
   return length - asked * piece_bytes;
 }
 
-template <typename Dropped>
-void HeadStarts::drop_if(Dropped dropped) {
-  std::erase_if(messages_, [&](Message& message) {
-    if (!dropped(message)) return false;
-    while (!message.pieces.empty()) give_up_last_piece(message);
-    return true;
-  });
+void HeadStarts::offer(Endpoint& endpoint, const Envelope& envelope) {
+  if (envelope.length < shortest_message || messages_.size() == message_limit) return;
+  Machine& source = directory_[envelope.source.machine];
+  if (!directory_.is_self(source))
+    messages_.push_back({&endpoint, &source, envelope.ticket, envelope.length});
 }
 
-void HeadStarts::offer(Endpoint& endpoint, const wire::WaitingSend& send, std::uint64_t length) {
-  Machine& source = directory_[send.source.machine];
-  if (messages_.size() < message_limit && !directory_.is_self(source) &&
-      find(source.id, send.ticket) == messages_.end()) {
-    messages_.push_back({&endpoint, &source, send.source.slot, send.ticket, length});
-  }
-}
-
-std::uint64_t HeadStarts::place(Endpoint& endpoint, const wire::WaitingSend& send,
-                                wire::Extent buffer) {
-  const auto message = find(send.source.machine, send.ticket);
+std::uint64_t HeadStarts::place(Endpoint& endpoint, const Envelope& envelope, wire::Extent buffer) {
+  const auto message = find(envelope.source.machine, envelope.ticket);
   if (message == messages_.end() || message->endpoint != &endpoint) return 0;
   std::uint64_t placed = 0;
   bool fits = true;
-  for (const PoolIndex piece : message->pieces) {
+  for (const PoolIndex piece : std::exchange(message->pieces, {})) {
     gathered_.clear();
     const ByteSpan bytes = gathered_.extend(piece_bytes);
-    endpoint.head_starts.take(piece, bytes);
+    endpoint.payloads.take(piece, bytes);
     fits = fits && placed + piece_bytes < buffer.length &&
            environment_.host.write(*endpoint.session, buffer.address + placed, bytes);
     if (fits) placed += piece_bytes;
   }
-  messages_.erase(message);
   return placed;
 }
 
-void HeadStarts::drop(const Endpoint& endpoint) {
-  drop_if([&](const Message& message) { return message.endpoint == &endpoint; });
-}
-
-void HeadStarts::drop(wire::PeerId source) {
-  drop_if([&](const Message& message) {
-    return wire::PeerId{message.source->id, message.sender} == source;
-  });
+void HeadStarts::drop(const Endpoint& endpoint, const Envelope& envelope) {
+  const auto message = find(envelope.source.machine, envelope.ticket);
+  if (message == messages_.end() || message->endpoint != &endpoint) return;
+  while (!message->pieces.empty()) give_up_last_piece(*message);
+  messages_.erase(message);
 }
 
 void HeadStarts::drop(const Machine& machine) {
   std::erase_if(questions_, [&](const Question& question) { return question.source == &machine; });
-  drop_if([&](const Message& message) { return message.source == &machine; });
+  std::erase_if(messages_, [&](Message& message) {
+    while (message.source == &machine && !message.pieces.empty()) give_up_last_piece(message);
+    return message.source == &machine;
+  });
 }
 
 bool HeadStarts::make_room(Endpoint& endpoint, std::uint64_t length) {
   for (Message& message : messages_) {
     while (message.endpoint == &endpoint && !message.pieces.empty() &&
-           !endpoint.has_room_for(length))
+           !endpoint.payloads.fits(length))
       give_up_last_piece(message);
   }
-  return endpoint.has_room_for(length);
+  return endpoint.payloads.fits(length);
 }
 
 bool HeadStarts::receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
@@ -85,9 +74,9 @@ bool HeadStarts::receive(Machine& machine, const wire::DataFrame& frame, ByteVie
   // One that follows a refused piece, or one that has been given up, would leave a gap.
   if (message == messages_.end() || question.piece != message->pieces.size()) return true;
 
-  PayloadStore& store = message->endpoint->head_starts;
+  PayloadStore& store = message->endpoint->payloads;
   if (frame.cause == Cause::none && payload.size() != piece_bytes) return false;
-  if (frame.cause == Cause::none && message->endpoint->has_room_for(piece_bytes)) {
+  if (frame.cause == Cause::none && store.fits(piece_bytes)) {
     message->pieces.push_back(store.store(payload));
     message->asked = std::max<std::uint64_t>(message->asked, message->pieces.size());
   } else {
@@ -120,7 +109,7 @@ std::vector<HeadStarts::Message>::iterator HeadStarts::find(wire::MachineId sour
 
 bool HeadStarts::may_ask(const Message& message) const {
   return message.unasked_bytes() > piece_bytes && environment_.now >= message.rests_until &&
-         message.endpoint->has_room_for(spared_bytes) && message.endpoint->declined.empty() &&
+         message.endpoint->payloads.fits(spared_bytes) && message.endpoint->declined.empty() &&
          std::ranges::count(questions_, message.source, &Question::source) < pieces_from_one_source;
 }
 
@@ -130,14 +119,13 @@ void HeadStarts::ask(Message& message) {
                                .source = message.ticket.value,
                                .offset = message.asked * piece_bytes,
                                .length = piece_bytes,
-                               .reach = message.unasked_bytes(),
-                               .receiver = message.endpoint->id.slot};
+                               .reach = message.unasked_bytes()};
   questions_.push_back({fetch.slice, message.source, message.ticket, message.asked++});
   links_.reply(*message.source, fetch);
 }
 
 void HeadStarts::give_up_last_piece(Message& message) {
-  message.endpoint->head_starts.take(message.pieces.back(), {});
+  message.endpoint->payloads.take(message.pieces.back(), {});
   message.pieces.pop_back();
   message.asked = message.pieces.size();
 }

@@ -11,7 +11,6 @@
 
 #include "core/membership/links.hpp"
 #include "core/protocol/endpoints.hpp"
-#include "wire/matcher_commands.hpp"
 
 namespace orrery::core {
 
@@ -23,12 +22,11 @@ class HeadStarts {
   HeadStarts(Environment& environment, Directory& directory, Links& links)
       : environment_(environment), directory_(directory), links_(links) {}
 
-  /// The endpoint's matcher keeps the envelope, and the payload is with the sender.
-  void offer(Endpoint& endpoint, const wire::WaitingSend& send, std::uint64_t length);
-  /// Writes what has come to the start of `buffer`, drops it, and returns its length.
-  std::uint64_t place(Endpoint& endpoint, const wire::WaitingSend& send, wire::Extent buffer);
-  void drop(const Endpoint& endpoint);
-  void drop(wire::PeerId source);
+  /// The envelope has been kept, and its payload is with the sender.
+  void offer(Endpoint& endpoint, const Envelope& envelope);
+  /// Writes what has come to the start of `buffer`, and returns its length. `drop` must follow.
+  std::uint64_t place(Endpoint& endpoint, const Envelope& envelope, wire::Extent buffer);
+  void drop(const Endpoint& endpoint, const Envelope& envelope);
   void drop(const Machine& machine);
   /// Gives up as much as it takes for a payload to fit. False if that is not enough.
   bool make_room(Endpoint& endpoint, std::uint64_t length);
@@ -46,7 +44,6 @@ class HeadStarts {
   struct Message {
     Endpoint* endpoint;
     Machine* source;
-    wire::Slot sender;
     wire::Ticket ticket;
     std::uint64_t length;
     std::vector<PoolIndex> pieces;  ///< In the endpoint's PayloadStore, from the start on.
@@ -63,8 +60,6 @@ class HeadStarts {
   };
 
   std::vector<Message>::iterator find(wire::MachineId source, wire::Ticket ticket);
-  template <typename Dropped>
-  void drop_if(Dropped dropped);
   [[nodiscard]] bool may_ask(const Message& message) const;
   void ask(Message& message);
   static void give_up_last_piece(Message& message);

@@ -3,7 +3,6 @@
 namespace orrery::core {
 namespace {
 
-using wire::Directive;
 using wire::MemberState;
 
 template <typename Wanted>
@@ -11,6 +10,22 @@ void collect(const Machine& machine, std::vector<wire::PeerId>& peers, Wanted wa
   for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
     if (std::invoke(wanted, machine.members[slot.value])) peers.push_back({machine.id, slot});
   }
+}
+
+/// A sender that has left will never resume, and its tickets may be of an earlier agent's stream.
+auto sent_past(const Machine& machine, std::uint64_t position) {
+  return [&machine, position](const Envelope& envelope) {
+    return envelope.source.machine == machine.id && !envelope.orphaned &&
+           envelope.ticket.value > position &&
+           machine.members[envelope.source.slot.value].state != MemberState::left;
+  };
+}
+
+/// Orphans come first, and keep their order, as their senders came before the present one.
+void sort_into_send_order(std::vector<Kept>& messages) {
+  std::ranges::stable_sort(messages, {}, [](const Kept& message) {
+    return message.envelope.orphaned ? wire::Ticket{} : message.envelope.ticket;
+  });
 }
 
 Member& make_member(Machine& machine, wire::Slot slot) {
@@ -21,14 +36,24 @@ Member& make_member(Machine& machine, wire::Slot slot) {
 }  // namespace
 
 Losses::Losses(Environment& environment, Directory& directory, Endpoints& endpoints,
-               Admission& admission, HeadStarts& head_starts, Outbox& outbox, Puller& puller)
+               Admission& admission, Inbox& inbox, Outbox& outbox, Puller& puller)
     : environment_(environment),
       directory_(directory),
       endpoints_(endpoints),
       admission_(admission),
-      head_starts_(head_starts),
+      inbox_(inbox),
       outbox_(outbox),
       puller_(puller) {}
+
+template <typename Dropped>
+void Losses::drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause,
+                            Dropped dropped) {
+  std::erase_if(estrangement.set_aside, [&](const Kept& message) {
+    if (message.envelope.orphaned || !dropped(message.envelope)) return false;
+    admission_.drop(endpoint, message.envelope, cause);
+    return true;
+  });
+}
 
 bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   if (frame.state == MemberState::left_earlier) return receive_earlier_leave(machine, frame);
@@ -39,9 +64,9 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   Member& member = make_member(machine, frame.slot);
   if (member.state == MemberState::unknown)
     member = {now.incarnation, now.life, MemberState::present};
-  // Each roster repeats the leave of a predecessor, which may be old news. And an address can be
-  // newer than all that the stream has told so far.
-  if (wire::is_later(member.incarnation, now.incarnation)) return true;
+  // Each roster repeats the leave of a predecessor, which may be old news.
+  if (now.state == MemberState::left && wire::is_later(member.incarnation, now.incarnation))
+    return true;
   if (member.state == MemberState::left) {
     if (now.state == MemberState::left) return true;
     succeed_leaver(peer, now);
@@ -67,16 +92,14 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   if (now.state == MemberState::left) {
     outbox_.abort(peer, Cause::peer_left);
     puller_.note_left(peer);
-    head_starts_.drop(peer);
   }
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Estrangement* estrangement = endpoint.estrangement(peer)) {
-      if (succeeded) direct(endpoint, Directive::superseded, peer);
-      if (away && peer != endpoint.id && std::exchange(estrangement->cause, cause) != cause)
-        direct(endpoint, Directive::still_lost, peer, cause);
+      if (succeeded) drop_set_aside(endpoint, *estrangement, cause, [](auto&) { return true; });
+      if (away && peer != endpoint.id) estrangement->cause = cause;
       if (!away) report_return(endpoint, peer, *estrangement);
     }
-    if (now.state == MemberState::left) direct(endpoint, Directive::left, peer);
+    if (now.state == MemberState::left) inbox_.fail_hopeless_receives(endpoint);
   });
   return true;
 }
@@ -93,14 +116,13 @@ bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
 void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
   Member& member = *directory_.find(peer);
   endpoints_.for_each([&](Endpoint& endpoint) {
-    direct(endpoint, Directive::leaver_replaced, peer);
+    orphan_messages(endpoint, peer);
     if (peer == endpoint.id) return;
-    Estrangement& estrangement =
-        endpoint.estranged.try_emplace(peer, Estrangement{.incarnation = member.incarnation})
-            .first->second;
-    // Also if a cut had hidden the leave, since this cause says that the leaver's messages remain.
-    estrangement.cause = Cause::peer_left;
+    const Estrangement no_loss{
+        .cause = Cause::peer_left, .incarnation = member.incarnation, .acknowledged = true};
+    Estrangement& estrangement = endpoint.estranged.try_emplace(peer, no_loss).first->second;
     estrangement.returned_serial = 0;
+    estrangement.returned_at = {UINT64_MAX};
   });
   // A read of the leaver would be refused as if it had died, and wait for that news for ever.
   puller_.abort_if(
@@ -113,6 +135,20 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     if (Estrangement* estrangement = endpoint.estrangement(peer))
       report_return(endpoint, peer, *estrangement);
   });
+}
+
+void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
+  const auto orphan = [&](Envelope& envelope) {
+    if (envelope.source == leaver && !envelope.orphaned) admission_.orphan(endpoint, envelope);
+  };
+  for (auto& [context, queues] : endpoint.contexts) queues.unexpected.for_each(orphan);
+  for (auto& [request, claimed] : endpoint.claims) {
+    if (claimed.voided == Cause::none) orphan(claimed.message.envelope);
+  }
+  if (Estrangement* estrangement = endpoint.estrangement(leaver)) {
+    sort_into_send_order(estrangement->set_aside);
+    for (Kept& message : estrangement->set_aside) orphan(message.envelope);
+  }
 }
 
 void Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation) {
@@ -132,8 +168,9 @@ void Losses::lose(Machine& machine, Cause cause) {
   collect(machine, peers, &Member::can_be_lost);
   for (const wire::PeerId peer : peers) machine.members[peer.slot.value].lost = cause;
   endpoints_.for_each([&](Endpoint& endpoint) {
+    endpoint.declined.erase(machine.id);
+    endpoint.held.erase(machine.id);
     estrange(endpoint, peers, cause);
-    admission_.forget(endpoint, machine.id);
   });
   outbox_.abort(machine, cause);
   puller_.abort(machine, cause);
@@ -153,25 +190,42 @@ void Losses::forsake_predecessors(wire::PeerId peer) {
 }
 
 void Losses::fence(const Machine& machine, std::uint64_t acknowledged) {
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    const auto first = endpoint.estranged.lower_bound({machine.id, {}});
-    if (first != endpoint.estranged.end() && first->first.machine == machine.id)
-      direct(endpoint, Directive::fence_set_aside, first->first, Cause::none, acknowledged);
-  });
+  endpoints_.for_each(
+      [&](Endpoint& endpoint) { fence_set_aside(endpoint, machine, acknowledged); });
 }
 
 void Losses::fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged) {
-  direct(endpoint, Directive::fence_all, {machine.id, wire::no_slot}, Cause::none, acknowledged);
+  fence_set_aside(endpoint, machine, acknowledged);
+  for (auto& [context, queues] : endpoint.contexts) {
+    for (const Envelope& envelope : queues.unexpected.take_if(sent_past(machine, acknowledged)))
+      admission_.drop(endpoint, envelope, Cause::peer_unreachable);
+  }
+  for (auto& [request, claimed] : endpoint.claims) {
+    const Envelope& envelope = claimed.message.envelope;
+    if (claimed.voided != Cause::none || !sent_past(machine, acknowledged)(envelope)) continue;
+    admission_.drop(endpoint, envelope, Cause::peer_unreachable);
+    claimed.voided = Cause::message_withdrawn;
+  }
 }
 
 void Losses::brief(Endpoint& endpoint) {
-  for (const Machine* machine : directory_.met()) {
-    for (wire::Slot slot; slot.value < machine->members.size(); ++slot.value) {
-      const wire::PeerId peer{machine->id, slot};
-      const Member& member = machine->members[slot.value];
-      if (member.lost != Cause::none) estrange(endpoint, {&peer, 1}, member.lost);
-      if (member.state == MemberState::left) direct(endpoint, Directive::left, peer);
+  // A rank that attaches late has missed the reports, but not what they were about.
+  for (auto& [peer, estrangement] : endpoint.estranged) {
+    if (estrangement.lost_serial != 0) {
+      announce(endpoint, {.change = PeerChange::lost,
+                          .cause = estrangement.cause,
+                          .peer = peer,
+                          .serial = estrangement.lost_serial,
+                          .incarnation = estrangement.incarnation});
     }
+    if (std::exchange(estrangement.returned_serial, 0) != 0)
+      report_return(endpoint, peer, estrangement);
+  }
+  for (const Machine* machine : directory_.met()) {
+    std::vector<wire::PeerId> peers;
+    collect(*machine, peers, [](const Member& member) { return member.lost != Cause::none; });
+    for (const wire::PeerId peer : peers)
+      estrange(endpoint, {&peer, 1}, directory_.find(peer)->lost);
   }
 }
 
@@ -193,17 +247,27 @@ void Losses::reconcile(Endpoint& endpoint) {
 
 void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
   Estrangement* estrangement = endpoint.estrangement(command.peer);
-  if (estrangement != nullptr && estrangement->returned_serial != 0 &&
-      command.serial >= estrangement->returned_serial) {
-    endpoint.estranged.erase(command.peer);
+  if (estrangement == nullptr || command.serial < estrangement->lost_serial) return;
+  if (!std::exchange(estrangement->acknowledged, true)) --endpoint.unacknowledged_losses;
+  if (command.give_up != 0) {
+    drop_set_aside(endpoint, *estrangement, Cause::cancelled, [&](const Envelope& envelope) {
+      return envelope.ticket <= estrangement->returned_at;
+    });
   }
+  std::vector<Kept> messages = std::exchange(estrangement->set_aside, {});
+  const bool resumes =
+      estrangement->returned_serial != 0 && command.serial >= estrangement->returned_serial;
+  if (resumes) endpoint.estranged.erase(command.peer);
+  // Unless the peer resumes, all but the orphans are set aside again.
+  sort_into_send_order(messages);
+  for (const Kept& message : messages) inbox_.present(endpoint, message);
+  if (resumes) admission_.look_again(endpoint, command.peer);
 }
 
 /// The link is alive, so whatever the peer's agent was asked, it will answer.
 void Losses::lose(wire::PeerId peer, Cause cause) {
   directory_.find(peer)->lost = cause;
   endpoints_.for_each([&](Endpoint& endpoint) { estrange(endpoint, {&peer, 1}, cause); });
-  head_starts_.drop(peer);
   outbox_.abort(peer, cause);
   puller_.abort_if([&](const Pull& pull) { return pull.report.peer == peer; }, cause);
 }
@@ -212,37 +276,73 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
   // An endpoint that was out of touch has lost messages to itself too. Any other news of its own
   // slot is known to it already, or is of its predecessor.
   const bool out_of_touch = cause == Cause::self_stopped || cause == Cause::agent_lost;
+  const auto spared = [&](wire::PeerId peer) { return peer == endpoint.id && !out_of_touch; };
+  bool changed = false;
   for (const wire::PeerId peer : peers) {
-    if (peer == endpoint.id && !out_of_touch) continue;
+    if (spared(peer)) continue;
     const auto [entry, first] = endpoint.estranged.try_emplace(peer);
     Estrangement& estrangement = entry->second;
     estrangement.cause = cause;
-    if (!first && estrangement.returned_serial == 0) {
-      // The loss is no news, but a peer that was forsaken may have gone on sending since.
-      direct(endpoint, Directive::still_lost, peer, cause);
-      continue;
-    }
+    if (!first && estrangement.returned_serial == 0) continue;
+    if (first || std::exchange(estrangement.acknowledged, false)) ++endpoint.unacknowledged_losses;
     if (first) estrangement.incarnation = directory_.find(peer)->incarnation;
+    estrangement.lost_serial = ++endpoint.last_serial;
     estrangement.returned_serial = 0;
+    // All that a survivor's new agent holds was sent after the loss.
+    estrangement.returned_at = {cause == Cause::agent_lost ? 0 : UINT64_MAX};
     announce(endpoint, {.change = PeerChange::lost,
                         .cause = cause,
                         .peer = peer,
-                        .serial = ++endpoint.last_serial,
+                        .serial = estrangement.lost_serial,
                         .incarnation = directory_.find(peer)->incarnation});
+    changed = true;
+  }
+  if (changed) set_messages_aside(endpoint, cause);
+  // Even if the loss is no news: a peer that was forsaken may have gone on sending since.
+  // A survivor's first messages from its new agent were sent to its new incarnation, and stand.
+  if (cause != Cause::agent_lost) {
+    for (const wire::PeerId peer : peers) {
+      if (spared(peer)) continue;
+      drop_set_aside(endpoint, endpoint.estranged.at(peer), cause,
+                     [](const Envelope& envelope) { return envelope.at_sender; });
+    }
+  }
+  if (changed) inbox_.fail_hopeless_receives(endpoint);
+}
+
+void Losses::fence_set_aside(Endpoint& endpoint, const Machine& machine,
+                             std::uint64_t acknowledged) {
+  for (auto entry = endpoint.estranged.lower_bound({machine.id, {}});
+       entry != endpoint.estranged.end() && entry->first.machine == machine.id; ++entry) {
+    drop_set_aside(endpoint, entry->second, Cause::peer_unreachable,
+                   sent_past(machine, acknowledged));
   }
 }
 
-void Losses::direct(Endpoint& endpoint, Directive directive, wire::PeerId peer, Cause cause,
-                    std::uint64_t value) {
-  endpoints_.report(
-      endpoint,
-      wire::DirectiveReport{.directive = directive, .cause = cause, .peer = peer, .value = value});
+void Losses::set_messages_aside(Endpoint& endpoint, Cause cause) {
+  const auto estranged = [&](const Envelope& envelope) {
+    return !envelope.orphaned && endpoint.estrangement(envelope.source) != nullptr;
+  };
+  for (auto& [context, queues] : endpoint.contexts) {
+    for (const Envelope& envelope : queues.unexpected.take_if(estranged)) {
+      inbox_.present(endpoint, {envelope, context});
+    }
+  }
+  for (auto& [request, claimed] : endpoint.claims) {
+    if (claimed.voided != Cause::none || !estranged(claimed.message.envelope)) continue;
+    inbox_.present(endpoint, claimed.message);
+    claimed.voided = cause;
+  }
 }
 
 void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement) {
   if (estrangement.returned_serial != 0) return;
   const Incarnation incarnation = directory_.find(peer)->incarnation;
+  // An address can be newer than the roster that follows it. The stream will catch up.
+  if (wire::is_later(estrangement.incarnation, incarnation)) return;
   estrangement.returned_serial = ++endpoint.last_serial;
+  estrangement.returned_at =
+      std::min(estrangement.returned_at, {directory_[peer.machine].link.received});
   // Measured against the last incarnation that the application was in good standing with.
   const bool same = incarnation == estrangement.incarnation;
   announce(endpoint, {.change = same ? PeerChange::resumed : PeerChange::restarted,
@@ -254,7 +354,7 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
 
 void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
   report.black_hole = directory_[report.peer.machine].link.ended_in_black_hole() ? 1 : 0;
-  endpoints_.report(endpoint, report);
+  if (endpoint.session) environment_.host.announce(*endpoint.session, report);
 }
 
 }  // namespace orrery::core

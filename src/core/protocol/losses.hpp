@@ -4,23 +4,22 @@
 //   in good standing ----> estranged, away ----------> estranged, back ----------> in good standing
 //                               ^------------- lost again ---+
 //
-// While a peer is estranged, nothing goes to it. The endpoint's matcher sets its messages aside, as
-// the reports and directives from here tell it to (core/match/quarantine.hpp).
+// While a peer is estranged, its messages are set aside. Those whose senders were never told of
+// their arrival, or whose senders have a successor, are dropped before they can match again.
 //
 // A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
-// standing to "estranged, back".
+// standing to "estranged, back", and the leaver's messages stay receivable as orphans.
 #pragma once
 
-#include "core/protocol/admission.hpp"
+#include "core/protocol/inbox.hpp"
 #include "core/protocol/outbox.hpp"
-#include "core/protocol/puller.hpp"
 
 namespace orrery::core {
 
 class Losses {
  public:
   Losses(Environment& environment, Directory& directory, Endpoints& endpoints, Admission& admission,
-         HeadStarts& head_starts, Outbox& outbox, Puller& puller);
+         Inbox& inbox, Outbox& outbox, Puller& puller);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
@@ -38,7 +37,7 @@ class Losses {
   /// The same for one endpoint that the machine has forsaken, which may have resumed by itself.
   void fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
 
-  /// Tells a newly attached endpoint of the losses and leaves from before it existed.
+  /// Tells a newly attached endpoint of the losses so far.
   void brief(Endpoint& endpoint);
   /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
   /// reports those that are there.
@@ -51,9 +50,12 @@ class Losses {
   void lose(wire::PeerId peer, Cause cause);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
+  void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
-  void direct(Endpoint& endpoint, wire::Directive directive, wire::PeerId peer,
-              Cause cause = Cause::none, std::uint64_t value = 0);
+  void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
+  void set_messages_aside(Endpoint& endpoint, Cause cause);
+  template <typename Dropped>
+  void drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause, Dropped dropped);
   void report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement);
   void announce(Endpoint& endpoint, wire::PeerReport report);
 
@@ -61,7 +63,7 @@ class Losses {
   Directory& directory_;
   Endpoints& endpoints_;
   Admission& admission_;
-  HeadStarts& head_starts_;
+  Inbox& inbox_;
   Outbox& outbox_;
   Puller& puller_;
 };

@@ -14,9 +14,6 @@ constexpr Duration crowded_after = 4ms;
 constexpr std::uint64_t clogging_bytes = 4 * eager_limit;
 constexpr Duration clogged_after = 3ms;
 constexpr int clogged_after_round_trips = 8;
-/// The control thread copies an eager payload itself. With more operations than this under way, it
-/// has other work, and so leaves payloads beyond `eager_limit` to the copy workers.
-constexpr std::size_t most_when_idle = 4;
 /// Of a window, what longer payloads leave for envelopes and halos to get past them with.
 constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
 /// Leaving a shorter payload behind would save little of the stream.
@@ -24,18 +21,22 @@ constexpr std::uint64_t least_flood_length = 256;
 
 }  // namespace
 
-Outbox::Outbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints)
-    : environment_(environment), directory_(directory), links_(links), endpoints_(endpoints) {}
+Outbox::Outbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+               const PinCache& pins)
+    : environment_(environment),
+      directory_(directory),
+      links_(links),
+      endpoints_(endpoints),
+      selector_(environment.settings, pins) {}
 
 void Outbox::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy) {
   const std::uint64_t length = command.buffer.length;
   start({.frame = wire::EnvelopeFrame{.proposal =
                                           propose(environment_.settings, command.protocol, length),
+                                      .synchronous = command.synchronous != 0,
                                       .source = endpoint.id.slot,
                                       .target = command.peer.slot,
                                       .context = command.context,
-                                      .synchronous = command.synchronous != 0,
-                                      .sequence = command.sequence,
                                       .tag = command.tag,
                                       .immediate = command.immediate,
                                       .length = length},
@@ -69,6 +70,12 @@ void Outbox::access(Endpoint& endpoint, const wire::AccessCommand& command, Prot
                     .length = command.buffer.length},
          .buffer = command.buffer},
         {});
+}
+
+bool Outbox::is_clear(wire::PeerId peer) {
+  if (operations_.empty()) return true;
+  const Line& line = line_to(route_to(peer.machine), peer.slot);
+  return line.sent == 0 && line.waiting.empty() && line.returned.empty();
 }
 
 void Outbox::flush() {
@@ -142,14 +149,12 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
     return endpoints_.fail(endpoint, operation.report.request, cause, peer);
   }
   const PoolIndex index = operations_.add(operation);
-  operations_[index].serial = next_serial_++;
   endpoint.requests[operation.report.request.value] = {RequestRecord::Place::outbox, index};
 
   Machine& machine = directory_[peer.machine];
   Route& route = route_to(peer.machine);
   Line& line = line_of(route, operation);
-  if (route.turns.empty() && !line.gate.is_shut() && line.may_send() &&
-      has_room(machine, route, operation)) {
+  if (route.turns.empty() && line.may_send() && has_room(machine, route, operation)) {
     return transmit(machine, route, line, index, copy);
   }
   enqueue(line, line.waiting, index);
@@ -169,8 +174,8 @@ void Outbox::enqueue(Line& line, PoolQueue& queue, PoolIndex index) {
   }
 }
 
-PoolIndex Outbox::dequeue(Line& line, PoolQueue& queue) {
-  const PoolIndex index = queue.pop(operations_);
+PoolIndex Outbox::dequeue(Line& line) {
+  const PoolIndex index = line.waiting.pop(operations_);
   if (operations_[index].is_small_message()) {
     --line.small_count;
     line.small_bytes -= operations_[index].buffer.length;
@@ -190,19 +195,22 @@ void Outbox::give_turn(Machine& machine, Route& route, Line& line) {
 void Outbox::take_turns(Machine& machine, Route& route) {
   while (!route.turns.empty()) {
     Line& line = *route.turns.front();
-    PoolQueue* queue = nullptr;
-    if (line.is_ready()) queue = line.gate.is_shut() ? find_offer(machine, line) : &line.waiting;
-    if (queue != nullptr && !has_room(machine, route, operations_[queue->front()])) break;
+    if (line.is_ready()) {
+      if (!line.gate.is_showing()) line.waiting.prepend(operations_, line.returned);
+      if (!has_room(machine, route, operations_[line.waiting.front()])) break;
+      if (line.gate.is_showing() && directory_.is_self(machine) && ++shown_here_ > shown_here_limit)
+        break;
+    }
     route.turns.pop_front();
     line.has_turn = false;
-    if (queue != nullptr) {
-      const PoolIndex index = dequeue(line, *queue);
-      if (operations_[index].stage == Stage::ended) {
-        operations_.remove(index);
-      } else {
-        transmit(machine, route, line, index, {});
-      }
+    if (!line.is_ready()) continue;
+    const PoolIndex index = dequeue(line);
+    if (operations_[index].stage == Stage::ended) {
+      operations_.remove(index);
+    } else {
+      transmit(machine, route, line, index, {});
     }
+    line.gate.left(index, environment_.now);
     give_turn(machine, route, line);
   }
   const bool backed_up = !route.turns.empty() && route.window.used_bytes() > 0;
@@ -210,17 +218,16 @@ void Outbox::take_turns(Machine& machine, Route& route) {
       backed_up ? std::min(route.backed_up_since, environment_.now) : Instant::max();
 }
 
-Protocol Outbox::choose(const Machine& machine, const Route& route, const Outgoing& operation) {
-  const bool idle = route.window.used_bytes() < eager_limit && operations_.size() <= most_when_idle;
-  StreamLoad load = idle ? StreamLoad::idle : StreamLoad::busy;
+Choice Outbox::choose(const Machine& machine, const Route& route, const Outgoing& operation) {
+  StreamLoad load = route.window.used_bytes() < eager_limit ? StreamLoad::idle : StreamLoad::busy;
   const bool clogged =
       route.window.used_bytes() >= clogging_bytes &&
       queueing_in(route) > clogged_after + clogged_after_round_trips * route.window.round_trip();
   if (clogged || route.is_backed_up(environment_.now)) load = StreamLoad::backed_up;
-  return select_protocol(operation.buffer.length,
-                         {directory_.is_self(machine), machine.lease.round_trip(),
-                          route.rate.bytes_per_second(environment_.now)},
-                         load);
+  return selector_.choose(*operation.endpoint->session, operation.buffer,
+                          {directory_.is_self(machine), machine.lease.round_trip(),
+                           route.rate.bytes_per_second(environment_.now)},
+                          load);
 }
 
 /// False, with nothing appended, if the payload can't be read.
@@ -265,14 +272,15 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
                              ByteView copy) {
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
   if (operation.automatic && envelope.length > always_eager_limit) {
-    envelope.proposal = choose(machine, route, operation);
+    const Choice choice = choose(machine, route, operation);
+    envelope.proposal = choice.protocol;
+    operation.timed = choice.timed;
   } else if (operation.automatic && envelope.length >= line.flood_length &&
              route.is_backed_up(environment_.now)) {
     envelope.proposal = Protocol::pipeline;
   }
   operation.chosen = envelope.proposal;
-  if (line.gate.is_shut()) line.wants.use_up(envelope);
-  const bool unwanted = line.declined || (line.gate.is_shut() && line.wants.is_unselective());
+  const bool unwanted = line.declined || line.gate.is_showing();
   if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
   }

@@ -11,33 +11,19 @@ bool Outbox::receive(Machine& machine, const wire::VerdictFrame& frame) {
   Route& route = route_to(machine.id);
   const PoolIndex index = take_answered(machine, route, frame.ticket);
   if (index == no_index) return false;
-  Line& line = line_of(route, operations_[index]);
-  const bool provisional = frame.verdict == wire::Verdict::provisional;
-  if (provisional) ++line.undecided;
+  Outgoing& operation = operations_[index];
+  Line& line = line_of(route, operation);
   if (frame.verdict == wire::Verdict::declined) line.declined = true;
-  park(route, index, provisional);
-  return true;
-}
-
-bool Outbox::receive(Machine& machine, const wire::DecisionFrame& frame) {
-  if (directory_.find({machine.id, frame.target}) == nullptr) return false;
-  Route& route = route_to(machine.id);
-  Line& line = line_to(route, frame.target);
-  // The line may have been reset since, if this machine has given the target up.
-  if (line.undecided > 0) --line.undecided;
-  if (frame.decision != wire::Decision::taken) shut(machine, line);
-
-  const auto parked = route.parked.find(frame.ticket.value);
-  const PoolIndex index = parked != route.parked.end() ? parked->second : no_index;
-  if (index != no_index && &line_of(route, operations_[index]) == &line &&
-      std::exchange(operations_[index].provisional, false)) {
-    route.parked.erase(parked);
-    if (frame.decision == wire::Decision::taken) {
-      park(route, index);
-    } else {
-      operations_[index].stage = Stage::queued;
-      enqueue(line, line.returned, index);
-    }
+  if (frame.verdict == wire::Verdict::deferred || frame.verdict == wire::Verdict::declined) {
+    park(route, index);
+    return true;
+  }
+  line.gate.refused(frame.verdict);
+  if (operation.doom != Cause::none) {
+    finish(index, operation.doom);
+  } else {
+    operation.stage = Stage::queued;
+    enqueue(line, line.returned, index);
   }
   give_turn(machine, route, line);
   return true;
@@ -49,8 +35,10 @@ bool Outbox::receive(Machine& machine, const wire::InvitationFrame& frame) {
   Line& line = line_to(route, frame.target);
   switch (frame.invitation) {
     case wire::Invitation::payloads: line.declined = false; break;
-    case wire::Invitation::envelopes: line.gate.invite(); break;
-    case wire::Invitation::wants: line.wants = {}; break;
+    case wire::Invitation::envelopes:
+      line.gate.invited(line.waiting.back(), environment_.now);
+      break;
+    case wire::Invitation::rest: line.gate.asked_for_rest(); break;
     default: return false;
   }
   give_turn(machine, route, line);
@@ -59,12 +47,15 @@ bool Outbox::receive(Machine& machine, const wire::InvitationFrame& frame) {
 
 bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView payload) {
   Route& route = route_to(machine.id);
-  const PoolIndex index = take_finished(machine, route, frame);
-  if (index == no_index) return true;  // It was aborted here meanwhile.
+  PoolIndex index = take_answered(machine, route, frame.ticket);
+  if (index == no_index) {
+    const auto parked = route.parked.extract(frame.ticket.value);
+    if (!parked) return true;  // It was aborted here meanwhile.
+    index = parked.mapped();
+  }
   Outgoing& operation = operations_[index];
-  if (frame.cause == Cause::peer_died) {
-    // The news of that death is right behind, and must reach the rank first. An operation that has
-    // been aborted ends now, with the cause of that.
+  if (frame.cause == Cause::peer_died && operation.doom == Cause::none) {
+    // The news of that death is right behind, and must reach the rank first.
     operation.lent = false;
     park(route, index);
     return true;
@@ -79,13 +70,18 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
   if (brings_bytes) environment_.count_received(Protocol::eager, payload.size(), false);
   if (access != nullptr || frame.cause == Cause::group_broken) operation.report.value = frame.value;
   operation.report.protocol = frame.protocol;
+  if (operation.fetched_at != Instant{} && frame.cause == Cause::none &&
+      frame.protocol == operation.chosen) {
+    selector_.note_time(operation.buffer.length, frame.protocol,
+                        environment_.now - operation.fetched_at);
+  }
   const bool refused_here =
       frame.cause != Cause::none && operation.lent && operation.doom != Cause::none;
   finish(index, refused_here ? operation.doom : as_seen_by_origin(frame.cause), payload);
   return true;
 }
 
-std::optional<Outbox::Loan> Outbox::lend(Machine& machine, wire::Ticket ticket, wire::Slot receiver,
+std::optional<Outbox::Loan> Outbox::lend(Machine& machine, wire::Ticket ticket,
                                          bool until_finished) {
   Route& route = route_to(machine.id);
   acknowledge(machine, route, ticket.value);
@@ -95,8 +91,9 @@ std::optional<Outbox::Loan> Outbox::lend(Machine& machine, wire::Ticket ticket, 
   // The buffer of a read or an atomic was never offered.
   const auto* access = std::get_if<wire::AccessFrame>(&operation.frame);
   if (access != nullptr && access->mode != wire::AccessMode::write) return std::nullopt;
-  if (operation.doom != Cause::none || !operation.may_be_named_by(receiver)) return std::nullopt;
+  if (operation.doom != Cause::none) return std::nullopt;
   operation.lent |= until_finished;
+  if (operation.timed && operation.fetched_at == Instant{}) operation.fetched_at = environment_.now;
   ++operation.loans;
   if (operation.loans == 1) trace(wire::Milestone::moving, operation);
   return Loan{parked->second, *operation.endpoint->session, operation.buffer};
@@ -123,31 +120,22 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
   Route& route = route_to(peer.machine);
   Line& line = line_to(route, peer.slot);
   line.declined = false;
-  line.undecided = 0;
-  reopen(line);
+  line.gate.open();
   give_turn(directory_[peer.machine], route, line);
 }
 
 void Outbox::forsake(wire::PeerId peer, Cause cause, Incarnation spared) {
   for (PoolIndex index = 0; index < operations_.extent(); ++index) {
-    const Outgoing& operation = operations_[index];
+    Outgoing& operation = operations_[index];
     if (operation.report.peer != peer || operation.endpoint == nullptr) continue;
-    if (operation.report.incarnation != spared) forsake_one(index, cause);
-  }
-}
-
-void Outbox::forsake(const Endpoint& endpoint, Cause cause) {
-  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
-    if (operations_[index].endpoint == &endpoint) forsake_one(index, cause);
-  }
-}
-
-void Outbox::collect_borrowers(const Endpoint& endpoint,
-                               std::set<wire::MachineId>& machines) const {
-  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
-    const Outgoing& operation = operations_[index];
-    if (operation.endpoint == &endpoint && operation.stage == Stage::parked && operation.lent)
-      machines.insert(operation.report.peer.machine);
+    if (operation.report.incarnation == spared) continue;
+    if (operation.stage == Stage::parked) {
+      operation.lent = false;
+      abort_one(index, cause);
+    } else if (operation.stage == Stage::sent) {
+      endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request, cause,
+                      peer);
+    }
   }
 }
 
@@ -158,7 +146,7 @@ void Outbox::abort(Machine& machine, Cause cause) {
            cause);
   while (!route.sent.empty()) finish(route.sent.pop(operations_), cause);
   for (Line& line : route.lines) {
-    reopen(line);
+    line.waiting.prepend(operations_, line.returned);
     while (!line.waiting.empty()) operations_.remove(line.waiting.pop(operations_));
   }
   route = {.listed = route.listed};
@@ -189,20 +177,6 @@ PoolIndex Outbox::take_answered(Machine& machine, Route& route, wire::Ticket tic
   return take_oldest_sent(machine, route);
 }
 
-/// `no_index` unless the frame ends an operation that is still here.
-PoolIndex Outbox::take_finished(Machine& machine, Route& route, const wire::FinishFrame& frame) {
-  const bool from_rank = frame.receiver != wire::no_slot;
-  if (from_rank) {
-    acknowledge(machine, route, frame.ticket.value);
-  } else if (const PoolIndex sent = take_answered(machine, route, frame.ticket); sent != no_index) {
-    return sent;
-  }
-  const auto parked = route.parked.find(frame.ticket.value);
-  if (parked == route.parked.end()) return no_index;
-  if (from_rank && !operations_[parked->second].may_be_named_by(frame.receiver)) return no_index;
-  return route.parked.extract(parked).mapped();
-}
-
 PoolIndex Outbox::take_oldest_sent(Machine& machine, Route& route) {
   const PoolIndex index = route.sent.pop(operations_);
   const Outgoing& operation = operations_[index];
@@ -215,16 +189,14 @@ PoolIndex Outbox::take_oldest_sent(Machine& machine, Route& route) {
   route.window.give_back(operation.window_share);
   Line& line = line_of(route, operation);
   --line.sent;
-  if (!line.waiting.empty() || line.gate.is_shut()) give_turn(machine, route, line);
+  if (!line.waiting.empty() || !line.returned.empty()) give_turn(machine, route, line);
   return index;
 }
 
-void Outbox::park(Route& route, PoolIndex index, bool provisionally) {
+void Outbox::park(Route& route, PoolIndex index) {
   Outgoing& operation = operations_[index];
   if (operation.doom != Cause::none) return finish(index, operation.doom);
-  // An envelope that may yet come back must keep its place, so its send can't fail before that.
-  if (operation.unreadable && !provisionally) return finish(index, Cause::bad_buffer);
-  operation.provisional = provisionally;
+  if (operation.unreadable) return finish(index, Cause::bad_buffer);
   operation.stage = Stage::parked;
   trace(wire::Milestone::parked, operation);
   route.parked.emplace(operation.ticket.value, index);
@@ -248,17 +220,6 @@ void Outbox::abort_one(PoolIndex index, Cause cause) {
       return finish(index, cause);
     case Stage::draining:
     case Stage::ended: return;
-  }
-}
-
-void Outbox::forsake_one(PoolIndex index, Cause cause) {
-  Outgoing& operation = operations_[index];
-  if (operation.stage == Stage::parked) {
-    operation.lent = false;
-    abort_one(index, cause);
-  } else if (operation.stage == Stage::sent) {
-    endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request, cause,
-                    operation.report.peer);
   }
 }
 

@@ -10,14 +10,8 @@ namespace {
 constexpr Duration stall_limit = 15s;
 
 /// Confirming costs a round trip, which must be little beside the copies that it saves.
-bool is_worth_confirming(std::uint64_t length, Duration round_trip) {
-  constexpr std::uint64_t least_bytes = 128 * kibibyte;
-  constexpr Duration longest_round_trip = 2ms;
-  constexpr std::uint64_t least_bytes_at_longest = mebibyte;
-  return round_trip <= longest_round_trip &&
-         length >= std::max<std::uint64_t>(
-                       least_bytes, least_bytes_at_longest * round_trip / longest_round_trip);
-}
+constexpr std::uint64_t least_confirmed_bytes = mebibyte;
+constexpr Duration longest_confirmation = 2ms;
 
 }  // namespace
 
@@ -38,8 +32,8 @@ void Puller::start(const Pull& pull) {
   if (pull.purpose == Pull::Purpose::write) regions_.hold(pull.key);
   Machine& source = directory_[pull.report.peer.machine];
   if (pull.purpose == Pull::Purpose::receive && pull.proposal == Protocol::pull &&
-      !directory_.is_self(source) &&
-      is_worth_confirming(pull.target.length, source.lease.round_trip())) {
+      pull.target.length >= least_confirmed_bytes && !directory_.is_self(source) &&
+      source.lease.round_trip() <= longest_confirmation) {
     transfers_[index].confirmation = Confirmation::owed;
   }
   links_.want(source);
@@ -141,25 +135,6 @@ void Puller::forsake(wire::PeerId source, Cause cause) {
     const Transfer& transfer = transfers_[slice.transfer];
     if (transfer.pull.report.peer == source && transfer.failure != Cause::none)
       settle(route, id, cause);
-  }
-}
-
-void Puller::forsake(const Endpoint& endpoint, Cause cause) {
-  for (auto& [machine, route] : routes_) {
-    for (auto next = route.slices.begin(); next != route.slices.end();) {
-      const auto& [id, slice] = *next++;
-      if (slice.in_stream && transfers_[slice.transfer].pull.endpoint == &endpoint)
-        settle(route, id, cause);
-    }
-  }
-}
-
-void Puller::collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const {
-  for (const auto& [machine, route] : routes_) {
-    for (const Slice& slice : route.slices | std::views::values) {
-      if (!slice.in_stream && transfers_[slice.transfer].pull.endpoint == &endpoint)
-        machines.insert(machine);
-    }
   }
 }
 
@@ -269,8 +244,7 @@ void Puller::finish(PoolIndex index) {
   if (pull.purpose != Pull::Purpose::read) {
     links_.reply(machine, wire::FinishFrame{.cause = as_seen_by_peer(transfer.failure),
                                             .protocol = protocol,
-                                            .ticket = pull.ticket,
-                                            .receiver = pull.endpoint->id.slot});
+                                            .ticket = pull.ticket});
   }
   if (pull.purpose == Pull::Purpose::write) {
     regions_.release(pull.key);

@@ -143,8 +143,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
                          .offset = pull.source_offset + slice.range.offset,
                          .length = static_cast<std::uint32_t>(slice.range.length),
                          .transfers = static_cast<std::uint32_t>(route.large.size() + 1),
-                         .reach = pull.target.length - slice.range.offset,
-                         .receiver = pull.endpoint->id.slot};
+                         .reach = pull.target.length - slice.range.offset};
   if (transfer.confirmation == Confirmation::owed) fetch.confirms = machine.link.connection_mark();
   if (pull.purpose == Pull::Purpose::read) {
     fetch.owner = pull.report.peer.slot;

@@ -11,6 +11,10 @@ constexpr Duration cost_of_lanes = 60us;
 constexpr int negligible = 16;
 /// How long one message may keep the control stream from halos and reads.
 constexpr Duration longest_eager_turn = 4ms;
+/// Past this, registering goes on beside the transfer, and a card would save the copy.
+constexpr std::uint64_t always_register_from = 8 * mebibyte;
+/// What has to be registered before the first byte of a long message can move.
+constexpr std::uint64_t first_slice_bytes = 2 * mebibyte;
 
 double in_seconds(Duration span) {
   return std::chrono::duration<double>(span).count();
@@ -22,11 +26,18 @@ std::uint64_t bytes_in(Duration span, const LinkFacts& link) {
 
 }  // namespace
 
-Thresholds Thresholds::on(const LinkFacts& link) {
-  if (link.local) return {cost_of_lanes, wire::payload_limit};
+Thresholds Thresholds::on(const LinkFacts& link, const NetworkProfile& card) {
+  if (link.local) return {cost_of_lanes, {}, wire::payload_limit, 0};
   const Duration asking = link.round_trip + cost_of_lanes;
   const std::uint64_t worth_it = bytes_in(std::min(negligible * asking, longest_eager_turn), link);
-  return {asking, std::clamp<std::uint64_t>(worth_it, eager_limit, wire::payload_limit)};
+
+  // The target is registered before the fetch, and the source after it.
+  const Duration registering = 2 * card.registration_time(first_slice_bytes);
+  const Duration to_hide_it = std::max(negligible * registering - asking, Duration{});
+  const LinkFacts at_best{.bytes_per_second = card.bytes_per_second()};
+  return {asking, registering,
+          std::clamp<std::uint64_t>(worth_it, eager_limit, wire::payload_limit),
+          std::min(bytes_in(to_hide_it, at_best), always_register_from)};
 }
 
 void RateGauge::sample(std::uint64_t bytes, Duration turnaround, Duration round_trip, Instant now) {
@@ -37,13 +48,27 @@ void RateGauge::sample(std::uint64_t bytes, Duration turnaround, Duration round_
   sampled_at_ = now;
 }
 
-Protocol select_protocol(std::uint64_t length, const LinkFacts& link, StreamLoad load) {
-  if (length <= always_eager_limit) return Protocol::eager;
-  // A proposal of pipeline would have these fetched through the control stream after all.
-  if (length <= eager_limit)
-    return load == StreamLoad::backed_up ? Protocol::pull : Protocol::eager;
-  const bool fits = load == StreamLoad::idle && length <= Thresholds::on(link).idle_eager_limit;
-  return fits ? Protocol::eager : Protocol::pull;
+Choice Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts& link,
+                        StreamLoad load) {
+  if (buffer.length <= always_eager_limit) return {Protocol::eager};
+  if (buffer.length <= eager_limit) {
+    // A proposal of pipeline would have these fetched through the control stream after all.
+    return {load == StreamLoad::backed_up ? Protocol::pull : Protocol::eager};
+  }
+  const Thresholds thresholds = Thresholds::on(link, card_);
+  if (load == StreamLoad::idle && buffer.length <= thresholds.idle_eager_limit)
+    return {Protocol::eager};
+  if (buffer.length >= thresholds.register_from || pins_.is_registered(session, buffer.address) ||
+      was_sent_before(session, buffer)) {
+    return {Protocol::pull};
+  }
+  return {.protocol = first_uses_.choose(buffer.length), .timed = true};
+}
+
+bool Selector::was_sent_before(SessionId session, wire::Extent buffer) {
+  // Not a seeded hash, so that a simulation repeats itself.
+  const std::uint64_t name = (buffer.address + session.value) * 0x9e3779b97f4a7c15;
+  return std::exchange(recent_buffers_.at((name >> 48) % recent_buffers_.size()), name) == name;
 }
 
 }  // namespace orrery::core

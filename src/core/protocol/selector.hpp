@@ -3,9 +3,10 @@
 // `orrery explain` prints the ranges, and docs/protocol-choice.md has the measurements.
 #pragma once
 
-#include "base/settings.hpp"
-#include "base/time.hpp"
-#include "wire/frames.hpp"
+#include <array>
+
+#include "core/memory/pin_cache.hpp"
+#include "core/protocol/first_uses.hpp"
 
 namespace orrery::core {
 
@@ -38,11 +39,14 @@ struct LinkFacts {
 
 /// The sizes at which the choice changes on one link.
 struct Thresholds {
-  static Thresholds on(const LinkFacts& link);
+  static Thresholds on(const LinkFacts& link, const NetworkProfile& card);
 
   Duration cost_of_asking;  ///< What a request to send adds to a message's time.
+  Duration cost_of_registering;
   /// The longest message that goes eagerly if the control stream has nothing else to carry.
   std::uint64_t idle_eager_limit;
+  /// From here a buffer is always registered on its first use, and below only if that is quicker.
+  std::uint64_t register_from;
 };
 
 /// A link's rate, from how long eager payloads take to be acknowledged.
@@ -68,7 +72,30 @@ class RateGauge {
 /// How busy the control stream to a machine is.
 enum class StreamLoad : std::uint8_t { idle, busy, backed_up };
 
-/// For a message whose sender has no wish.
-Protocol select_protocol(std::uint64_t length, const LinkFacts& link, StreamLoad load);
+struct Choice {
+  Protocol protocol;
+  bool timed = false;  ///< Whether the selector wants to hear how long it took.
+};
+
+class Selector {
+ public:
+  Selector(const Settings& settings, const PinCache& pins)
+      : card_(profile_of(settings.network)), pins_(pins) {}
+
+  /// For a message whose sender has no wish.
+  Choice choose(SessionId session, wire::Extent buffer, const LinkFacts& link, StreamLoad load);
+  void note_time(std::uint64_t length, Protocol protocol, Duration taken) {
+    first_uses_.note(length, protocol, taken);
+  }
+
+ private:
+  /// Remembers the buffer. A wrong answer costs only time.
+  bool was_sent_before(SessionId session, wire::Extent buffer);
+
+  const NetworkProfile& card_;
+  const PinCache& pins_;
+  FirstUses first_uses_;
+  std::array<std::uint64_t, 1024> recent_buffers_{};
+};
 
 }  // namespace orrery::core

@@ -19,8 +19,7 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
 }  // namespace
 
 Server::Server(Environment& environment, Links& links, Endpoints& endpoints, PinCache& pins,
-               Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller,
-               Admission& admission)
+               Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox)
     : environment_(environment),
       links_(links),
       endpoints_(endpoints),
@@ -29,7 +28,7 @@ Server::Server(Environment& environment, Links& links, Endpoints& endpoints, Pin
       outbox_(outbox),
       outlet_(outlet),
       puller_(puller),
-      admission_(admission) {}
+      inbox_(inbox) {}
 
 bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
   const bool in_stream = frame.protocol == Protocol::eager;
@@ -84,19 +83,10 @@ void Server::interrupt(wire::MachineId machine) {
   for (const auto& [receipt, source] : dropped.mapped()) give_back(source);
 }
 
-void Server::collect_readers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const {
-  for (const auto& [machine, sources] : on_lanes_) {
-    for (const auto& [receipt, source] : sources) {
-      if (source.session == endpoint.session) machines.insert(machine);
-    }
-  }
-}
-
 tl::expected<Server::Source, Cause> Server::borrow(Machine& machine,
                                                    const wire::FetchFrame& frame) {
   if (frame.owner == wire::no_slot) {
-    const auto loan =
-        outbox_.lend(machine, {frame.source}, frame.receiver, will_be_confirmed(machine, frame));
+    const auto loan = outbox_.lend(machine, {frame.source}, will_be_confirmed(machine, frame));
     if (!loan) return tl::unexpected(Cause::message_withdrawn);
     if (loan->memory.holds(frame.offset, frame.reach)) {
       return Source{loan->session, loan->memory.part(frame.offset, frame.length), loan->operation};
@@ -141,15 +131,12 @@ void Server::send_on_lane(Machine& machine, const wire::FetchFrame& frame, Sourc
 
 std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& frame,
                                      ByteView payload) {
-  // As with a message, this is from a predecessor of the incarnation that an address has named.
-  if (frame.source.value < machine.members.size() && !machine.members[frame.source.value].vouched)
-    return Cause::closed;
   const auto owner = endpoints_.addressed(frame.target, frame.life);
   if (!owner) return owner.error();
   if (frame.mode == wire::AccessMode::close_context) {
     const Context context{static_cast<std::uint32_t>(frame.key.value)};
     if (context.value < wire::private_contexts) return Cause::bad_argument;
-    admission_.close_context(**owner, context, frame.operand);
+    inbox_.close_context(**owner, context, frame.operand);
     return Cause::none;
   }
   const auto memory =

@@ -1,7 +1,7 @@
 // The passive side: answers fetches and one-sided operations, with no help from any rank.
 #pragma once
 
-#include "core/protocol/admission.hpp"
+#include "core/protocol/inbox.hpp"
 #include "core/protocol/outlet.hpp"
 #include "core/protocol/puller.hpp"
 
@@ -14,7 +14,7 @@ class Server {
   static constexpr std::size_t slice_limit = std::size_t{1} << 20;
 
   Server(Environment& environment, Links& links, Endpoints& endpoints, PinCache& pins,
-         Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Admission& admission);
+         Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox);
 
   /// Each is false if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::FetchFrame& frame);
@@ -23,8 +23,6 @@ class Server {
   void sent(wire::MachineId machine, std::uint64_t receipt);
   /// The host has dropped this machine's slices.
   void interrupt(wire::MachineId machine);
-  /// Adds the machines for which a slice of the endpoint's memory has yet to leave.
-  void collect_readers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
 
  private:
   /// Memory that is kept valid for a slice: part of a parked operation's buffer, or of a region.
@@ -54,7 +52,7 @@ class Server {
   Outbox& outbox_;
   Outlet& outlet_;
   Puller& puller_;
-  Admission& admission_;
+  Inbox& inbox_;
   std::map<wire::MachineId, std::map<std::uint64_t, Source>> on_lanes_;  ///< By receipt.
   std::uint64_t last_receipt_ = 0;
 };

@@ -12,12 +12,25 @@ class Turn {
   /// A command that starts a fetch brings over ten times the work, though in later rounds.
   static constexpr std::size_t most_pulls = 16;
 
-  explicit Turn(const Puller& puller) : puller_(puller), pull_limit_(puller.size() + most_pulls) {}
+  Turn(Endpoint& endpoint, const Puller& puller)
+      : endpoint_(endpoint), puller_(puller), pull_limit_(puller.size() + most_pulls) {}
 
-  /// If so, a command must be given to the engine next. If not, the turn is over.
-  bool admits_another() { return ++commands_ <= most_commands && puller_.size() < pull_limit_; }
+  /// If so, the command must be given to the engine next. If not, the turn is over.
+  bool admits(ByteView record) {
+    return ++commands_ <= most_commands && puller_.size() < pull_limit_ &&
+           (endpoint_.envelopes <= UnexpectedQueue::indexing_step || is_prepared_for(record));
+  }
 
  private:
+  /// A receive that needs a new view of a deep queue waits for it, over as many turns as it takes.
+  bool is_prepared_for(ByteView record) {
+    const auto receive = take<wire::ReceiveCommand>(record);
+    if (!receive || receive->kind != wire::CommandKind::receive) return true;
+    const Pattern pattern{receive->source, receive->tag, receive->ignore};
+    return endpoint_.queues(receive->context).unexpected.prepare_for(pattern);
+  }
+
+  Endpoint& endpoint_;
   const Puller& puller_;
   const std::size_t pull_limit_;
   std::size_t commands_ = 0;

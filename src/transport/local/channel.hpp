@@ -7,7 +7,6 @@
 #include "base/silence.hpp"
 #include "transport/local/core_set.hpp"
 #include "transport/local/ring.hpp"
-#include "wire/usage.hpp"
 
 namespace orrery::transport {
 
@@ -51,7 +50,9 @@ struct Channel {
   /// The cores on which a thread of the rank waits in the library. The agent works there first.
   alignas(2 * cache_line_bytes) SharedCoreSet waiting_cores;
 
-  alignas(2 * cache_line_bytes) wire::Usage usage;
+  /// Held by the rank from reading reports until it has released them, and by the agent while it
+  /// places payloads that the rank has left lying. Both only ever try it.
+  Word<std::uint32_t> reports_locked;
 
   Word<std::uint64_t> agent_pulse;
   Word<std::uint64_t> rank_pulse;
@@ -60,6 +61,9 @@ struct Channel {
 
   Ring commands;
   Ring reports;
+
+  bool try_lock_reports() { return reports_locked.exchange(1, std::memory_order_acquire) == 0; }
+  void unlock_reports() { reports_locked.store(0, std::memory_order_release); }
 };
 
 inline void beat(std::atomic<std::uint64_t>& pulse, Instant now) {

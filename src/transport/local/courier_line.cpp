@@ -50,12 +50,14 @@ bool CourierLine::Pipe::open() {
 }
 
 bool CourierLine::Pipe::enlarge() {
-  large = large || ::fcntl(read.get(), F_SETPIPE_SZ, pipe_bytes) == pipe_bytes;
-  return large;
+  used = true;
+  if (!large) large = ::fcntl(read.get(), F_SETPIPE_SZ, pipe_bytes) == pipe_bytes;
+  return *large;
 }
 
-void CourierLine::Pipe::shrink() {
-  large = large && ::fcntl(read.get(), F_SETPIPE_SZ, page_bytes) < 0;
+void CourierLine::Pipe::shrink_if_unused() {
+  if (std::exchange(used, false) || !large) return;
+  if (!*large || ::fcntl(read.get(), F_SETPIPE_SZ, page_bytes) >= 0) large.reset();
 }
 
 std::unique_ptr<CourierLine> CourierLine::open(Errand& errand, pid_t process,
@@ -68,15 +70,7 @@ std::unique_ptr<CourierLine> CourierLine::open(Errand& errand, pid_t process,
 
 std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn pass_on) {
   const std::unique_lock lock(claim_, std::try_to_lock);
-  if (!lock || !is_ready() || !outward_.enlarge()) return std::nullopt;
-  summon();
-  const auto moved = lend_through_pipe(memory, pass_on);
-  shrink_pipes();
-  return moved;
-}
-
-std::optional<CourierLine::Moved> CourierLine::lend_through_pipe(wire::Extent memory,
-                                                                 PassOn pass_on) {
+  if (!lock || !outward_.enlarge() || !summon()) return std::nullopt;
   if (outward_dirty_) discard_outward();
   outward_dirty_ = true;
   memory.length = std::min<std::uint64_t>(memory.length, pipe_bytes);
@@ -90,7 +84,7 @@ std::optional<CourierLine::Moved> CourierLine::lend_through_pipe(wire::Extent me
   // The pipe must not keep pages of a buffer whose send may end before the next call.
   if (!moved || moved->count != lent) discard_outward();
   outward_dirty_ = false;
-  if (moved && core_ == ::sched_getcpu()) moved->rank_cpu_time += cpu_time();
+  if (moved) moved->rank_cpu_time += cpu_time();
   return moved;
 }
 
@@ -106,14 +100,7 @@ std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wi
 std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
                                                        wire::Extent memory) {
   const std::unique_lock lock(claim_, std::try_to_lock);
-  if (!lock || !is_ready() || !summon() || !inward_.enlarge()) return std::nullopt;
-  const Moved moved = receive_through_pipe(socket, memory);
-  shrink_pipes();
-  return moved;
-}
-
-CourierLine::Moved CourierLine::receive_through_pipe(const Descriptor& socket,
-                                                     wire::Extent memory) {
+  if (!lock || !inward_.enlarge() || !summon()) return std::nullopt;
   const ssize_t count =
       splice_some(socket, inward_.write, std::min<std::uint64_t>(memory.length, pipe_bytes));
   if (count < 0 && errno == EAGAIN) return Moved{.count = 0, .exhausted = true};
@@ -135,33 +122,20 @@ Duration CourierLine::cpu_time() const {
 
 void CourierLine::trim() {
   const std::unique_lock lock(claim_, std::try_to_lock);
-  if (lock) shrink_pipes();
-}
-
-void CourierLine::shrink_pipes() {
   // A late call may hold a pipe's lock for as long as its page fault lasts.
-  if (!is_answered()) return;
-  if (std::exchange(outward_dirty_, false)) discard_outward();
-  outward_.shrink();
-  inward_.shrink();
-}
-
-bool CourierLine::is_ready() const {
-  return is_answered() && errand_.thread.load(std::memory_order_acquire) > 0 &&
-         Clock::now() >= rests_until_;
+  if (!lock || errand_.answered.load(std::memory_order_acquire) != asked_) return;
+  outward_.shrink_if_unused();
+  inward_.shrink_if_unused();
 }
 
 /// Brings an idle courier to this core, which will be free while this thread waits for it.
-/// False if it has to stay where it is.
 bool CourierLine::summon() {
+  if (errand_.answered.load(std::memory_order_acquire) != asked_ || Clock::now() < rests_until_)
+    return false;
   const int core = ::sched_getcpu();
   if (core == core_) return true;
   const pid_t thread = errand_.thread.load(std::memory_order_acquire);
-  if (is_barred_from(core) || thread <= 0 || ::tgkill(process_, thread, 0) != 0) return false;
-  if (!confine(thread, core)) {
-    barred_.insert(core);
-    return false;
-  }
+  if (thread <= 0 || ::tgkill(process_, thread, 0) != 0 || !confine(thread, core)) return false;
   core_ = core;
   return true;
 }

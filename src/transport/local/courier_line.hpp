@@ -9,9 +9,6 @@
 //
 // The rank never holds the socket, and what is in the pipe is the only truth. If a courier is slow
 // or stopped, the mover empties the pipe itself, after which the late call can touch nothing.
-//
-// A cpuset may keep the rank's threads off the worker's core. Lending is cheap, so the courier then
-// does that where it is. Receiving is a copy, which would all fall to one core, so it is staged.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -62,22 +59,20 @@ class CourierLine {
     return abandoned == errand_.answered.load(std::memory_order_relaxed) + std::uint64_t{1};
   }
 
-  /// Whether the kernel has refused to move the courier to this core.
-  [[nodiscard]] bool is_barred_from(int core) const { return barred_.contains(core); }
-
-  /// Large pipes count against a limit for each user, so a pipe is large only during a call. This
-  /// shrinks one that was left large for a call that was answered late.
+  /// Large pipes count against a limit for each user. This gives back those that have not been used
+  /// since the last call.
   void trim();
 
  private:
   struct Pipe {
     bool open();
     bool enlarge();
-    void shrink();
+    void shrink_if_unused();
 
     Descriptor read;
     Descriptor write;
-    bool large = false;
+    std::optional<bool> large;
+    bool used = false;
   };
 
   /// A lock that is only ever tried, perhaps by the thread that holds it.
@@ -93,14 +88,7 @@ class CourierLine {
   CourierLine(Errand& errand, pid_t process, const RankMemory& memory)
       : errand_(errand), process_(process), memory_(memory) {}
 
-  [[nodiscard]] bool is_answered() const {
-    return errand_.answered.load(std::memory_order_acquire) == asked_;
-  }
-  [[nodiscard]] bool is_ready() const;
   bool summon();
-  std::optional<Moved> lend_through_pipe(wire::Extent memory, PassOn pass_on);
-  Moved receive_through_pipe(const Descriptor& socket, wire::Extent memory);
-  void shrink_pipes();
   std::optional<std::int64_t> run(Errand::Kind kind, wire::Extent memory);
   bool place_leftover(wire::Extent memory);
   void discard_outward();
@@ -116,7 +104,6 @@ class CourierLine {
   std::uint32_t asked_ = 0;
   std::atomic<std::uint32_t> abandoned_ = 0;  ///< The last call that took too long.
   int core_ = -1;
-  SharedCoreSet barred_{};
   Instant rests_until_;
   bool outward_dirty_ = false;
 };

@@ -32,12 +32,10 @@ class Couriers {
     return on_any_line([&](CourierLine& line) { return line.send(socket, memory); });
   }
   std::optional<CourierLine::Moved> receive(const Descriptor& socket, wire::Extent memory) {
-    if (are_barred_from_here()) return std::nullopt;
     return on_any_line([&](CourierLine& line) { return line.receive(socket, memory); });
   }
   /// Copies the start of `from` straight into another rank of this machine, or into this one.
   std::optional<CourierLine::Moved> copy(wire::Extent from, Couriers& target, std::uint64_t to) {
-    if (target.are_barred_from_here()) return std::nullopt;
     // If the target declines, no other line of the source would fare better, and nothing has moved.
     const auto place = [&](const Descriptor& pipe, std::size_t length) {
       return target.receive(pipe, {to, length}).value_or(CourierLine::Moved{.count = 0});
@@ -51,12 +49,6 @@ class Couriers {
   }
 
  private:
-  [[nodiscard]] bool are_barred_from_here() const {
-    const int core = ::sched_getcpu();
-    return std::ranges::any_of(lines_,
-                               [&](const auto& line) { return line->is_barred_from(core); });
-  }
-
   /// Each core starts at a line of its own, so that couriers seldom have to move.
   template <typename Call>
   std::optional<CourierLine::Moved> on_any_line(Call call) {

@@ -1,7 +1,6 @@
 #include "agent/insight/metrics_server.hpp"
 
 #include <gmock/gmock.h>
-#include <sys/socket.h>
 
 #include "bootstrap/listen_address.hpp"
 #include "launch/command.hpp"
@@ -28,7 +27,6 @@ class MetricsServerTest : public testing::Test {
     std::string answer;
     EXPECT_TRUE(test::eventually([&] {
       server.serve(now);
-      if (std::exchange(requested, false)) server.publish(fmt::format("page {}", ++pages), now);
       std::array<char, 1024> piece{};
       const auto length = transport::receive_some(socket, std::as_writable_bytes(std::span{piece}));
       answer.append(piece.data(), length.value_or(0));
@@ -40,13 +38,12 @@ class MetricsServerTest : public testing::Test {
   static constexpr std::string_view scrape = "GET /metrics HTTP/1.1\r\nHost: here\r\n\r\n";
   wire::NetworkAddress address;
   int pages = 0;
-  bool requested = false;
   MetricsServer server;
 
  private:
   explicit MetricsServerTest(Descriptor listener)
       : address(transport::local_address(listener).value()),
-        server(std::move(listener), [this] { requested = true; }) {}
+        server(std::move(listener), [this] { return fmt::format("page {}", ++pages); }) {}
 };
 
 TEST_F(MetricsServerTest, ReusesAPageOnlyWhileItIsFresh) {
@@ -55,14 +52,6 @@ TEST_F(MetricsServerTest, ReusesAPageOnlyWhileItIsFresh) {
               AllOf(StartsWith("HTTP/1.1 200"), EndsWith("page 1")));
   EXPECT_THAT(answer_on(send(scrape), start + 1ms), EndsWith("\r\n\r\npage 1"));
   EXPECT_THAT(answer_on(send(scrape), start + MetricsServer::freshness), EndsWith("page 2"));
-}
-
-TEST_F(MetricsServerTest, AScraperThatHasClosedItsOwnSideWaitsForASlowPage) {
-  const Descriptor socket = send(scrape);
-  ::shutdown(socket.get(), SHUT_WR);
-  ASSERT_TRUE(test::eventually([&] { return server.serve({}), requested; }));
-  server.serve({});
-  EXPECT_THAT(answer_on(socket), EndsWith("page 1"));
 }
 
 TEST_F(MetricsServerTest, RefusesAnythingElse) {

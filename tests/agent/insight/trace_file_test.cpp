@@ -26,21 +26,5 @@ TEST(TraceFile, ADiskThatHangsEndsTheTraceAndNeverBlocksTheAgent) {
   EXPECT_LT(in_order, TraceFile::unwritten_limit * 11 / 10);
 }
 
-TEST(TraceFile, KeepsARanksOwnTimeUnlessItIsImpossible) {
-  const auto now = [] { return Clock::now().time_since_epoch() / 1ns; };
-  const PipeEnds pipe = create_pipe().value();
-  const std::int64_t before = now();
-  auto trace = std::make_unique<TraceFile>(Descriptor(::dup(pipe.write.get())), 0ns);
-  const std::int64_t noted = now();
-  for (const std::int64_t time : {noted, INT64_MIN, INT64_MAX}) trace->record({.time = time});
-  trace.reset();
-
-  std::array<wire::TraceEvent, 3> events{};
-  ASSERT_EQ(::read(pipe.read.get(), events.data(), sizeof(events)), sizeof(events));
-  EXPECT_EQ(events[0].time, noted);
-  EXPECT_GE(events[1].time, before);
-  EXPECT_LE(events[2].time, now());
-}
-
 }  // namespace
 }  // namespace orrery::agent

@@ -48,20 +48,9 @@ TEST(Doctor, EachFaultHasItsRemedy) {
               HasSubstr("27 cores"));
 }
 
-TEST(Doctor, YamaMattersOnlyIfRanksShareAMachine) {
-  const auto confine = [](HostFacts& host) {
-    host.reads_between_ranks = failure("denied");
-    host.ptrace_scope = 1;
-  };
-  EXPECT_THAT(remedy(Health::warning, confine), HasSubstr("ptrace_scope=0"));
-  HostFacts host = healthy;
-  confine(host);
-  for (const Diagnosis& diagnosis : examine(host, {})) EXPECT_EQ(diagnosis.health, Health::good);
-}
-
 TEST(Doctor, CountsWhatCouriersTake) {
-  EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.pipe_pages = 4'096; }),
-              HasSubstr("fs.pipe-user-pages-soft=20480"));
+  EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.pipe_pages = 16'384; }),
+              HasSubstr("fs.pipe-user-pages-soft=114688"));
   EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.pipe_bytes = 65'536; }),
               HasSubstr("fs.pipe-max-size=1048576"));
   // Their threads alone are 192, and their descriptors 320 for each agent.

@@ -69,14 +69,6 @@ TEST(Diagnosis, ACycleLeavesOutThoseWhoMerelyWaitForIt) {
   EXPECT_THAT(diagnose(scene.picture())[0].parties, ElementsAre(1, 2, 3));
 }
 
-TEST(Diagnosis, ASilentRankIsNotSaidToHaveNothingPosted) {
-  Scene scene(1, 2);
-  scene.post(0, 1);
-  scene.responses[0].census->endpoints[1].silent = 1;
-  ASSERT_THAT(scene.kinds(), ElementsAre(Kind::straggler, Kind::silent_rank));
-  EXPECT_THAT(diagnose(scene.picture())[0].text, HasSubstr("does not answer, and holds up rank 0"));
-}
-
 TEST(Diagnosis, YoungWaitsAreOrdinaryTraffic) {
   Scene scene(2, 1);
   scene.age = suspicious_milliseconds - 1;

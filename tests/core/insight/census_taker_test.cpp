@@ -2,16 +2,20 @@
 
 #include <gmock/gmock.h>
 
-#include "core/insight/census_of.hpp"
+#include "core/simulated.hpp"
 
 namespace orrery::sim {
 namespace {
 
 using wire::Wait;
 
+wire::Census census_of(World& world, Site site) {
+  return wire::Census::decode(world.agent(site).engine().census().encode()).value();
+}
+
 TEST(Census, FollowsASendFromItsQueueToItsReceive) {
   Simulated world({.machines = 2});
-  const auto wait_of_send = [&] { return census_now(world, 0).operations.at(0).wait; };
+  const auto wait_of_send = [&] { return census_of(world, 0).operations.at(0).wait; };
   const Operation& send =
       world.rank(0).send(world.rank(1).id(), {.length = 4 * mebibyte, .tag = {7}});
   EXPECT_EQ(wait_of_send(), Wait::link);
@@ -31,7 +35,7 @@ TEST(Census, FollowsASendFromItsQueueToItsReceive) {
 
   world.rank(1).receive(wire::any_peer, {.length = 4 * mebibyte, .tag = {7}});
   ASSERT_TRUE(world.run_until([&] { return wait_of_send() == Wait::bytes; }, 1s, 5us));
-  EXPECT_EQ(census_now(world, 1).operations.at(0).ticket, sent.ticket);
+  EXPECT_EQ(census_of(world, 1).operations.at(0).ticket, sent.ticket);
   ASSERT_EQ(world.outcome(send), Cause::none);
   EXPECT_EQ(census_of(world, 0).endpoints.at(0).operations, 0);
 }
@@ -77,10 +81,6 @@ TEST(Census, NamesALostMachineAndWhatWasSetAside) {
   EXPECT_EQ(census.links.at(0).lost, 1);
   EXPECT_EQ(census.losses.at(0).cause, Cause::peer_unreachable);
   EXPECT_EQ(census.losses.at(0).messages_set_aside, 1);
-  EXPECT_EQ(census.losses.at(0).acknowledged, 0);
-
-  catch_up(world.rank(0));
-  EXPECT_EQ(census_of(world, 0).losses.at(0).acknowledged, 1);
 }
 
 TEST(Census, ADamagedOneIsRefused) {

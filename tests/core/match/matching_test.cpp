@@ -57,6 +57,30 @@ TEST_P(Matching, AReceiveFindsTheOldestMessageThatItAccepts) {
   }
 }
 
+TEST(DeepQueue, IsIndexedInStepsWhileMessagesComeAndGo) {
+  static constexpr std::uint64_t depth = 10 * UnexpectedQueue::indexing_step;
+  const wire::PeerId source{};  // Its messages come twice as fast as the steps.
+  for (const bool interrupted : {false, true}) {
+    UnexpectedQueue queue;
+    std::uint64_t count = 0;
+    while (count < depth) queue.push(Envelope{.tag = {count++}, .source = source});
+    std::uint64_t steps = 1;
+    for (; steps < 20 && !queue.prepare_for({source, {depth - 1}}); ++steps) {
+      while (count < depth + steps * depth / 5)
+        queue.push(Envelope{.tag = {count++}, .source = source});
+      if (interrupted && steps == 3)
+        queue.take_if([](const Envelope& envelope) { return envelope.tag.value % 2 == 1; });
+    }
+    EXPECT_EQ(steps, interrupted ? 4 : 10);
+    for (std::uint64_t tag = count; tag-- > 0;) {
+      const PoolIndex found = queue.find({source, {tag}});
+      ASSERT_EQ(found == no_index, interrupted && tag % 2 == 1);
+      ASSERT_TRUE(found == no_index || queue.take(found).tag.value == tag);
+    }
+    EXPECT_TRUE(queue.empty());
+  }
+}
+
 TEST_P(Matching, AMessageFindsTheOldestReceiveThatAcceptsIt) {
   PostedQueue queue;
   std::list<PostedReceive> model;

@@ -7,10 +7,10 @@
 namespace orrery::core {
 namespace {
 
-TEST(PayloadStore, AnyMixOfSizesComesBackExactlyAndTakesNoMoreThanItsCharge) {
+TEST(PayloadStore, AnyMixOfSizesComesBackExactlyAndWithinTheBudget) {
   constexpr std::uint64_t budget = 100 * kibibyte;
   sim::Random random(1);
-  PayloadStore store;
+  PayloadStore store(budget);
   std::vector<std::pair<PoolIndex, ByteView>> kept;
   const auto take_one = [&] {
     std::swap(random.pick(kept), kept.back());
@@ -22,18 +22,21 @@ TEST(PayloadStore, AnyMixOfSizesComesBackExactlyAndTakesNoMoreThanItsCharge) {
   };
   for (int round = 0; round < 3000; ++round) {
     const ByteView payload = sim::stretch_of_tape(random, random.up_to(20 * kibibyte));
-    while (store.used_bytes() + wire::charge_for(payload.size()) > budget) take_one();
+    while (!store.fits(payload.size())) take_one();
     kept.emplace_back(store.store(payload), payload);
   }
   while (!kept.empty()) take_one();
   EXPECT_LE(store.peak_bytes(), budget);
   EXPECT_EQ(store.used_bytes(), 0);
+  EXPECT_TRUE(store.fits(budget));
+  EXPECT_FALSE(store.fits(budget + 1));
 }
 
-TEST(PayloadStore, AnEmptyPayloadTakesNoRoom) {
-  PayloadStore store;
+TEST(PayloadStore, AnEmptyPayloadFitsInNoBudgetAtAll) {
+  PayloadStore store(0);
+  EXPECT_TRUE(store.fits(0));
+  EXPECT_FALSE(store.fits(1));
   EXPECT_EQ(store.store({}), no_index);
-  EXPECT_EQ(store.used_bytes(), 0);
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ TEST(Evictions, AnyOfAMachinesEndpointsCanBeEvictedAlone) {
   world.run_for(2900ms);
 
   const Operation& failed = sender.send(sleeper.id(), {});
-  const auto arrived = [&] { return sleeper.endpoint().credit.envelopes() > 0; };
+  const auto arrived = [&] { return world.agent(0).engine().statistics().waiting_envelopes > 0; };
   ASSERT_TRUE(world.run_until(arrived, 1ms, 1us));
   Outage& cut = world.cut({0});
   const Operation& spared = sender.send(world.rank(0).id(), {});

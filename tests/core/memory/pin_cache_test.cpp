@@ -15,9 +15,7 @@ constexpr wire::Extent chunks(std::uint64_t first, std::uint64_t count = 1) {
 /// The cache only counts, and asks nothing of the world.
 class NoHost final : public Host {
   void complete(SessionId, const wire::CompletionReport&, ByteView) override {}
-  void report(SessionId, ByteView, ByteView) override {}
-  const wire::Usage& usage(SessionId) override { std::abort(); }
-  PairHandOver share_pair(SessionId, SessionId, std::uint32_t) override { return {}; }
+  void announce(SessionId, const wire::PeerReport&) override {}
   bool read(SessionId, std::uint64_t, ByteSpan) override { return false; }
   bool write(SessionId, std::uint64_t, ByteView) override { return false; }
   void release(SessionId) override {}

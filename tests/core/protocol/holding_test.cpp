@@ -72,23 +72,6 @@ TEST(Holding, AShortLineStartsOverInOneRoundTrip) {
   EXPECT_EQ(world.outcome(*last, round_trip + 1ms), Cause::none);
 }
 
-TEST(Holding, AMessageAtTheFarEndOfALineTakesOneRoundTripAndComesAlone) {
-  constexpr Duration round_trip = 20ms;
-  constexpr std::uint64_t count = 5000;
-  Simulated world({.settings = {.envelope_limit = 16}, .network = {.latency = round_trip / 2}});
-  Process& receiver = world.rank(0);
-  Process& sender = world.rank(1);
-  for (Tag tag; tag.value < count; ++tag.value) sender.send(receiver.id(), {.tag = tag});
-  world.run_for(1s);
-  const std::uint64_t before = world.network.traffic(1).control_bytes;
-  for (Tag tag{count - 1}; tag.value >= count - 10; --tag.value) {
-    const Operation& receive = receiver.receive(sender.id(), {.tag = tag});
-    ASSERT_EQ(world.outcome(receive, round_trip + 1ms), Cause::none);
-    world.run_for(round_trip);
-  }
-  EXPECT_LT(world.network.traffic(1).control_bytes - before, 10 * 200);
-}
-
 TEST(Holding, ALineThatStartsOverWastesFewPayloads) {
   constexpr std::uint64_t length = 8 * kibibyte;
   Simulated world({.settings = {.envelope_limit = 16}});
@@ -99,7 +82,7 @@ TEST(Holding, ALineThatStartsOverWastesFewPayloads) {
     sender.send(receiver.id(), {.length = length, .tag = {1}});
   world.run_for(1s);
   const std::uint64_t before = world.network.traffic(1).control_bytes;
-  const Wanted probe{.tag = {1}, .mode = core::ReceiveMode::peek};
+  const Wanted probe{.tag = {1}, .mode = wire::ReceiveMode::peek};
   EXPECT_EQ(world.outcome(receiver.receive(sender.id(), probe)), Cause::none);
   world.run_for(10ms);
   EXPECT_LT(world.network.traffic(1).control_bytes - before, 6 * length);
@@ -112,11 +95,11 @@ TEST(Holding, ProbesThatWaitKeepNoEnvelopePastTheCap) {
   Process& sender = world.rank(1);
   for (Tag tag; tag.value < 2 * cap; ++tag.value) {
     const Operation& probe =
-        receiver.receive(sender.id(), {.tag = tag, .mode = core::ReceiveMode::peek});
+        receiver.receive(sender.id(), {.tag = tag, .mode = wire::ReceiveMode::peek});
     sender.send(receiver.id(), {.tag = tag});
     ASSERT_EQ(world.outcome(probe), Cause::none);
   }
-  EXPECT_LE(waiting_envelopes(world.agent(0)), cap);
+  EXPECT_LE(world.agent(0).engine().statistics().waiting_envelopes, cap);
   for (Tag tag{2 * cap}; tag.value-- > 0;)
     ASSERT_EQ(world.outcome(receiver.receive(sender.id(), {.tag = tag})), Cause::none);
 }
@@ -135,13 +118,8 @@ class Held : public testing::Test {
     world.run_for(20ms);
   }
   const Operation& send_rare() { return sender.send(receiver.id(), {.tag = rare}); }
-  const Operation& receive(Tag tag, core::ReceiveMode mode = core::ReceiveMode::take) {
+  const Operation& receive(Tag tag, wire::ReceiveMode mode = wire::ReceiveMode::take) {
     return receiver.receive(sender.id(), {.tag = tag, .mode = mode});
-  }
-  /// From here on, a machine that comes to be held offers every message.
-  void post_too_many_to_list() {
-    for (std::size_t count = 0; count <= core::Holds::longest_list; ++count)
-      receiver.receive(wire::any_peer, {.tag = {99}});
   }
   /// The world's checks see to the order.
   void drain(int count) {
@@ -194,7 +172,7 @@ TEST_F(Held, ANewReceiveDoesNotTakeALaterMessageThanOneThatWentBack) {
 TEST_F(Held, AProbeLeavesTheMessageInItsPlace) {
   flood(100);
   const Operation& send = send_rare();
-  ASSERT_EQ(world.outcome(receive(rare, core::ReceiveMode::peek)), Cause::none);
+  ASSERT_EQ(world.outcome(receive(rare, wire::ReceiveMode::peek)), Cause::none);
   drain(50);
   EXPECT_FALSE(send.done());
   EXPECT_EQ(world.outcome(receive(rare)), Cause::none);
@@ -203,7 +181,7 @@ TEST_F(Held, AProbeLeavesTheMessageInItsPlace) {
 TEST_F(Held, AClaimTakesItOutOfTheLine) {
   flood(100);
   const Operation& send = send_rare();
-  Operation& claim = receiver.receive(sender.id(), {.tag = rare, .mode = core::ReceiveMode::claim});
+  Operation& claim = receiver.receive(sender.id(), {.tag = rare, .mode = wire::ReceiveMode::claim});
   ASSERT_EQ(world.outcome(claim), Cause::none);
   drain(100);
   EXPECT_EQ(world.outcome(receiver.receive_claimed(claim, 8)), Cause::none);
@@ -253,9 +231,10 @@ TEST_F(Held, WildcardsForOtherThingsHaveTheLineShownOnlyOnce) {
             2 * count * sizeof(wire::EnvelopeFrame));
 }
 
-TEST_F(Held, AReceiveThatCameAfterTheFloodGetsAMessageThatIsSentLater) {
+TEST_F(Held, AReceiveThatComesToSeemLateHasTheLineStartOver) {
   flood(100);
   const Operation& waiting = receive(rare);
+  // Between them, this and the flood have each bit of that tag.
   sender.send(receiver.id(), {.tag = {6}});
   send_rare();
   EXPECT_EQ(world.outcome(waiting, 5ms), Cause::none);
@@ -272,7 +251,6 @@ TEST_F(Held, AReceiveForOneNearTheFrontBringsFewOthersWithIt) {
 
 TEST_F(Held, ALineOfTheSameMachineIsShownALittleAtATime) {
   Process& local = world.rank(1);
-  post_too_many_to_list();
   for (int count = 0; count < 20'000; ++count) local.send(receiver.id(), {.tag = common});
   local.send(receiver.id(), {.tag = rare});
   world.run_for(20ms);
@@ -285,48 +263,6 @@ TEST_F(Held, ALineOfTheSameMachineIsShownALittleAtATime) {
   EXPECT_EQ(world.outcome(receiver.receive(local.id(), {.tag = rare}), 20ms), Cause::none);
   EXPECT_LT(most_at_once, 100 * kibibyte);
   world.after_flush = {};
-}
-
-TEST_F(Held, AReceiveAmongTooManyToListFindsItsMessage) {
-  post_too_many_to_list();
-  flood(5000);
-  send_rare();
-  EXPECT_EQ(world.outcome(receive(rare), 20ms), Cause::none);
-  drain(30);
-}
-
-TEST_F(Held, SoDoesOneThatFollowsMoreReceivesThanASenderRemembers) {
-  flood(100);
-  send_rare();
-  for (std::uint32_t count = 0; count < wire::want_limit; ++count) receive(Tag{3});
-  EXPECT_EQ(world.outcome(receive(rare), 20ms), Cause::none);
-}
-
-TEST_F(Held, ASendThatWasAbandonedDoesNotUseUpAWant) {
-  flood(100);
-  Operation& abandoned = sender.send(receiver.id(), {.tag = rare});
-  const Operation& later = send_rare();
-  sender.cancel(abandoned, true);
-  ASSERT_EQ(world.outcome(abandoned), Cause::cancelled);
-  const Operation& waiting = receive(rare);
-  ASSERT_EQ(world.outcome(waiting, 5ms), Cause::none);
-  EXPECT_EQ(waiting.report->value, later.number);
-}
-
-TEST_F(Held, NorDoesAMessageOfASenderThatIsLost) {
-  world.talk(neighbour, receiver);
-  flood(100);
-  world.stop(neighbour);
-  world.run_for(5s);
-  receiver.acknowledge(receiver.reports.front());
-  world.resume(neighbour);
-  world.run_for(1s);
-  catch_up(neighbour);
-  neighbour.send(receiver.id(), {.tag = rare});
-  const Operation& wanted = send_rare();
-  const Operation& waiting = receiver.receive(wire::any_peer, {.tag = rare});
-  ASSERT_EQ(world.outcome(waiting, 5ms), Cause::none);
-  EXPECT_EQ(waiting.report->value, wanted.number);
 }
 
 TEST_F(Held, AMessageThatWentBackDuringAnEstrangementIsNotOvertaken) {

@@ -13,31 +13,6 @@ TEST(Losses, AStrangerThatRestartedBeforeItWasResolvedIsNotAccused) {
   EXPECT_TRUE(world.rank(0).reports.empty());
 }
 
-/// The agent that was dialled writes its roster and a message, the sender is restarted, and the
-/// successor's address is resolved before any of that has been read.
-TEST(Losses, ARosterThatIsOlderThanAnAddressAccusesNobodyAndLendsItNoMessage) {
-  Simulated world({.machines = 1, .strangers = 1, .network = {.latency = 10ms}});
-  Process& receiver = world.rank(1);
-  Process& predecessor = world.rank(0);
-  const wire::PeerId name = predecessor.resolve(receiver).report->peer;
-  receiver.send(receiver.resolve(*world.agent(0).attach(wire::no_slot)).report->peer, {});
-  const core::Link& link = world.agent(0).engine().directory()[name.machine].link;
-  ASSERT_TRUE(world.run_until([&] { return link.state == core::LinkState::open; }, 1s));
-  predecessor.send(name, {.tag = {1}});
-  world.run_for(1ms);
-  world.kill(predecessor);
-  world.run_for(1ms);
-  Process& successor = *world.agent(0).attach({0});
-  const wire::PeerId peer = receiver.resolve(successor).report->peer;
-
-  const Operation& receive = receiver.receive(peer, {.ignore = ~std::uint64_t{0}});
-  successor.send(name, {.tag = {2}});
-  ASSERT_EQ(world.outcome(receive), Cause::none);
-  EXPECT_EQ(receive.report->tag, Tag{2});
-  EXPECT_EQ(receive.report->incarnation, successor.incarnation());
-  EXPECT_TRUE(receiver.reports.empty());
-}
-
 TEST(Losses, GivingUpADeadPeerLateSparesItsSuccessorsMessages) {
   Simulated world({.machines = 2});
   Process& receiver = world.rank(0);
@@ -105,9 +80,8 @@ TEST(Losses, ARankThatWasStoppedMustAcknowledgeItselfBeforeItSkipsAMessageOfItsO
   const Operation& first = rank.send(rank.id(), {.protocol = Protocol::pipeline});
   world.run_for(10ms);
   world.stop(rank);
-  EXPECT_TRUE(world.run_until([&] { return rank.endpoint().unfinished == 0; }, 5s));
+  EXPECT_EQ(world.outcome(first), Cause::self_stopped);
   world.resume(rank);
-  EXPECT_EQ(world.outcome(first, 1ms), Cause::self_stopped);
   EXPECT_EQ(world.outcome(rank.send(rank.id(), {})), Cause::peer_returned);
   EXPECT_EQ(world.outcome(rank.receive(rank.id(), {})), Cause::peer_returned);
   catch_up(rank);
@@ -174,30 +148,6 @@ TEST(Losses, ASurvivorIsNeverToldThatADeadIncarnationIsBack) {
       returned.push_back(report.incarnation);
   }
   EXPECT_EQ(returned, std::vector{successor.incarnation()});
-}
-
-/// The rank resumes with the successor before it has read of the next loss, which its agent has
-/// already reported. So the agent never counts that acknowledgement.
-TEST(Losses, ASuccessorThatTheRankHasAcceptedIsNotReportedAsRestartedAgain) {
-  Simulated world({.machines = 2});
-  Process& rank = world.rank(0);
-  world.talk(rank, world.rank(1));
-  world.kill(world.rank(1));
-  world.run_for(100ms);
-  world.agent(1).attach({0});
-  world.run_for(1s);
-  ASSERT_EQ(rank.reports.back().change, PeerChange::restarted);
-
-  Outage& cut = world.cut({1});
-  world.run_for(2200ms);
-  world.stop(rank);
-  rank.acknowledge(rank.reports.back());
-  world.run_for(2s);
-  world.resume(rank);
-  world.heal(cut);
-  world.run_for(5s);
-  ASSERT_EQ(rank.reports.size(), 4);
-  EXPECT_EQ(rank.reports.back().change, PeerChange::resumed);
 }
 
 }  // namespace

@@ -70,15 +70,5 @@ TEST(Outbox, OnALongerLinkTheStreamMustBeCloggedForLonger) {
   EXPECT_EQ(protocol_after(20ms, 500us), Protocol::pull);
 }
 
-/// The agent refuses the message as soon as the rank is dead, and notices the death only later.
-TEST(Outbox, AnAbandonedSendDoesNotTellOfADeathBeforeItsReport) {
-  Simulated world({.machines = 1, .ranks_per_machine = 2, .loop_time = 0us});
-  Process& sender = world.rank(0);
-  world.rank(1).become(Process::State::dead);
-  Operation& send = sender.send(world.rank(1).id(), {});
-  sender.cancel(send, true);
-  EXPECT_EQ(world.outcome(send), Cause::cancelled);
-}
-
 }  // namespace
 }  // namespace orrery::sim

@@ -30,22 +30,6 @@ TEST(Tenancy, AStopIsReportedInTimeWheneverItsMachineDies) {
   }
 }
 
-TEST(Tenancy, AnAgentThatWakesAcceptsNothingForARankThatDiedMeanwhile) {
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
-    Simulated world({.machines = 2, .ranks_per_machine = 2, .seed = seed});
-    Process& victim = world.rank(0);
-    world.talk(world.rank(2), victim);
-    victim.agent().pause(true);
-    world.kill(victim);
-    world.run_for(500ms);
-    const std::array sends{&world.rank(1).send(victim.id(), {}),
-                           &world.rank(2).send(victim.id(), {})};
-    world.run_for(500ms);
-    victim.agent().wake();
-    for (const Operation* send : sends) EXPECT_EQ(world.outcome(*send), Cause::peer_died) << seed;
-  }
-}
-
 TEST(Tenancy, ChallengesThatAreReplayedDoNotPutThatOff) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     Simulated world({.machines = 2, .network = {.duplication = 100}, .seed = seed});
@@ -162,7 +146,7 @@ Outage& lose_an_acknowledgement(Simulated& world, Tag tag, Duration resumes_afte
   world.timeline.after(resumes_after, [&] { world.resume(sleeper); });
   world.run_for(overdue);
   const Operation& failed = sender.send(sleeper.id(), {.tag = tag});
-  const auto arrived = [&] { return sleeper.endpoint().credit.envelopes() > 0; };
+  const auto arrived = [&] { return sleeper.agent().engine().statistics().waiting_envelopes > 0; };
   EXPECT_TRUE(world.run_until(arrived, 1ms, 1us));
   Outage& cut = world.cut({0});
   world.run_for(1900ms);
@@ -202,37 +186,14 @@ TEST(Tenancy, AClaimDoesNotCarryAFailedMessageOverTheFence) {
   Process& sleeper = world.rank(0);
   Process& sender = world.rank(1);
   Outage& cut = lose_an_acknowledgement(world, {}, 4s);
-  Operation& claim = sleeper.receive(sender.id(), {.mode = core::ReceiveMode::claim});
+  Operation& claim = sleeper.receive(sender.id(), {.mode = wire::ReceiveMode::claim});
   ASSERT_EQ(world.outcome(claim), Cause::none);
 
   world.heal(cut);
   world.run_for(1s);
   catch_up(sender);
   EXPECT_EQ(world.outcome(sleeper.receive_claimed(claim, 8)), Cause::message_withdrawn);
-  EXPECT_EQ(waiting_envelopes(sleeper.agent()), 0);
-}
-
-/// The sender resumes once the fence has been reported to the receiver, read or not.
-TEST(Tenancy, AReceiveDoesNotOvertakeAFenceThatItsRankHasNotRead) {
-  for (const bool claims : {false, true}) {
-    Simulated world({.machines = 2});
-    Process& sleeper = world.rank(0);
-    Process& sender = world.rank(1);
-    Outage& cut = lose_an_acknowledgement(world, {}, 4s);
-    Operation& probe = sleeper.receive(
-        sender.id(), {.mode = claims ? core::ReceiveMode::claim : core::ReceiveMode::peek});
-    ASSERT_EQ(world.outcome(probe), Cause::none);
-
-    world.stop(sleeper);
-    world.heal(cut);
-    world.run_for(1s);
-    catch_up(sender);
-    const Operation& receive =
-        claims ? sleeper.receive_claimed(probe, 8) : sleeper.receive(sender.id(), {});
-    world.resume(sleeper);
-    world.run_for(1s);
-    EXPECT_FALSE(receive.succeeded());
-  }
+  EXPECT_EQ(sleeper.agent().engine().statistics().waiting_envelopes, 0);
 }
 
 /// Its receive has no bytes to fetch, so it would never learn that the sender has withdrawn it.
@@ -385,13 +346,13 @@ TEST(Tenancy, AnOldRosterDoesNotBringBackThePredecessorOfAResolvedRank) {
   world.kill(world.rank(1));
   world.run_for(100ms);
   const Process& successor = *world.agent(0).attach({1});
-  const Operation& resolved = stranger.resolve(successor);
+  stranger.resolve(successor);
   world.wake(world.agent(1));
   world.run_for(2s);
-  EXPECT_TRUE(stranger.reports.empty());
-  const Operation& send = stranger.send(resolved.report->peer, {});
-  ASSERT_EQ(world.outcome(send), Cause::none);
-  EXPECT_EQ(send.report->incarnation, successor.incarnation());
+  ASSERT_FALSE(stranger.reports.empty());
+  for (const wire::PeerReport& report : stranger.reports)
+    EXPECT_EQ(report.incarnation, successor.incarnation());
+  EXPECT_EQ(stranger.reports.back().change, PeerChange::resumed);
 }
 
 /// A short cut leaves a write's slice in a lane that backs off, and then one of the two is given
@@ -407,18 +368,14 @@ void strand_a_slice(std::size_t stopped, Cause expected) {
   ASSERT_EQ(world.outcome(writer.access(target.id(), region, block)), Cause::none);
   world.stop(world.rank(stopped));
   world.run_for(lease_duration - 300ms);
-  // A writer that is stopped had left the command in its ring, so posting it is no sign of life.
-  const Process::State state = std::exchange(writer.state, Process::State::running);
   const Operation& write = writer.access(target.id(), region, block);
-  writer.state = state;
   world.run_for(500us);
   Outage& cut = world.cut({0});
   world.run_for(210ms);
   world.heal(cut);
-  ASSERT_TRUE(world.run_until([&] { return writer.endpoint().unfinished == 0; }, 5s));
+  ASSERT_EQ(world.outcome(write), expected);
 
   world.resume(world.rank(stopped));
-  ASSERT_EQ(world.outcome(write, 1ms), expected);
   ASSERT_TRUE(world.run_until([&] { return world.rank(1 - stopped).reports.size() == 2; }, 200ms));
   const ByteView memory = target.memory.bytes(region->memory);
   const std::vector at_return(memory.begin(), memory.end());

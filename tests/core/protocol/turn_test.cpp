@@ -11,10 +11,14 @@ class Turns : public testing::Test {
       sender.send(receiver.id(), {.tag = tag, .protocol = protocol});
     world.run_for(100ms);
   }
+  core::Turn next_turn() { return receiver.agent().engine().turn_for(receiver.endpoint()); }
+  bool admits(core::Turn& turn, Tag tag) {
+    return turn.admits(bytes_of(wire::ReceiveCommand{.source = sender.id(), .tag = tag}));
+  }
   std::size_t receives_in_a_turn() {
-    core::Turn turn = receiver.agent().engine().begin_turn();
+    core::Turn turn = next_turn();
     Tag tag;
-    for (; turn.admits_another(); ++tag.value) receiver.receive(sender.id(), {.tag = tag});
+    for (; admits(turn, tag); ++tag.value) receiver.receive(sender.id(), {.tag = tag});
     return tag.value;
   }
 
@@ -31,6 +35,16 @@ TEST_F(Turns, TakeManyReceivesWhoseBytesAreHere) {
 TEST_F(Turns, TakeFewWhoseBytesMustBeFetched) {
   send(1000, Protocol::pipeline);
   EXPECT_EQ(receives_in_a_turn(), core::Turn::most_pulls);
+}
+
+TEST_F(Turns, EndWhileADeepQueueIsBeingIndexed) {
+  constexpr std::uint64_t depth = 5 * core::UnexpectedQueue::indexing_step;
+  send(depth, Protocol::eager);
+  for (int count = 1; count <= 5; ++count) {
+    core::Turn turn = next_turn();
+    EXPECT_EQ(admits(turn, {depth - 1}), count == 5);
+  }
+  EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.tag = {depth - 1}})), Cause::none);
 }
 
 }  // namespace

@@ -94,10 +94,10 @@ std::vector<Span> holdups(const History& history, Located call, const Involvemen
       spans.push_back({fault->start, lasting ? fault->start + fault->margin : fault->end});
     }
     if (call.entry->kind != Kind::flush) continue;
-    // A large message waits for its receive, which a rank may put off.
+    // A large message waits for its receive, which a rank doesn't post while it computes.
     for (const Life& receiver : history.lives_of(peer.value)) {
-      for (const Entry* absence : receiver.long_absences) {
-        spans.push_back({absence->posted, absence->finished});
+      for (const Entry* compute : receiver.long_computes) {
+        spans.push_back({compute->posted, compute->finished});
       }
     }
   }

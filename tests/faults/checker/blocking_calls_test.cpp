@@ -46,16 +46,14 @@ TEST_F(BlockingCalls, AFlushMayWaitOnlyForThoseThatItSentTo) {
   add(2, {.kind = Kind::compute}, 10, 17);
   fault("14 16 stop-agent 2");
   EXPECT_EQ(failures(), "blocked");
-  Entry& absence = add(1, {.kind = Kind::compute}, 10, 17);
-  EXPECT_EQ(failures(), "");
-  absence.kind = Kind::neglect;
+  add(1, {.kind = Kind::compute}, 10, 17);
   EXPECT_EQ(failures(), "");
 }
 
 TEST_F(BlockingCalls, AFaultAfterTheDeadlineExcusesNothing) {
   call(0, Kind::withdraw, 1, 10, 18);
   fault("16 18 stop-agent 1");
-  EXPECT_EQ(failures(), "blocked cancel");
+  EXPECT_EQ(failures(), "blocked");
 }
 
 TEST_F(BlockingCalls, ASecondFaultDoesNotRestartTheClockOfALeave) {

@@ -16,8 +16,6 @@ void check_memory(const History& history, Verdict& verdict);
 void check_deadlines(const History& history, Verdict& verdict);
 /// That flush, leave and the other calls that block return in time.
 void check_blocking_calls(const History& history, Verdict& verdict);
-/// That no cancel, drop or withdrawal waits for another rank.
-void check_cancels(const History& history, Verdict& verdict);
 /// That buffer-only sends to live peers are not refused on account of a silent one.
 void check_buffered_budget(const History& history, Verdict& verdict);
 /// That every error, event and death has a reason, and that lost peers come back.
@@ -29,7 +27,7 @@ void check_succession(const History& history, Verdict& verdict);
 inline void check_all(const History& history, Verdict& verdict) {
   for (const auto check :
        {check_messages, check_piles, check_memory, check_deadlines, check_blocking_calls,
-        check_cancels, check_buffered_budget, check_alarms, check_collectives, check_succession}) {
+        check_buffered_budget, check_alarms, check_collectives, check_succession}) {
     check(history, verdict);
   }
 }

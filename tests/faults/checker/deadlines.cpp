@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "faults/checker/checks.hpp"
 #include "faults/checker/leaves.hpp"
@@ -14,21 +13,6 @@ bool surely_cut_off(const History& history, const Entry& entry, const Fault& fau
   const bool total =
       fault.cuts() || fault.what == What::kill_machine || fault.what == What::stop_machine;
   return total && entry.posted > fault.start + margin && entry.finished < fault.end - margin;
-}
-
-/// Whether it was posted after a killed process had ended, and names that process as its peer.
-bool reached_the_dead(const History& history, const Entry& entry, const Fault& kill) {
-  if (entry.called() <= kill.dead + history.tolerances.skew ||
-      !kill.aims_at(history.place(entry.peer.value))) {
-    return false;
-  }
-  const auto has_incarnation = [](const Entry& each) { return each.own != Incarnation{}; };
-  return std::ranges::any_of(history.lives_of(entry.peer.value), [&](const Life& victim) {
-    auto backwards = std::views::reverse(victim.entries);
-    const auto last = std::ranges::find_if(backwards, has_incarnation);
-    return last != backwards.end() && victim.start() < kill.start && last->posted < kill.dead &&
-           last->own == entry.incarnation;
-  });
 }
 
 /// Such a message may be received whether or not the leaver's successor has been acknowledged.
@@ -57,14 +41,8 @@ void check_request(const History& history, Located request, Verdict& verdict) {
       verdict.violation("false-success", fmt::format("it succeeded during {}", name(fault->what)),
                         {request});
     }
-    if (entry->succeeded() && entry->kind != Kind::receive &&
-        reached_the_dead(history, *entry, *fault)) {
-      verdict.violation("dead-peer", "it succeeded, though it was posted after its peer's death",
-                        {request});
-    }
   }
-  if (entry->succeeded() && differ(entry->addressed, entry->incarnation) &&
-      !is_from_a_replaced_leaver(history, request)) {
+  if (entry->succeeded() && differ(entry->addressed, entry->incarnation)) {
     verdict.violation("incarnation", "it went to a successor that wasn't acknowledged", {request});
   }
   if (reports_a_loss(*entry)) {
@@ -186,16 +164,6 @@ void check_wildcard(const History& history, Located wildcard, Verdict& verdict) 
   }
 }
 
-/// Whether a successor of the killed `peer` had started by the time that the join of `life`
-/// returned. If so, `life` may never have known the incarnation that died.
-bool was_replaced_during_join(const History& history, const Life& life, Rank peer,
-                              const Fault& kill) {
-  const Time joined = life.entries.front().finished + history.tolerances.skew;
-  return std::ranges::any_of(history.lives_of(peer.value), [&](const Life& successor) {
-    return kill.start < successor.start() && successor.start() < joined;
-  });
-}
-
 }  // namespace
 
 bool has_stalled(const History& history, const Life& life, Rank peer, Time ready, Time pending) {
@@ -214,7 +182,6 @@ bool is_overdue(const History& history, Located operation, Rank peer, const Faul
   // The dead stay dead: what counts is whether it was the dead incarnation that was addressed.
   if (entry->posted < fault.end) return true;
   return peer != life->header.rank && life->start() < fault.start &&
-         !was_replaced_during_join(history, *life, peer, fault) &&
          life->answer_between(peer, fault.start, entry->posted) == nullptr;
 }
 

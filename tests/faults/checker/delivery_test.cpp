@@ -49,21 +49,6 @@ TEST_F(Delivery, Duplicate) {
   EXPECT_EQ(failures(), "once");
 }
 
-TEST_F(Delivery, AProbeFindsTheFirstMessageThatIsLeft) {
-  const Entry& first = send(0, 1, 1);
-  const Entry& middle = send(0, 1, 2);
-  const Entry& last = send(0, 1, 3);
-  receive(1, first, 4);
-  Entry& probe = receive(1, middle, 5);
-  probe.kind = Kind::probe;
-  receive(1, middle, 6);
-  EXPECT_EQ(failures(), "");
-  probe.value = name(first);
-  EXPECT_EQ(failures(), "order");
-  probe.value = name(last);
-  EXPECT_EQ(failures(), "order");
-}
-
 TEST_F(Delivery, MisnamedSource) {
   receive(1, send(0, 1, 1), 1).incarnation = incarnation(2);
   EXPECT_EQ(failures(), "incarnation");

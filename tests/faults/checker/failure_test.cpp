@@ -30,46 +30,6 @@ TEST_F(Failure, ARestartDoesNotLiftTheDeadline) {
   EXPECT_EQ(failures(), "deadline");
 }
 
-TEST_F(Failure, ADeathIsALossUnlessASuccessorStartedDuringTheJoin) {
-  fault("8 8 kill-rank 2");
-  end_without_leaving(2, 8);
-  const Process newcomer = start(2, 9);
-  wildcard(newcomer, 0, 12, 12).state = State::unfinished;
-  restart();
-  EXPECT_EQ(failures(), "wildcard");
-  end_at(join_of(newcomer), 10.5);
-  EXPECT_EQ(failures(), "wildcard");
-  end_at(join_of(newcomer), 11.5);
-  EXPECT_EQ(failures(), "");
-}
-
-TEST_F(Failure, AJoinThatOutlastsADeathDoesNotLiftTheDeadline) {
-  fault("8 8 kill-rank 2");
-  end_without_leaving(2, 8);
-  const Process newcomer = start(2, 9);
-  end_at(join_of(newcomer), 10.5);
-  fault("10 10 kill-rank 0");
-  end_without_leaving(0, 10);
-  Entry& waiting = wildcard(newcomer, 0, 12, 12);
-  EXPECT_EQ(failures().find("wildcard"), std::string::npos);
-  waiting.state = State::unfinished;
-  EXPECT_NE(failures().find("wildcard"), std::string::npos);
-}
-
-TEST_F(Failure, ASendToAProcessThatHasEndedMustFail) {
-  Entry& late = send(1, 0, 10.02);
-  fault("10 10 kill-rank 0 dead=10.03");
-  end_without_leaving(0, 10);
-  const Process successor = start(0, 11);
-  tell(1, PeerChange::lost, 0, 10.1);
-  tell(1, PeerChange::restarted, successor, 11.1);
-  send(1, successor, 12);
-  EXPECT_EQ(failures(), "");
-  late.posted = from_seconds(10.04);
-  end_at(late, 10.05);
-  EXPECT_EQ(failures(), "dead-peer");
-}
-
 TEST_F(Failure, ADeathDoesNotRestartTheClockOfAStop) {
   Entry& waiting = call(1, Kind::receive, 0, 9, 14.9, Cause::peer_stopped);
   fault("10 17 stop-rank 0");
@@ -409,17 +369,6 @@ TEST_F(Zombie, DoesNotComeBack) {
 TEST_F(Zombie, ExcusesNothingAtItsSuccessor) {
   call(successor, Kind::send, 2, 20, 21, Cause::peer_unreachable);
   EXPECT_EQ(failures(), "false-alarm");
-}
-
-TEST_F(Failure, ARankThatGivesItselfUpDropsItsOwnMessages) {
-  fault("10 20 stop-rank 0");
-  send(0, 0, 9);
-  Entry& answer = tell(0, PeerChange::lost, 0, 20.1);
-  tell(0, PeerChange::resumed, 0, 20.3);
-  receive(0, send(0, 0, 21), 21);
-  EXPECT_EQ(failures(), "hole");
-  answer.kind = Kind::give_up;
-  EXPECT_EQ(failures(), "");
 }
 
 TEST_F(Failure, ARankMustAcknowledgeLosingItsOwnMessage) {

@@ -39,8 +39,6 @@ Fault read_fault(const std::string& line) {
       fault.margin = from_seconds(std::stod(word.substr(word.find('=') + 1)));
     } else if (word.starts_with("woken=") && fault.what == What::kill_machine) {
       fault.woken = from_seconds(std::stod(word.substr(word.find('=') + 1)));
-    } else if (word.starts_with("dead=") && fault.what == What::kill_rank) {
-      fault.dead = from_seconds(std::stod(word.substr(word.find('=') + 1)));
     } else {
       fault.others = read_numbers(word);
     }

@@ -1,6 +1,6 @@
 // The fault log: a plain file with one fault on each line, as docs/promises-checked.md describes.
 //
-//     START END WHAT TARGETS [OTHERS] [margin=SECONDS] [woken=TIME] [dead=TIME] [# comment]
+//     START END WHAT TARGETS [OTHERS] [margin=SECONDS] [woken=TIME] [# comment]
 #pragma once
 
 #include <istream>
@@ -48,8 +48,6 @@ struct Fault {
   Time margin = 0;           ///< It was surely in force except this close to its start and end.
   /// A machine that counts as killed was only paused, and ran on from this time as a zombie.
   Time woken = never;
-  /// The process of a rank that was killed had ended by this time.
-  Time dead = never;
 
   [[nodiscard]] bool kills() const { return what <= What::kill_machine; }
   [[nodiscard]] bool cuts() const { return what == What::cut || what == What::cut_one_way; }

@@ -23,8 +23,7 @@ Life::Life(const Header& the_header, std::span<const Entry> all)
     switch (entry.kind) {
       case Kind::leave: leave = &entry; break;
       case Kind::compute:
-      case Kind::neglect:
-        if (entry.finished - entry.posted > harmless_silence) long_absences.push_back(&entry);
+        if (entry.finished - entry.posted > harmless_silence) long_computes.push_back(&entry);
         break;
       case Kind::withdraw: withdrawals_[entry.subject] = &entry; break;
       case Kind::acknowledge:

@@ -55,8 +55,8 @@ class Life {
   Header header;
   std::span<const Entry> entries;
   const Entry* leave = nullptr;
-  /// The stretches of more than 2 s in which it made no call, or put off its receives.
-  std::vector<const Entry*> long_absences;
+  /// The stretches of more than 2 s in which it made no call.
+  std::vector<const Entry*> long_computes;
   std::map<Rank, std::vector<Notice>> notices_by_peer;
 
  private:

@@ -53,19 +53,6 @@ TEST_F(Leaves, ALeaveDoesNotSaveTheMessagesOfAnEarlierIncarnation) {
   EXPECT_EQ(failures(), "after-loss zombie");
 }
 
-TEST_F(Leaves, OnlyALeaversMessagesMayMatchAReceiveThatNamesItsSuccessor) {
-  const Entry& sent = send(0, 1, 5);
-  fault("10 10.1 fail-rank 0");
-  leave(0, 10, 10.05);
-  const Process successor = start(0, 11);
-  Entry& news = tell_of(1, successor, 11.1, Cause::peer_left);
-  tell_of(2, successor, 11.1, Cause::peer_left);
-  receive(1, sent, 12).addressed = incarnation(successor);
-  EXPECT_EQ(failures(), "");
-  news.cause = Cause::peer_died;
-  EXPECT_TRUE(violates("incarnation"));
-}
-
 TEST_F(Leaves, ASuccessorsLeaveDoesNotSaveTheMessagesOfOneThatDiedLeaving) {
   const Entry& sent = send(0, 1, 9);
   leave(0, 10, 10).state = State::unfinished;

@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include <utility>
 
 #include "faults/checker/checks.hpp"
 #include "faults/checker/leaves.hpp"
@@ -42,7 +41,6 @@ class Messages {
   };
 
   bool check_origin(Located receive, Located send);
-  void check_order(Located before, Located receive, Located send);
   void check_incarnations(Located receive, Located send);
   void check_timing(Located receive, Located send);
   void check_fence(Located receive, Located send);
@@ -93,11 +91,7 @@ void Messages::check_receiver(const Life& life) {
       continue;
     }
     const Located send = history_.find(entry.reported_peer, entry.value);
-    if (!check_origin(receive, send)) continue;
-    if (found_one && entry.lane != Lane::pile) {
-      check_order(std::exchange(latest[{send.life, entry.lane}], receive), receive, send);
-    }
-    if (entry.kind == Kind::probe) continue;
+    if (!check_origin(receive, send) || entry.kind == Kind::probe) continue;
 
     const Located earlier = receive_of(*send.life, *send.entry);
     if (earlier && is_delivery(*earlier.entry)) {
@@ -109,22 +103,15 @@ void Messages::check_receiver(const Life& life) {
         static_cast<std::uint32_t>(&life - history_.lives.data()), life.position(entry)};
     if (!is_delivery(entry)) continue;
 
+    Located& before = latest[{send.life, entry.lane}];
+    if (before && before.entry->value > entry.value && entry.lane != Lane::pile) {
+      verdict_.violation("order", "a later receive got an earlier message",
+                         {before, receive, send});
+    }
+    before = receive;
     check_incarnations(receive, send);
     check_timing(receive, send);
     check_fence(receive, send);
-  }
-}
-
-/// `before` is the last receive or probe that found a message of the same sender and lane.
-void Messages::check_order(Located before, Located receive, Located send) {
-  if (!before) return;
-  const bool taken = is_delivery(*before.entry) && before.entry->value == receive.entry->value;
-  if (before.entry->value > receive.entry->value) {
-    verdict_.violation("order", "a later receive or probe got an earlier message",
-                       {before, receive, send});
-  } else if (taken && receive.entry->kind == Kind::probe) {
-    verdict_.violation("order", "a probe found what an earlier receive took",
-                       {before, receive, send});
   }
 }
 
@@ -348,10 +335,8 @@ void Messages::check_gap(const Life& sender, const Stretch& stretch, const Entry
                     nullptr;
   for (const Entry* skipped : stretch.skipped) {
     const Located send{&sender, skipped};
-    // Of a message to itself, a rank must also have had an error, have given itself up, or be a
-    // new incarnation.
+    // Of a message to itself, a rank must also have had an error, or be a new incarnation.
     const bool knew = told && (&sender != &receiver || has_failed(sender, *skipped) ||
-                               receiver.gave_up_between(source, skipped->posted, taken) ||
                                differ(skipped->own, delivery.entry->own));
     if ((knew && !was_owed(send, delivery)) || spend_blind(send, stretch, delivery)) continue;
     return verdict_.violation(knew ? "kept" : "hole",

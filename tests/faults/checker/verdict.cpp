@@ -14,9 +14,8 @@ constexpr std::array kinds{
     "send_buffered", "flush",      "receive", "probe",       "expose",
     "withdraw",      "read",       "write",   "count",       "count_shared",
     "trespass",      "collective", "event",   "acknowledge", "give_up",
-    "step",          "compute",    "budget",  "cancel",      "neglect"};
-constexpr std::array lanes{"",         " halo", " block",       " mail",         " farewell",
-                           " silence", " pile", " short burst", " medium burst", " long burst"};
+    "step",          "compute",    "budget"};
+constexpr std::array lanes{"", " halo", " block", " mail", " farewell", " silence", " pile"};
 constexpr std::array changes{" lost", " resumed", " restarted"};
 
 const char* variety(const Entry& entry) {

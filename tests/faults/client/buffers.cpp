@@ -21,7 +21,7 @@ bool is_canary(const std::byte* start, std::size_t length) {
 Buffer Buffers::take(std::size_t length) {
   auto& shelf = shelf_for(length);
   if (shelf.size() <= least_resting) {
-    return {{allocate(sizes_[size_class(length)]), length}};
+    return {{allocate(length > small_bytes ? large_bytes_ : small_bytes), length}};
   }
   const Resting resting = shelf.front();
   shelf.pop_front();

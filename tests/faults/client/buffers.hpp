@@ -23,14 +23,11 @@ class Buffers {
  public:
   static constexpr int canary = 0xc5;
   static constexpr std::size_t small_bytes = 16 << 10;
-  static constexpr std::size_t medium_bytes = 96 << 10;
   /// Longer than any pause, so that a paused agent wakes up while the canary is still there.
   static constexpr Time quarantine = 12 * second;
 
-  /// Buffers are allocated in three sizes: small, `middle_bytes` and `large_bytes`.
-  explicit Buffers(std::size_t large_bytes, bool heap_only = false,
-                   std::size_t middle_bytes = small_bytes)
-      : sizes_{small_bytes, middle_bytes, large_bytes}, heap_only_(heap_only) {}
+  explicit Buffers(std::size_t large_bytes, bool heap_only = false)
+      : large_bytes_(large_bytes), heap_only_(heap_only) {}
 
   /// Unless `heap_only`, every other one is an `Allocation`, and the rest are from the heap.
   Buffer take(std::size_t length);
@@ -49,17 +46,14 @@ class Buffers {
     Time since = 0;
   };
 
-  [[nodiscard]] std::size_t size_class(std::size_t length) const {
-    return length <= sizes_[0] ? 0 : length <= sizes_[1] ? 1 : 2;
-  }
-  std::deque<Resting>& shelf_for(std::size_t length) { return shelves_[size_class(length)]; }
+  std::deque<Resting>& shelf_for(std::size_t length) { return shelves_[length > small_bytes]; }
   std::byte* allocate(std::size_t length);
   static void restore(Buffer buffer, std::size_t used, Entry& user);
   static void inspect(const Resting& resting);
 
-  std::array<std::size_t, 3> sizes_;
+  std::size_t large_bytes_;
   bool heap_only_;
-  std::array<std::deque<Resting>, 3> shelves_;
+  std::array<std::deque<Resting>, 2> shelves_;
   std::deque<Resting> quarantined_;
   std::vector<Allocation> allocations_;
   std::vector<std::vector<std::byte>> heap_;

@@ -7,8 +7,6 @@
 #include <thread>
 #include <utility>
 
-#include "faults/client/payload.hpp"
-
 namespace orrery::faults {
 namespace {
 
@@ -40,18 +38,11 @@ std::uint64_t setting(const char* variable, std::uint64_t otherwise) {
   return unit == std::string_view::npos ? number : number << 10 * (unit + 1);
 }
 
-void check_pattern(Entry& entry, Bytes bytes) {
-  if (!entry.succeeded() && entry.cause != Cause::truncated) return;
-  const auto message = bytes.first(std::min<std::size_t>(bytes.size(), entry.reported_length));
-  if (!Pattern(entry.value).matches(message)) entry.findings |= wrong_bytes;
-}
-
 Driver::Driver(const Options& the_options, Recorder& the_recorder, Job& the_job)
     : options(the_options),
       recorder(the_recorder),
       job(the_job),
-      buffers(options.block_bytes, options.bulk,
-              options.bursts > 0 ? Buffers::medium_bytes : Buffers::small_bytes),
+      buffers(options.block_bytes, options.bulk),
       random_(recorder.header().life),
       last_look_for_events_(now()),
       lookout_([this](const std::stop_token& stop) { keep_lookout(stop); }) {}
@@ -74,52 +65,25 @@ void Driver::post(Entry& entry, Buffer buffer, const Post& call, Done done) {
                    Pending{&entry, buffer, std::move(request), std::move(done)});
 }
 
-void Driver::send(const Group& group, Entry& entry, Buffer buffer,
-                  const std::function<void(const Entry&)>& done) {
-  const SendOptions how{recorder.name(entry), entry.protocol};
-  if (entry.kind != Kind::send_buffered) {
-    const auto call = entry.kind == Kind::send ? &Group::send : &Group::send_synchronous;
-    return post(
-        entry, buffer,
-        [&](Bytes bytes) { return (group.*call)(entry.peer, Tag{entry.tag}, bytes, how); },
-        [done](Entry& sent, Bytes) { done(sent); });
-  }
-  static const std::uint64_t budget = setting("ORRERY_BUFFERED_BYTES", 64 << 20);
-  entry.subject = budget;
-  const Time called = now();
-  const auto result = group.send_buffered(entry.peer, Tag{entry.tag}, buffer.bytes, how);
-  note_call(entry, called);
-  if (job.incarnation() != entry.own) entry.own = {};
-  recorder.finish(entry, result);
-  buffers.give_back(buffer, buffer.bytes.size(), entry);
-  after(0, [done, &entry] { done(entry); });
-}
-
-Entry& Driver::begin_cancel(Entry& entry) {
-  entry.cancel_asked = true;
-  return begin({.subject = position_of(recorder.name(entry)), .kind = Kind::cancel});
-}
-
 void Driver::cancel(Entry& entry) {
   const auto found = pending_.find(recorder.name(entry));
   if (found == pending_.end()) return;
-  Entry& call = begin_cancel(entry);
+  entry.cancel_asked = true;
   found->second.request.cancel();
-  recorder.finish(call);
 }
 
 void Driver::drop(Entry& entry) {
   const auto found = pending_.find(recorder.name(entry));
   if (found == pending_.end() || found->second.request.test()) return;
   Pending pending = std::move(pending_.extract(found).mapped());
-  Entry& call = begin_cancel(entry);
+  const Time start = now();
+  entry.cancel_asked = true;
   being_dropped_ = recorder.name(entry);
   block_in([&] { pending.request = {}; });
   being_dropped_ = 0;
-  recorder.finish(call);
   entry.finished = entry.still_unfinished = now();
   seal(entry, State::dropped);
-  retire(pending, now() - call.posted > 100 * millisecond);
+  retire(pending, now() - start > 100 * millisecond);
 }
 
 void Driver::after(Time delay, std::function<void()> action) {
@@ -156,7 +120,6 @@ void Driver::keep_lookout(const std::stop_token& stop) {
     if (now() < blocked_since_ + longest_wait) continue;
     take_events();
     take_finished(0);
-    while_blocked();
   }
 }
 

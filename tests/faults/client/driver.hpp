@@ -23,9 +23,6 @@ inline std::atomic<bool> told_to_fail = false;
 /// The number of bytes in an environment variable, which may end in K, M or G.
 std::uint64_t setting(const char* variable, std::uint64_t otherwise);
 
-/// Notes a finding unless a receive that got a message holds the pattern of its send's name.
-void check_pattern(Entry& entry, Bytes bytes);
-
 /// The client's main thread: posts and records requests, runs timers, and answers peer events.
 /// Nothing in it waits for a particular peer, so the load on the others goes on during a fault.
 class Driver {
@@ -39,9 +36,6 @@ class Driver {
   /// Appends `entry`, with the incarnations of both ends.
   Entry& begin(Entry entry);
   void post(Entry& entry, Buffer buffer, const Post& call, Done done);
-  /// Makes the send that `entry` describes, of any of the three kinds, from a filled buffer.
-  void send(const Group& group, Entry& entry, Buffer buffer,
-            const std::function<void(const Entry&)>& done);
   /// These two do nothing to a request that has finished.
   void cancel(Entry& entry);
   void drop(Entry& entry);
@@ -72,8 +66,6 @@ class Driver {
   Buffers buffers;
   /// Called before a peer's successor is acknowledged.
   std::function<void(Rank)> on_successor = [](Rank) {};
-  /// Called by the lookout every 10 ms while the main thread is blocked. It may post, but not wait.
-  std::function<void()> while_blocked = [] {};
 
  private:
   struct Pending {
@@ -88,7 +80,6 @@ class Driver {
     Time known_since = 0;
   };
 
-  Entry& begin_cancel(Entry& entry);
   void keep_lookout(const std::stop_token& stop);
   void observe_buffers();
   void take_events();

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "faults/client/blocking_calls.hpp"
-#include "faults/client/bursts.hpp"
 #include "faults/client/pile.hpp"
 #include "faults/client/traffic.hpp"
 
@@ -44,9 +43,6 @@ void describe_options(CLI::App& app, Options& options) {
                  "receive them out of order");
   app.add_flag("--pile-only", options.pile_only,
                "No ordinary traffic, and so no wildcard that waits throughout");
-  add_seconds(app, "--bursts", options.bursts,
-              "Each rank sends bursts to all others of its machine and to one of the next, with "
-              "this mean pause in seconds");
   add_seconds(app, "--long-compute", options.long_compute,
               "Rank 1 computes once for this many seconds without a call");
   app.add_flag("--observed", options.observed,
@@ -77,7 +73,6 @@ int run(const Options& options) {
   Driver driver(options, recorder, *job);
   Traffic traffic(driver);
   Pile pile(driver);
-  Bursts bursts(driver);
   std::jthread flusher;
   std::jthread rounds;
   if (!options.observed) {

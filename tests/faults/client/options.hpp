@@ -22,7 +22,6 @@ struct Options {
   std::size_t mixed_collectives = 0;
   std::size_t pile = 0;
   bool pile_only = false;
-  Time bursts = 0;
   Time long_compute = 0;
   bool observed = false;
   std::size_t buffered_stream = 0;

@@ -23,6 +23,12 @@ TagFilter tag_filter(std::uint64_t filter) {
   return {Tag{wanted_by(filter)}, ignored_by(filter)};
 }
 
+void read_message(Entry& entry, Bytes bytes) {
+  if (!entry.succeeded() && entry.cause != Cause::truncated) return;
+  const auto message = bytes.first(std::min<std::size_t>(bytes.size(), entry.reported_length));
+  if (!Pattern(entry.value).matches(message)) entry.findings |= wrong_bytes;
+}
+
 }  // namespace
 
 Pile::Pile(Driver& driver)
@@ -66,9 +72,16 @@ void Pile::send(Rank to) {
                                 .kind = driver_.one_in(8) ? Kind::send_synchronous : Kind::send,
                                 .lane = Lane::pile,
                                 .protocol = static_cast<Protocol>(driver_.up_to(3))});
-  Pattern(driver_.recorder.name(entry)).fill(buffer.bytes);
+  const Name name = driver_.recorder.name(entry);
+  Pattern(name).fill(buffer.bytes);
+  const auto call = entry.kind == Kind::send ? &Group::send : &Group::send_synchronous;
   ++unfinished_[to];
-  driver_.send(group_, entry, buffer, [this, to](const Entry&) { --unfinished_[to]; });
+  driver_.post(
+      entry, buffer,
+      [&](Bytes) {
+        return (group_.*call)(to, Tag{entry.tag}, buffer.bytes, {name, entry.protocol});
+      },
+      [this, to](Entry&, Bytes) { --unfinished_[to]; });
   if (driver_.one_in(2000)) {
     driver_.after(within(picking_time), [this, &entry] { driver_.drop(entry); });
   }
@@ -112,7 +125,7 @@ bool Pile::look(Rank from, std::uint64_t filter) {
   entry.length = static_cast<std::uint32_t>(claim->message().length);
   driver_.post(
       entry, driver_.buffers.take(entry.length),
-      [&](Bytes bytes) { return std::move(*claim).receive(bytes); }, check_pattern);
+      [&](Bytes bytes) { return std::move(*claim).receive(bytes); }, read_message);
   return false;
 }
 
@@ -136,7 +149,7 @@ Entry& Pile::receive(Rank from, std::uint64_t filter,
   driver_.post(
       entry, buffer, [&](Bytes bytes) { return group_.receive(from, tag_filter(filter), bytes); },
       [done](Entry& received, Bytes bytes) {
-        check_pattern(received, bytes);
+        read_message(received, bytes);
         done(received);
       });
   return entry;

@@ -141,14 +141,34 @@ void Traffic::send_as(Kind kind, Rank to, Lane lane, std::size_t length, const D
   const Buffer buffer = driver_.buffers.take(length);
   std::memcpy(buffer.bytes.data(), &offer, offer_bytes(lane));
   Pattern(seed_of(name, offer)).fill(buffer.bytes.subspan(offer_bytes(lane)));
-  if (kind == Kind::send_buffered) return driver_.send(group_of(lane), entry, buffer, done);
+  if (kind == Kind::send_buffered) return send_buffered(entry, buffer, done);
 
+  const auto call = kind == Kind::send ? &Group::send : &Group::send_synchronous;
   ++sends_unfinished_;
-  driver_.send(group_of(lane), entry, buffer, [this, done](const Entry& sent) {
-    --sends_unfinished_;
-    done(sent);
-  });
+  driver_.post(
+      entry, buffer,
+      [&](Bytes) {
+        return (group_of(lane).*call)(to, tag, buffer.bytes, {name, entry.protocol});
+      },
+      [this, done](Entry& sent, Bytes) {
+        --sends_unfinished_;
+        done(sent);
+      });
   if (!plain && driver_.one_in(200)) driver_.after(0, [this, &entry] { driver_.drop(entry); });
+}
+
+void Traffic::send_buffered(Entry& entry, Buffer buffer, const Done& done) {
+  static const std::uint64_t budget = setting("ORRERY_BUFFERED_BYTES", 64 << 20);
+  entry.subject = budget;
+  const Time called = driver_.now();
+  const auto result = group_of(entry.lane)
+                          .send_buffered(entry.peer, Tag{entry.tag}, buffer.bytes,
+                                         {driver_.recorder.name(entry), entry.protocol});
+  note_call(entry, called);
+  if (driver_.job.incarnation() != entry.own) entry.own = {};
+  driver_.recorder.finish(entry, result);
+  driver_.buffers.give_back(buffer, buffer.bytes.size(), entry);
+  driver_.after(0, [done, &entry] { done(entry); });
 }
 
 void Traffic::keep_receiving(Rank from, Lane lane) {

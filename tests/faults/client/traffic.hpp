@@ -33,6 +33,7 @@ class Traffic {
   void part_of_step_done(Neighbour& neighbour, const Entry& part);
   void send(Rank to, Lane lane, std::size_t length, const Done& done);
   void send_as(Kind kind, Rank to, Lane lane, std::size_t length, const Done& done);
+  void send_buffered(Entry& entry, Buffer buffer, const Done& done);
   void keep_receiving(Rank from, Lane lane);
   Entry& receive(Rank from, Lane lane, std::size_t capacity, const Done& done);
   void read_message(Entry& entry, Bytes bytes);

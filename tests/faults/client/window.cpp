@@ -85,9 +85,7 @@ void Window::expose() {
   word(memory_.bytes, counter_at) = 0;
   Pattern(driver_.recorder.name(entry))
       .fill(memory_.bytes.subspan(constants_at, area_bytes(driver_.options)));
-  driver_.block_in([&] {
-    read_only_region_ = driver_.job.expose(memory_.bytes, Access::read).value_or(Region());
-  });
+  read_only_region_ = driver_.job.expose(memory_.bytes, Access::read).value_or(Region());
   region_ = expose_or_none(driver_, entry, memory_.bytes, Access::read_write);
   wear_left_ = 1 + driver_.up_to(300);
   if (driver_.one_in(3)) {

@@ -82,7 +82,7 @@ def inject(plan, job):
         client_options += ["--strangers-from", starts[0] + 0.5]
     troubles = []
     try:
-        job.start(client_options, plan.settings, plan.pinned or plan.own_cores > 0)
+        job.start(client_options, plan.settings, plan.pinned)
         for faults, start in zip(rounds, starts):
             if interrupted.wait(start - 0.5 - time.time()):
                 break
@@ -146,11 +146,6 @@ def parse_options():
     parser.add_argument("--keep", action="store_true", help="keep the records of a run that passes")
     parser.add_argument("--seed", type=int, default=1, help="picks the targets and the order")
     parser.add_argument("--only", nargs="+", default=["*"], help="patterns for the jobs' names")
-    parser.add_argument(
-        "--no-spare-core",
-        action="store_true",
-        help="pin a rank to every core of each job that fits the host and has no layout yet",
-    )
     options = parser.parse_args()
     options.build = options.build.resolve()
     options.records = (options.records or options.build / "faults").resolve()
@@ -160,18 +155,12 @@ def parse_options():
 def choose_runs(options):
     everything = [plan.__name__ for plan in plans.EVERYTHING]
     names = everything if "all" in options.plans else options.plans
-    runs = [
+    return [
         Run(f"{name}/{plan.name}", plan)
         for name in names
         for plan in plans.BY_NAME[name](random.Random(options.seed))
         if any(fnmatch(plan.name, pattern) for pattern in options.only)
     ]
-    cores = len(os.sched_getaffinity(0))
-    for plan in (run.plan for run in runs if options.no_spare_core):
-        has_layout = plan.own_cores or plan.pinned or plan.confined_to
-        if not has_layout and plan.machines * plan.ranks_per_machine <= cores:
-            plan.spare_cores = 0
-    return runs
 
 
 def main():

@@ -1,13 +1,11 @@
 """The faults. Each one prepares, begins and ends, and is logged with the times around that."""
 
 import itertools
-import os
 import select
 import signal
 import subprocess
 import threading
 import time
-from contextlib import suppress
 
 from job import run, send_signal
 
@@ -109,20 +107,11 @@ class KillRank(Kill):
     def find(self):
         return self.job.process_of_rank(self.targets[0])
 
-    def follow_up(self):
-        """Logs by when the process had ended, since it may run on for a moment after the signal."""
-        for process in self.processes:
-            with suppress(ProcessLookupError), open(os.pidfd_open(process)) as ending:
-                if not select.select([ending], [], [], 5)[0]:
-                    return []
-        return [f"dead={time.time():.4f}"]
 
-
-class FailRank(Signal):
+class FailRank(KillRank):
     """The rank leaves the job and returns 1 from `main`, as soon as it has finished computing."""
 
     what = "fail-rank"
-    find = KillRank.find
 
     def begin(self):
         send_signal(self.processes, signal.SIGUSR2)
@@ -220,12 +209,6 @@ class StopRankBeforeCopy(StopBeforeCopy):
     what = "stop-rank"
     call = "vmsplice"
     find = KillRank.find
-
-
-class StopRankBeforeRead(StopRankBeforeCopy):
-    """Catches a rank as it is about to copy from another rank of its machine."""
-
-    call = "process_vm_readv"
 
 
 class Filter(Fault):

@@ -44,19 +44,10 @@ class Plan:
     alone: bool = False
     # Each machine has its own share of the cores.
     pinned: bool = False
-    # Each rank is pinned to a core of its own, and each machine has this many more for its agent.
-    spare_cores: int | None = None
     # It is confined to this many cores, which no other job may use meanwhile.
     confined_to: int = 0
     # About how many cores it needs at its busiest. Jobs run side by side while there are enough.
     appetite: float = 2
-
-    @property
-    def own_cores(self):
-        """How many cores its layout needs, or 0 if it has no layout."""
-        if self.spare_cores is None:
-            return 0
-        return self.machines * (self.ranks_per_machine + self.spare_cores)
 
 
 def fault(kind, *arguments, delay=0, **options):
@@ -389,7 +380,7 @@ def full(random):
 
 
 def short(_random):
-    """One of each kind, in five jobs light enough for two cores."""
+    """One of each kind, in four jobs light enough for two cores."""
     light = ["--pace", 0.1, "--block-bytes", 256 << 10]
     processes = [
         [fault(f.StopAgentBeforeCopy, 2, [1])],
@@ -415,14 +406,7 @@ def short(_random):
     streams = [*light, "--buffered-stream", 32 << 10]
     leaver = [fault(f.Cut, LASTING, [1], delay=1.5), fault(f.LosePowerForGood, [1], delay=LASTING)]
     late = [*light, "--late-farewell", 9]
-    within_machines = [
-        [fault(f.StopRankBeforeRead, 2, [1])],
-        [fault(f.StopAgent, 2, [0]), fault(f.KillRank, 0, [2], delay=0.3)],
-        [fault(f.StopRank, LASTING, [3]), fault(f.FailRank, 0, [0])],
-        [fault(f.KillAgent, 0, [1])],
-    ]
     return [
-        Plan("bursts", within_machines, 2, 3, [*light, "--bursts", 0.3], appetite=0.5),
         Plan("processes", processes, machines=3, client_options=light, appetite=0.5),
         Plan("network", network, machines=3, client_options=light, appetite=0.5),
         Plan("outages", hidden, 3, 2, streams, {"ORRERY_BUFFERED_BYTES": "2M"}, appetite=0.5),
@@ -463,7 +447,7 @@ def strained(_random):
 
 
 def profiles(_random):
-    """Blocks of up to 8 MB where registering takes time."""
+    """Blocks of up to 8 MB where registering takes time. Those of collectives are first uses."""
     options = ["--block-bytes", 8 << 20, "--mixed-collectives", 8 << 20, "--pace", 0.1]
     return [
         _under_strain(name, client_options=options, settings={"ORRERY_NETWORK": name}, appetite=5)
@@ -507,71 +491,6 @@ def piles(_random):
         job("piles-with-no-traffic", 200, cap(32), "--pile-only"),
         job("piles-with-long-lines", 2000, cap(16)),
         job("piles-with-12-machines", 60, cap(64), "--mixed-collectives", 64 << 10, machines=12),
-    ]
-
-
-def _faults_within_machines(ranks, stop_reader):
-    """For two machines of `ranks` ranks. The harmless faults come first, as no error is excused
-    then. The first and the third rank of a machine avoid the agent."""
-    a, b, c, x, y, z = 0, 1, 2, ranks, ranks + 1, ranks + 2
-
-    def kill(rank, delay):
-        return fault(f.KillRank, 0, [rank], delay=delay)
-
-    return [
-        [fault(f.StopRank, 2, [b]), fault(f.StopRank, 2, [x])],
-        [fault(stop_reader, 2, [c])],
-        [fault(f.StopAgent, 2, [0]), fault(f.Reset, 1, [1])],
-        [fault(f.StopAgent, 2, [0]), kill(c, 0.3)],
-        [fault(stop_reader, 1.5, [x]), kill(z, 0.5)],
-        [fault(f.StopRank, LASTING, [a])],
-        [fault(f.FailRank, 0, [b]), fault(f.FailRank, 0, [z], delay=2.5)],
-        [fault(stop_reader, 4.5, [y])],
-        [fault(f.KillAgent, 0, [1])],
-        [fault(f.StopAgent, 2, [1]), kill(x, 0.1), kill(z, 1)],
-        [fault(f.StopAgent, LASTING, [0]), kill(a, 1)],
-        [fault(stop_reader, 2, [a]), fault(f.KillAgent, 0, [0], delay=0.5)],
-        [fault(stop_reader, 1, [z]), kill(z, 0.5)],
-        [fault(f.StopAgent, 2, [0]), fault(f.FailRank, 0, [c], delay=0.2)],
-        [fault(f.StopMachine, 5, [1])],
-        [fault(f.Cut, 4.5, [1]), kill(a, 1), fault(f.FailRank, 0, [y], delay=1)],
-        [kill(turn * 5 % (2 * ranks), turn * 0.6) for turn in range(14)],
-        [fault(f.StopRank, 3.5, [a]), fault(f.StopRank, 4, [c])],
-        [fault(f.StopAgent, 2, [1]), fault(f.StopRank, LASTING, [z], delay=0.3)],
-        [fault(f.KillMachine, 1, [1], through=0)],
-    ]
-
-
-def _many_brief_faults():
-    """A busy rank is stopped or killed so often that some faults find it in the midst of a ring.
-    Each stop is longer than promise 5 lets it hold up the other ranks."""
-    stops = [
-        [fault(f.StopRank, 0.2, [rank], delay=turn * 0.3) for turn in range(40)] for rank in (2, 5)
-    ]
-    kills = [fault(f.KillRank, 0, [(1, 6)[turn % 2]], delay=turn / 2) for turn in range(30)]
-    return [*stops, kills]
-
-
-def local(_random):
-    """Bursts between the ranks of a machine, with a spare core for the agent and with none."""
-
-    def load(pause):
-        return ["--bursts", pause, "--pace", 0.1, "--block-bytes", 3 << 20]
-
-    def job(name, spare_cores, settings, rounds, stop_reader=f.StopRankBeforeRead, pause=0.04):
-        ranks = 4 - spare_cores
-        faults = _faults_within_machines(ranks, stop_reader)[rounds]
-        return Plan(name, faults, 2, ranks, load(pause), settings, spare_cores=spare_cores)
-
-    small_budgets = {"ORRERY_UNEXPECTED_BYTES": "1M", "ORRERY_ENVELOPE_LIMIT": "4000"}
-    return [
-        job("no-spare-core", 0, {}, slice(None)),
-        job("spare-core", 1, {}, slice(None)),
-        job("small-budgets", 0, small_budgets, slice(12)),
-        job("no-cross-memory", 1, OTHER_SETTINGS, slice(12), f.StopRank),
-        job("saturated", 0, {}, slice(3, 10), pause=0.004),
-        Plan("brief-faults", _many_brief_faults(), 2, 4, load(0.004), spare_cores=0),
-        Plan("observed", [], 2, 4, [*load(0.04), "--observed"], least_seconds=30, spare_cores=0),
     ]
 
 
@@ -675,6 +594,6 @@ def outages(_random):
 # `short` and `forsaken` add nothing to these.
 EVERYTHING = [
     *(full, collectives, piles, strained, envelopes, profiles),
-    *(compute, progress, outages, overload, local, wide),
+    *(compute, progress, outages, overload, wide),
 ]
 BY_NAME = {plan.__name__: plan for plan in [*EVERYTHING, short, forsaken]}

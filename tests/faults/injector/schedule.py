@@ -11,11 +11,8 @@ def run_all(runs, cores, carry_out):
     """Calls `carry_out(run, its cores)` for each of `runs`, and returns the results.
 
     A confined job gets the last cores to itself, while the ordinary jobs share the rest. If the
-    host is too small for that, it waits for them. Jobs with a layout of cores follow, and those
-    that want the whole host come last.
+    host is too small for that, it waits for them. Jobs that want the whole host come last.
     """
-    laid_out = [run for run in runs if run.plan.own_cores]
-    runs = [run for run in runs if not run.plan.own_cores]
     confined = [run for run in runs if run.plan.confined_to]
     alone = [run for run in runs if run.plan.alone]
     ordinary = [run for run in runs if not run.plan.alone and not run.plan.confined_to]
@@ -30,27 +27,7 @@ def run_all(runs, cores, carry_out):
             results = _side_by_side(ordinary, cores[:-reserved], carry_out) + beside.result()
     else:
         results = _side_by_side(ordinary, cores, carry_out) + run_confined()
-    results += _on_their_own_cores(laid_out, cores, carry_out)
     return results + [carry_out(run, cores) for run in alone]
-
-
-def _on_their_own_cores(runs, cores, carry_out):
-    """Starts the longest jobs first, each once enough cores are free, or all of a small host's."""
-    waiting = sorted(runs, key=lambda run: -run.seconds)
-    free = list(cores)
-    running = {}
-    results = []
-    with ThreadPoolExecutor(max(1, len(runs))) as pool:
-        while waiting or running:
-            for run in list(waiting):
-                if not running or run.plan.own_cores <= len(free):
-                    waiting.remove(run)
-                    own, free = free[: run.plan.own_cores], free[run.plan.own_cores :]
-                    running[pool.submit(carry_out, run, own)] = own
-            for future in wait(running, return_when=FIRST_COMPLETED).done:
-                free = sorted(free + running.pop(future))
-                results.append(future.result())
-    return results
 
 
 def _side_by_side(runs, cores, carry_out):

@@ -1,7 +1,6 @@
-// stop-before-copy PID process_vm_readv|process_vm_writev|vmsplice: freezes a process as it enters
-// that call, before the kernel has copied anything. Prints that moment in seconds since 1970, and
-// holds the process until this program is killed. Threads that start later than this program are
-// not watched.
+// stop-before-copy PID process_vm_writev|vmsplice: freezes a process as it enters that call, before
+// the kernel has copied anything. Prints that moment in seconds since 1970, and holds the process
+// until this program is killed. Threads that start later than this program are not watched.
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -37,10 +36,8 @@ std::vector<pid_t> seize_threads(const std::string& process) {
 
 int main(int count, char** arguments) {
   if (count != 3) return 2;
-  const std::string call = arguments[2];
-  const unsigned copy = call == "vmsplice"           ? SYS_vmsplice
-                        : call == "process_vm_readv" ? SYS_process_vm_readv
-                                                     : SYS_process_vm_writev;
+  const unsigned copy =
+      std::string(arguments[2]) == "vmsplice" ? SYS_vmsplice : SYS_process_vm_writev;
   const std::vector<pid_t> threads = seize_threads(arguments[1]);
   bool holding = false;
   int status = 0;

@@ -40,13 +40,10 @@ TEST_F(Allocations, NoneOnTheSmallMessagePath) {
     double sum = 1;
     must(group.allreduce(one(sum), Reduction::sum));
   };
-  // Within these steps, each pair of one machine gets the ring that it then keeps.
-  for (int round = 0; round < 100; ++round) step();
+  step();
   const std::size_t before = allocation_count;
   for (int round = 0; round < 300; ++round) step();
   EXPECT_EQ(allocation_count - before, 0);
-  // Or a quicker rank's first message in another context would arrive while this one is counting.
-  step();
 
   // The library's allocations are seen here.
   must(group.with_context(fresh_context()));

@@ -6,11 +6,6 @@ namespace {
 
 using Waiting = Conformance;
 
-/// It races with the library's threads on purpose.
-__attribute__((no_sanitize("thread"))) std::byte observe(const volatile std::byte& place) {
-  return place;
-}
-
 TEST_F(Waiting, ATimeoutEndsOnlyTheWait) {
   Request request = group.receive(self, Tag{1}, {});
   EXPECT_FALSE(request.test());
@@ -75,11 +70,11 @@ TEST_F(Waiting, AShortListOfFinishedRequestsLeavesNoneOut) {
   std::array receives{group.receive(self, Tag{1}, places.first(1)),
                       group.receive(self, Tag{1}, places.last(1))};
   receives[0].announce(2);
-  // The progress thread completes a receive as it fills it, and so before it fills the next.
+  // The agent reports an eager message as it places it, and so before it places the next.
   for (std::byte& place : places) {
     must(group.send_buffered(self, Tag{1}, std::as_bytes(std::span{"x", 1}),
                              {.protocol = Protocol::eager}));
-    while (observe(place) == std::byte{}) std::this_thread::yield();
+    while (std::atomic_ref(place).load() == std::byte{}) std::this_thread::yield();
   }
   std::array<std::uint64_t, 8> cookies{};
   EXPECT_EQ(job().take_finished(cookies), 2);

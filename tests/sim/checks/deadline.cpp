@@ -69,19 +69,4 @@ Instant error_due(World& world, const Agent& listener, Instant since, const Agen
   return due;
 }
 
-Instant error_due(World& world, const Process& listener, Instant since, const Agent* rank_agent) {
-  Instant due = error_due(world, listener.agent(), since, rank_agent);
-  std::vector halts = listener.all_stops();
-  if (halts.empty()) return due;
-  for (const Agent::Pause& pause : listener.agent().pauses())
-    halts.emplace_back(pause.start, pause.end);
-  std::ranges::sort(halts);
-  for (const auto& [start, end] : halts) {
-    if (start > due) break;
-    if (end == Instant::max()) return Instant::max();
-    due = std::max(due, end + time_after_waking);
-  }
-  return due;
-}
-
 }  // namespace orrery::sim

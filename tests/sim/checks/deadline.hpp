@@ -1,8 +1,7 @@
 // When an error is due under promise 4.
 //
 // It is due 5 s after the later of the fault and the post. If that falls in a pause of the machine
-// that has to report it, or within 0.5 s after one, it is due 0.5 s after the waking. A stop
-// of the rank that is to get the error counts as such a pause.
+// that has to report it, or within 0.5 s after one, it is due 0.5 s after the waking.
 //
 // One case goes beyond the contract, because nothing can meet it. A machine whose clock stood
 // still in a pause can't know that time has passed, unless another machine tells it. Where no
@@ -19,9 +18,6 @@ inline constexpr Duration error_deadline = 5s;
 /// `rank_agent` is that rank's agent, whose clock times its silence. The result is Instant::max()
 /// while the listener is in a pause that has outlasted the deadline.
 Instant error_due(World& world, const Agent& listener, Instant since,
-                  const Agent* rank_agent = nullptr);
-/// The same for a rank, which also can't report while it is stopped.
-Instant error_due(World& world, const Process& listener, Instant since,
                   const Agent* rank_agent = nullptr);
 
 }  // namespace orrery::sim

@@ -60,36 +60,15 @@ void FailureCheck::posted(Operation& operation) {
   }
   if (!names_a_peer(operation)) return;
   time_operation(operation);
-  // One that is refused on the spot makes no contact.
-  if (process.standings[operation.peer].state != Standing::State::good ||
-      process.library().unread_loss_of(operation.peer)) {
-    return;
-  }
+  if (process.standings[operation.peer].state != Standing::State::good) return;
   Agent& here = process.agent();
   Agent& there = world_.agent_named(here, operation.peer.machine);
   const Process* other = there.occupant(operation.peer.slot);
   if (other == nullptr || !other->present() || !process.receiving) return;
-  if (world_.ranks.command_delay == 0ns) return note_contact(here, there, world_.now());
-  // Nor does one whose rank dies before its agent has seen it.
-  world_.timeline.after(world_.ranks.command_delay, [&, posted = world_.now()] {
-    if (process.state != State::dead) note_contact(here, there, posted);
-  });
-}
-
-void FailureCheck::note_contact(Agent& here, Agent& there, Instant posted) {
-  if (!first_posts_.emplace(pair_of(here, there), posted).second) return;
-  acquainted_.emplace_back(&here, &there);
-  world_.timeline.at(posted + deadline, [this, &here, &there] { check_pair_told(here, there); });
-}
-
-void FailureCheck::answered(Operation& operation, const wire::CompletionReport& report) {
-  if (operation.kind != Kind::resolve || report.cause == Cause::none) return;
-  Agent& here = operation.owner->agent();
-  const Process& named = world_.processes[operation.operand];
-  world_.timeline.require(
-      !named.present() || world_.superseded(named.agent()) || world_.superseded(here) ||
-          here.engine().directory()[report.peer.machine].card != named.agent().card(),
-      "promise 4: {} failed with {} for no reason", operation, report.cause);
+  if (first_posts_.emplace(pair_of(here, there), world_.now()).second) {
+    acquainted_.emplace_back(&here, &there);
+    world_.timeline.after(deadline, [this, &here, &there] { check_pair_told(here, there); });
+  }
 }
 
 void FailureCheck::completed(Operation& operation) {
@@ -112,15 +91,6 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
     if (operation->wildcard() && process.is_member(report.peer, operation->context)) {
       doomed_.emplace(operation, world_.moment());
     }
-  }
-}
-
-/// A sender may hear of a bad receive buffer before the receiver does, so this needs hindsight.
-void FailureCheck::conclude(bool /*drained*/) {
-  for (const Operation& send : world_.history) {
-    if (send.kind != Kind::send || !send.ended_with(Cause::bad_buffer) || send.unmapped) continue;
-    world_.timeline.require(met_bad_buffer(send), "promise 4: {} failed with {} for no reason",
-                            send, send.report->cause);
   }
 }
 
@@ -177,14 +147,14 @@ void FailureCheck::update(Wait& wait, const Operation& operation) {
 Instant FailureCheck::due_for(const Wait& wait, const Operation& operation) {
   const Agent& here = operation.owner->agent();
   const Instant due =
-      wait.for_machine ? error_due(world_, *operation.owner, *wait.for_machine) : Instant::max();
+      wait.for_machine ? error_due(world_, here, *wait.for_machine) : Instant::max();
   if (!wait.for_rank) return due;
   // The contract sets no deadline for the news of a clean leave. It is given 5 s of calm.
   const bool left =
       !wait.rank_died && wait.there->occupant(operation.peer.slot)->leave_operation != nullptr;
   const Instant calm = world_.outages.last_change(here.site(), wait.there->site());
   const Instant since = left ? std::max(*wait.for_rank, calm) : *wait.for_rank;
-  return std::min(due, error_due(world_, *operation.owner, since, wait.there));
+  return std::min(due, error_due(world_, here, since, wait.there));
 }
 
 void FailureCheck::time_pending() {
@@ -262,9 +232,9 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
       if (succeeded && std::max(standing.returned_at, process->attached_at) >= since) continue;
       // A peer that was reported lost and then back has failed that wildcard. The next is timed.
       const Instant posted = std::max({since, process->attached_at, standing.returned_at});
-      const Instant due = error_due(world_, *process, posted, only != nullptr ? &lost : nullptr);
+      const Instant due = error_due(world_, listener, posted, only != nullptr ? &lost : nullptr);
       if (due > world_.now()) {
-        if (due != Instant::max()) check_everybody_told_at(due);
+        check_everybody_told_at(due);
         continue;
       }
       // Until it hears of a successor, a process knows the slot as that of a rank that has left.
@@ -323,8 +293,12 @@ bool FailureCheck::is_explained(const Operation& operation) {
   const auto peer_was = [&](auto holds) { return any_occupant(process, peer, holds); };
   const Operation* message =
       operation.report->matched != 0 ? &world_.history[operation.report->value] : nullptr;
-  // The agent's answer to a resolve was judged when it was given.
-  if (operation.kind == Kind::resolve) return cause == Cause::none || operation.answer == cause;
+  if (operation.kind == Kind::resolve) {
+    const Process& named = world_.processes[operation.operand];
+    return cause == Cause::none || !named.present() || world_.superseded(named.agent()) ||
+           world_.superseded(process.agent()) ||
+           process.agent().engine().directory()[peer.machine].card != named.agent().card();
+  }
   if (operation.kind == Kind::leave) {
     // It names the first loss that it met, even if it then had to wait for other machines.
     return cause == Cause::none ||
@@ -348,11 +322,6 @@ bool FailureCheck::is_explained(const Operation& operation) {
     case Cause::access_denied: return operation.kind == Kind::access;
     case Cause::no_message: return !operation.waits;
     case Cause::closed: return !process.receiving;
-    case Cause::group_broken: {
-      const wire::PeerId receiver = operation.kind == Kind::send ? operation.peer : process.id();
-      return world_.may_be_closed(world_.agent_named(process.agent(), receiver.machine).site(),
-                                  receiver.slot, operation.context);
-    }
     case Cause::pin_limit: return operation.kind == Kind::expose;
     case Cause::envelope_limit:
       return !operation.waits && world_.history.size() > world_.settings.envelope_limit / 2;
@@ -362,9 +331,10 @@ bool FailureCheck::is_explained(const Operation& operation) {
                return gave_up_on(other, process, operation.posted.step);
              });
     case Cause::message_withdrawn:
-      return message != nullptr && (message->done() || message->answer || message->cancelled ||
-                                    message->unmapped || !message->owner->present());
-    case Cause::bad_buffer: return operation.unmapped || operation.kind == Kind::send;
+      return message != nullptr && (message->done() || message->cancelled || message->unmapped ||
+                                    !message->owner->present());
+    case Cause::bad_buffer:
+      return operation.unmapped || (operation.kind == Kind::send && met_bad_buffer(operation));
     default: return false;
   }
 }
@@ -469,9 +439,8 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
     case Cause::peer_unreachable:
       return world_.superseded(here) || world_.superseded(there) ||
              (replaced && !here.is_rank(report.peer) && !knows_occupant) ||
-             had_long_silence(
-                 here.site(), there.site(),
-                 std::min(noticed_at, process.library().informed_until().time) - deadline);
+             had_long_silence(here.site(), there.site(),
+                              std::min(noticed_at, world_.now()) - deadline);
     default: return false;
   }
 }

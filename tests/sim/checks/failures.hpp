@@ -15,11 +15,9 @@ class FailureCheck final : public Observer {
   explicit FailureCheck(World& world);
 
   void posted(Operation& operation) override;
-  void answered(Operation& operation, const wire::CompletionReport& report) override;
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
   void rejoining(Agent& agent) override;
-  void conclude(bool drained) override;
   /// Every peer that is there must have been reported back by now.
   void check_reunited();
 
@@ -36,7 +34,6 @@ class FailureCheck final : public Observer {
   };
 
   Agent& addressee(Agent& here, wire::MachineId machine);
-  void note_contact(Agent& here, Agent& there, Instant posted);
   void time_operation(const Operation& operation);
   void update(Wait& wait, const Operation& operation);
   Instant due_for(const Wait& wait, const Operation& operation);

@@ -23,8 +23,6 @@ bool has_bytes(const Operation& receive) {
 }  // namespace
 
 void MessageCheck::posted(Operation& operation) {
-  if (operation.kind == Kind::receive && is_known_closed(operation))
-    posted_in_closed_.insert(&operation);
   if (operation.kind != Kind::send) return;
   auto& way = ways_[{operation.owner->number(), operation.peer}];
   fates_[operation.number] = {.addressed = operation.owner->standings[operation.peer].known,
@@ -33,7 +31,6 @@ void MessageCheck::posted(Operation& operation) {
 }
 
 void MessageCheck::completed(Operation& operation) {
-  if (operation.kind == Kind::receive) check_context_open(operation);
   if (operation.report->matched != 0) {
     check_match(operation);
   } else if (operation.kind == Kind::receive || operation.kind == Kind::receive_claimed) {
@@ -46,8 +43,6 @@ void MessageCheck::completed(Operation& operation) {
     world_.timeline.require(!addressed || addressed == operation.report->incarnation,
                             "promise 1: {} went to another incarnation", operation);
     check_incarnation(operation);
-    if (operation.report->protocol == Protocol::eager && !operation.through_agent)
-      check_receiver_lives(operation);
   }
 }
 
@@ -109,28 +104,24 @@ void MessageCheck::check_match(Operation& receive) {
                        fate.addressed.value_or(receiver.incarnation()) == receiver.incarnation(),
                    "promise 1: {} got {}, addressed to another", receive, message);
   timeline.require(!fate.consumer, "promise 1: {} was delivered twice", message);
-  if (receive.receive_mode != core::ReceiveMode::peek && !fate.taker) fate.taker = &receive;
-  if (receive.receive_mode == core::ReceiveMode::take) fate.consumer = &receive;
+  if (receive.receive_mode != wire::ReceiveMode::peek && !fate.taker) fate.taker = &receive;
+  if (receive.receive_mode == wire::ReceiveMode::take) fate.consumer = &receive;
   if (receive.kind == Kind::receive) matches_[&receiver].push_back(&receive);
   if (!has_bytes(receive)) return;
 
   const bool orphaned = outlives_its_slot(message, receiver);
   timeline.require(orphaned || receiver.standings[report.peer].state == Standing::State::good,
                    "promise 1: {} got {} after being told of the sender's loss", receive, message);
-  // A receiver that has yet to read of the loss has not resumed, whatever the sender was told
-  // since.
-  const Step unread_loss = receiver.library().unread_loss_of(report.peer).value_or(UINT64_MAX);
-  const bool fenced =
-      message.lost_its_peer() &&
-      sender.standings.at(message.peer)
-          .returned_after(receiver.incarnation(), message.completed.step, unread_loss);
+  const bool fenced = message.lost_its_peer() &&
+                      sender.standings.at(message.peer)
+                          .returned_after(receiver.incarnation(), message.completed.step);
   const bool fenced_at_receiver =
       fate.sender_stopped &&
       receiver.standings[report.peer].returned_after(sender.incarnation(), *fate.sender_stopped);
   timeline.require(!fenced && !fenced_at_receiver,
                    "promise 4: {} failed, and was delivered after the two resumed", message);
   if (!orphaned) check_incarnation(receive);
-  if (receive.receive_mode == core::ReceiveMode::take) check_content(receive, message);
+  if (receive.receive_mode == wire::ReceiveMode::take) check_content(receive, message);
 }
 
 void MessageCheck::check_content(Operation& receive, const Operation& message) {
@@ -140,33 +131,6 @@ void MessageCheck::check_content(Operation& receive, const Operation& message) {
       receive.succeeded() == (length == message.buffer.length) &&
           (length == 0 || std::memcmp(bytes.data(), message.content.data(), length) == 0),
       "promise 1: {} does not hold the bytes of {}", receive, message);
-}
-
-/// Whether the rank has read that the receive's context is closed.
-bool MessageCheck::is_known_closed(const Operation& receive) {
-  return std::ranges::any_of(world_.closings, [&](const Closing& entry) {
-    const Operation& closing = *entry.operation;
-    return closing.succeeded() && closing.context == receive.context &&
-           closing.report->incarnation == receive.owner->incarnation() &&
-           closing.completed.step < receive.owner->library().informed_until().step;
-  });
-}
-
-/// A receive that matched before its context was closed may still get its bytes.
-void MessageCheck::check_context_open(const Operation& receive) {
-  const bool too_late = posted_in_closed_.erase(&receive) != 0 ||
-                        (receive.report->matched == 0 && is_known_closed(receive));
-  world_.timeline.require(
-      !too_late || receive.ended_with(Cause::group_broken) || receive.ended_with(Cause::closed),
-      "contract: {} ignored the closing of its context", receive);
-}
-
-/// Nobody but its receiver can take a message out of a ring.
-void MessageCheck::check_receiver_lives(const Operation& send) {
-  const auto& neighbours = send.owner->agent().processes();
-  const auto found = std::ranges::find(neighbours, send.report->incarnation, &Process::incarnation);
-  world_.timeline.require(found != neighbours.end() && (*found)->state < Process::State::left,
-                          "promise 4: {} succeeded after its receiver had gone", send);
 }
 
 /// Only an acknowledgement may change whom a name stands for.
@@ -225,8 +189,7 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
     return lost.report->incarnation != receive.owner->incarnation() ||
            at_receiver.gave_up > lost.posted.step;
   }
-  const bool own_doing =
-      lost.cancelled && (lost.ended_with(Cause::cancelled) || lost.answer == Cause::cancelled);
+  const bool own_doing = lost.cancelled && lost.ended_with(Cause::cancelled);
   // A leaver's messages wait only for its loss to be acknowledged, as it will never resume.
   const bool acknowledged =
       outlives_its_slot(later, *receive.owner) &&
@@ -242,7 +205,7 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
 bool MessageCheck::may_have_matched(const Operation& message, const Process& receiver,
                                     Step before) {
   return std::ranges::any_of(receiver.pending | std::views::values, [&](const Operation* receive) {
-    return receive->kind == Kind::receive && receive->receive_mode != core::ReceiveMode::peek &&
+    return receive->kind == Kind::receive && receive->receive_mode != wire::ReceiveMode::peek &&
            receive->posted.step < before && accepts_tag(*receive, message) &&
            (receive->wildcard() || world_.names(receiver, receive->peer, *message.owner));
   });
@@ -300,7 +263,6 @@ void MessageCheck::check_kept(const Operation& message, bool drained) {
       !message.synchronous || may_have_matched(message, *receiver, message.completed.step),
       "promise 4: {} succeeded without a receive", message);
   if (!drained || !receiver->present() || !receiver->receiving) return;
-  if (world_.may_be_closed(receiver->agent().site(), receiver->id().slot, message.context)) return;
 
   Agent& origin = message.owner->agent();
   const bool sender_gone =

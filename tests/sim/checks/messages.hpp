@@ -28,9 +28,6 @@ class MessageCheck final : public Observer {
   void check_return(Process& process, const wire::PeerReport& report);
   void check_match(Operation& receive);
   void check_content(Operation& receive, const Operation& message);
-  bool is_known_closed(const Operation& receive);
-  void check_context_open(const Operation& receive);
-  void check_receiver_lives(const Operation& send);
   void check_incarnation(Operation& operation);
   void check_not_passed_over(const Operation& receive);
   void check_order(const Operation& receive);
@@ -48,7 +45,6 @@ class MessageCheck final : public Observer {
   World& world_;
   std::unordered_map<std::uint64_t, Fate> fates_;
   std::unordered_map<const Process*, Step> last_stops_;
-  std::set<const Operation*> posted_in_closed_;
   std::map<Way, std::vector<const Operation*>> ways_;
   std::unordered_map<const Process*, std::vector<const Operation*>> matches_;  ///< As they ended.
 };

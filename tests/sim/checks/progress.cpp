@@ -24,36 +24,23 @@ bool was_admitted(const Operation& access) {
          !access.ended_with(Cause::out_of_bounds) && !access.ended_with(Cause::access_denied);
 }
 
-/// A sender's messages are set aside until the application has acknowledged the latest loss or
-/// return of that very incarnation. No later acknowledgement restarts their clock, nor does
-/// anything that is reported of a successor.
+/// A lost peer's messages are set aside until the application has acknowledged its return, or its
+/// loss if it has left.
 Instant receivable_from(const Operation& receive, const Process& sender) {
-  const auto entry = receive.owner->standings.find(receive.report->peer);
-  if (entry == receive.owner->standings.end()) return Instant::min();
-  const Standing& standing = entry->second;
-  const Standing::Event* latest = nullptr;
-  for (const Standing::Event& event : standing.events) {
-    if (event.incarnation == sender.incarnation() && event.step < receive.completed.step)
-      latest = &event;
-  }
   Instant since = Instant::min();
-  if (latest == nullptr) return since;
-  for (const auto& [serial, moment] : standing.acknowledgements) {
-    if (moment.step >= receive.completed.step) break;
-    since = moment.time;
-    if (serial >= latest->serial) break;
-  }
+  const auto standing = receive.owner->standings.find(receive.report->peer);
+  if (standing == receive.owner->standings.end()) return since;
+  const auto wait_for = [&](const std::vector<Moment>& acknowledgements) {
+    for (const Moment moment : acknowledgements) {
+      if (moment.step < receive.completed.step) since = std::max(since, moment.time);
+    }
+  };
+  wait_for(standing->second.resumptions);
+  if (sender.leave_operation != nullptr) wait_for(standing->second.loss_acknowledgements);
+  // A successor may itself have left and been succeeded before its arrival is acknowledged.
+  if (sender.failed_after_leaving && standing->second.returns.contains(sender.incarnation().value))
+    wait_for(standing->second.overtaken_resumptions);
   return since;
-}
-
-/// When the completion of a send or a one-sided operation was ready. A stopped rank can't read its
-/// agent's answer, so the clock ends at that answer, or at the stop if that came later.
-Instant ready_at(const Operation& operation) {
-  for (const auto& [start, end] : operation.owner->all_stops()) {
-    if (end >= operation.answered_at)
-      return std::min(operation.completed.time, std::max(start, operation.answered_at));
-  }
-  return operation.completed.time;
 }
 
 }  // namespace
@@ -84,15 +71,14 @@ std::vector<ProgressCheck::Transfer> ProgressCheck::transfers_by_start() const {
 ProgressCheck::Transfer ProgressCheck::transfer_of_match(const Operation& receive) const {
   const Operation& send = world_.history[receive.report->value];
   Transfer transfer{.operation = &receive,
-                    .send = &send,
                     .source = &send.owner->agent(),
                     .target = &receive.owner->agent(),
                     .length = std::min(send.buffer.length, receive.buffer.length),
                     .start = std::max({send.posted.time, receive.posted.time,
                                        receivable_from(receive, *send.owner)})};
   if (!has_bytes(receive)) return transfer;
-  const bool ends_send = receive.receive_mode == core::ReceiveMode::take && send.succeeded();
-  transfer.end = std::max(receive.completed.time, ends_send ? ready_at(send) : Instant::min());
+  const bool ends_send = receive.receive_mode == wire::ReceiveMode::take && send.succeeded();
+  transfer.end = std::max(receive.completed.time, ends_send ? send.completed.time : Instant::min());
   return transfer;
 }
 
@@ -103,7 +89,7 @@ ProgressCheck::Transfer ProgressCheck::transfer_of_access(const Operation& acces
                     .length = access.buffer.length,
                     .start = access.posted.time};
   if (access.access_mode == wire::AccessMode::read) std::swap(transfer.source, transfer.target);
-  if (access.succeeded()) transfer.end = ready_at(access);
+  if (access.succeeded()) transfer.end = access.completed.time;
   return transfer;
 }
 
@@ -187,24 +173,7 @@ Duration ProgressCheck::bound_of(const Transfer& transfer) const {
   return 2 * wire_time + allowance;
 }
 
-/// A message needs its receiver, which matches it. It needs its sender only until the send has
-/// ended, or the sender's agent holds it.
-bool ProgressCheck::waited_for_a_stop(const Transfer& transfer, Instant until) {
-  if (transfer.send == nullptr) return false;
-  const auto was_stopped = [&](const Process& process, Instant needed_until) {
-    return std::ranges::any_of(process.all_stops(), [&](const auto& stop) {
-      return stop.first < needed_until && stop.first <= until && stop.second >= transfer.start;
-    });
-  };
-  const Operation& send = *transfer.send;
-  const Instant ended_at = send.done() ? send.completed.time : Instant::max();
-  return was_stopped(*transfer.operation->owner, Instant::max()) ||
-         was_stopped(*send.owner, std::min(send.forwarded_at, ended_at));
-}
-
 bool ProgressCheck::is_disturbed(const Transfer& transfer, Instant until) const {
-  if (waited_for_a_stop(transfer, until)) return true;
-
   const Site one = transfer.source->site();
   const Site other = transfer.target->site();
   const auto overlaps = [&](const Outage& outage) {

@@ -23,7 +23,6 @@ class ProgressCheck final : public Observer {
   /// A matched receive or probe, or a one-sided operation.
   struct Transfer {
     const Operation* operation;
-    const Operation* send = nullptr;  ///< Null for a one-sided operation, which needs no rank.
     const Agent* source;
     const Agent* target;
     std::uint64_t length;
@@ -43,8 +42,6 @@ class ProgressCheck final : public Observer {
   void schedule(std::vector<Transfer>& transfers);
   void judge(const Transfer& transfer);
   [[nodiscard]] Duration bound_of(const Transfer& transfer) const;
-  /// Whether it needed a rank that was stopped at some time from its start until `until`.
-  [[nodiscard]] static bool waited_for_a_stop(const Transfer& transfer, Instant until);
   /// Whether the contract reports it apart, for something that began by `until`.
   [[nodiscard]] bool is_disturbed(const Transfer& transfer, Instant until) const;
 

@@ -16,8 +16,6 @@ class ResourceCheck final : public Observer {
 
  private:
   void check_budgets(Agent& agent);
-  void check_loads(Agent& agent);
-  void check_accounts(Agent& agent);
 
   World& world_;
   std::unordered_map<const Agent*, std::uint64_t> claims_;  ///< Posted, and not yet received.

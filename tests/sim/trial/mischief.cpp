@@ -10,8 +10,8 @@ constexpr std::uint64_t packets_to_greet = 6;
 
 }  // namespace
 
-Mischief::Mischief(World& world, Workload& workload, Temper temper, std::uint64_t reach)
-    : world_(world), workload_(workload), random_(world.random()), temper_(temper), reach_(reach) {
+Mischief::Mischief(World& world, Workload& workload, Temper temper)
+    : world_(world), workload_(workload), random_(world.random()), temper_(temper) {
   world_.populate = [this](Agent& successor, const Agent& predecessor) {
     populate(successor, predecessor, {});
   };
@@ -23,12 +23,12 @@ Mischief::Mischief(World& world, Workload& workload, Temper temper, std::uint64_
 }
 
 void Mischief::arm() {
-  steps_left_ = 1 + random_.up_to(reach_);
+  steps_left_ = 1 + random_.up_to(200);
 }
 
 /// Recovery is a protocol too, so sometimes the next fault is aimed at it.
 void Mischief::arm_again() {
-  if (random_.one_in(4)) steps_left_ = 1 + random_.up_to(reach_ / 5);
+  if (random_.one_in(4)) steps_left_ = 1 + random_.up_to(40);
 }
 
 void Mischief::relent() {
@@ -58,7 +58,6 @@ void Mischief::strike(Site site) {
   if (temper_ == Temper::stops && !random_.one_in(4)) return stop_and_cut(site);
   if (temper_ == Temper::flaps && !random_.one_in(8)) return flap(site);
   if (temper_ == Temper::leavers && random_.one_in(2)) return make_rank_leave(site);
-  if (temper_ == Temper::ranks && !random_.one_in(4)) return strike_rank(site);
   if (choice < 3) return world_.reset_a_connection(site);
   if (choice < 7) return cut(site);
   if (choice < 8) return cut_a_tenth(site);
@@ -186,18 +185,12 @@ void Mischief::stop_and_cut(Site site) {
   });
 }
 
-void Mischief::strike_rank(Site site) {
-  const std::uint64_t choice = random_.below(5);
-  if (choice < 3) return stop_rank(site);
-  choice == 3 ? kill_rank(site) : make_rank_leave(site);
-}
-
 void Mischief::kill_rank(Site site) {
   Process* process = running_process(site);
   if (process == nullptr) return;
   Agent& agent = world_.agent(site);
-  workload_.last_words(*process);
   world_.kill(*process);
+  workload_.last_words(*process);
   if (!agent.is_rank(process->id()) || random_.one_in(4)) return;
   const Duration delay = random_.one_in(2) ? random_.up_to(100ms) : random_.between(0s, 7s);
   world_.timeline.after(delay, [this, &agent, slot = process->id().slot] {

@@ -11,16 +11,13 @@ enum class Temper : std::uint8_t {
   stops,     ///< Mostly stops that are overdue when their machine is cut off.
   flaps,     ///< Mostly harmless outages in quick succession, with a lasting fault among them.
   leavers,   ///< Anything, and many ranks that leave, fail and are restarted.
-  ranks,     ///< Mostly ranks that stop, die or leave.
 };
 
 class Mischief {
  public:
-  /// A fault comes at most `reach` steps after it is armed.
-  Mischief(World& world, Workload& workload, Temper temper, std::uint64_t reach);
+  Mischief(World& world, Workload& workload, Temper temper);
 
-  /// The fault strikes an agent right after it, or one of its ranks, has taken one of the next few
-  /// steps.
+  /// The fault strikes an agent right after it has taken one of the next few steps.
   void arm();
   /// Ends every cut, pause and stop. What is dead by now stays dead.
   void relent();
@@ -43,7 +40,6 @@ class Mischief {
   void flap(Site site);
   void stop_rank(Site site);
   void stop_and_cut(Site site);
-  void strike_rank(Site site);
   void kill_rank(Site site);
   void make_rank_leave(Site site);
   void restart_once_left(Process& process);
@@ -58,7 +54,6 @@ class Mischief {
   Workload& workload_;
   Random& random_;
   Temper temper_;
-  std::uint64_t reach_;
   bool relented_ = false;
   Instant busy_until_;
   std::size_t steps_left_ = 0;

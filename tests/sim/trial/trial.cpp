@@ -22,7 +22,9 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note = fmt::format("crashed in: simulate {}\n", plan.options());
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}\n", plan.seed,
+                           plan.machines, plan.stops ? " --stops" : "",
+                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -34,32 +36,6 @@ void name_seed_on_crash(const TrialPlan& plan) {
 
 Settings some_settings(Random& random) {
   Settings settings;
-  // The smallest ring needs 18 KB and 288 envelopes, and offers need 8 MB of pins for each rank.
-  const std::uint64_t choice = random.below(5);
-  if (choice < 1) settings.unexpected_bytes = random.up_to(256 * kibibyte);
-  if (choice >= 1 && choice < 4)
-    settings.unexpected_bytes = 18 * kibibyte + random.below(kibibyte << random.between(4, 10));
-  if (random.one_in(2))
-    settings.envelope_limit = random.one_in(2) ? 16 + random.up_to(64) : random.between(340, 900);
-  if (random.one_in(3)) settings.pinned_bytes = random.below(4 * mebibyte);
-  if (random.one_in(8)) {
-    settings.protocol = random.one_of({Protocol::eager, Protocol::pull, Protocol::pipeline});
-  }
-  return settings;
-}
-
-/// Budgets that leave room for rings, and often for little more.
-Settings settings_for_pairs(Random& random) {
-  Settings settings;
-  if (!random.one_in(4))
-    settings.unexpected_bytes = 18 * kibibyte + random.below(kibibyte << random.between(4, 11));
-  if (random.one_in(3)) settings.envelope_limit = random.between(340, 1200);
-  return settings;
-}
-
-/// Budgets that are often too small for any ring, so that the agent's own limits are met.
-Settings tight_settings(Random& random) {
-  Settings settings;
   if (random.one_in(2)) settings.unexpected_bytes = random.up_to(256 * kibibyte);
   if (random.one_in(3)) settings.envelope_limit = 16 + random.up_to(64);
   if (random.one_in(2)) settings.pinned_bytes = random.below(4 * mebibyte);
@@ -67,22 +43,6 @@ Settings tight_settings(Random& random) {
     settings.protocol = random.one_of({Protocol::eager, Protocol::pull, Protocol::pipeline});
   }
   return settings;
-}
-
-Settings settings_for(const TrialPlan& plan, Random& random) {
-  if (plan.tight) return tight_settings(random);
-  return plan.pairs ? settings_for_pairs(random) : some_settings(random);
-}
-
-std::uint16_t ranks_per_machine_for(const TrialPlan& plan, Random& random) {
-  if (plan.pairs) return random.one_of<std::uint16_t>({2, 2, 3, 4});
-  if (plan.tight) return random.one_of<std::uint16_t>({1, 2, 3});
-  return random.one_of<std::uint16_t>({1, 2, 2, 3, 3});
-}
-
-Locality locality_for(const TrialPlan& plan) {
-  if (plan.pairs) return Locality::high;
-  return plan.tight ? Locality::none : Locality::varied;
 }
 
 NetworkShape some_network(Random& random) {
@@ -101,30 +61,15 @@ NetworkShape some_network(Random& random) {
   return shape;
 }
 
-RankShape some_ranks(Random& random) {
-  const auto share = [&](std::uint64_t most) {
-    return random.one_in(3) ? random.between(0, most) : 0;
-  };
-  return {.first_ring_after = static_cast<std::uint32_t>(random.up_to(8)),
-          .command_delay = random.one_of<Duration>({0us, 5us, 200us, 2ms}),
-          .wake_delay = random.one_of<Duration>({5us, 100us, 2ms}),
-          .always_polls = random.one_in(6),
-          .computing = random.one_of<std::uint64_t>({0, 30, 70, 100}),
-          .unmappable = share(30),
-          .unreadable = share(50),
-          .interruptions = share(50)};
-}
-
 Layout some_layout(const TrialPlan& plan) {
   Random random(~plan.seed);
   const std::size_t most = random.one_in(100) ? 40 : random.one_of({3, 5, 12});
-  const std::size_t machines = random.between(2, plan.pairs ? 3 : most);
+  const std::size_t machines = random.between(2, most);
   return {.machines = plan.machines != 0 ? plan.machines : machines,
-          .ranks_per_machine = ranks_per_machine_for(plan, random),
+          .ranks_per_machine = static_cast<std::uint16_t>(random.between(1, 3)),
           .strangers = random.one_in(4) ? random.between(1, 2) : 0,
-          .settings = settings_for(plan, random),
+          .settings = some_settings(random),
           .network = some_network(random),
-          .ranks = some_ranks(random),
           .loop_time = random.one_of<Duration>({1us, 20us, 200us}),
           .attached = false,
           .seed = plan.seed,
@@ -135,16 +80,13 @@ Temper some_temper(const TrialPlan& plan, Random& random) {
   if (plan.stops) return Temper::stops;
   if (plan.flaps) return Temper::flaps;
   if (plan.leavers) return Temper::leavers;
-  if (plan.pairs) return Temper::ranks;
   return random.one_in(5) ? Temper::harmless : Temper::anything;
 }
 
 class Trial {
  public:
   explicit Trial(const TrialPlan& plan)
-      : world_(some_layout(plan)),
-        workload_(world_, locality_for(plan)),
-        mischief_(world_, workload_, some_temper(plan, random_), plan.tight ? 200 : 400) {
+      : world_(some_layout(plan)), mischief_(world_, workload_, some_temper(plan, random_)) {
     world_.observers.push_back(&workload_);
   }
 
@@ -162,8 +104,7 @@ class Trial {
             world_.history.size(),
             mischief_.faults(),
             world_.failures.slowest_error(),
-            world_.progress.timings(),
-            world_.paths};
+            world_.progress.timings()};
   }
 
  private:
@@ -229,15 +170,12 @@ class Trial {
     if (!workload_.drain_until([&] { return !unfinished(true); }, patience)) blame_unfinished(true);
   }
 
-  /// A launcher says that it has finished only when no rank will attach any more. The ranks of an
-  /// agent that has just taken a new seat have attached within a second.
   void finish_after(Duration delay, Agent& agent) {
-    world_.timeline.at(std::max(world_.now() + delay, agent.started_at() + 1s), [this, &agent] {
+    world_.timeline.after(delay, [&agent] {
       for (Process* process : agent.processes()) {
         if (process->present()) process->leave();
       }
-      // A launcher says this only after the ranks have told the agent that they leave.
-      world_.timeline.after(world_.ranks.command_delay, [&agent] { agent.finish(); });
+      agent.finish();
     });
   }
 
@@ -249,7 +187,7 @@ class Trial {
     const auto lingering = [&] { return std::ranges::find_if(world_.agents, &Agent::alive); };
     std::size_t known = world_.agents.size();
     const auto is_over = [&] {
-      // An agent may take a new seat even now.
+      // An agent may take a new seat even now. Its ranks have attached within a second.
       while (known < world_.agents.size()) finish_after(1s, world_.agents[known++]);
       return lingering() == world_.agents.end();
     };
@@ -271,17 +209,11 @@ class Trial {
 
   CheckedWorld world_;
   Random& random_ = world_.random();
-  Workload workload_;
+  Workload workload_{world_};
   Mischief mischief_;
 };
 
 }  // namespace
-
-std::string TrialPlan::options() const {
-  return fmt::format("--seed {} --machines {}{}{}{}{}{}", seed, machines, stops ? " --stops" : "",
-                     flaps ? " --flaps" : "", leavers ? " --leavers" : "", pairs ? " --pairs" : "",
-                     tight ? " --tight" : "");
-}
 
 TrialResult run_trial(const TrialPlan& plan) {
   name_seed_on_crash(plan);

@@ -7,7 +7,6 @@
 
 #include "base/time.hpp"
 #include "sim/checks/timings.hpp"
-#include "sim/world/path_counts.hpp"
 
 namespace orrery::sim {
 
@@ -17,12 +16,7 @@ struct TrialPlan {
   bool stops = false;        ///< Whether most faults are a long stop with a cut near its end.
   bool flaps = false;        ///< Whether to favour harmless outages in quick succession.
   bool leavers = false;      ///< Favours ranks that leave, fail and are restarted.
-  bool pairs = false;        ///< Favours rings between local ranks, and faults of those ranks.
-  bool tight = false;        ///< Favours tiny budgets, forced protocols and early faults.
   bool verbose = false;
-
-  /// The options with which `simulate` replays it.
-  [[nodiscard]] std::string options() const;
 };
 
 struct TrialResult {
@@ -32,7 +26,6 @@ struct TrialResult {
   std::size_t faults = 0;
   Duration slowest_error{};
   Timings timings;
-  PathCounts paths;
 };
 
 /// Should the process crash meanwhile, it prints the seed first.

@@ -3,49 +3,37 @@
 #include <ranges>
 
 #include "core/protocol/selector.hpp"
-#include "wire/contexts.hpp"
 
 namespace orrery::sim {
 namespace {
 
 using Kind = Operation::Kind;
-using core::ReceiveMode;
 using wire::AccessMode;
+using wire::ReceiveMode;
 
 /// The one context whose members are enrolled, rather than the job's ranks.
 constexpr Context enrolled_context{Workload::contexts - 1};
-/// The one context that may be closed, as that of a collective is.
-constexpr Context private_context{wire::private_contexts};
-constexpr std::array all_contexts{Context{0}, Context{1}, enrolled_context, private_context};
 /// Atomics keep to the start of a region, so that they meet.
 constexpr std::uint64_t counter_bytes = 16;
 constexpr Duration shortest_drain_interval = 2ms;
 constexpr Duration longest_drain_interval = 100ms;
 
-std::uint64_t local_bursts_for(Locality locality, Random& random) {
-  if (locality == Locality::varied) return random.one_of({0, 25, 25, 75});
-  return locality == Locality::high ? 80 : 0;
-}
-
-std::uint64_t conversations_for(Locality locality) {
-  if (locality == Locality::varied) return 12;
-  return locality == Locality::high ? 30 : 0;
-}
-
 }  // namespace
 
-Workload::Workload(World& world, Locality locality)
+Workload::Workload(World& world)
     : world_(world),
       random_(world.random()),
       longest_(random_.one_of({kibibyte, 100 * kibibyte, 100 * kibibyte, 400 * kibibyte,
                                400 * kibibyte, 3 * mebibyte})),
       tags_(random_.one_of({1, 2, 4, 64})),
-      acknowledging_time_(random_.one_of<Duration>({0s, 10ms, 4s})),
-      local_bursts_(local_bursts_for(locality, random_)),
-      conversations_(conversations_for(locality)) {}
+      acknowledging_time_(random_.one_of<Duration>({0s, 10ms, 4s})) {}
 
 void Workload::burst(Process* star) {
-  Cast cast = some_cast(star);
+  Cast cast;
+  for (std::size_t tries = random_.between(2, 6); tries > 0; --tries) {
+    Process& process = random_.pick(world_.processes);
+    if (process.present() || random_.one_in(2)) cast.push_back(&process);
+  }
   const Duration length = random_.up_to(20ms);
   for (std::size_t count = cast.empty() ? 0 : random_.between(1, 24); count > 0; --count) {
     const std::uint64_t roles = star != nullptr ? random_.one_of({1, 1, 2, 2, 2, 3}) : 0;
@@ -56,8 +44,7 @@ void Workload::burst(Process* star) {
 }
 
 void Workload::last_words(Process& process) {
-  Process& other = random_.one_in(2) ? *random_.pick(process.agent().processes())
-                                     : random_.pick(world_.processes);
+  Process& other = random_.pick(world_.processes);
   for (std::size_t count = random_.below(4); count > 0; --count) {
     exchange(process, other, some_message());
   }
@@ -93,7 +80,7 @@ bool Workload::drain_until(const std::function<bool()>& done, Duration limit) {
 bool Workload::drain() {
   bool found = false;
   for (Process& process : world_.processes) {
-    for (const Context context : all_contexts) {
+    for (Context context; context.value < contexts; ++context.value) {
       Wanted anything{
           .context = context, .ignore = ~0ULL, .mode = ReceiveMode::peek, .waits = false};
       while (process.present() && process.receiving && world_.timeline.violation().empty()) {
@@ -139,20 +126,6 @@ std::optional<wire::PeerId> Workload::name_for(Process& namer, Process& other) {
   return names_.contains(key) ? std::optional{names_[key]} : std::nullopt;
 }
 
-/// Local bursts favour the first machine, so that its pairs get rings and go on using them.
-Workload::Cast Workload::some_cast(Process* star) {
-  Agent& home = star != nullptr
-                    ? star->agent()
-                    : world_.agent(random_.one_in(2) ? 0 : random_.below(world_.sites()));
-  const bool local = random_.percent(local_bursts_) && !home.processes().empty();
-  Cast cast;
-  for (std::size_t tries = random_.between(2, 6); tries > 0; --tries) {
-    Process& process = local ? *random_.pick(home.processes()) : random_.pick(world_.processes);
-    if (process.present() || random_.one_in(2)) cast.push_back(&process);
-  }
-  return cast;
-}
-
 std::uint64_t Workload::some_length() {
   if (random_.one_in(12)) {
     const std::uint64_t limit =
@@ -167,7 +140,7 @@ Message Workload::some_message() {
   const std::uint64_t length = some_length();
   return {.length = length,
           .tag = {random_.below(tags_)},
-          .context = random_.one_in(2) ? Context{0} : random_.pick(all_contexts),
+          .context = {random_.one_in(2) ? 0 : static_cast<std::uint32_t>(random_.below(contexts))},
           .protocol = random_.one_in(3) ? forced : Protocol::automatic,
           .synchronous = random_.one_in(10),
           .unmapped = length > 0 && random_.one_in(100)};
@@ -187,11 +160,7 @@ Wanted Workload::receive_for(const Message& message) {
 
 void Workload::later(Process& process, Duration delay, Action action) {
   world_.timeline.after(delay, [this, &process, action = std::move(action)] {
-    // It may come before the library has read what happened during the stop.
-    if (process.state == Process::State::stopped) {
-      process.library().when_running(
-          [this, &process, action] { later(process, random_.up_to(100ms), action); });
-    }
+    if (process.state == Process::State::stopped) later(process, 100ms, action);
     if (process.state == Process::State::running) action();
   });
 }
@@ -199,43 +168,18 @@ void Workload::later(Process& process, Duration delay, Action action) {
 void Workload::act(Process& process, Process& other) {
   if (calm_) return;
   const std::uint64_t choice = random_.below(100);
-  if (choice < conversations_ && &process.agent() == &other.agent() && &process != &other)
-    return converse(process, other, random_.between(3, 16));
   if (choice < 50) return exchange(process, other, some_message());
   if (choice < 75) return access(process, other);
   if (choice < 85) return tend_regions(process);
   if (choice < 91) return cancel_something(process);
   if (choice >= 94) return do_something_rare(process, other);
-  flood(process, other, some_message());
-}
-
-/// It is to fill the receiver's budgets, or the ring to it.
-void Workload::flood(Process& sender, Process& receiver, Message message) {
-  message.length = std::min(message.length, random_.one_in(8) ? core::eager_limit : kibibyte);
-  const std::uint64_t most = &sender.agent() == &receiver.agent() && random_.one_in(4) ? 150 : 30;
-  for (std::size_t count = random_.between(4, most); count > 0; --count) {
-    if (random_.one_in(3)) message.tag = {random_.below(tags_)};
-    exchange(sender, receiver, message);
-  }
-}
-
-/// A pair gets onto its ring only in a pause, when the receiver has caught up with the agent.
-void Workload::converse(Process& one, Process& other, std::size_t turns) {
-  if (calm_ || turns == 0) return;
+  // A flood, to fill the receiver's budgets.
   Message message = some_message();
-  if (!random_.one_in(10)) message.protocol = Protocol::automatic;
-  if (random_.one_in(8)) message.length = random_.below(longest_);
-  if (random_.one_in(6)) {
-    flood(one, other, message);
-  } else {
-    exchange(one, other, message);
+  message.length = std::min(message.length, random_.one_in(8) ? core::eager_limit : kibibyte);
+  for (std::size_t count = random_.between(4, 30); count > 0; --count) {
+    if (random_.one_in(3)) message.tag = {random_.below(tags_)};
+    exchange(process, other, message);
   }
-  if (random_.one_in(10)) cancel_something(one);
-  const bool answers = random_.one_in(5);
-  Process* next = answers ? &other : &one;
-  Process* listener = answers ? &one : &other;
-  later(*next, random_.one_in(2) ? random_.between(0s, 30ms) : random_.up_to(1s),
-        [=, this] { converse(*next, *listener, turns - 1); });
 }
 
 /// Either half may come first, or long after the other, or not at all.
@@ -302,9 +246,7 @@ void Workload::cancel_something(Process& process) {
 void Workload::do_something_rare(Process& process, Process& other) {
   const std::uint64_t choice = random_.below(20);
   Agent& agent = process.agent();
-  if (choice < 3) {
-    if (const auto peer = name_for(process, other)) process.close_context(*peer, private_context);
-  } else if (choice < 10) {
+  if (choice < 8) {
     if (const auto peer = name_for(process, other)) process.enroll(*peer, enrolled_context);
   } else if (choice < 14) {
     process.ask_statistics();

@@ -5,19 +5,16 @@
 
 namespace orrery::sim {
 
-/// How much the work favours ranks of one machine over any others.
-enum class Locality : std::uint8_t { none, varied, high };
-
 class Workload final : public Observer {
  public:
   static constexpr std::uint32_t contexts = 3;
 
-  explicit Workload(World& world, Locality locality = Locality::varied);
+  explicit Workload(World& world);
 
   /// Some operations among a few processes, close enough in time to get in each other's way.
   /// If there is a `star`, it is one party to each of them, or both.
   void burst(Process* star = nullptr);
-  /// What a process puts in its rings just before it dies.
+  /// What a process had put in its queue just before it died.
   void last_words(Process& process);
   /// From now on, reports are acknowledged promptly and claims are received at once.
   void calm_down();
@@ -34,7 +31,6 @@ class Workload final : public Observer {
   using Cast = std::vector<Process*>;
 
   std::optional<wire::PeerId> name_for(Process& namer, Process& other);
-  Cast some_cast(Process* star);
   std::uint64_t some_length();
   Message some_message();
   Wanted receive_for(const Message& message);
@@ -43,8 +39,6 @@ class Workload final : public Observer {
 
   void act(Process& process, Process& other);
   void exchange(Process& sender, Process& receiver, const Message& message);
-  void flood(Process& sender, Process& receiver, Message message);
-  void converse(Process& one, Process& other, std::size_t turns);
   void access(Process& process, Process& target);
   void tend_regions(Process& process);
   void cancel_something(Process& process);
@@ -55,8 +49,6 @@ class Workload final : public Observer {
   std::uint64_t longest_;
   std::uint64_t tags_;
   Duration acknowledging_time_;
-  std::uint64_t local_bursts_;   ///< The percentage that keep to one machine.
-  std::uint64_t conversations_;  ///< The percentage of the acts between local ranks.
   bool calm_ = false;
   std::map<std::pair<std::size_t, std::size_t>, wire::PeerId> names_;  ///< By namer and named.
   std::unordered_map<const Process*, std::vector<Region*>> regions_;

@@ -47,18 +47,16 @@ Process* Agent::attach(wire::Slot slot, bool survivor) {
   return &process;
 }
 
-void Agent::take_commands(Process& process, Action take) {
+void Agent::take_command(Process& process, Action take) {
   if (state_ == State::paused) {
-    waiting_commands_.push_back([this, &process, take] { take_commands(process, take); });
+    waiting_commands_.push_back([this, &process, take] { take_command(process, take); });
   } else if (alive() && !mourned_.contains(&process)) {
     handle(take);
   }
 }
 
 void Agent::execute(Process& process, ByteView record) {
-  commander_ = &process;
   const bool understood = engine_->command(process.endpoint(), record);
-  commander_ = nullptr;
   world_.timeline.require(understood, "contract: a sound command of {} was refused", process);
 }
 
@@ -89,10 +87,6 @@ Duration Agent::job_age_at_launcher() const {
   return world_.now() + clock_offset_ - job_began_at_;
 }
 
-Instant Agent::clock() const {
-  return world_.now() + clock_offset_;
-}
-
 void Agent::pause(bool clock_runs) {
   state_ = State::paused;
   halted_at_ = world_.now();
@@ -112,8 +106,6 @@ void Agent::wake() {
   // Sockets are read in any order, and before or after the ranks' queues.
   std::vector<Action> actions = std::exchange(waiting_events_, {});
   world_.random().shuffle(actions);
-  for (Process* process : sessions_)
-    waiting_commands_.emplace_back([process] { process->library().wake(); });
   actions.insert(actions.begin() + world_.random().between(0, actions.size()),
                  waiting_commands_.begin(), waiting_commands_.end());
   waiting_commands_.clear();
@@ -168,34 +160,11 @@ Process& Agent::process_of(core::SessionId session) {
 
 void Agent::complete(core::SessionId session, const wire::CompletionReport& report,
                      ByteView payload) {
-  Process& process = process_of(session);
-  wire::CompletionReport sent = report;
-  if (payload.size() <= wire::inline_limit) {
-    sent.unplaced = static_cast<std::uint32_t>(payload.size());
-  } else if (!process.write(report.address, payload)) {
-    sent.cause = Cause::bad_buffer;
-  }
-  process.on_agent_completion(sent, commander_ == &process);
-  process.library().report(bytes_of(sent), payload.first(sent.unplaced));
+  process_of(session).on_completion(report, payload);
 }
 
-void Agent::report(core::SessionId session, ByteView report, ByteView payload) {
-  process_of(session).library().report(report, payload);
-}
-
-const wire::Usage& Agent::usage(core::SessionId session) {
-  return process_of(session).library().usage();
-}
-
-core::PairHandOver Agent::share_pair(core::SessionId sender, core::SessionId receiver,
-                                     std::uint32_t capacity) {
-  const auto fails = [&] { return world_.random().percent(world_.ranks.unmappable); };
-  if (fails()) return core::PairHandOver::to_neither;
-  const auto pages = std::make_shared<PairPages>(capacity);
-  process_of(receiver).library().introduce(process_of(sender), pages);
-  if (fails()) return core::PairHandOver::to_receiver;
-  process_of(sender).library().introduce(process_of(receiver), pages);
-  return core::PairHandOver::to_both;
+void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
+  process_of(session).on_report(report);
 }
 
 bool Agent::read(core::SessionId session, std::uint64_t address, ByteSpan into) {
@@ -291,8 +260,8 @@ void Agent::keep_ticking() {
 
 void Agent::flush(bool bare_acknowledgements) {
   engine_->flush(bare_acknowledgements);
-  for (Process* process : sessions_) process->library().flush_reports();
   if (world_.after_flush) world_.after_flush(*this);
+  if (engine_->has_more_to_flush()) handle([] {});
 }
 
 /// Events come in batches of any size, as they do in a real loop.

@@ -26,14 +26,10 @@ class Agent final : core::Host, Station {
   /// Null if it is refused. The agent must be running.
   Process* attach(wire::Slot slot, bool survivor = false);
   /// Runs `take` when the agent gets to it, unless the process has been seen to end by then.
-  void take_commands(Process& process, Action take);
+  void take_command(Process& process, Action take);
   void execute(Process& process, ByteView record);
   void notice_death(Process& process);
   void notice_exit(const wire::RankExit& exit);
-  /// What it does when `orrery status` calls. The agent must be running.
-  void prepare_census() {
-    handle([this] { engine_->prepare_census(); });
-  }
   /// No process will attach any more. The agent exits once the rest of its job has finished too.
   void finish();
 
@@ -54,8 +50,6 @@ class Agent final : core::Host, Station {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool alive() const { return state_ <= State::paused; }
   [[nodiscard]] Site site() const { return site_; }
-  /// What the machine's clock shows.
-  [[nodiscard]] Instant clock() const;
   [[nodiscard]] bool clock_has_stood_still() const {
     return !std::ranges::all_of(pauses_, &Pause::clock_runs);
   }
@@ -104,14 +98,10 @@ class Agent final : core::Host, Station {
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
-  void report(core::SessionId session, ByteView report, ByteView payload) override;
-  const wire::Usage& usage(core::SessionId session) override;
-  core::PairHandOver share_pair(core::SessionId sender, core::SessionId receiver,
-                                std::uint32_t capacity) override;
+  void announce(core::SessionId session, const wire::PeerReport& report) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
   bool is_exiting(core::SessionId session) override;
-  bool has_died(core::SessionId session) override { return is_exiting(session); }
   void release(core::SessionId session) override;
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override;
   void multicast(ByteView datagram) override;
@@ -162,7 +152,6 @@ class Agent final : core::Host, Station {
   State state_ = State::running;
   bool flush_scheduled_ = false;
   bool finished_ = false;
-  const Process* commander_ = nullptr;  ///< Whose command is being carried out.
   std::unique_ptr<core::Engine> engine_;
 
   std::vector<Process*> sessions_;

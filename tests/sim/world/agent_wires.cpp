@@ -221,11 +221,8 @@ void Agent::pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& la
     handle_soon([=, this] { engine_->slice_sent(machine, job.receipt); });
   }
   if (!lane->jobs.empty()) {
-    world_.timeline.after(length * 1000ns / copied_bytes_per_microsecond, [=, this] {
-      if (lane->socket) return pump_soon(machine, lane);
-      // A copy within the machine goes on at the rate of its memory, however slow the loop is.
-      when_awake([=, this] { handle([&] { pump(machine, lane); }); });
-    });
+    world_.timeline.after(length / copied_bytes_per_microsecond * 1us,
+                          [=, this] { pump_soon(machine, lane); });
   }
   if (lane->socket) return world_.network.send(lane->socket, std::move(piece));
   on_piece(own_lane_, piece);

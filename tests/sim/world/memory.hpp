@@ -1,4 +1,4 @@
-// A rank's address space, in which only what is lent to the library at this moment exists.
+// A rank's address space, in which only what is lent to the agent at this moment exists.
 #pragma once
 
 #include <map>
@@ -20,8 +20,6 @@ class Memory {
     std::vector<std::byte> target;  ///< The content, if the agent may write it.
     Region* region = nullptr;
     bool unmapped = false;
-    bool closed_to_agent =
-        false;  ///< The agent has completed its request, and the rank may not know.
 
     [[nodiscard]] ByteView bytes() const { return source.empty() ? target : source; }
   };
@@ -38,10 +36,6 @@ class Memory {
     return extent;
   }
   void remove(wire::Extent extent) { blocks_.erase(extent.address); }
-  void close_to_agent(wire::Extent extent) {
-    if (const auto found = blocks_.find(extent.address); found != blocks_.end())
-      found->second.closed_to_agent = true;
-  }
 
   /// The block is null unless one holds all of the extent.
   Place find(wire::Extent extent) {

@@ -23,8 +23,7 @@ std::string_view verb(const Operation& operation) {
   if (operation.kind == Operation::Kind::access) {
     return word("read write fetch_add swap compare_swap ", operation.access_mode);
   }
-  return word("send - receive_claimed close_context - expose withdraw resolve statistics leave ",
-              operation.kind);
+  return word("send - receive_claimed - expose withdraw resolve statistics leave ", operation.kind);
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include <set>
 #include <vector>
 
-#include "core/match/posted_queue.hpp"
 #include "sim/world/outages.hpp"
 #include "wire/reports.hpp"
 
@@ -37,7 +36,6 @@ struct Operation {
     send,
     receive,
     receive_claimed,
-    close_context,
     access,
     expose,
     withdraw,
@@ -59,8 +57,7 @@ struct Operation {
   Tag tag;
   std::uint64_t ignore = 0;
   bool synchronous = false;
-  bool through_agent = false;  ///< Whether the library has passed a send on to its agent.
-  core::ReceiveMode receive_mode{};
+  wire::ReceiveMode receive_mode{};
   bool waits = true;
   Operation* claim = nullptr;  ///< Of a claimed receive.
 
@@ -72,12 +69,9 @@ struct Operation {
 
   ByteView content;   ///< What a send or write carries.
   Instant called_at;  ///< When the rank made the call.
-  Moment posted;      ///< When the library took it, which a pause delays.
+  Moment posted;      ///< When the agent took it.
   Moment completed;
-  bool at_once = false;                   ///< Whether it completed within its own call or command.
-  std::optional<Cause> answer;            ///< The agent's, which a rank that dies may never read.
-  Instant forwarded_at = Instant::max();  ///< When the library passed a send on to its agent.
-  Instant answered_at = Instant::max();
+  bool at_once = false;  ///< Whether it completed within its own command.
   std::optional<wire::CompletionReport> report;
 
   [[nodiscard]] bool done() const { return report.has_value(); }
@@ -94,16 +88,6 @@ struct Operation {
 /// What a process has been told of a peer, and has made of it.
 struct Standing {
   enum class State : std::uint8_t { good, lost, returned };
-  /// A loss or a return of one incarnation.
-  struct Event {
-    std::uint32_t serial;
-    Incarnation incarnation;
-    Step step;
-  };
-  struct Acknowledgement {
-    std::uint32_t serial;
-    Moment moment;
-  };
 
   State state = State::good;
   bool loss_acknowledged = false;
@@ -112,19 +96,16 @@ struct Standing {
   std::optional<Incarnation> known;  ///< The one that it is dealing with, once it has been named.
   Incarnation returned_as;
   Instant returned_at = Instant::min();
-  std::vector<Event> returns;
+  std::map<std::uint64_t, Step> returns;  ///< When each incarnation was last said to be back.
   Step gave_up = 0;
   std::vector<Moment> resumptions;  ///< Acknowledgements of a return.
   std::vector<Moment> loss_acknowledgements;
-  std::vector<Event> events;
-  std::vector<Acknowledgement> acknowledgements;  ///< Each covers the events up to its serial.
+  std::vector<Moment> overtaken_resumptions;  ///< Of a return that a later one had followed.
 
   [[nodiscard]] bool fails_wildcards() const { return state != State::good && !loss_acknowledged; }
-  [[nodiscard]] bool returned_after(Incarnation incarnation, Step step,
-                                    Step before = UINT64_MAX) const {
-    return std::ranges::any_of(returns, [&](const Event& event) {
-      return event.incarnation == incarnation && step < event.step && event.step < before;
-    });
+  [[nodiscard]] bool returned_after(Incarnation incarnation, Step step) const {
+    const auto found = returns.find(incarnation.value);
+    return found != returns.end() && found->second > step;
   }
   [[nodiscard]] bool resumed_between(Step first, Step last) const {
     return std::ranges::any_of(
@@ -138,8 +119,6 @@ class Observer {
   virtual ~Observer() = default;
 
   virtual void posted(Operation&) {}
-  /// The agent has ended it, and the rank has yet to take the report.
-  virtual void answered(Operation&, const wire::CompletionReport&) {}
   /// The buffer is still there to be looked at.
   virtual void completed(Operation&) {}
   /// The process's standing has been brought up to date.

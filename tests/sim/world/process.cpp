@@ -12,33 +12,24 @@ Process::Process(World& world, Agent& agent, std::size_t number, bool survivor)
       world_(world),
       agent_(agent),
       number_(number),
-      survivor_(survivor),
-      library_(world, *this) {}
+      survivor_(survivor) {}
 
-void Process::attached(const core::Engine::Attached& attached) {
-  attachment_ = attached;
-  library_.start();
-}
-
-Operation& Process::post(Operation& operation, std::function<void(wire::RequestId)> start) {
-  operation.request = operation.claim ? operation.claim->request : take_request();
-  library_.call([this, &operation, start = std::move(start)] {
+template <typename Command>
+Operation& Process::post(Operation& operation, Command command, ByteView copy) {
+  command.request = operation.request = operation.claim ? operation.claim->request : take_request();
+  std::vector<std::byte> record(sizeof(command) + copy.size());
+  std::memcpy(record.data(), &command, sizeof(command));
+  copy_bytes(record.data() + sizeof(command), copy);
+  agent_.take_command(*this, [this, &operation, record = std::move(record)] {
     operation.posted = world_.moment();
     pending.emplace(operation.request, &operation);
     world_.timeline.trace("{} posted", operation);
     for (Observer* observer : world_.observers) observer->posted(operation);
-    start(operation.request);
+    operation.at_once = true;
+    agent_.execute(*this, record);
     operation.at_once = operation.done();
   });
   return operation;
-}
-
-template <typename Command>
-Operation& Process::post_to_agent(Operation& operation, Command command) {
-  return post(operation, [this, command](wire::RequestId request) mutable {
-    command.request = request;
-    library_.submit(bytes_of(command));
-  });
 }
 
 Operation& Process::send(wire::PeerId peer, const Message& message) {
@@ -48,21 +39,20 @@ Operation& Process::send(wire::PeerId peer, const Message& message) {
                                  .context = message.context,
                                  .tag = message.tag,
                                  .synchronous = message.synchronous});
-  wire::SendCommand command{.protocol = message.protocol,
-                            .synchronous = message.synchronous,
-                            .peer = peer,
-                            .context = message.context,
-                            .tag = message.tag,
-                            .immediate = operation.number,
-                            .buffer = lend_source(operation, message.length, message.address)};
-  return post(operation, [this, command](wire::RequestId request) mutable {
-    command.request = request;
-    library_.engine().send(command);
-  });
+  const wire::SendCommand command{
+      .protocol = message.protocol,
+      .synchronous = message.synchronous,
+      .peer = peer,
+      .context = message.context,
+      .tag = message.tag,
+      .immediate = operation.number,
+      .buffer = lend_source(operation, message.length, message.address)};
+  const bool copied = message.length <= wire::inline_limit && !message.unmapped;
+  return post(operation, command, copied ? operation.content : ByteView{});
 }
 
 Operation& Process::receive(wire::PeerId source, const Wanted& wanted) {
-  const std::uint64_t length = wanted.mode == core::ReceiveMode::take ? wanted.length : 0;
+  const std::uint64_t length = wanted.mode == wire::ReceiveMode::take ? wanted.length : 0;
   Operation& operation = record({.kind = Kind::receive,
                                  .peer = source,
                                  .buffer = lend_target(length, wanted.address, wanted.unmapped),
@@ -72,19 +62,13 @@ Operation& Process::receive(wire::PeerId source, const Wanted& wanted) {
                                  .ignore = wanted.ignore,
                                  .receive_mode = wanted.mode,
                                  .waits = wanted.waits});
-  // A probe that doesn't wait must see all that has come.
-  if (!wanted.waits) library_.when_running([this] { library_.drain(); });
-  if (source.machine != id().machine) library_.drain_if_reported();
-  return post(operation, [this, &operation](wire::RequestId request) {
-    library_.engine().receive({.mode = operation.receive_mode,
-                               .waits = operation.waits,
-                               .request = request,
-                               .source = operation.peer,
-                               .context = operation.context,
-                               .tag = operation.tag,
-                               .ignore = operation.ignore,
-                               .buffer = operation.buffer});
-  });
+  return post(operation, wire::ReceiveCommand{.mode = wanted.mode,
+                                              .waits = wanted.waits,
+                                              .source = source,
+                                              .context = wanted.context,
+                                              .tag = wanted.tag,
+                                              .ignore = wanted.ignore,
+                                              .buffer = operation.buffer});
 }
 
 Operation& Process::receive_claimed(Operation& claim, std::uint64_t length) {
@@ -94,27 +78,17 @@ Operation& Process::receive_claimed(Operation& claim, std::uint64_t length) {
                                  .context = claim.context,
                                  .tag = claim.report->tag,
                                  .claim = &claim});
-  library_.drain_if_reported();
-  return post(operation, [this, &operation](wire::RequestId request) {
-    library_.engine().receive_claimed(request, operation.buffer);
-  });
+  return post(operation, wire::ReceiveClaimedCommand{.buffer = operation.buffer});
 }
 
 void Process::cancel(Operation& operation, bool abandon) {
-  library_.call([this, &operation, abandon] {
-    if (operation.done()) return;
+  if (operation.done()) return;
+  agent_.take_command(*this, [this, &operation, abandon] {
     operation.cancelled = true;
     world_.timeline.trace("{} {}", operation, abandon ? "abandoned" : "cancelled");
-    library_.engine().cancel(operation.request, abandon);
+    agent_.execute(*this,
+                   bytes_of(wire::CancelCommand{.abandon = abandon, .request = operation.request}));
   });
-}
-
-Operation& Process::close_context(wire::PeerId peer, Context context) {
-  Operation& operation = record({.kind = Kind::close_context, .peer = peer, .context = context});
-  world_.closings.push_back({&operation, world_.agent_named(agent_, peer.machine).site()});
-  return post_to_agent(operation, wire::AccessCommand{.mode = wire::AccessMode::close_context,
-                                                      .peer = peer,
-                                                      .key = {context.value}});
 }
 
 Operation& Process::access(wire::PeerId peer, Region* region, const OneSided& request) {
@@ -128,14 +102,13 @@ Operation& Process::access(wire::PeerId peer, Region* region, const OneSided& re
                                  .expected = request.expected});
   if (request.mode == wire::AccessMode::read) operation.buffer = lend_target(request.length);
   if (request.mode == wire::AccessMode::write) lend_source(operation, request.length, 0);
-  return post_to_agent(operation,
-                       wire::AccessCommand{.mode = request.mode,
-                                           .peer = peer,
-                                           .key = region ? region->key : Key{operation.operand},
-                                           .offset = request.offset,
-                                           .buffer = operation.buffer,
-                                           .operand = operation.operand,
-                                           .expected = request.expected});
+  return post(operation, wire::AccessCommand{.mode = request.mode,
+                                             .peer = peer,
+                                             .key = region ? region->key : Key{operation.operand},
+                                             .offset = request.offset,
+                                             .buffer = operation.buffer,
+                                             .operand = operation.operand,
+                                             .expected = request.expected});
 }
 
 Operation& Process::expose(std::uint64_t length, Access access) {
@@ -143,14 +116,14 @@ Operation& Process::expose(std::uint64_t length, Access access) {
   const ByteView content = stretch_of_tape(world_.random(), length);
   region.memory =
       memory.add({.length = length, .target = {content.begin(), content.end()}, .region = &region});
-  return post_to_agent(record({.kind = Kind::expose, .region = &region}),
-                       wire::ExposeCommand{.access = access, .memory = region.memory});
+  return post(record({.kind = Kind::expose, .region = &region}),
+              wire::ExposeCommand{.access = access, .memory = region.memory});
 }
 
 Operation& Process::withdraw(Region& region) {
   region.closing = world_.timeline.step();
-  return post_to_agent(record({.kind = Kind::withdraw, .region = &region}),
-                       wire::WithdrawCommand{.key = region.key});
+  return post(record({.kind = Kind::withdraw, .region = &region}),
+              wire::WithdrawCommand{.key = region.key});
 }
 
 void Process::store(Region& region, std::uint64_t offset, ByteView bytes) {
@@ -159,20 +132,20 @@ void Process::store(Region& region, std::uint64_t offset, ByteView bytes) {
 }
 
 Operation& Process::resolve(const Process& other) {
-  return post_to_agent(record({.kind = Kind::resolve, .operand = other.number()}),
-                       wire::ResolveCommand{.address = other.attachment_.address});
+  return post(record({.kind = Kind::resolve, .operand = other.number()}),
+              wire::ResolveCommand{.address = other.attachment_.address});
 }
 
 void Process::enroll(wire::PeerId peer, Context context) {
-  library_.call([=, this] {
+  agent_.take_command(*this, [=, this] {
     world_.timeline.trace("{} enrolls {} in context {}", *this, peer, context.value);
     members_[context].insert(peer);
-    library_.engine().enroll(peer, context);
+    agent_.execute(*this, bytes_of(wire::EnrollCommand{.peer = peer, .context = context}));
   });
 }
 
 void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
-  library_.call([=, this] {
+  agent_.take_command(*this, [=, this] {
     world_.timeline.trace("{} acknowledges report {} on {}{}", *this, report.serial, report.peer,
                           give_up ? ", giving it up" : "");
     Standing& standing = standings[report.peer];
@@ -185,66 +158,46 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
       standing.state = Standing::State::good;
       standing.known = standing.returned_as;
       standing.resumptions.push_back(world_.moment());
+    } else if (standing.state != Standing::State::good && report.change == PeerChange::restarted) {
+      standing.overtaken_resumptions.push_back(world_.moment());
     }
-    standing.acknowledgements.push_back({report.serial, world_.moment()});
-    library_.engine().acknowledge(
-        {.give_up = give_up, .peer = report.peer, .serial = report.serial});
+    agent_.execute(*this, bytes_of(wire::AcknowledgeCommand{
+                              .give_up = give_up, .peer = report.peer, .serial = report.serial}));
   });
 }
 
 Operation& Process::ask_statistics() {
   Operation& operation =
       record({.kind = Kind::statistics, .buffer = lend_target(sizeof(Statistics))});
-  return post_to_agent(operation, wire::StatisticsCommand{.buffer = operation.buffer});
+  return post(operation, wire::StatisticsCommand{.buffer = operation.buffer});
 }
 
 void Process::stop_receiving() {
   world_.timeline.trace("{} stops receiving", *this);
   receiving = false;
-  library_.call([this] { library_.engine().stop_receiving(); });
+  agent_.take_command(*this,
+                      [this] { agent_.execute(*this, bytes_of(wire::StopReceivingCommand{})); });
 }
 
-Operation& Process::leave(Duration flush_time, bool flush_failed) {
+Operation& Process::leave() {
   become(State::leaving);
   receiving = false;
   Operation& operation = record({.kind = Kind::leave});
-  operation.called_at -= flush_time;
   leave_operation = &operation;
-  return post(operation, [=, this](wire::RequestId request) {
-    library_.leave({.flush_failed = flush_failed,
-                    .flush_ms = static_cast<std::uint16_t>(flush_time / 1ms),
-                    .request = request});
-  });
+  return post(operation, wire::LeaveCommand{});
 }
 
-void Process::on_agent_completion(const wire::CompletionReport& report, bool at_once) {
-  const auto entry = pending.find(report.request);
-  if (entry == pending.end()) return;
-  Operation& operation = *entry->second;
-  operation.at_once = at_once;
-  operation.answer = report.cause;
-  operation.answered_at = world_.now();
-  if (state == State::dead) return;
-  for (Observer* observer : world_.observers) observer->answered(operation, report);
-  if (operation.kind == Kind::withdraw) memory.close_to_agent(operation.region->memory);
-  memory.close_to_agent(operation.buffer);
-}
-
-void Process::on_completion(const wire::CompletionReport& report) {
+void Process::on_completion(wire::CompletionReport report, ByteView payload) {
   if (state == State::dead) return;
   const auto entry = pending.extract(report.request);
   world_.timeline.require(!entry.empty(), "contract: {} got a completion for no request", *this);
   if (!entry) return;
   Operation& operation = *entry.mapped();
+  if (!payload.empty() && !write(report.address, payload)) report.cause = Cause::bad_buffer;
   operation.report = report;
   operation.completed = world_.moment();
-  const bool by_pair = operation.kind == Kind::send && !operation.through_agent;
-  world_.timeline.trace("{} ends: {}, peer {}{}{}", operation, report.cause, report.peer,
-                        report.matched ? fmt::format(", matched #{}", report.value) : "",
-                        by_pair ? ", without the agent" : "");
-  if (by_pair && report.protocol == Protocol::eager) world_.paths.count(Path::ring_message);
-  if (by_pair && report.protocol == Protocol::pull)
-    world_.paths.count(operation.succeeded() ? Path::offer_copied : Path::offer_failed);
+  world_.timeline.trace("{} ends: {}, peer {}{}", operation, report.cause, report.peer,
+                        report.matched ? fmt::format(", matched #{}", report.value) : "");
   for (Observer* observer : world_.observers) observer->completed(operation);
   take_effect(operation);
 }
@@ -266,7 +219,7 @@ void Process::take_effect(Operation& operation) {
     become(State::left);
     memory = {};
   }
-  const bool claims = operation.receive_mode == core::ReceiveMode::claim && operation.succeeded();
+  const bool claims = operation.receive_mode == wire::ReceiveMode::claim && operation.succeeded();
   if (!claims) free_requests_.push_back(operation.request);
 }
 
@@ -276,7 +229,6 @@ void Process::on_report(const wire::PeerReport& report) {
   world_.timeline.trace("{} report {}: {} {} ({})", *this, report.serial, report.peer,
                         lost ? "lost" : "is back", report.cause);
   Standing& standing = standings[report.peer];
-  standing.events.push_back({report.serial, report.incarnation, world_.timeline.step()});
   if (lost) {
     standing.state = Standing::State::lost;
     standing.lost_serial = report.serial;
@@ -288,20 +240,20 @@ void Process::on_report(const wire::PeerReport& report) {
     standing.returned_serial = report.serial;
     standing.returned_as = report.incarnation;
     standing.returned_at = world_.now();
-    standing.returns.push_back(standing.events.back());
+    standing.returns[report.incarnation.value] = world_.timeline.step();
   }
   reports.push_back(report);
   for (Observer* observer : world_.observers) observer->announced(*this, report);
 }
 
 bool Process::read(std::uint64_t address, ByteSpan into) {
-  const auto [block, offset] = touch({address, into.size()}, "read", true);
+  const auto [block, offset] = touch({address, into.size()}, "read");
   if (block != nullptr) copy_bytes(into.data(), block->bytes().subspan(offset, into.size()));
   return block != nullptr;
 }
 
 bool Process::write(std::uint64_t address, ByteView bytes) {
-  const auto [block, offset] = touch({address, bytes.size()}, "wrote", true);
+  const auto [block, offset] = touch({address, bytes.size()}, "wrote");
   if (block == nullptr) return false;
   world_.timeline.require(block->source.empty(), "promise 3: a source of {} was written", *this);
   if (!block->source.empty() || bytes.empty()) return true;
@@ -313,28 +265,12 @@ bool Process::write(std::uint64_t address, ByteView bytes) {
   return true;
 }
 
-std::optional<ByteView> Process::readable(wire::Extent extent) {
-  const auto [block, offset] = touch(extent, "read", false);
-  if (block == nullptr) return std::nullopt;
-  return block->bytes().subspan(offset, extent.length);
-}
-
-std::optional<ByteSpan> Process::writable(wire::Extent extent) {
-  if (extent.length == 0) return ByteSpan{};
-  const auto [block, offset] = touch(extent, "wrote", false);
-  if (block == nullptr) return std::nullopt;
-  const bool is_target = block->source.empty() && block->region == nullptr;
-  world_.timeline.require(is_target, "promise 3: {} wrote to what is no target", *this);
-  if (!is_target) return std::nullopt;
-  return ByteSpan{block->target}.subspan(offset, extent.length);
-}
-
-Memory::Place Process::touch(wire::Extent extent, std::string_view action, bool by_agent) {
+Memory::Place Process::touch(wire::Extent extent, std::string_view action) {
   if (state == State::dead) return {};
   const Memory::Place place = memory.find(extent);
-  world_.timeline.require(place.block != nullptr && !(by_agent && place.block->closed_to_agent),
-                          "promise 3: {} {} {} B of {} that are not lent to it",
-                          by_agent ? "the agent" : "a rank", action, extent.length, *this);
+  world_.timeline.require(place.block != nullptr,
+                          "promise 3: the agent {} {} B of {} that are not lent to it", action,
+                          extent.length, *this);
   return place.block != nullptr && place.block->unmapped ? Memory::Place{} : place;
 }
 
@@ -348,12 +284,6 @@ bool Process::is_member(wire::PeerId peer, Context context) const {
   return enrolled != members_.end() ? enrolled->second.contains(peer) : agent_.is_rank(peer);
 }
 
-std::vector<std::pair<Instant, Instant>> Process::all_stops() const {
-  std::vector all = stops;
-  if (state == State::stopped) all.emplace_back(changed_at, Instant::max());
-  return all;
-}
-
 void Process::become(State next) {
   if (state == State::stopped) stops.emplace_back(changed_at, world_.now());
   if (!halted()) {
@@ -362,7 +292,6 @@ void Process::become(State next) {
   }
   state = next;
   changed_at = world_.now();
-  if (next >= State::left) library_.end(next == State::left);
 }
 
 wire::RequestId Process::take_request() {

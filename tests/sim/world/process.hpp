@@ -1,10 +1,9 @@
-// One incarnation of an endpoint: the application, with its memory and what it has been told.
+// One incarnation of an endpoint. It speaks to its agent in wire commands, as the library would.
 #pragma once
 
 #include <set>
 
 #include "core/engine.hpp"
-#include "sim/world/library.hpp"
 #include "sim/world/memory.hpp"
 
 namespace orrery::sim {
@@ -27,7 +26,7 @@ struct Wanted {
   Tag tag;
   Context context;
   std::uint64_t ignore = 0;
-  core::ReceiveMode mode = core::ReceiveMode::take;
+  wire::ReceiveMode mode = wire::ReceiveMode::take;
   bool waits = true;
   std::uint64_t address = 0;
   bool unmapped = false;
@@ -40,8 +39,7 @@ struct OneSided {
   std::uint64_t expected = 0;
 };
 
-/// Each call returns the operation's record, which lasts as long as the world does. A process that
-/// is stopped, or whose machine is paused, makes its calls when it runs again.
+/// Each call returns the operation's record, which lasts as long as the world does.
 class Process {
  public:
   enum class State : std::uint8_t { running, stopped, leaving, left, dead };
@@ -52,7 +50,6 @@ class Process {
   Operation& receive(wire::PeerId source, const Wanted& wanted);
   Operation& receive_claimed(Operation& claim, std::uint64_t length);
   void cancel(Operation& operation, bool abandon = false);
-  Operation& close_context(wire::PeerId peer, Context context);
   /// With no region, the key is a forged one.
   Operation& access(wire::PeerId peer, Region* region, const OneSided& request);
   Operation& expose(std::uint64_t length, Access access = Access::read_write);
@@ -64,25 +61,16 @@ class Process {
   /// The answer goes to `last_statistics`.
   Operation& ask_statistics();
   void stop_receiving();
-  /// The library's flush is not simulated, but the agent can be told how one went.
-  Operation& leave(Duration flush_time = {}, bool flush_failed = false);
+  Operation& leave();
 
   // For the agent.
-  void attached(const core::Engine::Attached& attached);
+  void attached(const core::Engine::Attached& attached) { attachment_ = attached; }
   [[nodiscard]] core::Endpoint& endpoint() const { return *attachment_.endpoint; }
-  /// From here on the agent must not touch the request's memory, whenever the rank hears of it.
-  void on_agent_completion(const wire::CompletionReport& report, bool at_once);
+  void on_completion(wire::CompletionReport report, ByteView payload);
+  void on_report(const wire::PeerReport& report);
   bool read(std::uint64_t address, ByteSpan into);
   bool write(std::uint64_t address, ByteView bytes);
 
-  // For the library.
-  void on_completion(const wire::CompletionReport& report);
-  void on_report(const wire::PeerReport& report);
-  std::optional<ByteView> readable(wire::Extent extent);
-  std::optional<ByteSpan> writable(wire::Extent extent);
-
-  Library& library() { return library_; }
-  [[nodiscard]] const Library& library() const { return library_; }
   [[nodiscard]] Agent& agent() const { return agent_; }
   [[nodiscard]] std::size_t number() const { return number_; }
   [[nodiscard]] wire::PeerId id() const { return attachment_.id; }
@@ -94,8 +82,6 @@ class Process {
   }
   [[nodiscard]] bool halted() const { return state == State::stopped || state == State::dead; }
   [[nodiscard]] bool is_member(wire::PeerId peer, Context context) const;
-  /// The start and end of each stop. One that lasts ends at `Instant::max()`.
-  [[nodiscard]] std::vector<std::pair<Instant, Instant>> all_stops() const;
   void become(State next);
 
   State state = State::running;
@@ -120,11 +106,10 @@ class Process {
   Operation& record(Operation operation);
   wire::Extent lend_source(Operation& operation, std::uint64_t length, std::uint64_t address);
   wire::Extent lend_target(std::uint64_t length, std::uint64_t address = 0, bool unmapped = false);
-  Operation& post(Operation& operation, std::function<void(wire::RequestId)> start);
   template <typename Command>
-  Operation& post_to_agent(Operation& operation, Command command);
+  Operation& post(Operation& operation, Command command, ByteView copy = {});
   void take_effect(Operation& operation);
-  Memory::Place touch(wire::Extent extent, std::string_view action, bool by_agent);
+  Memory::Place touch(wire::Extent extent, std::string_view action);
 
   World& world_;
   Agent& agent_;
@@ -134,7 +119,6 @@ class Process {
   std::vector<wire::RequestId> free_requests_;
   std::uint32_t request_count_ = 0;
   std::map<Context, std::set<wire::PeerId>> members_;
-  Library library_;
 };
 
 }  // namespace orrery::sim

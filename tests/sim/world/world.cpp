@@ -19,7 +19,6 @@ World::World(const Layout& layout)
     : timeline(layout.seed, layout.verbose),
       network(timeline, outages, layout.network, layout.machines + layout.strangers),
       settings(layout.settings),
-      ranks(layout.ranks),
       loop_time(layout.loop_time),
       ranks_per_machine(layout.ranks_per_machine),
       sites_(layout.machines + layout.strangers) {
@@ -29,10 +28,6 @@ World::World(const Layout& layout)
   timeline.trace("WORLD {} B/us, up to {} us of jitter, a cap of {} envelopes",
                  layout.network.bytes_per_microsecond, layout.network.jitter / 1us,
                  settings.envelope_limit);
-  timeline.trace(
-      "WORLD delays of up to {} us in agents, {} us for commands, {} us for wake-ups; {}",
-      loop_time / 1us, ranks.command_delay / 1us, ranks.wake_delay / 1us,
-      ranks.always_polls ? "ranks poll" : fmt::format("{}% computing", ranks.computing));
   start_job(0, layout.machines);
   start_job(layout.machines, layout.strangers);
   for (Site site = 0; layout.attached && site < sites(); ++site) {
@@ -92,13 +87,6 @@ bool World::deals_with_zombie(Agent& namer, wire::MachineId machine) {
   return believed.alive() && superseded(believed);
 }
 
-bool World::may_be_closed(Site site, wire::Slot slot, Context context) const {
-  return std::ranges::any_of(closings, [&](const Closing& closing) {
-    return closing.site == site && closing.operation->peer.slot == slot &&
-           closing.operation->context == context;
-  });
-}
-
 void World::kill(Process& process) {
   timeline.trace("FAULT {} is killed", process);
   process.become(Process::State::dead);
@@ -125,7 +113,6 @@ void World::resume(Process& process) {
   timeline.trace("FAULT {} runs again", process);
   process.become(Process::State::running);
   faulted();
-  process.library().carry_on();
 }
 
 void World::pause(Site site, bool clock_runs) {

@@ -7,7 +7,6 @@
 #pragma once
 
 #include "sim/world/agent.hpp"
-#include "sim/world/path_counts.hpp"
 
 namespace orrery::sim {
 
@@ -17,17 +16,10 @@ struct Layout {
   std::size_t strangers = 0;  ///< Machines of a second job. Their sites come after the first job's.
   Settings settings;
   NetworkShape network;
-  RankShape ranks;
   Duration loop_time = 4us;  ///< The longest that an agent takes to act on an event.
   bool attached = true;      ///< Whether the ranks are there from the start.
   std::uint64_t seed = 0;
   bool verbose = false;  ///< Whether to print every event.
-};
-
-/// A request to close a context at an endpoint of that site.
-struct Closing {
-  const Operation* operation;
-  Site site;
 };
 
 class World {
@@ -57,9 +49,6 @@ class World {
   bool superseded(const Agent& other) { return &agent(other.site()) != &other; }
   /// Whether `namer` still takes a live but superseded agent for that machine.
   bool deals_with_zombie(Agent& namer, wire::MachineId machine);
-
-  /// Whether anybody has asked to close the context at that place.
-  [[nodiscard]] bool may_be_closed(Site site, wire::Slot slot, Context context) const;
 
   void kill(Process& process);
   /// A rank that has left exits with a failure, and its launcher restarts it. Returns the
@@ -91,11 +80,9 @@ class World {
   void reset_a_connection(Site site);
 
   Timeline timeline;
-  PathCounts paths;
   Outages outages{timeline};
   Network network;
   const Settings settings;
-  const RankShape ranks;
   const Duration loop_time;
   const std::uint16_t ranks_per_machine;
 
@@ -103,13 +90,10 @@ class World {
   std::deque<Process> processes;
   std::deque<Region> regions;
   std::deque<Operation> history;
-  std::vector<Closing> closings;
 
   std::vector<Observer*> observers;
-  /// After each event of an agent, and each call of the engine of one of its ranks.
   std::function<void(Agent&)> after_step;
   std::function<void(Agent&)> after_flush;
-  std::function<void(Process&)> after_rank_step;
   /// Gives new ranks to the agent that `seat_again` has started. If empty, they attach at once.
   std::function<void(Agent& successor, const Agent& predecessor)> populate;
   Action after_fault;  ///< Whenever one begins or ends, resets aside.

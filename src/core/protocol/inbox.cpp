@@ -1,0 +1,342 @@
+#include "core/protocol/inbox.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// An endpoint with more contexts than this has its unused ones forgotten.
+constexpr std::size_t idle_contexts_kept = 64;
+/// Past this, an endpoint's oldest closed context is forgotten, and so open again.
+constexpr std::size_t closed_contexts_kept = 4096;
+
+}  // namespace
+
+Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+             Admission& admission, Puller& puller)
+    : environment_(environment),
+      directory_(directory),
+      links_(links),
+      endpoints_(endpoints),
+      admission_(admission),
+      puller_(puller) {}
+
+void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
+  const Pattern pattern{command.source, command.tag, command.ignore};
+  const PostedReceive receive{pattern, command.buffer, command.request, command.mode,
+                              endpoint.next_order++};
+  if (!endpoint.receiving) return endpoints_.fail(endpoint, command.request, Cause::closed);
+  if (const auto closed = endpoint.closed.find(command.context); closed != endpoint.closed.end()) {
+    return fail_as_closed(endpoint, receive, closed->second);
+  }
+  ContextQueues& queues = endpoint.queues(command.context);
+  if (const auto loss = pattern.any_source() ? loss_of_member(endpoint, queues) : std::nullopt) {
+    return endpoints_.fail(endpoint, command.request, loss->cause, loss->peer);
+  }
+
+  // A lost source's messages are set aside, so only those of a predecessor that left are found.
+  if (const PoolIndex found = queues.unexpected.find(pattern); found != no_index) {
+    if (receive.mode == wire::ReceiveMode::peek) {
+      return endpoints_.complete(endpoint, describe(receive, queues.unexpected[found]));
+    }
+    return hand_over(endpoint, receive, {queues.unexpected.take(found), command.context});
+  }
+
+  const Cause cause =
+      pattern.any_source() ? Cause::none : endpoints_.obstacle(endpoint, pattern.source);
+  if (cause != Cause::none)
+    return endpoints_.fail(endpoint, command.request, cause, pattern.source);
+  watch_sources(queues, pattern);
+  if (command.waits == 0) {
+    const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
+    return endpoints_.fail(endpoint, command.request,
+                           at_cap ? Cause::envelope_limit : Cause::no_message, pattern.source);
+  }
+  endpoint.requests[command.request.value] = {RequestRecord::Place::posted,
+                                              queues.posted.push(receive), command.context};
+  if (!endpoint.held.empty()) admission_.look_for(endpoint, command.context, receive);
+}
+
+void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
+  const Claimed claimed = endpoint.claims.extract(command.request).mapped();
+  if (claimed.voided == Cause::message_withdrawn) {
+    wire::CompletionReport report =
+        describe({.request = command.request}, claimed.message.envelope);
+    report.cause = claimed.voided;
+    return endpoints_.complete(endpoint, report);
+  }
+  if (claimed.voided != Cause::none) {
+    return endpoints_.fail(endpoint, command.request, claimed.voided,
+                           claimed.message.envelope.source);
+  }
+  hand_over(endpoint, {.buffer = command.buffer, .request = command.request}, claimed.message);
+}
+
+void Inbox::cancel(Endpoint& endpoint, const RequestRecord& record) {
+  const PostedReceive receive = endpoint.queues(record.context).posted.take(record.index);
+  endpoints_.fail(endpoint, receive.request, Cause::cancelled, receive.pattern.source);
+}
+
+bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload) {
+  Envelope envelope{.tag = frame.tag,
+                    .immediate = frame.immediate,
+                    .length = frame.length,
+                    .proposal = frame.proposal,
+                    .at_sender = frame.proposal != Protocol::eager,
+                    .ticket = {machine.link.received},
+                    .source = {machine.id, frame.source}};
+  if (envelope.length != frame.length || envelope.proposal != frame.proposal) return false;
+  if (directory_.find(envelope.source) == nullptr) return false;
+  const auto target = endpoints_.addressed(frame.target, frame.life);
+  if (!target || !(*target)->receiving) {
+    links_.reply(machine, wire::FinishFrame{.cause = target ? Cause::peer_left : target.error(),
+                                            .ticket = envelope.ticket});
+    return true;
+  }
+  Endpoint& endpoint = **target;
+  Hold* hold = endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
+  if (const auto closed = endpoint.closed.find(frame.context); closed != endpoint.closed.end()) {
+    links_.reply(machine, wire::FinishFrame{.cause = Cause::group_broken,
+                                            .ticket = envelope.ticket,
+                                            .value = closed->second});
+    return true;
+  }
+  if (hold != nullptr) {
+    match_without_keeping(endpoint, machine, hold, {envelope, frame.context}, payload);
+    return true;
+  }
+
+  PostedQueue& posted = endpoint.queues(frame.context).posted;
+  const bool estranged = endpoint.estrangement(envelope.source) != nullptr;
+  const PoolIndex found = estranged ? no_index : posted.find(envelope.source, envelope.tag);
+  if (found != no_index && posted[found].mode == wire::ReceiveMode::take) {
+    deliver(endpoint, posted.take(found), envelope, payload);
+  } else if (admission_.has_room(endpoint)) {
+    admission_.keep(endpoint, machine, envelope, frame.synchronous != 0, payload);
+    present(endpoint, {envelope, frame.context});
+  } else {
+    match_without_keeping(endpoint, machine, nullptr, {envelope, frame.context}, payload);
+  }
+  return true;
+}
+
+bool Inbox::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelope& envelope,
+                               ByteView payload) {
+  // No receive waits in a context that is closed, nor at an endpoint that has stopped receiving.
+  if (!endpoint.held.empty() || endpoint.estrangement(envelope.source) != nullptr) return false;
+  PostedQueue& posted = endpoint.queues(context).posted;
+  const PoolIndex found = posted.find(envelope.source, envelope.tag);
+  if (found == no_index || posted[found].mode != wire::ReceiveMode::take) return false;
+  deliver(endpoint, posted.take(found), envelope, payload);
+  return true;
+}
+
+void Inbox::present(Endpoint& endpoint, const Kept& message) {
+  const Envelope& envelope = message.envelope;
+  Estrangement* estrangement = endpoint.estrangement(envelope.source);
+  if (estrangement != nullptr && !envelope.orphaned) {
+    return estrangement->set_aside.push_back(message);
+  }
+  ContextQueues& queues = endpoint.queues(message.context);
+  while (true) {
+    const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
+    if (found == no_index) return queues.unexpected.push(envelope, Stamp(environment_.now));
+    const PostedReceive receive = queues.posted.take(found);
+    if (receive.mode != wire::ReceiveMode::peek) return hand_over(endpoint, receive, message);
+    endpoints_.complete(endpoint, describe(receive, envelope));
+  }
+}
+
+template <typename ObstacleTo>
+void Inbox::fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to) {
+  for (auto& [context, queues] : endpoint.contexts) {
+    for (const PoolIndex index : queues.posted.all()) {
+      const std::optional<Obstacle> obstacle = obstacle_to(queues, queues.posted[index].pattern);
+      if (!obstacle) continue;
+      endpoints_.fail(endpoint, queues.posted.take(index).request, obstacle->cause, obstacle->peer);
+    }
+  }
+}
+
+void Inbox::fail_hopeless_receives(Endpoint& endpoint) {
+  fail_receives(endpoint, [&](const ContextQueues& queues, const Pattern& pattern) {
+    if (pattern.any_source()) return loss_of_member(endpoint, queues);
+    const Cause cause = endpoints_.obstacle(endpoint, pattern.source);
+    return cause != Cause::none ? std::optional{Obstacle{cause, pattern.source}} : std::nullopt;
+  });
+}
+
+void Inbox::close_context(Endpoint& endpoint, Context context, std::uint64_t value) {
+  if (!endpoint.closed.emplace(context, value).second) return;
+  endpoint.closed_by_age.push_back(context);
+  if (endpoint.closed_by_age.size() > closed_contexts_kept) {
+    endpoint.closed.erase(endpoint.closed_by_age.front());
+    endpoint.closed_by_age.pop_front();
+  }
+  ContextQueues& queues = endpoint.queues(context);
+  for (const PoolIndex index : queues.posted.all())
+    fail_as_closed(endpoint, queues.posted.take(index), value);
+  for (const Envelope& envelope : queues.unexpected.take_if([](const Envelope&) { return true; })) {
+    admission_.drop(endpoint, envelope, Cause::group_broken, value);
+  }
+  for (auto& [peer, estrangement] : endpoint.estranged) {
+    std::erase_if(estrangement.set_aside, [&](const Kept& message) {
+      if (message.context == context)
+        admission_.drop(endpoint, message.envelope, Cause::group_broken, value);
+      return message.context == context;
+    });
+  }
+  admission_.invite_envelopes(endpoint);
+}
+
+void Inbox::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value) {
+  endpoints_.complete(endpoint, {.cause = Cause::group_broken,
+                                 .request = receive.request,
+                                 .peer = receive.pattern.source,
+                                 .value = value});
+}
+
+void Inbox::close(Endpoint& endpoint, Cause cause) {
+  endpoint.receiving = false;
+  fail_receives(endpoint, [&](const ContextQueues&, const Pattern& pattern) {
+    return Obstacle{cause, pattern.source};
+  });
+  for (auto& [context, queues] : endpoint.contexts) {
+    for (const Envelope& envelope :
+         queues.unexpected.take_if([](const Envelope&) { return true; })) {
+      admission_.drop(endpoint, envelope, cause);
+    }
+  }
+  for (auto& [request, claimed] : endpoint.claims) {
+    if (claimed.voided != Cause::none) continue;
+    admission_.drop(endpoint, claimed.message.envelope, cause);
+    claimed.voided = cause;
+  }
+  for (auto& [peer, estrangement] : endpoint.estranged) {
+    for (const Kept& message : std::exchange(estrangement.set_aside, {})) {
+      admission_.drop(endpoint, message.envelope, cause);
+    }
+  }
+  // Those that were held come again, to be refused.
+  admission_.invite_envelopes(endpoint);
+}
+
+void Inbox::tick() {
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (!endpoint.held.empty()) admission_.offer_room(endpoint);
+    if (endpoint.contexts.size() <= idle_contexts_kept) return;
+    endpoint.recent_queues = nullptr;
+    std::erase_if(endpoint.contexts, [](const auto& entry) {
+      const ContextQueues& queues = entry.second;
+      return queues.posted.empty() && queues.unexpected.empty() && queues.members.empty();
+    });
+  });
+}
+
+/// The loss, if any, that keeps a wildcard receive from even looking at what has arrived.
+std::optional<Inbox::Obstacle> Inbox::loss_of_member(const Endpoint& endpoint,
+                                                     const ContextQueues& queues) {
+  if (endpoint.unacknowledged_losses == 0) return std::nullopt;
+  for (const auto& [peer, estrangement] : endpoint.estranged) {
+    const bool member =
+        queues.members.empty() ? directory_.is_rank(peer) : queues.members.contains(peer.packed());
+    if (member && !estrangement.acknowledged) return Obstacle{estrangement.cause, peer};
+  }
+  return std::nullopt;
+}
+
+/// News of the job's ranks reaches every machine. Of any other endpoint, only a link tells.
+void Inbox::watch_sources(ContextQueues& queues, const Pattern& pattern) {
+  if (!pattern.any_source()) return links_.want(directory_[pattern.source.machine]);
+  if (std::exchange(queues.members_watched, true)) return;
+  std::set<wire::MachineId> machines;
+  for (const std::uint32_t member : queues.members) {
+    const auto peer = wire::PeerId::unpack(member);
+    if (!directory_.is_rank(peer)) machines.insert(peer.machine);
+  }
+  for (const wire::MachineId machine : machines) links_.want(directory_[machine]);
+}
+
+wire::CompletionReport Inbox::describe(const PostedReceive& receive, const Envelope& envelope) {
+  return {.matched = 1,
+          .request = receive.request,
+          .peer = envelope.source,
+          .address = receive.buffer.address,
+          .incarnation = envelope.orphaned ? envelope.sender_of_orphan()
+                                           : directory_.find(envelope.source)->incarnation,
+          .tag = envelope.tag,
+          .length = envelope.length,
+          .value = envelope.immediate};
+}
+
+/// Gives a kept message to a receive or a claim.
+void Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message) {
+  const Envelope& envelope = message.envelope;
+  if (receive.mode == wire::ReceiveMode::claim) {
+    endpoint.claims.emplace(receive.request, Claimed{message});
+    endpoints_.complete(endpoint, describe(receive, envelope));
+    endpoint.requests[receive.request.value].place = RequestRecord::Place::claimed;
+    return;
+  }
+  gathered_.clear();
+  const ByteSpan payload = gathered_.extend(envelope.at_sender ? 0 : envelope.length);
+  const std::uint64_t in_place = admission_.place_head_start(endpoint, envelope, receive.buffer);
+  admission_.release(endpoint, envelope, payload);
+  deliver(endpoint, receive, envelope, payload, in_place);
+}
+
+void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+                    ByteView payload, std::uint64_t in_place) {
+  wire::CompletionReport report = describe(receive, envelope);
+  environment_.tracer.reached(wire::Milestone::matched, endpoint.id, report, envelope.proposal,
+                              envelope.ticket);
+  const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
+  if (length < envelope.length) report.cause = Cause::truncated;
+  if (!envelope.at_sender) {
+    report.protocol = Protocol::eager;
+    environment_.count_received(Protocol::eager, length, true);
+    return endpoints_.complete(endpoint, report, payload.first(length));
+  }
+  // Only a sender that has left can have an envelope here, and no link to fetch the payload over.
+  if (admission_.sender_has_left(envelope)) {
+    report.cause = Cause::message_withdrawn;
+    return endpoints_.complete(endpoint, report);
+  }
+  endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
+  puller_.start({.purpose = Pull::Purpose::receive,
+                 .proposal = envelope.proposal,
+                 .endpoint = &endpoint,
+                 .target = receive.buffer.part(0, length),
+                 .report = report,
+                 .ticket = envelope.ticket,
+                 .in_place = in_place});
+}
+
+/// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even
+/// if a probe has seen it. `hold` is null unless earlier ones from that machine have gone back.
+void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,
+                                  ByteView payload) {
+  Envelope& envelope = message.envelope;
+  PostedQueue& posted = endpoint.queues(message.context).posted;
+  while (endpoint.estrangement(envelope.source) == nullptr) {
+    const PoolIndex found = posted.find(envelope.source, envelope.tag);
+    if (found == no_index) break;
+    if (hold != nullptr && hold->may_have_missed(message.context, posted[found])) {
+      // It may have come to seem so only since it was posted.
+      admission_.invite(endpoint, machine.id, *hold);
+      break;
+    }
+    const PostedReceive receive = posted.take(found);
+    switch (receive.mode) {
+      case wire::ReceiveMode::take: return deliver(endpoint, receive, envelope, payload);
+      case wire::ReceiveMode::peek:
+        endpoints_.complete(endpoint, describe(receive, envelope));
+        break;
+      case wire::ReceiveMode::claim:
+        // Without its payload, a claim that a loss voids is dropped, and never matched again.
+        admission_.keep(endpoint, machine, envelope, true, payload);
+        return hand_over(endpoint, receive, message);
+    }
+  }
+  admission_.send_back(endpoint, machine, message.context, envelope.tag);
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,68 @@
+// Matching: where each envelope meets its receive, whatever protocol will carry the bytes.
+//
+//   envelope --> a receive waits? --yes--> bytes here? --yes--> done
+//                     | no                      | no
+//                  admitted?                    +--> Puller
+//                   |     | no --> held at the sender, and shown again to later receives
+//          unexpected, or set aside while its sender is estranged
+#pragma once
+
+#include "core/protocol/admission.hpp"
+#include "core/protocol/puller.hpp"
+
+namespace orrery::core {
+
+class Inbox {
+ public:
+  Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+        Admission& admission, Puller& puller);
+
+  void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
+  void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
+  void cancel(Endpoint& endpoint, const RequestRecord& record);
+
+  /// False if the peer has broken the protocol.
+  bool receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);
+  /// The usual case of `receive` alone. False, with nothing changed, in any other.
+  bool deliver_if_awaited(Endpoint& endpoint, Context context, const Envelope& envelope,
+                          ByteView payload);
+  /// Puts a message that was kept before through matching, as if it had just arrived.
+  void present(Endpoint& endpoint, const Kept& message);
+
+  /// Fails the waiting receives that can't match any more, or that a loss must fail.
+  void fail_hopeless_receives(Endpoint& endpoint);
+  /// As wire::AccessMode::close_context says.
+  void close_context(Endpoint& endpoint, Context context, std::uint64_t value);
+  /// Ends every receive and drops every message.
+  void close(Endpoint& endpoint, Cause cause);
+
+  void tick();
+
+ private:
+  struct Obstacle {
+    Cause cause;
+    wire::PeerId peer;
+  };
+
+  std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, const ContextQueues& queues);
+  void watch_sources(ContextQueues& queues, const Pattern& pattern);
+  wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
+  void hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
+  void deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+               ByteView payload, std::uint64_t in_place = 0);
+  template <typename ObstacleTo>
+  void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
+  void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);
+  void match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,
+                             ByteView payload);
+
+  Environment& environment_;
+  Directory& directory_;
+  Links& links_;
+  Endpoints& endpoints_;
+  Admission& admission_;
+  Puller& puller_;
+  ByteQueue gathered_;
+};
+
+}  // namespace orrery::core
