@@ -26,6 +26,7 @@ add_subdirectory(src/agent)
 add_subdirectory(src/bootstrap)
 add_subdirectory(src/rank)
 add_subdirectory(src/provider)
+add_subdirectory(src/mpi)
 add_subdirectory(src/launch)
 add_subdirectory(src/cli)
 

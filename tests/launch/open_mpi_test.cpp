@@ -26,7 +26,7 @@ TEST(OpenMpi, TheLauncherSaysOnceWhatCarriesTheMessages) {
   EXPECT_EQ(job.wait(), 0);
   EXPECT_EQ(job.errors(),
             "orrery: MPI runs on Open MPI's own transports, not on Orrery's (OMPI_MCA_pml=ob1 "
-            "OMPI_MCA_osc=sm,pt2pt)\n");
+            "OMPI_MCA_osc=sm,orrery)\n");
 
   const Scratch empty;
   Command warned(orrery_run_over_provider("", {MPI_RANKS}), {{"FI_PROVIDER_PATH", empty / ""}});
@@ -42,19 +42,19 @@ TEST(OpenMpi, TheUsersVariablesWin) {
     EXPECT_EQ(job.wait(), 0);
     return lines_of(job.output()).at(0);
   };
-  EXPECT_EQ(selected("", {}), "ob1/sm,pt2pt//lo");
-  EXPECT_EQ(selected("", {{"OMPI_MCA_pml", "cm"}}), "cm/sm,pt2pt//lo");
+  EXPECT_EQ(selected("", {}), "ob1/sm,orrery//lo");
+  EXPECT_EQ(selected("", {{"OMPI_MCA_pml", "cm"}}), "cm/sm,orrery//lo");
   EXPECT_EQ(selected("", {{"OMPI_MCA_osc", "rdma"}, {"OMPI_MCA_btl_tcp_if_exclude", "eth9"}}),
             "ob1/rdma//");
   const Scratch home;
   std::filesystem::create_directory(home / ".openmpi");
   std::ofstream(home / ".openmpi/mca-params.conf") << "# Mine.\n  btl_tcp_if_exclude = eth9\n";
-  EXPECT_EQ(selected("", {{"HOME", home / ""}}), "ob1/sm,pt2pt//");
+  EXPECT_EQ(selected("", {{"HOME", home / ""}}), "ob1/sm,orrery//");
 
   const std::string provider = "--mpi-transport provider";
-  EXPECT_EQ(selected(provider, {}), "cm/sm,rdma/ofi/lo");
+  EXPECT_EQ(selected(provider, {}), "cm/sm,orrery/ofi/lo");
   EXPECT_EQ(selected(provider, {{"OMPI_MCA_osc", "pt2pt"}}), "cm/pt2pt/ofi/lo");
-  EXPECT_EQ(selected(provider, {{"OMPI_MCA_pml", "ob1"}}), "ob1/sm,pt2pt//lo");
+  EXPECT_EQ(selected(provider, {{"OMPI_MCA_pml", "ob1"}}), "ob1/sm,orrery//lo");
 }
 
 }  // namespace

@@ -23,11 +23,19 @@ bool uses_provider(const JobPlan& plan) {
          bootstrap::read_variable("OMPI_MCA_pml").value_or("cm") == "cm";
 }
 
-/// Open MPI 4.1's `cm` messaging and `rdma` one-sided components give wrong answers with derived
-/// datatypes and uneven machines, so neither may be chosen.
+/// Open MPI 4.1's `cm` messaging gives wrong answers with derived datatypes.
 void select_own_transports(Environment& environment) {
   set_parameter(environment, "pml", "ob1");
-  set_parameter(environment, "osc", "sm,pt2pt");
+}
+
+/// Each of Open MPI's own one-sided components gives wrong answers, and so does its reordering.
+void select_windows_and_topologies(Environment& environment) {
+  set_parameter(environment, "osc", "sm,orrery");
+  set_parameter(environment, "topo", "basic");
+  if (const auto library = bootstrap::find_installed("lib/orrery/liborrery-mpi.so")) {
+    set_parameter(environment, "opal_mca_base_component_path",
+                  library->parent_path().string() + ":SYSTEM_DEFAULT:USER_DEFAULT");
+  }
 }
 
 /// Whether one of Open MPI's usual parameter files sets `btl_tcp_if_include` or its opposite.
@@ -61,7 +69,6 @@ void select_provider(Environment& environment) {
   set_parameter(environment, "pml", "cm");
   set_parameter(environment, "mtl", "ofi");
   set_parameter(environment, "btl", "self,ofi");
-  set_parameter(environment, "osc", "sm,rdma");
   set_parameter(environment, "osc_rdma_btls", "ofi");
   // Small reads land in this buffer, which is reused only once none is under way. When it is full,
   // Open MPI registers their own buffers instead, and waits for the agent each time.
@@ -99,6 +106,7 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
     set_parameter(environment, name, plan.folder_of(machine.id));
   }
   select_tcp_interface(agent_address, environment);
+  select_windows_and_topologies(environment);
   uses_provider(plan) ? select_provider(environment) : select_own_transports(environment);
 }
 
@@ -109,6 +117,7 @@ std::string describe_mpi_transport(const JobPlan& plan) {
   }
   Environment environment = Environment::of_this_process();
   select_own_transports(environment);
+  select_windows_and_topologies(environment);
   return fmt::format(
       "MPI runs on Open MPI's own transports, not on Orrery's (OMPI_MCA_pml={} OMPI_MCA_osc={})",
       environment.find("OMPI_MCA_pml").value_or(""), environment.find("OMPI_MCA_osc").value_or(""));

@@ -1,0 +1,28 @@
+pkg_check_modules(ompi REQUIRED IMPORTED_TARGET GLOBAL ompi-c)
+
+# Open MPI looks for each component in a file named mca_KIND_NAME.so. All of those are links to one
+# library, so that the components share their state. The folder is Orrery's own, which no Open MPI
+# searches unless it is told to.
+set(folder ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/orrery)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_library(orrery-mpi MODULE ${sources})
+target_include_directories(orrery-mpi PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal)
+# Open MPI's headers were configured for a compare-and-swap of 16 bytes.
+target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
+target_link_options(orrery-mpi PRIVATE LINKER:--no-undefined
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(orrery-mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder}
+                                            INSTALL_RPATH "$ORIGIN/..")
+add_dependencies(orrery-mpi orrery-agent)
+install(TARGETS orrery-mpi DESTINATION lib/orrery)
+
+# Each folder with a component.cpp is one component.
+file(GLOB components CONFIGURE_DEPENDS */component.cpp)
+file(MAKE_DIRECTORY ${folder})
+foreach(component IN LISTS components)
+  cmake_path(GET component PARENT_PATH kind)
+  cmake_path(GET kind FILENAME kind)
+  file(CREATE_LINK liborrery-mpi.so ${folder}/mca_${kind}_orrery.so SYMBOLIC)
+  install(FILES ${folder}/mca_${kind}_orrery.so DESTINATION lib/orrery)
+endforeach()
