@@ -7,8 +7,9 @@ constexpr int callers_per_round = 16;
 
 }  // namespace
 
-Greeters::Greeters(const Secret& secret, Descriptor listener, const Poller& poller)
-    : secret_(secret), listener_(std::move(listener)), poller_(poller) {
+Greeters::Greeters(const Secret& secret, Incarnation self, Descriptor listener,
+                   const Poller& poller)
+    : secret_(secret), self_(self), listener_(std::move(listener)), poller_(poller) {
   poller_.watch(listener_, EPOLLIN, {Source::stream_listener});
 }
 
@@ -35,7 +36,7 @@ void Greeters::take_callers(Instant now) {
       callers_.erase(callers_.begin());
     }
     if (!socket) return;
-    Greeter greeter{std::move(socket), transport::Handshake::as_acceptor(secret_), {}, now};
+    Greeter greeter{std::move(socket), transport::Handshake::as_acceptor(secret_, self_), {}, now};
     watch(++last_number_, greeter);
     callers_.emplace(last_number_, std::move(greeter));
   }

@@ -27,7 +27,7 @@ class Greeters {
     wire::Greeting greeting;
   };
 
-  Greeters(const Secret& secret, Descriptor listener, const Poller& poller);
+  Greeters(const Secret& secret, Incarnation self, Descriptor listener, const Poller& poller);
 
   /// False if it failed on the spot.
   bool dial(const wire::NetworkAddress& address, const wire::Greeting& greeting, Errand errand);
@@ -49,6 +49,7 @@ class Greeters {
   void watch(std::uint64_t number, const Greeter& greeter);
 
   Secret secret_;
+  Incarnation self_;
   Descriptor listener_;
   const Poller& poller_;
   std::map<std::uint64_t, Greeter> dials_;

@@ -22,7 +22,8 @@ Network::Network(const Secret& secret, transport::AgentSockets sockets, const Po
                 : nullptr),
       datagrams_(std::move(sockets.datagrams), secret),
       discovery_(engine.directory().self().card, secret),
-      greeters_(secret, std::move(sockets.streams), poller),
+      greeters_(secret, engine.directory().self().card.incarnation, std::move(sockets.streams),
+                poller),
       replies_(poller) {
   poller_.watch(datagrams_.socket(), EPOLLIN, {Source::datagrams});
   if (card_) movers_.throttle({card_, &card_->outward}, {card_, &card_->inward});

@@ -52,7 +52,7 @@ void run(Input input) {
   const bool same_secret = !input.one_in(8);
   const auto greeting = input.any<wire::Greeting>();
   Side dialler(Handshake::as_dialler(same_secret ? secret : Secret("other"), greeting));
-  Side acceptor(Handshake::as_acceptor(secret));
+  Side acceptor(Handshake::as_acceptor(secret, greeting.wanted));
   dialler.advance();
 
   for (int turn = 1; turn <= 16; ++turn) {

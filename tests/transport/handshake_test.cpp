@@ -1,6 +1,7 @@
 #include "transport/tcp/handshake.hpp"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <future>
 
@@ -25,7 +26,7 @@ class HandshakeTest : public testing::Test {
   const wire::Greeting greeting{.purpose = wire::Purpose::bulk, .wanted = {77}};
   const Instant deadline = Clock::now() + 1min;
   test::SocketPair sockets;
-  Handshake acceptor = Handshake::as_acceptor(secret);
+  Handshake acceptor = Handshake::as_acceptor(secret, greeting.wanted);
 };
 
 TEST_F(HandshakeTest, DeliversTheGreetingAndReadsNoFurther) {
@@ -77,6 +78,80 @@ TEST_F(HandshakeTest, AnotherProgramIsToldApartFromAnotherVersion) {
   EXPECT_THAT(Handshake::as_acceptor(secret).complete(newer.near, deadline).error(),
               HasSubstr("version 255"));
 }
+
+/// Real connections, since a handshake is bound to their addresses.
+class Impostor : public testing::TestWithParam<wire::Purpose> {
+ protected:
+  static constexpr std::size_t opening_bytes = 24;
+  static constexpr std::size_t answer_bytes = 40;
+  static constexpr Incarnation wanted{77};
+
+  struct Connection {
+    Descriptor dialled;
+    Descriptor accepted;
+  };
+
+  [[nodiscard]] Connection connect_to(const Descriptor& listener) const {
+    Descriptor dialled = local_address(listener).and_then(dial).value();
+    EXPECT_TRUE(await(listener, POLLIN, deadline));
+    EXPECT_TRUE(await(dialled, POLLOUT, deadline));
+    return {std::move(dialled), accept_from(listener)};
+  }
+
+  void carry(const Descriptor& from, const Descriptor& to, std::size_t length) const {
+    std::vector<std::byte> bytes(length);
+    EXPECT_TRUE(receive_all(from, bytes, deadline));
+    EXPECT_TRUE(send_all(to, bytes, deadline));
+  }
+
+  /// Has a genuine acceptor answer the victim's opening, over a connection of the impostor's own.
+  Outcome<> relay(const Connection& victim, const Descriptor& genuine, Incarnation incarnation) {
+    const Connection oracle = connect_to(genuine);
+    Handshake acceptor = Handshake::as_acceptor(secret, incarnation);
+    EXPECT_EQ(dialler.advance(victim.dialled), false);
+    carry(victim.accepted, oracle.dialled, opening_bytes);
+    EXPECT_TRUE(await(oracle.accepted, POLLIN, deadline));
+    EXPECT_EQ(acceptor.advance(oracle.accepted), false);
+    carry(oracle.dialled, victim.accepted, answer_bytes);
+    return dialler.complete(victim.dialled, deadline);
+  }
+
+  const Secret secret{"right"};
+  const Instant deadline = Clock::now() + 1min;
+  Handshake dialler = Handshake::as_dialler(secret, {.purpose = GetParam(), .wanted = wanted});
+  Descriptor door = resolve("127.0.0.1").and_then(listen_at).value();
+};
+
+TEST_P(Impostor, IsNotSuspectedOnADirectConnection) {
+  const Connection direct = connect_to(door);
+  auto dialled = std::async([&] { return dialler.complete(direct.dialled, deadline); });
+  EXPECT_TRUE(Handshake::as_acceptor(secret, wanted).complete(direct.accepted, deadline));
+  EXPECT_TRUE(dialled.get());
+}
+
+TEST_P(Impostor, CannotPassOnTheAnswerOfAnotherMember) {
+  const Descriptor genuine = resolve("127.0.0.1").and_then(listen_at).value();
+  EXPECT_FALSE(relay(connect_to(door), genuine, {78}));
+  EXPECT_TRUE(dialler.answered_wrongly());
+}
+
+TEST_P(Impostor, CannotPassOnTheAnswerOfTheWantedMemberAtAnotherAddress) {
+  const Descriptor genuine = resolve("127.0.0.1").and_then(listen_at).value();
+  EXPECT_FALSE(relay(connect_to(door), genuine, wanted));
+  EXPECT_TRUE(dialler.answered_wrongly());
+}
+
+/// The impostor takes the call, and then leaves its port to a member that is only now starting.
+TEST_P(Impostor, CannotPassOnTheAnswerOfTheNextHolderOfItsPort) {
+  EXPECT_FALSE(relay(connect_to(door), door, {78}));
+  EXPECT_TRUE(dialler.answered_wrongly());
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryPurpose, Impostor,
+                         testing::Values(wire::Purpose::control, wire::Purpose::bulk,
+                                         wire::Purpose::table, wire::Purpose::meeting,
+                                         wire::Purpose::census),
+                         [](const auto& run) { return std::to_string(run.index); });
 
 }  // namespace
 }  // namespace orrery::transport

@@ -12,14 +12,19 @@ constexpr std::string_view dialler_purpose = "handshake: dialler";
 
 Handshake Handshake::as_dialler(const Secret& secret, const wire::Greeting& greeting) {
   Handshake handshake(secret, true);
-  handshake.opening_.nonce = random_value<Nonce>();
+  fill_randomly(handshake.opening_.nonce);
+  if (greeting.purpose == wire::Purpose::control || greeting.purpose == wire::Purpose::bulk) {
+    handshake.opening_.aim = Aim::agent;
+    handshake.binding_.agent = greeting.wanted;
+  }
   handshake.closing_.greeting = greeting;
   return handshake;
 }
 
-Handshake Handshake::as_acceptor(const Secret& secret) {
+Handshake Handshake::as_acceptor(const Secret& secret, Incarnation self) {
   Handshake handshake(secret, false);
-  handshake.answer_.opening.nonce = random_value<Nonce>();
+  fill_randomly(handshake.answer_.opening.nonce);
+  handshake.binding_.agent = self;
   return handshake;
 }
 
@@ -30,7 +35,8 @@ Outcome<bool> Handshake::advance(const Descriptor& socket) {
     if (!count) return failure("the connection was refused or closed");
     moved_ += *count;
     if (*count < rest.size()) return false;
-    if (const auto finished = finish_step(); !finished) return tl::unexpected(finished.error());
+    if (const auto finished = finish_step(socket); !finished)
+      return tl::unexpected(finished.error());
     step_ = static_cast<Step>(static_cast<int>(step_) + 1);
     moved_ = 0;
   }
@@ -54,24 +60,40 @@ ByteSpan Handshake::current_message() {
   return writable_bytes_of(closing_);
 }
 
-Outcome<> Handshake::finish_step() {
+Outcome<> Handshake::finish_step(const Descriptor& socket) {
   const ByteView opening = bytes_of(opening_);
   const ByteView answer = bytes_of(answer_.opening);
   const ByteView greeting = bytes_of(closing_.greeting);
-  if (step_ == Step::opening && !dialler_) {
-    answer_.proof = secret_.prove(acceptor_purpose, {opening, answer});
+  const ByteView binding = bytes_of(binding_);
+  if (step_ == Step::opening) {
+    if (auto bound = bind_to(socket); !bound) return bound;
+    if (!dialler_) answer_.proof = secret_.prove(acceptor_purpose, {opening, answer, binding});
   } else if (step_ == Step::answer && !dialler_) {
     // Only now, so that a dialler of another version has learnt ours.
     return check(opening_);
   } else if (step_ == Step::answer) {
     if (auto checked = check(answer_.opening); !checked) return checked;
-    if (!secret_.verify(answer_.proof, acceptor_purpose, {opening, answer})) {
-      return failure("the other side holds a different secret");
+    if (!secret_.verify(answer_.proof, acceptor_purpose, {opening, answer, binding})) {
+      return failure(
+          "the other side holds a different secret, or a relay or a translation of addresses is in "
+          "between");
     }
     closing_.proof = secret_.prove(dialler_purpose, {opening, answer, greeting});
   } else if (step_ == Step::closing && !dialler_ &&
              !secret_.verify(closing_.proof, dialler_purpose, {opening, answer, greeting})) {
     return failure("the other side holds a different secret");
+  }
+  return {};
+}
+
+Outcome<> Handshake::bind_to(const Descriptor& socket) {
+  const auto near = local_address(socket);
+  const auto far = remote_address(socket);
+  if (!near || !far) return failure("the connection was refused or closed");
+  binding_.acceptor = dialler_ ? *far : *near;
+  if (opening_.aim != Aim::agent) {
+    binding_.agent = {};
+    binding_.dialler = dialler_ ? *near : *far;
   }
   return {};
 }

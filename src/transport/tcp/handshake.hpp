@@ -1,8 +1,11 @@
 // Both sides of a new TCP connection prove that they hold the secret:
 //
-//   dialler:   Opening (version, nonce)
-//   acceptor:  Answer  (version, nonce, proof over both nonces)
-//   dialler:   Closing (greeting, proof over both nonces and the greeting)
+//   dialler:   Opening (version, nonce, aim)
+//   acceptor:  Answer  (version, nonce, proof over both openings and the binding)
+//   dialler:   Closing (greeting, proof over both openings and the greeting)
+//
+// An acceptor answers any caller, so an impostor can get an answer to the opening that it was sent.
+// The binding makes that answer useless. It doesn't travel: each side works it out for itself.
 //
 // It reads exactly its own bytes, so the socket can be handed on afterwards.
 #pragma once
@@ -18,7 +21,8 @@ namespace orrery::transport {
 class Handshake {
  public:
   static Handshake as_dialler(const Secret& secret, const wire::Greeting& greeting);
-  static Handshake as_acceptor(const Secret& secret);
+  /// Only an agent has an incarnation.
+  static Handshake as_acceptor(const Secret& secret, Incarnation self = {});
 
   /// Does what can be done without blocking. True once the handshake is complete.
   Outcome<bool> advance(const Descriptor& socket);
@@ -37,11 +41,24 @@ class Handshake {
  private:
   enum class Step : std::uint8_t { opening, answer, closing, done };
 
-  /// Its layout is the same in every version, so that versions can refuse each other.
+  /// Whom the dialler wants: whoever is at the address, or one start of one agent.
+  enum class Aim : std::uint8_t { address, agent };
+
+  /// Its size and first two fields are the same in every version, so that versions can refuse each
+  /// other.
   struct Opening {
     std::array<char, 4> magic{'O', 'R', 'R', 'Y'};
     std::uint32_t version = wire::version;
-    Nonce nonce{};
+    std::array<std::byte, 15> nonce{};
+    Aim aim{};  ///< The acceptor's means nothing.
+  };
+  /// An agent holds its address for as long as it lives, so the two together leave no room for an
+  /// impostor. A mere address may change hands during the handshake, so that takes both ends.
+  struct Binding {
+    Incarnation agent;  ///< For Aim::agent only.
+    wire::NetworkAddress acceptor;
+    wire::NetworkAddress dialler;  ///< For Aim::address only.
+    std::uint32_t unused = 0;
   };
   struct Answer {
     Opening opening;
@@ -55,13 +72,15 @@ class Handshake {
   Handshake(const Secret& secret, bool dialler) : secret_(secret), dialler_(dialler) {}
 
   ByteSpan current_message();
-  Outcome<> finish_step();
+  Outcome<> finish_step(const Descriptor& socket);
+  Outcome<> bind_to(const Descriptor& socket);
   static Outcome<> check(const Opening& theirs);
 
   Secret secret_;
   bool dialler_;
   Step step_ = Step::opening;
   std::size_t moved_ = 0;
+  Binding binding_;
   Opening opening_;
   Answer answer_;
   Closing closing_;

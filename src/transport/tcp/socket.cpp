@@ -169,6 +169,14 @@ Outcome<wire::NetworkAddress> local_address(const Descriptor& socket) {
   return from_kernel(kernel);
 }
 
+Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket) {
+  sockaddr_storage storage{};
+  socklen_t length = sizeof(storage);
+  auto* kernel = reinterpret_cast<sockaddr*>(&storage);
+  if (::getpeername(socket.get(), kernel, &length) != 0) return system_failure("name a peer");
+  return from_kernel(kernel);
+}
+
 Outcome<Descriptor> listen_at(const wire::NetworkAddress& address) {
   auto socket = bind_at(address, SOCK_STREAM);
   if (socket) tune(*socket);

@@ -29,6 +29,8 @@ Outcome<wire::NetworkAddress> resolve(std::string_view text);
 std::string to_string(const wire::NetworkAddress& address);
 bool is_loopback(const wire::NetworkAddress& address);
 Outcome<wire::NetworkAddress> local_address(const Descriptor& socket);
+/// Fails unless the socket is connected.
+Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket);
 
 /// Port 0 picks a free port.
 Outcome<Descriptor> listen_at(const wire::NetworkAddress& address);
