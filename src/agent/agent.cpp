@@ -216,6 +216,7 @@ void Agent::tick() {
   if (const auto successor = engine_.successor();
       successor && !std::exchange(warned_of_successor_, true))
     warn_of_successor(*successor);
+  if (engine_.is_doubted() && !std::exchange(warned_of_doubt_, true)) warn_of_doubt();
   if (owner_) tell_owner_of_job_age();
   if (!owner_ && !finished_) {
     const bool impatient = now_ - started_at_ > attach_patience;
@@ -235,6 +236,13 @@ void Agent::warn_of_successor(const wire::Card& successor) const {
              "orrery-agent: a later start at {} has taken over as machine {}, so the job ignores "
              "this one\n",
              transport::to_string(successor.address), plan_.machine.value);
+}
+
+void Agent::warn_of_doubt() const {
+  fmt::print(stderr,
+             "orrery-agent: stopped clocks hide which of two starts of machine {} is the later, so "
+             "part of the job ignores this one; start this machine again with --rejoin\n",
+             plan_.machine.value);
 }
 
 void Agent::tell_owner_of_job_age() {

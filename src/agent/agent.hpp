@@ -43,6 +43,7 @@ class Agent final : core::Host {
   void advance_clock();
   void tick();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
+  void warn_of_doubt() const;
   void warn_of_successor(const wire::Card& successor) const;
   void tell_owner_of_job_age();
   void hear_owner(std::uint32_t events);
@@ -127,6 +128,7 @@ class Agent final : core::Host {
   Instant acknowledged_at_;
   bool finished_ = false;
   bool over_ = false;
+  bool warned_of_doubt_ = false;
   bool warned_of_successor_ = false;
 };
 

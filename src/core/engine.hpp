@@ -100,6 +100,8 @@ class Engine final : LinkObserver {
   /// Whether this agent was seated below an earlier start of its machine. If so, the host must end
   /// it, and start another with a seat at the job's present age.
   [[nodiscard]] bool must_rejoin() const { return detector_.must_rejoin(); }
+  /// Some machine can't tell that this start is later than another, and so ignores it.
+  [[nodiscard]] bool is_doubted() const { return detector_.is_doubted(); }
 
   Directory& directory() { return directory_; }
   Endpoints& endpoints() { return endpoints_; }

@@ -39,11 +39,6 @@ Outcome<> AgentKeeper::replace(const std::vector<wire::RankExit>& over) {
   });
 }
 
-void AgentKeeper::take_new_seat() {
-  seat_.table.age = Clock::now() - job_began_at_;
-  seat_.table.seat(seat_.table.machines[machine_.id.value]);
-}
-
 void AgentKeeper::tell(const wire::RankExit& exit) {
   std::erase_if(untold_, [&](const wire::RankExit& older) { return older.slot == exit.slot; });
   untold_.push_back(exit);

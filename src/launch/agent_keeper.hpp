@@ -16,8 +16,6 @@ class AgentKeeper {
   void release() { tell(wire::start_signal); }
   /// Starts a new incarnation, and tells it of the ranks that are `over`.
   Outcome<> replace(const std::vector<wire::RankExit>& over);
-  /// Before `replace`. Puts the next agent above every start of this machine so far.
-  void take_new_seat();
   /// The agent's process has been reaped.
   void bury() { job_began_at_ = std::exchange(agent_, {}).job_beginning(job_began_at_); }
 

@@ -191,12 +191,10 @@ void Machine::on_agent_ending(const Ending& ending) {
   if (rejoins) {
     // Another start may have taken over from these ranks, so they must never reach the job again.
     signal_ranks(SIGKILL);
-    if (plan_.options.on_failure != FailurePolicy::restart && state_ == State::running)
+    if (state_ == State::running)
       return fail({failure.status, failure.reason + "; start this machine again with --rejoin"});
-    agent_.take_new_seat();
-  } else if (plan_.options.on_failure == FailurePolicy::stop) {
-    return fail(failure);
   }
+  if (plan_.options.on_failure == FailurePolicy::stop && !rejoins) return fail(failure);
   if (state_ == State::lingering) return report(failure.reason + " after its last rank");
   if (!agent_restarts_.spend(Clock::now())) {
     return fail({failure.status, failure.reason + ", and has used up its restarts"});

@@ -37,6 +37,9 @@ struct Beat {
   /// Not 0 if the epoch before `epoch` ended because the path drops large packets.
   std::uint8_t black_hole = 0;
   std::array<std::uint8_t, 7> unused{};
+  Duration seated_over{};  ///< As in the sender's JobTable.
+  /// How much the sender has had to move its job age forward. Its seat may be that much too early.
+  Duration adopted_age{};
 };
 
 /// An endpoint of the sender that has died or stopped lately, or that is overdue: it has been

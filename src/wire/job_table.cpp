@@ -11,6 +11,7 @@ struct Header {
   Duration age{};
   SharedSettings settings;
   std::uint32_t unused = 0;
+  Duration seated_over{};
 };
 
 bool is_possible(Duration age) {
@@ -18,7 +19,7 @@ bool is_possible(Duration age) {
 }
 
 Outcome<> check(const JobTable& table) {
-  if (!is_possible(table.age)) return failure("the job's table has an impossible age");
+  if (!is_possible(table.age) || !is_possible(table.seated_over)) return failure("the job's table has an impossible age");
   for (std::size_t index = 0; index < table.machines.size(); ++index) {
     const Card& card = table.machines[index];
     if (card.machine.value != index || card.job != table.machines[0].job ||
@@ -61,6 +62,7 @@ void JobTable::catch_up_with(const JobTable& other) {
 void JobTable::seat(Card card) {
   Card& place = machines[card.machine.value];
   age = std::max(age, place.seated_at) + 1ns;
+  seated_over = place.seated_at;
   card.job = place.job;
   card.seated_at = age;
   card.replacements = 0;
@@ -69,7 +71,7 @@ void JobTable::seat(Card card) {
 
 std::vector<std::byte> JobTable::encode() const {
   const Header header{static_cast<std::uint32_t>(machines.size()),
-                      static_cast<std::uint32_t>(ranks.size()), age, settings};
+                      static_cast<std::uint32_t>(ranks.size()), age, settings, 0, seated_over};
   const ByteView cards = std::as_bytes(std::span{machines});
   const ByteView places = std::as_bytes(std::span{ranks});
   std::vector<std::byte> bytes(sizeof(header) + cards.size() + places.size());
@@ -86,7 +88,7 @@ Outcome<JobTable> JobTable::decode(ByteView bytes) {
     return failure("the job's table has the wrong length");
   }
   if (header->unused != 0) return failure("the job's table has an unknown field");
-  JobTable table{.age = header->age, .settings = header->settings};
+  JobTable table{.age = header->age, .settings = header->settings, .seated_over = header->seated_over};
   while (table.machines.size() < header->machines) table.machines.push_back(*take<Card>(bytes));
   while (const auto rank = take<PeerId>(bytes)) table.ranks.push_back(*rank);
   return check(table).map([&] { return std::move(table); });

@@ -23,6 +23,9 @@ struct JobTable {
   Duration age{};
   /// What every machine of the job runs with, and so what one that rejoins must have.
   SharedSettings settings;
+  /// The seat of the start that `seat` has last displaced. The newcomer is certainly the later of
+  /// those two, whatever the clocks have done.
+  Duration seated_over{};
 
   /// Whom a machine asks for their tables before it rejoins, since its informant may be behind.
   [[nodiscard]] std::vector<Card> witnesses_for(MachineId machine) const;
@@ -61,7 +64,7 @@ struct AgentPlan {
 static_assert(Plain<AgentPlan>);
 
 /// An owned agent exits with this status if it was seated below an earlier start of its machine.
-/// The owner ends its ranks, and may start another with a new seat at the job's present age.
+/// The owner ends its ranks, and asks for the machine to be started again.
 inline constexpr int rejoin_status = 75;
 
 /// From the agent to its owner, whenever it finds the job older than it thought, as after a pause

@@ -74,7 +74,9 @@ class RealMachines : public testing::Test {
     wire::JobTable table = table_of_a_dead_job(3);
     table.age = 1h;
     wire::JobTable later = table;
-    later.age = later.machines[1].seated_at = 2h;
+    later.machines[1].seated_at = 2h;
+    // However long the two launchers take to start, the jump must reach past that seat.
+    later.age = 2h + 1min;
     later.machines[1].incarnation = random_value<Incarnation>();
     rejoin_with(later, 2, {NATIVE_RANKS, "greet"});
     return rejoin_with(table, 1, program, policy);
@@ -206,18 +208,15 @@ TEST_F(RealMachines, TwoThatRejoinFindEachOtherThoughTheirInformantIsGone) {
   for (Command* launcher : rejoined) launcher->await("carried on");
 }
 
-TEST_F(RealMachines, AStartThatIsSeatedBelowADeadOneRejoinsByItselfWithNewRanks) {
-  Command& outranked = seat_below_a_dead_start({NATIVE_RANKS, "greet"}, "restart");
-  for (Command& launcher : launchers_) launcher.await("carried on");
-  EXPECT_THAT(outranked.errors(), HasSubstr("was taken for older than an earlier start"));
-  EXPECT_THAT(outranked.errors(), HasSubstr("restarting it"));
-}
-
-TEST_F(RealMachines, ItEndsInsteadIfItsRanksMayNotBeRestarted) {
-  Command& outranked = seat_below_a_dead_start({NATIVE_RANKS, "greet"}, "continue");
-  EXPECT_NE(outranked.wait(), 0);
-  EXPECT_THAT(outranked.errors(), HasSubstr("start this machine again with --rejoin"));
-  EXPECT_EQ(outranked.output(), "");
+TEST_F(RealMachines, AStartThatIsSeatedBelowADeadOneEndsAndTakesNoNewSeatUnasked) {
+  for (const char* policy : {"restart", "continue"}) {
+    launchers_.clear();
+    Command& outranked = seat_below_a_dead_start({NATIVE_RANKS, "greet"}, policy);
+    EXPECT_NE(outranked.wait(), 0);
+    EXPECT_THAT(outranked.errors(), HasSubstr("was taken for older than an earlier start"));
+    EXPECT_THAT(outranked.errors(), HasSubstr("start this machine again with --rejoin"));
+    EXPECT_EQ(outranked.output(), "");
+  }
 }
 
 TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {

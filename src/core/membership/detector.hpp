@@ -43,6 +43,7 @@ class Detector {
   [[nodiscard]] Duration job_age() const { return herald_.job_age(); }
   [[nodiscard]] std::optional<wire::Card> successor() const { return succession_.successor(); }
   [[nodiscard]] bool must_rejoin() const { return succession_.must_rejoin(); }
+  [[nodiscard]] bool is_doubted() const { return succession_.is_doubted(); }
 
   void finish() { ending_.finish(); }
   [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }

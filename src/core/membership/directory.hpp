@@ -54,6 +54,7 @@ class Directory {
   void meet_whole_job();
 
   [[nodiscard]] Duration job_age_at_start() const { return table_->age; }
+  [[nodiscard]] Duration seated_over() const { return table_->seated_over; }
   /// The table with the cards as they are now.
   [[nodiscard]] wire::JobTable current_table() const;
 

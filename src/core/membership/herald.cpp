@@ -81,7 +81,7 @@ void Herald::send_echo(const wire::NetworkAddress& address, wire::Beat echo,
 void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat,
                       std::span<const wire::Failure> failures,
                       std::span<const wire::Notice> notices) {
-  beat.uptime_ms = uptime_ms();
+  describe_clock(beat);
   std::array<std::byte, wire::beat_limit> datagram;
   const std::size_t room = datagram.size() - sizeof(beat) - failures.size_bytes();
   notices = notices.first(std::min(notices.size(), room / sizeof(wire::Notice)));
@@ -93,11 +93,15 @@ void Herald::transmit(const wire::NetworkAddress& address, wire::Beat beat,
   environment_.host.send_datagram(address, ByteView{datagram}.first(length));
 }
 
+void Herald::describe_clock(wire::Beat& beat) const {
+  beat.uptime_ms = static_cast<std::uint32_t>((environment_.host_now() - started_at_) / 1ms);
+  beat.seated_over = directory_.seated_over();
+  beat.adopted_age = adopted_age_;
+}
+
 void Herald::advertise() {
-  const wire::Beat beat{.sender = directory_.self().card,
-                        .wanted = wire::anybody,
-                        .job_age = job_age(),
-                        .uptime_ms = uptime_ms()};
+  wire::Beat beat{.sender = directory_.self().card, .wanted = wire::anybody, .job_age = job_age()};
+  describe_clock(beat);
   environment_.host.multicast(bytes_of(beat));
 }
 

@@ -54,9 +54,7 @@ class Herald {
   Tidings tidings;
 
  private:
-  [[nodiscard]] std::uint32_t uptime_ms() const {
-    return static_cast<std::uint32_t>((environment_.host_now() - started_at_) / 1ms);
-  }
+  void describe_clock(wire::Beat& beat) const;
   void send_echo(const wire::NetworkAddress& address, wire::Beat echo,
                  std::span<const wire::Notice> notices);
   void transmit(const wire::NetworkAddress& address, wire::Beat beat,

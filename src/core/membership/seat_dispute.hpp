@@ -6,13 +6,13 @@
 // when heartbeats move its job age forward past the rival's seat. A zombie whose own clock stood
 // still sees the same jump, so the agent asks its witnesses: the machines that it had met earlier.
 //
-//   settled --a rival's seat lies within the jump--> disputed --+--> won: rejoin with a new seat
+//   settled --a rival's seat lies within the jump--> disputed --+--> won: end, and ask for a new start
 //      ^                                                |       |
 //      +--a witness shows that this start came first----+       +--> conceded: the rival lives on
 //
 // The dispute is won only if the job has lost the rival. A witness can show that this start is a
-// zombie, but never that it isn't, as the two may have been frozen together. The winner gets a new
-// agent and new ranks, so no card ever changes and no incarnation comes back after its successor.
+// zombie, but never that it isn't, as the two may have been frozen together. So the winner takes no
+// seat by itself: only the operator knows whether the rival is meant to live.
 #pragma once
 
 #include <map>

@@ -6,16 +6,22 @@ namespace {
 /// Several tries fit into a lease, so that a few lost datagrams cause no loss of a machine.
 constexpr Duration advertising_interval = 250ms;
 
+/// Ties a refusal to the start that it was meant for, since the next may have the same address.
+std::uint32_t refusal_mark(const wire::Card& refused) {
+  return static_cast<std::uint32_t>(refused.incarnation.value);
+}
+
 }  // namespace
 
 bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
   const bool for_us = beat.wanted == directory_.self().card.incarnation;
   if (beat.sender == machine.card) {
     if (!for_us && beat.stamp != 0) herald_.challenge(machine);
+    if (for_us && directory_.in_job(machine.id)) bounds_.note(beat);
     return for_us;
   }
   const bool wants_answer = beat.stamp != 0 || beat.wanted == wire::anybody;
-  if (!beat.sender.succeeds(machine.card)) {
+  if (!beat.sender.succeeds(machine.card) || bounds_.may_precede(beat, machine.card)) {
     if (wants_answer)
       turn_away(beat.sender, machine.card,
                 machine.link.state == LinkState::lost && machine.lease.ignored());
@@ -25,6 +31,7 @@ bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
   if (challenged_at && environment_.now - *challenged_at < Lease::suspicion_age) {
     const wire::Card predecessor = machine.card;
     links_.replace(machine, beat.sender);
+    if (directory_.in_job(machine.id)) bounds_.note(beat);
     // It may be a zombie that will never challenge this agent again, and the only one to know
     // others.
     if (predecessor.address != beat.sender.address) turn_away(predecessor, machine.card, false);
@@ -54,6 +61,7 @@ void Succession::look_for_successor(const wire::Beat& beat, ByteView notices) {
       dispute_.note_rival(card);
     }
     const bool turned_away = beat.wanted == Incarnation{};
+    if (turned_away && card.seated_at < own.seated_at && notice->version == refusal_mark(own)) doubted_ = true;
     if (turned_away && card == successor_) dispute_.note_refusal(beat.sender, notice->overdue != 0);
   }
 }
@@ -96,7 +104,7 @@ void Succession::brief(const Machine& newcomer) {
 void Succession::turn_away(const wire::Card& zombie, const wire::Card& successor,
                            bool successor_lost) {
   const wire::Notice notice{
-      .kind = wire::NoticeKind::look, .overdue = successor_lost, .subject = successor};
+      .kind = wire::NoticeKind::look, .overdue = successor_lost, .version = refusal_mark(zombie), .subject = successor};
   herald_.send(zombie.address, {.sender = directory_.self().card, .job_age = herald_.job_age()},
                {&notice, 1});
 }

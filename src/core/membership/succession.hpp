@@ -3,10 +3,14 @@
 // A card that succeeds the one on record is believed once it has echoed a fresh challenge. One that
 // doesn't is a zombie's, which is told of its successor, and passes that on. If it has reason
 // to doubt that it is the earlier of the two, it first has that out in a SeatDispute.
+//
+// Where stopped clocks leave the order of two starts open, this agent stays with the one that it
+// has met, and tells the other. Only a further start of that machine then unites the job again.
 #pragma once
 
 #include "core/membership/herald.hpp"
 #include "core/membership/links.hpp"
+#include "core/membership/seat_bounds.hpp"
 #include "core/membership/seat_dispute.hpp"
 
 namespace orrery::core {
@@ -31,6 +35,8 @@ class Succession {
     return dispute_.open() ? std::nullopt : successor_;
   }
   [[nodiscard]] bool must_rejoin() const { return dispute_.won(); }
+  /// Whether some machine stays with a lower start of this one, since it may be the later.
+  [[nodiscard]] bool is_doubted() const { return doubted_; }
 
  private:
   void point_to_successor();
@@ -42,7 +48,9 @@ class Succession {
   Links& links_;
   Herald& herald_;
   SeatDispute dispute_{directory_, herald_};
+  SeatBounds bounds_{herald_};
   std::optional<wire::Card> successor_;
+  bool doubted_ = false;
   Instant pointed_at_{-1h};
   Instant advertised_at_{-1h};
 };

@@ -41,21 +41,60 @@ TEST(SeatDispute, AStartThatAStaleInformantSeatedBelowADeadOneStillRejoins) {
   }
 }
 
-/// To every machine this looks like the zombie that was frozen together with its witness, below.
-TEST(SeatDispute, ItYieldsToAnEarlierStartThatStillAnswersAndAllAgreeOnThat) {
-  Simulated world({.machines = 3});
+/// Both starts of machine 2 live, and machine 1 has met only the later, which has the lower seat.
+struct TwoStarts {
+  TwoStarts() {
+    world.run_for(1s);
+    world.wake(world.agent(0));
+    // This is too soon for the earlier start to be passed over for being lost.
+    world.run_for(500ms);
+  }
+
+  Simulated world{{.machines = 3}};
   Agent& earlier = make_a_stale_informant(world);
-  ASSERT_TRUE(earlier.card().succeeds(world.rejoin(2, 1).card()));
-  world.run_for(1s);
-  world.wake(world.agent(0));
-  // This is too soon for the earlier start to be passed over for being lost.
-  world.run_for(500ms);
-  world.wake(earlier);
-  world.run_for(15s);
-  EXPECT_EQ(earlier.engine().successor(), std::nullopt);
-  EXPECT_EQ(world.agent(2).engine().successor(), earlier.card());
-  for (const Site other : {0, 1})
-    EXPECT_EQ(world.agent(other).engine().directory()[{2}].card, earlier.card());
+  Agent& later = world.rejoin(2, 1);
+};
+
+/// To every machine this looks like the zombie that was frozen together with its witness, below.
+TEST(SeatDispute, AMachineThatHasMetTheLaterStartNeverGoesBackToTheEarlier) {
+  for (const bool later_lives : {true, false}) {
+    TwoStarts scene;
+    auto& [world, earlier, later] = scene;
+    ASSERT_TRUE(earlier.card().succeeds(later.card()));
+    if (!later_lives) world.crash(2, false);
+    world.wake(earlier);
+    world.run_for(15s);
+    EXPECT_EQ(world.agent(1).engine().directory()[{2}].card, later.card());
+    EXPECT_TRUE(earlier.engine().is_doubted());
+  }
+}
+
+TEST(SeatDispute, AFurtherStartUnitesTheJobThroughEitherSide) {
+  for (const Site informant : {0, 1}) {
+    TwoStarts scene;
+    auto& [world, earlier, later] = scene;
+    world.wake(earlier);
+    world.run_for(5s);
+    world.crash(2, false);
+    const wire::Card third = world.rejoin(2, informant).card();
+    world.run_for(5s);
+    EXPECT_EQ(earlier.engine().successor(), third);
+    for (const std::size_t other : {0, 1}) resume_and_talk(world, other, 2);
+  }
+}
+
+TEST(SeatDispute, AMachineThatSleptWithItsClockAcceptsAStartThatWasSeatedOverTheOneItKnew) {
+  Simulated world({.machines = 3});
+  world.crash(2, false);
+  world.rejoin(2, 0);
+  world.run_for(2s);
+  world.pause(1, false);
+  world.crash(2, false);
+  const wire::Card successor = world.rejoin(2, 0).card();
+  world.run_for(10s);
+  world.wake(world.agent(1));
+  world.run_for(5s);
+  EXPECT_EQ(world.agent(1).engine().directory()[{2}].card, successor);
 }
 
 TEST(SeatDispute, ItTakesThePlaceOfAnEarlierStartThatIsAliveButLost) {
@@ -107,7 +146,24 @@ TEST(SeatDispute, OneThatNobodyEverMetYieldsForGoodToASuccessorThatAnswers) {
   EXPECT_EQ(zombie.engine().successor(), successor);
 }
 
-TEST(SeatDispute, AZombieThatWasFrozenTogetherWithItsWitnessYieldsToASuccessorThatAnswers) {
+TEST(SeatDispute, AZombieTakesNoNewSeatFromASuccessorThatIsLost) {
+  Simulated world({.machines = 2});
+  Agent& zombie = make_a_zombie_that_looks_young(world, 0s);
+  Agent& successor = world.agent(1);
+  world.pause(1);
+  world.run_for(5s);
+  world.wake(zombie);
+  world.run_for(3s);
+  world.wake(successor);
+  world.run_for(5s);
+  EXPECT_FALSE(zombie.alive());
+  EXPECT_EQ(world.agent(1).card(), successor.card());
+  resume_and_talk(world, 0, 1);
+}
+
+/// The witness can't know that it isn't machine 1 of `TwoStarts`, so the successor asks to be
+/// started again, and the simulated operator does that.
+TEST(SeatDispute, AZombieThatWasFrozenTogetherWithItsWitnessYieldsToAFurtherStart) {
   Simulated world({.machines = 3});
   Outage& cut = world.cut({0});
   world.crash(2, false);
@@ -126,9 +182,9 @@ TEST(SeatDispute, AZombieThatWasFrozenTogetherWithItsWitnessYieldsToASuccessorTh
   world.wake(world.agent(1));
   world.wake(zombie);
   world.run_for(15s);
-  EXPECT_EQ(world.agent(2).card(), successor);
+  EXPECT_TRUE(world.agent(2).card().succeeds(successor));
   ASSERT_TRUE(zombie.alive());
-  EXPECT_EQ(zombie.engine().successor(), successor);
+  EXPECT_EQ(zombie.engine().successor(), world.agent(2).card());
   for (const std::size_t other : {0, 1}) resume_and_talk(world, other, 2);
 }
 

@@ -248,7 +248,9 @@ void Agent::keep_ticking() {
     flush(true);
     const Duration behind = engine_->job_age() - job_age_at_launcher();
     if (behind >= wire::JobBeginning::least_change) job_began_at_ -= behind;
-    if (!finished_ && engine_->must_rejoin()) return world_.seat_again(*this);
+    const bool is_wanted = !world_.superseded(*this);
+    if (!finished_ && (engine_->must_rejoin() || (engine_->is_doubted() && is_wanted)))
+      return world_.seat_again(*this);
     if (finished_ && engine_->may_exit()) {
       world_.timeline.trace("site {} exits", site_);
       for (Observer* observer : world_.observers) observer->exiting(*this);

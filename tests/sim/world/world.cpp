@@ -156,6 +156,7 @@ Agent& World::restart(Site site, wire::JobTable table, bool new_address) {
 void World::seat_again(Agent& outranked) {
   timeline.trace("FAULT site {} asks for a new seat", outranked.site());
   for (Observer* observer : observers) observer->rejoining(outranked);
+  if (superseded(outranked)) return outranked.crash(true);
   wire::JobTable table = outranked.table();
   table.age = outranked.job_age_at_launcher();
   wire::Card card = outranked.card();

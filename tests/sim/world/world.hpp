@@ -70,7 +70,8 @@ class World {
   Agent& restart(Site site, wire::JobTable table, bool new_address);
   /// The same with the card that the table has for the site.
   Agent& start_successor(Site site, wire::JobTable table);
-  /// Does what a launcher does whose agent has found its seat too early.
+  /// Ends an agent that asks for its machine to be started again. The operator does that, unless
+  /// it is a zombie.
   void seat_again(Agent& outranked);
 
   /// With no `far`, the sites are cut off from all others.
