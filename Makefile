@@ -5,6 +5,7 @@
 #   make install   the same build, installed under PREFIX
 #   make deb       the same build, as a Debian package in build/release
 #   make test      formatting, layering, lint, and the tests plain and under the sanitizers
+#   make cases     replay each known bug: fixed ones must hold, open ones may fail (ARGS=--help)
 #   make fuzz      run each libFuzzer target for a minute (FUZZ_SECONDS, FUZZERS=engine)
 #   make compare   run Orrery beside Open MPI and MPICH (ARGS=--help lists the options)
 #   make faults    check the promises under about 800 faults, as root (PLAN=short, ARGS=--help)
@@ -26,7 +27,7 @@ SOURCES = $(shell find $(wildcard include src tests bench examples) -name '*.[ch
 SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target
 MAKEFLAGS += --no-print-directory
 
-.PHONY: all product demo install deb test fuzz compare faults
+.PHONY: all product demo install deb test cases fuzz compare faults
 .PHONY: format check-format check-layers check-faults lint packages clean
 
 all: build-release
@@ -50,6 +51,11 @@ test: packages
 	@$(SIDE_BY_SIDE) check-format check-layers lint $(PRESETS:%=build-%)
 	@$(SIDE_BY_SIDE) $(PRESETS:%=test-%)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
+	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
+
+# By themselves too, since many hold Orrery to deadlines. Those that need root are skipped without it.
+cases: build-release
+	@/usr/bin/python3 tests/cases/run-all $(ARGS)
 
 fuzz: configure-fuzz
 	ninja -C build/fuzz -j$(JOBS) fuzzers

@@ -19,7 +19,8 @@ bool is_possible(Duration age) {
 }
 
 Outcome<> check(const JobTable& table) {
-  if (!is_possible(table.age) || !is_possible(table.seated_over)) return failure("the job's table has an impossible age");
+  if (!is_possible(table.age) || !is_possible(table.seated_over))
+    return failure("the job's table has an impossible age");
   for (std::size_t index = 0; index < table.machines.size(); ++index) {
     const Card& card = table.machines[index];
     if (card.machine.value != index || card.job != table.machines[0].job ||
@@ -71,7 +72,11 @@ void JobTable::seat(Card card) {
 
 std::vector<std::byte> JobTable::encode() const {
   const Header header{static_cast<std::uint32_t>(machines.size()),
-                      static_cast<std::uint32_t>(ranks.size()), age, settings, 0, seated_over};
+                      static_cast<std::uint32_t>(ranks.size()),
+                      age,
+                      settings,
+                      0,
+                      seated_over};
   const ByteView cards = std::as_bytes(std::span{machines});
   const ByteView places = std::as_bytes(std::span{ranks});
   std::vector<std::byte> bytes(sizeof(header) + cards.size() + places.size());
@@ -88,7 +93,8 @@ Outcome<JobTable> JobTable::decode(ByteView bytes) {
     return failure("the job's table has the wrong length");
   }
   if (header->unused != 0) return failure("the job's table has an unknown field");
-  JobTable table{.age = header->age, .settings = header->settings, .seated_over = header->seated_over};
+  JobTable table{
+      .age = header->age, .settings = header->settings, .seated_over = header->seated_over};
   while (table.machines.size() < header->machines) table.machines.push_back(*take<Card>(bytes));
   while (const auto rank = take<PeerId>(bytes)) table.ranks.push_back(*rank);
   return check(table).map([&] { return std::move(table); });

@@ -6,7 +6,8 @@
 // when heartbeats move its job age forward past the rival's seat. A zombie whose own clock stood
 // still sees the same jump, so the agent asks its witnesses: the machines that it had met earlier.
 //
-//   settled --a rival's seat lies within the jump--> disputed --+--> won: end, and ask for a new start
+//   settled --a rival's seat lies within the jump--> disputed --+--> won: end, and ask for a new
+//   start
 //      ^                                                |       |
 //      +--a witness shows that this start came first----+       +--> conceded: the rival lives on
 //

@@ -61,7 +61,8 @@ void Succession::look_for_successor(const wire::Beat& beat, ByteView notices) {
       dispute_.note_rival(card);
     }
     const bool turned_away = beat.wanted == Incarnation{};
-    if (turned_away && card.seated_at < own.seated_at && notice->version == refusal_mark(own)) doubted_ = true;
+    if (turned_away && card.seated_at < own.seated_at && notice->version == refusal_mark(own))
+      doubted_ = true;
     if (turned_away && card == successor_) dispute_.note_refusal(beat.sender, notice->overdue != 0);
   }
 }
@@ -103,8 +104,10 @@ void Succession::brief(const Machine& newcomer) {
 /// A zombie can't tell a successor from a cut, unless it is told.
 void Succession::turn_away(const wire::Card& zombie, const wire::Card& successor,
                            bool successor_lost) {
-  const wire::Notice notice{
-      .kind = wire::NoticeKind::look, .overdue = successor_lost, .version = refusal_mark(zombie), .subject = successor};
+  const wire::Notice notice{.kind = wire::NoticeKind::look,
+                            .overdue = successor_lost,
+                            .version = refusal_mark(zombie),
+                            .subject = successor};
   herald_.send(zombie.address, {.sender = directory_.self().card, .job_age = herald_.job_age()},
                {&notice, 1});
 }
