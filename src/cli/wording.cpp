@@ -36,7 +36,7 @@ Label Label::of(Context context, Tag tag, std::uint64_t ignore) {
   Label label{fmt::format("context {}", context.value & ~wire::private_contexts),
               std::to_string(tag.value)};
   if (context.value >= wire::private_contexts) {
-    label = {label.context, label.tag + " (a collective)", true};
+    label = {label.context, fmt::format("{:#x} (a collective)", tag.value), true};
   } else if (ignore == ~std::uint64_t{0}) {
     label.tag = "any";
   } else if (ignore != 0) {

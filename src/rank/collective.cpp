@@ -23,8 +23,7 @@ Collective::Collective(GroupState& group, Operation operation)
     : group_(group),
       operation_(operation),
       context_(private_context(group)),
-      number_(group.history().count++) {
-  group_.plan_meeting();
+      number_(group.begin_collective()) {
   group_.session().progress();
   notice_breakage();
 }

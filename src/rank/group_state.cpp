@@ -4,7 +4,6 @@
 #include "rank/collective.hpp"
 
 #include <algorithm>
-#include <map>
 
 namespace orrery::rank {
 namespace {
@@ -207,25 +206,34 @@ Rank GroupState::rank_of(const PeerEvent& event) {
   return members_.table.rank_of(wire::PeerId::unpack(event.peer));
 }
 
-void GroupState::plan_meeting() {
-  if (!meeting_ || meeting_->size() != size())
-    meeting_ = Meeting::across(machines_of_members(), self().value);
+std::uint64_t GroupState::begin_collective() {
+  plan_meeting();
+  return history_.fingerprint + history_.count++;
 }
 
-/// Members may differ in their names for the machines, but not in who shares one.
-std::vector<wire::MachineId> GroupState::machines_of_members() {
+/// A newcomer knows of no earlier collective, and has heard no farewell.
+void GroupState::plan_meeting() {
+  if (meeting_ && meeting_->size() == size()) return;
+  const std::vector<Whereabouts> members = whereabouts_of_members();
+  meeting_ = Meeting::across(machines_of(members), self().value);
+  history_.fingerprint = fingerprint_of(members);
+  history_.count = 0;
+  history_.bade_farewell = false;
+}
+
+std::vector<Whereabouts> GroupState::whereabouts_of_members() {
   const std::lock_guard only_one(session_->membership_mutex());
-  std::vector<wire::MachineId> machines;
-  std::map<std::pair<std::uint64_t, wire::MachineId>, std::uint16_t> names;
+  const std::uint64_t own_job = session_->identity().address.agent.job;
+  std::vector<Whereabouts> members;
   for (Rank rank{0}; rank.value < size(); ++rank.value) {
     if (members_.by_address()) {
-      const auto card = std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]).agent;
-      machines.push_back({names.try_emplace({card.job, card.machine}, names.size()).first->second});
+      const auto address = std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]);
+      members.push_back({address.agent.job, {address.agent.machine, address.slot}});
     } else {
-      machines.push_back(members_.table.peer_of(rank).machine);
+      members.push_back({own_job, members_.table.peer_of(rank)});
     }
   }
-  return machines;
+  return members;
 }
 
 void GroupState::look_for_losses() {

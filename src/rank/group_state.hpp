@@ -5,6 +5,7 @@
 #include "rank/handles.hpp"
 #include "rank/meeting.hpp"
 #include "rank/session.hpp"
+#include "rank/whereabouts.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::rank {
@@ -13,7 +14,9 @@ using wire::private_contexts;
 
 /// What a group's collectives keep from one to the next.
 struct CollectiveHistory {
-  std::uint64_t count = 0;
+  std::uint64_t count = 0;  ///< Since the group last grew.
+  /// The same at every member, and different for other members or another order of them.
+  std::uint64_t fingerprint = 0;
   /// Set for good, to the member to blame.
   std::optional<Rank> broken_by;
   bool bade_farewell = false;
@@ -56,8 +59,9 @@ class GroupState {
   /// Nobody waits for it, or hears if it fails.
   void close_context(Context context, Rank at, std::uint64_t value);
 
-  /// For a member, between collectives. It does nothing more once done, until the group grows.
-  void plan_meeting();
+  /// For a member, between collectives. Returns the new one's number, which is the same at every
+  /// member, and which no other group of this context has.
+  std::uint64_t begin_collective();
   [[nodiscard]] const Meeting& meeting() const { return meeting_.value(); }
   CollectiveHistory& history() { return history_; }
   /// Whether the collectives are broken, by all that has been reported so far.
@@ -75,7 +79,9 @@ class GroupState {
     }
   }
   void look_for_losses();
-  std::vector<wire::MachineId> machines_of_members();
+  /// It does nothing more once done, until the group grows.
+  void plan_meeting();
+  std::vector<Whereabouts> whereabouts_of_members();
 
   // These are called with the membership mutex.
   void reintroduce();

@@ -157,6 +157,35 @@ TEST_F(Collectives, MembersMayHaveMadeTheGroupInDifferentWays) {
   reduce_as<std::int32_t>(same, 5);
 }
 
+TEST_F(Collectives, TwoGroupsOfOneContextDoNotMixTheirs) {
+  if (group.size() < 2) GTEST_SKIP();
+  const Context context = fresh_context();
+  const Group forwards = must(group.subgroup(context, std::array{Rank{0}, Rank{1}}));
+  const Group backwards = must(group.subgroup(context, std::array{Rank{1}, Rank{0}}));
+  int first = self.value == 0 ? 1 : 0;
+  int second = self.value == 0 ? 2 : 0;
+  if (self.value > 1) return;
+  if (self.value == 0) must(forwards.broadcast(Rank{0}, one(first)));
+  must(backwards.broadcast(Rank{1}, one(second)));
+  if (self.value == 1) must(forwards.broadcast(Rank{0}, one(first)));
+  EXPECT_EQ(first, 1);
+  EXPECT_EQ(second, 2);
+}
+
+TEST_F(Collectives, GoOnAfterTheGroupHasGrown) {
+  const std::vector<Address> addresses = gather(job().address());
+  const Group growing = must(job().group(fresh_context(), {}));
+  for (const Address& address : addresses) {
+    const Rank newcomer = must(growing.add({&address, 1}));
+    if (growing.rank() == no_rank) continue;
+    for (const int expected : {1, 2}) {
+      int value = growing.rank() == newcomer ? expected : 0;
+      must(growing.broadcast(newcomer, one(value)));
+      ASSERT_EQ(value, expected);
+    }
+  }
+}
+
 TEST_F(Collectives, ABrokenGroupLeavesNoEnvelopesBehind) {
   const auto waiting = [&] {
     must(group.barrier());

@@ -1,0 +1,35 @@
+#include "rank/whereabouts.hpp"
+
+#include <map>
+
+namespace orrery::rank {
+namespace {
+
+/// Every bit of both goes into every bit of the result.
+std::uint64_t stir(std::uint64_t state, std::uint64_t word) {
+  constexpr std::uint64_t odd_constant = 0x9e3779b97f4a7c15;
+  state ^= word;
+  for (int round = 0; round < 3; ++round) {
+    state = (state + 1) * odd_constant;
+    state ^= state >> 32;
+  }
+  return state;
+}
+
+}  // namespace
+
+std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members) {
+  std::vector<wire::MachineId> machines;
+  std::map<std::pair<std::uint64_t, wire::MachineId>, std::uint16_t> names;
+  for (const auto& [job, place] : members)
+    machines.push_back({names.try_emplace({job, place.machine}, names.size()).first->second});
+  return machines;
+}
+
+std::uint64_t fingerprint_of(std::span<const Whereabouts> members) {
+  std::uint64_t state = 0;
+  for (const auto& [job, place] : members) state = stir(stir(state, job), place.packed());
+  return state;
+}
+
+}  // namespace orrery::rank

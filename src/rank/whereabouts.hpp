@@ -1,0 +1,21 @@
+// Where the members of a group are, in terms on which all of them agree.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "wire/identity.hpp"
+
+namespace orrery::rank {
+
+/// It names no incarnation, so it is the same before and after a restart.
+struct Whereabouts {
+  std::uint64_t job = 0;
+  wire::PeerId place;  ///< In that job.
+};
+
+/// A name for each member's machine. Only which of them are equal means anything.
+std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members);
+std::uint64_t fingerprint_of(std::span<const Whereabouts> members);
+
+}  // namespace orrery::rank
