@@ -148,7 +148,10 @@ TEST(SeatDispute, OneThatNobodyEverMetYieldsForGoodToASuccessorThatAnswers) {
 
 TEST(SeatDispute, AZombieTakesNoNewSeatFromASuccessorThatIsLost) {
   Simulated world({.machines = 2});
-  Agent& zombie = make_a_zombie_that_looks_young(world, 0s);
+  world.run_for(1s);
+  Outage& cut = world.cut({1});
+  world.timeline.after(300ms, [&] { world.heal(cut); });
+  Agent& zombie = make_a_zombie_that_looks_young(world, 200ms);
   Agent& successor = world.agent(1);
   world.pause(1);
   world.run_for(5s);
