@@ -77,7 +77,7 @@ TEST(Trace, BothEndsGiveTheReasonForTheProtocol) {
 TEST(Trace, AJobThatHangsAndIsInterruptedStillLeavesOne) {
   const Scratch scratch;
   const std::string file = scratch / "trace.json";
-  WaitingJob(orrery_run("--machines 2 --trace " + file, {WAITING_RANKS, "mismatch"}), 2)
+  WaitingJob(orrery_run("--machines 2 --trace " + file, {WAITING_RANKS, "lasting-mismatch"}), 2)
       .status_with("tag_mismatch");
   EXPECT_EQ(Timeline(file).details("receive from rank 0", 7)["outcome"], "unfinished");
 }

@@ -1,6 +1,7 @@
 // Ranks that get into the state that their argument names, for the tools to look at.
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <map>
 #include <orrery/orrery.hpp>
@@ -23,12 +24,22 @@ void cycle(const Job& job) {
   std::ignore = job.world().send(next(job.world()), Tag{7}, std::span{block}).wait();
 }
 
-void mismatch(const Job& job) {
-  const Group world = job.world();
+void use_different_tags(const Group& world) {
   std::array<char, 100> note{};
   if (world.rank() == Rank{0}) std::ignore = world.send(Rank{1}, Tag{8}, std::span{note}).wait();
   if (world.rank() == Rank{1}) std::ignore = world.receive(Rank{0}, Tag{7}, std::span{note}).wait();
+}
+
+void mismatch(const Job& job) {
+  use_different_tags(job.world());
   ::pause();
+}
+
+/// Rank 0 ends only after rank 1, whose receive would otherwise fail for that death now and then.
+void lasting_mismatch(const Job& job) {
+  if (job.world().rank() == Rank{0}) std::signal(SIGTERM, SIG_IGN);
+  use_different_tags(job.world());
+  std::ignore = job.next_event(forever);
 }
 
 /// Rank 1 never gets to the barrier.
@@ -78,9 +89,13 @@ void traffic(const Job& job) {
 }  // namespace
 
 int main(int, char** arguments) {
-  const std::map<std::string, void (*)(const Job&)> scenes{
-      {"cycle", cycle}, {"mismatch", mismatch}, {"straggler", straggler},
-      {"loss", loss},   {"flood", flood},       {"traffic", traffic}};
+  const std::map<std::string, void (*)(const Job&)> scenes{{"cycle", cycle},
+                                                           {"mismatch", mismatch},
+                                                           {"straggler", straggler},
+                                                           {"loss", loss},
+                                                           {"flood", flood},
+                                                           {"traffic", traffic},
+                                                           {"lasting-mismatch", lasting_mismatch}};
   const auto job = Job::join();
   if (!job) return 1;
   std::puts("joined");
