@@ -256,7 +256,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::StopReceivingCommand&) {
 
 bool Engine::execute(Endpoint& endpoint, const wire::LeaveCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
-  tenancy_.leave(endpoint, command.request);
+  tenancy_.leave(endpoint, command);
   return true;
 }
 

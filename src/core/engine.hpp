@@ -177,8 +177,9 @@ class Engine final : LinkObserver {
   Server server_{environment_, links_,  endpoints_, pins_, regions_,
                  outbox_,      outlet_, puller_,    inbox_};
   Losses losses_{environment_, directory_, endpoints_, admission_, inbox_, outbox_, puller_};
-  Tenancy tenancy_{environment_, directory_, links_,
-                   detector_,    endpoints_, {inbox_, outbox_, puller_, regions_, pins_, losses_}};
+  Tenancy tenancy_{environment_, directory_,
+                   links_,       detector_,
+                   endpoints_,   {inbox_, outbox_, puller_, server_, regions_, pins_, losses_}};
   ByteQueue own_frames_;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.
 };

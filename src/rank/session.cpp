@@ -150,8 +150,9 @@ Result<> Session::leave() {
   const std::lock_guard only_one(leave_mutex_);
   if (phase() == Phase::closed) return {};
   notify(epoch(), wire::StopReceivingCommand{});
+  const Instant called_at = Clock::now();
   const Result<> flushed = flush(Deadline(forever));
-  const Result<> left = say_farewell();
+  const Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   keeper_.stop();
 
   const Lock held(lock_);
@@ -162,8 +163,10 @@ Result<> Session::leave() {
   return flushed ? left : flushed;
 }
 
-Result<> Session::say_farewell() {
-  wire::LeaveCommand command;
+Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {
+  wire::LeaveCommand command{
+      .flush_failed = flush_failed,
+      .flush_ms = static_cast<std::uint16_t>(std::min<Duration>(flush_time, 1min) / 1ms)};
   Lock held = lock_with_room(sizeof(command));
   if (phase() == Phase::orphaned) {
     phase_ = Phase::closed;

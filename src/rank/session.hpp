@@ -157,7 +157,7 @@ class Session {
   void unlock_or_destroy(Lock held);
   [[nodiscard]] Phase phase() const { return phase_.load(std::memory_order_acquire); }
   void use(Attachment attachment);
-  Result<> say_farewell();
+  Result<> say_farewell(Duration flush_time, bool flush_failed);
   void fail_unfinished(Cause cause);
 
   /// Waits, without the lock, while the command ring is full.

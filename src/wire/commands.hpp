@@ -163,7 +163,9 @@ struct StopReceivingCommand {
 /// Completes after every other request of the endpoint, once nothing can touch its memory.
 struct LeaveCommand {
   CommandKind kind = CommandKind::leave;
-  std::array<std::uint8_t, 3> unused{};
+  /// The library flushes before it sends this command, and the 5 s of promise 4 cover both.
+  std::uint8_t flush_failed = 0;
+  std::uint16_t flush_ms = 0;
   RequestId request;
 };
 

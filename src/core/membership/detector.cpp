@@ -33,12 +33,6 @@ constexpr std::size_t seconds_between_round_trips = 16;
 /// up to 4.25 s, has had its say by then, unless the control stream is held up.
 constexpr Duration eviction_age = 4400ms;
 
-bool answers_are_held_up(const Machine& machine) {
-  constexpr Duration long_stall = 300ms;
-  return machine.link.wanted() &&
-         (machine.lease.ignored() || machine.link.stall.length >= long_stall);
-}
-
 bool has_overdue_member(const Machine& machine) {
   return std::ranges::any_of(machine.failures.entries(), [](const FailureList::Entry& entry) {
     return entry.failure.state == wire::MemberState::present;
@@ -285,7 +279,7 @@ void Detector::make_up_for_pause() {
 void Detector::evict_failed(Machine& machine) {
   const Instant now = environment_.now;
   for (const auto& [failure, silent_since] : machine.failures.entries()) {
-    if (now - silent_since >= eviction_age && answers_are_held_up(machine))
+    if (now - silent_since >= eviction_age && machine.answers_are_held_up())
       stop_waiting_for_answers(machine, failure.slot);
     if (!machine.has_yet_to_lose(failure)) continue;
     const bool died = failure.state == wire::MemberState::dead;

@@ -138,6 +138,10 @@ struct Machine {
   [[nodiscard]] bool is_silent(Instant now) const {
     return link.state == LinkState::lost || lease.suspect(now);
   }
+  [[nodiscard]] bool answers_are_held_up() const {
+    constexpr Duration long_stall = 300ms;
+    return link.wanted() && (lease.ignored() || link.stall.length >= long_stall);
+  }
   /// The Detector has nothing to do about it, as is true of most machines at most ticks.
   [[nodiscard]] bool is_calm(Instant now) const {
     return !lease.due(now) && !lease.ignored() && link.state != LinkState::lost &&

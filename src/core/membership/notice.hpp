@@ -11,7 +11,9 @@ namespace orrery::core {
 class Notice {
  public:
   /// The frame is the last in that machine's stream.
-  void await(const Machine& machine) { awaited_.push_back({&machine, machine.link.stream.end()}); }
+  void await(const Machine& machine) {
+    awaited_.push_back({&machine, machine.link.stream.end(), machine.link.deferred});
+  }
 
   /// Stops waiting for a machine that is lost. Returns whether it had yet to acknowledge the frame.
   bool give_up(const Machine& machine) {
@@ -28,10 +30,27 @@ class Notice {
     return awaited_.empty();
   }
 
+  /// Whether a machine that was sent the frame at once has yet to hear it, and is not answering.
+  [[nodiscard]] bool is_held_up() const {
+    return std::ranges::any_of(awaited_, [](const Listener& listener) {
+      return listener.is_awaited() && !listener.deferred && listener.machine->answers_are_held_up();
+    });
+  }
+
+  /// The machines that keep `all_have_heard` from being true.
+  [[nodiscard]] std::vector<wire::MachineId> awaited() const {
+    std::vector<wire::MachineId> machines;
+    for (const Listener& listener : awaited_) {
+      if (listener.is_awaited()) machines.push_back(listener.machine->id);
+    }
+    return machines;
+  }
+
  private:
   struct Listener {
     const Machine* machine = nullptr;
     std::uint64_t frame_end = 0;
+    bool deferred = false;  ///< Whether the frame had to wait for the link's turn.
 
     [[nodiscard]] bool has_heard() const {
       return machine->link.stream.acknowledged() >= frame_end;

@@ -16,6 +16,7 @@
 #include "core/membership/machine_set.hpp"
 #include "core/membership/notice.hpp"
 #include "core/protocol/hold.hpp"
+#include "core/protocol/leave_deadline.hpp"
 #include "wire/census.hpp"
 
 namespace orrery::core {
@@ -86,6 +87,7 @@ struct Endpoint {
   bool receiving = true;
   std::optional<wire::RequestId> leave_request;
   Notice leave_notice;  ///< Its own, so that a later leave on this machine does not hold it up.
+  LeaveDeadline leave_deadline;
   /// A peer whose machine was lost before it had heard of the leave, which therefore fails.
   std::optional<wire::PeerId> untold_peer;
   MachineSet message_holders;  ///< The machines that may keep messages of this endpoint unmatched.

@@ -70,6 +70,10 @@ class Outbox {
   /// After `abort`, with the lanes closed: what waits for the peer's answer ends without it.
   /// Operations that were sent to the incarnation `spared` go on.
   void forsake(wire::PeerId peer, Cause cause, Incarnation spared = {});
+  /// The same for an endpoint's own operations, once the lanes of its borrowers are closed.
+  void forsake(const Endpoint& endpoint, Cause cause);
+  /// Adds the machines to which the kernel may still be sending the endpoint's pages.
+  void collect_borrowers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// No answer will come for anything sent to this machine.
   void abort(Machine& machine, Cause cause);
 
@@ -189,6 +193,7 @@ class Outbox {
   PoolIndex take_oldest_sent(Machine& machine, Route& route);
   void park(Route& route, PoolIndex index);
   void abort_one(PoolIndex index, Cause cause);
+  void forsake_one(PoolIndex index, Cause cause);
   void abort_if(const std::function<bool(const Outgoing&)>& affected, Cause cause);
   void finish(PoolIndex index, Cause cause, ByteView payload = {});
 

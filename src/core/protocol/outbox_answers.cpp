@@ -126,16 +126,24 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
 
 void Outbox::forsake(wire::PeerId peer, Cause cause, Incarnation spared) {
   for (PoolIndex index = 0; index < operations_.extent(); ++index) {
-    Outgoing& operation = operations_[index];
+    const Outgoing& operation = operations_[index];
     if (operation.report.peer != peer || operation.endpoint == nullptr) continue;
-    if (operation.report.incarnation == spared) continue;
-    if (operation.stage == Stage::parked) {
-      operation.lent = false;
-      abort_one(index, cause);
-    } else if (operation.stage == Stage::sent) {
-      endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request, cause,
-                      peer);
-    }
+    if (operation.report.incarnation != spared) forsake_one(index, cause);
+  }
+}
+
+void Outbox::forsake(const Endpoint& endpoint, Cause cause) {
+  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+    if (operations_[index].endpoint == &endpoint) forsake_one(index, cause);
+  }
+}
+
+void Outbox::collect_borrowers(const Endpoint& endpoint,
+                               std::set<wire::MachineId>& machines) const {
+  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+    const Outgoing& operation = operations_[index];
+    if (operation.endpoint == &endpoint && operation.stage == Stage::parked && operation.lent)
+      machines.insert(operation.report.peer.machine);
   }
 }
 
@@ -220,6 +228,17 @@ void Outbox::abort_one(PoolIndex index, Cause cause) {
       return finish(index, cause);
     case Stage::draining:
     case Stage::ended: return;
+  }
+}
+
+void Outbox::forsake_one(PoolIndex index, Cause cause) {
+  Outgoing& operation = operations_[index];
+  if (operation.stage == Stage::parked) {
+    operation.lent = false;
+    abort_one(index, cause);
+  } else if (operation.stage == Stage::sent) {
+    endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request, cause,
+                    operation.report.peer);
   }
 }
 

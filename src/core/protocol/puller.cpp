@@ -138,6 +138,25 @@ void Puller::forsake(wire::PeerId source, Cause cause) {
   }
 }
 
+void Puller::forsake(const Endpoint& endpoint, Cause cause) {
+  for (auto& [machine, route] : routes_) {
+    for (auto next = route.slices.begin(); next != route.slices.end();) {
+      const auto& [id, slice] = *next++;
+      if (slice.in_stream && transfers_[slice.transfer].pull.endpoint == &endpoint)
+        settle(route, id, cause);
+    }
+  }
+}
+
+void Puller::collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const {
+  for (const auto& [machine, route] : routes_) {
+    for (const Slice& slice : route.slices | std::views::values) {
+      if (!slice.in_stream && transfers_[slice.transfer].pull.endpoint == &endpoint)
+        machines.insert(machine);
+    }
+  }
+}
+
 void Puller::fence_writes(wire::PeerId returned) {
   const auto is_stray = [&](const Slice& slice) {
     const Transfer& transfer = transfers_[slice.transfer];

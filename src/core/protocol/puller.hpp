@@ -54,6 +54,10 @@ class Puller {
   void abort_if(const std::function<bool(const Pull&)>& affected, Cause cause);
   /// After `abort_if` and `interrupt`: its pulls end without the answers that are still due.
   void forsake(wire::PeerId source, Cause cause);
+  /// The same for the pulls into an endpoint of this machine.
+  void forsake(const Endpoint& endpoint, Cause cause);
+  /// Adds the machines whose lanes have a slice for the endpoint.
+  void collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// The endpoint is back. If a failed write to or from it still has a slice on a lane, which may
   /// be far behind the control stream, the connection is replaced so that the slice never lands.
   void fence_writes(wire::PeerId returned);

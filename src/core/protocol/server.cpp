@@ -83,6 +83,14 @@ void Server::interrupt(wire::MachineId machine) {
   for (const auto& [receipt, source] : dropped.mapped()) give_back(source);
 }
 
+void Server::collect_readers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const {
+  for (const auto& [machine, sources] : on_lanes_) {
+    for (const auto& [receipt, source] : sources) {
+      if (source.session == endpoint.session) machines.insert(machine);
+    }
+  }
+}
+
 tl::expected<Server::Source, Cause> Server::borrow(Machine& machine,
                                                    const wire::FetchFrame& frame) {
   if (frame.owner == wire::no_slot) {

@@ -23,6 +23,8 @@ class Server {
   void sent(wire::MachineId machine, std::uint64_t receipt);
   /// The host has dropped this machine's slices.
   void interrupt(wire::MachineId machine);
+  /// Adds the machines whose lanes have yet to read a slice of the endpoint's memory.
+  void collect_readers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
 
  private:
   /// Memory that is kept valid for a slice: part of a parked operation's buffer, or of a region.

@@ -32,6 +32,7 @@ void remember_leaver(Seat& seat) {
 
 void note_untold(Endpoint& leaver, const Machine& machine) {
   if (!leaver.untold_peer) leaver.untold_peer = machine.live_member();
+  if (leaver.untold_peer) leaver.leave_deadline.note_failure();
 }
 
 }  // namespace
@@ -111,10 +112,13 @@ void Tenancy::tick() {
     return environment_.now - entry.silent_since >= failure_lifetime;
   };
   if (std::erase_if(recent_failures_, expired) > 0) liveness_changed_ = true;
+  for (const auto& endpoint : departing_) keep_deadline(*endpoint);
 }
 
-void Tenancy::leave(Endpoint& endpoint, wire::RequestId request) {
-  endpoint.leave_request = request;
+void Tenancy::leave(Endpoint& endpoint, const wire::LeaveCommand& command) {
+  endpoint.leave_request = command.request;
+  endpoint.leave_deadline = {command.flush_ms * 1ms, environment_.inputs_since(), environment_.now};
+  if (command.flush_failed != 0) endpoint.leave_deadline.note_failure();
   for (const Machine* machine : directory_.met()) {
     if (machine->link.state == LinkState::lost && endpoint.message_holders.contains(machine->id))
       note_untold(endpoint, *machine);
@@ -131,8 +135,9 @@ void Tenancy::note_loss(const Machine& machine, Cause cause) {
   const bool reached =
       directory_.in_job(machine.id) || std::ranges::any_of(machine.members, &Member::vouched);
   for (const auto& endpoint : departing_) {
-    const bool unheard = endpoint->leave_notice.give_up(machine);
-    if (unheard && reached && cause != Cause::peer_died) note_untold(*endpoint, machine);
+    if (!endpoint->leave_notice.give_up(machine) || cause == Cause::peer_died) continue;
+    endpoint->leave_deadline.note_failure();
+    if (reached) note_untold(*endpoint, machine);
   }
 }
 
@@ -228,6 +233,36 @@ void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   holders_.inbox.close(endpoint, cause);
   holders_.regions.withdraw_all(endpoint);
   departing_.push_back(std::move(seat.endpoint));
+}
+
+/// The leave stays in the streams, so a machine that is given up here may still hear of it later.
+void Tenancy::keep_deadline(Endpoint& leaver) {
+  LeaveDeadline& deadline = leaver.leave_deadline;
+  // One answered ping renews a lease, so a machine may be silent for longer without being lost.
+  const bool overdue = deadline.answers_are_overdue(environment_.now);
+  if (overdue && leaver.leave_notice.is_held_up()) deadline.note_failure();
+  const bool passed = deadline.has_passed(environment_.now);
+  // A machine may have acknowledged the leave, and fallen silent with a transfer unfinished.
+  if (overdue || passed) end_remote_transfers(leaver);
+  if (!deadline.is_near(environment_.now)) return;
+  for (const wire::MachineId id : leaver.leave_notice.awaited()) {
+    Machine& machine = directory_[id];
+    links_.list(machine);
+    if (passed && leaver.leave_notice.give_up(machine)) note_untold(leaver, machine);
+  }
+}
+
+/// Ends the leaver's aborted operations without the answers that they wait for. A lane that may
+/// still touch its memory goes with its connection, which costs other endpoints only time.
+void Tenancy::end_remote_transfers(const Endpoint& leaver) {
+  std::set<wire::MachineId> machines;
+  holders_.outbox.collect_borrowers(leaver, machines);
+  holders_.server.collect_readers(leaver, machines);
+  holders_.puller.collect_sources(leaver, machines);
+  machines.erase(directory_.self().id);
+  for (const wire::MachineId machine : machines) links_.reconnect(directory_[machine]);
+  holders_.outbox.forsake(leaver, Cause::closed);
+  holders_.puller.forsake(leaver, Cause::closed);
 }
 
 bool Tenancy::dismiss(Endpoint& endpoint) {

@@ -9,6 +9,7 @@
 
 #include "core/membership/detector.hpp"
 #include "core/protocol/losses.hpp"
+#include "core/protocol/server.hpp"
 #include "wire/attach.hpp"
 
 namespace orrery::core {
@@ -20,6 +21,7 @@ class Tenancy {
     Inbox& inbox;
     Outbox& outbox;
     Puller& puller;
+    Server& server;
     Regions& regions;
     PinCache& pins;
     Losses& losses;
@@ -37,8 +39,9 @@ class Tenancy {
   void stop_if_was_overdue(Endpoint& endpoint);
   /// Succeeds once every linked machine has acknowledged the leave. Fails if one of them is lost
   /// first, or if one that may keep the endpoint's messages is lost already: such a machine can't
-  /// tell the leave from a death, unless it reaches this agent again.
-  void leave(Endpoint& endpoint, wire::RequestId request);
+  /// tell the leave from a death, unless it reaches this agent again. After a failure, the others
+  /// are waited for only until the LeaveDeadline.
+  void leave(Endpoint& endpoint, const wire::LeaveCommand& command);
   /// The link to the machine has been given up, for `peer_died` if its agent has a successor.
   void note_loss(const Machine& machine, Cause cause);
   /// From now on the host hears nothing of the session but its release.
@@ -63,6 +66,8 @@ class Tenancy {
   void change(Seat& seat, wire::MemberState state);
   void abort_transfers(Endpoint& endpoint, Cause cause);
   void depart(Endpoint& endpoint, wire::MemberState state, Cause cause);
+  void keep_deadline(Endpoint& leaver);
+  void end_remote_transfers(const Endpoint& leaver);
   bool dismiss(Endpoint& endpoint);
 
   Environment& environment_;

@@ -166,5 +166,168 @@ TEST(TwoLeaves, ALaterOneOnTheSameMachineDoesNotHoldUpTheFirst) {
   EXPECT_TRUE(leave.ended_with(Cause::peer_unreachable));
 }
 
+/// Rank 0 has links to both other machines. Machine 1 has just crashed, so a leave must fail.
+class FailingLeave : public testing::Test {
+ protected:
+  static constexpr std::uint64_t block = 2 * mebibyte;
+
+  void SetUp() override {
+    for (const std::size_t peer : {1, 2}) world.talk(leaver, world.rank(peer));
+    world.run_for(5s);
+    world.crash(1, false);
+  }
+
+  /// The flush fails after 3.6 s. Just before that, machine 2 is cut off for 2 s, in the middle of
+  /// the transfer that `start` returns.
+  void expect_error_in_time_despite(const std::function<Operation&()>& start) {
+    world.run_for(3595ms);
+    const Operation& transfer = start();
+    world.run_for(5ms);
+    world.timeline.after(2s, [&, &cut = world.cut({0}, {2})] { world.heal(cut); });
+    ASSERT_FALSE(transfer.done());
+    EXPECT_EQ(world.outcome(leaver.leave(3600ms, true), 1400ms), Cause::peer_unreachable);
+    world.run_for(5s);
+    EXPECT_TRUE(world.agent(2).has_heard_leave_of(leaver));
+  }
+
+  Simulated world{{.machines = 3,
+                   .network = {.latency = 500us,
+                               .bytes_per_microsecond = 12,
+                               .socket_bytes = 16 * kibibyte,
+                               .segment_bytes = 4 * kibibyte}}};
+  Process& leaver = world.rank(0);
+  Process& other = world.rank(2);
+};
+
+/// Seed 1003741 found this. Machine 2 answers for a moment, which renews its lease, and crashes.
+TEST_F(FailingLeave, IsNotPutOffByASecondFaultAndItsUnansweredSends) {
+  Outage& cut = world.cut({0}, {2});
+  const Operation& first = leaver.send(other.id(), {.length = 8 * kibibyte});
+  for (int count = 0; count < 7; ++count) leaver.send(other.id(), {.length = 8 * kibibyte});
+  const Operation& leave = leaver.leave();
+  world.run_for(2500ms);
+  world.heal(cut);
+  ASSERT_TRUE(world.run_until([&] { return first.succeeded(); }, 1s, 100us));
+  world.crash(2, false);
+  ASSERT_EQ(world.outcome(leave, leave.called_at + 5s - world.now()), Cause::peer_unreachable);
+  EXPECT_EQ(leave.report->peer.machine.value, 1);
+}
+
+TEST_F(FailingLeave, CountsTheTimeOfAFlushThatSucceeded) {
+  world.run_for(2500ms);
+  world.crash(2, false);
+  EXPECT_EQ(world.outcome(leaver.leave(2500ms), 2500ms), Cause::peer_unreachable);
+}
+
+TEST_F(FailingLeave, IsNotHeldByAFetchInTheControlStream) {
+  expect_error_in_time_despite([&]() -> Operation& {
+    other.send(leaver.id(), {.length = 64 * kibibyte, .protocol = Protocol::pipeline});
+    return leaver.receive(other.id(), {.length = 64 * kibibyte});
+  });
+}
+
+TEST_F(FailingLeave, IsNotHeldByABlockOnItsWayOut) {
+  expect_error_in_time_despite([&]() -> Operation& {
+    other.receive(leaver.id(), {.length = block});
+    return leaver.send(other.id(), {.length = block});
+  });
+}
+
+/// The sockets have taken every slice so far, so only the kernel still refers to the pages.
+TEST_F(FailingLeave, ClosesTheLanesThatHoldPagesOfAZeroCopySend) {
+  world.network.shape.socket_bytes = 8 * mebibyte;
+  world.run_for(4380ms);
+  other.receive(leaver.id(), {.length = block});
+  leaver.send(other.id(), {.length = block});
+  world.run_for(20ms);
+  world.timeline.after(400ms, [&, &cut = world.cut({0}, {2})] { world.heal(cut); });
+  EXPECT_EQ(world.outcome(leaver.leave(4400ms, true), 600ms), Cause::peer_unreachable);
+  world.run_for(2s);
+}
+
+TEST_F(FailingLeave, IsNotHeldByABlockOnItsWayIn) {
+  expect_error_in_time_despite([&]() -> Operation& {
+    other.send(leaver.id(), {.length = block});
+    return leaver.receive(other.id(), {.length = block});
+  });
+}
+
+TEST_F(FailingLeave, IsNotHeldByAReadOfItsRegion) {
+  const Operation& exposure = leaver.expose(block);
+  expect_error_in_time_despite([&]() -> Operation& {
+    return other.access(leaver.id(), exposure.region, {.length = block});
+  });
+}
+
+TEST_F(FailingLeave, StillTellsAMachineBehindAHarmlessCutBeforeItReturns) {
+  ASSERT_EQ(world.outcome(leaver.send(other.id(), {})), Cause::none);
+  world.run_for(4s);
+  world.timeline.after(2s, [&, &cut = world.cut({0}, {2})] { world.heal(cut); });
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::peer_unreachable);
+  EXPECT_TRUE(world.agent(2).has_heard_leave_of(leaver));
+}
+
+/// Seed 1160212 found this. No machine is lost within the 5 s, as one moment renews the lease.
+TEST(UnansweredLeave, FailsInTimeThoughItsPeerAnswersForAMoment) {
+  Simulated world(
+      {.machines = 2, .network = {.bytes_per_microsecond = 12, .segment_bytes = 4 * kibibyte}});
+  Process& leaver = world.rank(0);
+  world.talk(leaver, world.rank(1));
+  Outage& cut = world.cut({0}, {1});
+  const Operation& first = leaver.send(world.rank(1).id(), {.length = 8 * kibibyte});
+  for (int count = 0; count < 7; ++count) leaver.send(world.rank(1).id(), {.length = 8 * kibibyte});
+  const Operation& leave = leaver.leave();
+  world.run_for(2500ms);
+  world.heal(cut);
+  ASSERT_TRUE(world.run_until([&] { return first.succeeded(); }, 1s, 100us));
+  world.crash(1, false);
+  EXPECT_EQ(world.outcome(leave, leave.called_at + 5s - world.now()), Cause::peer_unreachable);
+}
+
+/// The last link's turn comes late, so its answer is not overdue when a harmless cut delays it.
+TEST(UnansweredLeave, InALargeJobAllowsForTheWaitForATurn) {
+  Simulated world({.machines = 500});
+  for (std::size_t peer = 1; peer < 500; ++peer) world.talk(world.rank(0), world.rank(peer));
+  world.run_for(5s);
+  const Operation& leave = world.rank(0).leave();
+  world.run_for(2800ms);
+  ASSERT_FALSE(leave.done());
+  world.timeline.after(2s, [&, &cut = world.cut({0})] { world.heal(cut); });
+  EXPECT_EQ(world.outcome(leave), Cause::none);
+}
+
+/// With so many links, a leave is normally told to a few machines at each tick.
+TEST(FailingLeaveInALargeJob, TellsEveryMachineBeforeItsDeadline) {
+  Simulated world({.machines = 80});
+  for (std::size_t peer = 1; peer < 80; ++peer) world.talk(world.rank(0), world.rank(peer));
+  world.run_for(5s);
+  EXPECT_EQ(world.outcome(world.rank(0).leave(4s, true), 1s), Cause::none);
+}
+
+TEST_F(Leaving, ASlowFlushAndAHarmlessCutCauseNoError) {
+  world.run_for(10s);
+  world.timeline.after(2s, [&, &cut = world.cut({1}, {0})] { world.heal(cut); });
+  EXPECT_EQ(world.outcome(leaver.leave(4s)), Cause::none);
+}
+
+/// Seed 1045729 found this. Machine 0 renews the zombie's lease, but meets the successor before it
+/// has a connection on which to hear of the leave.
+TEST(ZombiesLeave, FailsInTime) {
+  Simulated world({.machines = 3, .network = {.latency = 5ms}});
+  world.talk(world.rank(1), world.rank(0));
+  world.run_for(1s);
+  Agent& zombie = world.agent(1);
+  world.pause(1, true);
+  const Operation& leave = world.rank(1).leave();
+  world.reset_a_connection(0);
+  world.run_for(1500ms);
+  world.pause(0, true);
+  world.rejoin(1, 2);
+  world.run_for(1s);
+  world.wake(zombie);
+  world.wake(world.agent(0));
+  EXPECT_EQ(world.outcome(leave, 2500ms), Cause::peer_unreachable);
+}
+
 }  // namespace
 }  // namespace orrery::sim

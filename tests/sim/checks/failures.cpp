@@ -300,10 +300,8 @@ bool FailureCheck::is_explained(const Operation& operation) {
            process.agent().engine().directory()[peer.machine].card != named.agent().card();
   }
   if (operation.kind == Kind::leave) {
-    // It names the first loss that it met, even if it then had to wait for other machines.
-    return cause == Cause::none ||
-           (cause == Cause::peer_unreachable &&
-            is_justified(process, {.cause = cause, .peer = peer}, operation.called_at));
+    return cause == Cause::none || (cause == Cause::peer_unreachable &&
+                                    is_justified(process, {.cause = cause, .peer = peer}));
   }
   if (is_loss(cause)) {
     const Standing& standing = process.standings[peer];
@@ -418,8 +416,7 @@ bool FailureCheck::was_stopped_for_long(const Process& process) {
   });
 }
 
-bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report,
-                                Instant noticed_at) {
+bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report) {
   Agent& here = process.agent();
   Agent& there = world_.agent_named(here, report.peer.machine);
   const auto was_stopped = [&](const Process& other) { return was_stopped_for_long(other); };
@@ -439,8 +436,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
     case Cause::peer_unreachable:
       return world_.superseded(here) || world_.superseded(there) ||
              (replaced && !here.is_rank(report.peer) && !knows_occupant) ||
-             had_long_silence(here.site(), there.site(),
-                              std::min(noticed_at, world_.now()) - deadline);
+             had_long_silence(here.site(), there.site(), world_.now() - deadline);
     default: return false;
   }
 }

@@ -52,8 +52,7 @@ class FailureCheck final : public Observer {
   bool is_explained(const Operation& operation);
   bool met_bad_buffer(const Operation& send);
   bool gave_up_on(const Process& process, const Process& peer, Step since);
-  bool is_justified(Process& process, const wire::PeerReport& report,
-                    Instant noticed_at = Instant::max());
+  bool is_justified(Process& process, const wire::PeerReport& report);
   template <typename Holds>
   bool any_occupant(Process& process, wire::PeerId peer, Holds holds);
 

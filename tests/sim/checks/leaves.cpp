@@ -5,6 +5,9 @@
 namespace orrery::sim {
 namespace {
 
+/// In a larger job a leave may wait for its turn on an idle link, and only then meet a fault.
+constexpr std::size_t machines_told_at_once = 64;
+
 /// Whether it is a cut between the two, or a pause or crash of the other.
 bool hides(const Outage& outage, Site here, Site other) {
   if (outage.kind == Outage::Kind::reset) return false;
@@ -46,6 +49,8 @@ void LeaveCheck::check(const Leave& leave, Instant pending_until) {
 
 Instant LeaveCheck::due_for(const Leave& leave) {
   const Operation& operation = *leave.operation;
+  if (world_.sites() <= machines_told_at_once && !operation.owner->flushed_before_leaving)
+    return error_due(world_, operation.owner->agent(), operation.called_at);
   Instant due = due_after_last_fault(operation, std::nullopt);
   for (const Agent* other : leave.linked) {
     // One that has heard of the leave may have answered before a later fault.

@@ -2,7 +2,8 @@
 // own.
 //
 // It must end within 5 s of the later of the call and the fault of a machine that it involves. A
-// second fault does not extend that. deadline.hpp has the allowance for the leaver's own pauses.
+// second fault does not extend that, and with up to 64 machines no fault does. deadline.hpp has the
+// allowance for the leaver's own pauses.
 #pragma once
 
 #include "sim/checks/deadline.hpp"

@@ -179,12 +179,16 @@ void Process::stop_receiving() {
                       [this] { agent_.execute(*this, bytes_of(wire::StopReceivingCommand{})); });
 }
 
-Operation& Process::leave() {
+Operation& Process::leave(Duration flush_time, bool flush_failed) {
   become(State::leaving);
   receiving = false;
   Operation& operation = record({.kind = Kind::leave});
   leave_operation = &operation;
-  return post(operation, wire::LeaveCommand{});
+  operation.called_at -= flush_time;
+  flushed_before_leaving = flush_time > 0ns;
+  return post(operation,
+              wire::LeaveCommand{.flush_failed = flush_failed,
+                                 .flush_ms = static_cast<std::uint16_t>(flush_time / 1ms)});
 }
 
 void Process::on_completion(wire::CompletionReport report, ByteView payload) {

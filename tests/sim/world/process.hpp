@@ -61,7 +61,8 @@ class Process {
   /// The answer goes to `last_statistics`.
   Operation& ask_statistics();
   void stop_receiving();
-  Operation& leave();
+  /// As the library does after a flush that took so long.
+  Operation& leave(Duration flush_time = {}, bool flush_failed = false);
 
   // For the agent.
   void attached(const core::Engine::Attached& attached) { attachment_ = attached; }
@@ -93,6 +94,7 @@ class Process {
   bool has_run = false;                            ///< Since its agent last looked for a pulse.
   bool receiving = true;
   bool released = false;
+  bool flushed_before_leaving = false;
   bool failed_after_leaving = false;  ///< So that its launcher restarted it.
   const Operation* leave_operation = nullptr;
   Memory memory;
