@@ -9,6 +9,7 @@
 #   make fuzz      run each libFuzzer target for a minute (FUZZ_SECONDS, FUZZERS=engine)
 #   make compare   run Orrery beside Open MPI and MPICH (ARGS=--help lists the options)
 #   make faults    check the promises under about 800 faults, as root (PLAN=short, ARGS=--help)
+#   make promises  the independent check of the promises, as root (ARGS=--help)
 #   make format    rewrite the sources in the project's format
 #   make lint      run clang-tidy (FILES=src/core narrows it to the paths that match)
 
@@ -27,7 +28,7 @@ SOURCES = $(shell find $(wildcard include src tests bench examples) -name '*.[ch
 SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target
 MAKEFLAGS += --no-print-directory
 
-.PHONY: all product demo install deb test cases fuzz compare faults
+.PHONY: all product demo install deb test cases fuzz compare faults promises
 .PHONY: format check-format check-layers check-faults lint packages clean
 
 all: build-release
@@ -66,6 +67,9 @@ compare: build-release
 
 faults: build-release
 	@/usr/bin/python3 tests/faults/injector $(PLAN) $(ARGS)
+
+promises: build-release
+	@/usr/bin/python3 tests/promises/sweep.py . build/promises $(ARGS)
 
 # By itself, since it holds Orrery to deadlines. Without root it is skipped, with the status 77.
 check-faults: build-release

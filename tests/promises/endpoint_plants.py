@@ -1,0 +1,235 @@
+"""Violations for a record of endpoints.cpp or mpi.cpp, which show that each rule can fail."""
+import copy
+
+from endpoint_rules import FIRST_FURTHER_SEAT, takes
+from record import CANCELLED, CAUSE, COLLECTIVE, COOKIE, CORRUPT, DROPPED, EVENT, EXCHANGE, GROWN
+from record import LEFT, LOST, MS, NEVER, Planter, RECEIVE, S, SEND, SENTINEL, STALE, SWAP, SYNC
+from record import UNSEEN, change
+
+
+def selftest(run, ops, stalls, before):
+    """Plants violations in the real record, as far as it has the stuff for them. Each must bring its own rule's count up."""
+    planter = Planter()
+    plant, used = planter.plant, set()
+
+    def calm(op):
+        return not any(
+            f["begin"] - 2 * S < (op.done or op.post)
+            and op.post < max(f["settled"], f["healed"] + 6 * S)
+            for f in before.faults
+        )
+
+    def pick(kind, test=lambda op: True, ok=True, quiet=True):
+        op = next(
+            op
+            for op in before.of[kind]
+            if (op.ok or not ok)
+            and op.place not in used
+            and not before.over(op)
+            and (not quiet or calm(op))
+            and test(op)
+        )
+        return used.add(op.place) or op
+
+    def added(kind, **fields):
+        ops.append(op := copy.copy(pick(SEND)))
+        change(op, kind=kind, **fields)
+
+    sent = lambda r: before.sends[r.id]
+    plain = (
+        lambda r: before.got.get(r.id) is r
+        and sent(r).ok
+        and sent(r).theirs == r.mine
+        and sent(r).life != r.life
+        and r.mine in before.born
+        and before.last[sent(r).mine] > before.end - S < before.last[r.mine]
+    )
+    with plant("wrong bytes"):
+        change(pick(RECEIVE, plain), flags=CORRUPT)
+    with plant("not what was sent"):
+        change(pick(RECEIVE, plain), length=-1)
+    with plant("delivered to another endpoint"):
+        change(sent(r := pick(RECEIVE, plain)), peer=before.seat[sent(r).life])
+    with plant("put down to another"):
+        change(r := pick(RECEIVE, plain), source=before.seat[r.life])
+    with plant("the tag does not fit"):
+        change(r := pick(RECEIVE, plain), tag=r.got_tag ^ 16)
+    with plant("delivered twice"):
+        ops.append(copy.copy(pick(RECEIVE, plain)))
+    with plant("reached another"):
+        change(pick(RECEIVE, plain), mine=-1)
+    with plant("synchronous send before"):
+        change(
+            sent(r := pick(RECEIVE, lambda r: plain(r) and sent(r).flags & SYNC)), done=r.post - 1
+        )
+
+    def followed(r):
+        later = (
+            x
+            for x in before.got.values()
+            if x.life == r.life and x.id > r.id and x.id >> 32 == r.id >> 32 and x.place > r.place
+        )
+        return next(
+            (
+                x
+                for x in later
+                if takes(x, r.got_tag) and calm(x) and x.done < r.done + S and x.place not in used
+            ),
+            None,
+        )
+
+    with plant("overtaken"):
+        b = followed(a := pick(RECEIVE, lambda r: plain(r) and followed(r)))
+        a.place, b.place = b.place, a.place
+        used.update([a.place, b.place])
+    with plant("skipped a successful"):
+        ops.remove(pick(RECEIVE, lambda r: plain(r) and followed(r)))
+    with plant("successful send never delivered"):
+        ops.remove(pick(RECEIVE, plain))
+    with plant("silent hole"):
+        ops.remove(
+            r := pick(
+                RECEIVE,
+                lambda r: plain(r)
+                and followed(r)
+                and not before.acked(r.life, [r.source, -2], r.post - S, r.done + 2 * S),
+            )
+        )
+        change(sent(r), theirs=-1)
+    with plant("a later receive was matched first"):
+        r = pick(RECEIVE, plain)
+        ops.insert(ops.index(r), x := copy.copy(r))
+        change(
+            x,
+            id=0,
+            cause=CAUSE.index("cancelled"),
+            flags=CANCELLED,
+            pending=r.done + 1,
+            aux=r.done + 2,
+            done=r.done + 3,
+        )
+    with plant("late by over"):
+        r = pick(
+            RECEIVE,
+            lambda r: plain(r)
+            and r.done < min([f["begin"] for f in before.faults], default=NEVER) - 2 * S,
+        )
+        change(r, pending=r.done + S + 1)
+    with plant("error without cause"):
+        change(
+            pick(SEND, lambda s: s.peer < FIRST_FURTHER_SEAT and s.place in before.got),
+            cause=CAUSE.index("peer_died"),
+        )
+    with plant("strange error"):
+        change(pick(SEND), cause=CAUSE.index("bad_buffer"))
+    with plant("no error in 5 s ("):
+        f, op = next(
+            (f, op)
+            for f in before.faults
+            if f["must"] and f["dead"] and not f["several"] and f["applied"] < NEVER
+            for op in before.of[RECEIVE]
+            if op.post < f["begin"] < op.done
+            and op.peer in f["ranks"]
+            and op.rank not in f["ranks"]
+        )
+        change(op, pending=before.deadline(op.rank, f["applied"]) + MS)
+    if run["workload"] == "mpi":
+        plant_in_mpi(plant, pick, before)
+    else:
+        plant_in_endpoints(plant, pick, added, before)
+    return planter.outcome(before, type(before)(run, ops, stalls))
+
+
+def plant_in_mpi(plant, pick, before):
+    with plant("a send that was received never"):
+        change(
+            s := pick(
+                SEND,
+                lambda s: s.place in before.got
+                and not before.unsettled(s.rank, s.peer, s.post, s.post + 7 * S),
+            ),
+            pending=before.got[s.place].done + 5 * S + 1,
+        )
+    with plant("wrong result of a collective"):
+        change(pick(COLLECTIVE), flags=CORRUPT)
+    with plant("error without cause in a collective"):
+        change(pick(COLLECTIVE), cause=CAUSE.index("peer_died"))
+    with plant("a collective hangs"):
+        change(op := pick(COLLECTIVE), pending=op.post + 1000 * S)
+
+
+def plant_in_endpoints(plant, pick, added, before):
+    with plant("an old key"):
+        change(pick(SWAP), theirs=1)
+    with plant("a swap found a value that nobody"):
+        change(pick(SWAP), length=1)
+    with plant("two swaps found"):
+        change(
+            op := pick(SWAP),
+            length=pick(SWAP, lambda x: x.aux == op.aux and x.done < op.post, quiet=False).length,
+        )
+    with plant("a swap found a value that had been replaced"):
+        first = pick(SWAP, lambda x: x.length == 0)
+        change(
+            pick(
+                SWAP,
+                lambda x: x.aux == first.aux
+                and x.post > first.done + S // 2
+                and any(
+                    y.ok and y.aux == x.aux and first.done < y.post and y.done < x.post
+                    for y in before.of[SWAP]
+                ),
+            ),
+            length=0,
+        )
+        change(first, cause=CAUSE.index("peer_died"))
+    won = lambda op: op.length == op.id
+    with plant("two compare-and-swaps"):
+        op = pick(EXCHANGE, won)
+        other = pick(EXCHANGE, lambda x: won(x) and x.aux == op.aux, quiet=False)
+        change(other, id=op.id, length=op.id)
+    with plant("a compare-and-swap found an impossible"):
+        change(pick(EXCHANGE), length=1 << 31)
+    with plant("an atomic of 32 bits"):
+        added(COOKIE, flags=CORRUPT)
+    with plant("a cookie came twice"):
+        added(COOKIE, flags=STALE)
+    with plant("a cookie came before"):
+        added(COOKIE, flags=UNSEEN)
+    with plant("a dropped request gave"):
+        added(COOKIE, flags=DROPPED)
+    with plant("a finished request never"):
+        change(pick(SEND), flags=UNSEEN)
+    with plant("an error lacks"):
+        change(pick(RECEIVE, lambda r: r.cause, ok=False), flags=CORRUPT | CANCELLED)
+    with plant("a group did not grow"):
+        change(pick(GROWN), flags=CORRUPT)
+    leaver = lambda op: before.leaves.get(op.peer - FIRST_FURTHER_SEAT)
+    saw_leave = lambda op: CAUSE[op.cause] == "peer_left" and leaver(op) and leaver(op).ok
+    with plant("an endpoint that left was taken"):
+        change(pick(RECEIVE, saw_leave, ok=False), cause=CAUSE.index("peer_died"))
+    with plant("no error in 5 s from an endpoint"):
+        change(op := pick(RECEIVE, saw_leave, ok=False, quiet=False), pending=op.done + 1000 * S)
+    with plant("a leave took over"):
+        change(x := next(iter(before.of[LEFT])), pending=x.post + 100 * S)
+    with plant("a request was unfinished"):
+        change(next(iter(before.of[LEFT])), flags=UNSEEN)
+    with plant("another endpoint was reported"):
+        e = next(
+            e
+            for e in before.of[EVENT]
+            if e.tag != LOST
+            and e.peer not in (-2, before.seat[e.life])
+            and e.mine in before.born
+            and e.theirs in before.born
+            and before.born[e.theirs].tag == e.peer
+        )
+        change(e, theirs=e.mine)
+    with plant("a wildcard missed"):
+        e = next(e for e in before.of[EVENT] if e.tag == LOST and e.peer >= 0)
+        r = next(
+            r
+            for r in before.of[RECEIVE]
+            if (r.life, r.context, r.peer) == (e.life, SENTINEL, -1) and r.post < e.post
+        )
+        change(r, pending=e.post + 100 * S)

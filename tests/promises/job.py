@@ -1,0 +1,695 @@
+"""A job with one network namespace for each machine, and the faults that befall it."""
+import contextlib
+import itertools
+import mmap
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+(
+    QUIET_AT,
+    END_AT,
+    STORM,
+    LAST_ERROR,
+    _,
+    _,
+    DRAIN,
+    TRAP_PROCESS,
+    TRAP_SIGNAL,
+    TRAP_RANK,
+    TRAP_FIRED,
+) = range(
+    11
+)  # Words of the workload's Board.
+COMMAND, PROCESS, AGENT, EXPOSURE, LEFT_AT, STARTING = range(6)
+COMMANDS = [
+    "leave",
+    "exit",
+    "compute",
+    "leave_and_return",
+    "leave_abruptly",
+    "leave_and_power_off",
+    "leave_and_be_killed",
+]
+LEAVES = [kind for kind in COMMANDS if kind.startswith("leave")]
+CUTS = "cut cut_one_way isolate isolate_one_way partition cut_tcp cut_udp cut_large reject link_down hold_back flap reset reset_storm loss".split()
+SCRIPTS = (
+    "leave_behind_cut leave_with_second_fault death_behind_cut rejoin_behind_cut barrage".split()
+)  # Each is several faults.
+KINDS = (
+    """kill_rank kill_agent kill_machine power_off stop_rank stop_agent stop_machine stop_and_replace stutter
+           kill_starting_rank kill_starting_agent""".split()
+    + CUTS
+    + COMMANDS
+    + SCRIPTS
+)
+PARTS = "buffered probe collective withdraw hoard cancel truncate give_up".split()
+BUDGETS = dict(
+    unexpected="unexpected-bytes",
+    envelopes="envelope-limit",
+    buffered="buffered-bytes",
+    pinned="pinned-bytes",
+)
+now = time.time_ns
+
+
+def sh(command, **more):
+    return subprocess.run(command, shell=True, check=True, text=True, timeout=120, **more)
+
+
+def started_by(pid, ancestor):
+    with contextlib.suppress(OSError):
+        while pid > 1 and pid != ancestor:
+            pid = int(open(f"/proc/{pid}/stat").read().rsplit(")")[-1].split()[1])
+    return pid == ancestor
+
+
+class Job:
+    def __init__(self, options, folder):
+        self.options, self.folder, self.faults, self.notes = options, folder, [], []
+        self.machines, self.per = range(options.machines), options.ranks_per_machine
+        self.prefix, self.tables = f"fck{os.getpid()}", itertools.count()
+        self.launchers, self.ports, self.secret = {}, {}, os.urandom(16).hex()
+        self.drains, self.trap, self.moved = [], threading.Lock(), set()
+        with open(f"{folder}/board", "w+b") as file:
+            file.truncate(4 << 20)
+            self.board = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
+
+    def inside(self, machine):
+        return f"nsenter --net=/run/netns/{self.prefix}-{machine} "
+
+    def addresses(self, machine):
+        return [f"10.77.0.{machine + 1}", f"10.77.0.{machine + 101}"]
+
+    def address(self, machine):
+        return self.addresses(machine)[machine in self.moved]
+
+    def ranks(self, machine):
+        return list(range(machine * self.per, (machine + 1) * self.per))
+
+    def word(self, rank, field):
+        return 16 + 8 * rank + field
+
+    def build_network(self):
+        hub = f"{self.prefix}-hub"
+        sh(f"ip netns add {hub} && ip -n {hub} link add switch up type bridge")
+        for m in self.machines:
+            name = f"{self.prefix}-{m}"
+            sh(
+                f"ip netns add {name} && ip -n {hub} link add port{m} type veth peer name eth0 netns {name} && "
+                f"ip -n {hub} link set port{m} master switch up && ip -n {name} addr add {self.address(m)}/24 dev eth0 && "
+                f"ip -n {name} link set eth0 up && ip -n {name} link set lo up"
+            )
+            if self.options.mbit:
+                sh(
+                    f"tc -n {name} qdisc add dev eth0 root tbf rate {self.options.mbit}mbit burst 512k latency 100ms"
+                )
+
+    def move(self, m):
+        """Gives a machine that is down its other address."""
+        self.moved ^= {m}
+        sh(
+            f"ip -n {self.prefix}-{m} addr flush dev eth0 && ip -n {self.prefix}-{m} addr add {self.address(m)}/24 dev eth0"
+        )
+
+    def reboot(self, m, dice, witness, uncut, f):
+        self.launchers[m].wait(), self.reset(m), uncut()
+        if self.options.policy != "restart":
+            return self.launchers.pop(m)
+        f["moved"] = dice.random() < self.options.move
+        if f["moved"]:
+            self.move(m)
+        self.launch(m, dice, witness)
+
+    def processes(self, machine):
+        """Only what we started can be in our namespace."""
+        wanted, found = os.stat(f"/run/netns/{self.prefix}-{machine}").st_ino, []
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                if os.stat(f"/proc/{pid}/ns/net").st_ino == wanted:
+                    found.append(int(pid))
+        return found
+
+    def signal(self, pids, *numbers):
+        for number, pid in itertools.product(numbers, pids):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def agents(self, m, names=("orrery-agent",)):
+        found = []
+        for pid in self.processes(m):
+            with contextlib.suppress(OSError):
+                if open(f"/proc/{pid}/comm").read().strip() in names:
+                    found.append(pid)
+        return found
+
+    def wait(self, condition, seconds):
+        limit = now() + seconds * 1e9
+        while not condition() and now() < limit:
+            time.sleep(0.001)
+        return condition()
+
+    def strike(self, pid, number, rank, dice, f):
+        """Signals one process, if possible from the rank that sees a block of `rank` half copied."""
+        if dice.random() < self.options.mid_copy and self.trap.acquire(blocking=False):
+            self.board[TRAP_FIRED], self.board[TRAP_SIGNAL], self.board[TRAP_RANK] = 0, number, rank
+            self.board[TRAP_PROCESS] = pid
+            self.wait(lambda: self.board[TRAP_FIRED], 1)
+            self.board[TRAP_PROCESS] = 0
+            time.sleep(0.002)
+            f.update(begin=self.board[TRAP_FIRED] or now(), mid_copy=bool(self.board[TRAP_FIRED]))
+            self.trap.release()
+        if pid in self.processes(f["machine"]):
+            self.signal([pid], number)
+        elif not f.get("mid_copy"):
+            f.update(must=False, dead=False)  # Another fault came first.
+
+    def launch(self, m, dice, through=None, port=None):
+        """Each start has a /dev/shm and a monotonic clock of its own, and maybe another port."""
+        o = self.options
+        start = self.board[self.word(256, m * self.per)] + 1
+        for rank in self.ranks(m):
+            self.board[self.word(256, rank)] = start
+        self.ports[m] = port or 7100 + dice.randrange(2)
+        entry = (
+            f"--machines {o.machines} --ranks-per-machine {self.per} --meet {self.address(0)}:7000"
+            if through is None
+            else f"--rejoin {self.address(through)}:{self.ports[through]}"
+        )
+        cores, share = (
+            sorted(os.sched_getaffinity(0)),
+            {"none": 0, "full": self.per, "spare": self.per + 1}[o.pin],
+        )
+        if share > len(cores):
+            sys.exit(f"--pin {o.pin} needs {share} cores")
+        o.crowded = o.crowded or share * o.machines > len(cores)  # Machines then share cores.
+        mine = ",".join(
+            map(str, [cores[(m * share + i) % len(cores)] for i in range(share)] or cores)
+        )
+        budgets = " ".join(
+            f"--{flag} {getattr(o, name)}" for name, flag in BUDGETS.items() if getattr(o, name)
+        )
+        command = (
+            f"mount -t tmpfs none /dev/shm && exec taskset -c {mine} {'setarch -R' * bool(o.sanitize)} {o.build}/bin/orrery run -v "
+            f"--machine-index {m} {entry} --bind {'core' if share else 'none'} {budgets} --network {o.network} "
+            f"--listen {self.address(m)}:{self.ports[m]} --on-failure {o.policy} --restarts-per-minute 1000 {o.launcher} "
+            f"-- {self.folder}/workload {self.folder} {o.seed} {o.largest} {o.allocator} {o.pace} ,{','.join(o.without)}"
+        )
+        self.launchers[m] = subprocess.Popen(
+            [
+                *self.inside(m).split(),
+                "unshare",
+                "-mTf",
+                f"--monotonic={dice.randrange(10**6)}",
+                "sh",
+                "-c",
+                command,
+            ],
+            stdin=subprocess.DEVNULL,
+            stdout=open(f"{self.folder}/machine-{m}.log", "a"),
+            stderr=subprocess.STDOUT,
+            env={**os.environ, "ORRERY_SECRET": self.secret, "FAULTS_START": str(start)},
+            start_new_session=True,
+        )
+
+    def filter(self, where, family, hook, rules):
+        """Returns what heals it."""
+        table = f"table {family} fault{next(self.tables)}"
+        sh(
+            self.inside(where) + "nft -f -",
+            input=f"{table} {{\nchain c {{\ntype filter hook {hook} priority 0;\n{rules}\n}}\n}}\n",
+        )
+        return lambda: sh(self.inside(where) + f"nft delete {table}")
+
+    def drop(self, arrows, condition=""):
+        """In the switch, so that no sender is told."""
+        pairs = ", ".join(
+            f"{x} . {y}" for a, b in arrows for x in self.addresses(a) for y in self.addresses(b)
+        )
+        return self.filter(
+            "hub", "bridge", "forward", f"ip saddr . ip daddr {{ {pairs} }} {condition} drop"
+        )
+
+    def reset(self, m, to=""):
+        subprocess.run(
+            self.inside(m) + f"ss -K -t state connected {to}",
+            shell=True,
+            capture_output=True,
+            timeout=60,
+        )
+
+    def inject(self, kind, m, other, witness, seconds, delay, dice, since=None):
+        """One fault, from start to end. `must`: it obliges errors. `hard`: it excuses them."""
+        rank, rest = dice.choice(self.ranks(m)), [x for x in self.machines if x != m]
+        both = lambda arrows: arrows + [(b, a) for a, b in arrows]
+        outward = [(m, x) for x in rest]
+        arrows = {
+            "cut_one_way": [(m, other)],
+            "isolate": both(outward),
+            "link_down": both(outward),
+            "hold_back": both(outward),
+            "isolate_one_way": dice.choice([outward, [(x, m) for x in rest]]),
+            "partition": both([(a, b) for a in (m, other) for b in rest if b != other]),
+        }.get(kind, both([(m, other)]))
+        f = dict(kind=kind, machine=m, ranks=[], links=[], hard=seconds > 2, must=True, dead=False)
+        time.sleep(delay)
+        heal = lambda: None
+        if (
+            kind
+            in (
+                "kill_rank",
+                "kill_agent",
+                "leave_and_return",
+                "leave_abruptly",
+                "leave_and_be_killed",
+            )
+            and dice.random() < self.options.slow_restart
+        ):
+            launchers = self.agents(
+                m, ("orrery", "orrery-job", "orrery-machine")
+            )  # While these are stopped, nothing is restarted.
+            self.signal(launchers, signal.SIGSTOP)
+            f["slow_restart"], heal = seconds, lambda: self.signal(
+                set(launchers) & set(self.processes(m)), signal.SIGCONT
+            )
+        if kind == "stutter":  # Many short stops, some of them longer than a courier is waited for.
+            scope = dice.choice([PROCESS, AGENT])
+            pids = [p for p in self.processes(m) if p == self.board[self.word(rank, scope)]]
+            f.update(
+                ranks=[rank] if scope == PROCESS else self.ranks(m),
+                hard=False,
+                must=False,
+                begin=now(),
+            )
+            while now() < f["begin"] + seconds * 1e9:
+                self.board[STORM] = 1
+                self.signal(pids, signal.SIGSTOP), time.sleep(
+                    dice.choice([0.002, 0.012, 0.05]) * dice.uniform(0.5, 2)
+                )
+                self.signal(pids, signal.SIGCONT), time.sleep(dice.uniform(0.002, 0.05))
+            self.board[STORM], seconds = 0, 0
+        elif kind.startswith(
+            "kill_starting"
+        ):  # A death, and then those of its successors as they start.
+            agent = kind.endswith("agent")
+            find = (
+                lambda: self.agents(m)
+                if agent
+                else [p for p in [self.board[self.word(rank, STARTING)]] if p]
+            )
+            f.update(
+                ranks=self.ranks(m) if agent else [rank],
+                hard=True,
+                dead=True,
+                must=False,
+                begin=now(),
+            )
+            killed = set()
+            for _ in range(dice.choice([2, 3, 6])):
+                if not self.wait(lambda: set(find()) - killed, 3):
+                    break
+                pids = set(find()) - killed
+                time.sleep(dice.choice([0, 0.002, 0.02, 0.2]) * dice.random())
+                self.signal(pids & set(self.processes(m)), signal.SIGKILL), killed.update(pids)
+            seconds = 0
+        elif kind.startswith(("kill", "stop", "power")):
+            scope, pids = kind.split("_")[1], self.processes(m)
+            if scope in ("rank", "agent"):
+                pids = [
+                    p
+                    for p in pids
+                    if p == self.board[self.word(rank, PROCESS if scope == "rank" else AGENT)]
+                ]
+            if not pids:
+                return heal()
+            f.update(
+                ranks=[rank] if scope == "rank" else self.ranks(m),
+                begin=min(now(), max(since or now(), now() - 10**9)),
+            )
+            if (
+                kind == "stop_and_replace"
+            ):  # The old machine wakes up beside its successor, and runs for a while.
+                f.update(hard=True, must=False), self.signal(pids, signal.SIGSTOP), time.sleep(
+                    seconds
+                )
+                old = self.launchers[m]
+                self.launch(m, dice, witness, self.ports[m] ^ 1), time.sleep(dice.uniform(0.05, 2))
+                self.signal(pids, signal.SIGCONT)
+                f["woken"], seconds = now(), 5
+                heal = lambda: self.signal(
+                    [p for p in self.processes(m) if started_by(p, old.pid)],
+                    signal.SIGSTOP,
+                    signal.SIGKILL,
+                )
+            elif kind.startswith("stop"):
+                self.strike(pids[0], signal.SIGSTOP, rank, dice, f) if len(
+                    pids
+                ) == 1 else self.signal(pids, signal.SIGSTOP)
+                heal = lambda: self.signal(set(pids) & set(self.processes(m)), signal.SIGCONT)
+            else:
+                f.update(hard=True, dead=True)
+                uncut = self.drop(both(outward)) if kind == "power_off" else lambda: None
+                self.strike(pids[0], signal.SIGKILL, rank, dice, f) if len(
+                    pids
+                ) == 1 else self.signal(pids, signal.SIGSTOP, signal.SIGKILL)
+                if scope in ("rank", "agent"):
+                    seconds = 0
+                else:
+                    heal = lambda: self.reboot(m, dice, witness, uncut, f)
+        elif kind in COMMANDS:
+            f.update(ranks=[] if kind == "compute" else [rank], hard=True, dead=True, begin=now())
+            process = self.board[self.word(rank, PROCESS)]
+            self.board[self.word(rank, COMMAND)] = COMMANDS.index(kind) + 1
+            gone = lambda: self.board[self.word(rank, PROCESS)] != process or not os.path.exists(
+                f"/proc/{process}/ns/net"
+            )
+            if kind in LEAVES:
+                left = lambda: self.board[self.word(rank, LEFT_AT)] > f["begin"] or gone()
+                if not self.wait(left, 40):
+                    self.notes.append(f"rank {rank} did not finish its {kind} in 40 s")
+            elif kind == "exit":
+                self.wait(gone, 40)
+            if kind != "compute":
+                self.board[self.word(rank, COMMAND)] = 0
+            if kind == "leave_and_power_off":  # The rank has killed its agent already.
+                f["applied"] = f["healing"] = f["healed"] = now()
+                self.faults.append(f)
+                return self.inject(
+                    "power_off",
+                    m,
+                    other,
+                    witness,
+                    seconds,
+                    0,
+                    dice,
+                    since=self.board[self.word(rank, LEFT_AT)] - 10**6,
+                )
+            if (
+                kind == "leave"
+            ):  # A rank that ends well is not restarted, except with its whole machine.
+                heal = lambda: self.inject(
+                    "kill_machine", m, other, witness, dice.random(), 0, dice
+                )
+            seconds = {"leave": dice.choice([0.1, 6]), "compute": 7.5}.get(kind, 1)
+        else:
+            f.update(
+                links=arrows,
+                must=kind not in ("cut_udp", "flap", "reset", "reset_storm", "loss"),
+                begin=now(),
+            )
+            if kind == "reset":
+                for _ in range(dice.choice([1, 3, 10])):
+                    self.reset(m, f"dst {self.address(other)}"), time.sleep(dice.random() / 10)
+                f["hard"], seconds = False, 0
+            elif kind == "reset_storm":
+                while now() < f["begin"] + seconds * 1e9:
+                    self.board[STORM] = 1
+                    self.reset(
+                        *dice.choice(
+                            [(m, f"dst {self.address(other)}"), (other, f"dst {self.address(m)}")]
+                        )
+                    ), time.sleep(dice.random() / 5)
+                f["hard"], seconds, self.board[STORM] = False, 0, 0
+            elif (
+                kind == "hold_back"
+            ):  # Packets are not lost but queued, and all arrive when it ends.
+                ports = [f"-n {self.prefix}-hub qdisc %s dev port{m} root"] + [
+                    f"-n {self.prefix}-{m} qdisc %s dev eth0 root"
+                ] * (not self.options.mbit)
+                ports = dice.sample(ports, dice.randint(1, len(ports)))
+                for port in ports:
+                    sh(f"tc {port % 'add'} tbf rate 80bit burst 1600 limit 200m")
+
+                def heal():
+                    for port in ports:
+                        sh(f"tc {port % 'change'} tbf rate 100gbit burst 200m limit 200m")
+                    time.sleep(0.3)
+                    for port in ports:
+                        sh(f"tc {port % 'delete'}")
+
+            elif kind == "link_down":
+                sh(f"ip -n {self.prefix}-{m} link set eth0 down")
+                heal = lambda: sh(f"ip -n {self.prefix}-{m} link set eth0 up")
+            elif (
+                kind == "reject"
+            ):  # A firewall that answers, so that a live machine looks like one without an agent.
+                source = f"ip saddr {{ {', '.join(self.addresses(other))} }}"
+                heal = self.filter(
+                    m,
+                    "inet",
+                    "input",
+                    f"{source} ip protocol tcp reject with tcp reset\n{source} ip protocol udp reject",
+                )
+            elif kind == "flap":  # Every cut is short enough to be harmless.
+                f.update(
+                    hard=False,
+                    down=dice.uniform(*self.options.flap_down),
+                    up=dice.uniform(*self.options.flap_up),
+                )
+                while now() < f["begin"] + seconds * 1e9:
+                    heal = self.drop(arrows)
+                    time.sleep(f["down"]), heal(), time.sleep(f["up"])
+                heal, seconds = lambda: None, 0
+            else:
+                if kind == "loss":
+                    f["percent"] = dice.choice([1, 5, 20, 50])
+                heal = self.drop(
+                    arrows,
+                    {
+                        "cut_tcp": "ip protocol tcp",
+                        "cut_udp": "ip protocol udp",
+                        "cut_large": "meta length > 1400",
+                        "loss": f"numgen random mod 100 < {f.get('percent')}",
+                    }.get(kind, ""),
+                )
+        f["applied"] = now()
+        time.sleep(f.get("slow_restart", seconds))
+        f["healing"] = now()
+        heal()
+        f["healed"] = now()
+        if (
+            kind not in ("flap", "reset", "reset_storm", "stutter")
+            and f["healed"] - f["begin"] > 2e9
+        ):
+            f["hard"] = True
+        self.faults.append(f)
+        if kind == "leave_and_be_killed":  # Peers may take it for a leave or for a death.
+            self.faults.append(dict(f, kind="kill_leaver", must=False))
+
+    def script(self, kind, m, other, witness, seconds, delay, dice):
+        """The simple faults that make up a kind, each as (kind, machine, other, seconds, delay)."""
+        if kind not in SCRIPTS:
+            return [(kind, m, other, seconds, delay)]
+        if (
+            kind == "barrage"
+        ):  # Quick faults all over the job, so that each meets the recovery from the last.
+            quick = dice.sample(
+                "kill_rank kill_rank kill_agent leave_and_return leave_abruptly leave_and_be_killed exit reset cut stop_rank stop_agent".split(),
+                dice.choice([2, 4, 10]),
+            )
+            return [
+                (
+                    dice.choice(quick),
+                    *dice.sample(self.machines, 2),
+                    dice.choice([0.02, 0.3, 1, 3.8]),
+                    delay + dice.uniform(0, 3),
+                )
+                for _ in range(dice.choice([6, 16]))
+            ]
+        cut, third = dice.choice(["cut", "cut", "cut_one_way", "isolate", "cut_tcp"]), dice.choice(
+            [x for x in self.machines if x not in (m, other)]
+        )
+        leave = dice.choice(LEAVES if kind == "leave_behind_cut" else LEAVES[1:3])
+        if kind == "leave_behind_cut":
+            return [
+                (cut, m, other, seconds, delay),
+                (leave, m, other, 1, delay + dice.uniform(0, min(seconds, 4.5))),
+            ]
+        if kind == "leave_with_second_fault":
+            second = dice.choice(
+                [
+                    ("cut", m, third),
+                    ("isolate", m, third),
+                    ("stop_agent", m, third),
+                    ("cut", other, third),
+                ]
+            )
+            return [
+                ("cut", m, other, 9, delay),
+                (leave, m, other, 1, delay + dice.random() / 5),
+                (*second, dice.choice([1.5, 7]), delay + dice.uniform(0.5, 3.4)),
+            ]
+        if kind == "death_behind_cut":
+            death = dice.choice(["kill_rank", "stop_rank", "kill_agent", "stop_agent"])
+            return [
+                (cut, m, other, seconds, delay + dice.choice([0, dice.uniform(0, 3.4)])),
+                (death, m, other, 7, delay + dice.choice([0, dice.uniform(0, 2)])),
+            ]
+        if other == witness:
+            other = third  # The machine rejoins through the witness.
+        return [
+            ("kill_machine", m, other, 1, delay),
+            ("cut", m, other, seconds, delay + dice.uniform(0.5, 1.2)),
+        ]
+
+    def episode(self, dice, kinds):
+        """Faults that overlap, and then calm until the errors stop and every message is taken. One machine is left alone."""
+        witness, first, threads = dice.choice(self.machines), len(self.faults), []
+        victims = dice.sample([m for m in self.machines if m != witness], len(self.machines) - 1)
+        self.board[STORM] = dice.random() < 0.7
+        self.board[DRAIN] = (
+            kinds[0] == "leave_with_second_fault"
+        )  # No late receive may excuse that leave.
+        time.sleep(dice.choice([0, 0.8]))  # For messages to pile up.
+        for kind, m in zip(kinds, victims):
+            seconds = dice.uniform(
+                *dice.choice(
+                    [self.options.lasting]
+                    if self.options.lasting
+                    else [(1, 1.9), (2, 5), (3.4, 4.3), (5.5, 8), (5.5, 8)]
+                )
+            )
+            delay = 0.1 + dice.choice([0, dice.uniform(0, 4)]) * bool(threads)
+            for kind, m, other, seconds, delay in self.script(
+                kind,
+                m,
+                dice.choice([x for x in self.machines if x != m]),
+                witness,
+                seconds,
+                delay,
+                dice,
+            ):
+                threads.append(
+                    threading.Thread(
+                        target=self.inject,
+                        args=(
+                            kind,
+                            m,
+                            other,
+                            witness,
+                            seconds,
+                            delay,
+                            random.Random(dice.random()),
+                        ),
+                    )
+                )
+                threads[-1].start()
+        time.sleep(0.25)
+        self.board[STORM] = 0
+        for thread in threads:
+            thread.join()
+        healed = now()
+        while now() < max(healed + 1.2e9, self.board[LAST_ERROR] + 0.5e9) and now() < healed + 20e9:
+            time.sleep(0.05)
+        self.board[DRAIN], drained = 1, now()
+        while now() < max(drained, self.board[LAST_ERROR]) + 1.2e9 and now() < healed + 20e9:
+            time.sleep(0.05)
+        self.drains.append((drained, now()))
+        for f in self.faults[first:]:
+            f.update(episode=first, several=len(threads) > 1, calm=healed, settled=now())
+        gone = [m for m, launcher in self.launchers.items() if launcher.poll() is not None]
+        if gone or now() > healed + 20e9:
+            self.notes.append(f"20 s after {kinds}, errors go on. Launchers gone: {gone}")
+
+    def trouble_the_start(self, dice):
+        """One fault within the job's first moments. A killed process is restarted, so the job must still come up."""
+        m, kind = dice.choice(self.machines), dice.choice(
+            "kill_starting_rank kill_starting_agent kill_starting_agent kill_machine power_off stop_machine cut isolate reset".split()
+        )
+        rank, other = dice.choice(self.ranks(m)), dice.choice([x for x in self.machines if x != m])
+        if kind in ("kill_machine", "power_off"):
+            self.wait(
+                lambda: all(self.agents(x) for x in self.machines), 30
+            )  # The meeting is over.
+        elif kind == "stop_machine" or dice.random() < 0.6:
+            self.wait(lambda: self.board[self.word(rank, STARTING)], 30)
+        print("at the start:", kind, "of machine", m, flush=True)
+        self.inject(
+            kind,
+            m,
+            other,
+            other,
+            dice.choice([1.5, 6]),
+            dice.choice([0, 0.005, 0.05]) * dice.random(),
+            dice,
+        )
+        for f in self.faults:
+            f.update(
+                episode=0,
+                several=False,
+                must=False,
+                at_start=True,
+                calm=now(),
+                settled=now() + 3 * 10**9,
+            )
+
+    def strike_for_good(self, dice):
+        """A last fault, from which the job does not recover."""
+        m, other = dice.sample(self.machines, 2)
+        self.board[DRAIN], first = 0, len(self.faults)
+        self.inject(dice.choice(self.options.last), m, other, other, 7, 0.5, dice)
+        time.sleep(6)
+        for f in self.faults[first:]:
+            f.update(
+                episode=first, several=False, last=True, calm=now(), settled=now() + 60 * 10**9
+            )
+
+    def run(self):
+        o, dice = self.options, random.Random(self.options.seed)
+        self.build_network()
+        for m in self.machines:
+            self.launch(m, dice)
+        if o.at_start:
+            self.trouble_the_start(dice)
+        limit = now() + 60e9
+        while not all(self.board[self.word(r, EXPOSURE)] for r in range(o.machines * self.per)):
+            if now() > limit or any(
+                launcher.poll() is not None for launcher in self.launchers.values()
+            ):
+                sys.exit(
+                    f"the job did not start after {[(f['kind'], f['machine']) for f in self.faults]}: see {self.folder}"
+                )
+            time.sleep(0.1)
+        for m in (
+            self.machines if o.workload == "mpi" else ()
+        ):  # Its ranks can't ask for their agent.
+            for rank, agent in itertools.product(self.ranks(m), self.agents(m)):
+                self.board[self.word(rank, AGENT)] = agent
+        time.sleep(3)
+        limit, deck = now() + o.seconds * 1e9, []
+        while now() < limit and not self.notes:
+            deck = deck or dice.sample(o.kinds, len(o.kinds))
+            self.episode(
+                dice,
+                [deck.pop()]
+                + dice.choices(o.kinds, k=dice.choice([1, 2]) * (dice.random() < o.several)),
+            )
+        if o.last:
+            self.strike_for_good(dice)
+        self.board[QUIET_AT], self.board[END_AT] = now(), now() + 6 * 10**9
+        for m, launcher in self.launchers.items():
+            try:
+                status = launcher.wait(30)
+            except subprocess.TimeoutExpired:
+                status = "none in 30 s"
+            if status and (not o.last or status == "none in 30 s"):
+                self.notes.append(f"machine {m} did not end well: status {status}")
+            elif not self.wait(lambda: not self.processes(m), 3):
+                self.notes.append(f"machine {m} has left processes behind")
+            for line in open(f"{self.folder}/machine-{m}.log", errors="replace"):
+                if re.search(
+                    "SEGV|Segm|ABRT|Abort|SIGBUS|SIGFPE|SIGILL|signal (4|6|7|8|11)\\b|Sanitizer|runtime error|terminate",
+                    line,
+                ):
+                    self.notes.append(f"a crash on machine {m}: {line.strip()}")
+
+    def clean(self):
+        for m in [*self.machines, "hub"]:
+            with contextlib.suppress(OSError):
+                self.signal(self.processes(m), signal.SIGSTOP, signal.SIGKILL)
+                sh(f"ip netns delete {self.prefix}-{m}")

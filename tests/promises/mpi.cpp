@@ -1,0 +1,241 @@
+// One rank of the fault check, as a plain MPI program: random messages of three layouts, and
+// collectives between them. Its record is as that of endpoints.cpp, with ranks for seats.
+#include <mpi.h>
+
+#include <list>
+#include <utility>
+#include <vector>
+
+#include "record.hpp"
+
+constexpr short traffic = 1, silence = 4, cancelled = 9,
+                failed = 17;  // Two contexts, and two causes.
+constexpr u64 most_words = 300 * KB / 8, gap = 0x5a5a5a5a5a5a5a5a;
+
+// Words that lie side by side, side by side from an offset, or in every other place.
+class Buffer {
+ public:
+  explicit Buffer(u64 words)
+      : words(words),
+        offset(chance(.3) ? 3 : 0),
+        stride(!offset && chance(.3) ? 2 : 1),
+        data(offset + words * stride + 1, gap) {
+    const MPI_Aint displacement = offset * 8;
+    if (stride > 1)
+      MPI_Type_vector(words, 1, stride, MPI_UINT64_T, &type);
+    else if (offset)
+      MPI_Type_create_hindexed_block(1, words, &displacement, MPI_UINT64_T, &type);
+    else
+      MPI_Type_contiguous(words, MPI_UINT64_T, &type);
+    MPI_Type_commit(&type);
+  }
+  Buffer(const Buffer&) = delete;
+  ~Buffer() { MPI_Type_free(&type); }
+
+  u64& operator[](u64 at) { return data[offset + at * stride]; }
+  void* start() { return data.data(); }
+  // Whether it holds that payload, and is untouched elsewhere. This empties it.
+  bool holds(u64 id, u64 length) {
+    for (u64 at = 0; at < std::min(words, length / 8); ++at) {
+      if (std::exchange((*this)[at], gap) != word(id, length, at)) return false;
+    }
+    return std::ranges::all_of(data, [](u64 value) { return value == gap; });
+  }
+
+  MPI_Datatype type;
+
+ private:
+  const u64 words, offset, stride;
+  std::vector<u64> data;
+};
+
+class Player {
+ public:
+  Player(const std::string& folder, double pace, const std::string& without)
+      : pace(pace),
+        without(without),
+        board(*static_cast<Board*>(map_file(folder + "/board", 4 * MB))),
+        life(++board.lives),
+        records(
+            static_cast<Record*>(map_file(folder + "/life-" + std::to_string(life), 256 * MB))) {
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    MPI_Comm_rank(MPI_COMM_WORLD, &self), MPI_Comm_size(MPI_COMM_WORLD, &size);
+    MPI_Comm_dup(MPI_COMM_WORLD, &silent), MPI_Comm_dup(MPI_COMM_WORLD, &together);
+    lost.resize(size), unfinished.resize(size);
+    note(Born, self).tag = self;
+    board.rank[self].process = getpid(), board.rank[self].exposure = life;
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+
+  void run() {
+    std::thread([this] { watch(); }).detach();
+    for (int peer = 0; peer < size; ++peer) receive(silent, peer, -1);
+    for (u64 turn = 0; !board.end_at || now() < board.end_at; ++turn, usleep(1000)) {
+      while (receiving < 8) post_receive();
+      if (has("probe") && chance(.1)) claim();
+      if (const int peer = dice() % size;
+          !quiet() && !lost[peer] && unfinished[peer] < 16 && chance(pace / 2))
+        send(peer);
+      open.remove_if([this](Posted& posted) { return observe(posted); });
+      if (turn % 50 == 0 && collecting) collect(turn);
+    }
+    note(Ended);
+    usleep(700'000);  // Until nobody is recording any more.
+    _exit(0);         // MPI_Finalize would wait for the ranks that are lost.
+  }
+
+ private:
+  struct Posted {
+    Posted(Record& record, u64 words) : record(record), buffer(words) {}
+    Record& record;
+    Buffer buffer;
+    MPI_Request request = MPI_REQUEST_NULL;
+    int refusal = MPI_SUCCESS;
+    i64 cancel_at = 0;
+  };
+
+  bool has(const char* part) const { return without.find(part) == std::string::npos; }
+  bool quiet() const { return board.quiet_at && now() > board.quiet_at; }
+
+  Record& note(Kind kind, short peer = -2) {
+    return records[count++] = {.post = now(), .mine = life, .kind = kind, .peer = peer, .from = -2};
+  }
+
+  void watch() {
+    for (;; usleep(10'000)) {
+      const i64 time = now();
+      if (Record* record = blocked) record->pending = time;
+    }
+  }
+
+  void send(int peer) {
+    const u64 words = 2 + any_size(chance(.1) ? most_words - 2 : KB);
+    Posted& posted = open.emplace_back(note(Send, peer), words);
+    Record& record = posted.record;
+    record.id = life << 32 | (&record - records), record.length = words * 8,
+    record.context = traffic, record.tag = dice() % 4;
+    record.theirs = board.rank[peer].exposure, record.flags = chance(.05) ? Sync : 0,
+    ++unfinished[peer];
+    for (u64 at = 0; at < words; ++at) posted.buffer[at] = word(record.id, record.length, at);
+    const auto call = record.flags ? MPI_Issend : chance(.2) ? MPI_Send_init : MPI_Isend;
+    posted.refusal = call(posted.buffer.start(), 1, posted.buffer.type, peer, record.tag,
+                          MPI_COMM_WORLD, &posted.request);
+    if (call == MPI_Send_init && !posted.refusal) posted.refusal = MPI_Start(&posted.request);
+  }
+
+  Posted& start_receive(short context, int peer, int tag, u64 words) {
+    Posted& posted = open.emplace_back(note(Receive, peer), words);
+    posted.record.context = context, posted.record.tag = tag < 0 ? 31 << 5 : tag;
+    receiving += context == traffic;
+    return posted;
+  }
+
+  Posted& receive(MPI_Comm communicator, int peer, int tag) {
+    Posted& posted = start_receive(communicator == silent ? silence : traffic, peer, tag,
+                                   communicator == silent ? 1 : most_words);
+    posted.refusal =
+        MPI_Irecv(posted.buffer.start(), 1, posted.buffer.type, peer < 0 ? MPI_ANY_SOURCE : peer,
+                  tag < 0 ? MPI_ANY_TAG : tag, communicator, &posted.request);
+    return posted;
+  }
+
+  void post_receive() {
+    const bool all = board.drain || quiet();
+    const int peer = dice() % size;
+    receive(MPI_COMM_WORLD, all || lost[peer] || chance(.5) ? -1 : peer,
+            all || chance(.5) ? -1 : dice() % 4)
+        .cancel_at = now() + dice() % (200 * ms);
+  }
+
+  void claim() {
+    int found = 0;
+    MPI_Message message;
+    if (MPI_Improbe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &found, &message,
+                    MPI_STATUS_IGNORE) ||
+        !found)
+      return;
+    Posted& posted = start_receive(traffic, -1, -1, most_words);
+    posted.refusal =
+        MPI_Imrecv(posted.buffer.start(), 1, posted.buffer.type, &message, &posted.request);
+  }
+
+  // Returns whether it has finished.
+  bool observe(Posted& posted) {
+    Record& record = posted.record;
+    const i64 before = now();
+    int finished = 0;
+    MPI_Status status{};
+    const int error =
+        posted.refusal ? posted.refusal : MPI_Test(&posted.request, &finished, &status);
+    if (!error && !finished) {
+      record.pending = before;
+      if (posted.cancel_at && before > posted.cancel_at)
+        posted.cancel_at = 0, record.flags |= Cancelled, record.aux = now(),
+        MPI_Cancel(&posted.request);
+      return false;
+    }
+    if (!error && posted.request != MPI_REQUEST_NULL) MPI_Request_free(&posted.request);
+    if (error)
+      record.cause = failed;
+    else if (record.kind == Receive)
+      describe(posted, status);
+    if (error && record.peer >= 0) lost[record.peer] = true;
+    if (record.kind == Send)
+      --unfinished[record.peer];
+    else
+      receiving -= record.context == traffic;
+    record.done = now();
+    return true;
+  }
+
+  static void describe(Posted& posted, const MPI_Status& status) {
+    Record& record = posted.record;
+    int was_cancelled = 0, words = 0;
+    MPI_Test_cancelled(&status, &was_cancelled);
+    if (was_cancelled) return void(record.cause = cancelled);
+    MPI_Get_elements(&status, posted.buffer.type, &words);
+    record.id = posted.buffer[0], record.theirs = record.id >> 32, record.length = words * u64{8};
+    record.from = status.MPI_SOURCE, record.got_tag = status.MPI_TAG;
+    if (!posted.buffer.holds(record.id, record.length)) record.flags |= Corrupt;
+  }
+
+  // A sum, which also settles whether to go on, and then an exchange between all.
+  void collect(u64 turn) {
+    Record& record = note(Collective);
+    blocked = &record;
+    u64 sums[] = {quiet(), word(turn, 0, 2 + self)}, expected = 0;
+    std::vector<u64> out(size), in(size);
+    for (int peer = 0; peer < size; ++peer)
+      expected += word(turn, 0, 2 + peer), out[peer] = word(turn + self, 0, 2 + peer);
+    const bool worked =
+        !MPI_Allreduce(MPI_IN_PLACE, sums, 2, MPI_UINT64_T, MPI_SUM, together) &&
+        !MPI_Alltoall(out.data(), 1, MPI_UINT64_T, in.data(), 1, MPI_UINT64_T, together);
+    blocked = nullptr;
+    for (int peer = 0; worked && peer < size; ++peer) {
+      if (sums[1] != expected || in[peer] != word(turn + peer, 0, 2 + self))
+        record.flags |= Corrupt;
+    }
+    record.cause = worked ? 0 : failed, record.done = now(), collecting = worked && !sums[0];
+  }
+
+  const double pace;
+  const std::string without;
+  Board& board;
+  const u64 life;
+  Record* const records;
+  MPI_Comm silent, together;
+  int self = 0, size = 0, receiving = 0;
+  std::list<Posted> open;
+  std::vector<bool> lost;
+  std::vector<int> unfinished;
+  std::atomic<Record*> blocked = nullptr;
+  u64 count = 0;
+  bool collecting = has("collective");
+};
+
+int main(int count, char** arguments) {  // FOLDER SEED LARGEST_MB ALLOCATOR_SHARE PACE WITHOUT
+  int provided = 0;
+  MPI_Init_thread(&count, &arguments, MPI_THREAD_FUNNELED, &provided);
+  dice.seed(now());
+  Player(arguments[1], std::atof(arguments[5]), arguments[6]).run();
+}

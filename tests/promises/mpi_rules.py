@@ -1,0 +1,41 @@
+"""The rules for a record of mpi.cpp, as far as they differ from those for endpoints."""
+from endpoint_rules import EndpointRules
+from record import COLLECTIVE, CORRUPT, S
+
+
+class MpiRules(EndpointRules):
+    def apply(self):
+        self.delivery(), self.kept(), self.order(), self.receive_order(), self.causes(), self.deadlines(), self.progress()
+        self.collectives(), self.unfinished_sends()
+
+    def unfinished_sends(self):
+        for r in self.got.values():
+            s = self.sends[r.id]
+            if s.pending > r.done + 5 * S and not any(
+                f["hard"] for f in self.unsettled(s.rank, r.rank, r.done, s.pending)
+            ):
+                self.flag("failure", "a send that was received never finished", s, r)
+
+    def excused_loss(self, s, by):
+        """MPI's small sends claim no delivery, and MPI never resumes with a rank that was lost."""
+        return any(
+            f["hard"] for f in self.faults if f["begin"] < by and self.touches(f, s.rank, s.peer)
+        )
+
+    def collectives(self):
+        for op in self.of[COLLECTIVE]:
+            faults = [
+                f
+                for f in self.faults
+                if f["begin"] <= max(op.done, op.pending) and op.post < f["settled"]
+            ]
+            if op.flags & CORRUPT:
+                self.flag("delivery", "wrong result of a collective", op)
+            if op.cause and not self.over(op):
+                self.excuse(op, faults)
+            first = min(
+                [f["applied"] for f in faults if f["hard"]],
+                default=max([0] + [f["healed"] for f in faults]),
+            )
+            if op.pending > self.deadline(op.rank, max(op.post, first)):
+                self.flag("failure", "a collective hangs", op)

@@ -1,0 +1,320 @@
+"""Violations for a record of ranks.cpp, which show that each rule can fail."""
+import copy
+
+from rank_rules import RankRules
+from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLECTIVE, CORRUPT
+from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
+from record import RECEIVE, RESTARTED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW, change
+from record import is_leave
+
+
+def selftest(run, ops, stalls, before):
+    """Plants violations in the real record, as far as it has the stuff for them. Each must bring its own rule's count up."""
+    planter = Planter()
+    plant, used = planter.plant, set()
+    calm = lambda op: not any(
+        f["begin"] - 9 * S < (op.done or op.post)
+        and op.post < max(f["settled"], f["healed"] + 6 * S)
+        and before.touches(f, op.rank, op.peer if op.peer >= 0 else op.source)
+        for f in before.faults
+    )
+
+    def pick(kind, test=lambda op: True, ok=True, quiet=True):
+        op = next(
+            op
+            for op in before.of[kind]
+            if (op.ok or not ok)
+            and op.place not in used
+            and op.post > before.start + S
+            and not before.over(op)
+            and test(op)
+            and (not quiet or calm(op))
+        )
+        return used.add(op.place) or op
+
+    def fault(*kinds, test=lambda f: True):
+        return next(
+            f
+            for f in before.faults
+            if f["kind"] in kinds and not f["several"] and not f.get("at_start") and test(f)
+        )
+
+    sent = lambda r: before.sends[r.id]
+    plain = (
+        lambda r: r.context == 1
+        and r.id in before.sends
+        and not sent(r).flags & BUFFERED
+        and sent(r).ok
+        and not before.forfeited(sent(r), r.life)
+    )
+    with plant("overtaken"):
+        a = pick(RECEIVE, lambda r: r.context == 2)
+        b = pick(
+            RECEIVE,
+            lambda r: r.place > a.place
+            and (r.life, r.theirs, r.context, r.got_tag) == (a.life, a.theirs, 2, a.got_tag),
+        )
+        a.place, b.place = b.place, a.place
+    with plant("wrong bytes"):
+        change(pick(RECEIVE, plain), flags=CORRUPT)
+    with plant("not what was sent"):
+        change(pick(RECEIVE, plain), length=-1)
+    with plant("written after completion"):
+        change(pick(RECEIVE, plain), flags=TOUCHED)
+    with plant("delivered twice"):
+        ops.append(copy.copy(pick(RECEIVE, plain)))
+    with plant("reached another"):
+        change(pick(RECEIVE, plain), mine=1)
+    with plant("skipped a successful"):
+        ops.remove(pick(RECEIVE, plain))
+    with plant("synchronous send before"):
+        change(
+            sent(r := pick(RECEIVE, lambda r: plain(r) and sent(r).flags & SYNC)), done=r.post - 1
+        )
+    with plant("stale read"):
+        change(pick(READ), flags=STALE)
+    with plant("an old key"):
+        change(pick(READ, lambda op: op.context < WINDOW), theirs=1)
+    with plant("error without cause"):
+        change(pick(READ), cause=CAUSE.index("peer_died"))
+    with plant("atomic lost"):
+        change(pick(ADD, lambda op: op.length > 9 and not op.context), length=10**9)
+    with plant("two atomics"):
+        change(
+            op := pick(ADD, lambda op: op.length > 9 and op.context),
+            length=pick(ADD, lambda x: x.context and x.aux == op.aux).length,
+        )
+    with plant("late"):
+        change(op := pick(READ), length=16, pending=op.post + 1200 * MS)
+    with plant("a withdrawn key"):
+        change(pick(READ, lambda op: op.context >= WINDOW), flags=OLD_KEY)
+    with plant("written after withdrawal"):
+        change(pick(WITHDRAW, quiet=False), flags=TOUCHED)
+    with plant("over the budget"):
+        change(pick(BUDGET, ok=False, quiet=False), length=1 << 40)
+    with plant("skipped a successful send (buffer-only)"):
+        ops.remove(
+            pick(
+                RECEIVE,
+                lambda r: r.context == 2
+                and sent(r).flags & BUFFERED
+                and sent(r).ok
+                and sent(r).theirs
+                and not before.forfeited(sent(r), r.life),
+            )
+        )
+    with plant("a probe described"):
+        change(
+            p := pick(PROBE, lambda p: p.aux in {r.place for r in [before.got.get(p.id)] if r}),
+            aux=pick(
+                RECEIVE, lambda r: r.context == PROBED and r.id != p.id and r.life == p.life
+            ).place,
+        )
+    if not run["envelopes"]:
+        with plant("a probe missed"):
+            p = pick(
+                PROBE,
+                lambda p: sent(p).ok
+                and sent(p).done < p.post
+                and p.id in before.got
+                and p.id not in before.again
+                and before.got[p.id].place not in used,
+            )
+            change(p, cause=CAUSE.index("no_message")), used.add(before.got[p.id].place)
+    with plant("a claimed or discarded"):
+        ops.append(r := copy.copy(pick(RECEIVE, lambda r: r.flags & CLAIMED)))
+        change(r, flags=CLAIMED | DROPPED, cause=CAUSE.index("cancelled"))
+    with plant("a cancel was ignored"):
+        change(
+            r := pick(
+                RECEIVE, lambda r: plain(r) and not before.touching(r.rank, r.rank, 0, r.done)
+            ),
+            flags=CANCELLED,
+            aux=sent(r).post - 2 * S,
+        )
+    early = lambda op: op.done < min([f["begin"] for f in before.faults], default=NEVER) - S
+    with plant("wrong result of a collective"):
+        change(pick(COLLECTIVE, quiet=False), flags=CORRUPT)
+    with plant("members of a collective"):
+        change(pick(COLLECTIVE, lambda op: op.tag == 4 and early(op), quiet=False), theirs=1)
+    with plant("a collective succeeded before"):
+        ops.remove(pick(COLLECTIVE, lambda op: op.tag == 0 and early(op), quiet=False))
+    with plant("error without cause in a collective"):
+        change(
+            pick(COLLECTIVE, lambda op: op.tag == 1 and early(op), quiet=False),
+            cause=CAUSE.index("group_broken"),
+        )
+    with plant("a broken group worked"):
+        change(
+            pick(COLLECTIVE, lambda op: op.flags & OLD_KEY and op.done, ok=False, quiet=False),
+            cause=0,
+        )
+    with plant("no error in 5 s from a collective"):
+        f = fault("kill_rank", "kill_machine", "power_off", "exit")
+        op = pick(
+            COLLECTIVE,
+            lambda op: op.cause
+            and op.post < f["applied"] < op.done
+            and op.length < f["begin"]
+            and op.rank not in f["ranks"]
+            and op.aux >> f["ranks"][0] & 1,
+            ok=False,
+            quiet=False,
+        )
+        change(op, pending=before.deadline(op.rank, f["applied"]) + MS)
+    with plant("a leave took over 5 s"):
+        f, x = next(
+            (f, x)
+            for f in before.faults
+            for x in before.of[LEFT]
+            if f["must"]
+            and f["links"]
+            and x.cause
+            and x.done - x.post < 4 * S
+            and f["applied"] < x.post < f["healing"] - 5100 * MS
+            and any(before.touches(f, x.rank, p) for p in before.ranks)
+        )
+        for s in before.buffered[x.life]:
+            s.aux = 0
+        change(x, pending=before.deadline(x.rank, x.post) + MS), f.update(healing=NEVER)
+        next(g for g in run["faults"] if g["begin"] == f["begin"])["healing"] = x.pending + MS
+    with plant("successful send never delivered after a leave"):
+        left = (
+            lambda r: r.theirs in before.leaves
+            and before.leaves[r.theirs].ok
+            and r.post > before.leaves[r.theirs].done
+        )
+        ops.remove(
+            pick(
+                RECEIVE,
+                lambda r: left(r)
+                and not sent(r).flags & BUFFERED
+                and sent(r).ok
+                and not before.forfeited(sent(r), r.life)
+                and r.mine in before.survivors,
+                quiet=False,
+            )
+        )
+    with plant("a rank that left was reported lost"):
+        change(
+            e := pick(
+                EVENT,
+                lambda e: e.tag == RESTARTED
+                and CAUSE[e.cause] == "peer_left"
+                and before.born.get(e.mine, e).post < e.post - 9 * S
+                and all(
+                    is_leave(f) for f in before.unsettled(e.rank, e.peer, e.post - 5 * S, e.post)
+                )
+                and [x for x in before.of[LEFT] if x.rank == e.peer and x.post < e.post][-1].ok,
+                ok=False,
+                quiet=False,
+            ),
+            tag=LOST,
+            theirs=[x for x in before.of[LEFT] if x.rank == e.peer and x.post < e.post][-1].mine,
+        )
+    kept = (
+        lambda r: r.id in before.sends
+        and r.id not in before.again
+        and sent(r).ok
+        and not r.flags & CLAIMED
+        and not sent(r).flags & BUFFERED
+        and r.theirs not in before.leaves
+        and r.rank != r.source
+    )
+    with plant("a failed send was delivered"):
+        resumed = lambda r: all(
+            any(sent(r).done < t < r.post for t in before.returns[key])
+            for key in [(r.life, r.source), (sent(r).life, r.rank)]
+        )
+        change(
+            sent(pick(RECEIVE, lambda r: r.context == 6 and kept(r) and resumed(r), quiet=False)),
+            cause=CAUSE.index("peer_unreachable"),
+        )
+    with plant("delivered after its sender was given up"):
+
+        def lone(r):
+            return [
+                a
+                for a in before.of[ACK]
+                if (a.life, a.peer, a.tag, a.theirs) == (r.life, r.source, LOST, r.theirs)
+                and sent(r).done < a.post < r.post
+                and sent(r).done
+                < min(
+                    [f["begin"] for f in before.unsettled(r.rank, r.source, a.post, a.post)],
+                    default=0,
+                )
+                and sum(
+                    e.tag == LOST and abs(e.post - a.post) < S
+                    for e in before.told[r.life, r.source]
+                )
+                == 1
+            ]
+
+        change(
+            lone(
+                pick(
+                    RECEIVE,
+                    lambda r: r.context == 6
+                    and kept(r)
+                    and before.acked(r.life, r.source, sent(r).done, r.post)
+                    and lone(r),
+                    quiet=False,
+                )
+            )[0],
+            flags=DROPPED,
+        )
+    with plant("success with a peer whose return"):
+        change(
+            pick(
+                SEND,
+                lambda s: s.cause
+                and not s.flags & BUFFERED
+                and getattr(before.news(s.life, s.peer, s.post), "tag", None) == LOST,
+                ok=False,
+                quiet=False,
+            ),
+            cause=0,
+        )
+    with plant("no error in 5 s (kill_rank"):
+        f = fault("kill_rank")
+        op = pick(
+            RECEIVE,
+            lambda op: op.cause
+            and op.peer in f["ranks"]
+            and op.post < f["begin"] < op.done
+            and op.peer != op.rank
+            and not op.flags & CLAIMED,
+            ok=False,
+            quiet=False,
+        )
+        change(op, pending=before.deadline(op.rank, f["applied"]) + MS, done=f["applied"] + 6 * S)
+    with plant("from an incarnation"):
+        f = fault("kill_rank")
+        old = next(
+            r
+            for r in reversed(before.of[RECEIVE])
+            if r.ok
+            and r.source in f["ranks"]
+            and r.rank != r.source
+            and r.done < f["begin"]
+            and r.theirs not in before.leaves
+            and any(
+                f["begin"] < e.post < f["settled"] and e.tag == RESTARTED
+                for e in before.told[r.life, r.source]
+            )
+        )
+        change(old, pending=f["settled"], done=f["settled"])
+        with plant("success with a dead"):
+            change(
+                pick(
+                    SEND,
+                    lambda s: s.cause
+                    and not s.flags & BUFFERED
+                    and s.post > f["applied"] + 251 * MS,
+                    ok=False,
+                    quiet=False,
+                ),
+                cause=0,
+                theirs=old.theirs,
+            )
+    return planter.outcome(before, RankRules(run, ops, stalls))

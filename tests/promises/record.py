@@ -1,0 +1,255 @@
+"""What a run leaves behind: the operations that the ranks recorded, and the faults."""
+import collections
+import contextlib
+import copy
+import glob
+import json
+import struct
+
+(
+    SEND,
+    RECEIVE,
+    READ,
+    ADD,
+    BORN,
+    EVENT,
+    ACK,
+    LEFT,
+    EXITED,
+    ENDED,
+    STALL,
+    PROBE,
+    FLUSH,
+    COLLECTIVE,
+    WITHDRAW,
+    BUDGET,
+) = range(1, 17)
+SWAP, EXCHANGE, COOKIE, GROWN = range(19, 23)
+(
+    CORRUPT,
+    TOUCHED,
+    STALE,
+    OLD_KEY,
+    DROPPED,
+    SYNC,
+    UNSEEN,
+    WAITS,
+    _,
+    _,
+    BUFFERED,
+    CANCELLED,
+    CLAIMED,
+    TRUNCATED,
+) = (1 << n for n in range(14))
+LOST, RESUMED, RESTARTED = range(3)
+KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown".split()
+CAUSE = """ok bad_argument bad_setting bad_rank bad_buffer bad_key out_of_bounds access_denied truncated cancelled timed_out
+           no_message try_again pin_limit envelope_limit message_withdrawn peer_left peer_died peer_stopped peer_unreachable
+           peer_returned self_stopped agent_lost group_broken closed system""".split()
+LOSSES = range(CAUSE.index("peer_left"), CAUSE.index("agent_lost") + 1)
+PROMISES = ["delivery", "order", "buffers", "failure", "progress", "limits"]
+S, MS, NEVER, SENTINEL, PROBED, WINDOW, EAGER = 10**9, 10**6, 1 << 63, 4, 5, 3, 1
+NETWORKS = {
+    "native": (1, 1),
+    "infiniband-100": (1, 1),
+    "ethernet-10": (1, 1),
+    "ethernet-1": (0.125, 1),
+    "long-haul": (1, 11),
+}  # Bytes per ns, and ms of round trip.
+table = lambda: collections.defaultdict(list)
+is_leave = lambda f: f["kind"].startswith("leave")
+
+
+class Op:
+    __slots__ = "post pending done id mine theirs length aux kind context peer tag source got_tag cause flags rank place".split()
+
+    def __init__(self, fields, place):
+        (
+            self.post,
+            self.pending,
+            self.done,
+            self.id,
+            self.mine,
+            self.theirs,
+            self.length,
+            self.aux,
+            self.kind,
+            self.context,
+            self.peer,
+            self.tag,
+            self.source,
+            self.got_tag,
+            self.cause,
+            self.flags,
+        ), self.place = (fields, place)
+        if not self.done and self.kind not in (EVENT, ACK):
+            self.cause = 0  # Killed while it wrote this record.
+        if self.flags & CLAIMED and self.cause and not self.theirs:
+            self.kind = PROBE  # It found nothing.
+        if self.flags & BUFFERED and not self.cause:
+            self.aux, self.done = self.done, 0  # Only a flush makes it a success.
+
+    life = property(lambda self: self.place >> 32)
+    ok = property(lambda self: self.done and not self.cause)
+    asked = property(
+        lambda self: self.aux or self.post if self.flags & CLAIMED else self.post
+    )  # When it was given a buffer.
+
+
+def read(path, life=0):
+    ops, base = [], life << 32
+    with open(path, "rb") as file:
+        while chunk := [
+            Op(f, base + i)
+            for i, f in enumerate(struct.iter_unpack("3q5Q8h", file.read(80 * 4096)))
+            if f[0]
+        ]:
+            ops += chunk
+            base += 4096
+    return ops
+
+
+def load(folder):
+    ops = []
+    for path in sorted(glob.glob(f"{folder}/life-*"), key=lambda path: int(path.rsplit("-")[-1])):
+        mine = read(path, int(path.rsplit("-")[-1]))
+        rank = next((op.peer for op in mine if op.kind == BORN), None)
+        for op in mine:
+            op.rank = rank
+        if rank is not None:
+            ops += [
+                op for op in mine if not (op.flags & BUFFERED and CAUSE[op.cause] == "try_again")
+            ]
+    return json.load(open(f"{folder}/run.json")), ops, read(f"{folder}/stalls")
+
+
+def describe(op, start):
+    t = lambda time: f"{(time - start) / S:.4f}" if time else "-"
+    return (
+        f"rank {op.rank} life {op.life} ({op.mine % 65521:x}) {KIND[op.kind]} peer {op.peer} ({op.theirs % 65521:x}) from {op.source} "
+        f"context {op.context} tag {op.tag} id {op.id & 0xffffffffffff:x} {op.length if op.kind != COLLECTIVE else bin(op.aux)} B flags {op.flags:#x} "
+        f"post {t(op.post)} {f'aux {t(op.aux)} ' * (op.kind == RECEIVE and op.aux > 0)}pending {t(op.pending)} done {t(op.done)} {CAUSE[op.cause]}"
+    )
+
+
+class Timeline:
+    """The faults of one run, and the violations that rules find beside them."""
+
+    def __init__(self, run, ops):
+        self.run, self.faults, self.start = (
+            run,
+            copy.deepcopy(run["faults"]),
+            min(op.post for op in ops),
+        )
+        self.violations, self.apart, self.judged, self.times = (
+            [],
+            collections.Counter(),
+            collections.Counter(),
+            table(),
+        )
+        self.ranks = range(run["machines"] * run["ranks_per_machine"])
+        for f in self.faults:
+            f["links"] = {frozenset(link) for link in f["links"]}
+        self.pauses = sorted(
+            (f for f in self.faults if f["kind"].startswith(("stop", "stutter"))),
+            key=lambda f: f["begin"],
+        )
+        for note in run["notes"]:
+            self.violations.append(
+                ("failure", "a crash" if note.startswith("a crash") else "no recovery", note)
+            )
+
+    def machine(self, rank):
+        return rank // self.run["ranks_per_machine"]
+
+    def touches(self, f, a, b):
+        return (
+            a in f["ranks"]
+            or b in f["ranks"]
+            or frozenset((self.machine(a), self.machine(b))) in f["links"]
+        )
+
+    def touching(self, a, b, begin, end, grace=0):
+        return [
+            f
+            for f in self.faults
+            if f["begin"] <= end and begin <= f["healed"] + grace and self.touches(f, a, b)
+        ]
+
+    def unsettled(self, a, b, begin, end):
+        """The faults between two ranks that may be felt from `begin` to `end`."""
+        return [
+            f
+            for f in self.faults
+            if f["begin"] <= end
+            and begin < max(f["settled"], f["healed"] + 5 * S)
+            and self.touches(f, a, b)
+        ]
+
+    def deadline(self, rank, begin):
+        """5 s, or half a second after a pause of its own in which those end."""
+        due = begin + 5 * S
+        for f in self.pauses:
+            if rank in f["ranks"] and f["begin"] <= due <= f["healed"] + S // 2:
+                due = f["healed"] + S // 2
+        return due
+
+    def flag(self, promise, rule, *ops):
+        t = lambda time: f"{(time - self.start) / S:.4f}" if time else "-"
+        near = [
+            f"{f['kind']} {f['ranks'] or sorted(map(sorted, f['links']))} {t(f['begin'])}..{t(f['healed'])}"
+            for f in self.faults
+            if f["begin"]
+            < max(ops[0].done, ops[0].pending, ops[0].post) + 9 * S * (ops[0].kind == SEND)
+            and ops[0].post < f["settled"]
+        ]
+        self.violations.append(
+            (
+                promise,
+                rule,
+                "".join("\n    " + describe(op, self.start) for op in ops)
+                + f"\n    near {near[-5:]}",
+            )
+        )
+
+    def excuse(self, op, faults, excuses=None):
+        """An error needs a cause."""
+        if any(f["hard"] for f in (faults if excuses is None else excuses)):
+            return
+        if sum(f["several"] and not is_leave(f) for f in faults) > 1:
+            self.apart["errors after short faults that add up"] += 1
+        else:
+            self.flag(
+                "failure",
+                "error without cause"
+                + f" in a {KIND[op.kind]}" * (op.kind > PROBE or op.kind == LEFT)
+                + "".join(f" ({f['kind']})" for f in faults[-1:]),
+                op,
+            )
+
+
+def change(op, **fields):
+    for name, value in fields.items():
+        setattr(op, name, value)
+
+
+class Planter:
+    """Keeps the rules for which a violation could be planted."""
+
+    def __init__(self):
+        self.wanted = []
+
+    @contextlib.contextmanager
+    def plant(self, rule):
+        try:
+            yield
+        except StopIteration:
+            return
+        self.wanted.append(rule)
+
+    def outcome(self, before, after):
+        """The rules that were tried, and those of them that missed their violation."""
+        count = lambda check, rule: sum(v[1].startswith(rule) for v in check.violations)
+        return self.wanted, [
+            rule for rule in self.wanted if count(after, rule) <= count(before, rule)
+        ]
