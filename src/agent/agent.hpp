@@ -73,6 +73,7 @@ class Agent final : core::Host {
     return sessions_[session].memory.write(address, bytes);
   }
   bool is_exiting(core::SessionId session) override { return sessions_[session].memory.is_gone(); }
+  bool has_died(core::SessionId session) override { return sessions_[session].has_died(); }
   void release(core::SessionId session) override { sessions_[session].endpoint = nullptr; }
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
     network_.send_datagram(address, datagram);

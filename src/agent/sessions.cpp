@@ -106,7 +106,8 @@ void Sessions::tick(Instant now) {
     Session& session = (*this)[id];
     transport::beat(session.channel.agent_pulse, now);
     session.couriers.trim();
-    if (session.reporter.overflows() || session.memory.was_found_gone()) end(session);
+    if (session.reporter.overflows() || session.memory.was_found_gone() || session.has_died())
+      end(session);
     if (session.ended || session.endpoint == nullptr) continue;
 
     if (settings_.allow_stopped) continue;

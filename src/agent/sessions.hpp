@@ -10,12 +10,15 @@
 #include "agent/unmapper.hpp"
 #include "core/engine.hpp"
 #include "transport/local/couriers.hpp"
+#include "transport/local/death_mark.hpp"
 
 namespace orrery::agent {
 
 struct Session {
   Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
           transport::RankMemory rank_memory);
+
+  [[nodiscard]] bool has_died() const { return transport::DeathMark::is_on(channel.rank_death); }
 
   Descriptor socket;
   Descriptor process;

@@ -49,6 +49,8 @@ class Host {
   virtual bool write(SessionId session, std::uint64_t address, ByteView bytes) = 0;
   /// Asked after an access has failed. If true, `Engine::rank_died` is sure to follow.
   virtual bool is_exiting(SessionId /*session*/) { return false; }
+  /// The same, but cheap enough to ask before anything is accepted for the session.
+  virtual bool has_died(SessionId /*session*/) { return false; }
   /// The core will never name this session again.
   virtual void release(SessionId session) = 0;
 

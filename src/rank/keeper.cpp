@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "rank/session.hpp"
+#include "transport/local/death_mark.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -49,6 +50,7 @@ void Keeper::run() {
 
 bool Keeper::watch(const Attachment& attachment) {
   transport::Channel& channel = attachment.channel();
+  const transport::DeathMark mark(channel.rank_death);
   std::array watched{pollfd{stop_event_.get(), POLLIN}, pollfd{attachment.agent.get(), POLLIN},
                      pollfd{attachment.socket.get(), POLLIN | POLLRDHUP}};
   const auto& [stop, process, socket] = watched;

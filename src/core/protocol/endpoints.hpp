@@ -72,6 +72,9 @@ class Endpoints {
       return tl::unexpected(cause);
     }
     if (seat.member.life != life) return tl::unexpected(Cause::peer_died);
+    // The host may get to the news of a death only after input that came later.
+    const std::optional<SessionId> session = seat.endpoint->session;
+    if (session && environment_.host.has_died(*session)) return tl::unexpected(Cause::peer_died);
     return seat.endpoint.get();
   }
 

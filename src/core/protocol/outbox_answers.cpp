@@ -54,8 +54,9 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
     index = parked.mapped();
   }
   Outgoing& operation = operations_[index];
-  if (frame.cause == Cause::peer_died && operation.doom == Cause::none) {
-    // The news of that death is right behind, and must reach the rank first.
+  if (frame.cause == Cause::peer_died) {
+    // The news of that death is right behind, and must reach the rank first. An operation that has
+    // been aborted ends now, with the cause of that.
     operation.lent = false;
     park(route, index);
     return true;

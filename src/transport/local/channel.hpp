@@ -56,6 +56,8 @@ struct Channel {
 
   Word<std::uint64_t> agent_pulse;
   Word<std::uint64_t> rank_pulse;
+  /// For the DeathMark of the rank's keeper.
+  Word<std::uint32_t> rank_death;
 
   std::array<Errand, courier_limit> errands;
 

@@ -70,5 +70,27 @@ TEST(Outbox, OnALongerLinkTheStreamMustBeCloggedForLonger) {
   EXPECT_EQ(protocol_after(20ms, 500us), Protocol::pull);
 }
 
+TEST(Outbox, ASendToADeadRankFailsThoughItsAgentHasNotYetHeardOfTheDeath) {
+  for (const std::size_t receiver : {1, 2}) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2});
+    Process& victim = world.rank(receiver);
+    world.talk(world.rank(0), victim);
+    victim.become(Process::State::dead);
+    Operation& send = world.rank(0).send(victim.id(), {});
+    world.run_for(100ms);
+    victim.agent().notice_death(victim);
+    EXPECT_EQ(world.outcome(send), Cause::peer_died);
+  }
+}
+
+TEST(Outbox, AnAbandonedSendDoesNotTellOfADeathBeforeItsReport) {
+  Simulated world({.machines = 1, .ranks_per_machine = 2, .loop_time = 0us});
+  Process& sender = world.rank(0);
+  world.rank(1).become(Process::State::dead);
+  Operation& send = sender.send(world.rank(1).id(), {});
+  sender.cancel(send, true);
+  EXPECT_EQ(world.outcome(send), Cause::cancelled);
+}
+
 }  // namespace
 }  // namespace orrery::sim

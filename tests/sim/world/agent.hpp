@@ -102,6 +102,7 @@ class Agent final : core::Host, Station {
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
   bool is_exiting(core::SessionId session) override;
+  bool has_died(core::SessionId session) override { return is_exiting(session); }
   void release(core::SessionId session) override;
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override;
   void multicast(ByteView datagram) override;
