@@ -20,7 +20,7 @@ MAY_INCLUDE = {
     "bootstrap": _BOTTOM | {"core", "transport", "agent"},
     "rank": _BOTTOM | {"transport", "bootstrap", "interface"},
     "provider": _BOTTOM | {"transport", "bootstrap", "interface", "rank"},
-    "mpi": {"types", "interface"},
+    "mpi": _BOTTOM | {"interface"},
     "launch": _BELOW_LAUNCH,
     "cli": _BELOW_LAUNCH | {"launch"},
     "bench": {"types", "interface", "base"},

@@ -79,7 +79,7 @@ def start_baseline(layout, arguments):
 
 
 def start_mpi_over_orrery(layout, arguments):
-    options = [*layout.arguments(), "--mpi-transport", "provider"]
+    options = [*layout.arguments(), "--mpi-transport", "orrery"]
     return [ORRERY, "run", *options, "--", *mpi_program("openmpi", arguments)]
 
 

@@ -84,8 +84,10 @@ void add_launch_options(CLI::App& parser, launch::Options& options) {
       ->capture_default_str();
   add_choice(parser, "--pmix", options.pmix, {"auto", "on", "off"},
              "Host the PMIx server that MPI programs need");
-  add_choice(parser, "--mpi-transport", options.mpi_transport, {"open-mpi", "provider"},
-             "Open MPI's own, or Orrery's libfabric provider, which has known wrong answers");
+  add_choice(parser, "--mpi-transport", options.mpi_transport, {"open-mpi", "orrery"},
+             "What carries MPI's messages: Open MPI's shared memory and TCP, or Orrery")
+      // The path over Orrery once had this name.
+      ->transform([](const std::string& word) { return word == "provider" ? "orrery" : word; });
   parser.add_flag("-v,--verbose", options.verbose, "Print process ids and the agents' addresses");
   add_failure_options(parser, options);
   add_core_options(parser, options);

@@ -12,17 +12,12 @@ using wire::Wait;
 
 constexpr std::size_t ranges_shown = 6;
 
-/// Open MPI's layout, from the top: the communicator, two bits for synchronous sends, and the tag.
-Label open_mpi_label(Tag tag, std::uint64_t ignore) {
-  constexpr int communicator_shift = 34;
-  constexpr std::uint64_t acknowledgement_bit = std::uint64_t{1} << 33;
+Label mpi_label(Tag tag, std::uint64_t ignore) {
   const auto number = static_cast<std::int32_t>(tag.value);
-  Label label{fmt::format("communicator {}", tag.value >> communicator_shift),
+  Label label{fmt::format("communicator {}", tag.value >> wire::mpi_communicator_shift),
               std::to_string(number)};
   if (static_cast<std::uint32_t>(ignore) != 0) {
     label.tag = "any";
-  } else if ((tag.value & acknowledgement_bit) != 0) {
-    label = {label.context, fmt::format("{} (the answer to MPI_Ssend)", number), true};
   } else if (number < 0) {
     label = {label.context, fmt::format("{} (a collective)", number), true};
   }
@@ -32,7 +27,8 @@ Label open_mpi_label(Tag tag, std::uint64_t ignore) {
 }  // namespace
 
 Label Label::of(Context context, Tag tag, std::uint64_t ignore) {
-  if (context == wire::fabric_tagged_context) return open_mpi_label(tag, ignore);
+  if (context.value - wire::first_mpi_context < wire::mpi_context_count)
+    return mpi_label(tag, ignore);
   Label label{fmt::format("context {}", context.value & ~wire::private_contexts),
               std::to_string(tag.value)};
   if (context.value >= wire::private_contexts) {

@@ -9,7 +9,7 @@
 namespace orrery::cli {
 
 /// A context and a tag as the program's author knows them. For an MPI program, those are the
-/// communicator and tag that Open MPI has packed into the 64 bits.
+/// communicator and tag that are packed into the 64 bits.
 struct Label {
   static Label of(Context context, Tag tag, std::uint64_t ignore = 0);
 

@@ -25,7 +25,7 @@ enum class PmixChoice : std::uint8_t { automatic, on, off };
 /// What carries an MPI program's messages.
 enum class MpiTransport : std::uint8_t {
   open_mpi,  ///< Open MPI's own shared memory and TCP.
-  provider,  ///< Orrery's libfabric provider, which has known wrong answers (docs/mpi.md).
+  orrery,    ///< Orrery's own component for Open MPI.
 };
 
 struct Options {

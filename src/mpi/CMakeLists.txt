@@ -7,7 +7,7 @@ set(folder ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/orrery)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(orrery-mpi MODULE ${sources})
 target_include_directories(orrery-mpi PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal)
+target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal open-rte)
 # Open MPI's headers were configured for a compare-and-swap of 16 bytes.
 target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
 target_link_options(orrery-mpi PRIVATE LINKER:--no-undefined

@@ -8,10 +8,15 @@ namespace orrery::wire {
 /// Contexts from here up are the library's: each group's collectives have one.
 inline constexpr std::uint32_t private_contexts = std::uint32_t{1} << 31;
 
-/// Where the libfabric provider puts tagged messages, and so all that Open MPI sends.
+/// MPI's messages have these. A tag there is the communicator's number above MPI's own tag.
+inline constexpr std::uint32_t first_mpi_context = 0x7e000000;
+inline constexpr std::uint32_t mpi_context_count = 0x1000000;
+inline constexpr int mpi_communicator_shift = 32;
+
+/// Where the libfabric provider puts its clients' messages.
 inline constexpr Context fabric_tagged_context{0x7fab0001};
 inline constexpr Context fabric_untagged_context{0x7fab0002};
-/// Where it keeps a receive posted for ever, which is nothing that a program waits for.
+/// Where it and MPI keep a receive posted for ever, which is nothing that a program waits for.
 inline constexpr Context fabric_notice_context{0x7fab0003};
 
 }  // namespace orrery::wire

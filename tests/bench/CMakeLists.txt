@@ -42,10 +42,10 @@ if(TARGET orrery-bench-openmpi)
   bench_test(LarkspurOnOpenMpi mpirun.openmpi --allow-run-as-root --oversubscribe -n 3
              --mca pml ob1 --mca btl self,vader --mca osc pt2pt
              $<TARGET_FILE:orrery-bench-openmpi> larkspur --testsome ${small})
-  set(over_provider $<TARGET_FILE:orrery_command> run --machines 2 --mpi-transport provider)
-  bench_test(LarkspurOnMpiOverOrrery ${over_provider} --ranks-per-machine 2 --
+  set(over_orrery $<TARGET_FILE:orrery_command> run --machines 2 --mpi-transport orrery)
+  bench_test(LarkspurOnMpiOverOrrery ${over_orrery} --ranks-per-machine 2 --
              $<TARGET_FILE:orrery-bench-openmpi> larkspur ${small})
-  bench_test(ThreadsOnMpiOverOrrery ${over_provider} --bind none --
+  bench_test(ThreadsOnMpiOverOrrery ${over_orrery} --bind none --
              $<TARGET_FILE:orrery-bench-openmpi> larkspur --threads 2 --backlog 500 ${small})
 endif()
 if(TARGET orrery-bench-mpich)

@@ -17,4 +17,4 @@ target_compile_definitions(
                    WAITING_MPI_RANKS="$<TARGET_FILE:waiting_mpi_ranks>"
                    DENY_CALLS="$<TARGET_FILE:deny_calls>"
                    SANITIZED=${sanitized})
-add_dependencies(cli_test waiting_ranks waiting_mpi_ranks orrery-fi deny_calls)
+add_dependencies(cli_test waiting_ranks waiting_mpi_ranks deny_calls)

@@ -61,9 +61,10 @@ check_exports() {
 }
 
 check_mpi() {
-  local over_provider=("$prefix/bin/orrery" run --machines 2 --ranks-per-machine 2 --mpi-transport provider --)
-  [[ $("${over_provider[@]}" printenv FI_PROVIDER_PATH | sort -u) == "$prefix/lib/libfabric" ]]
-  [[ $("${over_provider[@]}" "$build/tests/mpi_ranks") == *"sum 6"* ]]
+  local over_orrery=("$prefix/bin/orrery" run --machines 2 --ranks-per-machine 2 --mpi-transport orrery --)
+  [[ $("${over_orrery[@]}" printenv OMPI_MCA_opal_mca_base_component_path | sort -u) == "$prefix/lib/orrery:"* ]]
+  FI_PROVIDER_PATH=$prefix/lib/libfabric fi_info -p orrery
+  [[ $("${over_orrery[@]}" "$build/tests/mpi_ranks") == *"sum 6"* ]]
   [[ $(run "$build/tests/mpi_ranks") == *"sum 6"* ]]
 }
 

@@ -45,7 +45,7 @@ Words orrery_run(const std::string& options, const Words& program) {
 }
 
 Words orrery_run_over_provider(const std::string& options, const Words& program) {
-  return orrery_run("--mpi-transport provider " + options, program);
+  return orrery_run("--mpi-transport orrery " + options, program);
 }
 
 Words shell(const std::string& script) {

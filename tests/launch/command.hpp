@@ -21,7 +21,7 @@ bool eventually(const std::function<bool()>& condition);
 
 /// The words for `orrery run OPTIONS -- PROGRAM`. Spaces separate the options.
 Words orrery_run(const std::string& options, const Words& program);
-/// The same, with MPI's messages on Orrery's libfabric provider.
+/// The same, with MPI's messages on Orrery.
 Words orrery_run_over_provider(const std::string& options, const Words& program);
 Words shell(const std::string& script);
 

@@ -28,10 +28,10 @@ TEST(OpenMpi, TheLauncherSaysOnceWhatCarriesTheMessages) {
             "orrery: MPI runs on Open MPI's own transports, not on Orrery's (OMPI_MCA_pml=ob1 "
             "OMPI_MCA_osc=sm,orrery)\n");
 
-  const Scratch empty;
-  Command warned(orrery_run_over_provider("", {MPI_RANKS}), {{"FI_PROVIDER_PATH", empty / ""}});
-  warned.wait();
-  EXPECT_THAT(warned.errors(), HasSubstr("some correct programs get wrong answers"));
+  // A library with a sanitizer can't be loaded into this program, so its status is left aside.
+  Command other(orrery_run("--mpi-transport orrery", {MPI_RANKS}));
+  other.wait();
+  EXPECT_THAT(other.errors(), HasSubstr("orrery: MPI runs over Orrery\n"));
 }
 
 TEST(OpenMpi, TheUsersVariablesWin) {
@@ -52,8 +52,8 @@ TEST(OpenMpi, TheUsersVariablesWin) {
   EXPECT_EQ(selected("", {{"HOME", home / ""}}), "ob1/sm,orrery//");
 
   const std::string provider = "--mpi-transport provider";
-  EXPECT_EQ(selected(provider, {}), "cm/sm,orrery/ofi/lo");
-  EXPECT_EQ(selected(provider, {{"OMPI_MCA_osc", "pt2pt"}}), "cm/pt2pt/ofi/lo");
+  EXPECT_EQ(selected(provider, {}), "orrery/sm,orrery//lo");
+  EXPECT_EQ(selected(provider, {{"OMPI_MCA_osc", "pt2pt"}}), "orrery/pt2pt//lo");
   EXPECT_EQ(selected(provider, {{"OMPI_MCA_pml", "ob1"}}), "ob1/sm,orrery//lo");
 }
 

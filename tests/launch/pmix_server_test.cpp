@@ -46,10 +46,10 @@ TEST(PmixServer, WithoutItMpiFailsRatherThanRunningAlone) {
   EXPECT_EQ(job.output(), "");
 }
 
-TEST(PmixServer, AMissingProviderIsNeverPassedOver) {
-  const Scratch empty;
-  Command job(orrery_run_over_provider(two_by_two, {MPI_RANKS}),
-              {{"FI_PROVIDER_PATH", empty / ""}});
+TEST(PmixServer, AMissingComponentIsNeverPassedOver) {
+  Command job(
+      orrery_run_over_provider(two_by_two, {MPI_RANKS}),
+      {{"OMPI_MCA_opal_mca_base_component_path", "SYSTEM_DEFAULT"}, {"OMPI_MCA_osc", "sm"}});
   EXPECT_GT(job.wait(), 0);
   EXPECT_THAT(job.output(), Not(HasSubstr("sum")));
 }

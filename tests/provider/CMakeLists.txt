@@ -17,5 +17,6 @@ set_target_properties(mpi_promises ask_agent PROPERTIES RUNTIME_OUTPUT_DIRECTORY
 
 target_sources(provider_test PRIVATE allocations.cpp programs/debian.cpp programs/mpi.cpp)
 target_compile_definitions(provider_test PRIVATE MPI_PROMISES="$<TARGET_FILE:mpi_promises>"
-                                                 ASK_AGENT="$<TARGET_FILE:ask_agent>")
+                                                 ASK_AGENT="$<TARGET_FILE:ask_agent>"
+                                                 COMPONENT_FOLDER="$<TARGET_FILE_DIR:orrery-mpi>")
 add_dependencies(provider_test mpi_promises ask_agent)

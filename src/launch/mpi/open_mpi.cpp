@@ -18,9 +18,9 @@ void set_parameter(Environment& environment, std::string_view name, const std::s
 }
 
 /// A user who names another `pml` gets that one, whatever `--mpi-transport` says.
-bool uses_provider(const JobPlan& plan) {
-  return plan.options.mpi_transport == MpiTransport::provider &&
-         bootstrap::read_variable("OMPI_MCA_pml").value_or("cm") == "cm";
+bool runs_over_orrery(const JobPlan& plan) {
+  return plan.options.mpi_transport == MpiTransport::orrery &&
+         bootstrap::read_variable("OMPI_MCA_pml").value_or("orrery") == "orrery";
 }
 
 /// Open MPI 4.1's `cm` messaging gives wrong answers with derived datatypes.
@@ -63,23 +63,10 @@ void select_tcp_interface(const wire::NetworkAddress& agent_address, Environment
   }
 }
 
-/// Each choice names one component, so if the provider is missing MPI_Init fails, rather than
-/// taking another transport.
-void select_provider(Environment& environment) {
-  set_parameter(environment, "pml", "cm");
-  set_parameter(environment, "mtl", "ofi");
-  set_parameter(environment, "btl", "self,ofi");
-  set_parameter(environment, "osc_rdma_btls", "ofi");
-  // Small reads land in this buffer, which is reused only once none is under way. When it is full,
-  // Open MPI registers their own buffers instead, and waits for the agent each time.
-  set_parameter(environment, "osc_rdma_buffer_size", "1048576");
-  set_parameter(environment, "opal_common_ofi_provider_include", "orrery");
-  // Open MPI would name a peer to the provider only on first contact, and so a wildcard receive
-  // would not fail for the loss of a rank that it has yet to hear from.
-  set_parameter(environment, "mpi_add_procs_cutoff", "1000000");
-  if (const auto provider = bootstrap::find_installed("lib/libfabric/liborrery-fi.so")) {
-    environment.set_default("FI_PROVIDER_PATH", provider->parent_path());
-  }
+/// This names one component, so if that is missing MPI_Init fails, rather than taking another.
+void select_orrery(Environment& environment) {
+  set_parameter(environment, "pml", "orrery");
+  set_parameter(environment, "btl", "self");
 }
 
 bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
@@ -107,14 +94,11 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   }
   select_tcp_interface(agent_address, environment);
   select_windows_and_topologies(environment);
-  uses_provider(plan) ? select_provider(environment) : select_own_transports(environment);
+  runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
 }
 
 std::string describe_mpi_transport(const JobPlan& plan) {
-  if (uses_provider(plan)) {
-    return "MPI runs over Orrery's libfabric provider, where some correct programs get wrong "
-           "answers; see docs/mpi.md";
-  }
+  if (runs_over_orrery(plan)) return "MPI runs over Orrery";
   Environment environment = Environment::of_this_process();
   select_own_transports(environment);
   select_windows_and_topologies(environment);

@@ -72,22 +72,20 @@ INSTANTIATE_TEST_SUITE_P(, MpiLoss,
                                           testing::Values(SIGSTOP, SIGKILL)));
 
 TEST(Mpi, NeverFallsBackToAnotherTransport) {
-  Command job(orrery_run_over_provider("--machines 2", {MPI_RANKS}),
-              {{"FI_PROVIDER_PATH", "/nowhere"}});
+  Command job(
+      orrery_run_over_provider("--machines 2", {MPI_RANKS}),
+      {{"OMPI_MCA_opal_mca_base_component_path", "SYSTEM_DEFAULT"}, {"OMPI_MCA_osc", "sm"}});
   EXPECT_NE(job.wait(), 0);
   EXPECT_EQ(job.output(), "");
 }
 
 /// What docs/mpi.md tells users of other launchers to set.
 Variables selection(const Scratch& home) {
-  return {{"FI_PROVIDER_PATH", PROVIDER_FOLDER},
-          {"OMPI_MCA_pml", "cm"},
-          {"OMPI_MCA_mtl", "ofi"},
-          {"OMPI_MCA_btl", "self,ofi"},
-          {"OMPI_MCA_osc", "sm,rdma"},
-          {"OMPI_MCA_osc_rdma_btls", "ofi"},
-          {"OMPI_MCA_opal_common_ofi_provider_include", "orrery"},
-          {"OMPI_MCA_mpi_add_procs_cutoff", "1000000"},
+  return {{"OMPI_MCA_opal_mca_base_component_path", COMPONENT_FOLDER ":SYSTEM_DEFAULT"},
+          {"OMPI_MCA_pml", "orrery"},
+          {"OMPI_MCA_btl", "self"},
+          {"OMPI_MCA_osc", "sm,orrery"},
+          {"OMPI_MCA_topo", "basic"},
           {"HOME", home / ""}};
 }
 

@@ -1,0 +1,78 @@
+#include "mpi/pml/communicator.hpp"
+
+#include <algorithm>
+
+#include "wire/contexts.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+/// A process of another job is `no_rank`.
+std::vector<Rank> ranks_in_world(ompi_group_t* group) {
+  std::vector<Rank> ranks;
+  for (int rank = 0; rank < ompi_group_size(group); ++rank) {
+    const opal_process_name_t name = ompi_group_get_proc_name(group, rank);
+    const bool ours = name.jobid == OMPI_PROC_MY_NAME->jobid;
+    ranks.push_back(ours ? Rank{static_cast<std::int32_t>(name.vpid)} : no_rank);
+  }
+  return ranks;
+}
+
+/// If two sets get the same context, a wildcard in one may fail for a loss in the other.
+Context context_for(std::span<const Rank> members) {
+  std::uint64_t hash = 0;
+  for (const Rank rank : members) {
+    hash = (hash + static_cast<std::uint64_t>(rank.value) + 1) * 0x9e3779b97f4a7c15;
+    hash ^= hash >> 32;
+  }
+  return {wire::first_mpi_context + static_cast<std::uint32_t>(hash % wire::mpi_context_count)};
+}
+
+}  // namespace
+
+std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& peers) {
+  std::unique_ptr<Communicator> made(new Communicator);
+  made->number_ = comm->c_contextid;
+  made->named_ = ranks_in_world(comm->c_remote_group);
+  made->others_ = made->named_.size() - std::ranges::count(made->named_, peers.world().rank());
+  made->members_ = ranks_in_world(comm->c_local_group);
+  if (OMPI_COMM_IS_INTER(comm)) std::ranges::copy(made->named_, std::back_inserter(made->members_));
+  std::ranges::sort(made->members_);
+  if (made->members_.front() == no_rank) return nullptr;
+
+  auto group = peers.world().subgroup(context_for(made->members_), made->named_);
+  if (!group) return nullptr;
+  made->group_ = std::move(*group);
+  made->review(peers);
+  return made;
+}
+
+Tag Communicator::tag_for(int tag) const {
+  return {std::uint64_t{number_} << wire::mpi_communicator_shift | static_cast<std::uint32_t>(tag)};
+}
+
+TagFilter Communicator::filter_for(int tag) const {
+  return tag == MPI_ANY_TAG ? TagFilter(tag_for(0), INT32_MAX) : TagFilter(tag_for(tag));
+}
+
+void Communicator::discard_messages() const {
+  while (group_.claim(any_source, {tag_for(0), UINT32_MAX})) continue;
+}
+
+void Communicator::review(const Peers& peers) {
+  lost_ = std::ranges::count_if(named_, [&](Rank rank) { return peers.is_lost(rank); });
+  broken_ = broken_ || peers.divided(members_);
+}
+
+void Communicator::share_fate_of(const Communicator& whole, const Peers& peers) {
+  members_ = whole.members_;
+  review(peers);
+}
+
+bool Communicator::refuses(int rank, int tag, const Peers& peers) const {
+  if (is_collective(tag) && broken_) return true;
+  if (rank != MPI_ANY_SOURCE) return peers.is_lost(in_world(rank));
+  return lost_ > reported_ || (lost_ > 0 && lost_ >= others_);
+}
+
+}  // namespace orrery::mpi::pml

@@ -1,0 +1,72 @@
+// What the component keeps for one of MPI's communicators.
+//
+// Its number is part of each tag, and that alone keeps its messages apart. The context comes from
+// who its members are. So the agent fails a wildcard for the loss of those and no others, however
+// often Open MPI has used the number before.
+#pragma once
+
+#include <memory>
+
+#include "mpi/open_mpi.hpp"
+#include "mpi/pml/peers.hpp"
+
+namespace orrery::mpi::pml {
+
+/// Open MPI's collectives are made of messages with such tags.
+constexpr bool is_collective(int tag) {
+  return tag < MPI_ANY_TAG;
+}
+
+class Communicator {
+ public:
+  /// Null if the agent refuses, or if a member is of another job.
+  static std::unique_ptr<Communicator> create(MPI_Comm comm, const Peers& peers);
+  /// Open MPI has a place for this in its own communicator.
+  static Communicator* of(MPI_Comm comm) {
+    return reinterpret_cast<Communicator*>(comm->c_pml_comm);
+  }
+
+  // These may be called without the messenger's lock.
+
+  /// Whom a call can name. In an intercommunicator that is the remote group.
+  [[nodiscard]] const Group& group() const { return group_; }
+  [[nodiscard]] Rank in_world(int rank) const { return named_[rank]; }
+  [[nodiscard]] Tag tag_for(int tag) const;
+  /// MPI_ANY_TAG doesn't match the collectives' messages.
+  [[nodiscard]] TagFilter filter_for(int tag) const;
+  /// Drops the messages that have arrived and were never received.
+  void discard_messages() const;
+
+  // Losses.
+
+  void review(const Peers& peers);
+  /// The collectives of an intercommunicator take some steps on a communicator of its local group,
+  /// which must therefore break with it.
+  void share_fate_of(const Communicator& whole, const Peers& peers);
+  /// Whether the collectives fail, which is for good.
+  [[nodiscard]] bool broken() const { return broken_; }
+  void break_collectives() { broken_ = true; }
+  /// Whether a call with this rank, or MPI_ANY_SOURCE, and this tag fails without being posted.
+  /// A wildcard does until some call has reported the loss, and for good if nobody else is left.
+  [[nodiscard]] bool refuses(int rank, int tag, const Peers& peers) const;
+  /// A call has failed for a loss.
+  void note_report() { reported_ = lost_; }
+
+ private:
+  Communicator() = default;
+
+  Group group_;
+  std::uint32_t number_ = 0;
+  std::vector<Rank> named_;    ///< The ranks in the world of the members of `group_`.
+  std::vector<Rank> members_;  ///< The same for both groups, in order.
+  std::size_t others_ = 0;     ///< How many of `named_` are not this rank.
+  std::size_t lost_ = 0;       ///< How many of `named_`.
+  std::size_t reported_ = 0;
+  bool broken_ = false;
+};
+
+inline Rank source_of(int rank) {
+  return rank == MPI_ANY_SOURCE ? any_source : Rank{rank};
+}
+
+}  // namespace orrery::mpi::pml

@@ -1,0 +1,79 @@
+#include "mpi/pml/farewell.hpp"
+
+#include "mpi/pml/calls.hpp"
+
+// These need the configuration that the header above has brought in.
+#include <ompi/runtime/mpiruntime.h>
+#include <ompi/runtime/params.h>
+#include <opal/mca/pmix/pmix.h>
+
+#include <thread>
+
+#include "mpi/pml/messenger.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A tag of a collective, which none of Open MPI's has.
+constexpr int farewell_tag = -3;
+
+opal_pmix_base_module_fence_nb_fn_t launchers_fence = nullptr;
+bool has_untold_loss = false;
+
+/// A rank that has finished leaves its core to those that haven't.
+void idle() {
+  opal_progress();
+  std::this_thread::sleep_for(100us);
+}
+
+bool exchange(int to, int from) {
+  MPI_Request request = nullptr;
+  if (send(nullptr, 0, MPI_BYTE, to, farewell_tag, MCA_PML_BASE_SEND_STANDARD, MPI_COMM_WORLD) !=
+          OMPI_SUCCESS ||
+      begin_receive(nullptr, 0, MPI_BYTE, from, farewell_tag, MPI_COMM_WORLD, &request) !=
+          OMPI_SUCCESS) {
+    return false;
+  }
+  while (!REQUEST_COMPLETE(request)) idle();
+  const bool heard = request->req_status.MPI_ERROR == MPI_SUCCESS;
+  ompi_request_free(&request);
+  return heard;
+}
+
+/// A barrier by dissemination. Like any collective, it fails once a rank is lost.
+bool meet_all_ranks() {
+  const int size = ompi_comm_size(MPI_COMM_WORLD);
+  const int rank = ompi_comm_rank(MPI_COMM_WORLD);
+  for (int distance = 1; distance < size; distance *= 2) {
+    if (!exchange((rank + distance) % size, (rank - distance + size) % size)) return false;
+  }
+  return true;
+}
+
+/// Even after a loss, the sends that the program has let go of must reach the survivors.
+int fence(opal_list_t* ranks, int collect, opal_pmix_op_cbfunc_t done, void* context) {
+  if (ompi_mpi_state < OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) {
+    return launchers_fence(ranks, collect, done, context);
+  }
+  const bool told = Messenger::instance->has_reported();
+  has_untold_loss = !meet_all_ranks() && !told;
+  while (Messenger::instance->wind_down()) idle();
+  done(OPAL_SUCCESS, context);
+  return OPAL_SUCCESS;
+}
+
+}  // namespace
+
+void take_over_farewell() {
+  ompi_async_mpi_finalize = false;
+  launchers_fence = std::exchange(opal_pmix.fence_nb, fence);
+}
+
+bool end_farewell() {
+  if (opal_pmix.fence_nb == fence) opal_pmix.fence_nb = launchers_fence;
+  return !has_untold_loss;
+}
+
+}  // namespace orrery::mpi::pml

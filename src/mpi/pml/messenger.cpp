@@ -1,0 +1,222 @@
+#include "mpi/pml/messenger.hpp"
+
+#include <array>
+
+#include "wire/commands.hpp"
+#include "wire/contexts.hpp"
+
+namespace orrery::mpi::pml {
+
+/// Holds the lock, and afterwards completes the transfers that have ended meanwhile.
+class Messenger::Visit {
+ public:
+  explicit Visit(Messenger& messenger) : messenger_(messenger), held_(messenger.mutex_) {}
+  Visit(Messenger& messenger, std::try_to_lock_t only_try)
+      : messenger_(messenger), held_(messenger.mutex_, only_try) {}
+  Visit(const Visit&) = delete;
+  Visit& operator=(const Visit&) = delete;
+  ~Visit() {
+    if (!held_ || messenger_.ended_.empty()) return;
+    const std::vector<Transfer*> ended = std::exchange(messenger_.ended_, {});
+    held_.unlock();
+    for (Transfer* transfer : ended) {
+      transfer->complete();
+      transfer->let_go();
+    }
+  }
+
+  explicit operator bool() const { return held_.owns_lock(); }
+
+ private:
+  Messenger& messenger_;
+  std::unique_lock<std::mutex> held_;
+};
+
+Result<> Messenger::meet(std::span<const Address> addresses) {
+  const Visit visit(*this);
+  return endpoint_.group(wire::fabric_notice_context, addresses).map([&](Group world) {
+    peers_.emplace(endpoint_, std::move(world));
+  });
+}
+
+bool Messenger::add(MPI_Comm comm) {
+  const Visit visit(*this);
+  std::unique_ptr<Communicator> made = Communicator::create(comm, *peers_);
+  if (made == nullptr) return false;
+  if (OMPI_COMM_IS_INTER(comm) && Communicator::of(comm->c_local_comm) != nullptr) {
+    Communicator::of(comm->c_local_comm)->share_fate_of(*made, *peers_);
+  }
+  comm->c_pml_comm = reinterpret_cast<mca_pml_comm_t*>(made.get());
+  communicators_[comm->c_contextid] = std::move(made);
+  return true;
+}
+
+/// What was never received must not be found by the next communicator that gets this number.
+void Messenger::remove(MPI_Comm comm) {
+  const Visit visit(*this);
+  if (Communicator::of(comm) == nullptr) return;
+  take_news();
+  Communicator::of(comm)->discard_messages();
+  communicators_.erase(comm->c_contextid);
+  comm->c_pml_comm = nullptr;
+}
+
+void Messenger::start(Transfer& transfer) {
+  transfer.activate();
+  if (transfer.needs_carrier()) return start_carrier(transfer);
+  if (!transfer.prepare()) return transfer.complete();
+  while (try_to_post(transfer) == Transfer::Posted::no_room) opal_progress();
+}
+
+/// The carrier has a copy of the data, and nobody waits for it.
+void Messenger::start_carrier(Transfer& transfer) {
+  const Call& call = transfer.call();
+  auto* carrier = new Transfer(call, false);
+  carrier->activate();
+  carrier->hold();
+  carrier->disown();
+  if (refuses(call.comm, call.peer, call.tag)) {
+    transfer.req_status.MPI_ERROR = error_of_loss;
+  } else if (!carrier->prepare()) {
+    transfer.req_status.MPI_ERROR = carrier->req_status.MPI_ERROR;
+  } else {
+    while (try_to_post(*carrier) == Transfer::Posted::no_room) opal_progress();
+  }
+  carrier->let_go();
+  transfer.complete();
+}
+
+/// Buffer-only sends take some of the endpoint's requests too. Those come back without the
+/// program's help, so it is worth waiting for room unless the program holds most of them itself.
+Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
+  const Visit visit(*this);
+  take_news();
+  auto posted = Transfer::Posted::ended;
+  if (transfer.communicator().refuses(transfer.call().peer, transfer.call().tag, *peers_)) {
+    transfer.abandon(error_of_loss);
+  } else {
+    posted = transfer.post(++last_serial_);
+  }
+  if (posted == Transfer::Posted::no_room) {
+    if (under_way_.size() < wire::request_limit / 2) return posted;
+    transfer.abandon(MPI_ERR_NO_MEM);
+    posted = Transfer::Posted::ended;
+  }
+  transfer.hold();
+  if (posted == Transfer::Posted::ended) {
+    end(transfer);
+  } else {
+    under_way_.insert(&transfer);
+  }
+  return posted;
+}
+
+void Messenger::cancel(Transfer& transfer) {
+  const Visit visit(*this);
+  if (under_way_.contains(&transfer)) transfer.cancel(*peers_);
+}
+
+int Messenger::progress() {
+  const Visit visit(*this, std::try_to_lock);
+  if (!visit || !peers_) return 0;
+  std::array<std::uint64_t, 64> cookies;  // NOLINT(*-member-init): it is filled at once.
+  const std::size_t count = endpoint_.take_finished(cookies);
+  // A loss is reported before what it has failed, so it is known by the time that those end.
+  take_news();
+  for (const std::uint64_t cookie : std::span(cookies).first(count)) {
+    auto* transfer = reinterpret_cast<Transfer*>(cookie);
+    if (under_way_.contains(transfer) && transfer->settle()) end(*transfer);
+  }
+  return static_cast<int>(ended_.size());
+}
+
+bool Messenger::refuses(MPI_Comm comm, int rank, int tag) {
+  const Visit visit(*this);
+  take_news();
+  if (!Communicator::of(comm)->refuses(rank, tag, *peers_)) return false;
+  Communicator::of(comm)->note_report();
+  has_reported_ = true;
+  return true;
+}
+
+void Messenger::note_report(MPI_Comm comm) {
+  const Visit visit(*this);
+  take_news();
+  Communicator::of(comm)->note_report();
+  has_reported_ = true;
+}
+
+/// This is under the lock so that it can't come between the two steps of `serve`. Only a claim that
+/// waits can see past the cap on envelopes.
+Result<Claim> Messenger::claim(MPI_Comm comm, int rank, int tag) {
+  const Visit visit(*this);
+  const Communicator& home = *Communicator::of(comm);
+  auto claim = home.group().claim(source_of(rank), home.filter_for(tag));
+  if (claim || claim.error().cause != Cause::envelope_limit) return claim;
+  return home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
+}
+
+bool Messenger::wind_down() {
+  const Visit visit(*this);
+  take_news();
+  if (under_way_.empty() && !peers_->notifying()) return false;
+  for (Transfer* transfer : under_way_) {
+    if (!transfer->sending()) transfer->cancel(*peers_);
+  }
+  for (const auto& [number, communicator] : communicators_) communicator->discard_messages();
+  return true;
+}
+
+void Messenger::take_news() {
+  const Peers::News news = peers_->take_news();
+  for (const Recall& recall : news.recalls) serve(recall);
+  if (!news.losses) return;
+  for (const auto& [number, communicator] : communicators_) communicator->review(*peers_);
+  abandon_broken_collectives();
+}
+
+/// Only the first in line of a sender's messages with one tag can be taken out of matching.
+void Messenger::serve(const Recall& recall) {
+  const auto found = communicators_.find(recall.communicator);
+  if (found == communicators_.end()) return peers_->answer(recall, false);
+  const Group& group = found->second->group();
+  const Tag tag = found->second->tag_for(recall.tag);
+  const Result<Completion> first = group.probe(recall.sender, tag);
+  const bool is_first = first &&
+                        found->second->in_world(recall.sender.value) == recall.sender_in_world &&
+                        first->immediate == recall.serial;
+  peers_->answer(recall, is_first && group.claim(recall.sender, tag));
+}
+
+/// A collective that has failed frees its buffers without waiting for its other messages, so those
+/// end first.
+void Messenger::end(Transfer& transfer) {
+  under_way_.erase(&transfer);
+  if (transfer.failed_for_loss()) {
+    Communicator& home = transfer.communicator();
+    if (is_collective(transfer.call().tag) && !home.broken()) {
+      home.break_collectives();
+      abandon_broken_collectives();
+    }
+    if (transfer.owned()) {
+      home.note_report();
+      has_reported_ = true;
+    }
+  }
+  ended_.push_back(&transfer);
+}
+
+void Messenger::abandon_broken_collectives() {
+  std::vector<Transfer*> doomed;
+  for (Transfer* transfer : under_way_) {
+    if (is_collective(transfer->call().tag) && transfer->communicator().broken()) {
+      doomed.push_back(transfer);
+    }
+  }
+  for (Transfer* transfer : doomed) {
+    transfer->abandon(error_of_loss);
+    end(*transfer);
+  }
+}
+
+}  // namespace orrery::mpi::pml

@@ -1,0 +1,69 @@
+// MPI's messages in one process: its endpoint, its communicators and its transfers.
+//
+// The endpoint is the component's own. So the program may join the job by itself, at any time, and
+// shares no context, event or acknowledgement with MPI.
+//
+// One lock guards it all. Open MPI is told of a transfer's end only outside the lock, as that may
+// run a callback which starts another.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <unordered_set>
+
+#include "mpi/pml/transfer.hpp"
+
+namespace orrery::mpi::pml {
+
+class Messenger {
+ public:
+  /// The one of this process, from the component's start to its end.
+  static inline Messenger* instance = nullptr;
+
+  explicit Messenger(Endpoint endpoint) : endpoint_(std::move(endpoint)) {}
+
+  /// Comes before all else but `progress`. There is an address for each rank of the world.
+  Result<> meet(std::span<const Address> addresses);
+  bool add(MPI_Comm comm);
+  void remove(MPI_Comm comm);
+
+  void start(Transfer& transfer);
+  void cancel(Transfer& transfer);
+  /// Returns how many transfers have ended.
+  int progress();
+
+  /// Whether a call fails for a loss without being posted. It must then report that.
+  bool refuses(MPI_Comm comm, int rank, int tag);
+  /// For a call that has failed by itself, and is about to say so.
+  void note_report(MPI_Comm comm);
+  /// Whether any call has reported a loss.
+  [[nodiscard]] bool has_reported() const { return has_reported_; }
+  Result<Claim> claim(MPI_Comm comm, int rank, int tag);
+
+  /// For MPI_Finalize: cancels the receives, and drops what has arrived. Returns whether
+  /// anything is still under way.
+  bool wind_down();
+
+ private:
+  class Visit;
+
+  Transfer::Posted try_to_post(Transfer& transfer);
+  void start_carrier(Transfer& transfer);
+
+  // These are called under the lock.
+  void take_news();
+  void serve(const Recall& recall);
+  void end(Transfer& transfer);
+  void abandon_broken_collectives();
+
+  std::mutex mutex_;
+  Endpoint endpoint_;
+  std::optional<Peers> peers_;
+  std::map<std::uint32_t, std::unique_ptr<Communicator>> communicators_;  ///< By number.
+  std::unordered_set<Transfer*> under_way_;
+  std::vector<Transfer*> ended_;  ///< Open MPI has yet to be told.
+  std::uint64_t last_serial_ = 0;
+  std::atomic<bool> has_reported_ = false;
+};
+
+}  // namespace orrery::mpi::pml

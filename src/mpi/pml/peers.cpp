@@ -1,0 +1,108 @@
+#include "mpi/pml/peers.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace orrery::mpi::pml {
+namespace {
+
+/// The answer to a recall has the message's serial as its tag, and serials start at 1.
+constexpr Tag notice_tag{0};
+/// The immediate of a notice. One of a cut lists the ranks that its sender has lost.
+constexpr std::uint64_t notice_of_cut = 0;
+constexpr std::uint64_t notice_of_recall = 1;
+
+bool is_own_loss(Cause cause) {
+  return cause == Cause::self_stopped || cause == Cause::agent_lost;
+}
+
+}  // namespace
+
+Peers::Peers(const Endpoint& endpoint, Group world)
+    : endpoint_(endpoint),
+      world_(std::move(world)),
+      lost_(world_.size()),
+      incoming_(std::max(sizeof(Recall), lost_.size() * sizeof(Rank))) {
+  listen();
+}
+
+Peers::News Peers::take_news() {
+  News news;
+  while (!outgoing_.empty() && outgoing_.front().send.test()) outgoing_.pop_front();
+  for (bool more = !isolated_; more;) {
+    const bool heard = listening_.test();
+    more = heard && listening_.wait().has_value();
+    if (heard) take_notice(news);
+    // A wildcard works again only once the losses are acknowledged.
+    take_losses(news);
+    if (isolated_) break;
+    if (heard) listen();
+  }
+  return news;
+}
+
+bool Peers::divided(std::span<const Rank> ranks) const {
+  const auto has = [&](Rank rank) { return std::ranges::binary_search(ranks, rank); };
+  return (any_lost_ && std::ranges::any_of(ranks, [&](Rank rank) { return is_lost(rank); })) ||
+         std::ranges::any_of(cuts_, [&](auto cut) { return has(cut.first) && has(cut.second); });
+}
+
+Request Peers::recall(Rank receiver, const Recall& recall) {
+  notify(receiver, notice_tag, std::span(&recall, 1), notice_of_recall);
+  return world_.receive(receiver, Tag{recall.serial}, {});
+}
+
+void Peers::answer(const Recall& recall, bool granted) {
+  notify(recall.sender_in_world, Tag{recall.serial}, {}, granted ? 1 : 0);
+}
+
+void Peers::take_notice(News& news) {
+  const Result<Completion> notice = listening_.wait();
+  if (!notice) {
+    if (is_own_loss(notice.error().cause)) lose_all(news);
+  } else if (notice->immediate == notice_of_recall) {
+    std::memcpy(&news.recalls.emplace_back(), incoming_.data(), sizeof(Recall));
+  } else {
+    std::vector<Rank> ranks(notice->length / sizeof(Rank));
+    std::memcpy(ranks.data(), incoming_.data(), ranks.size() * sizeof(Rank));
+    for (const Rank rank : ranks) {
+      if (!is_lost(rank)) news.losses |= cuts_.emplace(notice->peer, rank).second;
+    }
+  }
+}
+
+void Peers::take_losses(News& news) {
+  std::vector<Rank> unseen_by_others;
+  while (const auto event = endpoint_.next_event()) {
+    if (is_own_loss(event->cause)) return lose_all(news);
+    if (event->change == PeerChange::lost) endpoint_.give_up(*event);
+    const Rank rank = world_.rank_of(*event);
+    if (rank == no_rank || is_lost(rank) || event->cause == Cause::peer_left) continue;
+    lost_[rank.value] = any_lost_ = news.losses = true;
+    if (event->cause != Cause::peer_died) unseen_by_others.push_back(rank);
+  }
+  if (unseen_by_others.empty()) return;
+  for (Rank rank; rank.value < world_.size(); ++rank.value) {
+    if (rank != world_.rank() && !is_lost(rank)) {
+      notify(rank, notice_tag, std::span(unseen_by_others), notice_of_cut);
+    }
+  }
+}
+
+/// Messages to this rank itself may be lost too.
+void Peers::lose_all(News& news) {
+  lost_.assign(lost_.size(), true);
+  isolated_ = any_lost_ = news.losses = true;
+}
+
+void Peers::listen() {
+  listening_ = world_.receive(any_source, notice_tag, std::span(incoming_));
+}
+
+/// This is no buffer-only send, as the program's own may have used up the budget for those.
+void Peers::notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate) {
+  Notice& notice = outgoing_.emplace_back(Notice{{bytes.begin(), bytes.end()}, {}});
+  notice.send = world_.send(rank, tag, std::span(notice.bytes), {.immediate = immediate});
+}
+
+}  // namespace orrery::mpi::pml

@@ -1,0 +1,74 @@
+// The other ranks of the world, and which of them are lost.
+//
+// MPI has no way to take a rank back, so a loss is for good, and a return is never acknowledged.
+// A cut is seen only at its two ends, while a collective stalls at every member. So a rank tells
+// all the others of each loss that they might not see for themselves.
+#pragma once
+
+#include <deque>
+#include <set>
+#include <vector>
+
+#include "orrery/orrery.hpp"
+
+namespace orrery::mpi::pml {
+
+/// A sender's wish to take a message back. The ranks and the tag are the communicator's.
+struct Recall {
+  std::uint32_t communicator;
+  Rank sender;
+  std::int32_t tag;
+  Rank sender_in_world;
+  std::uint64_t serial;
+};
+
+class Peers {
+ public:
+  struct News {
+    bool losses = false;
+    std::vector<Recall> recalls;
+  };
+
+  /// `world` has every rank, in the context for notices.
+  Peers(const Endpoint& endpoint, Group world);
+
+  [[nodiscard]] const Group& world() const { return world_; }
+  /// Takes in all that the agent and the other ranks have reported.
+  News take_news();
+
+  [[nodiscard]] bool is_lost(Rank rank) const { return lost_[rank.value]; }
+  [[nodiscard]] bool any_lost() const { return any_lost_; }
+  /// Whether one of these ranks, which are in order, is lost to this one or to another of them.
+  [[nodiscard]] bool divided(std::span<const Rank> ranks) const;
+
+  /// The request ends with the answer, whose immediate is 1 if the message was taken back.
+  Request recall(Rank receiver, const Recall& recall);
+  void answer(const Recall& recall, bool granted);
+  /// Whether something that this rank had to tell another is still on its way.
+  [[nodiscard]] bool notifying() const { return !outgoing_.empty(); }
+
+ private:
+  void take_notice(News& news);
+  void take_losses(News& news);
+  void lose_all(News& news);
+  void listen();
+  void notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate);
+
+  struct Notice {
+    std::vector<std::byte> bytes;
+    Request send;
+  };
+
+  const Endpoint& endpoint_;
+  Group world_;
+  std::vector<bool> lost_;
+  bool any_lost_ = false;
+  bool isolated_ = false;  ///< The others have given up this rank.
+  std::set<std::pair<Rank, Rank>> cuts_;
+  std::deque<Notice> outgoing_;
+  std::vector<std::byte> incoming_;
+  /// As a wildcard, this also makes the agent watch every machine.
+  Request listening_;
+};
+
+}  // namespace orrery::mpi::pml

@@ -1,0 +1,96 @@
+#include "mpi/pml/calls.hpp"
+
+// These need the configuration that the header above has brought in.
+#include <ompi/message/message.h>
+
+#include "mpi/pml/messenger.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How long a blocking probe waits before it lets Open MPI's other work advance.
+constexpr Timeout turn = 1ms;
+/// Only a probe that waits can see past the cap on envelopes, and it has to ask the senders.
+constexpr Timeout turn_at_cap = 100ms;
+
+struct Probe {
+  int from;
+  int tag;
+  MPI_Comm comm;
+  MPI_Message* message;  ///< Null unless the message is to be claimed.
+  MPI_Status* status;
+};
+
+Result<Completion> peek(const Probe& probe, Timeout timeout) {
+  const Communicator& home = *Communicator::of(probe.comm);
+  const auto look = [&](Timeout patience) {
+    return home.group().probe(source_of(probe.from), home.filter_for(probe.tag), patience);
+  };
+  auto found = look({});
+  if (found) return found;
+  if (found.error().cause == Cause::envelope_limit) return look(turn_at_cap);
+  return found.error().cause == Cause::no_message && timeout > Timeout{} ? look(timeout) : found;
+}
+
+Result<Completion> take(const Probe& probe) {
+  return Messenger::instance->claim(probe.comm, probe.from, probe.tag).map([&](Claim claim) {
+    const Completion found = claim.message();
+    MPI_Message message = *probe.message = ompi_message_alloc();
+    message->comm = probe.comm;
+    message->req_ptr = new Claim(std::move(claim));
+    message->peer = found.peer.value;
+    message->count = found.length;
+    OBJ_RETAIN(probe.comm);
+    return found;
+  });
+}
+
+int look(const Probe& probe, Timeout timeout, int* found) {
+  *found = 0;
+  if (probe.message != nullptr) *probe.message = MPI_MESSAGE_NULL;
+  if (Messenger::instance->refuses(probe.comm, probe.from, probe.tag)) return error_of_loss;
+  Result<Completion> message = peek(probe, timeout);
+  if (message && probe.message != nullptr) message = take(probe);
+  if (message) {
+    *found = 1;
+    if (probe.status != MPI_STATUS_IGNORE) describe(*probe.status, *message);
+    return OMPI_SUCCESS;
+  }
+  if (const Cause cause = message.error().cause;
+      cause == Cause::no_message || cause == Cause::try_again) {
+    opal_progress();
+    return OMPI_SUCCESS;
+  }
+  Messenger::instance->note_report(probe.comm);
+  return error_of_loss;
+}
+
+int look_until_found(const Probe& probe) {
+  int found = 0;
+  int error = OMPI_SUCCESS;
+  while (found == 0 && error == OMPI_SUCCESS) error = look(probe, turn, &found);
+  return error;
+}
+
+}  // namespace
+
+int probe(int from, int tag, MPI_Comm comm, MPI_Status* status) {
+  return look_until_found({from, tag, comm, nullptr, status});
+}
+
+int try_to_probe(int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
+  return look({from, tag, comm, nullptr, status}, {}, found);
+}
+
+int claim(int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
+  return look_until_found({from, tag, comm, message, status});
+}
+
+int try_to_claim(int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
+                 MPI_Status* status) {
+  return look({from, tag, comm, message, status}, {}, found);
+}
+
+}  // namespace orrery::mpi::pml

@@ -1,0 +1,179 @@
+#include "mpi/pml/transfer.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+/// Up to here a send is over once the library has a copy, as programs expect of small messages.
+constexpr std::size_t longest_buffer_only = 8192;
+
+int error_for(Cause cause) {
+  switch (cause) {
+    case Cause::none:
+    case Cause::cancelled: return MPI_SUCCESS;
+    case Cause::truncated: return MPI_ERR_TRUNCATE;
+    case Cause::bad_buffer: return MPI_ERR_BUFFER;
+    case Cause::try_again:
+    case Cause::system: return MPI_ERR_NO_MEM;
+    default: return error_of_loss;
+  }
+}
+
+bool is_refused(Request& request, Cause cause) {
+  return request.refused() && request.wait().error().cause == cause;
+}
+
+}  // namespace
+
+void describe(ompi_status_public_t& status, const Completion& message) {
+  status.MPI_SOURCE = message.peer.value;
+  status.MPI_TAG = static_cast<std::int32_t>(message.tag.value);
+  status._cancelled = 0;
+  status._ucount = message.length;
+}
+
+Transfer::Transfer(const Call& call, bool persistent)
+    : ompi_request_t{}, call_(call), payload_(call.buffer, call.count, call.type) {
+  OBJ_CONSTRUCT(static_cast<ompi_request_t*>(this), ompi_request_t);
+  OMPI_REQUEST_INIT(this, persistent);
+  req_type = OMPI_REQUEST_PML;
+  req_mpi_object.comm = call.comm;
+  req_status = ompi_status_empty;
+  OBJ_RETAIN(call.comm);
+}
+
+Transfer::~Transfer() {
+  MPI_Comm comm = call_.comm;
+  OBJ_DESTRUCT(static_cast<ompi_request_t*>(this));
+  OBJ_RELEASE(comm);
+}
+
+void Transfer::let_go() {
+  if (holders_.fetch_sub(1, std::memory_order_acq_rel) == 1) delete this;
+}
+
+void Transfer::disown() {
+  owned_.store(false, std::memory_order_relaxed);
+  OMPI_REQUEST_FINI(this);
+  let_go();
+}
+
+bool Transfer::needs_carrier() const {
+  return call_.kind == Call::Kind::buffered_send;
+}
+
+void Transfer::activate() {
+  req_complete = REQUEST_PENDING;
+  req_state = OMPI_REQUEST_ACTIVE;
+  req_status = {sending() ? call_.comm->c_my_rank : call_.peer, call_.tag, MPI_SUCCESS, 0,
+                sending() ? payload_.length() : 0};
+}
+
+bool Transfer::prepare() {
+  const bool buffered = call_.kind == Call::Kind::buffered_send && payload_.length() > 0;
+  if (payload_.contiguous() && !buffered) {
+    bytes_ = payload_.in_place();
+    return true;
+  }
+  const bool attached = buffered && payload_.length() > longest_buffer_only;
+  const auto copy = attached ? payload_.stage_in_attached_buffer() : payload_.stage();
+  if (!copy) {
+    req_status.MPI_ERROR = attached ? MPI_ERR_BUFFER : MPI_ERR_NO_MEM;
+    return false;
+  }
+  bytes_ = *copy;
+  if (sending()) payload_.pack();
+  return true;
+}
+
+void Transfer::complete() {
+  payload_.unstage();
+  ompi_request_complete(this, true);
+}
+
+Transfer::Posted Transfer::post(std::uint64_t serial) {
+  serial_ = serial;
+  if (!sending()) {
+    post_receive();
+  } else if (post_send()) {
+    return Posted::ended;
+  }
+  if (is_refused(native_, Cause::try_again)) return Posted::no_room;
+  if (native_.refused() && settle()) return Posted::ended;
+  native_.announce(cookie());
+  return Posted::under_way;
+}
+
+/// Programs pass counts that go beyond their buffers, when they know that the message is shorter.
+/// The library looks at the start of a buffer before it knows that.
+void Transfer::post_receive() {
+  if (claim_) {
+    const std::size_t length = std::min<std::size_t>(bytes_.size(), claim_->message().length);
+    native_ = std::move(*claim_).receive(bytes_.first(length));
+    return claim_.reset();
+  }
+  const Communicator& home = communicator();
+  const auto receive = [&] {
+    return home.group().receive(source_of(call_.peer), home.filter_for(call_.tag), bytes_);
+  };
+  native_ = receive();
+  if (!is_refused(native_, Cause::bad_buffer)) return;
+  bytes_ = payload_.stage().value_or(bytes_);
+  native_ = receive();
+}
+
+bool Transfer::post_send() {
+  const Group& group = communicator().group();
+  const Rank to{call_.peer};
+  const Tag tag = communicator().tag_for(call_.tag);
+  const SendOptions options{.immediate = serial_};
+  const ConstBytes data(bytes_.data(), bytes_.size());
+  if (call_.kind == Call::Kind::synchronous_send) {
+    native_ = group.send_synchronous(to, tag, data, options);
+    return false;
+  }
+  if (data.size() <= longest_buffer_only && group.send_buffered(to, tag, data, options))
+    return true;
+  native_ = group.send(to, tag, data, options);
+  return false;
+}
+
+void Transfer::cancel(Peers& peers) {
+  if (!sending()) return native_.cancel();
+  if (recall_.valid()) return;
+  recall_ =
+      peers.recall(communicator().in_world(call_.peer), {.communicator = call_.comm->c_contextid,
+                                                         .sender = {call_.comm->c_my_rank},
+                                                         .tag = call_.tag,
+                                                         .sender_in_world = peers.world().rank(),
+                                                         .serial = serial_});
+  recall_.announce(cookie());
+}
+
+bool Transfer::settle() {
+  if (!native_.test() || !recall_.test()) return false;
+  const Result<Completion> outcome = std::exchange(native_, {}).wait();
+  const Cause cause = outcome ? Cause::none : outcome.error().cause;
+  req_status.MPI_ERROR = error_for(cause);
+  req_status._cancelled = cause == Cause::cancelled ? 1 : 0;
+  if (recall_.valid()) {
+    // Without an answer, nobody knows whether the message was received.
+    const Result<Completion> answer = std::exchange(recall_, {}).wait();
+    if (!answer) req_status.MPI_ERROR = error_for(answer.error().cause);
+    req_status._cancelled = answer && answer->immediate == 1 ? 1 : 0;
+  }
+  if (sending() || (!outcome && cause != Cause::truncated)) return true;
+  Completion message = outcome ? *outcome : outcome.error().matched;
+  message.length = std::min<std::uint64_t>(message.length, payload_.length());
+  describe(req_status, message);
+  payload_.unpack(message.length);
+  return true;
+}
+
+void Transfer::abandon(int error) {
+  native_ = {};
+  recall_ = {};
+  claim_.reset();
+  req_status.MPI_ERROR = error;
+}
+
+}  // namespace orrery::mpi::pml

@@ -1,0 +1,94 @@
+// One of MPI's requests. Once started, it has one request of Orrery's, which the agent matches and
+// advances by itself.
+//
+//     inactive --start--> under way --settle--> ended --complete--> inactive, if persistent
+//                             |                   ^
+//                             +----- abandon -----+
+#pragma once
+
+#include <atomic>
+
+#include "mpi/pml/communicator.hpp"
+#include "mpi/pml/payload.hpp"
+
+namespace orrery::mpi::pml {
+
+/// MPI has no class for the loss of a rank.
+inline constexpr int error_of_loss = MPI_ERR_OTHER;
+
+struct Call {
+  enum class Kind : std::uint8_t { receive, send, synchronous_send, buffered_send };
+
+  Kind kind;
+  const void* buffer;
+  std::size_t count;
+  MPI_Datatype type;
+  int peer;
+  int tag;
+  MPI_Comm comm;
+};
+
+/// Fills in all but the error.
+void describe(ompi_status_public_t& status, const Completion& message);
+
+class Transfer : public ompi_request_t {
+ public:
+  /// The program's handle is its one holder.
+  Transfer(const Call& call, bool persistent);
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+
+  void hold() { holders_.fetch_add(1, std::memory_order_relaxed); }
+  /// Never under the messenger's lock, as this may free the communicator.
+  void let_go();
+  /// For the handle. A transfer that is under way goes on.
+  void disown();
+  [[nodiscard]] bool owned() const { return owned_.load(std::memory_order_relaxed); }
+
+  [[nodiscard]] const Call& call() const { return call_; }
+  [[nodiscard]] bool sending() const { return call_.kind != Call::Kind::receive; }
+  /// Whether the program is not to wait for the delivery, which needs a transfer of its own.
+  [[nodiscard]] bool needs_carrier() const;
+  [[nodiscard]] Communicator& communicator() const { return *Communicator::of(call_.comm); }
+  /// Makes this the receive of a message that a probe has taken.
+  void adopt(Claim claim) { claim_.emplace(std::move(claim)); }
+
+  // Without the messenger's lock.
+
+  void activate();
+  /// Packs what needs it. If that returns false, the transfer has ended.
+  bool prepare();
+  /// Tells Open MPI that it has ended.
+  void complete();
+
+  // Under the messenger's lock.
+
+  enum class Posted : std::uint8_t { under_way, ended, no_room };
+  /// `serial` names a send, should it be cancelled. `take_finished` gives this one's address.
+  Posted post(std::uint64_t serial);
+  void cancel(Peers& peers);
+  /// Takes the outcome, if there is one yet.
+  bool settle();
+  /// Ends it with an error, once nothing can touch its buffer.
+  void abandon(int error);
+  [[nodiscard]] bool failed_for_loss() const { return req_status.MPI_ERROR == error_of_loss; }
+
+ private:
+  ~Transfer();
+  void post_receive();
+  /// Returns whether the library has taken a copy, so that there is nothing to wait for.
+  bool post_send();
+  [[nodiscard]] std::uint64_t cookie() const { return reinterpret_cast<std::uintptr_t>(this); }
+
+  const Call call_;
+  Payload payload_;
+  Bytes bytes_;
+  std::optional<Claim> claim_;
+  std::uint64_t serial_ = 0;
+  Request native_;
+  Request recall_;  ///< Valid once the receiver has been asked to give up the message.
+  std::atomic<int> holders_ = 1;
+  std::atomic<bool> owned_ = true;
+};
+
+}  // namespace orrery::mpi::pml
