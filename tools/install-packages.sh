@@ -13,13 +13,28 @@ fi
 left_out=''
 [[ ${1-} != --without-tests ]] || left_out='/^# Checks and tests/,$d'
 wanted=$(sed -e "$left_out" -e 's/\s*#.*//' -e '/^$/d' "$list" | sort -u)
-installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' |
-  sed -n 's/^installed //p' | sort -u)
+list_installed() {
+  dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p' | sort -u
+}
+installed=$(list_installed)
 mapfile -t missing < <(comm -23 <(echo "$wanted") <(echo "$installed"))
 ((${#missing[@]} > 0)) || exit 0
 
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+
+# Debian starts a new service at once, and at every boot. The tests start their own Slurm, in
+# namespaces. A service that the machine had before is its owner's business.
+disable_new_services() {
+  local service
+  for service in $(comm -13 <(echo "$installed") <(list_installed) | grep -xE 'munge|slurmctld|slurmd'); do
+    "${as_root[@]}" invoke-rc.d "$service" stop || true
+    "${as_root[@]}" update-rc.d "$service" disable || echo "$service is still started at boot." >&2
+  done
+}
+trap disable_new_services EXIT
+
 echo "Installing ${missing[*]}"
-apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
-((EUID == 0)) || apt=(sudo "${apt[@]}")
+apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
 "${apt[@]}" update || echo "The package lists could not all be updated; trying with what there is." >&2
 "${apt[@]}" install --yes --no-install-recommends "${missing[@]}" < /dev/null

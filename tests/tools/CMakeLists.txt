@@ -1,2 +1,6 @@
 add_test(NAME check_layers COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/check_layers_test.py)
 set_tests_properties(check_layers PROPERTIES LABELS tools)
+
+add_test(NAME install_packages COMMAND /usr/bin/python3
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/install_packages_test.py)
+set_tests_properties(install_packages PROPERTIES LABELS tools)

@@ -1,0 +1,49 @@
+"""tools/install-packages.sh, with stand-ins for every command that would change the machine."""
+import os
+import pathlib
+import subprocess
+import tempfile
+import unittest
+
+SCRIPT = pathlib.Path(__file__).resolve().parents[2] / "tools" / "install-packages.sh"
+SERVICES = ["munge", "slurmctld", "slurmd"]
+
+
+def install(installed=(), options=(), apt_status=0):
+    """The services that were stopped, and those that were disabled."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = pathlib.Path(name)
+        (folder / "installed").write_text("".join(f"installed {package}\n" for package in installed))
+        (folder / "calls").touch()
+        stand_ins = {
+            "dpkg-query": f"cat {folder}/installed",
+            "apt-get": f'for word; do echo "installed $word"; done >> {folder}/installed; exit {apt_status}',
+            "sudo": 'exec "$@"',
+            "invoke-rc.d": f'echo "$@" >> {folder}/calls',
+            "update-rc.d": f'echo "$@" >> {folder}/calls',
+        }
+        for command, text in stand_ins.items():
+            (folder / command).write_text(f"#!/bin/sh\n{text}\n")
+            (folder / command).chmod(0o755)
+        # Whatever the stand-ins don't cover must not be found, so the folders of system programs are left out.
+        ran = subprocess.run([SCRIPT, *options], env=os.environ | {"PATH": f"{folder}:/usr/bin:/bin"}, capture_output=True)
+        assert ran.returncode == apt_status, ran.stderr
+        calls = [line.split() for line in (folder / "calls").read_text().splitlines()]
+        return [sorted(call[0] for call in calls if call[1] == verb) for verb in ("stop", "disable")]
+
+
+class InstallPackages(unittest.TestCase):
+    def test_the_services_that_it_brings_are_stopped_and_disabled(self):
+        self.assertEqual(install(), [SERVICES, SERVICES])
+
+    def test_also_if_the_installation_fails_half_way(self):
+        self.assertEqual(install(apt_status=100), [SERVICES, SERVICES])
+
+    def test_the_services_of_a_real_cluster_node_are_left_alone(self):
+        self.assertEqual(install(installed=["munge", "slurmd"]), [["slurmctld"], ["slurmctld"]])
+
+    def test_nothing_is_touched_without_the_tests(self):
+        self.assertEqual(install(options=["--without-tests"]), [[], []])
+
+
+unittest.main()
