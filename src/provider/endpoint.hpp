@@ -117,6 +117,7 @@ class Endpoint : public Object<fid_ep> {
   // messages.cpp
   ssize_t inject(const Group& group, Rank to, Tag tag, ConstBytes data, SendOptions options);
   ssize_t peek(const Transfer& transfer, Rank from, TagFilter filter, Domain::Lock& held);
+  ssize_t tell_of_loss(const Transfer& transfer);
   ssize_t receive_claimed(const Transfer& transfer);
 
   // one_sided.cpp

@@ -42,8 +42,19 @@ ssize_t Endpoint::receive(const Transfer& transfer, TagFilter filter) {
   const bool directed = transfer.peer != FI_ADDR_UNSPEC && (capabilities_ & FI_DIRECTED_RECV) != 0;
   const Rank from = directed ? peers_->rank_of(transfer.peer) : any_source;
   if (from == no_rank) return -FI_EINVAL;
+  if (from == any_source && peers_->untold_loss()) [[unlikely]] {
+    return tell_of_loss(transfer);
+  }
   if ((transfer.flags & FI_PEEK) != 0) return peek(transfer, from, filter, held);
   return track(transfer, group_of(transfer).receive(from, filter, transfer.buffer));
+}
+
+/// Fails a wildcard as the agent would have, had the loss not been acknowledged already.
+ssize_t Endpoint::tell_of_loss(const Transfer& transfer) {
+  const Error loss = *peers_->untold_loss();
+  if ((transfer.flags & FI_PEEK) != 0) return refuse(loss);
+  report(transfer, tl::unexpected(loss));
+  return 0;
 }
 
 /// Waits for the agent's answer, so that a failure is the call's own. Open MPI can return that to

@@ -104,7 +104,7 @@ void Endpoint::take_write_notice() {
                                             .data = static_cast<RemoteData>(notice->immediate)},
                                   .source = peers_->position_of(notice->peer)});
   }
-  if (notice || peers_->acknowledge(notice.error().cause)) await_write_notice();
+  if (notice || peers_->acknowledge_silently(notice.error())) await_write_notice();
 }
 
 }  // namespace orrery::provider

@@ -44,6 +44,17 @@ bool Peers::acknowledge(Cause failure) {
   if (!is_loss_of_peer(failure)) return false;
   take_events();
   for (const PeerEvent& event : std::exchange(unacknowledged_, {})) endpoint_.give_up(event);
+  untold_loss_.reset();
+  return true;
+}
+
+bool Peers::acknowledge_silently(const Error& failure) {
+  if (!is_loss_of_peer(failure.cause)) return false;
+  take_events();
+  // Otherwise a call has reported it, since that operation failed.
+  if (unacknowledged_.empty()) return true;
+  acknowledge(failure.cause);
+  untold_loss_ = failure;
   return true;
 }
 

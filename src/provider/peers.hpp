@@ -7,6 +7,7 @@
 
 #include <rdma/fabric.h>
 
+#include <optional>
 #include <vector>
 
 #include "orrery/orrery.hpp"
@@ -37,6 +38,11 @@ class Peers {
   }
   /// If an operation failed for a peer's loss, acknowledges all losses so far, and returns true.
   bool acknowledge(Cause failure);
+  /// The same for an operation of the provider's own, of which the application hears nothing.
+  bool acknowledge_silently(const Error& failure);
+  /// A loss that was acknowledged like that, while no call has reported any since. The next
+  /// wildcard must fail with it.
+  [[nodiscard]] const std::optional<Error>& untold_loss() const { return untold_loss_; }
 
  private:
   struct Member {
@@ -57,6 +63,7 @@ class Peers {
   std::vector<Rank> ranks_;      ///< By position.
   std::vector<Member> members_;  ///< By rank.
   std::vector<PeerEvent> unacknowledged_;
+  std::optional<Error> untold_loss_;
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.
 };
 

@@ -80,6 +80,23 @@ TEST_F(Loss, IsNotAcknowledgedBeforeTheApplicationIsTold) {
   }
 }
 
+TEST_F(Loss, IsStillToldAfterTheProvidersOwnReceiveHasFailedForIt) {
+  party.meet(victim.name);
+  const Party witness;
+  must(fi_trecv(witness, nullptr, 0, {}, witness.meet(victim.name), 0, 0, {}));
+  victim.kill();
+  ASSERT_EQ(witness.next().err, FI_ECONNRESET);
+
+  // Its answer comes after the news of the loss, so the queue has been read past that.
+  post(self);
+  must(fi_tinject(party, nullptr, 0, self, 0));
+  ASSERT_EQ(party.next().err, 0);
+  EXPECT_TRUE(party.is_quiet());
+  post(FI_ADDR_UNSPEC);
+  EXPECT_EQ(party.next().err, FI_ECONNRESET);
+  expect_wildcards_to_work();
+}
+
 TEST_F(Loss, CountsForAnAddressInsertedAfterwards) {
   const Party witness;
   must(fi_trecv(witness, nullptr, 0, {}, witness.meet(victim.name), 0, 0, {}));
