@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/rank_environment.hpp"
 #include "launch/signals.hpp"
@@ -58,9 +60,7 @@ Outcome<> Machine::start_pmix() {
     hub_->send({.kind = Message::Kind::fence, .body = std::move(part)});
   };
   const auto abort = [this](const Failure& failure) { fail(failure); };
-  const auto connected = [this](Rank rank) {
-    if (rank == Rank{0}) report(describe_mpi_transport(plan_));
-  };
+  const auto connected = [this](Rank rank) { on_mpi_beginning(rank); };
   pmix_.emplace(loop_, seat_.table, plan_.secret, PmixServer::Host{fence, abort, connected});
   const std::filesystem::path folder = plan_.folder_of(place_.id);
   if (::mkdir(folder.c_str(), S_IRWXU) != 0) return system_failure("create " + folder.string());
@@ -209,10 +209,29 @@ void Machine::on_agent_ending(const Ending& ending) {
 
 void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   rank.over = exit;
-  if (++retired_ < ranks_.size()) return;
+  check_mpi_can_begin();
+  if (++retired_ < ranks_.size() || state_ == State::stopping) return;
   state_ = State::lingering;
   agent_.finish();
   if (hub_) hub_->send({Message::Kind::fence_broken});
+}
+
+void Machine::on_mpi_beginning(Rank rank) {
+  if (rank == Rank{0}) report(describe_mpi_transport(plan_));
+  const auto process = std::ranges::find(ranks_, rank, &RankProcess::rank);
+  if (process != ranks_.end()) process->began_mpi = true;
+  check_mpi_can_begin();
+}
+
+void Machine::check_mpi_can_begin() {
+  const auto absent = std::ranges::find_if(
+      ranks_, [](const RankProcess& rank) { return rank.over && !rank.began_mpi; });
+  const bool awaited = std::ranges::any_of(
+      ranks_, [](const RankProcess& rank) { return !rank.over && rank.began_mpi; });
+  if (absent == ranks_.end() || !awaited) return;
+  fail({.reason =
+            fmt::format("rank {} on machine {} ended before MPI_Init, where others wait for it",
+                        absent->rank.value, place_.id.value)});
 }
 
 void Machine::fail(const Failure& failure) {

@@ -39,6 +39,7 @@ class Machine {
     OutputStream errors;
     RestartBudget restarts;
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
+    bool began_mpi = false;
   };
 
   void start_agent();
@@ -52,6 +53,9 @@ class Machine {
   void on_rank_ending(RankProcess& rank, const Ending& ending);
   void on_agent_ending(const Ending& ending);
   void retire(RankProcess& rank, const wire::RankExit& exit);
+  void on_mpi_beginning(Rank rank);
+  /// Stops the job if a rank is in MPI_Init, and another has ended without ever getting there.
+  void check_mpi_can_begin();
 
   /// Stops the whole job, for a reason found here.
   void fail(const Failure& failure);

@@ -32,6 +32,21 @@ TEST(PmixServer, LeavingWithoutFinalizeIsAFailure) {
   EXPECT_THAT(job.errors(), HasSubstr("rank 3 on machine 1 left without MPI_Finalize"));
 }
 
+TEST(PmixServer, ARankThatEndsBeforeMpiInitLeavesNobodyWaitingThere) {
+  // Rank 1 ends, either before its neighbour has begun or after.
+  for (const char* late_rank : {"0", "1"}) {
+    for (const auto& [policy, status] : {std::pair{"stop", 0}, {"continue", 3}, {"restart", 0}}) {
+      Command job(orrery_run(
+          fmt::format("--ranks-per-machine 2 --on-failure {}", policy),
+          shell(fmt::format(
+              "[ $ORRERY_RANK = {} ] && sleep 0.5; [ $ORRERY_RANK = 1 ] && exit {}; exec {}",
+              late_rank, status, MPI_RANKS))));
+      EXPECT_GT(job.wait(), 0) << policy;
+      EXPECT_THAT(job.errors(), HasSubstr("rank 1 on machine 0 ended before MPI_Init"));
+    }
+  }
+}
+
 TEST(PmixServer, SurvivorsCanFinalize) {
   for (const char* shape : {"--machines 3", two_by_two}) {
     Command job(orrery_run(shape + std::string(" --on-failure continue"), {MPI_RANKS, "die"}));
