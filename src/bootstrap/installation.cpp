@@ -2,37 +2,63 @@
 
 #include <dlfcn.h>
 #include <link.h>
+#include <sys/stat.h>
 
 #include "bootstrap/process.hpp"
 
 namespace orrery::bootstrap {
 namespace {
 
-/// As deep as Orrery's files lie under their prefix: lib/libfabric/.
-constexpr int deepest_folder = 2;
-
 /// The shared library or program that this function is part of.
 std::filesystem::path locate_own_file() {
+  static constexpr char landmark = 0;
   Dl_info unused{};
   link_map* object = nullptr;
-  const bool in_library = ::dladdr1(&deepest_folder, &unused, reinterpret_cast<void**>(&object),
-                                    RTLD_DL_LINKMAP) != 0 &&
-                          *object->l_name != '\0';
+  const bool in_library =
+      ::dladdr1(&landmark, &unused, reinterpret_cast<void**>(&object), RTLD_DL_LINKMAP) != 0 &&
+      *object->l_name != '\0';
   std::error_code ignored;
   return std::filesystem::canonical(in_library ? object->l_name : "/proc/self/exe", ignored);
+}
+
+/// Orrery's files lie one folder under their prefix, or in a folder for plug-ins under lib/.
+std::filesystem::path prefix_of(const std::filesystem::path& file) {
+  const std::filesystem::path above = file.parent_path().parent_path();
+  const bool is_plugin = above.filename() == "lib" && file.parent_path().filename() == "libfabric";
+  return is_plugin ? above.parent_path() : above;
+}
+
+/// Whether it exists, and nobody but root, this user or `installer` can have put it there, or can
+/// replace it. The prefix itself may be a place where anybody can make folders, such as /tmp.
+bool is_trusted(std::filesystem::path path, const std::filesystem::path& relative,
+                uid_t installer) {
+  for (const std::filesystem::path& part : relative) {
+    struct stat folder {};
+    if (::stat(path.c_str(), &folder) != 0) return false;
+    if ((folder.st_mode & (S_IWOTH | S_ISVTX)) == S_IWOTH) return false;
+    path /= part;
+    struct stat entry {};
+    if (::lstat(path.c_str(), &entry) != 0) return false;
+    if (entry.st_uid != 0 && entry.st_uid != ::geteuid() && entry.st_uid != installer) return false;
+  }
+  struct stat file {};
+  return ::stat(path.c_str(), &file) == 0 && (file.st_mode & S_IWOTH) == 0;
 }
 
 }  // namespace
 
 std::optional<std::filesystem::path> find_installed(const std::filesystem::path& relative) {
   static const std::filesystem::path own_file = locate_own_file();
-  std::filesystem::path prefix = own_file.parent_path();
-  for (int depth = 1; depth <= deepest_folder && !prefix.empty(); ++depth) {
-    prefix = prefix.parent_path();
-    std::error_code ignored;
-    if (std::filesystem::exists(prefix / relative, ignored)) return prefix / relative;
-  }
-  return std::nullopt;
+  return find_installed(relative, own_file);
+}
+
+std::optional<std::filesystem::path> find_installed(const std::filesystem::path& relative,
+                                                    const std::filesystem::path& own_file) {
+  struct stat own {};
+  if (::stat(own_file.c_str(), &own) != 0) return std::nullopt;
+  const std::filesystem::path prefix = prefix_of(own_file);
+  if (!is_trusted(prefix, relative, own.st_uid)) return std::nullopt;
+  return prefix / relative;
 }
 
 Outcome<std::filesystem::path> find_agent_program() {
