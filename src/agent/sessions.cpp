@@ -157,9 +157,10 @@ void Sessions::greet_applicant() {
   Descriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) return;
   const auto process = transport::trusted_peer(socket);
+  if (!process) return transport::close_without_waiting(std::move(socket));
   const wire::AttachChallenge challenge{.agent_process = ::getpid(),
                                         .nonce = random_value<Nonce>()};
-  if (!process || !transport::send_packet(socket, bytes_of(challenge))) return;
+  if (!transport::send_packet(socket, bytes_of(challenge))) return;
   if (applicants_.size() == applicant_limit) applicants_.erase(applicants_.begin());
   poller_.watch(socket, EPOLLIN, {Source::applicant, ++last_applicant_});
   applicants_.emplace(last_applicant_, Applicant{std::move(socket), *process, challenge.nonce});

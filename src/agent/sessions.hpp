@@ -11,6 +11,7 @@
 #include "core/engine.hpp"
 #include "transport/local/couriers.hpp"
 #include "transport/local/death_mark.hpp"
+#include "transport/local/public_socket.hpp"
 
 namespace orrery::agent {
 
@@ -86,7 +87,7 @@ class Sessions {
 
   const Settings& settings_;
   const wire::AgentPlan& plan_;
-  Descriptor listener_;
+  transport::PublicSocket listener_;
   const Poller& poller_;
   core::Engine& engine_;
   Unmapper unmapper_;  ///< Before the sessions, so that their sockets close before it is awaited.

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/invariant.hpp"
+#include "transport/local/public_socket.hpp"
 
 namespace orrery::transport {
 namespace {
@@ -46,7 +47,10 @@ Outcome<Descriptor> connect_locally(std::string_view name, Duration patience) {
     return ::connect(number, address, length);
   });
   if (!socket) return socket;
-  return trusted_peer(*socket).map([&](pid_t) { return std::move(*socket); });
+  const auto process = trusted_peer(*socket);
+  if (process) return socket;
+  close_without_waiting(std::move(*socket));
+  return tl::unexpected(process.error());
 }
 
 Outcome<pid_t> trusted_peer(const Descriptor& socket) {

@@ -1,0 +1,71 @@
+#include "transport/local/public_socket.hpp"
+
+#include <pthread.h>
+#include <sched.h>
+#include <semaphore.h>
+
+#include <csignal>
+
+namespace orrery::transport {
+namespace {
+
+/// The kernel doesn't linger for a thread that is exiting, and nobody waits for one that has been
+/// joined. So a new thread takes the last reference to the socket with it, in a table of
+/// descriptors of its own. One lasting thread for all sockets could be held up for good.
+class LastHolder {
+ public:
+  explicit LastHolder(Descriptor socket) : socket_(std::move(socket)) {
+    ::sem_init(&held_, 0, 0);
+    ::sem_init(&released_, 0, 0);
+  }
+
+  void run() {
+    pthread_t thread{};
+    if (!start(thread)) return;
+    TEMP_FAILURE_RETRY(::sem_wait(&held_));
+    socket_ = {};
+    ::sem_post(&released_);
+    ::pthread_join(thread, nullptr);
+  }
+
+ private:
+  /// With no signal, since a handler would find the process's descriptors gone.
+  bool start(pthread_t& thread) {
+    sigset_t signals;
+    ::sigfillset(&signals);
+    pthread_attr_t attributes;
+    ::pthread_attr_init(&attributes);
+    ::pthread_attr_setsigmask_np(&attributes, &signals);
+    const auto enter = [](void* self) -> void* {
+      static_cast<LastHolder*>(self)->hold();
+      return nullptr;
+    };
+    const int error = ::pthread_create(&thread, &attributes, enter, this);
+    ::pthread_attr_destroy(&attributes);
+    return error == 0;
+  }
+
+  void hold() {
+    const auto number = static_cast<unsigned>(socket_.get());
+    if (::close_range(number + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
+      // Before Linux 5.9, the copies of the other descriptors last until the exit.
+      ::unshare(CLONE_FILES);
+    } else if (number > 0) {
+      ::close_range(0, number - 1, 0);
+    }
+    ::sem_post(&held_);
+    TEMP_FAILURE_RETRY(::sem_wait(&released_));
+  }
+
+  Descriptor socket_;
+  sem_t held_{};
+  sem_t released_{};
+};
+
+}  // namespace
+
+void close_without_waiting(Descriptor socket) {
+  if (socket) LastHolder(std::move(socket)).run();
+}
+
+}  // namespace orrery::transport
