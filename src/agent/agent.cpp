@@ -218,17 +218,23 @@ void Agent::tick() {
     warn_of_successor(*successor);
   if (engine_.is_doubted() && !std::exchange(warned_of_doubt_, true)) warn_of_doubt();
   if (owner_) tell_owner_of_job_age();
-  if (!owner_ && !finished_) {
-    const bool impatient = now_ - started_at_ > attach_patience;
-    const auto& seats = engine_.endpoints().seats();
-    const bool expects_ranks =
-        std::ranges::any_of(seats, [](const core::Seat& seat) { return seat.endpoint != nullptr; });
-    for (wire::Slot slot; impatient && slot.value < seats.size(); ++slot.value)
-      engine_.rank_exited({slot});
-    if (sessions_.empty() && !expects_ranks && (sessions_.ever_attached() || impatient)) finish();
-  }
+  if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
   if ((finished_ && engine_.may_exit()) || must_rejoin()) over_ = true;
+}
+
+void Agent::watch_ranks_without_owner() {
+  const bool impatient = now_ - started_at_ > attach_patience;
+  const auto& seats = engine_.endpoints().seats();
+  for (wire::Slot slot; slot.value < seats.size(); ++slot.value) {
+    const core::Endpoint* endpoint = seats[slot.value].endpoint.get();
+    const bool awaited = endpoint != nullptr && !endpoint->session;
+    if (awaited && (impatient || awaited_.is_gone(slot))) engine_.rank_exited({slot});
+  }
+  const bool expects_ranks =
+      std::ranges::any_of(seats, [](const core::Seat& seat) { return seat.endpoint != nullptr; });
+  const bool was_needed = sessions_.ever_attached() || !seats.empty();
+  if (sessions_.empty() && !expects_ranks && (was_needed || impatient)) finish();
 }
 
 void Agent::warn_of_successor(const wire::Card& successor) const {

@@ -1,6 +1,7 @@
 // One machine's agent: the engine, given a clock, sockets, threads and ranks.
 #pragma once
 
+#include "agent/awaited_ranks.hpp"
 #include "agent/batching.hpp"
 #include "agent/control_placement.hpp"
 #include "agent/insight/instruments.hpp"
@@ -46,6 +47,7 @@ class Agent final : core::Host {
   void warn_of_doubt() const;
   void warn_of_successor(const wire::Card& successor) const;
   void tell_owner_of_job_age();
+  void watch_ranks_without_owner();
   void hear_owner(std::uint32_t events);
   void finish();
   SliceEnd end_of(const core::SliceJob& job) {
@@ -108,6 +110,7 @@ class Agent final : core::Host {
   const wire::AgentPlan plan_;
   Cores cores_;
   Descriptor owner_;
+  AwaitedRanks awaited_;
   Instant now_ = Clock::now();
   const Instant started_at_ = now_;
   Poller poller_;

@@ -33,6 +33,8 @@ Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
                       .kinship = owner ? Kinship::child : Kinship::detached};
   process.environment.remove(Secret::variable);
   process.environment.set(variable::machine, std::to_string(start.machine.value));
+  process.environment.set(wire::rank_processes_variable,
+                          fmt::to_string(fmt::join(start.rank_processes, " ")));
   const auto hand_over = [&](wire::AgentDescriptor place, const Descriptor& descriptor) {
     process.descriptors.resize(static_cast<std::size_t>(place), null_device);
     process.descriptors.push_back(descriptor.get());
@@ -49,11 +51,12 @@ Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
 
 Outcome<AgentPost> AgentPost::open(const wire::NetworkAddress& address) {
   std::string name = "orrery-" + random_phrase();
-  auto ranks = transport::listen_locally(name);
-  if (!ranks) return tl::unexpected(ranks.error());
+  auto listener = transport::listen_locally(name);
+  if (!listener) return tl::unexpected(listener.error());
+  transport::PublicSocket ranks(std::move(*listener));
   auto network = transport::open_agent_sockets(address);
   if (!network) return tl::unexpected(network.error());
-  return AgentPost{std::move(name), std::move(*ranks), std::move(*network)};
+  return AgentPost{std::move(name), std::move(ranks), std::move(*network)};
 }
 
 wire::Card AgentPost::new_card(wire::MachineId machine) const {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "bootstrap/process.hpp"
+#include "transport/local/public_socket.hpp"
 #include "transport/tcp/socket.hpp"
 #include "wire/job_table.hpp"
 
@@ -13,7 +14,7 @@ namespace orrery::bootstrap {
 /// and whoever keeps them open can put a successor in the same place.
 struct AgentPost {
   std::string name;
-  Descriptor ranks;
+  transport::PublicSocket ranks;
   transport::AgentSockets network;
 
   /// With a random name.
@@ -30,7 +31,8 @@ struct AgentStart {
   wire::MachineId machine;
   Cores cores;
   wire::CoreLayout layout{};
-  int errors = STDERR_FILENO;  ///< The agent's standard error.
+  int errors = STDERR_FILENO;         ///< The agent's standard error.
+  std::vector<pid_t> rank_processes;  ///< As in wire::rank_processes_variable.
 };
 
 struct OwnedAgent {

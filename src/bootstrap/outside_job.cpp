@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "bootstrap/agent_process.hpp"
+#include "bootstrap/phrase.hpp"
 
 namespace orrery::bootstrap {
 namespace {
@@ -46,7 +47,8 @@ Outcome<Secret> read_phrase_file(const std::filesystem::path& path) {
   std::array<char, 256> phrase{};
   const ssize_t length = ::read(file.get(), phrase.data(), phrase.size());
   if (length <= 0) return failure("{} is empty", path.string());
-  return Secret({phrase.data(), static_cast<std::size_t>(length)});
+  const std::string_view text(phrase.data(), static_cast<std::size_t>(length));
+  return check_phrase(text, "the text of " + path.string()).map([&] { return Secret(text); });
 }
 
 Outcome<Secret> user_secret() {
@@ -72,7 +74,9 @@ std::optional<OutsideJob> OutsideJob::detect() {
 }
 
 Outcome<Secret> find_shared_secret() {
-  if (const auto phrase = read_variable(Secret::variable)) return Secret(*phrase);
+  const auto phrase = given_phrase();
+  if (!phrase) return tl::unexpected(phrase.error());
+  if (*phrase) return Secret(**phrase);
   // Only mpirun draws the key at random. Under srun, Open MPI derives it from the job's number.
   const auto key = read_variable("OMPI_MCA_orte_precondition_transports");
   if (key && read_variable("OMPI_COMM_WORLD_SIZE")) return Secret(*key);

@@ -8,6 +8,7 @@
 #include "base/settings.hpp"
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/outside_job.hpp"
+#include "bootstrap/phrase.hpp"
 #include "bootstrap/pmix_client.hpp"
 #include "transport/local/local_socket.hpp"
 
@@ -15,7 +16,7 @@ namespace orrery::bootstrap {
 namespace {
 
 /// A round is lost only to an agent that is between taking its name and listening, or exiting.
-constexpr int election_rounds = 200;
+constexpr Duration election_patience = 2s;
 constexpr Duration election_pause = 10ms;
 
 struct History {
@@ -61,7 +62,9 @@ Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret,
 
 /// An agent for this process alone. Without the user's secret, nobody else could talk to it.
 Outcome<Placement> place_alone(wire::Slot slot) {
-  const auto phrase = read_variable(Secret::variable);
+  const auto given = given_phrase();
+  if (!given) return tl::unexpected(given.error());
+  const std::optional<std::string>& phrase = *given;
   const int errors = ::fcntl(STDERR_FILENO, F_GETFD) == 0 ? STDERR_FILENO : null_device;
   return choose_listen_address(phrase ? Reach::network : Reach::this_host)
       .and_then(AgentPost::open)
@@ -70,7 +73,8 @@ Outcome<Placement> place_alone(wire::Slot slot) {
       });
 }
 
-/// The same in every process of the job on this host, and not to be guessed without the secret.
+/// The same in every process of the job on this host. It can't be guessed without the secret, but
+/// any user can see it while it is in use, and take it afterwards.
 std::string name_shared_agent(const OutsideJob& job, const Secret& secret) {
   const std::string identity =
       fmt::format("{} {} {} {} {}", wire::version, ::geteuid(), host_name(), job.name,
@@ -79,22 +83,30 @@ std::string name_shared_agent(const OutsideJob& job, const Secret& secret) {
   return fmt::format("orrery-{:02x}", fmt::join(digest, ""));
 }
 
-/// Whoever takes the name starts the agent, and the others find it there.
+Outcome<Placement> start_agent_of_host(const OutsideJob& job, const Secret& secret,
+                                       const AgentPost& post) {
+  // A launcher has probably confined this process to one core.
+  return start_sole_agent(post, secret, wire::no_slot, job.name.empty() ? Cores{} : all_cores(),
+                          null_device);
+}
+
+/// Whoever takes the name starts the agent, and the others find it there. If another user holds
+/// the name, each process starts an agent of its own, and they talk as separate hosts would.
 Outcome<Placement> place_at_shared_agent(const OutsideJob& job, const Secret& secret) {
   const std::string name = name_shared_agent(job, secret);
-  for (int round = 1;; ++round) {
-    if (auto ranks = transport::listen_locally(name)) {
+  const auto start = [&](const AgentPost& post) { return start_agent_of_host(job, secret, post); };
+  const Instant deadline = Clock::now() + election_patience;
+  for (bool last_round = false; !last_round; std::this_thread::sleep_for(election_pause)) {
+    last_round = Clock::now() >= deadline;
+    if (auto listener = transport::listen_locally(name)) {
+      transport::PublicSocket ranks(std::move(*listener));
       auto network = choose_listen_address(job.reach).and_then(transport::open_agent_sockets);
       if (!network) return tl::unexpected(network.error());
-      // A launcher has probably confined this process to one core.
-      return start_sole_agent({name, std::move(*ranks), std::move(*network)}, secret, wire::no_slot,
-                              job.name.empty() ? Cores{} : all_cores(), null_device);
+      return start({name, std::move(ranks), std::move(*network)});
     }
-    const auto reached = transport::connect_locally(name);
-    if (reached) return Placement{name, secret};
-    if (round == election_rounds) return tl::unexpected(reached.error());
-    std::this_thread::sleep_for(election_pause);
+    if (transport::connect_locally(name, election_pause)) return Placement{name, secret};
   }
+  return choose_listen_address(job.reach).and_then(AgentPost::open).and_then(start);
 }
 
 Outcome<Placement> find_place_as_rank() {
@@ -131,6 +143,14 @@ Placement remember(const Placement& placement) {
 
 }  // namespace
 
+void withdraw_rank(std::string_view reason) {
+  if (read_variable(variable::agent_name)) return;
+  const std::scoped_lock lock(history().mutex);
+  const auto job = OutsideJob::detect();
+  auto& placement = history().through_pmix;
+  if (job && job->has_pmix && !placement) placement = withdraw_through_pmix(reason);
+}
+
 Outcome<Placement> place_rank() {
   if (auto name = read_variable(variable::agent_name)) return place_under_launcher(*name);
   const std::scoped_lock lock(history().mutex);
@@ -143,7 +163,9 @@ Outcome<Placement> place_endpoint() {
   }
   const std::scoped_lock lock(history().mutex);
   const auto& latest = history().latest;
-  if (latest && transport::connect_locally(latest->agent_name)) return without_slot(*latest);
+  if (latest && transport::connect_locally(latest->agent_name, election_patience)) {
+    return without_slot(*latest);
+  }
   return find_place_as_endpoint().map(remember);
 }
 

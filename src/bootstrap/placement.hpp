@@ -19,6 +19,9 @@ struct Placement {
 /// This process's place as a rank: from `orrery run`, from a PMIx launcher, or as a job of one.
 /// Starts the agent where no launcher has.
 Outcome<Placement> place_rank();
+/// For a rank whose join has failed. Ranks that meet through PMIx would wait for it, so it meets
+/// them if it hasn't yet, and gives them the reason. It then can't try again.
+void withdraw_rank(std::string_view reason);
 
 /// A place for an endpoint that is not a rank, at the same agent as this process's others.
 /// Starts the agent if there is none. An agent that nobody owns exits after its last endpoint,

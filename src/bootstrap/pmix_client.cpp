@@ -1,24 +1,33 @@
 #include "bootstrap/pmix_client.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <sstream>
 
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/listen_address.hpp"
+#include "bootstrap/phrase.hpp"
 #include "bootstrap/pmix_library.hpp"
 
 namespace orrery::bootstrap {
 namespace {
 
 constexpr const char* notice_key = "orrery.machine";
+constexpr const char* process_key = "orrery.process";
 
-/// A connection to the launcher's PMIx server.
+/// A connection to the launcher's PMIx server. It ends with the join, because mpirun and Slurm end
+/// the whole job for a process that exits or dies with one open.
 class Session {
  public:
   explicit Session(const PmixLibrary& pmix) : pmix_(pmix) {}
   Session(const Session&) = delete;
   ~Session() {
-    if (open_) pmix_.finalize(nullptr, 0);
+    if (!open_) return;
+    pmix_.finalize(nullptr, 0);
+    // A client that connects again, as MPI_Init may, no longer finds its facts in the server's
+    // shared memory. With this, it is sent a copy of them.
+    ::setenv("PMIX_MCA_gds", "hash", 1);
   }
 
   Outcome<> open() {
@@ -45,10 +54,11 @@ class Session {
     });
   }
 
-  Outcome<> publish(std::vector<std::byte> bytes) {
+  Outcome<> publish(const char* key, ByteView content) {
+    std::vector bytes(content.begin(), content.end());
     pmix_value_t value{PMIX_BYTE_OBJECT,
                        {.bo = {reinterpret_cast<char*>(bytes.data()), bytes.size()}}};
-    return pmix_.check("publish an address", pmix_.put(PMIX_GLOBAL, notice_key, &value));
+    return pmix_.check("publish an address", pmix_.put(PMIX_GLOBAL, key, &value));
   }
 
   Outcome<> fence() {
@@ -58,8 +68,8 @@ class Session {
     });
   }
 
-  Outcome<std::vector<std::byte>> published_by(pmix_rank_t rank) {
-    return get(rank, notice_key, PMIX_BYTE_OBJECT, [](const pmix_value_t& value) {
+  Outcome<std::vector<std::byte>> published_by(pmix_rank_t rank, const char* key) {
+    return get(rank, key, PMIX_BYTE_OBJECT, [](const pmix_value_t& value) {
       const ByteView bytes = std::as_bytes(std::span{value.data.bo.bytes, value.data.bo.size});
       return std::vector(bytes.begin(), bytes.end());
     });
@@ -91,7 +101,9 @@ struct Notice {
     std::uint64_t version = wire::version;  ///< First, in every version.
     wire::Card card;                        ///< Rank 0's `job` is the job's.
     std::array<char, 64> agent_name{};
-    Secret secret;  ///< From rank 0 only, and only if the user has given none.
+    std::array<char, 256> failure{};  ///< Why it can't join. All else then means nothing.
+    Proof given_secret{};             ///< See `fingerprint_of`.
+    Secret drawn_secret;              ///< Rank 0's is the job's, if the user has given none.
     SharedSettings settings;
     std::uint32_t unused = 0;
   };
@@ -113,44 +125,87 @@ struct Notice {
                      wire::version);
     }
     const auto head = take<Head>(bytes);
-    if (!head || head->agent_name.back() != '\0') return failure("a machine's notice is malformed");
+    if (!head || head->agent_name.back() != '\0' || head->failure.back() != '\0') {
+      return failure("a machine's notice is malformed");
+    }
     Notice notice{*head};
     while (const auto rank = take<pmix_rank_t>(bytes)) notice.ranks.push_back(*rank);
     return notice;
   }
 };
 
-Outcome<Notice> read_notice(Session& session, pmix_rank_t rank) {
-  return session.published_by(rank).and_then(Notice::decode);
+/// What every rank publishes, so that its agent need not wait for it if it is gone.
+struct Process {
+  std::uint64_t id_space = 0;  ///< The namespace in which `id` holds, or 0 if that is unknown.
+  std::int64_t id = wire::absent_process;
+
+  static Process self() {
+    struct stat space {};
+    return {::stat("/proc/self/ns/pid", &space) == 0 ? space.st_ino : 0, ::getpid()};
+  }
+};
+
+/// What a rank brings to the meeting.
+struct Part {
+  std::optional<std::string> phrase;
+  SharedSettings settings;
+  std::optional<AgentPost> post;  ///< A machine's first rank has one.
+};
+
+/// Tells secrets apart, and none from any, without sending the user's own through PMIx.
+Proof fingerprint_of(const std::optional<std::string>& phrase) {
+  return phrase ? Secret(*phrase).prove("fingerprint", {}) : Proof{};
 }
 
-Outcome<> publish_notice(Session& session, const AgentPost& post, std::vector<pmix_rank_t> ranks) {
-  const auto settings = Settings::from_environment();
-  if (!settings) return tl::unexpected(settings.error());
-  Notice notice{{.card = post.new_card({}), .settings = SharedSettings::of(*settings)},
-                std::move(ranks)};
-  notice.head.card.job = random_value<std::uint64_t>();
-  post.name.copy(notice.head.agent_name.data(), notice.head.agent_name.size() - 1);
-  if (session.rank() == 0 && !read_variable(Secret::variable)) {
-    notice.head.secret = Secret(random_phrase());
+Outcome<> require_same_secret(const Proof& given, pmix_rank_t rank, const Proof& first) {
+  if (given == first) return {};
+  const char* difference = given == Proof{}   ? "is set for rank 0 but not"
+                           : first == Proof{} ? "is not set for rank 0 but is"
+                                              : "is not the same for rank 0 as";
+  return failure("{0} {1} for rank {2}; unset it, or pass it to all, as `mpirun -x {0}` does",
+                 Secret::variable, difference, rank);
+}
+
+Outcome<Notice> read_notice(Session& session, pmix_rank_t rank) {
+  auto notice = session.published_by(rank, notice_key).and_then(Notice::decode);
+  if (!notice || notice->head.failure[0] == '\0') return notice;
+  return failure("rank {} cannot join: {}", rank, notice->head.failure.data());
+}
+
+Notice write_notice(const Outcome<Part>& part, std::vector<pmix_rank_t> ranks) {
+  Notice notice{.ranks = std::move(ranks)};
+  Notice::Head& head = notice.head;
+  if (!part) {
+    part.error().copy(head.failure.data(), head.failure.size() - 1);
+    return notice;
   }
-  return session.publish(notice.encode());
+  head.card = part->post->new_card({});
+  head.card.job = random_value<std::uint64_t>();
+  part->post->name.copy(head.agent_name.data(), head.agent_name.size() - 1);
+  head.given_secret = fingerprint_of(part->phrase);
+  head.drawn_secret = Secret(random_phrase());
+  head.settings = part->settings;
+  return notice;
 }
 
 /// Reads one notice for each machine: the lowest rank not yet placed is always a machine's first.
-Outcome<wire::JobTable> gather_table(Session& session) {
+Outcome<wire::JobTable> gather_table(Session& session, const Notice::Head& of_rank_0) {
   const auto size = session.job_size();
   if (!size) return tl::unexpected(size.error());
-  wire::JobTable table{.ranks = std::vector(*size, wire::any_peer)};
+  wire::JobTable table{.ranks = std::vector(*size, wire::any_peer), .settings = of_rank_0.settings};
   for (pmix_rank_t first = 0; first < *size; ++first) {
     if (table.ranks[first] != wire::any_peer) continue;
     const auto notice = read_notice(session, first);
     if (!notice) return tl::unexpected(notice.error());
-    if (first == 0) table.settings = notice->head.settings;
-    const auto equal = require_equal(notice->head.settings, fmt::format("for rank {}", first),
-                                     table.settings, "for rank 0");
+    const Notice::Head& head = notice->head;
+    const auto equal =
+        require_equal(head.settings, fmt::format("for rank {}", first), table.settings,
+                      "for rank 0")
+            .and_then([&] {
+              return require_same_secret(head.given_secret, first, of_rank_0.given_secret);
+            });
     if (!equal) return tl::unexpected(equal.error());
-    wire::Card& card = table.machines.emplace_back(notice->head.card);
+    wire::Card& card = table.machines.emplace_back(head.card);
     card.job = table.machines[0].job;
     card.machine = {static_cast<std::uint16_t>(table.machines.size() - 1)};
     for (std::uint16_t slot = 0; const pmix_rank_t rank : notice->ranks) {
@@ -160,15 +215,31 @@ Outcome<wire::JobTable> gather_table(Session& session) {
   return wire::JobTable::decode(table.encode());
 }
 
-Outcome<Placement> read_placement(Session& session, const std::vector<pmix_rank_t>& local) {
-  const auto own = read_notice(session, local[0]);
-  const auto first = read_notice(session, 0);
-  if (!own || !first) return tl::unexpected(own ? first.error() : own.error());
-  const auto phrase = read_variable(Secret::variable);
+Outcome<Placement> read_placement(Session& session, const std::vector<pmix_rank_t>& local,
+                                  const Part& part, const Notice::Head& of_rank_0) {
   const auto slot = std::ranges::find(local, session.rank()) - local.begin();
-  return Placement{own->head.agent_name.data(),
-                   phrase ? Secret(*phrase) : first->head.secret,
-                   {static_cast<std::uint16_t>(slot)}};
+  return require_same_secret(fingerprint_of(part.phrase), session.rank(), of_rank_0.given_secret)
+      .and_then([&] { return read_notice(session, local[0]); })
+      .map([&](const Notice& own) {
+        return Placement{own.head.agent_name.data(),
+                         part.phrase ? Secret(*part.phrase) : of_rank_0.drawn_secret,
+                         {static_cast<std::uint16_t>(slot)}};
+      });
+}
+
+/// As in wire::rank_processes_variable.
+std::vector<pid_t> read_processes(Session& session, const std::vector<pmix_rank_t>& local) {
+  const std::uint64_t own_space = Process::self().id_space;
+  std::vector<pid_t> processes;
+  for (const pmix_rank_t rank : local) {
+    const auto published = session.published_by(rank, process_key);
+    ByteView bytes = published ? ByteView{*published} : ByteView{};
+    const auto process = take<Process>(bytes);
+    const bool known = process && (process->id == wire::absent_process ||
+                                   (own_space != 0 && process->id_space == own_space));
+    processes.push_back(known ? static_cast<pid_t>(process->id) : wire::unknown_process);
+  }
+  return processes;
 }
 
 wire::CoreLayout layout_for(const wire::JobTable& table, wire::MachineId machine) {
@@ -178,33 +249,53 @@ wire::CoreLayout layout_for(const wire::JobTable& table, wire::MachineId machine
                                                   : wire::CoreLayout::unknown;
 }
 
-Outcome<> start_agent(Session& session, const AgentPost& post, const Secret& secret) {
-  return gather_table(session).and_then([&](const wire::JobTable& table) {
-    const wire::MachineId machine = table.ranks[session.rank()].machine;
-    return start_detached_agent({.post = post,
-                                 .table = table,
-                                 .secret = secret,
-                                 .machine = machine,
-                                 .cores = all_cores(),
-                                 .layout = layout_for(table, machine),
-                                 .errors = null_device});
+Outcome<Part> prepare(Session& session, const std::vector<pmix_rank_t>& local) {
+  auto phrase = given_phrase();
+  const auto settings = Settings::from_environment();
+  if (!phrase || !settings) return tl::unexpected(phrase ? settings.error() : phrase.error());
+  Part part{std::move(*phrase), SharedSettings::of(*settings)};
+  if (session.rank() != local.front()) return part;
+  const Reach reach = session.job_size() == local.size() ? Reach::this_host : Reach::network;
+  return choose_listen_address(reach).and_then(AgentPost::open).map([&](AgentPost post) {
+    part.post = std::move(post);
+    return std::move(part);
   });
 }
 
-Outcome<Placement> lead(Session& session, const std::vector<pmix_rank_t>& local, Reach reach) {
-  const auto post = choose_listen_address(reach).and_then(AgentPost::open);
-  if (!post) return tl::unexpected(post.error());
-  return publish_notice(session, *post, local)
-      .and_then([&] { return session.fence(); })
-      .and_then([&] { return read_placement(session, local); })
-      .and_then([&](const Placement& placement) {
-        return start_agent(session, *post, placement.secret).map([&] { return placement; });
-      });
+/// A rank that can't join takes part too, since the fence waits for all.
+Outcome<> exchange(Session& session, const std::vector<pmix_rank_t>& local,
+                   const Outcome<Part>& part) {
+  const Process process = part ? Process::self() : Process{};
+  return session.publish(process_key, bytes_of(process))
+      .and_then([&]() -> Outcome<> {
+        if (session.rank() != local.front()) return {};
+        return session.publish(notice_key, write_notice(part, local).encode());
+      })
+      .and_then([&] { return session.fence(); });
 }
 
-}  // namespace
+/// Every rank gathers the table, for its checks. If they fail, no agent starts, and all say why.
+Outcome<Placement> settle(Session& session, const std::vector<pmix_rank_t>& local,
+                          const Part& part) {
+  const auto of_rank_0 = read_notice(session, 0);
+  if (!of_rank_0) return tl::unexpected(of_rank_0.error());
+  const auto table = gather_table(session, of_rank_0->head);
+  if (!table) return tl::unexpected(table.error());
+  auto placement = read_placement(session, local, part, of_rank_0->head);
+  if (!placement || !part.post) return placement;
+  const wire::MachineId machine = table->ranks[session.rank()].machine;
+  return start_detached_agent({.post = *part.post,
+                               .table = *table,
+                               .secret = placement->secret,
+                               .machine = machine,
+                               .cores = all_cores(),
+                               .layout = layout_for(*table, machine),
+                               .errors = null_device,
+                               .rank_processes = read_processes(session, local)})
+      .map([&] { return *placement; });
+}
 
-Outcome<Placement> place_through_pmix() {
+Outcome<Placement> meet(const Outcome<>& able) {
   const auto pmix = PmixLibrary::load();
   if (!pmix) return tl::unexpected(pmix.error());
   Session session(**pmix);
@@ -213,15 +304,20 @@ Outcome<Placement> place_through_pmix() {
   if (!std::ranges::binary_search(*local, session.rank())) {
     return failure("PMIx doesn't list this rank among those of its machine");
   }
-  if (session.rank() != local->front()) {
-    // The table is gathered only for its checks. If they fail, no agent starts, and every rank says
-    // why.
-    return session.fence()
-        .and_then([&] { return gather_table(session); })
-        .and_then([&](const wire::JobTable&) { return read_placement(session, *local); });
-  }
-  return lead(session, *local,
-              session.job_size() == local->size() ? Reach::this_host : Reach::network);
+  const auto part = able.and_then([&] { return prepare(session, *local); });
+  const auto exchanged = exchange(session, *local, part);
+  if (!part || !exchanged) return tl::unexpected(part ? exchanged.error() : part.error());
+  return settle(session, *local, *part);
+}
+
+}  // namespace
+
+Outcome<Placement> place_through_pmix() {
+  return meet({});
+}
+
+Outcome<Placement> withdraw_through_pmix(std::string_view reason) {
+  return meet(failure("{}", reason));
 }
 
 }  // namespace orrery::bootstrap

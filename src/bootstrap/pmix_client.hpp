@@ -9,5 +9,7 @@ namespace orrery::bootstrap {
 /// agent, and after one fence starts that agent. PMIx is finalized before this returns, because
 /// Slurm ends a whole step when a rank dies while connected.
 Outcome<Placement> place_through_pmix();
+/// Meets the other ranks only to tell them that this one can't join. Returns that failure.
+Outcome<Placement> withdraw_through_pmix(std::string_view reason);
 
 }  // namespace orrery::bootstrap

@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "bootstrap/environment.hpp"
+#include "bootstrap/phrase.hpp"
 #include "cli/commands.hpp"
 #include "cli/status/views.hpp"
 #include "cli/table.hpp"
@@ -55,10 +55,11 @@ Outcome<JobAccess> choose_local_job(const std::string& choice) {
 
 Outcome<JobAccess> find_job(const StatusOptions& options) {
   if (options.agent.empty()) return choose_local_job(options.job);
-  const auto phrase = bootstrap::read_variable(Secret::variable);
-  if (!phrase) return failure("--agent needs the job's secret in {}", Secret::variable);
+  const auto phrase = bootstrap::given_phrase();
+  if (!phrase) return tl::unexpected(phrase.error());
+  if (!*phrase) return failure("--agent needs the job's secret in {}", Secret::variable);
   return transport::resolve(options.agent).and_then([&](const wire::NetworkAddress& address) {
-    return enter_through(address, Secret(*phrase), options.patience());
+    return enter_through(address, Secret(**phrase), options.patience());
   });
 }
 

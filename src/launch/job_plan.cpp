@@ -7,6 +7,7 @@
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
+#include "bootstrap/phrase.hpp"
 #include "launch/mpi/linkage.hpp"
 
 namespace orrery::launch {
@@ -64,7 +65,9 @@ Outcome<> choose_secret(JobPlan& plan) {
                    Secret::variable);
   }
   plan.secret = Secret(plan.phrase);
-  return {};
+  const bool from_file = !plan.options.secret_file.empty();
+  return bootstrap::check_phrase(plan.phrase,
+                                 from_file ? "the text of --secret-file" : Secret::variable);
 }
 
 Outcome<> find_addresses(JobPlan& plan) {

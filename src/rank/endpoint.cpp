@@ -136,6 +136,7 @@ Result<Job> Job::join() {
   }
   auto session = Session::open(bootstrap::place_rank);
   if (!session) {
+    bootstrap::withdraw_rank(session.error().detail);
     joined_by = 0;
     return tl::unexpected(session.error());
   }

@@ -51,6 +51,12 @@ enum class AgentDescriptor : int {
   owner,  ///< A SOCK_SEQPACKET socket for RankExits and JobBeginnings, if the plan is `owned`.
 };
 
+/// Nobody tells an agent without an owner of its ranks' exits. So this variable of its environment
+/// may list their process ids, by slot and with spaces between them.
+inline constexpr const char* rank_processes_variable = "ORRERY_RANK_PROCESSES";
+inline constexpr int unknown_process = 0;
+inline constexpr int absent_process = -1;  ///< Its join has failed already.
+
 /// An owned agent has finished when its owner shuts the socket down for writing. Any other has
 /// finished when its last endpoint is gone. A finished agent goes on answering until every other
 /// machine of the job has finished or is lost, and then exits with status 0. It exits at once if

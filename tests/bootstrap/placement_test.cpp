@@ -1,9 +1,12 @@
 // Programs that nobody starts an agent for. Command's destructor checks that each agent exits.
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 
 #include <fstream>
 
 #include "launch/command.hpp"
+#include "wire/job_table.hpp"
 
 namespace orrery::test {
 namespace {
@@ -70,6 +73,29 @@ TEST_F(Placement, AnAddressFromAJobWithOtherSharedSettingsIsRefused) {
 
 TEST_F(Placement, EndpointsWithOneSecretShareAnAgent) {
   EXPECT_TRUE(share_an_agent(secret_, secret_));
+}
+
+TEST_F(Placement, EndpointsTalkThoughSomebodyElseHoldsTheirAgentsName) {
+  std::string name;
+  {
+    const Command earlier({NATIVE_RANKS, "endpoint", home_ / "", "a", "never"}, secret_);
+    ASSERT_TRUE(eventually([&] { return std::filesystem::exists(home_ / "a"); }));
+    const auto listener = std::filesystem::read_symlink(
+        fmt::format("/proc/{}/fd/{}", earlier.family("orrery-agent").at(0),
+                    static_cast<int>(wire::AgentDescriptor::rank_listener)));
+    const std::string pattern = fmt::format(R"( {} @(\S+))", find_all(listener, R"((\d+))").at(0));
+    // The kernel may skip a line while other sockets come and go.
+    ASSERT_TRUE(eventually([&] {
+      for (const auto& found : find_all(read_file("/proc/net/unix"), pattern)) name = found;
+      return !name.empty();
+    }));
+  }
+  sockaddr_un place{.sun_family = AF_UNIX};
+  const auto length = offsetof(sockaddr_un, sun_path) + 1 + name.copy(place.sun_path + 1, 100);
+  const Descriptor squatter(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  ASSERT_TRUE(eventually(
+      [&] { return ::bind(squatter.get(), reinterpret_cast<sockaddr*>(&place), length) == 0; }));
+  EXPECT_FALSE(share_an_agent(secret_, secret_));
 }
 
 TEST_F(Placement, EndpointsOfDifferentJobsHaveTheirOwnAgents) {

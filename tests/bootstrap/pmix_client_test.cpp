@@ -77,5 +77,54 @@ TEST(Slurm, NodesThatDifferInASharedSettingAreRefusedAtEveryRank) {
               SizeIs(4));
 }
 
+/// Two nodes with two ranks each, of which each runs `preamble` first. The script ends only once
+/// the agents have.
+Words sum_under_slurm(const std::string& preamble) {
+  return {WITH_SLURM, "sh", "-c",
+          fmt::format(R"(
+    srun --mpi=pmix --nodes=2 --ntasks-per-node=2 sh -c '{}; exec {} sum'
+    while pgrep --runstates R,S,D --exact orrery-agent > /dev/null; do sleep 0.1; done)",
+                      preamble, NATIVE_RANKS)};
+}
+
+struct Mishap {
+  const char* name;
+  const char* preamble;
+  const char* error;
+  std::size_t times;
+};
+
+void PrintTo(const Mishap& mishap, std::ostream* stream) {
+  *stream << mishap.name;
+}
+
+class SlurmMishap : public testing::TestWithParam<Mishap> {};
+
+TEST_P(SlurmMishap, IsToldAndLeavesNobodyWaiting) {
+  if (::geteuid() != 0) GTEST_SKIP() << "starting Slurm needs root";
+  Command job(sum_under_slurm(GetParam().preamble), beside_pmix);
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.errors(), fmt::format("({})", GetParam().error)),
+              SizeIs(GetParam().times))
+      << job.errors();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Joins, SlurmMishap,
+    testing::Values(
+        Mishap{"OneNodeLacksTheSecret",
+               R"([ $SLURM_NODEID = 0 ] && export ORRERY_SECRET="open sesame")",
+               "ORRERY_SECRET is set for rank 0 but not for rank 2", 4},
+        Mishap{"TheSecretsDiffer", R"(export ORRERY_SECRET="open sesame $SLURM_NODEID")",
+               "ORRERY_SECRET is not the same for rank 0 as for rank 2", 4},
+        Mishap{"OneNodeCannotListen", "[ $SLURM_NODEID = 1 ] && export ORRERY_LISTEN=0.0.0.0",
+               "rank 2 cannot join: .*ORRERY_LISTEN", 3},
+        Mishap{"AFirstRankHasABadSetting", "[ $SLURM_PROCID = 2 ] && export ORRERY_CHECKSUM=maybe",
+               "rank 2 cannot join: .*ORRERY_CHECKSUM", 3},
+        Mishap{"AnotherRankHasABadSetting", "[ $SLURM_PROCID = 1 ] && export ORRERY_CHECKSUM=maybe",
+               "allreduce.* failed", 3},
+        Mishap{"ARankEndsBeforeItAttaches", "[ $SLURM_PROCID = 1 ] && export ORRERY_CHECKSUM=on",
+               "allreduce.* failed", 3}));
+
 }  // namespace
 }  // namespace orrery::test

@@ -100,7 +100,7 @@ TEST_F(RealMachines, MeetInAnyOrderAndMayDifferInSize) {
 
 TEST_F(RealMachines, TheWrongSecretOrShapeIsRefusedAndHarmsNobody) {
   Command& first = meet(0, 2, "", {"true"});
-  Command& stranger = meet(1, 2, "", {"true"}, {{"ORRERY_SECRET", "guess"}});
+  Command& stranger = meet(1, 2, "", {"true"}, {{"ORRERY_SECRET", "a wrong guess"}});
   EXPECT_EQ(stranger.wait(), 1);
   EXPECT_THAT(stranger.errors(), HasSubstr("different secret"));
   Command& confused = meet(1, 3, "", {"true"});
