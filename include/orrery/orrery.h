@@ -239,7 +239,8 @@ orrery_cause orrery_probe(const orrery_group* group, int32_t from, uint64_t tag,
 orrery_cause orrery_probe_and_claim(const orrery_group* group, int32_t from, uint64_t tag,
                                     uint64_t ignore, int64_t timeout, orrery_claim** claim,
                                     orrery_completion* message, orrery_error* error);
-/* Frees the claim. */
+/* Frees the claim, so the message is discarded if the receive fails, as while its sender is lost.
+ */
 orrery_request* orrery_receive_claimed(orrery_claim* claim, void* buffer, size_t length);
 /* Discards the message. */
 void orrery_claim_free(orrery_claim* claim);

@@ -145,6 +145,8 @@ Result<> wait_all(std::span<Request> requests, Timeout timeout = forever);
 class Claim {
  public:
   [[nodiscard]] const Completion& message() const { return message_; }
+  /// If this fails without taking the message, as for a bad buffer or while the sender is lost, the
+  /// claim keeps the message and can be asked again.
   Request receive(Bytes buffer) &&;
 
  private:

@@ -116,13 +116,16 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveCommand& command) {
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
-  if (!endpoint.claims.contains(command.request)) return false;
-  endpoint.requests[command.request.value] = {};
-  Endpoints::begin(endpoint, command.request);
-  // The claim is used up either way. With no buffer, the receive fails as truncated.
-  inbox_.post(endpoint, is_possible(command.buffer)
-                            ? command
-                            : wire::ReceiveClaimedCommand{.request = command.request});
+  if (!endpoint.claims.contains(command.claim)) return false;
+  const bool ends_claim = command.request == command.claim;
+  if (ends_claim) endpoint.requests[command.claim.value] = {};
+  if (!Endpoints::begin(endpoint, command.request)) return false;
+  if (is_possible(command.buffer)) {
+    inbox_.post(endpoint, command);
+  } else {
+    endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
+  }
+  if (ends_claim) inbox_.end_claim(endpoint, command.claim);
   return true;
 }
 

@@ -176,10 +176,10 @@ Result<Claim> Group::claim(Rank from, TagFilter filter, Timeout timeout) const {
 }
 
 Request Claim::receive(Bytes buffer) && {
-  if (rank::RequestState* state = Handles::state(probe_)) {
-    state->session->receive_claimed(*state, buffer, rank::check_buffer(buffer));
-  }
-  return std::move(probe_);
+  const rank::RequestState* claim = Handles::state(probe_);
+  if (claim == nullptr) return {};
+  rank::Session& session = *claim->session;
+  return Handles::request(session.receive_claimed(*claim, buffer, rank::check_buffer(buffer)));
 }
 
 Request Group::read(Remote source, Bytes buffer) const {

@@ -84,8 +84,8 @@ class Session {
   }
   RequestState& refuse(const Intent& intent, Refusal refusal);
   Result<> send_buffered(Intent intent, wire::SendCommand command, ByteView data);
-  /// Turns a finished claim into the receive of its message.
-  void receive_claimed(RequestState& claim, ByteSpan buffer, Refusal refusal);
+  /// The claim lasts until it is dropped, so a receive that fails can be made again.
+  RequestState& receive_claimed(const RequestState& claim, ByteSpan buffer, Refusal refusal);
   void cancel(RequestState& request, bool abandon = false);
   /// Ends a handle's ownership, once nothing can touch the buffer. May destroy the session.
   void drop(RequestState& request);
@@ -216,7 +216,7 @@ class Session {
   }
   /// Rings if the agent is in that state.
   void wake_agent(transport::AgentState from = transport::AgentState::asleep);
-  void restart_as_receive(RequestState& claim, ByteSpan buffer);
+  void end_claim(RequestState& claim);
   void release(RequestState& request);
 
   void try_to_drain();

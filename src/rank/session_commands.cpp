@@ -146,24 +146,26 @@ Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteVi
   return {};
 }
 
-void Session::receive_claimed(RequestState& claim, ByteSpan buffer, Refusal refusal) {
-  const Lock held = lock_with_room(sizeof(wire::ReceiveClaimedCommand));
-  claim.operation = Operation::receive;
-  claim.peer = claim.completion.peer;
-  if (phase() >= Phase::leaving) {
-    refusal = {Cause::closed};
+RequestState& Session::receive_claimed(const RequestState& claim, ByteSpan buffer,
+                                       Refusal refusal) {
+  const Intent intent{.operation = Operation::receive, .peer = claim.completion.peer};
+  wire::ReceiveClaimedCommand command{.claim = claim.id, .buffer = extent_of(buffer)};
+  const Lock held = lock_with_room(sizeof(command));
+  if (const Refusal unusual = admit(intent)) {
+    refusal = unusual;
   } else if (!claim.claims) {
     refusal = {Cause::agent_lost};
   }
-  if (!refusal) return restart_as_receive(claim, buffer);
-  claim.cause = refusal.cause;
-  claim.detail = refusal.detail;
+  if (refusal) return create_refused(intent, refusal);
+  ++handle_count_;
+  return submit(intent, command, {});
 }
 
-void Session::restart_as_receive(RequestState& claim, ByteSpan buffer) {
+/// Discards the message, unless that has been received.
+void Session::end_claim(RequestState& claim) {
   claim.claims = false;
   claim.pending.store(true, std::memory_order_relaxed);
-  write(wire::ReceiveClaimedCommand{.request = claim.id, .buffer = extent_of(buffer)});
+  write(wire::ReceiveClaimedCommand{.request = claim.id, .claim = claim.id});
 }
 
 void Session::cancel(RequestState& request, bool abandon) {
@@ -188,7 +190,7 @@ void Session::detach(RequestState& request) {
   }
   if (request.claims) [[unlikely]] {
     await_room(held, sizeof(wire::ReceiveClaimedCommand));
-    if (request.claims && phase() == Phase::attached) restart_as_receive(request, {});
+    if (request.claims && phase() == Phase::attached) end_claim(request);
   }
   request.owner = Owner::nobody;
   if (request.finished()) release(request);

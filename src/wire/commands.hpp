@@ -59,12 +59,15 @@ struct ReceiveCommand {
   Extent buffer;
 };
 
-/// Receives the message that a claim found. The rank keeps the claim's request number for this,
-/// and for nothing else. An empty buffer discards the message.
+/// Receives the message that a claim found. One that fails without taking the message leaves it
+/// with the claim. The rank keeps the claim's number until it gives that as `request` too, which
+/// ends the claim whatever the outcome. With an empty buffer, that discards the message.
 struct ReceiveClaimedCommand {
   CommandKind kind = CommandKind::receive_claimed;
   std::array<std::uint8_t, 3> unused{};
   RequestId request;
+  RequestId claim;
+  std::uint32_t unused_too = 0;
   Extent buffer;
 };
 

@@ -51,8 +51,9 @@ Record Forge::command(const CheckingHost::Session& session) {
     case 28:
       return record_of(EnrollCommand{.peer = peer(), .context = {input_.below<std::uint32_t>(2)}});
     case 29:
-      return record_of(
-          ReceiveClaimedCommand{.request = session.last_completion.request, .buffer = buffer()});
+      return record_of(ReceiveClaimedCommand{.request = session.last_completion.request,
+                                             .claim = session.last_completion.request,
+                                             .buffer = buffer()});
     case 30:
       if (input_.one_in(2)) return record_of(StopReceivingCommand{});
       return record_of(LeaveCommand{.request = new_request(session)});

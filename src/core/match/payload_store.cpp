@@ -17,13 +17,17 @@ PoolIndex PayloadStore::store(ByteView payload) {
   return chain.front();
 }
 
-void PayloadStore::take(PoolIndex payload, ByteSpan into) {
-  for (PoolIndex cell = payload; cell != no_index; cell = cells_[cell].next) {
+void PayloadStore::copy(PoolIndex payload, ByteSpan into) const {
+  for (PoolIndex cell = payload; cell != no_index && !into.empty(); cell = cells_[cell].next) {
     const std::size_t length = std::min(into.size(), cell_bytes);
     copy_bytes(into.data(), ByteView{cells_[cell].bytes}.first(length));
     into = into.subspan(length);
-    cells_.remove(cell);
   }
+}
+
+void PayloadStore::take(PoolIndex payload, ByteSpan into) {
+  copy(payload, into);
+  for (PoolIndex cell = payload; cell != no_index; cell = cells_[cell].next) cells_.remove(cell);
 }
 
 }  // namespace orrery::core

@@ -19,7 +19,9 @@ class PayloadStore {
 
   /// The payload must fit. An empty one is `no_index`.
   PoolIndex store(ByteView payload);
-  /// Copies the start of a payload, and frees all of it.
+  /// Copies the start of a payload.
+  void copy(PoolIndex payload, ByteSpan into) const;
+  /// The same, and frees all of it.
   void take(PoolIndex payload, ByteSpan into);
   void prefetch(PoolIndex payload) const {
     if (payload != no_index) orrery::prefetch(cells_[payload]);

@@ -61,10 +61,10 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
   ++environment_.statistics.declined_messages;
 }
 
-void Admission::release(Endpoint& endpoint, const Envelope& envelope, ByteSpan into) {
+void Admission::release(Endpoint& endpoint, const Envelope& envelope) {
   if (--endpoint.envelopes < reserve_) --in_reserves_;
   --environment_.statistics.waiting_envelopes;
-  endpoint.payloads.take(envelope.payload, into);
+  endpoint.payloads.take(envelope.payload, {});
   if (envelope.at_sender) head_starts_.drop(endpoint, envelope);
 
   if (!endpoint.declined.empty() && endpoint.payloads.half_free()) {

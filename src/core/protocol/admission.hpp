@@ -33,8 +33,8 @@ class Admission {
                                  wire::Extent buffer) {
     return envelope.at_sender ? head_starts_.place(endpoint, envelope, buffer) : 0;
   }
-  /// Frees what `keep` took, copying the start of a stored payload to `into`.
-  void release(Endpoint& endpoint, const Envelope& envelope, ByteSpan into = {});
+  /// Frees what `keep` took.
+  void release(Endpoint& endpoint, const Envelope& envelope);
   /// Releases a message that will never be received, and tells a sender that still waits.
   void drop(Endpoint& endpoint, const Envelope& envelope, Cause cause, std::uint64_t value = 0);
   /// Unties a kept message from its sender, which has left and is about to get a successor.

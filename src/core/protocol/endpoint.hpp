@@ -41,11 +41,13 @@ struct ContextQueues {
 struct Kept {
   Envelope envelope;
   Context context;
+  /// While it is set aside, the claim that it goes back to. It is never matched again.
+  std::optional<wire::RequestId> claim;
 };
 
 struct Claimed {
   Kept message;
-  Cause voided = Cause::none;  ///< If so, the message has been set aside or dropped.
+  Cause voided = Cause::none;  ///< If so, the message has been set aside, dropped or received.
 };
 
 /// A peer that this endpoint has been told is lost. While there is one, nothing from the peer

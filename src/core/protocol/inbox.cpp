@@ -37,7 +37,9 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
     if (receive.mode == wire::ReceiveMode::peek) {
       return endpoints_.complete(endpoint, describe(receive, queues.unexpected[found]));
     }
-    return hand_over(endpoint, receive, {queues.unexpected.take(found), command.context});
+    if (hand_over(endpoint, receive, {queues.unexpected[found], command.context}))
+      queues.unexpected.take(found);
+    return;
   }
 
   const Cause cause =
@@ -56,18 +58,32 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
 }
 
 void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
-  const Claimed claimed = endpoint.claims.extract(command.request).mapped();
-  if (claimed.voided == Cause::message_withdrawn) {
-    wire::CompletionReport report =
-        describe({.request = command.request}, claimed.message.envelope);
-    report.cause = claimed.voided;
-    return endpoints_.complete(endpoint, report);
+  Claimed& claimed = endpoint.claims.at(command.claim);
+  const PostedReceive receive{.buffer = command.buffer, .request = command.request};
+  // Once a receive has had the message, another is the caller's mistake.
+  if (claimed.voided == Cause::none) {
+    if (hand_over(endpoint, receive, claimed.message)) claimed.voided = Cause::bad_argument;
+  } else if (claimed.voided == Cause::message_withdrawn) {
+    wire::CompletionReport report = describe(receive, claimed.message.envelope);
+    report.cause = std::exchange(claimed.voided, Cause::bad_argument);
+    endpoints_.complete(endpoint, report);
+  } else {
+    endpoints_.fail(endpoint, command.request, claimed.voided, claimed.message.envelope.source);
   }
-  if (claimed.voided != Cause::none) {
-    return endpoints_.fail(endpoint, command.request, claimed.voided,
-                           claimed.message.envelope.source);
-  }
-  hand_over(endpoint, {.buffer = command.buffer, .request = command.request}, claimed.message);
+}
+
+void Inbox::end_claim(Endpoint& endpoint, wire::RequestId claim) {
+  const Claimed claimed = endpoint.claims.extract(claim).mapped();
+  const Envelope& envelope = claimed.message.envelope;
+  if (claimed.voided == Cause::none) return admission_.drop(endpoint, envelope, Cause::cancelled);
+  Estrangement* estrangement = endpoint.estrangement(envelope.source);
+  if (estrangement == nullptr) return;
+  // Claimed messages are the last to be set aside.
+  std::vector<Kept>& set_aside = estrangement->set_aside;
+  const auto found = std::ranges::find(set_aside.rbegin(), set_aside.rend(), claim, &Kept::claim);
+  if (found == set_aside.rend()) return;
+  admission_.drop(endpoint, found->envelope, Cause::cancelled);
+  set_aside.erase(std::prev(found.base()));
 }
 
 void Inbox::cancel(Endpoint& endpoint, const RequestRecord& record) {
@@ -107,9 +123,11 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   PostedQueue& posted = endpoint.queues(frame.context).posted;
   const bool estranged = endpoint.estrangement(envelope.source) != nullptr;
   const PoolIndex found = estranged ? no_index : posted.find(envelope.source, envelope.tag);
-  if (found != no_index && posted[found].mode == wire::ReceiveMode::take) {
-    deliver(endpoint, posted.take(found), envelope, payload);
-  } else if (admission_.has_room(endpoint)) {
+  if (found != no_index && posted[found].mode == wire::ReceiveMode::take &&
+      deliver(endpoint, posted.take(found), envelope, payload)) {
+    return true;
+  }
+  if (admission_.has_room(endpoint)) {
     admission_.keep(endpoint, machine, envelope, frame.synchronous != 0, payload);
     present(endpoint, {envelope, frame.context});
   } else {
@@ -125,8 +143,7 @@ bool Inbox::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelo
   PostedQueue& posted = endpoint.queues(context).posted;
   const PoolIndex found = posted.find(envelope.source, envelope.tag);
   if (found == no_index || posted[found].mode != wire::ReceiveMode::take) return false;
-  deliver(endpoint, posted.take(found), envelope, payload);
-  return true;
+  return deliver(endpoint, posted.take(found), envelope, payload);
 }
 
 void Inbox::present(Endpoint& endpoint, const Kept& message) {
@@ -135,13 +152,20 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
   if (estrangement != nullptr && !envelope.orphaned) {
     return estrangement->set_aside.push_back(message);
   }
+  if (message.claim) {
+    endpoint.claims.at(*message.claim) = {.message = {envelope, message.context}};
+    return;
+  }
   ContextQueues& queues = endpoint.queues(message.context);
   while (true) {
     const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
     if (found == no_index) return queues.unexpected.push(envelope, Stamp(environment_.now));
     const PostedReceive receive = queues.posted.take(found);
-    if (receive.mode != wire::ReceiveMode::peek) return hand_over(endpoint, receive, message);
-    endpoints_.complete(endpoint, describe(receive, envelope));
+    if (receive.mode == wire::ReceiveMode::peek) {
+      endpoints_.complete(endpoint, describe(receive, envelope));
+    } else if (hand_over(endpoint, receive, message)) {
+      return;
+    }
   }
 }
 
@@ -267,38 +291,51 @@ wire::CompletionReport Inbox::describe(const PostedReceive& receive, const Envel
           .value = envelope.immediate};
 }
 
-/// Gives a kept message to a receive or a claim.
-void Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message) {
+/// Gives a kept message to a receive or a claim. False as for `deliver`.
+bool Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message) {
   const Envelope& envelope = message.envelope;
   if (receive.mode == wire::ReceiveMode::claim) {
     endpoint.claims.emplace(receive.request, Claimed{message});
     endpoints_.complete(endpoint, describe(receive, envelope));
     endpoint.requests[receive.request.value].place = RequestRecord::Place::claimed;
-    return;
+    return true;
   }
   gathered_.clear();
   const ByteSpan payload = gathered_.extend(envelope.at_sender ? 0 : envelope.length);
   const std::uint64_t in_place = admission_.place_head_start(endpoint, envelope, receive.buffer);
-  admission_.release(endpoint, envelope, payload);
-  deliver(endpoint, receive, envelope, payload, in_place);
+  endpoint.payloads.copy(envelope.payload, payload);
+  if (!deliver(endpoint, receive, envelope, payload, in_place)) return false;
+  admission_.release(endpoint, envelope);
+  return true;
 }
 
-void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+/// False if the receive has failed for its buffer, which leaves the message to another. The host
+/// places a shorter payload later, into pages that the library has tried.
+bool Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                     ByteView payload, std::uint64_t in_place) {
+  const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
+  payload = payload.first(envelope.at_sender ? 0 : length);
+  if (payload.size() > wire::inline_limit &&
+      !environment_.host.write(*endpoint.session, receive.buffer.address,
+                               std::exchange(payload, {}))) {
+    endpoints_.fail(endpoint, receive.request, Cause::bad_buffer, envelope.source);
+    return false;
+  }
   wire::CompletionReport report = describe(receive, envelope);
   environment_.tracer.reached(wire::Milestone::matched, endpoint.id, report, envelope.proposal,
                               envelope.ticket);
-  const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
   if (length < envelope.length) report.cause = Cause::truncated;
   if (!envelope.at_sender) {
     report.protocol = Protocol::eager;
     environment_.count_received(Protocol::eager, length, true);
-    return endpoints_.complete(endpoint, report, payload.first(length));
+    endpoints_.complete(endpoint, report, payload);
+    return true;
   }
   // Only a sender that has left can have an envelope here, and no link to fetch the payload over.
   if (admission_.sender_has_left(envelope)) {
     report.cause = Cause::message_withdrawn;
-    return endpoints_.complete(endpoint, report);
+    endpoints_.complete(endpoint, report);
+    return true;
   }
   endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
   puller_.start({.purpose = Pull::Purpose::receive,
@@ -308,6 +345,7 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .report = report,
                  .ticket = envelope.ticket,
                  .in_place = in_place});
+  return true;
 }
 
 /// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even
@@ -326,14 +364,17 @@ void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* ho
     }
     const PostedReceive receive = posted.take(found);
     switch (receive.mode) {
-      case wire::ReceiveMode::take: return deliver(endpoint, receive, envelope, payload);
+      case wire::ReceiveMode::take:
+        if (deliver(endpoint, receive, envelope, payload)) return;
+        break;
       case wire::ReceiveMode::peek:
         endpoints_.complete(endpoint, describe(receive, envelope));
         break;
       case wire::ReceiveMode::claim:
-        // Without its payload, a claim that a loss voids is dropped, and never matched again.
+        // The payload stays with the sender, like that of all messages past the cap.
         admission_.keep(endpoint, machine, envelope, true, payload);
-        return hand_over(endpoint, receive, message);
+        hand_over(endpoint, receive, message);
+        return;
     }
   }
   admission_.send_back(endpoint, machine, message.context, envelope.tag);

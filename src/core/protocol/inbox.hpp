@@ -19,6 +19,8 @@ class Inbox {
 
   void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
   void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
+  /// Drops the claim's message, if that is still here.
+  void end_claim(Endpoint& endpoint, wire::RequestId claim);
   void cancel(Endpoint& endpoint, const RequestRecord& record);
 
   /// False if the peer has broken the protocol.
@@ -26,7 +28,8 @@ class Inbox {
   /// The usual case of `receive` alone. False, with nothing changed, in any other.
   bool deliver_if_awaited(Endpoint& endpoint, Context context, const Envelope& envelope,
                           ByteView payload);
-  /// Puts a message that was kept before through matching, as if it had just arrived.
+  /// Puts a message that was kept before through matching, as if it had just arrived, unless it
+  /// has a claim to go back to.
   void present(Endpoint& endpoint, const Kept& message);
 
   /// Fails the waiting receives that can't match any more, or that a loss must fail.
@@ -47,8 +50,8 @@ class Inbox {
   std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, const ContextQueues& queues);
   void watch_sources(ContextQueues& queues, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
-  void hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
-  void deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+  bool hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
+  bool deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                ByteView payload, std::uint64_t in_place = 0);
   template <typename ObstacleTo>
   void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);

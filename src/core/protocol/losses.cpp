@@ -205,6 +205,8 @@ void Losses::fence(Endpoint& endpoint, const Machine& machine, std::uint64_t ack
     if (claimed.voided != Cause::none || !sent_past(machine, acknowledged)(envelope)) continue;
     admission_.drop(endpoint, envelope, Cause::peer_unreachable);
     claimed.voided = Cause::message_withdrawn;
+    // Its receive names this sender, though there may be a successor by then.
+    claimed.message.envelope.orphan(directory_.find(envelope.source)->incarnation);
   }
 }
 
@@ -330,7 +332,7 @@ void Losses::set_messages_aside(Endpoint& endpoint, Cause cause) {
   }
   for (auto& [request, claimed] : endpoint.claims) {
     if (claimed.voided != Cause::none || !estranged(claimed.message.envelope)) continue;
-    inbox_.present(endpoint, claimed.message);
+    inbox_.present(endpoint, {claimed.message.envelope, claimed.message.context, request});
     claimed.voided = cause;
   }
 }

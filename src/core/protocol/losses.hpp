@@ -5,7 +5,8 @@
 //                               ^------------- lost again ---+
 //
 // While a peer is estranged, its messages are set aside. Those whose senders were never told of
-// their arrival, or whose senders have a successor, are dropped before they can match again.
+// their arrival, or whose senders have a successor, are dropped before they can match again. One
+// that a claim held goes back to that claim instead.
 //
 // A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
 // standing to "estranged, back", and the leaver's messages stay receivable as orphans.

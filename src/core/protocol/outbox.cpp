@@ -271,7 +271,9 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
 void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
                              ByteView copy) {
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
-  if (operation.automatic && envelope.length > always_eager_limit) {
+  if (operation.abandoned) {
+    envelope.proposal = Protocol::pipeline;
+  } else if (operation.automatic && envelope.length > always_eager_limit) {
     const Choice choice = choose(machine, route, operation);
     envelope.proposal = choice.protocol;
     operation.timed = choice.timed;
@@ -318,6 +320,7 @@ void Outbox::reopen_lanes(const Machine& machine) {
 }
 
 void Outbox::trace(wire::Milestone milestone, const Outgoing& operation) const {
+  if (operation.endpoint == nullptr) return;
   environment_.tracer.reached(milestone, operation.endpoint->id, operation.report,
                               operation.proposal(), operation.ticket);
 }

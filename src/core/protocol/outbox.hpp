@@ -8,6 +8,10 @@
 //
 // Aborting a queued or parked operation ends it here. A sent one is only doomed: the peer's
 // answer, or the loss of the link, is on its way, and decides whether the bytes arrived.
+//
+// Nobody is told of a send that is abandoned, so its envelope must arrive all the same, or its
+// receive would take the next message. If it is queued, or comes back, it goes on as a stand-in:
+// with no request and no payload. Any other abort, of which the receiver does hear, ends that too.
 #pragma once
 
 #include <deque>
@@ -95,7 +99,7 @@ class Outbox {
 
   struct Outgoing {
     std::variant<wire::EnvelopeFrame, wire::AccessFrame> frame;
-    Endpoint* endpoint = nullptr;  ///< Null if it has been forsaken, and only holds its place.
+    Endpoint* endpoint = nullptr;  ///< Null if its request has ended, and it only holds its place.
     wire::CompletionReport report;
     wire::Extent buffer;
     wire::Ticket ticket;
@@ -107,6 +111,7 @@ class Outbox {
     Stage stage = Stage::queued;
     bool carried = false;  ///< Whether the payload went with the envelope.
     bool unreadable = false;
+    bool abandoned = false;  ///< And not aborted otherwise.
     bool lent = false;       ///< Until finished.
     bool automatic = false;  ///< Whether the choice of protocol was left to Orrery.
     bool timed = false;      ///< For the selector.
@@ -192,6 +197,7 @@ class Outbox {
   PoolIndex take_answered(Machine& machine, Route& route, wire::Ticket ticket);
   PoolIndex take_oldest_sent(Machine& machine, Route& route);
   void park(Route& route, PoolIndex index);
+  void end_request(Outgoing& operation, Cause cause);
   void abort_one(PoolIndex index, Cause cause);
   void forsake_one(PoolIndex index, Cause cause);
   void abort_if(const std::function<bool(const Outgoing&)>& affected, Cause cause);

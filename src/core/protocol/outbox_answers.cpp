@@ -19,9 +19,10 @@ bool Outbox::receive(Machine& machine, const wire::VerdictFrame& frame) {
     return true;
   }
   line.gate.refused(frame.verdict);
-  if (operation.doom != Cause::none) {
+  if (operation.doom != Cause::none && !operation.abandoned) {
     finish(index, operation.doom);
   } else {
+    if (operation.abandoned) end_request(operation, operation.doom);
     operation.stage = Stage::queued;
     enqueue(line, line.returned, index);
   }
@@ -107,13 +108,22 @@ void Outbox::give_back(PoolIndex operation) {
 }
 
 void Outbox::abandon(PoolIndex index) {
-  if (std::holds_alternative<wire::EnvelopeFrame>(operations_[index].frame)) {
-    abort_one(index, Cause::cancelled);
-  }
+  Outgoing& operation = operations_[index];
+  if (!std::holds_alternative<wire::EnvelopeFrame>(operation.frame)) return;
+  if (operation.doom != Cause::none) return;
+  if (operation.stage > Stage::sent) return abort_one(index, Cause::cancelled);
+  operation.abandoned = true;
+  operation.doom = Cause::cancelled;
+  if (operation.stage == Stage::queued) end_request(operation, operation.doom);
 }
 
 void Outbox::abort(const Endpoint& endpoint, Cause cause) {
-  abort_if([&](const Outgoing& operation) { return operation.endpoint == &endpoint; }, cause);
+  const auto is_its_own = [&](const Outgoing& operation) {
+    return operation.endpoint == &endpoint ||
+           (operation.abandoned &&
+            std::get<wire::EnvelopeFrame>(operation.frame).source == endpoint.id.slot);
+  };
+  abort_if(is_its_own, cause);
 }
 
 void Outbox::abort(wire::PeerId peer, Cause cause) {
@@ -211,16 +221,22 @@ void Outbox::park(Route& route, PoolIndex index) {
   route.parked.emplace(operation.ticket.value, index);
 }
 
+/// Its buffer is not touched from here on.
+void Outbox::end_request(Outgoing& operation, Cause cause) {
+  if (Endpoint* endpoint = std::exchange(operation.endpoint, nullptr))
+    endpoints_.fail(*endpoint, operation.report.request, cause, operation.report.peer);
+}
+
 void Outbox::abort_one(PoolIndex index, Cause cause) {
   Outgoing& operation = operations_[index];
+  operation.abandoned = false;
   const bool awaits_answer = operation.stage == Stage::parked && operation.lent &&
                              directory_[operation.report.peer.machine].link.wanted();
   switch (awaits_answer ? Stage::sent : operation.stage) {
     case Stage::queued:
       // It stays in its line as a husk, since a line can only be shortened from the front.
       operation.stage = Stage::ended;
-      return endpoints_.fail(*operation.endpoint, operation.report.request, cause,
-                             operation.report.peer);
+      return end_request(operation, cause);
     case Stage::sent:
       if (operation.doom == Cause::none) operation.doom = cause;
       return;
@@ -238,8 +254,7 @@ void Outbox::forsake_one(PoolIndex index, Cause cause) {
     operation.lent = false;
     abort_one(index, cause);
   } else if (operation.stage == Stage::sent) {
-    endpoints_.fail(*std::exchange(operation.endpoint, nullptr), operation.report.request, cause,
-                    operation.report.peer);
+    end_request(operation, cause);
   }
 }
 

@@ -261,9 +261,12 @@ void Puller::finish(PoolIndex index) {
   if (transfer.failure == Cause::bad_buffer)
     transfer.failure = environment_.fault_in(*pull.endpoint->session);
   if (pull.purpose != Pull::Purpose::read) {
-    links_.reply(machine, wire::FinishFrame{.cause = as_seen_by_peer(transfer.failure),
-                                            .protocol = protocol,
-                                            .ticket = pull.ticket});
+    // A receive's buffer is none of the sender's business, as a write's region is.
+    const bool spoilt =
+        pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::bad_buffer;
+    const Cause cause = spoilt ? Cause::cancelled : as_seen_by_peer(transfer.failure);
+    links_.reply(machine,
+                 wire::FinishFrame{.cause = cause, .protocol = protocol, .ticket = pull.ticket});
   }
   if (pull.purpose == Pull::Purpose::write) {
     regions_.release(pull.key);

@@ -325,14 +325,15 @@ bool FailureCheck::is_explained(const Operation& operation) {
       return !operation.waits && world_.history.size() > world_.settings.envelope_limit / 2;
     case Cause::peer_left: return peer_was([](const Process& other) { return !other.receiving; });
     case Cause::cancelled:
-      return operation.cancelled || peer_was([&](const Process& other) {
+      return operation.cancelled || (operation.kind == Kind::send && met_bad_buffer(operation)) ||
+             peer_was([&](const Process& other) {
                return gave_up_on(other, process, operation.posted.step);
              });
     case Cause::message_withdrawn:
       return message != nullptr && (message->done() || message->cancelled || message->unmapped ||
                                     !message->owner->present());
-    case Cause::bad_buffer:
-      return operation.unmapped || (operation.kind == Kind::send && met_bad_buffer(operation));
+    case Cause::bad_buffer: return operation.unmapped;
+    case Cause::bad_argument: return operation.claim != nullptr && was_received(*operation.claim);
     default: return false;
   }
 }
@@ -340,10 +341,17 @@ bool FailureCheck::is_explained(const Operation& operation) {
 /// Whether a receive with a bad buffer has taken the message. Its process may have died untold.
 bool FailureCheck::met_bad_buffer(const Operation& send) {
   return std::ranges::any_of(world_.history, [&](const Operation& receive) {
-    if (receive.kind != Kind::receive || !receive.unmapped) return false;
+    if (receive.kind == Kind::send || !receive.unmapped) return false;
     if (receive.done()) return receive.report->matched != 0 && receive.report->value == send.number;
     return receive.owner->state == State::dead && receive.owner->id().slot == send.peer.slot &&
            receive.owner->incarnation() == send.report->incarnation;
+  });
+}
+
+/// Whether an earlier receive has had the claim's message, or is still fetching it.
+bool FailureCheck::was_received(const Operation& claim) {
+  return std::ranges::any_of(world_.history, [&](const Operation& receive) {
+    return receive.claim == &claim && (!receive.done() || receive.report->matched != 0);
   });
 }
 

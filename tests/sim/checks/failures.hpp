@@ -51,6 +51,7 @@ class FailureCheck final : public Observer {
   void check_wildcard(const Operation& receive);
   bool is_explained(const Operation& operation);
   bool met_bad_buffer(const Operation& send);
+  bool was_received(const Operation& claim);
   bool gave_up_on(const Process& process, const Process& peer, Step since);
   bool is_justified(Process& process, const wire::PeerReport& report);
   template <typename Holds>

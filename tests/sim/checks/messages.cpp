@@ -36,6 +36,7 @@ void MessageCheck::completed(Operation& operation) {
   } else if (operation.kind == Kind::receive || operation.kind == Kind::receive_claimed) {
     world_.timeline.require(!has_bytes(operation), "promise 1: {} matched nothing", operation);
     if (operation.kind == Kind::receive) check_not_passed_over(operation);
+    if (operation.kind == Kind::receive_claimed) check_claim_in_vain(operation);
   } else if (operation.kind == Kind::send && operation.ended_with(Cause::self_stopped)) {
     fates_[operation.number].sender_stopped = last_stops_[operation.owner];
   } else if (operation.kind == Kind::send && operation.succeeded()) {
@@ -104,8 +105,13 @@ void MessageCheck::check_match(Operation& receive) {
                        fate.addressed.value_or(receiver.incarnation()) == receiver.incarnation(),
                    "promise 1: {} got {}, addressed to another", receive, message);
   timeline.require(!fate.consumer, "promise 1: {} was delivered twice", message);
+  timeline.require(!fate.taker || fate.taker == receive.claim,
+                   "promise 2: {} found {}, which another had claimed", receive, message);
   if (receive.receive_mode != wire::ReceiveMode::peek && !fate.taker) fate.taker = &receive;
   if (receive.receive_mode == wire::ReceiveMode::take) fate.consumer = &receive;
+  timeline.require(!receive.ended_with(Cause::bad_buffer) || report.protocol != Protocol::eager ||
+                       std::min(report.length, receive.buffer.length) <= wire::inline_limit,
+                   "contract: the bad buffer of {} destroyed {}", receive, message);
   if (receive.kind == Kind::receive) matches_[&receiver].push_back(&receive);
   if (!has_bytes(receive)) return;
 
@@ -154,6 +160,19 @@ void MessageCheck::check_not_passed_over(const Operation& receive) {
   }
 }
 
+/// While its sender is in good standing, a claim still has a message that was confirmed.
+void MessageCheck::check_claim_in_vain(const Operation& receive) {
+  const Operation& message = message_of(*receive.claim);
+  Process& receiver = *receive.owner;
+  const Standing& standing = receiver.standings[receive.peer];
+  if (!message.succeeded() || fates_[message.number].consumer || receive.unmapped) return;
+  world_.timeline.require(standing.state != Standing::State::good || !receiver.receiving ||
+                              standing.gave_up > message.posted.step ||
+                              counts_as_dead(*message.owner, receiver.agent()),
+                          "promise 1: {} did not get {}, which was claimed for it", receive,
+                          message);
+}
+
 /// A pulled message is matched long before anybody is told, so order is judged in hindsight.
 void MessageCheck::conclude(bool drained) {
   for (const Operation& operation : world_.history) {
@@ -189,14 +208,13 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
     return lost.report->incarnation != receive.owner->incarnation() ||
            at_receiver.gave_up > lost.posted.step;
   }
-  const bool own_doing = lost.cancelled && lost.ended_with(Cause::cancelled);
   // A leaver's messages wait only for its loss to be acknowledged, as it will never resume.
   const bool acknowledged =
       outlives_its_slot(later, *receive.owner) &&
       std::ranges::any_of(at_receiver.loss_acknowledgements, [&](Moment moment) {
         return lost.posted.step < moment.step && moment.step < receive.completed.step;
       });
-  return own_doing || acknowledged ||
+  return acknowledged ||
          lost.owner->standings[lost.peer].resumed_between(lost.posted.step, later.posted.step) ||
          at_receiver.resumed_between(lost.posted.step, receive.completed.step);
 }

@@ -30,6 +30,7 @@ class MessageCheck final : public Observer {
   void check_content(Operation& receive, const Operation& message);
   void check_incarnation(Operation& operation);
   void check_not_passed_over(const Operation& receive);
+  void check_claim_in_vain(const Operation& receive);
   void check_order(const Operation& receive);
   void check_kept(const Operation& message, bool drained);
   bool has_successor(const Process& sender);

@@ -15,11 +15,11 @@ void ResourceCheck::posted(Operation& operation) {
   if (operation.receive_mode == wire::ReceiveMode::claim) ++claims_[&operation.owner->agent()];
 }
 
-/// A claim holds its message until that is received.
+/// A claim holds its message until it is ended, at the longest.
 void ResourceCheck::completed(Operation& operation) {
   const bool found_nothing =
       operation.receive_mode == wire::ReceiveMode::claim && !operation.succeeded();
-  if (found_nothing || operation.kind == Kind::receive_claimed)
+  if (found_nothing || (operation.kind == Kind::receive_claimed && !operation.keeps_claim))
     --claims_[&operation.owner->agent()];
 }
 

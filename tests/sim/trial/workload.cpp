@@ -96,16 +96,30 @@ bool Workload::drain() {
 
 void Workload::completed(Operation& operation) {
   Process& process = *operation.owner;
+  if (operation.keeps_claim) return hold(*operation.claim);
   if (!operation.succeeded()) return;
   if (operation.kind == Kind::resolve) {
     names_[{process.number(), operation.operand}] = operation.report->peer;
   } else if (operation.kind == Kind::expose) {
     regions_[&process].push_back(operation.region);
   } else if (operation.receive_mode == ReceiveMode::claim) {
-    const std::uint64_t length = random_.one_in(8) ? 0 : operation.report->length;
-    later(process, calm_ ? 0s : random_.up_to(5s),
-          [&process, &operation, length] { process.receive_claimed(operation, length); });
+    hold(operation);
   }
+}
+
+/// Some claims are held for long enough to see their sender lost and back. Some are tried
+/// meanwhile.
+void Workload::hold(Operation& claim) {
+  Process& process = *claim.owner;
+  const std::uint64_t length = random_.one_in(8) ? 0 : claim.report->length;
+  const Duration time = random_.one_in(3) ? random_.between(0s, 12s) : random_.up_to(5s);
+  later(process, calm_ ? 0s : time, [this, &process, &claim, length] {
+    if (!calm_ && random_.one_in(2)) {
+      process.try_claimed(claim, length, random_.one_in(20));
+    } else {
+      process.receive_claimed(claim, length);
+    }
+  });
 }
 
 void Workload::announced(Process& process, const wire::PeerReport& report) {
@@ -195,7 +209,10 @@ void Workload::exchange(Process& sender, Process& receiver, const Message& messa
   if (choice >= 3 && choice < 9) {
     later(receiver, choice < 7 ? random_.up_to(5ms) : random_.between(0s, 8s), receive);
   }
-  if (choice != 0 || random_.one_in(2)) sender.send(*target, message);
+  if (choice == 0 && random_.one_in(2)) return;
+  Operation& send = sender.send(*target, message);
+  // Dropped at once, it may still be queued, or about to come back from a receiver at its cap.
+  if (random_.one_in(25)) sender.cancel(send, true);
 }
 
 void Workload::access(Process& process, Process& target) {

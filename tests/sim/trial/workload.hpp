@@ -37,6 +37,7 @@ class Workload final : public Observer {
   /// Does it after `delay`, or after the process's stop. Not at all, if it has gone by then.
   void later(Process& process, Duration delay, Action action);
 
+  void hold(Operation& claim);
   void act(Process& process, Process& other);
   void exchange(Process& sender, Process& receiver, const Message& message);
   void access(Process& process, Process& target);

@@ -60,6 +60,7 @@ struct Operation {
   wire::ReceiveMode receive_mode{};
   bool waits = true;
   Operation* claim = nullptr;  ///< Of a claimed receive.
+  bool keeps_claim = false;    ///< Whether that has a number of its own, so that the claim lasts.
 
   wire::AccessMode access_mode{};
   Region* region = nullptr;  ///< Null for a forged key.

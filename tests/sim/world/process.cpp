@@ -16,7 +16,8 @@ Process::Process(World& world, Agent& agent, std::size_t number, bool survivor)
 
 template <typename Command>
 Operation& Process::post(Operation& operation, Command command, ByteView copy) {
-  command.request = operation.request = operation.claim ? operation.claim->request : take_request();
+  const bool ends_claim = operation.claim != nullptr && !operation.keeps_claim;
+  command.request = operation.request = ends_claim ? operation.claim->request : take_request();
   std::vector<std::byte> record(sizeof(command) + copy.size());
   std::memcpy(record.data(), &command, sizeof(command));
   copy_bytes(record.data() + sizeof(command), copy);
@@ -72,13 +73,25 @@ Operation& Process::receive(wire::PeerId source, const Wanted& wanted) {
 }
 
 Operation& Process::receive_claimed(Operation& claim, std::uint64_t length) {
+  return post_claimed(claim, length, false, false);
+}
+
+Operation& Process::try_claimed(Operation& claim, std::uint64_t length, bool unmapped) {
+  return post_claimed(claim, length, true, unmapped);
+}
+
+Operation& Process::post_claimed(Operation& claim, std::uint64_t length, bool keeps_claim,
+                                 bool unmapped) {
   Operation& operation = record({.kind = Kind::receive_claimed,
                                  .peer = claim.report->peer,
-                                 .buffer = lend_target(length),
+                                 .buffer = lend_target(length, 0, unmapped),
+                                 .unmapped = unmapped,
                                  .context = claim.context,
                                  .tag = claim.report->tag,
-                                 .claim = &claim});
-  return post(operation, wire::ReceiveClaimedCommand{.buffer = operation.buffer});
+                                 .claim = &claim,
+                                 .keeps_claim = keeps_claim});
+  return post(operation,
+              wire::ReceiveClaimedCommand{.claim = claim.request, .buffer = operation.buffer});
 }
 
 void Process::cancel(Operation& operation, bool abandon) {

@@ -48,7 +48,10 @@ class Process {
 
   Operation& send(wire::PeerId peer, const Message& message);
   Operation& receive(wire::PeerId source, const Wanted& wanted);
+  /// Ends the claim, whatever the outcome.
   Operation& receive_claimed(Operation& claim, std::uint64_t length);
+  /// Leaves the claim standing, with its message unless that was taken.
+  Operation& try_claimed(Operation& claim, std::uint64_t length, bool unmapped = false);
   void cancel(Operation& operation, bool abandon = false);
   /// With no region, the key is a forged one.
   Operation& access(wire::PeerId peer, Region* region, const OneSided& request);
@@ -110,6 +113,7 @@ class Process {
   wire::Extent lend_target(std::uint64_t length, std::uint64_t address = 0, bool unmapped = false);
   template <typename Command>
   Operation& post(Operation& operation, Command command, ByteView copy = {});
+  Operation& post_claimed(Operation& claim, std::uint64_t length, bool keeps_claim, bool unmapped);
   void take_effect(Operation& operation);
   Memory::Place touch(wire::Extent extent, std::string_view action);
 

@@ -1,0 +1,74 @@
+// A message that a claim holds, while its sender is lost and comes back.
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+/// The first of two messages is claimed, and the second received. Then a cut loses their sender.
+class ClaimAcrossACut : public testing::Test {
+ protected:
+  ClaimAcrossACut() {
+    world.talk(sender, receiver);
+    world.run_for(100ms);
+    cut = &world.cut({1});
+    world.run_for(5s);
+  }
+
+  void heal() {
+    world.heal(*cut);
+    world.run_for(2s);
+    catch_up(sender);
+    catch_up(receiver);
+  }
+  Cause look() { return world.outcome(receiver.receive(sender.id(), {.waits = false})); }
+  std::uint64_t envelopes() { return receiver.agent().engine().statistics().waiting_envelopes; }
+
+  Simulated world{{.machines = 2}};
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  Operation& first = sender.send(receiver.id(), {});
+  Operation& claim = receiver.receive(sender.id(), {.mode = wire::ReceiveMode::claim});
+  Outage* cut = nullptr;
+};
+
+TEST_F(ClaimAcrossACut, KeepsItsMessageFromOtherReceives) {
+  heal();
+  EXPECT_EQ(look(), Cause::no_message);
+  EXPECT_EQ(world.outcome(receiver.receive_claimed(claim, 8)), Cause::none);
+  EXPECT_EQ(envelopes(), 0);
+}
+
+TEST_F(ClaimAcrossACut, FailsWhileTheSenderIsLostAndCanBeTriedAgain) {
+  EXPECT_EQ(world.outcome(receiver.try_claimed(claim, 8)), Cause::peer_unreachable);
+  heal();
+  EXPECT_EQ(world.outcome(receiver.try_claimed(claim, 8)), Cause::none);
+  EXPECT_EQ(world.outcome(receiver.receive_claimed(claim, 8)), Cause::bad_argument);
+}
+
+TEST_F(ClaimAcrossACut, DiscardsItsMessageIfItIsDroppedMeanwhile) {
+  receiver.receive_claimed(claim, 0);
+  EXPECT_EQ(envelopes(), 0);
+  heal();
+  EXPECT_EQ(look(), Cause::no_message);
+}
+
+TEST_F(ClaimAcrossACut, LosesItsMessageIfTheSenderIsGivenUp) {
+  receiver.acknowledge(receiver.reports.front(), true);
+  heal();
+  EXPECT_EQ(world.outcome(receiver.receive_claimed(claim, 8)), Cause::peer_unreachable);
+  EXPECT_EQ(look(), Cause::no_message);
+}
+
+TEST_F(ClaimAcrossACut, LosesItsMessageIfTheSenderHasASuccessor) {
+  world.kill(sender);
+  world.run_for(100ms);
+  world.agent(1).attach({0});
+  world.heal(*cut);
+  world.run_for(2s);
+  catch_up(receiver);
+  EXPECT_NE(world.outcome(receiver.receive_claimed(claim, 8)), Cause::none);
+  EXPECT_EQ(envelopes(), 0);
+}
+
+}  // namespace
+}  // namespace orrery::sim
