@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include "base/suspension.hpp"
+
 namespace orrery::agent {
 namespace {
 
@@ -27,6 +29,8 @@ constexpr Duration chain_time = 10ms;
 /// thread takes four times as much.
 constexpr std::size_t piece_bytes = 128 * kibibyte;
 constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
+/// After a gap this long, the whole job may have been suspended.
+constexpr Duration least_suspension = 250ms;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr Duration attach_patience = 120s;
 
@@ -54,6 +58,9 @@ int Agent::run() {
   // Ranks that ended before this agent began must be known before any roster is written.
   if (owner_) hear_owner(EPOLLIN);
   plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks();
+  if (owner_ && finished_ && engine_.may_exit()) {
+    transport::send_some(owner_, bytes_of(engine_.job_ending()), MSG_DONTWAIT);
+  }
   return must_rejoin() ? wire::rejoin_status : 0;
 }
 
@@ -107,7 +114,7 @@ void Agent::idle() {
 
 /// Each link of a chain of reads may wait behind this at both ends.
 void Agent::copy_a_piece() {
-  const bool reads_expected = now_ - engine_.accessed_at() < chain_time;
+  const bool reads_expected = engine_time() - engine_.accessed_at() < chain_time;
   cores_.set_waiting(sessions_.waiting_cores());
   movers_.workers().work_here(reads_expected ? piece_bytes_beside_reads : piece_bytes);
 }
@@ -167,7 +174,7 @@ std::span<const epoll_event> Agent::sleep() {
   movers_.board().control_asleep = true;
   const bool may_sleep =
       !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
-  const Instant until = sessions_.next_visit(now_, engine_.next_tick());
+  const Instant until = sessions_.next_visit(now_, engine_.next_tick() + suspended_);
   const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);
   movers_.board().control_asleep = false;
   sessions_.wake();
@@ -204,8 +211,12 @@ bool Agent::handle(std::span<const epoll_event> events) {
 }
 
 void Agent::advance_clock() {
-  now_ = Clock::now();
-  if (engine_.advance(now_)) tick();
+  const Duration gap = Clock::now() - now_;
+  now_ += gap;
+  // To the engine it is a pause that has stopped the machine's clock. If any machine has run
+  // meanwhile, such as one of another job, its heartbeats show that.
+  if (gap >= least_suspension) suspended_ += std::min(gap, take_suspension());
+  if (engine_.advance(engine_time())) tick();
 }
 
 void Agent::tick() {
@@ -268,6 +279,12 @@ void Agent::hear_owner(std::uint32_t events) {
   if (length != 0 || finished_) return;
   poller_.watch(owner_, 0, {Source::owner});
   finish();
+}
+
+void Agent::note_departure(wire::PeerId endpoint) {
+  if (!owner_ || !engine_.directory().is_rank(endpoint)) return;
+  const wire::Departure news{Clock::now(), endpoint.slot};
+  transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT);
 }
 
 void Agent::finish() {

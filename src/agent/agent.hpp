@@ -49,6 +49,8 @@ class Agent final : core::Host {
   void tell_owner_of_job_age();
   void watch_ranks_without_owner();
   void hear_owner(std::uint32_t events);
+  /// The engine's clock stands still while the whole job is suspended.
+  [[nodiscard]] Instant engine_time() const { return now_ - suspended_; }
   void finish();
   SliceEnd end_of(const core::SliceJob& job) {
     Session& session = sessions_[job.session];
@@ -67,6 +69,7 @@ class Agent final : core::Host {
     // Where spare cores carry all the traffic, a rank loses less time by leaving its reads to them.
     if (!cores_.are_enough()) sessions_[session].reporter.describe(report);
   }
+  void note_departure(wire::PeerId endpoint) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override {
     ++operations_;
     return sessions_[session].memory.read(address, into);
@@ -92,7 +95,9 @@ class Agent final : core::Host {
   bool large_packets_are_stuck(wire::MachineId machine) override {
     return network_.large_packets_are_stuck(machine);
   }
-  Instant register_region(std::uint64_t bytes) override { return network_.register_region(bytes); }
+  Instant register_region(std::uint64_t bytes) override {
+    return network_.register_region(bytes) - suspended_;
+  }
   void open_lanes(wire::MachineId machine) override { network_.open_lanes(machine); }
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override {
     network_.send_slice(machine, end_of(job));
@@ -112,6 +117,7 @@ class Agent final : core::Host {
   Descriptor owner_;
   AwaitedRanks awaited_;
   Instant now_ = Clock::now();
+  Duration suspended_{};
   const Instant started_at_ = now_;
   Poller poller_;
   core::Engine engine_;

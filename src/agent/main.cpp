@@ -1,8 +1,10 @@
 #include <csignal>
 
 #include "agent/agent.hpp"
+#include "base/suspension.hpp"
 
 int main() {
+  orrery::keep_news_of_suspensions();
   auto inheritance = orrery::agent::Inheritance::collect();
   if (!inheritance) {
     std::fprintf(stderr, "orrery-agent: %s\n", inheritance.error().c_str());
@@ -12,5 +14,9 @@ int main() {
   // Enough for every lane to a thousand machines, at 8 bytes each.
   orrery::make_room_for_descriptors(inheritance->rank_listener, 16384);
   std::signal(SIGPIPE, SIG_IGN);
+  if (inheritance->owner) {
+    // Its ranks may need it through their grace, also if a signal has gone to every process.
+    for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) std::signal(number, SIG_IGN);
+  }
   return orrery::agent::Agent(std::move(*inheritance)).run();
 }

@@ -253,6 +253,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::StopReceivingCommand&) {
+  environment_.host.note_departure(endpoint.id);
   inbox_.close(endpoint, Cause::closed);
   return true;
 }

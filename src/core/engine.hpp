@@ -59,7 +59,10 @@ class Engine final : LinkObserver {
   void rank_watched(Endpoint& endpoint, const Silence& silence);
 
   void rank_died(Endpoint& endpoint) { tenancy_.die(endpoint); }
-  void rank_exited(const wire::RankExit& exit) { tenancy_.miss(exit); }
+  void rank_exited(const wire::RankExit& exit) {
+    detector_.note_status(static_cast<std::uint8_t>(exit.status));
+    tenancy_.miss(exit);
+  }
 
   // The network. Whatever comes from it has been proved to come from a holder of the secret.
   /// A beat that is `unhurried` may be kept until just after the next tick.
@@ -91,6 +94,8 @@ class Engine final : LinkObserver {
   void finish() { finish_requested_ = true; }
   /// Whether no other machine needs this agent any longer.
   [[nodiscard]] bool may_exit();
+  /// Once it may: how the job has ended, as far as this machine has heard.
+  [[nodiscard]] wire::JobEnding job_ending() const { return detector_.job_ending(); }
 
   [[nodiscard]] Duration job_age() const { return detector_.job_age(); }
   /// What a machine that rejoins is given.

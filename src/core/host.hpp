@@ -44,6 +44,8 @@ class Host {
   virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
   /// A hint, which the host may drop. If it doesn't, it keeps its place among the reports.
   virtual void describe(SessionId /*session*/, const wire::RegionReport& /*report*/) {}
+  /// The endpoint has begun to leave, or has died. No peer has been told yet.
+  virtual void note_departure(wire::PeerId /*endpoint*/) {}
   /// These take effect before they return. False if the memory isn't there.
   virtual bool read(SessionId session, std::uint64_t address, ByteSpan into) = 0;
   virtual bool write(SessionId session, std::uint64_t address, ByteView bytes) = 0;

@@ -36,7 +36,9 @@ struct Beat {
   std::uint32_t uptime_ms = 0;
   /// Not 0 if the epoch before `epoch` ended because the path drops large packets.
   std::uint8_t black_hole = 0;
-  std::array<std::uint8_t, 7> unused{};
+  /// The exit status of a rank that the sender knows to have failed for good, or 0.
+  std::uint8_t job_status = 0;
+  std::array<std::uint8_t, 6> unused{};
   Duration seated_over{};  ///< As in the sender's JobTable.
   /// How much the sender has had to move its job age forward. Its seat may be that much too early.
   Duration adopted_age{};

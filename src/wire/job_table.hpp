@@ -48,7 +48,8 @@ enum class AgentDescriptor : int {
   rank_listener,    ///< From `listen_locally`.
   stream_listener,  ///< The TCP socket at its card's address.
   datagrams,        ///< The UDP socket at its card's address.
-  owner,  ///< A SOCK_SEQPACKET socket for RankExits and JobBeginnings, if the plan is `owned`.
+  /// A SOCK_SEQPACKET socket, if the plan is `owned`. Its packets are below, and differ in length.
+  owner,
 };
 
 /// Nobody tells an agent without an owner of its ranks' exits. So this variable of its environment
@@ -82,12 +83,29 @@ struct JobBeginning {
   Instant at;
 };
 
+/// From the agent, before any peer can learn of it: a rank has begun to leave, or has died.
+struct Departure {
+  Instant at;
+  Slot slot;
+  std::array<std::uint8_t, 6> unused{};
+};
+
+/// From the agent, when it exits because every machine has finished or is lost.
+struct JobEnding {
+  std::uint8_t status = 0;      ///< Of some rank that has failed for good, anywhere in the job.
+  std::uint8_t incomplete = 0;  ///< Not 0 if a machine was lost, and is not known to have finished.
+  MachineId missing;            ///< Such a machine.
+  std::uint16_t rejoined = 0;   ///< Not 0 if that one had rejoined.
+};
+static_assert(sizeof(JobEnding) < sizeof(JobBeginning) && sizeof(JobBeginning) < sizeof(Departure));
+
 /// A rank's process has ended.
 struct RankExit {
   Slot slot;
   std::uint8_t clean = 0;  ///< Matters only if the process never attached to this agent.
   /// The launcher starts the rank again, so its slot may be taken even if the process left cleanly.
   std::uint8_t restarts = 0;
+  std::uint16_t status = 0;  ///< For the job, if the rank has failed and will not run again.
 };
 
 /// An owned agent starts its leases only at its owner's first packet, so that agents whose

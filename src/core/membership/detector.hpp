@@ -47,6 +47,8 @@ class Detector {
 
   void finish() { ending_.finish(); }
   [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }
+  void note_status(std::uint8_t status) { ending_.note_status(status); }
+  [[nodiscard]] wire::JobEnding job_ending() const { return ending_.outcome(); }
 
  private:
   void check_own_clock(const Machine& machine, const wire::Beat& beat);

@@ -13,8 +13,20 @@ void Ending::finish() {
 void Ending::hear(Machine& machine, const wire::Beat& beat) {
   machine.finished = std::max(machine.finished, beat.finished);
   if (!directory_.in_job(machine.id)) return;
+  note_status(beat.job_status);
   end_heard_ |= beat.finished >= directory_.job_size();
   roll_call_ |= beat.roll_call != 0;
+}
+
+wire::JobEnding Ending::outcome() const {
+  wire::JobEnding ending{.status = herald_.tidings.job_status};
+  // Without a roll call, the count has passed over nobody.
+  for (std::size_t distance = 1; roll_call_ && distance < directory_.job_size(); ++distance) {
+    const Machine& machine = directory_[directory_.after_self(distance)];
+    if (machine.finished != 0 || ending.rejoined != 0) continue;
+    ending = {ending.status, 1, machine.id, machine.card.seated_at != 0ns};
+  }
+  return ending;
 }
 
 void Ending::tick() {

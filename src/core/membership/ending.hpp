@@ -21,6 +21,12 @@ class Ending {
   void finish();
   /// Whether the same is true of every machine of the job that is not lost.
   [[nodiscard]] bool job_finished() const { return counted_all() && !awaits_roll_; }
+  /// Every beat passes this on, so it reaches a machine no later than the count that covers it.
+  void note_status(std::uint8_t status) {
+    if (herald_.tidings.job_status == 0) herald_.tidings.job_status = status;
+  }
+  /// Once the job has finished.
+  [[nodiscard]] wire::JobEnding outcome() const;
 
   void hear(Machine& machine, const wire::Beat& beat);
   /// Each machine asks the first that it knows nothing of, and adds that one's count to its own.

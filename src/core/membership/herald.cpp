@@ -47,7 +47,8 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
           .finished = static_cast<std::uint16_t>(tidings.finished),
           .wants_connection = link.wanted() && link.connection == ConnectionState::none,
           .roll_call = tidings.roll_call,
-          .black_hole = link.ended_in_black_hole()};
+          .black_hole = link.ended_in_black_hole(),
+          .job_status = tidings.job_status};
 }
 
 void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,

@@ -22,6 +22,7 @@ class Herald {
     std::optional<Instant> oldest_pulse;  ///< Among the endpoints that are not in `failures`.
     std::size_t finished = 0;
     bool roll_call = false;
+    std::uint8_t job_status = 0;
   };
 
   Herald(Environment& environment, Directory& directory);

@@ -143,6 +143,7 @@ void Tenancy::note_loss(const Machine& machine, Cause cause) {
 
 void Tenancy::die(Endpoint& endpoint) {
   endpoint.alive = false;
+  if (!endpoint.leave_request) environment_.host.note_departure(endpoint.id);
   if (!endpoint.leave_request) depart(endpoint, MemberState::dead, Cause::peer_died);
 }
 

@@ -64,6 +64,35 @@ TEST_F(Ending, AJobThatLostNothingEndsWithoutARollCall) {
   EXPECT_LT(world.network.traffic(0).datagrams, world.sites() / 2);
 }
 
+/// What each agent would tell its launcher.
+struct Outcomes : Observer {
+  void exiting(Agent& agent) override { all.push_back(agent.engine().job_ending()); }
+
+  std::vector<wire::JobEnding> all;
+};
+
+TEST_F(Ending, EveryAgentKnowsOfAFailedRankAndOfAMachineThatNeverFinished) {
+  for (const bool crashes : {false, true}) {
+    Outcomes outcomes;
+    Simulated world({.machines = 40});
+    world.observers.push_back(&outcomes);
+    if (crashes) world.crash(7, false);
+    for (Agent& agent : world.agents) {
+      if (agent.alive() && &agent != &world.agent(23)) finish(agent);
+    }
+    world.run_for(6s);
+    world.agent(23).notice_exit({.status = 42});
+    finish(world.agent(23));
+    ASSERT_TRUE(all_exit(world, 5s));
+    ASSERT_EQ(outcomes.all.size(), crashes ? 39U : 40U);
+    for (const wire::JobEnding& outcome : outcomes.all) {
+      EXPECT_EQ(outcome.status, 42);
+      EXPECT_EQ(outcome.incomplete != 0, crashes);
+      EXPECT_EQ(outcome.missing.value, crashes ? 7 : 0);
+    }
+  }
+}
+
 TEST(EndingOfAnotherJob, FailsNoLeaveIfThatJobWasNeverReached) {
   Simulated world({.machines = 1, .strangers = 1});
   Process& leaver = world.rank(0);

@@ -1,0 +1,40 @@
+// How a launcher tells a stopped agent for how long the whole job has been suspended. The length
+// rides on the SIGCONT that wakes the agent, so it is there before any timer can run.
+#pragma once
+
+#include <algorithm>
+#include <climits>
+#include <csignal>
+
+#include "base/time.hpp"
+
+namespace orrery {
+
+inline sigset_t waking_signal() {
+  sigset_t set;
+  ::sigemptyset(&set);
+  ::sigaddset(&set, SIGCONT);
+  return set;
+}
+
+inline void end_suspension(pid_t agent, Duration length) {
+  ::sigqueue(agent, SIGCONT,
+             {.sival_int = static_cast<int>(std::min<std::int64_t>(length / 1ms, INT_MAX))});
+}
+
+/// Before the agent starts any thread. A blocked SIGCONT still wakes it.
+inline void keep_news_of_suspensions() {
+  const sigset_t set = waking_signal();
+  ::pthread_sigmask(SIG_BLOCK, &set, nullptr);
+}
+
+/// Zero unless the agent was last woken by `end_suspension`, and has not asked since.
+inline Duration take_suspension() {
+  const sigset_t set = waking_signal();
+  const timespec at_once{};
+  siginfo_t news{};
+  const bool told = ::sigtimedwait(&set, &news, &at_once) == SIGCONT && news.si_code == SI_QUEUE;
+  return told ? std::max(news.si_value.sival_int, 0) * 1ms : 0ms;
+}
+
+}  // namespace orrery
