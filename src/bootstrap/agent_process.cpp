@@ -64,14 +64,21 @@ wire::Card AgentPost::new_card(wire::MachineId machine) const {
       .incarnation = random_value<Incarnation>(), .address = network.address, .machine = machine};
 }
 
-Instant OwnedAgent::job_beginning(Instant known) const {
-  for (wire::JobBeginning news;;) {
-    if (::recv(owner.get(), &news, sizeof(news), MSG_DONTWAIT) == sizeof(news)) {
-      known = std::min(known, news.at);
-      continue;
-    }
+void OwnedAgent::hear(AgentNews& news) const {
+  while (true) {
+    std::array<std::byte, sizeof(wire::Departure)> buffer{};
+    const ssize_t length = ::recv(owner.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
     // A reset comes first, if it left packets unread.
-    if (std::exchange(errno, 0) != ECONNRESET) return known;
+    if (length == 0 || (length < 0 && errno != ECONNRESET)) return;
+    ByteView packet = buffer;
+    if (length == sizeof(wire::JobBeginning)) {
+      news.job_began_at = std::min(news.job_began_at, take<wire::JobBeginning>(packet)->at);
+    } else if (length == sizeof(wire::Departure)) {
+      const auto departure = take<wire::Departure>(packet);
+      news.departures.try_emplace(departure->slot.value, departure->at);
+    } else if (length == sizeof(wire::JobEnding)) {
+      news.ending = take<wire::JobEnding>(packet);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // Starting `orrery-agent` as wire/job_table.hpp lays down, for the launcher and the library alike.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "bootstrap/process.hpp"
@@ -35,12 +36,19 @@ struct AgentStart {
   std::vector<pid_t> rank_processes;  ///< As in wire::rank_processes_variable.
 };
 
+/// What an owner has heard from its agents.
+struct AgentNews {
+  Instant job_began_at;
+  std::map<std::uint16_t, Instant> departures;  ///< By slot.
+  std::optional<wire::JobEnding> ending;
+};
+
 struct OwnedAgent {
   pid_t process = 0;
   Descriptor owner;  ///< Carries RankExits. The agent exits when it closes.
 
-  /// Takes what the agent has said of the job's beginning, which is never later than `known`.
-  [[nodiscard]] Instant job_beginning(Instant known) const;
+  /// Adds all that the agent has said so far. The job's beginning only ever becomes earlier.
+  void hear(AgentNews& news) const;
 };
 
 Outcome<OwnedAgent> start_owned_agent(const AgentStart& start);

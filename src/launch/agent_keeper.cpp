@@ -12,7 +12,7 @@ constexpr Duration retry_pause = 10ms;
 }  // namespace
 
 Outcome<> AgentKeeper::start() {
-  seat_.table.age = Clock::now() - job_began_at_;
+  seat_.table.age = Clock::now() - news_.job_began_at;
   auto agent = bootstrap::start_owned_agent({.post = seat_.post,
                                              .table = seat_.table,
                                              .secret = plan_.secret,
@@ -37,6 +37,22 @@ Outcome<> AgentKeeper::replace(const std::vector<wire::RankExit>& over) {
     flush();
     release();
   });
+}
+
+std::optional<wire::JobEnding> AgentKeeper::bury() {
+  std::exchange(agent_, {}).hear(news_);
+  return std::exchange(news_.ending, std::nullopt);
+}
+
+std::optional<Instant> AgentKeeper::departure_of(wire::Slot slot) {
+  agent_.hear(news_);
+  const auto found = news_.departures.find(slot.value);
+  return found != news_.departures.end() ? std::optional(found->second) : std::nullopt;
+}
+
+void AgentKeeper::forget_departure(wire::Slot slot) {
+  agent_.hear(news_);
+  news_.departures.erase(slot.value);
 }
 
 void AgentKeeper::tell(const wire::RankExit& exit) {

@@ -16,8 +16,12 @@ class AgentKeeper {
   void release() { tell(wire::start_signal); }
   /// Starts a new incarnation, and tells it of the ranks that are `over`.
   Outcome<> replace(const std::vector<wire::RankExit>& over);
-  /// The agent's process has been reaped.
-  void bury() { job_began_at_ = std::exchange(agent_, {}).job_beginning(job_began_at_); }
+  /// The agent's process has been reaped. Returns what it knew of the job's end, if it saw that.
+  std::optional<wire::JobEnding> bury();
+
+  /// When the rank's latest process began to leave the job, or was found dead.
+  std::optional<Instant> departure_of(wire::Slot slot);
+  void forget_departure(wire::Slot slot);
 
   void tell(const wire::RankExit& exit);
   /// No rank will run again. The agent exits once the other machines no longer need it.
@@ -34,7 +38,7 @@ class AgentKeeper {
   const JobPlan& plan_;
   const LocalMachine& machine_;
   Seat& seat_;
-  Instant job_began_at_ = Clock::now() - seat_.table.age;
+  bootstrap::AgentNews news_{Clock::now() - seat_.table.age};
   bootstrap::OwnedAgent agent_;
   /// What a paused agent's socket had no room for. At most one for each slot.
   std::vector<wire::RankExit> untold_;

@@ -53,15 +53,20 @@ Outcome<pid_t> fork_process(const char* name, int orphan_signal, const std::func
   ::_exit(::getppid() == parent ? body() : exit_status::failed);
 }
 
-std::optional<Ending> reap(pid_t child) {
+std::optional<Ending> reap(pid_t child, const std::function<bool(const Ending&)>& spares_group) {
   siginfo_t ended{};
   ::waitid(child == 0 ? P_ALL : P_PID, child, &ended, WEXITED | WNOHANG | WNOWAIT);
   if (ended.si_pid == 0) return std::nullopt;
   Ending ending{.process = ended.si_pid};
   (ended.si_code == CLD_EXITED ? ending.code : ending.signal) = ended.si_status;
-  if (!ending.clean()) ::kill(-ending.process, SIGKILL);
+  if (!ending.clean() && !(spares_group && spares_group(ending))) ::kill(-ending.process, SIGKILL);
   ::waitpid(ending.process, nullptr, 0);
   return ending;
+}
+
+bool has_child_in(pid_t group) {
+  siginfo_t unused{};
+  return ::waitid(P_PGID, group, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
 void adopt_orphans() {

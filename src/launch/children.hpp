@@ -28,8 +28,13 @@ struct Ending {
 Outcome<pid_t> fork_process(const char* name, int orphan_signal, const std::function<int()>& body);
 
 /// Reaps `child`, or any child if it is 0, without waiting. If a child that led a process group
-/// has failed, the rest of its group is killed first, while the id can mean no other.
-std::optional<Ending> reap(pid_t child = 0);
+/// has failed, the rest of its group is killed first, while the id can mean no other, unless
+/// `spares_group` says otherwise.
+std::optional<Ending> reap(pid_t child = 0,
+                           const std::function<bool(const Ending&)>& spares_group = {});
+
+/// Whether a child that has not been reaped is in the group, whose id then can't have been reused.
+bool has_child_in(pid_t group);
 
 /// Makes this process the parent of every descendant that loses its own.
 void adopt_orphans();

@@ -9,7 +9,6 @@ namespace {
 
 /// What a machine gets, beyond the ranks' grace, to reap them and forward their last words.
 constexpr Duration machine_slack = 5s;
-constexpr Duration goodbye_patience = 2s;
 
 int run_machine(const JobPlan& plan, const LocalMachine& machine, Descriptor hub,
                 const wire::NetworkAddress& meeting_address) {
@@ -33,12 +32,25 @@ int Coordinator::run() {
     return exit_status::failed;
   }
   loop_.emplace();
+  printer_.emplace(*loop_);
   loop_->watch(guard_, [this] { abandoned_ = true; });
   const SignalWatcher signals(*loop_, [this](int number) { on_signal(number); });
   if (plan_.hosts_meeting()) open_hub();
   loop_->run_until([this] { return machines_.empty() || abandoned_; });
   if (hub_ && !abandoned_) close_hub();
-  return status_;
+  // Nothing but the last words should have to wait for their reader.
+  if (!printer_->idle()) kill_descendants();
+  const auto ran = loop_->run_until([this] { return printer_->idle() || abandoned_; });
+  if (ran) return status();
+  printer_.reset();
+  report(ran.error());
+  return exit_status::failed;
+}
+
+int Coordinator::status() const {
+  if (signal_status_ != 0) return signal_status_;
+  if (hub_ && hub_->first_failure()) return hub_->first_failure()->status;
+  return machine_status_;
 }
 
 Outcome<> Coordinator::start_machines() {
@@ -77,10 +89,11 @@ Outcome<> Coordinator::start_machine(const LocalMachine& machine,
 }
 
 void Coordinator::open_hub() {
-  hub_.emplace(*loop_, plan_, std::move(meeting_point_), [this](const Failure& failure) {
-    if (!interrupted_) report(failure.reason + "; stopping the job");
-    expect_end(failure.status);
-  });
+  const auto on_blame = [this](const std::string& reason) {
+    if (signal_status_ == 0) report(reason + "; stopping the job");
+  };
+  hub_.emplace(*loop_, plan_, std::move(meeting_point_),
+               Hub::Owner{[this] { on_stop(); }, on_blame});
   for (Descriptor& socket : std::exchange(machine_sockets_, {})) {
     hub_->admit_local(std::move(socket));
   }
@@ -88,10 +101,10 @@ void Coordinator::open_hub() {
 
 /// Hears the local machines out, as their last messages can trail the news of their exit.
 void Coordinator::close_hub() {
-  loop_->after(goodbye_patience, [this] { abandoned_ = true; });
-  loop_->run_until([this] { return abandoned_ || !hub_->has_local_links(); });
-  hub_->say_goodbye();
-  loop_->run_until([this] { return abandoned_ || hub_->flushed(); });
+  loop_->after(Link::patience_after_reset, [this] { hub_is_late_ = true; });
+  loop_->run_until([this] { return abandoned_ || hub_is_late_ || !hub_->has_local_links(); });
+  hub_->say_goodbye(status() == 0);
+  loop_->run_until([this] { return abandoned_ || hub_is_late_ || hub_->flushed(); });
 }
 
 void Coordinator::on_signal(int number) {
@@ -99,11 +112,8 @@ void Coordinator::on_signal(int number) {
     while (const auto ending = reap()) on_ending(*ending);
     return;
   }
-  if (ends_job(number)) {
-    interrupted_ = true;
-    expect_end(exit_status::of_signal(number));
-  }
-  for (const auto& [process, machine] : machines_) ::kill(process, number);
+  if (ends_job(number)) interrupt(number);
+  signal_machines(number);
 }
 
 void Coordinator::on_ending(const Ending& ending) {
@@ -113,12 +123,31 @@ void Coordinator::on_ending(const Ending& ending) {
     report(
         fmt::format("the process that ran machine {} {}", entry.mapped().value, ending.describe()));
   }
-  if (status_ == 0) status_ = ending.status();
+  if (machine_status_ == 0) machine_status_ = ending.status();
 }
 
-void Coordinator::expect_end(int status) {
-  if (status_ == 0) status_ = status;
+/// A machine that has said goodbye only waits for the reader of its output, and may do so for long.
+void Coordinator::on_stop() {
+  stopping_ = true;
+  // One that is frozen could not end its ranks.
+  signal_machines(SIGCONT);
+  loop_->after(plan_.grace() + machine_slack, [this] {
+    for (const auto& [process, machine] : machines_) {
+      if (!hub_->has_said_goodbye(machine)) ::kill(process, SIGKILL);
+    }
+  });
+}
+
+/// After a signal, not even a reader is waited for beyond the slack.
+void Coordinator::interrupt(int number) {
+  if (std::exchange(interrupted_, true)) return;
+  if (!stopping_) signal_status_ = exit_status::of_signal(number);
+  if (plan_.on_one_host()) hub_->stand_down();
   loop_->after(plan_.grace() + machine_slack, [this] { abandoned_ = true; });
+}
+
+void Coordinator::signal_machines(int number) const {
+  for (const auto& [process, machine] : machines_) ::kill(process, number);
 }
 
 }  // namespace orrery::launch

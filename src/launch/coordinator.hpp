@@ -6,6 +6,7 @@
 
 #include "launch/children.hpp"
 #include "launch/hub.hpp"
+#include "launch/printer.hpp"
 
 namespace orrery::launch {
 
@@ -22,21 +23,27 @@ class Coordinator {
   Outcome<> start_machine(const LocalMachine& machine, const wire::NetworkAddress& meeting_address);
   void open_hub();
   void close_hub();
+  [[nodiscard]] int status() const;
 
   void on_signal(int number);
   void on_ending(const Ending& ending);
-  /// The job is ending with `status`. Machines that take too long over that are abandoned.
-  void expect_end(int status);
+  void on_stop();
+  void interrupt(int number);
+  void signal_machines(int number) const;
 
   const JobPlan& plan_;
   Descriptor guard_;
   Descriptor meeting_point_;
   std::vector<Descriptor> machine_sockets_;  ///< Until the hub takes them.
   std::optional<EventLoop> loop_;            ///< Made after the forks, which must not share it.
+  std::optional<Printer> printer_;
   std::optional<Hub> hub_;
   std::unordered_map<pid_t, wire::MachineId> machines_;
-  int status_ = 0;
+  int machine_status_ = 0;  ///< The first that was not 0.
+  int signal_status_ = 0;   ///< Set if a signal came before any order to stop.
+  bool stopping_ = false;
   bool interrupted_ = false;
+  bool hub_is_late_ = false;
   bool abandoned_ = false;
 };
 

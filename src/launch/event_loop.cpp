@@ -6,37 +6,36 @@
 #include <algorithm>
 #include <array>
 
-#include "base/invariant.hpp"
-
 namespace orrery::launch {
 namespace {
 
 constexpr int events_per_turn = 64;
 
-void control(const Descriptor& poller, int operation, const Descriptor& target, unsigned events) {
-  epoll_event event{.events = events, .data = {.fd = target.get()}};
-  const int result = ::epoll_ctl(poller.get(), operation, target.get(), &event);
-  ORRERY_INVARIANT(result == 0);
-}
-
 }  // namespace
 
-EventLoop::EventLoop()
-    : poller_(::epoll_create1(EPOLL_CLOEXEC)), doorbell_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+EventLoop::EventLoop() : poller_(::epoll_create1(EPOLL_CLOEXEC)) {
+  if (poller_) doorbell_ = Descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   watch(doorbell_, [this] { run_posted(); });
 }
 
+void EventLoop::control(int operation, const Descriptor& target, unsigned events) {
+  epoll_event event{.events = events, .data = {.fd = target.get()}};
+  if (health_ && (!target || ::epoll_ctl(poller_.get(), operation, target.get(), &event) != 0)) {
+    health_ = system_failure("wait for events");
+  }
+}
+
 void EventLoop::watch(const Descriptor& descriptor, Action action) {
-  control(poller_, EPOLL_CTL_ADD, descriptor, EPOLLIN);
+  control(EPOLL_CTL_ADD, descriptor, EPOLLIN);
   watchers_[descriptor.get()] = std::move(action);
 }
 
 void EventLoop::watch_writability(const Descriptor& descriptor, bool wanted) {
-  control(poller_, EPOLL_CTL_MOD, descriptor, wanted ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  control(EPOLL_CTL_MOD, descriptor, wanted ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
 void EventLoop::forget(const Descriptor& descriptor) {
-  if (watchers_.erase(descriptor.get()) != 0) control(poller_, EPOLL_CTL_DEL, descriptor, 0);
+  if (watchers_.erase(descriptor.get()) != 0) control(EPOLL_CTL_DEL, descriptor, 0);
 }
 
 void EventLoop::after(Duration delay, Action action) {
@@ -49,8 +48,8 @@ void EventLoop::post(Action action) {
   ::eventfd_write(doorbell_.get(), 1);
 }
 
-void EventLoop::run_until(const std::function<bool()>& done) {
-  while (!done()) {
+Outcome<> EventLoop::run_until(const std::function<bool()>& done) {
+  while (health_ && !done()) {
     std::array<epoll_event, events_per_turn> events{};
     const int count =
         ::epoll_wait(poller_.get(), events.data(), events_per_turn, patience_milliseconds());
@@ -61,6 +60,7 @@ void EventLoop::run_until(const std::function<bool()>& done) {
     }
     run_due_timers();
   }
+  return health_;
 }
 
 int EventLoop::patience_milliseconds() const {

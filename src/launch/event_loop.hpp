@@ -29,13 +29,17 @@ class EventLoop {
   /// Runs `action` in a later turn. The only call that other threads may make.
   void post(Action action);
 
-  void run_until(const std::function<bool()>& done);
+  /// Fails at once if the system has refused a descriptor that the loop needs or was to watch.
+  Outcome<> run_until(const std::function<bool()>& done);
+  [[nodiscard]] const Outcome<>& health() const { return health_; }
 
  private:
+  void control(int operation, const Descriptor& target, unsigned events);
   [[nodiscard]] int patience_milliseconds() const;
   void run_due_timers();
   void run_posted();
 
+  Outcome<> health_;
   Descriptor poller_;
   std::unordered_map<int, Action> watchers_;
   std::multimap<Instant, Action> timers_;

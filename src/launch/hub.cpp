@@ -7,30 +7,38 @@
 
 namespace orrery::launch {
 
-Hub::Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point,
-         std::function<void(const Failure&)> on_stop)
-    : loop_(loop), plan_(plan), on_stop_(std::move(on_stop)), seats_(plan.options.machines) {
+namespace {
+
+/// A machine that is told to stop says within `exit_patience` what its ranks have done.
+constexpr Duration blame_patience = exit_patience + 1s;
+
+}  // namespace
+
+Hub::Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point, Owner owner)
+    : loop_(loop), plan_(plan), owner_(std::move(owner)), seats_(plan.options.machines) {
   if (meeting_point) {
     reception_.emplace(loop, std::move(meeting_point), plan.secret,
-                       [this](Descriptor socket) { admit(std::move(socket), false); });
+                       [this](Descriptor socket, const wire::Greeting& greeting) {
+                         admit(std::move(socket), greeting);
+                       });
   }
   loop.after(plan.meeting_patience(), [this] { give_up_meeting(); });
 }
 
-void Hub::stop(const Failure& failure) {
-  if (state_ == State::stopped) return;
-  state_ = State::stopped;
-  reception_.reset();
-  broadcast(Message::stop(failure));
-  on_stop_(failure);
+void Hub::stand_down() {
+  if (state_ == State::running) state_ = State::stopped;
 }
 
-void Hub::say_goodbye() {
+void Hub::say_goodbye(bool ended_well) {
+  blame();
+  if (state_ == State::running && ended_well) broadcast({Message::Kind::verdict});
+  state_ = State::stopped;
   broadcast({Message::Kind::goodbye});
 }
 
 bool Hub::flushed() const {
-  return std::ranges::all_of(members_, [](const Member& member) { return member.link->flushed(); });
+  return std::ranges::all_of(
+      members_, [](const Member& member) { return member.gone || member.link->flushed(); });
 }
 
 bool Hub::has_local_links() const {
@@ -38,40 +46,112 @@ bool Hub::has_local_links() const {
       members_, [](const Member& member) { return member.local && member.link->socket(); });
 }
 
-void Hub::admit(Descriptor socket, bool local) {
+bool Hub::has_said_goodbye(wire::MachineId machine) const {
+  return seats_[machine.value] != nullptr && seats_[machine.value]->said_goodbye;
+}
+
+Hub::Member& Hub::add_member(bool local) {
   Member& member = members_.emplace_back();
   member.local = local;
-  member.link.emplace(loop_, std::move(socket), [this, &member](std::optional<Message> message) {
-    message ? hear(member, std::move(*message)) : lose(member);
+  member.link.emplace(loop_, local ? Link::Peer::child : Link::Peer::remote,
+                      [this, &member](std::optional<Message> message) {
+                        message ? hear(member, std::move(*message)) : lose(member);
+                      });
+  return member;
+}
+
+void Hub::admit(Descriptor socket, const wire::Greeting& greeting) {
+  const auto known = std::ranges::find_if(members_, [&](const Member& member) {
+    return !member.local && member.name == greeting.dialler.incarnation;
   });
+  // A late caller may want the next job at this address, and goes on dialling.
+  if (known == members_.end() && state_ != State::meeting) return;
+  Member& member = known == members_.end() ? add_member(false) : *known;
+  if (greeting.hello.connection < member.connection) return;
+  member.name = greeting.dialler.incarnation;
+  member.connection = greeting.hello.connection;
+  member.link->connect(std::move(socket));
+  hand_out_table_if_all_are_here();
 }
 
 void Hub::hear(Member& member, Message message) {
   using enum Message::Kind;
+  if (message.kind == goodbye) {
+    member.said_goodbye = true;
+    return lose(member);
+  }
   if (state_ == State::stopped) return;
-  if (message.kind == join) return seat(member, message.body);
-  if (state_ != State::running || !member.join) return;
+  if (message.kind == join && state_ == State::meeting) return seat(member, message.body);
+  if (state_ == State::meeting || !member.join) return;
+  if (message.kind == failed) note(message.as_failure());
+  if (message.kind == stop) this->stop(message.as_failure());
+  if (message.kind == finished) {
+    member.finished = true;
+    give_verdict_if_all_have_finished();
+  }
+  if (state_ != State::running) return;
   if (message.kind == ready && ++ready_ == seats_.size()) broadcast({ready});
   if (message.kind == fence) add_to_fence(member, std::move(message.body));
   if (message.kind == fence_broken) break_fences();
-  if (message.kind == stop) this->stop(message.as_failure());
-  if (message.kind == goodbye) member.said_goodbye = true;
 }
 
 void Hub::lose(Member& member) {
-  if (plan_.on_one_host() ? ready_ < seats_.size() : state_ == State::meeting && member.local) {
+  if (std::exchange(member.gone, true)) return;
+  const bool in_order = member.finished && (member.said_goodbye || decided_);
+  if (state_ == State::stopping || state_ == State::stopped) {
+    // It has nothing more to tell.
+  } else if (plan_.on_one_host() ? ready_ < seats_.size()
+                                 : state_ == State::meeting && member.local) {
     stop({.reason = "a machine failed to start"});
   } else if (state_ == State::meeting && member.join) {
     // It may be started again before the meeting is over.
-    seats_[member.join->card.machine.value] = nullptr;
-    member.join.reset();
-    --seated_;
+    unseat(member);
   } else if (state_ == State::running && member.join) {
-    if (!member.said_goodbye && plan_.options.on_failure == FailurePolicy::stop) {
-      stop({.reason = fmt::format("machine {} is gone", member.join->card.machine.value)});
+    if (!in_order && plan_.options.on_failure == FailurePolicy::stop) {
+      // Ranks that have failed on its silence are not to blame.
+      stop({.reason = fmt::format("machine {} is gone", member.join->card.machine.value),
+            .at = Clock::now() - member.link->silence()});
     }
     break_fences();
   }
+  give_verdict_if_all_have_finished();
+}
+
+void Hub::note(const Failure& failure) {
+  if (first_failure_ && first_failure_->at <= failure.at) return;
+  first_failure_ = failure;
+  if (state_ == State::running) broadcast(Message::of(Message::Kind::failed, failure));
+}
+
+void Hub::stop(const Failure& failure) {
+  if (state_ == State::stopped) return;
+  const State before = std::exchange(state_, State::stopping);
+  note(failure);
+  if (!cause_of_stop_ || failure.at < cause_of_stop_->at) cause_of_stop_ = failure;
+  if (before == State::stopping) return;
+  owner_.on_stop();
+  broadcast(Message::of(Message::Kind::stop, {first_failure_->status, failure.reason}));
+  if (before == State::meeting) return blame();
+  loop_.after(blame_patience, [this] { blame(); });
+  give_verdict_if_all_have_finished();
+}
+
+void Hub::give_verdict_if_all_have_finished() {
+  if (state_ == State::meeting || state_ == State::stopped) return;
+  if (!std::ranges::all_of(seats_, [](const Member* seat) { return seat->finished || seat->gone; }))
+    return;
+  if (state_ == State::stopping) return blame();
+  if (std::exchange(decided_, true)) return;
+  if (first_failure_) return broadcast(Message::of(Message::Kind::verdict, *first_failure_));
+  const bool all_well = std::ranges::all_of(seats_, &Member::finished);
+  broadcast({all_well ? Message::Kind::verdict : Message::Kind::undecided});
+}
+
+void Hub::blame() {
+  if (state_ != State::stopping) return;
+  state_ = State::stopped;
+  broadcast(Message::of(Message::Kind::verdict, {first_failure_->status, cause_of_stop_->reason}));
+  owner_.on_blame(cause_of_stop_->reason);
 }
 
 Outcome<Join> Hub::check_join(const Member& member, ByteView body) const {
@@ -82,24 +162,40 @@ Outcome<Join> Hub::check_join(const Member& member, ByteView body) const {
     return failure("machine {} was started with --machines {}, but machine 0 with --machines {}",
                    index, join->machines, seats_.size());
   }
-  if (seats_[index] != nullptr) return failure("the job already has a machine {}", index);
+  if (seats_[index] != nullptr && seats_[index]->link->socket()) {
+    return failure("the job already has a machine {}", index);
+  }
   return *join;
 }
 
 void Hub::seat(Member& member, ByteView body) {
   const auto join = check_join(member, body);
-  if (!join) return member.link->send(Message::stop({exit_status::bad_usage, join.error()}));
+  if (!join) {
+    return member.link->send(
+        Message::of(Message::Kind::stop, {exit_status::bad_usage, join.error()}));
+  }
   // Either side may be the mistaken one, so the whole job is refused.
   const auto equal =
       require_equal(join->settings, fmt::format("on machine {}", join->card.machine.value),
                     plan_.settings, "on machine 0");
   if (!equal) return stop({exit_status::bad_usage, equal.error()});
+  // An earlier start that has lost its connection gives way.
+  if (Member* earlier = seats_[join->card.machine.value]) earlier->link->end();
   member.join = *join;
   seats_[join->card.machine.value] = &member;
-  if (++seated_ == seats_.size()) hand_out_table();
+  ++seated_;
+  hand_out_table_if_all_are_here();
 }
 
-void Hub::hand_out_table() {
+void Hub::unseat(Member& member) {
+  seats_[member.join->card.machine.value] = nullptr;
+  member.join.reset();
+  --seated_;
+}
+
+void Hub::hand_out_table_if_all_are_here() {
+  if (state_ != State::meeting || seated_ < seats_.size()) return;
+  if (std::ranges::any_of(seats_, [](const Member* seat) { return !seat->link->socket(); })) return;
   const auto job = random_value<std::uint64_t>();
   wire::JobTable table{.settings = plan_.settings};
   for (const Member* member : seats_) {
@@ -112,7 +208,6 @@ void Hub::hand_out_table() {
   wire::NetworkAddress& first = table.machines[0].address;
   if (bootstrap::is_wildcard(first)) first.host = own_address().host;
   state_ = State::running;
-  reception_.reset();
   broadcast({.kind = Message::Kind::table, .body = table.encode()});
 }
 
@@ -164,6 +259,7 @@ void Hub::broadcast(const Message& message) {
   const Frame frame = encode(message);
   for (Member& member : members_) {
     // An order to stop also goes to those whose join is still on its way.
+    if (member.gone) continue;
     if (member.join || message.kind == Message::Kind::stop) member.link->send(frame);
   }
 }

@@ -1,8 +1,9 @@
 // The one place that every machine has a link to. It holds the meeting, and afterwards passes on
-// orders to stop and joins PMIx fences. The agents never need it, so a job can outlive it.
+// orders to stop, joins PMIx fences, and gives the verdict once every machine has finished.
+// The agents never need it, so a job can outlive it.
 //
-//   meeting ── all have joined ──> running
-//      └── too late, or a stop ───────┴── a stop, or a link lost under `stop` ──> stopped
+//   meeting ── all have joined ──> running ── a stop, or a link lost under `stop` ──> stopping
+//      └── too late, or a stop ──> stopped <── all have finished, or took too long ──────┘
 #pragma once
 
 #include <list>
@@ -14,38 +15,59 @@ namespace orrery::launch {
 
 class Hub {
  public:
-  /// `meeting_point` is empty on one host. `on_stop` is called at most once.
-  Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point,
-      std::function<void(const Failure&)> on_stop);
+  /// Each is called at most once.
+  struct Owner {
+    std::function<void()> on_stop;
+    /// Follows `on_stop`, when it is known which failure came first.
+    std::function<void(const std::string& reason)> on_blame;
+  };
 
-  void admit_local(Descriptor socket) { admit(std::move(socket), true); }
-  void stop(const Failure& failure);
-  void say_goodbye();
+  /// `meeting_point` is empty on one host.
+  Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point, Owner owner);
 
-  /// Whether all that it said has left this process.
+  void admit_local(Descriptor socket) { add_member(true).link->connect(std::move(socket)); }
+  /// Every machine is being stopped by a signal, and needs no order.
+  void stand_down();
+  /// `ended_well` if this launcher knows from its agent that the whole job has.
+  void say_goodbye(bool ended_well);
+
+  [[nodiscard]] const std::optional<Failure>& first_failure() const { return first_failure_; }
+  /// Whether all that it said has arrived wherever it is still wanted.
   [[nodiscard]] bool flushed() const;
   [[nodiscard]] bool has_local_links() const;
+  [[nodiscard]] bool has_said_goodbye(wire::MachineId machine) const;
 
  private:
-  enum class State : std::uint8_t { meeting, running, stopped };
+  enum class State : std::uint8_t { meeting, running, stopping, stopped };
 
   struct Member {
     std::optional<Link> link;
     bool local = false;
-    std::optional<Join> join;  ///< Set once it has a seat.
+    Incarnation name;              ///< By which a remote one asks for its link again.
+    std::uint32_t connection = 0;  ///< Rises with each dial.
+    std::optional<Join> join;      ///< Set once it has a seat.
     std::optional<std::vector<std::byte>> fence_part;
+    bool finished = false;
     bool said_goodbye = false;
+    bool gone = false;
   };
 
-  void admit(Descriptor socket, bool local);
+  Member& add_member(bool local);
+  void admit(Descriptor socket, const wire::Greeting& greeting);
   void hear(Member& member, Message message);
   void lose(Member& member);
 
   [[nodiscard]] Outcome<Join> check_join(const Member& member, ByteView body) const;
   void seat(Member& member, ByteView body);
-  void hand_out_table();
+  void unseat(Member& member);
+  void hand_out_table_if_all_are_here();
   [[nodiscard]] wire::NetworkAddress own_address() const;
   void give_up_meeting();
+
+  void note(const Failure& failure);
+  void stop(const Failure& failure);
+  void give_verdict_if_all_have_finished();
+  void blame();
 
   void add_to_fence(Member& member, std::vector<std::byte> part);
   void break_fences();
@@ -53,7 +75,7 @@ class Hub {
 
   EventLoop& loop_;
   const JobPlan& plan_;
-  std::function<void(const Failure&)> on_stop_;
+  Owner owner_;
   State state_ = State::meeting;
   std::optional<Reception> reception_;
   std::list<Member> members_;
@@ -62,6 +84,9 @@ class Hub {
   std::size_t ready_ = 0;
   std::size_t fence_parts_ = 0;
   bool fences_broken_ = false;
+  std::optional<Failure> first_failure_;
+  std::optional<Failure> cause_of_stop_;  ///< The first of the failures that stop the job.
+  bool decided_ = false;                  ///< Every machine had finished, or was gone.
 };
 
 }  // namespace orrery::launch

@@ -36,6 +36,10 @@ Outcome<> check(const Options& options) {
     return failure("--listen is for real machines; a job on one host stays on loopback");
   }
   const int index = options.machine_index.value_or(0);
+  if (!options.rejoin.empty() &&
+      (index < 0 || std::cmp_greater_equal(index, wire::machine_limit))) {
+    return failure("--machine-index must be from 0 to {}", wire::machine_limit - 1);
+  }
   if (index < 0 || (options.rejoin.empty() && index >= options.machines)) {
     return failure("--machine-index must be from 0 to {}, as --machines is {}",
                    options.machines - 1, options.machines);

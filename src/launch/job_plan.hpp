@@ -23,10 +23,15 @@ constexpr int of_signal(int number) {
 }
 }  // namespace exit_status
 
+/// A rank that leaves the job can make its peers fail before it has exited itself. If it fails
+/// within this time of leaving, its failure dates from then.
+inline constexpr Duration exit_patience = 2s;
+
 /// Why a job ends early.
 struct Failure {
   int status = exit_status::failed;
   std::string reason;
+  Instant at = Clock::now();  ///< When it began to affect others, which decides who is blamed.
 };
 
 /// A machine that this launcher runs.

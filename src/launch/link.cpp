@@ -1,6 +1,6 @@
 #include "launch/link.hpp"
 
-#include <netinet/tcp.h>
+#include <algorithm>
 
 #include "transport/tcp/socket.hpp"
 
@@ -11,74 +11,102 @@ struct Header {
   Message::Kind kind{};
   std::int32_t status = 0;
   std::uint64_t length = 0;
+  Instant at;
+};
+
+/// Comes first on every connection.
+struct Pulse {
+  std::uint64_t next = 0;      ///< The number of the message that follows.
+  std::uint64_t received = 0;  ///< How many the speaker has had.
 };
 
 constexpr std::size_t read_bytes = 64 * kibibyte;
-
-/// Makes the kernel end a TCP link whose other side has been unreachable for about 15 s, which
-/// is well past the point where the agents have given each other up.
-void detect_silence(const Descriptor& socket) {
-  const auto set = [&](int level, int option, int value) {
-    ::setsockopt(socket.get(), level, option, &value, sizeof(value));
-  };
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 5);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 15'000);
-}
+/// Enough to include a pulse that was not delayed, and too few for the clocks to drift apart.
+constexpr std::size_t compared_pulses = 8;
 
 }  // namespace
 
-Message Message::stop(const Failure& failure) {
+Message Message::of(Kind kind, const Failure& failure) {
   const ByteView reason = std::as_bytes(std::span{failure.reason});
-  return {Kind::stop, failure.status, {reason.begin(), reason.end()}};
+  return {kind, failure.status, {reason.begin(), reason.end()}, failure.at};
 }
 
 Failure Message::as_failure() const {
-  return {status, std::string(reinterpret_cast<const char*>(body.data()), body.size())};
+  return {status, std::string(reinterpret_cast<const char*>(body.data()), body.size()), at};
 }
 
 Frame encode(const Message& message) {
-  const Header header{message.kind, message.status, message.body.size()};
+  const Header header{message.kind, message.status, message.body.size(), message.at};
   auto frame = std::make_shared<std::vector<std::byte>>(sizeof(header) + message.body.size());
   copy_bytes(frame->data(), bytes_of(header));
   copy_bytes(frame->data() + sizeof(header), message.body);
   return frame;
 }
 
-Outcome<Message> await_message(const Descriptor& socket, Instant deadline) {
-  Header header;
-  const auto received = transport::receive_all(socket, writable_bytes_of(header), deadline);
-  if (!received) return tl::unexpected(received.error());
-  if (header.length > Link::body_limit) return failure("the other side's message is too long");
-  Message message{header.kind, header.status, std::vector<std::byte>(header.length)};
-  return transport::receive_all(socket, message.body, deadline).map([&] {
-    return std::move(message);
-  });
+Link::Link(EventLoop& loop, Peer peer, Listener listener)
+    : loop_(loop), peer_(peer), listener_(std::move(listener)) {
+  loop_.after(pulse_interval, [this] { tick(); });
 }
 
-Link::Link(EventLoop& loop, Descriptor socket, Listener listener)
-    : loop_(loop), socket_(std::move(socket)), listener_(std::move(listener)) {
-  detect_silence(socket_);
+void Link::connect(Descriptor socket) {
+  if (ended_) return;
+  // An orderly close would say that this process has ended.
+  if (socket_) transport::abort_on_close(socket_);
+  disconnect();
+  socket_ = std::move(socket);
   loop_.watch(socket_, [this] {
     if (!outgoing_.empty()) write_some();
     read_some();
   });
+  queue_pulse(acknowledged_);
+  outgoing_.insert(outgoing_.end(), unacknowledged_.begin(), unacknowledged_.end());
+  write_some();
 }
 
 void Link::send(Frame frame) {
+  if (ended_) return;
+  unacknowledged_.push_back(frame);
   if (!socket_) return;
   outgoing_.push_back(std::move(frame));
   write_some();
 }
 
+void Link::end() {
+  if (std::exchange(ended_, true)) return;
+  disconnect();
+  unacknowledged_.clear();
+  listener_(std::nullopt);
+}
+
+void Link::tick() {
+  if (ended_) return;
+  loop_.after(pulse_interval, [this] { tick(); });
+  if (socket_ && outgoing_.empty()) {
+    queue_pulse(acknowledged_ + unacknowledged_.size());
+    write_some();
+  }
+  if (peer_ == Peer::parent) return;
+  silence_ += pulse_interval;
+  if (peer_ == Peer::remote && clock_leads_.empty()) return;
+  if (patience_) *patience_ -= pulse_interval;
+  if (silence_ >= silence_limit || (patience_ && *patience_ <= 0s)) end();
+}
+
+void Link::queue_pulse(std::uint64_t next) {
+  const Pulse pulse{next, received_};
+  const ByteView body = bytes_of(pulse);
+  outgoing_.push_back(encode(
+      {.kind = Message::Kind::pulse, .body = {body.begin(), body.end()}, .at = Clock::now()}));
+}
+
 void Link::write_some() {
   while (!outgoing_.empty()) {
     const ByteView rest = ByteView(*outgoing_.front()).subspan(sent_);
-    // Only reading ends a link, so that the other side's last words are heard.
-    const std::size_t count = transport::send_some(socket_, rest).value_or(rest.size());
-    sent_ += count;
-    if (count < rest.size()) break;
+    // Only reading ends a connection, so that the other side's last words are heard.
+    const auto count = transport::send_some(socket_, rest);
+    write_failed_ |= !count && errno != EPIPE;
+    sent_ += count.value_or(rest.size());
+    if (count && *count < rest.size()) break;
     outgoing_.pop_front();
     sent_ = 0;
   }
@@ -87,28 +115,72 @@ void Link::write_some() {
 
 void Link::read_some() {
   std::array<std::byte, read_bytes> buffer;
+  errno = 0;
   const auto count = transport::receive_some(socket_, buffer);
-  if (!count) return end();
+  if (!count) {
+    // An orderly close is that of its process, unless it came before the connection was taken up.
+    const bool closed = errno == 0 && !write_failed_ && has_spoken_;
+    if (closed || peer_ != Peer::remote) return end();
+    if (!patience_) patience_ = patience_after_reset;
+    return disconnect();
+  }
+  if (*count == 0) return;
+  has_spoken_ = true;
+  silence_ = {};
+  patience_.reset();
   incoming_.insert(incoming_.end(), buffer.begin(), buffer.begin() + *count);
 
-  while (true) {
-    ByteView rest = incoming_;
-    const auto header = take<Header>(rest);
-    if (header && header->length > body_limit) return end();
-    if (!header || rest.size() < header->length) return;
-    const ByteView body = rest.first(header->length);
-    Message message{header->kind, header->status, {body.begin(), body.end()}};
-    rest = rest.subspan(body.size());
-    incoming_ = std::vector(rest.begin(), rest.end());
-    listener_(std::move(message));
+  while (auto message = take_message()) {
+    if (message->kind == Message::Kind::pulse) {
+      hear_pulse(*message);
+    } else if (arriving_++ == received_) {
+      ++received_;
+      queue_pulse(acknowledged_ + unacknowledged_.size());
+      write_some();
+      // The least lead includes the shortest trip, so what a failure causes elsewhere stays later.
+      if (peer_ == Peer::remote && !clock_leads_.empty())
+        message->at += std::ranges::min(clock_leads_);
+      listener_(std::move(message));
+    }
   }
 }
 
-void Link::end() {
+std::optional<Message> Link::take_message() {
+  ByteView rest = incoming_;
+  const auto header = take<Header>(rest);
+  if (header && header->length > body_limit) {
+    end();
+    return std::nullopt;
+  }
+  if (!header || rest.size() < header->length) return std::nullopt;
+  const ByteView body = rest.first(header->length);
+  Message message{header->kind, header->status, {body.begin(), body.end()}, header->at};
+  rest = rest.subspan(body.size());
+  incoming_ = std::vector(rest.begin(), rest.end());
+  return message;
+}
+
+void Link::hear_pulse(const Message& message) {
+  ByteView body = message.body;
+  const auto pulse = take<Pulse>(body);
+  // Counts that don't fit are those of another job's launcher, at the same address.
+  if (!pulse || pulse->next > received_ || pulse->received < acknowledged_ ||
+      pulse->received - acknowledged_ > unacknowledged_.size()) {
+    return end();
+  }
+  arriving_ = pulse->next;
+  for (; acknowledged_ < pulse->received; ++acknowledged_) unacknowledged_.pop_front();
+  if (clock_leads_.size() == compared_pulses) clock_leads_.pop_front();
+  clock_leads_.push_back(Clock::now() - message.at);
+}
+
+void Link::disconnect() {
   loop_.forget(socket_);
   socket_ = {};
   outgoing_.clear();
-  listener_(std::nullopt);
+  sent_ = 0;
+  write_failed_ = has_spoken_ = false;
+  incoming_.clear();
 }
 
 }  // namespace orrery::launch

@@ -1,5 +1,6 @@
-// The connection between a machine and the hub: a socket pair on one host, and otherwise TCP
-// after the handshake. No message makes its receiver start anything that it wasn't told to locally.
+// The link between a machine and the hub: a socket pair on one host, and otherwise one TCP
+// connection after another. Each message arrives once and in order, or the link ends.
+// No message makes its receiver start anything that it wasn't told to locally.
 #pragma once
 
 #include <deque>
@@ -17,15 +18,21 @@ struct Message {
     ready,         ///< On one host: this agent has started. From the hub: all have.
     fence,         ///< To the hub, a machine's part of a PMIx fence. From it, all the parts.
     fence_broken,  ///< To the hub: no rank is left here. From it: so the fence can't finish.
-    stop,          ///< The job must end. It has a status, and the reason as its body.
-    goodbye,       ///< The speaker is done, so the end of the link is no failure.
+    failed,        ///< A rank has failed, and the job goes on. From the hub: the first so far.
+    stop,          ///< The job must end, for this failure.
+    finished,      ///< To the hub: every failure of this machine's ranks has been told.
+    verdict,       ///< From the hub: the job's status, and the reason unless that is 0.
+    undecided,     ///< From the hub: it has lost a machine, which may have rejoined without it.
+    goodbye,       ///< The speaker is done, so the end of the link says nothing more.
+    pulse,         ///< The Link's own: a sign of life, and an acknowledgement.
   };
 
   Kind kind{};
   std::int32_t status = 0;
   std::vector<std::byte> body;
+  Instant at;  ///< Of a failure. The Link converts it to the receiver's clock.
 
-  static Message stop(const Failure& failure);
+  static Message of(Kind kind, const Failure& failure);
   [[nodiscard]] Failure as_failure() const;
 };
 
@@ -41,39 +48,75 @@ struct Join {
 using Frame = std::shared_ptr<const std::vector<std::byte>>;
 Frame encode(const Message& message);
 
-/// For the meeting, when there is nothing else to do but wait.
-Outcome<Message> await_message(const Descriptor& socket, Instant deadline);
-
-/// The queue of frames needs no limit, as each machine has at most one fence under way.
+/// The queue of frames needs no limit, as each machine has at most one fence under way, and each
+/// rank fails for good only once. A link must live for as long as its loop runs.
 class Link {
  public:
   /// A longer message ends the link.
   static constexpr std::uint64_t body_limit = gibibyte;
+  /// Time is counted in pulses, so that a listener's own pause is held against nobody.
+  static constexpr Duration pulse_interval = 500ms;
+  /// Well past the point where the agents have given each other up.
+  static constexpr Duration silence_limit = 15s;
+  /// A reset may come with a harmless cut or pause.
+  static constexpr Duration patience_after_reset = lease_duration + pulse_interval;
 
-  /// Gets nothing when the link has ended, which is its last call. It must not destroy the link.
+  enum class Peer : std::uint8_t {
+    parent,  ///< This process can't outlive it, so its silence is not timed.
+    child,   ///< It ends with its connection.
+    remote,  ///< After a reset it may come back. Nothing is timed until it has been heard.
+  };
+  /// Gets nothing when the link has ended, which is its last call.
   using Listener = std::function<void(std::optional<Message>)>;
 
-  Link(EventLoop& loop, Descriptor socket, Listener listener);
+  Link(EventLoop& loop, Peer peer, Listener listener);
   Link(const Link&) = delete;
   ~Link() { loop_.forget(socket_); }
 
+  /// Replaces any earlier connection, and repeats what has not been acknowledged.
+  void connect(Descriptor socket);
   void send(Frame frame);
   void send(const Message& message) { send(encode(message)); }
-
-  [[nodiscard]] const Descriptor& socket() const { return socket_; }
-  [[nodiscard]] bool flushed() const { return outgoing_.empty(); }
-
- private:
-  void write_some();
-  void read_some();
   void end();
 
+  /// Empty between connections.
+  [[nodiscard]] const Descriptor& socket() const { return socket_; }
+  [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] Duration silence() const { return silence_; }
+  /// Whether all that was sent has arrived, or never will.
+  [[nodiscard]] bool flushed() const { return unacknowledged_.empty(); }
+
+ private:
+  void tick();
+  void queue_pulse(std::uint64_t next);
+  void write_some();
+  void read_some();
+  std::optional<Message> take_message();
+  void hear_pulse(const Message& message);
+  void disconnect();
+
   EventLoop& loop_;
-  Descriptor socket_;
+  Peer peer_;
   Listener listener_;
+  bool ended_ = false;
+
+  std::deque<Frame> unacknowledged_;
+  std::uint64_t acknowledged_ = 0;  ///< Messages are numbered from 0 in each direction.
+  std::uint64_t received_ = 0;
+  Duration silence_{};
+  /// How long a lost connection may yet take to be replaced by one that speaks.
+  std::optional<Duration> patience_;
+  /// For the latest pulses, this clock at their arrival less the other at their departure.
+  std::deque<Duration> clock_leads_;
+
+  // The present connection.
+  Descriptor socket_;
   std::deque<Frame> outgoing_;
   std::size_t sent_ = 0;  ///< Of the first frame.
+  bool write_failed_ = false;
+  bool has_spoken_ = false;
   std::vector<std::byte> incoming_;
+  std::uint64_t arriving_ = 0;  ///< The number of the next message to come.
 };
 
 }  // namespace orrery::launch

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/suspension.hpp"
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/rank_environment.hpp"
 #include "launch/signals.hpp"
@@ -13,8 +14,19 @@ namespace orrery::launch {
 namespace {
 
 constexpr Duration restart_pause = 100ms;
+/// Each run of a rank may leave text for a stalled reader, so restarts wait while there is more.
+constexpr std::size_t backlog_limit = 64 * mebibyte;
 
 }  // namespace
+
+Machine::RankProcess::RankProcess(Machine& machine, Rank its_rank, wire::Slot its_slot)
+    : rank(its_rank),
+      slot(its_slot),
+      output(machine.loop_, machine.printer_, STDOUT_FILENO,
+             [&machine, its_rank](int error) { machine.lose_output(its_rank, error); }),
+      errors(machine.loop_, machine.printer_, STDERR_FILENO,
+             [&machine, its_rank](int error) { machine.lose_output(its_rank, error); }),
+      restarts(machine.plan_.options.restarts_per_minute) {}
 
 Machine::Machine(const JobPlan& plan, const LocalMachine& place, Seat seat)
     : plan_(plan),
@@ -22,42 +34,50 @@ Machine::Machine(const JobPlan& plan, const LocalMachine& place, Seat seat)
       seat_(std::move(seat)),
       agent_(loop_, plan, place, seat_),
       agent_restarts_(plan.options.restarts_per_minute) {
-  if (seat_.hub) {
-    hub_.emplace(loop_, std::move(seat_.hub), [this](auto heard) { on_message(std::move(heard)); });
-  }
   Rank rank;
   for (const wire::PeerId peer : seat_.table.ranks) {
-    if (peer.machine == place.id) {
-      ranks_.emplace_back(loop_, rank, peer.slot, plan.options.restarts_per_minute);
-    }
+    if (peer.machine == place.id) ranks_.emplace_back(*this, rank, peer.slot);
     ++rank.value;
   }
 }
 
 void Machine::run() {
   const SignalWatcher signals(loop_, [this](int number) { on_signal(number); });
+  if (!loop_.health()) give_up();
+  // So that it sees the end of a program whose wrapper script has ended first.
+  adopt_orphans();
+  if (seat_.hub) seat_.hub->listen(loop_, [this](auto heard) { on_message(std::move(heard)); });
   start_agent();
-  loop_.run_until([this] { return done(); });
-  if (hub_) hub_->send({Message::Kind::goodbye});
-  for (RankProcess& rank : ranks_) {
-    rank.output.close();
-    rank.errors.close();
-  }
-  ::_exit(status_);
+  const auto ran = loop_.run_until([this] {
+    wind_down();
+    return done();
+  });
+  if (!ran) give_up();
+  over_ = true;
+  const int status = conclude();
+  if (seat_.hub) seat_.hub->say_goodbye();
+  flush_output();
+  loop_.run_until([this] { return printer_.idle(); });
+  ::_exit(status == 0 && output_is_lost_ ? exit_status::failed : status);
+}
+
+void Machine::give_up() const {
+  print({.bytes = fmt::format("orrery: {}\n", loop_.health().error())});
+  ::_exit(exit_status::failed);
 }
 
 void Machine::start_agent() {
   const Turn turn = Turn::at_spawning(place_.id.value);
   if (const auto started = agent_.start(); !started) return fail({.reason = started.error()});
   // Starting hundreds of agents can take longer than a lease, so each waits for the last.
-  if (hub_ && plan_.on_one_host()) return hub_->send({Message::Kind::ready});
+  if (plan_.on_one_host()) return tell_hub({Message::Kind::ready});
   loop_.post([this] { start_ranks(); });
 }
 
 Outcome<> Machine::start_pmix() {
   const auto fence = [this](std::vector<std::byte> part) {
-    if (!hub_ || !hub_->socket()) return pmix_->finish_fence(std::nullopt);
-    hub_->send({.kind = Message::Kind::fence, .body = std::move(part)});
+    if (hub_is_gone_) return pmix_->finish_fence(std::nullopt);
+    tell_hub({.kind = Message::Kind::fence, .body = std::move(part)});
   };
   const auto abort = [this](const Failure& failure) { fail(failure); };
   const auto connected = [this](Rank rank) { on_mpi_beginning(rank); };
@@ -68,6 +88,7 @@ Outcome<> Machine::start_pmix() {
 }
 
 void Machine::start_ranks() {
+  if (state_ != State::running) return;
   agent_.release();
   const Turn turn = Turn::at_spawning(place_.id.value);
   if (!plan_.folder.empty()) {
@@ -78,6 +99,10 @@ void Machine::start_ranks() {
 
 void Machine::start_rank(RankProcess& rank) {
   if (state_ != State::running) return;
+  if (printer_.backlog() > backlog_limit) {
+    return loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
+  }
+  agent_.forget_departure(rank.slot);
   const auto output = rank.output.open();
   const auto errors = rank.errors.open();
   if (!output || !errors) return fail({.reason = output ? errors.error() : output.error()});
@@ -94,81 +119,130 @@ void Machine::start_rank(RankProcess& rank) {
                                          .cores = place_.cores.of_rank(rank.slot.value)});
   if (!process) return fail({exit_status::cannot_execute, process.error()});
   alive_[*process] = &rank;
+  rank.process = *process;
+  if (suspended_at_) rank.signal(SIGSTOP);
   if (plan_.options.verbose)
     report(fmt::format("rank {} is process {}", rank.rank.value, *process));
 }
 
 void Machine::on_signal(int number) {
   if (number == SIGCHLD) {
-    while (const auto ending = reap()) on_ending(*ending);
+    const auto spares = [this](const Ending& ending) { return spares_group(ending); };
+    while (const auto ending = reap(0, spares)) on_ending(*ending);
+    for (RankProcess& rank : ranks_) {
+      if (rank.unsettled && !rank.runs()) settle(rank);
+    }
   } else if (number == SIGTSTP || number == SIGCONT) {
-    // The agent too, or it would take its stopped ranks for dead.
-    const int passed_on = number == SIGTSTP ? SIGSTOP : SIGCONT;
-    agent_.signal(passed_on);
-    signal_ranks(passed_on);
-  } else if (!ends_job(number)) {
-    signal_ranks(number);
-  } else if (state_ == State::stopping) {
+    suspend_or_resume(number);
+  } else if (ends_job(number)) {
+    interrupt(number);
+  } else if (number == no_more_grace()) {
     signal_ranks(SIGKILL);
   } else {
-    const Failure failure{
-        exit_status::of_signal(number),
-        fmt::format("the launcher of machine {} got {}", place_.id.value, describe_signal(number))};
-    if (hub_ && !plan_.on_one_host() && plan_.options.on_failure == FailurePolicy::stop) {
-      hub_->send(Message::stop(failure));
-    }
-    stop(failure.status, number);
+    signal_ranks(number);
   }
 }
 
+/// The agent too, or it would take its stopped ranks for dead.
+void Machine::suspend_or_resume(int number) {
+  if (number == SIGTSTP) {
+    if (!suspended_at_) suspended_at_ = Clock::now();
+  } else if (const auto since = std::exchange(suspended_at_, {}); since && plan_.on_one_host()) {
+    if (agent_.process() != 0) end_suspension(agent_.process(), Clock::now() - *since);
+  }
+  const int passed_on = number == SIGTSTP ? SIGSTOP : SIGCONT;
+  agent_.signal(passed_on);
+  signal_ranks(passed_on);
+}
+
 void Machine::on_message(std::optional<Message> message) {
-  if (state_ == State::stopping) return;
-  if (pmix_ && (!message || message->kind == Message::Kind::fence_broken)) {
+  using enum Message::Kind;
+  if (over_) return;
+  const bool is_last = !message || message->kind == goodbye;
+  const bool stopping = state_ == State::stopping;
+  hub_is_gone_ |= is_last && !stopping;
+  if (pmix_ && !stopping && (is_last || message->kind == fence_broken)) {
     pmix_->finish_fence(std::nullopt);
   }
-  if (!message) {
-    if (!hub_said_goodbye_ && plan_.options.on_failure == FailurePolicy::stop) {
+  if (is_last) {
+    verdict_.give_up_hub();
+    if (!stopping && stops_at_failure() && !verdict_.hub_has_decided()) {
       fail({.reason = "machine 0 is gone"});
     }
-  } else if (message->kind == Message::Kind::ready && plan_.on_one_host()) {
-    start_ranks();
-  } else if (message->kind == Message::Kind::fence && pmix_) {
-    pmix_->finish_fence(std::move(message->body));
-  } else if (message->kind == Message::Kind::goodbye) {
-    hub_said_goodbye_ = true;
-  } else if (message->kind == Message::Kind::stop) {
-    if (!plan_.hosts_meeting()) report(message->as_failure().reason + "; stopping the job");
-    stop(message->status, SIGTERM);
+    return;
   }
+  verdict_.hear_hub(*message);
+  if (message->kind == ready && plan_.on_one_host()) {
+    start_ranks();
+  } else if (message->kind == fence && pmix_ && !stopping) {
+    pmix_->finish_fence(std::move(message->body));
+  } else if (message->kind == stop) {
+    stop_for(message->as_failure());
+  } else if (message->kind == verdict && stopping && message->status != 0) {
+    cause_of_stop_ = message->as_failure().reason;
+  }
+}
+
+/// A program behind a wrapper script gets its grace like any other. The wrapper may die of a signal
+/// to the whole job before this process has had its own.
+bool Machine::spares_group(const Ending& ending) const {
+  return state_ == State::stopping ||
+         (alive_.contains(ending.process) && (stops_at_failure() || ends_job(ending.signal)));
 }
 
 void Machine::on_ending(const Ending& ending) {
   if (ending.process == agent_.process()) return on_agent_ending(ending);
-  if (const auto entry = alive_.extract(ending.process)) on_rank_ending(*entry.mapped(), ending);
+  const bool spared = (!ending.clean() || state_ == State::stopping) && spares_group(ending);
+  const auto entry = alive_.extract(ending.process);
+  if (!entry) return;
+  RankProcess& rank = *entry.mapped();
+  rank.process = 0;
+  if (spared) rank.group = ending.process;
+  if (state_ == State::stopping || stops_at_failure() || !rank.runs()) {
+    return on_rank_ending(rank, ending);
+  }
+  rank.unsettled = ending;
+  loop_.after(plan_.grace(), [this, &rank, group = rank.group] {
+    if (rank.group != group || state_ == State::stopping) return;
+    rank.signal(SIGKILL);
+    settle(rank);
+  });
+}
+
+void Machine::settle(RankProcess& rank) {
+  on_rank_ending(rank, *std::exchange(rank.unsettled, std::nullopt));
+}
+
+Failure Machine::failure_of(const RankProcess& rank, const Ending& ending) {
+  Failure failure{ending.clean() ? exit_status::failed : ending.status(),
+                  fmt::format("rank {} on machine {} {}", rank.rank.value, place_.id.value,
+                              ending.clean() ? "left without MPI_Finalize" : ending.describe())};
+  const auto departure = agent_.departure_of(rank.slot);
+  if (departure && failure.at - *departure <= exit_patience) failure.at = *departure;
+  return failure;
 }
 
 void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   rank.output.drain();
   rank.errors.drain();
+  const bool in_mpi = pmix_ && pmix_->is_connected(rank.slot);
+  const bool failed = !ending.clean() || in_mpi;
   const bool restarts = !ending.clean() && plan_.options.on_failure == FailurePolicy::restart;
-  const wire::RankExit exit{rank.slot, ending.clean(), restarts};
+  const Failure failure = failure_of(rank, ending);
+  const auto status = static_cast<std::uint16_t>(failed && !restarts ? failure.status : 0);
+  const wire::RankExit exit{rank.slot, ending.clean(), restarts, status};
   agent_.tell(exit);
   if (state_ == State::stopping) {
-    if (alive_.empty()) agent_.signal(SIGKILL);
-    return;
+    if (failed && !rank.asked && stops_at_failure()) note(failure, Message::Kind::stop);
+    return ask_to_end(rank, SIGTERM);
   }
-  const bool in_mpi = pmix_ && pmix_->is_connected(rank.slot);
-  if (ending.clean() && !in_mpi) return retire(rank, exit);
+  if (!stops_at_failure()) rank.group = 0;
+  if (!failed) return retire(rank, exit);
 
-  const Failure failure{
-      ending.clean() ? exit_status::failed : ending.status(),
-      fmt::format("rank {} on machine {} {}", rank.rank.value, place_.id.value,
-                  ending.clean() ? "left without MPI_Finalize" : ending.describe())};
   switch (plan_.options.on_failure) {
     case FailurePolicy::stop: return fail(failure);
     case FailurePolicy::carry_on:
-      report(failure.reason + "; carrying on");
-      if (status_ == 0) status_ = failure.status;
+      carry_on_after(failure, "; carrying on");
       return retire(rank, exit);
     case FailurePolicy::restart:
       if (in_mpi) return fail({failure.status, failure.reason + ", and MPI cannot restart a rank"});
@@ -181,7 +255,10 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
 }
 
 void Machine::on_agent_ending(const Ending& ending) {
-  agent_.bury();
+  if (const auto job_ending = agent_.bury(); job_ending && ending.clean()) {
+    verdict_.hear_agent(*job_ending);
+  }
+  if (state_ == State::lingering) await_verdict();
   if (state_ == State::stopping || (state_ == State::lingering && ending.clean())) return;
   const bool rejoins = ending.code == wire::rejoin_status;
   const Failure failure{
@@ -213,7 +290,8 @@ void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   if (++retired_ < ranks_.size() || state_ == State::stopping) return;
   state_ = State::lingering;
   agent_.finish();
-  if (hub_) hub_->send({Message::Kind::fence_broken});
+  tell_hub({Message::Kind::fence_broken});
+  tell_hub({Message::Kind::finished});
 }
 
 void Machine::on_mpi_beginning(Rank rank) {
@@ -234,32 +312,8 @@ void Machine::check_mpi_can_begin() {
                         absent->rank.value, place_.id.value)});
 }
 
-void Machine::fail(const Failure& failure) {
-  if (state_ == State::stopping) return;
-  // The hub gives the reason once, however many of its launcher's machines fail.
-  if (!plan_.hosts_meeting()) report(failure.reason + "; stopping the job");
-  if (hub_) hub_->send(Message::stop(failure));
-  stop(failure.status, SIGTERM);
-}
-
-void Machine::stop(int status, int signal_number) {
-  state_ = State::stopping;
-  if (status_ == 0) status_ = status;
-  if (alive_.empty()) return agent_.signal(SIGKILL);
-  signal_ranks(signal_number);
-  signal_ranks(SIGCONT);
-  loop_.after(plan_.grace(), [this] { signal_ranks(SIGKILL); });
-}
-
 void Machine::signal_ranks(int number) const {
-  for (const auto& [process, rank] : alive_) {
-    // To its group, which reaches a program behind a wrapper script, unless it has left that.
-    ::kill(::getpgid(process) == process ? -process : process, number);
-  }
-}
-
-bool Machine::done() const {
-  return state_ != State::running && alive_.empty() && agent_.process() == 0;
+  for (const RankProcess& rank : ranks_) rank.signal(number);
 }
 
 }  // namespace orrery::launch

@@ -2,16 +2,19 @@
 //
 //   running ── every rank is over for good ──> lingering ── the agent exits ──> done
 //      └───── a stop, from here or elsewhere ──────┴──> stopping ── all are reaped ──> done
+//
+// A real machine is done only once it has the hub's verdict too, where that could matter.
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "launch/agent_keeper.hpp"
 #include "launch/children.hpp"
-#include "launch/link.hpp"
 #include "launch/mpi/pmix_server.hpp"
 #include "launch/output.hpp"
 #include "launch/restart_budget.hpp"
+#include "launch/verdict.hpp"
 
 namespace orrery::launch {
 
@@ -26,12 +29,10 @@ class Machine {
   enum class State : std::uint8_t { running, lingering, stopping };
 
   struct RankProcess {
-    RankProcess(EventLoop& loop, Rank its_rank, wire::Slot its_slot, int restarts_per_minute)
-        : rank(its_rank),
-          slot(its_slot),
-          output(loop, STDOUT_FILENO),
-          errors(loop, STDERR_FILENO),
-          restarts(restarts_per_minute) {}
+    RankProcess(Machine& machine, Rank its_rank, wire::Slot its_slot);
+
+    [[nodiscard]] bool runs() const;
+    void signal(int number) const;
 
     Rank rank;
     wire::Slot slot;
@@ -40,36 +41,67 @@ class Machine {
     RestartBudget restarts;
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
     bool began_mpi = false;
+    pid_t process = 0;  ///< Until it is reaped.
+    pid_t group = 0;  ///< Set if it has been reaped, and the rest of its group has been given time.
+    std::optional<Ending> unsettled;  ///< Acted on when the rest of its group has ended.
+    bool asked = false;               ///< To end. From then on, nothing that it does is a failure.
   };
 
+  /// For a loop that the system has refused something. Its processes end with this one.
+  [[noreturn]] void give_up() const;
   void start_agent();
   Outcome<> start_pmix();
   void start_ranks();
   void start_rank(RankProcess& rank);
 
   void on_signal(int number);
+  void suspend_or_resume(int number);
   void on_message(std::optional<Message> message);
+  [[nodiscard]] bool spares_group(const Ending& ending) const;
   void on_ending(const Ending& ending);
+  void settle(RankProcess& rank);
   void on_rank_ending(RankProcess& rank, const Ending& ending);
+  [[nodiscard]] Failure failure_of(const RankProcess& rank, const Ending& ending);
   void on_agent_ending(const Ending& ending);
   void retire(RankProcess& rank, const wire::RankExit& exit);
   void on_mpi_beginning(Rank rank);
   /// Stops the job if a rank is in MPI_Init, and another has ended without ever getting there.
   void check_mpi_can_begin();
 
+  void signal_ranks(int number) const;
+  [[nodiscard]] bool stops_at_failure() const {
+    return plan_.options.on_failure == FailurePolicy::stop;
+  }
+
+  // machine_stop.cpp
+  void tell_hub(const Message& message) const;
+  void note(const Failure& failure, Message::Kind kind);
+  void carry_on_after(const Failure& failure, std::string_view remark);
+  void lose_output(Rank rank, int error);
   /// Stops the whole job, for a reason found here.
   void fail(const Failure& failure);
-  /// Stops this machine, asking its ranks with `signal_number` first.
-  void stop(int status, int signal_number);
-  void signal_ranks(int number) const;
+  /// Stops this machine. A rank that has just left the job may be the cause, and gets time to exit.
+  void stop_for(const Failure& failure);
+  /// Stops this machine, and passes the signal on.
+  void interrupt(int number);
+  void ask_to_end(RankProcess& rank, int number);
+  /// Takes whatever step of a stop has become possible.
+  void wind_down();
+  void explain_stop() const;
+  void await_verdict();
+  [[nodiscard]] bool awaits_hub() const;
   [[nodiscard]] bool done() const;
+  /// Returns the exit status, and gives its reason unless that has been done.
+  int conclude();
+  void flush_output();
 
   const JobPlan& plan_;
   const LocalMachine& place_;
   Seat seat_;
   EventLoop loop_;
-  std::optional<Link> hub_;
-  bool hub_said_goodbye_ = false;
+  Printer printer_{loop_};
+  Verdict verdict_{seat_.hub != nullptr};
+  bool hub_is_gone_ = !seat_.hub;
   std::optional<PmixServer> pmix_;
   AgentKeeper agent_;
   RestartBudget agent_restarts_;
@@ -77,7 +109,16 @@ class Machine {
   std::unordered_map<pid_t, RankProcess*> alive_;
   std::size_t retired_ = 0;
   State state_ = State::running;
-  int status_ = 0;
+  std::optional<Instant> suspended_at_;
+  std::set<std::string> named_;  ///< The failures that it has carried on after.
+  std::string cause_of_stop_;
+  int interruption_ = 0;  ///< The status, if a signal came before any other cause to stop.
+  bool interrupted_ = false;
+  bool last_words_are_out_ = false;
+  bool told_hub_all_ = false;
+  bool explained_ = false;
+  bool output_is_lost_ = false;
+  bool over_ = false;  ///< Only the output is left.
 };
 
 }  // namespace orrery::launch

@@ -1,12 +1,9 @@
 #include "launch/output.hpp"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <pty.h>
 
 #include <array>
-
-#include "launch/turn.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -15,18 +12,9 @@ constexpr std::size_t read_bytes = 64 * kibibyte;
 /// The most that a pipe holds. A drain stops there, as a rank's child may never stop writing.
 constexpr std::size_t drain_limit = mebibyte;
 
-/// False if the target takes no more.
-bool write_whole(int target, std::string_view text) {
-  if (text.empty()) return true;
-  const Turn turn = Turn::at_writing();
-  while (!text.empty()) {
-    const ssize_t written = TEMP_FAILURE_RETRY(::write(target, text.data(), text.size()));
-    if (written < 0 && errno != EAGAIN) break;
-    pollfd writable{target, POLLOUT, 0};
-    if (written < 0) ::poll(&writable, 1, -1);
-    if (written > 0) text.remove_prefix(static_cast<std::size_t>(written));
-  }
-  return text.empty();
+std::uint64_t new_author() {
+  static std::uint32_t count = 0;
+  return static_cast<std::uint64_t>(::getpid()) << 32 | ++count;
 }
 
 /// The reading end comes first.
@@ -43,7 +31,9 @@ bool open_terminal(int model, std::array<int, 2>& ends) {
 }  // namespace
 
 void report(std::string_view message) {
-  write_whole(STDERR_FILENO, fmt::format("orrery: {}\n", message));
+  Text text{.bytes = fmt::format("orrery: {}\n", message)};
+  if (Printer* printer = Printer::of_this_process()) return printer->queue(std::move(text));
+  print(text);
 }
 
 Outcome<Descriptor> OutputStream::open() {
@@ -53,7 +43,8 @@ Outcome<Descriptor> OutputStream::open() {
   if (!terminal && ::pipe2(ends.data(), O_CLOEXEC) != 0) return system_failure("create a pipe");
   source_ = Descriptor(ends[0]);
   ::fcntl(source_.get(), F_SETFL, O_NONBLOCK);
-  loop_.watch(source_, [this] { forward_some(); });
+  author_ = new_author();
+  listen();
   return Descriptor(ends[1]);
 }
 
@@ -70,6 +61,10 @@ void OutputStream::close() {
   release();
 }
 
+void OutputStream::check() const {
+  if (const int error = forwarded_ ? check_printed(target_) : 0) on_loss_(error);
+}
+
 std::size_t OutputStream::forward_some() {
   std::array<char, read_bytes> buffer;
   const ssize_t count = TEMP_FAILURE_RETRY(::read(source_.get(), buffer.data(), buffer.size()));
@@ -81,16 +76,35 @@ std::size_t OutputStream::forward_some() {
   // A carriage return ends a line too, for the sake of progress bars.
   std::size_t whole = fresh.find_last_of("\n\r") + 1;
   if (whole == 0 && unfinished_.size() + fresh.size() >= line_limit) whole = fresh.size();
-  bool taken = true;
-  if (whole != 0)
-    taken = write_whole(target_, std::exchange(unfinished_, {}).append(fresh, 0, whole));
+  if (whole != 0) forward(std::exchange(unfinished_, {}).append(fresh, 0, whole));
   unfinished_ += fresh.substr(whole);
-  if (!taken) release();
   return fresh.size();
 }
 
+void OutputStream::forward(std::string bytes) {
+  loop_.forget(source_);
+  ++unprinted_;
+  forwarded_ = true;
+  printer_.queue({target_, author_, std::move(bytes)},
+                 [this, author = author_](int error) { on_printed(author, error); });
+}
+
+void OutputStream::on_printed(std::uint64_t author, int error) {
+  if (error != 0 && error != EPIPE) on_loss_(error);
+  if (error != 0 && author == author_) {
+    unfinished_.clear();
+    release();
+  }
+  --unprinted_;
+  listen();
+}
+
+void OutputStream::listen() {
+  if (source_ && unprinted_ == 0) loop_.watch(source_, [this] { forward_some(); });
+}
+
 void OutputStream::release() {
-  write_whole(target_, std::exchange(unfinished_, {}));
+  if (!unfinished_.empty()) forward(std::exchange(unfinished_, {}));
   loop_.forget(source_);
   source_ = {};
 }

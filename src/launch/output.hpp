@@ -4,11 +4,11 @@
 #include <string>
 #include <string_view>
 
-#include "launch/event_loop.hpp"
+#include "launch/printer.hpp"
 
 namespace orrery::launch {
 
-/// Prints "orrery: MESSAGE" on standard error.
+/// Prints "orrery: MESSAGE" on standard error, through this process's Printer if it has one.
 void report(std::string_view message);
 
 /// One stream of one rank. When the launcher's own reader is slow the rank is held up, and when
@@ -18,9 +18,14 @@ class OutputStream {
   /// A longer line is forwarded in pieces.
   static constexpr std::size_t line_limit = mebibyte;
 
-  OutputStream(EventLoop& loop, int target) : loop_(loop), target_(target) {}
+  /// Hears why text was lost, unless that was because the reader had left.
+  using Loss = std::function<void(int error)>;
+
+  /// It must live for as long as the loop runs.
+  OutputStream(EventLoop& loop, Printer& printer, int target, Loss on_loss)
+      : loop_(loop), printer_(printer), target_(target), on_loss_(std::move(on_loss)) {}
   OutputStream(const OutputStream&) = delete;
-  ~OutputStream() { close(); }
+  ~OutputStream() { loop_.forget(source_); }
 
   /// Returns the end that the rank writes to. It is a terminal if the launcher's standard
   /// output is one, so that the rank's C library doesn't hold lines back.
@@ -29,14 +34,25 @@ class OutputStream {
   void drain();
   /// Also forwards an unfinished last line.
   void close();
+  /// Once all has been printed, asks the file whether it has kept it.
+  void check() const;
 
  private:
   /// How many bytes it read.
   std::size_t forward_some();
+  void forward(std::string bytes);
+  void on_printed(std::uint64_t author, int error);
+  void listen();
   void release();
 
   EventLoop& loop_;
+  Printer& printer_;
   int target_;
+  Loss on_loss_;
+  std::uint64_t author_ = 0;
+  /// Texts that the printer holds. The source is left unread meanwhile, which bounds them.
+  std::size_t unprinted_ = 0;
+  bool forwarded_ = false;
   Descriptor source_;
   std::string unfinished_;
 };

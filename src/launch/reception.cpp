@@ -17,8 +17,7 @@ Outcome<Descriptor> open_meeting_point(const JobPlan& plan) {
       .and_then(transport::listen_at);
 }
 
-Reception::Reception(EventLoop& loop, Descriptor listener, const Secret& secret,
-                     std::function<void(Descriptor)> admit)
+Reception::Reception(EventLoop& loop, Descriptor listener, const Secret& secret, Admit admit)
     : loop_(loop), listener_(std::move(listener)), secret_(secret), admit_(std::move(admit)) {
   loop_.watch(listener_, [this] { accept(); });
 }
@@ -42,9 +41,10 @@ void Reception::advance(Strangers::iterator stranger) {
   auto& [socket, handshake] = stranger->second;
   const auto done = handshake.advance(socket);
   if (done && !*done) return loop_.watch_writability(socket, handshake.wants_to_write());
-  const bool welcome = done && handshake.greeting().purpose == wire::Purpose::meeting;
+  const wire::Greeting greeting = handshake.greeting();
+  const bool welcome = done && greeting.purpose == wire::Purpose::meeting;
   Descriptor connection = remove(stranger);
-  if (welcome) admit_(std::move(connection));
+  if (welcome) admit_(std::move(connection), greeting);
 }
 
 Descriptor Reception::remove(Strangers::iterator stranger) {

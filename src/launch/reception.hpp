@@ -19,8 +19,9 @@ class Reception {
   /// launcher then dials again.
   static constexpr std::size_t stranger_limit = 512;
 
-  Reception(EventLoop& loop, Descriptor listener, const Secret& secret,
-            std::function<void(Descriptor)> admit);
+  using Admit = std::function<void(Descriptor, const wire::Greeting&)>;
+
+  Reception(EventLoop& loop, Descriptor listener, const Secret& secret, Admit admit);
   Reception(const Reception&) = delete;
   ~Reception();
 
@@ -38,7 +39,7 @@ class Reception {
   EventLoop& loop_;
   Descriptor listener_;
   Secret secret_;
-  std::function<void(Descriptor)> admit_;
+  Admit admit_;
   Strangers strangers_;  ///< In order of arrival.
   std::uint64_t arrivals_ = 0;
 };

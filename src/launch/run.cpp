@@ -13,6 +13,9 @@
 namespace orrery::launch {
 namespace {
 
+/// `timeout` and others send one signal both to a command and to its process group.
+constexpr Duration echo_time = 50ms;
+
 /// Otherwise a socket could get the number of a closed standard stream.
 void open_standard_streams() {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -34,6 +37,7 @@ int coordinate(const JobPlan& plan, Descriptor guard) {
   adopt_orphans();
   raise_open_file_limit();
   share_turns();
+  share_lines();
   if (!plan.folder.empty() && ::mkdir(plan.folder.c_str(), S_IRWXU) != 0) {
     report(system_failure("create " + plan.folder.string()).value());
     return exit_status::failed;
@@ -45,32 +49,34 @@ int coordinate(const JobPlan& plan, Descriptor guard) {
 
 Ending forward_signals_until_end(pid_t coordinator) {
   const sigset_t signals = handled_signals();
+  std::optional<Instant> interrupted_at;
   while (true) {
     if (const auto ending = reap(coordinator)) return *ending;
     const int number = ::sigwaitinfo(&signals, nullptr);
     if (number < 0 || number == SIGCHLD) continue;
+    if (ends_job(number) && !interrupted_at) interrupted_at = Clock::now();
+    const bool second = ends_job(number) && Clock::now() - *interrupted_at >= echo_time;
     ::kill(coordinator, number);
+    if (second) ::kill(coordinator, no_more_grace());
     if (number == SIGTSTP) ::raise(SIGSTOP);
   }
 }
 
-Outcome<int> guard(const JobPlan& plan) {
+tl::expected<int, Failure> guard(const JobPlan& plan) {
   // A shell can leave children of its own to a command, as it does for `> >(tee log)`.
   const std::vector<pid_t> inherited = list_children();
   adopt_orphans();
   auto self = open_process(::getpid());
-  if (!self) return tl::unexpected(self.error());
+  if (!self) return tl::unexpected(Failure{.reason = self.error()});
   // SIGCONT wakes a coordinator that was stopped when the guard died.
   const auto coordinator =
       fork_process("orrery-job", SIGCONT, [&] { return coordinate(plan, std::move(*self)); });
-  if (!coordinator) return tl::unexpected(coordinator.error());
+  if (!coordinator) return tl::unexpected(Failure{.reason = coordinator.error()});
 
   const Ending ending = forward_signals_until_end(*coordinator);
-  if (ending.signal != 0) {
-    clean_up(plan, inherited);
-    report("the job's coordinator " + ending.describe());
-  }
-  return ending.status();
+  if (ending.signal == 0) return ending.status();
+  clean_up(plan, inherited);
+  return tl::unexpected(Failure{ending.status(), "the job's coordinator " + ending.describe()});
 }
 
 }  // namespace
@@ -89,8 +95,9 @@ int run(const Options& options) {
   ::pthread_sigmask(SIG_BLOCK, &signals, &previous);
   const auto status = guard(*plan);
   ::pthread_sigmask(SIG_SETMASK, &previous, nullptr);
-  if (!status) report(status.error());
-  return status.value_or(exit_status::failed);
+  if (status) return *status;
+  report(status.error().reason);
+  return status.error().status;
 }
 
 }  // namespace orrery::launch

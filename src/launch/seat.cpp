@@ -4,13 +4,11 @@
 #include <thread>
 
 #include "bootstrap/listen_address.hpp"
-#include "launch/link.hpp"
 #include "transport/tcp/handshake.hpp"
 
 namespace orrery::launch {
 namespace {
 
-constexpr Duration redial_pause = 100ms;
 /// For one attempt at a connection, and for a live agent to hand over its table.
 constexpr Duration answer_patience = 10s;
 /// A witness that is cut off or paused must not hold a rejoin up for long.
@@ -24,14 +22,14 @@ tl::unexpected<Failure> failed(std::string reason) {
 
 /// Keeps dialling while nobody answers, since machines start in any order. Gives up at once on
 /// somebody who answers wrongly.
-Outcome<Descriptor> reach(const JobPlan& plan, wire::Purpose purpose, Instant deadline) {
+Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, Instant deadline) {
   const std::string address = transport::to_string(*plan.contact);
-  for (; Clock::now() < deadline; std::this_thread::sleep_for(redial_pause)) {
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
     auto socket = transport::dial(*plan.contact);
     // A socket can connect to itself, when the kernel picks the very port that it dials.
     if (!socket || transport::local_address(*socket) == *plan.contact) continue;
     const Instant limit = std::min(deadline, Clock::now() + answer_patience);
-    auto handshake = transport::Handshake::as_dialler(plan.secret, {.purpose = purpose});
+    auto handshake = transport::Handshake::as_dialler(plan.secret, greeting);
     const auto greeted = handshake.complete(*socket, limit);
     if (greeted) return socket;
     if (handshake.answered_wrongly()) {
@@ -53,19 +51,19 @@ Outcome<std::pair<bootstrap::AgentPost, wire::Card>> open_post(const JobPlan& pl
   return std::pair{std::move(*post), card};
 }
 
-tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine, Descriptor hub,
+tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
+                                 Outcome<std::unique_ptr<Uplink>> hub,
                                  const wire::NetworkAddress& reachable) {
+  if (!hub) return failed(hub.error());
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());
   const Join join{opened->second, static_cast<std::uint32_t>(plan.options.machines),
                   static_cast<std::uint32_t>(plan.options.ranks_per_machine), plan.settings};
-  const Frame frame =
-      encode({.kind = Message::Kind::join, .body = {bytes_of(join).begin(), bytes_of(join).end()}});
+  (*hub)->send(
+      {.kind = Message::Kind::join, .body = {bytes_of(join).begin(), bytes_of(join).end()}});
 
   const Instant deadline = Clock::now() + plan.meeting_patience() + hub_slack;
-  const auto answer = transport::send_all(hub, *frame, deadline).and_then([&] {
-    return await_message(hub, deadline);
-  });
+  const auto answer = (*hub)->await(deadline);
   if (!answer) return failed("the meeting broke up: " + answer.error());
   if (answer->kind == Message::Kind::stop) {
     // Where the hub is this launcher's own, the reason has been given already.
@@ -74,7 +72,7 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine, D
   auto table = wire::JobTable::decode(answer->body);
   if (!table) return failed(table.error());
   if (table->machines.size() != join.machines) return failed("the meeting gave a wrong table");
-  return Seat{std::move(opened->first), std::move(*table), std::move(hub)};
+  return Seat{std::move(opened->first), std::move(*table), std::move(*hub)};
 }
 
 Outcome<wire::JobTable> fetch_table(const Descriptor& agent) {
@@ -113,16 +111,18 @@ tl::expected<Seat, Failure> rejoin(const JobPlan& plan, wire::MachineId machine,
 tl::expected<Seat, Failure> take_seat(const JobPlan& plan, wire::MachineId machine,
                                       Descriptor local_hub,
                                       const wire::NetworkAddress& meeting_address) {
-  if (local_hub) return meet(plan, machine, std::move(local_hub), meeting_address);
+  if (local_hub)
+    return meet(plan, machine, Uplink::open(plan, std::move(local_hub), {}), meeting_address);
 
   const Duration patience = plan.meeting_patience();
-  auto socket = plan.rejoins() ? reach(plan, wire::Purpose::table,
+  const wire::Greeting greeting = Uplink::first_greeting();
+  auto socket = plan.rejoins() ? reach(plan, {.purpose = wire::Purpose::table},
                                        Clock::now() + std::min(patience, answer_patience))
-                               : reach(plan, wire::Purpose::meeting, Clock::now() + patience);
+                               : reach(plan, greeting, Clock::now() + patience);
   const auto reachable = socket.and_then(transport::local_address);
   if (!reachable) return failed(reachable.error());
   if (plan.rejoins()) return rejoin(plan, machine, *socket, *reachable);
-  return meet(plan, machine, std::move(*socket), *reachable);
+  return meet(plan, machine, Uplink::open(plan, std::move(*socket), greeting), *reachable);
 }
 
 }  // namespace orrery::launch

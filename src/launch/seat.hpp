@@ -2,14 +2,14 @@
 #pragma once
 
 #include "bootstrap/agent_process.hpp"
-#include "launch/job_plan.hpp"
+#include "launch/uplink.hpp"
 
 namespace orrery::launch {
 
 struct Seat {
   bootstrap::AgentPost post;
   wire::JobTable table;
-  Descriptor hub;  ///< Empty for a machine that has rejoined.
+  std::unique_ptr<Uplink> hub;  ///< Null for a machine that has rejoined.
 };
 
 /// Waits until the job's table is known. `local_hub` is empty unless this launcher has the hub,

@@ -27,6 +27,7 @@ sigset_t ending_set() {
 sigset_t handled_signals() {
   sigset_t set = ending_set();
   for (const int number : {SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD}) ::sigaddset(&set, number);
+  ::sigaddset(&set, no_more_grace());
   return set;
 }
 

@@ -15,6 +15,12 @@ sigset_t handled_signals();
 /// Whether the signal asks for the end of the job.
 bool ends_job(int number);
 
+/// What the guard passes down for a second signal that ends the job. Only the guard can tell a
+/// second from a copy of the first, which may have been sent to every process.
+inline int no_more_grace() {
+  return SIGRTMIN;
+}
+
 /// Such as "SIGSEGV (Segmentation fault)".
 std::string describe_signal(int number);
 

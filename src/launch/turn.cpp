@@ -2,11 +2,15 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
 #include "base/descriptor.hpp"
+#include "base/time.hpp"
 
 namespace orrery::launch {
 namespace {
 
+constexpr off_t writing_lanes = 2;
 constexpr off_t spawning_lanes = 4;
 
 /// A turn is the lock on one byte of this file.
@@ -19,7 +23,11 @@ void set_lock(off_t lane, short type) {
   const struct flock lock {
     .l_type = type, .l_whence = SEEK_SET, .l_start = lane, .l_len = 1
   };
-  if (lock_file()) TEMP_FAILURE_RETRY(::fcntl(lock_file().get(), F_SETLKW, &lock));
+  if (!lock_file()) return;
+  // The kernel takes a process for one thread, and so sees deadlocks where there are none.
+  while (TEMP_FAILURE_RETRY(::fcntl(lock_file().get(), F_SETLKW, &lock)) != 0 && errno == EDEADLK) {
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 }  // namespace
@@ -28,12 +36,12 @@ void share_turns() {
   if (auto file = create_shared_memory("orrery-turns", 0)) lock_file() = std::move(*file);
 }
 
-Turn Turn::at_writing() {
-  return Turn(0);
+Turn Turn::at_writing(std::size_t file) {
+  return Turn(static_cast<off_t>(file));
 }
 
 Turn Turn::at_spawning(std::uint16_t machine) {
-  return Turn(1 + machine % spawning_lanes);
+  return Turn(writing_lanes + machine % spawning_lanes);
 }
 
 Turn::Turn(off_t lane) : lane_(lane) {

@@ -3,6 +3,7 @@
 
 #include <unistd.h>
 
+#include <cstddef>
 #include <cstdint>
 
 namespace orrery::launch {
@@ -12,8 +13,8 @@ void share_turns();
 
 class Turn {
  public:
-  /// Without it, the kernel mixes writes of more than 4 KB to a pipe.
-  static Turn at_writing();
+  /// Without it, the kernel mixes writes of more than 4 KB to a pipe. `file` is 0 or 1.
+  static Turn at_writing(std::size_t file);
   /// Only a few machines of a host start processes at once. When hundreds do, they spend their
   /// time on the kernel's process list (journal/starting-thousands-of-processes.md).
   static Turn at_spawning(std::uint16_t machine);

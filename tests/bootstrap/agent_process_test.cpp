@@ -66,7 +66,9 @@ TEST(OwnedAgent, LeavesItsOwnerTheAgeOfTheJobThatItHasLearnt) {
   ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
   ::kill(agent.process, SIGKILL);
   ASSERT_EQ(::waitpid(agent.process, nullptr, 0), agent.process);
-  const Instant beginning = agent.job_beginning(Clock::now());
+  bootstrap::AgentNews news{Clock::now()};
+  agent.hear(news);
+  const Instant beginning = news.job_began_at;
   EXPECT_GE(Clock::now() - beginning, 1h);
 }
 

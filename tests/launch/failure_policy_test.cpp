@@ -27,6 +27,19 @@ TEST(Stop, ASignalIsNamedAfterTheRanksLastWords) {
               HasSubstr("last words\norrery: rank 0 on machine 0 was killed by SIGSEGV"));
 }
 
+TEST(Stop, ARankThatHasLeftIsBlamedThoughItsVictimsExitFirst) {
+  Command job(
+      orrery_run("--machines 2 --ranks-per-machine 2", {NATIVE_RANKS, "culprit", "2", "200"}));
+  EXPECT_EQ(job.wait(), 42);
+  EXPECT_EQ(job.errors(), "orrery: rank 2 on machine 1 exited with status 42; stopping the job\n");
+}
+
+TEST(Stop, ARankThatHasLeftAndRunsOnIsEndedLikeAnyOther) {
+  Command job(orrery_run("--machines 2", {NATIVE_RANKS, "culprit", "1", "600000"}));
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_EQ(job.errors(), "orrery: rank 0 on machine 0 exited with status 1; stopping the job\n");
+}
+
 TEST(Stop, ADeadAgentEndsTheJob) {
   Command job(orrery_run("--machines 2 -v", {"sleep", "600"}));
   kill_process(job.await(R"(agent of machine 1 is process (\d+))")[0]);

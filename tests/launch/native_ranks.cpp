@@ -5,6 +5,8 @@
 //                    RANK waits to be killed; its successor greets the others, who wait for that
 //                    through at most RESTARTS restarts (default 1)
 //   relapse RANK     RANK returns 1 from main; the others print their events and hear its successor
+//   culprit RANK MS  RANK leaves, and exits with 42 that much later; the others fail on that with 1
+//   save             on SIGTERM, meets the others in a barrier, and prints that it has saved
 //   outlive FILE     once FILE exists, ranks 1 and 2 greet each other
 //   greet            the same at once, and without a barrier first
 //   part FILE        rank 1 sends to rank 0, which never ends; once FILE exists, rank 1 leaves
@@ -13,6 +15,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <thread>
@@ -115,6 +118,33 @@ int relapse(Rank quitter) {
   return 0;
 }
 
+int culprit(Rank guilty, std::chrono::milliseconds delay) {
+  {
+    const Job job = must(Job::join());
+    if (!job.world().barrier()) return 1;
+    if (job.world().rank() != guilty) return job.world().receive(guilty, Tag{1}, {}).wait() ? 0 : 1;
+    // The others are out of the barrier by then.
+    std::this_thread::sleep_for(300ms);
+  }
+  std::this_thread::sleep_for(delay);
+  return 42;
+}
+
+void save() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const Job job = must(Job::join());
+  must(job.world().barrier());
+  fmt::print("ready\n");
+  int number = 0;
+  ::sigwait(&signals, &number);
+  std::this_thread::sleep_for(300ms);
+  must(job.world().barrier());
+  fmt::print("saved\n");
+}
+
 /// Acknowledges whatever happens, and keeps trying until a message has gone each way.
 void greet_stubbornly(const Job& job) {
   const Group world = job.world();
@@ -167,8 +197,12 @@ int main(int argument_count, char** arguments) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const std::vector<std::string> words(arguments + 1, arguments + argument_count);
   if (words.at(0) == "relapse") return relapse(Rank{std::stoi(words.at(1))});
+  if (words[0] == "culprit")
+    return culprit(Rank{std::stoi(words.at(1))}, std::stoi(words.at(2)) * 1ms);
   if (words[0] == "sum") {
     sum(words);
+  } else if (words[0] == "save") {
+    save();
   } else if (words[0] == "successor") {
     successor(Rank{std::stoi(words.at(1))}, words.size() > 2 ? std::stoi(words[2]) : 1);
   } else if (words[0] == "outlive") {

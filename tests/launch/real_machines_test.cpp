@@ -1,9 +1,12 @@
 // One launcher for each machine, all on loopback.
 #include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
 #include <list>
+#include <thread>
 
 #include "launch/command.hpp"
 #include "launch/reception.hpp"
@@ -80,6 +83,33 @@ class RealMachines : public testing::Test {
     later.machines[1].incarnation = random_value<Incarnation>();
     rejoin_with(later, 2, {NATIVE_RANKS, "greet"});
     return rejoin_with(table, 1, program, policy);
+  }
+
+  /// Resets the launcher's connection to the meeting. False if it has none.
+  [[nodiscard]] bool reset_link_of(const Command& launcher) const {
+    const transport::SocketAddress meeting(transport::resolve(meet_).value());
+    for (const pid_t machine : launcher.family("orrery-machine")) {
+      const Descriptor process = open_process(machine).value_or(Descriptor{});
+      for (int number = 0; number < 256; ++number) {
+        const Descriptor copy(
+            static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+        sockaddr_storage peer{};
+        socklen_t length = sizeof(peer);
+        if (::getpeername(copy.get(), reinterpret_cast<sockaddr*>(&peer), &length) != 0 ||
+            std::memcmp(&peer, meeting.get(), meeting.length()) != 0) {
+          continue;
+        }
+        const sockaddr nobody{.sa_family = AF_UNSPEC};
+        return ::connect(copy.get(), &nobody, sizeof(nobody)) == 0;
+      }
+    }
+    return false;
+  }
+
+  /// Waits for the file `go`, and then runs `script`.
+  [[nodiscard]] Words after_go(const std::string& script) const {
+    return shell(fmt::format("echo ready; until [ -e {} ]; do sleep 0.02; done; {}",
+                             scratch_ / "go", script));
   }
 
   const Secret secret_{"open sesame"};
@@ -169,6 +199,78 @@ TEST_F(RealMachines, AFailedRankStopsEveryLauncher) {
   }
 }
 
+TEST_F(RealMachines, EveryLauncherBlamesTheRankThatLeftFirst) {
+  for (const std::string policy : {"stop", "continue"}) {
+    launchers_.clear();
+    for (const int index : {0, 1, 2}) {
+      meet(index, 3, "--on-failure " + policy, {NATIVE_RANKS, "culprit", "0", "200"});
+    }
+    for (Command& launcher : launchers_) {
+      EXPECT_EQ(launcher.wait(), 42) << policy;
+      EXPECT_THAT(launcher.errors(), HasSubstr("rank 0 on machine 0 exited with status 42"));
+    }
+  }
+}
+
+TEST_F(RealMachines, ResetsDuringTheMeetingAndAfterItCostNothing) {
+  meet(0, 3, "", after_go("true"));
+  Command& second = meet(1, 3, "", after_go("true"));
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(eventually([&] { return reset_link_of(second); }));
+    std::this_thread::sleep_for(200ms);
+  }
+  meet(2, 3, "", after_go("true"));
+  for (Command& launcher : launchers_) launcher.await("ready");
+  ASSERT_TRUE(eventually([&] { return reset_link_of(second); }));
+  std::ofstream{scratch_ / "go"};
+  for (Command& launcher : launchers_) {
+    EXPECT_EQ(launcher.wait(), 0);
+    EXPECT_EQ(launcher.errors(), "");
+  }
+}
+
+TEST_F(RealMachines, ALauncherThatComesEarlyWaitsForTheNextJobAtThatAddress) {
+  Command& first = meet(0, 2, "", after_go("true"));
+  meet(1, 2, "", after_go("true")).await("ready");
+  Command& early = meet(1, 2, "", {"true"});
+  std::this_thread::sleep_for(300ms);
+  std::ofstream{scratch_ / "go"};
+  EXPECT_EQ(first.wait(), 0);
+  EXPECT_EQ(meet(0, 2, "", {"true"}).wait(), 0);
+  EXPECT_EQ(early.wait(), 0);
+}
+
+TEST_F(RealMachines, AFailureReachesEveryLauncherWithoutTheMeetingPoint) {
+  const Words program = after_go("[ $ORRERY_RANK != 1 ] || exit 42");
+  Command& first = meet(0, 3, "--on-failure continue", program);
+  Command& second = meet(1, 3, "--on-failure continue", program);
+  Command& third = meet(2, 3, "--on-failure continue -v", program);
+  for (Command& launcher : launchers_) launcher.await("ready");
+  ::kill(first.process(), SIGKILL);
+  ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
+  const std::string agent = third.await(R"(agent of machine 2 is process \d+ at (.*)\n)")[0];
+  Command& rejoined = start("--on-failure continue --machine-index 0 --rejoin " + agent, program);
+  rejoined.await("ready");
+  std::ofstream{scratch_ / "go"};
+  for (Command* launcher : {&second, &third, &rejoined}) {
+    EXPECT_EQ(launcher->wait(), 42);
+    EXPECT_THAT(launcher->errors(), HasSubstr("status 42"));
+  }
+}
+
+TEST_F(RealMachines, AMachineThatNeverComesBackIsNoSuccess) {
+  for (const int index : {0, 1, 2}) meet(index, 3, "--on-failure restart", after_go("true"));
+  for (Command& launcher : launchers_) launcher.await("ready");
+  ::kill(launchers_.back().process(), SIGKILL);
+  ASSERT_TRUE(eventually([&] { return launchers_.back().family().empty(); }));
+  launchers_.pop_back();
+  std::ofstream{scratch_ / "go"};
+  for (Command& launcher : launchers_) {
+    EXPECT_EQ(launcher.wait(), 1);
+    EXPECT_EQ(launcher.errors(), "orrery: machine 2 is gone\n");
+  }
+}
+
 TEST_F(RealMachines, AKilledLauncherStopsTheOthers) {
   for (const int victim : {0, 2}) {
     launchers_.clear();
@@ -227,7 +329,8 @@ TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {
   ::kill(first.process(), SIGKILL);
   ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
   std::ofstream(scratch_ / "go") << "go\n";
-  EXPECT_EQ(second.wait(), 0);
+  EXPECT_EQ(second.wait(), 1);
+  EXPECT_EQ(second.errors(), "orrery: machine 0 is gone\n");
   EXPECT_THAT(second.output(), testing::ContainsRegex("leave.*rank 0"));
 }
 

@@ -1,6 +1,9 @@
 // `orrery run` on one host: what ranks see, their output, signals, and cleaning up.
 #include <csignal>
+#include <fstream>
+#include <thread>
 
+#include "base/time.hpp"
 #include "launch/command.hpp"
 #include "launch/layout.hpp"
 
@@ -75,6 +78,36 @@ TEST(Run, AReaderThatLeavesEndsTheJob) {
   EXPECT_THAT(job.errors(), HasSubstr("SIGPIPE"));
 }
 
+TEST(Run, LastLinesStayApartAndALoneRanksBytesStayAsTheyAre) {
+  Command job(orrery_run(two_by_two, shell("printf $ORRERY_RANK")));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(lines_of(job.output()), UnorderedElementsAre("0", "1", "2", "3"));
+  Command lone(orrery_run("", shell("head -c 3000000 /dev/zero")));
+  EXPECT_EQ(lone.wait(), 0);
+  EXPECT_TRUE(lone.output() == std::string(3000000, '\0'));
+}
+
+TEST(Run, OutputThatCannotBeWrittenFailsTheJobUnderEveryPolicy) {
+  for (const char* policy : {"stop", "continue", "restart"}) {
+    Command job(shell(fmt::format("{} run --on-failure {} -- printf result > /dev/full",
+                                  ORRERY_COMMAND, policy)));
+    EXPECT_EQ(job.wait(), 1) << policy;
+    EXPECT_THAT(job.errors(), HasSubstr("cannot write the output of rank 0: No space left"));
+  }
+}
+
+TEST(Run, AStalledReaderHoldsUpNoStopAndMissesNothing) {
+  const Scratch scratch;
+  Command job(
+      shell(fmt::format(R"((dd if=/dev/zero of=/dev/stdout bs=4096 oflag=nonblock 2> /dev/null
+    {} run -- sh -c 'seq 1000; exit 42') | (until [ -e {} ]; do sleep 0.02; done; wc -l))",
+                        ORRERY_COMMAND, scratch / "go")));
+  job.await("exited with status 42");
+  std::ofstream{scratch / "go"};
+  job.wait();
+  EXPECT_EQ(job.output(), "1000\n");
+}
+
 TEST(Run, ARankIsPinnedToOneCoreAndToldTheSpareOnes) {
   const launch::Topology topology = launch::discover_topology();
   if (topology.size() < 2) GTEST_SKIP() << "needs two cores";
@@ -104,6 +137,7 @@ TEST(Run, BadOptionsAndSettingsAreExplained) {
       {"--on-failure shrug", "--on-failure"},
       {"--machine-index 1", "--meet"},
       {"--machines 2 --machine-index 2 --meet localhost:1", "from 0 to 1"},
+      {"--machine-index 65537 --rejoin localhost:1", "--machine-index must be"},
       {"--machine-index 0 --meet localhost:1", "ORRERY_SECRET"},
       {"--bind core --cores-per-machine 100000", "cores"}};
   for (const auto& [options, hint] : cases) {
@@ -143,6 +177,33 @@ TEST(Run, RanksThatIgnoreTheRequestToEndAreKilled) {
   job.await("ready", 2);
   ::kill(job.process(), SIGTERM);
   EXPECT_EQ(job.wait(), 128 + SIGTERM);
+}
+
+TEST(Run, ASecondSignalEndsTheGrace) {
+  Command job(
+      orrery_run("--machines 2 --grace 600",
+                 shell("trap 'echo asked' TERM; echo ready; while :; do sleep 0.05; done")));
+  job.await("ready", 2);
+  ::kill(job.process(), SIGTERM);
+  job.await("asked", 2);
+  std::this_thread::sleep_for(200ms);
+  ::kill(job.process(), SIGTERM);
+  EXPECT_EQ(job.wait(), 128 + SIGTERM);
+}
+
+TEST(Run, ASignalToEveryProcessLeavesWrappedRanksTheirGraceAndTheirAgents) {
+  for (const std::string policy : {"stop", "restart"}) {
+    Command job(orrery_run("--machines 2 --grace 30 --pmix off --on-failure " + policy,
+                           shell(fmt::format("{} save; true", NATIVE_RANKS))));
+    job.await("ready", 2);
+    // The wrappers go first, before the launcher knows of the signal.
+    for (const char* name :
+         {"sh", "orrery-agent", "native_ranks", "orrery-machine", "orrery-job", "orrery"}) {
+      for (const pid_t process : job.family(name)) ::kill(process, SIGTERM);
+    }
+    EXPECT_EQ(job.wait(), 128 + SIGTERM);
+    EXPECT_THAT(find_all(job.output(), "saved"), SizeIs(2)) << policy;
+  }
 }
 
 TEST(Run, SuspendingTheLauncherSuspendsRanksAndAgents) {

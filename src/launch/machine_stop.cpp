@@ -1,0 +1,155 @@
+// How a machine stops, and how it comes by its exit status.
+#include <algorithm>
+
+#include "launch/machine.hpp"
+#include "launch/signals.hpp"
+
+namespace orrery::launch {
+namespace {
+
+/// For a hub that may still name an earlier failure. It outlasts the hub's own wait for the others.
+constexpr Duration verdict_patience = exit_patience + 2s;
+
+}  // namespace
+
+void Machine::tell_hub(const Message& message) const {
+  if (seat_.hub) seat_.hub->send(message);
+}
+
+void Machine::note(const Failure& failure, Message::Kind kind) {
+  verdict_.note(failure);
+  tell_hub(Message::of(kind, failure));
+}
+
+void Machine::fail(const Failure& failure) {
+  if (interrupted_) return;
+  note(failure, Message::Kind::stop);
+  stop_for(failure);
+}
+
+void Machine::stop_for(const Failure& failure) {
+  if (state_ == State::stopping) return;
+  state_ = State::stopping;
+  cause_of_stop_ = failure.reason;
+  for (RankProcess& rank : ranks_) {
+    const auto departure = agent_.departure_of(rank.slot);
+    const Duration wait = departure ? *departure + exit_patience - Clock::now() : 0s;
+    if (rank.process == 0 || wait <= 0s) ask_to_end(rank, SIGTERM);
+    if (!rank.asked) loop_.after(wait, [this, &rank] { ask_to_end(rank, SIGTERM); });
+  }
+  // The reason should follow the ranks' last words, unless their reader has stalled.
+  const auto printed = [this] { last_words_are_out_ = true; };
+  printer_.queue({}, [printed](int /*error*/) { printed(); });
+  loop_.after(exit_patience, printed);
+  loop_.after(verdict_patience, [this] { verdict_.give_up_hub(); });
+}
+
+void Machine::interrupt(int number) {
+  if (!std::exchange(interrupted_, true) && state_ != State::stopping) {
+    state_ = State::stopping;
+    const Failure failure{
+        exit_status::of_signal(number),
+        fmt::format("the launcher of machine {} got {}", place_.id.value, describe_signal(number))};
+    verdict_.note(failure);
+    interruption_ = failure.status;
+    if (stops_at_failure()) tell_hub(Message::of(Message::Kind::stop, failure));
+  }
+  for (RankProcess& rank : ranks_) ask_to_end(rank, number);
+}
+
+void Machine::ask_to_end(RankProcess& rank, int number) {
+  if (std::exchange(rank.asked, true)) return;
+  rank.signal(number);
+  rank.signal(SIGCONT);
+  loop_.after(plan_.grace(), [&rank] { rank.signal(SIGKILL); });
+}
+
+void Machine::wind_down() {
+  if (state_ != State::stopping) return;
+  if (std::ranges::none_of(ranks_, &RankProcess::runs)) agent_.signal(SIGKILL);
+  const bool all_told = std::ranges::all_of(
+      ranks_, [](const RankProcess& rank) { return rank.asked || rank.process == 0; });
+  if (all_told && last_words_are_out_ && !std::exchange(told_hub_all_, true)) {
+    tell_hub({Message::Kind::finished});
+  }
+  if (!awaits_hub() && !std::exchange(explained_, true)) explain_stop();
+}
+
+void Machine::explain_stop() const {
+  // A hub gives the reason once, however many of its launcher's machines fail.
+  const bool hub_explains = plan_.hosts_meeting() && (!hub_is_gone_ || stops_at_failure());
+  if (interruption_ == 0 && !hub_explains) report(cause_of_stop_ + "; stopping the job");
+}
+
+/// The agents have ended the job. Once it is known to have failed, the hub has only the order of
+/// the failures to add, which is not worth waiting for a machine that is gone or has been replaced.
+void Machine::await_verdict() {
+  loop_.after(verdict_patience, [this] {
+    if (verdict_.failure() && !stops_at_failure()) return verdict_.give_up_hub();
+    await_verdict();
+  });
+}
+
+/// On one host the coordinator sees every machine's status, and the hub's verdict too.
+bool Machine::awaits_hub() const {
+  return !plan_.on_one_host() && !interrupted_ && verdict_.awaits_hub();
+}
+
+bool Machine::done() const {
+  if (state_ == State::running || agent_.process() != 0 || awaits_hub()) return false;
+  if (state_ == State::lingering) return true;
+  return std::ranges::none_of(ranks_, &RankProcess::runs) && (interrupted_ || told_hub_all_);
+}
+
+int Machine::conclude() {
+  if (interruption_ != 0) return interruption_;
+  const auto failure = plan_.on_one_host() ? verdict_.failure() : verdict_.failure_or_doubt();
+  if (!failure) return 0;
+  if (state_ == State::lingering && !plan_.on_one_host() && !named_.contains(failure->reason)) {
+    report(failure->reason);
+  }
+  return failure->status;
+}
+
+void Machine::lose_output(Rank rank, int error) {
+  if (std::exchange(output_is_lost_, true)) return;
+  const Failure failure{
+      .reason =
+          system_failure(fmt::format("write the output of rank {}", rank.value), error).value()};
+  if (stops_at_failure() && state_ != State::stopping && !over_) return fail(failure);
+  carry_on_after(failure, "");
+}
+
+void Machine::carry_on_after(const Failure& failure, std::string_view remark) {
+  report(fmt::format("{}{}", failure.reason, remark));
+  named_.insert(failure.reason);
+  if (!over_) note(failure, Message::Kind::failed);
+}
+
+/// The reader is waited for as long as it takes. The coordinator ends that after a signal.
+void Machine::flush_output() {
+  for (RankProcess& rank : ranks_) {
+    rank.output.close();
+    rank.errors.close();
+  }
+  loop_.run_until([this] { return printer_.idle(); });
+  for (const RankProcess& rank : ranks_) {
+    rank.output.check();
+    rank.errors.check();
+  }
+}
+
+bool Machine::RankProcess::runs() const {
+  return process != 0 || (group != 0 && has_child_in(group));
+}
+
+void Machine::RankProcess::signal(int number) const {
+  // To its group, which reaches a program behind a wrapper script, unless it has left that.
+  if (process != 0) {
+    ::kill(::getpgid(process) == process ? -process : process, number);
+  } else if (runs()) {
+    ::kill(-group, number);
+  }
+}
+
+}  // namespace orrery::launch

@@ -1,0 +1,147 @@
+#include "launch/printer.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+
+#include "launch/thread.hpp"
+#include "launch/turn.hpp"
+
+namespace orrery::launch {
+namespace {
+
+/// For each file, the author who has left a line unfinished, or 0. The turn at writing guards it.
+using OpenLines = std::array<std::atomic<std::uint64_t>, 2>;
+OpenLines own_open_lines;
+OpenLines* open_lines = &own_open_lines;
+
+std::atomic<Printer*> current_printer = nullptr;
+
+/// 0 or 1. Standard error has a file of its own unless it is the same as standard output.
+std::size_t file_of(int target) {
+  static const bool same = [] {
+    struct stat output {};
+    struct stat errors {};
+    return ::fstat(STDOUT_FILENO, &output) == 0 && ::fstat(STDERR_FILENO, &errors) == 0 &&
+           output.st_dev == errors.st_dev && output.st_ino == errors.st_ino;
+  }();
+  return target == STDERR_FILENO && !same ? 1 : 0;
+}
+
+int write_whole(int target, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(::write(target, bytes.data(), bytes.size()));
+    if (written < 0 && errno != EAGAIN) return errno;
+    pollfd writable{target, POLLOUT, 0};
+    if (written < 0) ::poll(&writable, 1, -1);
+    if (written > 0) bytes.remove_prefix(static_cast<std::size_t>(written));
+  }
+  return 0;
+}
+
+}  // namespace
+
+void share_lines() {
+  void* memory =
+      ::mmap(nullptr, sizeof(OpenLines), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory != MAP_FAILED) open_lines = new (memory) OpenLines{};
+}
+
+int print(const Text& text) {
+  if (text.bytes.empty()) return 0;
+  const std::size_t file = file_of(text.target);
+  const Turn turn = Turn::at_writing(file);
+  const bool ends_line = text.bytes.ends_with('\n') || text.bytes.ends_with('\r');
+  const std::uint64_t previous = (*open_lines)[file].exchange(ends_line ? 0 : text.author);
+  if (previous != 0 && previous != text.author) write_whole(text.target, "\n");
+  return write_whole(text.target, text.bytes);
+}
+
+int check_printed(int target) {
+  const int copy = ::fcntl(target, F_DUPFD_CLOEXEC, 0);
+  return copy < 0 || ::close(copy) == 0 || errno == EINTR ? 0 : errno;
+}
+
+struct Printer::Queue : std::enable_shared_from_this<Queue> {
+  explicit Queue(EventLoop& its_loop) : loop(&its_loop) {}
+
+  void serve() {
+    std::unique_lock lock(mutex);
+    while (true) {
+      changed.wait(lock, [this] { return !texts.empty() || loop == nullptr; });
+      if (loop == nullptr) return;
+      print_first(lock);
+    }
+  }
+
+  void print_first(std::unique_lock<std::mutex>& lock) {
+    auto [text, done] = std::move(texts.front());
+    texts.pop_front();
+    lock.unlock();
+    const int error = print(text);
+    lock.lock();
+    bytes -= text.bytes.size();
+    if (loop == nullptr) return;
+    loop->post([self = shared_from_this(), done = std::move(done), error] {
+      if (done) done(error);
+      --self->unanswered;
+    });
+  }
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  EventLoop* loop;  ///< Null once the printer is gone.
+  std::deque<std::pair<Text, Done>> texts;
+  bool served = false;
+  std::atomic<std::size_t> bytes = 0;
+  std::atomic<std::size_t> unanswered = 0;
+};
+
+Printer::Printer(EventLoop& loop)
+    : queues_{std::make_shared<Queue>(loop), std::make_shared<Queue>(loop)} {
+  current_printer = this;
+}
+
+Printer::~Printer() {
+  current_printer = nullptr;
+  for (const auto& queue : queues_) {
+    const std::scoped_lock lock(queue->mutex);
+    queue->loop = nullptr;
+    queue->changed.notify_one();
+  }
+}
+
+Printer* Printer::of_this_process() {
+  return current_printer;
+}
+
+void Printer::queue(Text text, Done done) {
+  const std::shared_ptr<Queue>& queue = queues_[file_of(text.target)];
+  std::unique_lock lock(queue->mutex);
+  queue->bytes += text.bytes.size();
+  ++queue->unanswered;
+  queue->texts.emplace_back(std::move(text), std::move(done));
+  queue->changed.notify_one();
+  if (queue->served) return;
+  auto thread = start_thread([queue] { queue->serve(); });
+  // Where the system refuses a thread, waiting for the reader is better than losing the text.
+  if (!thread) return queue->print_first(lock);
+  thread->detach();
+  queue->served = true;
+}
+
+bool Printer::idle() const {
+  return std::ranges::all_of(queues_, [](const auto& queue) { return queue->unanswered == 0; });
+}
+
+std::size_t Printer::backlog() const {
+  return queues_[0]->bytes + queues_[1]->bytes;
+}
+
+}  // namespace orrery::launch

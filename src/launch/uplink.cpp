@@ -1,0 +1,121 @@
+#include "launch/uplink.hpp"
+
+#include "launch/thread.hpp"
+
+namespace orrery::launch {
+namespace {
+
+/// For one attempt, and for a connection that has fallen silent. A firewall may have forgotten it
+/// without a word, and after a cut a new one is quicker than TCP's next try.
+constexpr Duration dial_patience = 2s;
+
+}  // namespace
+
+wire::Greeting Uplink::first_greeting() {
+  return {.purpose = wire::Purpose::meeting,
+          .dialler = {.incarnation = random_value<Incarnation>()}};
+}
+
+Outcome<std::unique_ptr<Uplink>> Uplink::open(const JobPlan& plan, Descriptor socket,
+                                              const std::optional<wire::Greeting>& greeting) {
+  auto uplink = std::make_unique<Uplink>(plan, greeting);
+  uplink->link_.connect(std::move(socket));
+  if (const auto& health = uplink->loop_.health(); !health) return tl::unexpected(health.error());
+  auto thread = start_thread([self = uplink.get()] { self->run(); });
+  if (!thread) return tl::unexpected(thread.error());
+  uplink->thread_ = std::move(*thread);
+  return uplink;
+}
+
+Uplink::Uplink(const JobPlan& plan, const std::optional<wire::Greeting>& greeting)
+    : plan_(plan),
+      greeting_(greeting),
+      link_(loop_, greeting ? Link::Peer::remote : Link::Peer::parent,
+            [this](std::optional<Message> message) { hear(std::move(message)); }) {}
+
+Uplink::~Uplink() {
+  if (!thread_.joinable()) return;
+  loop_.post([this] { over_ = true; });
+  thread_.join();
+}
+
+void Uplink::send(const Message& message) {
+  loop_.post([this, frame = encode(message)] { link_.send(frame); });
+}
+
+Outcome<Message> Uplink::await(Instant deadline) {
+  std::unique_lock lock(mutex_);
+  if (!arrived_.wait_until(lock, deadline, [this] { return !heard_.empty(); })) {
+    return failure("the other side did not answer in time");
+  }
+  std::optional<Message> message = std::move(heard_.front());
+  heard_.pop_front();
+  if (!message || message->kind == Message::Kind::goodbye) return failure("machine 0 is gone");
+  return std::move(*message);
+}
+
+void Uplink::listen(EventLoop& loop, Link::Listener listener) {
+  const std::scoped_lock lock(mutex_);
+  listener_ = [&loop, listener = std::move(listener)](std::optional<Message> message) {
+    loop.post([listener, message = std::move(message)]() mutable { listener(std::move(message)); });
+  };
+  for (auto& message : std::exchange(heard_, {})) listener_(std::move(message));
+}
+
+void Uplink::say_goodbye() {
+  loop_.post([this] {
+    link_.send({Message::Kind::goodbye});
+    leaving_ = true;
+    loop_.after(Link::patience_after_reset, [this] { over_ = true; });
+  });
+  thread_.join();
+}
+
+void Uplink::run() {
+  if (greeting_) keep_connected();
+  loop_.run_until([this] {
+    const bool hopeless = link_.silence() >= Link::patience_after_reset;
+    return over_ || link_.ended() || (leaving_ && (link_.flushed() || hopeless));
+  });
+  link_.end();
+}
+
+void Uplink::hear(std::optional<Message> message) {
+  over_ |= message && message->kind == Message::Kind::goodbye;
+  const std::scoped_lock lock(mutex_);
+  if (listener_) return listener_(std::move(message));
+  heard_.push_back(std::move(message));
+  arrived_.notify_one();
+}
+
+void Uplink::keep_connected() {
+  loop_.after(redial_pause, [this] { keep_connected(); });
+  const bool had_its_time = Clock::now() - dialled_at_ >= dial_patience;
+  if (dial_ && had_its_time) end_dial();
+  if (dial_ || (link_.socket() && !(link_.silence() >= dial_patience && had_its_time))) return;
+  auto socket = transport::dial(*plan_.contact);
+  // A socket can connect to itself, when the kernel picks the very port that it dials.
+  if (!socket || transport::local_address(*socket) == *plan_.contact) return;
+  ++greeting_->hello.connection;
+  dialled_at_ = Clock::now();
+  dial_.emplace(
+      Dial{std::move(*socket), transport::Handshake::as_dialler(plan_.secret, *greeting_)});
+  loop_.watch(dial_->socket, [this] { advance_dial(); });
+  advance_dial();
+}
+
+void Uplink::advance_dial() {
+  const auto done = dial_->handshake.advance(dial_->socket);
+  if (done && !*done) {
+    return loop_.watch_writability(dial_->socket, dial_->handshake.wants_to_write());
+  }
+  Descriptor socket = end_dial();
+  if (done) link_.connect(std::move(socket));
+}
+
+Descriptor Uplink::end_dial() {
+  loop_.forget(dial_->socket);
+  return std::move(std::exchange(dial_, std::nullopt)->socket);
+}
+
+}  // namespace orrery::launch

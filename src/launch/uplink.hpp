@@ -1,0 +1,64 @@
+// A machine's end of its link to the hub. It has a thread of its own, so that it pulses and dials
+// again also while the machine is busy starting processes.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "launch/link.hpp"
+#include "transport/tcp/handshake.hpp"
+
+namespace orrery::launch {
+
+class Uplink {
+ public:
+  static constexpr Duration redial_pause = 100ms;
+
+  /// It names the link, at random.
+  static wire::Greeting first_greeting();
+  /// `greeting` is what opened `socket`, or nothing if the hub is this launcher's own.
+  static Outcome<std::unique_ptr<Uplink>> open(const JobPlan& plan, Descriptor socket,
+                                               const std::optional<wire::Greeting>& greeting);
+
+  Uplink(const JobPlan& plan, const std::optional<wire::Greeting>& greeting);
+  Uplink(const Uplink&) = delete;
+  ~Uplink();
+
+  void send(const Message& message);
+  /// For the meeting, when there is nothing else to do but wait.
+  Outcome<Message> await(Instant deadline);
+  /// From now on, messages go to `listener`, on `loop`.
+  void listen(EventLoop& loop, Link::Listener listener);
+  /// Returns when the hub has heard all, or has had its time.
+  void say_goodbye();
+
+ private:
+  struct Dial {
+    Descriptor socket;
+    transport::Handshake handshake;
+  };
+
+  void run();
+  void hear(std::optional<Message> message);
+  void keep_connected();
+  void advance_dial();
+  Descriptor end_dial();
+
+  // The thread's own.
+  const JobPlan& plan_;
+  std::optional<wire::Greeting> greeting_;
+  EventLoop loop_;
+  Link link_;
+  std::optional<Dial> dial_;
+  Instant dialled_at_;
+  bool leaving_ = false;
+  bool over_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  std::deque<std::optional<Message>> heard_;  ///< Until there is a listener.
+  Link::Listener listener_;
+  std::thread thread_;
+};
+
+}  // namespace orrery::launch
