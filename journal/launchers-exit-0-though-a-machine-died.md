@@ -4,6 +4,7 @@
 with 0 in silence.
 
 **Cause.** Each launcher judged its own ranks only. Its agent exited with 0 once the others had finished or were lost, and never said which.
+An agent whose launcher was killed could even tell the others that it had finished, as it took the closing of its owner's socket for that news.
 
 **Fix.** A launcher now needs evidence of success for every machine (`src/launch/verdict.hpp`), and has two sources. The hub hears each machine say
 that it has finished, and gives the verdict when all have. But a job may outlive the hub, and a machine that rejoins has no link to it. So an agent

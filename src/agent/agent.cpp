@@ -1,6 +1,7 @@
 #include "agent/agent.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "base/suspension.hpp"
@@ -278,7 +279,9 @@ void Agent::hear_owner(std::uint32_t events) {
   }
   if (length != 0 || finished_) return;
   poller_.watch(owner_, 0, {Source::owner});
-  finish();
+  // An owner that has died has not finished, and the other machines must not be told that it has.
+  pollfd hangup{owner_.get()};
+  if (TEMP_FAILURE_RETRY(::poll(&hangup, 1, 0)) == 0) finish();
 }
 
 void Agent::note_departure(wire::PeerId endpoint) {
