@@ -4,10 +4,11 @@ pkg_check_modules(ompi REQUIRED IMPORTED_TARGET GLOBAL ompi-c)
 # library, so that the components share their state. The folder is Orrery's own, which no Open MPI
 # searches unless it is told to.
 set(folder ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/orrery)
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.c *.cpp)
 add_library(orrery-mpi MODULE ${sources})
 target_include_directories(orrery-mpi PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal open-rte)
+target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_VERSION="${ompi_VERSION}")
 # Open MPI's headers were configured for a compare-and-swap of 16 bytes.
 target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
 target_link_options(orrery-mpi PRIVATE LINKER:--no-undefined
@@ -16,6 +17,12 @@ set_target_properties(orrery-mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder}
                                             INSTALL_RPATH "$ORIGIN/..")
 add_dependencies(orrery-mpi orrery-agent)
 install(TARGETS orrery-mpi DESTINATION lib/orrery)
+
+# Open MPI's header for operators includes this one, which isn't installed with the rest.
+set(stand_ins ${CMAKE_CURRENT_BINARY_DIR}/stand-ins)
+file(CONFIGURE OUTPUT ${stand_ins}/ompi/mpi/fortran/base/fint_2_int.h
+     CONTENT "#define OMPI_INT_2_FINT(number) (number)\n")
+target_include_directories(orrery-mpi SYSTEM PRIVATE ${stand_ins})
 
 # Each folder with a component.cpp is one component.
 file(GLOB components CONFIGURE_DEPENDS */component.cpp)

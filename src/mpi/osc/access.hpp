@@ -1,0 +1,69 @@
+// A one-sided call, and how it is cut into records.
+#pragma once
+
+#include <optional>
+
+#include "mpi/osc/origin.hpp"
+
+namespace orrery::mpi::osc {
+
+struct Buffer {
+  const void* base = nullptr;
+  int count = 0;
+  MPI_Datatype type = MPI_BYTE;
+
+  [[nodiscard]] std::size_t length() const { return count * type->super.size; }
+};
+
+struct Place {
+  int rank;
+  std::ptrdiff_t displacement;
+  int count;
+  MPI_Datatype type;
+};
+
+/// Every one-sided call is a case of this. A put replaces, and a get has MPI_NO_OP.
+struct Access {
+  Place target;
+  MPI_Op op = MPI_NO_OP;
+  Buffer operand;
+  std::optional<Buffer> result;
+  std::optional<Buffer> expected;  ///< For a compare-and-swap.
+  WindowRequest* request = nullptr;
+};
+
+/// Hands out the pieces of a buffer, so many bytes at a time.
+class Cursor {
+ public:
+  explicit Cursor(Pieces pieces = {}) : pieces_(std::move(pieces)) {}
+
+  [[nodiscard]] std::size_t piece_count() const { return pieces_.size(); }
+  Pieces take(std::size_t length);
+
+ private:
+  Pieces pieces_;
+  std::size_t next_ = 0;
+};
+
+/// An access on its way out. No record ends inside an element, so each element changes atomically.
+class Transfer {
+ public:
+  /// Fails with MPI's error code. It needs no lock.
+  static tl::expected<Transfer, int> plan(const Access& access, const Member& target, bool dynamic);
+
+  /// There is always a first record. Returns whether there is another.
+  bool issue_next(Origin& origin);
+
+ private:
+  explicit Transfer(const Access& access) : access_(access) {}
+
+  Access access_;
+  Record form_;
+  Cursor target_;
+  Cursor operand_;
+  Cursor result_;
+  std::size_t length_left_ = 0;
+  std::size_t operand_left_ = 0;
+};
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,90 @@
+// The epochs in which a target takes part. Their assertions would only save messages.
+#include <algorithm>
+
+#include "mpi/osc/window.hpp"
+
+namespace orrery::mpi::osc {
+
+int Window::fence(int assertions) {
+  Lock held = service_.lock();
+  if (is_checked() && (is_passive() || targets_)) return MPI_ERR_RMA_SYNC;
+  fenced_ = (assertions & MPI_MODE_NOSUCCEED) == 0;
+  return pass_barrier(held);
+}
+
+int Window::finish() {
+  Lock held = service_.lock();
+  return pass_barrier(held);
+}
+
+/// A loss breaks the barrier. Any other error in this member's accesses doesn't keep it away.
+int Window::pass_barrier(Lock& held) {
+  const int error = reach(held, origin_.mark_all());
+  barrier_.enter();
+  service_.await(held, [&] { return barrier_.is_passed() || barrier_.is_broken(); });
+  return barrier_.is_passed() ? error : outcome(error_of_loss);
+}
+
+/// This and `start` leave a loss to the call that ends the epoch, which the live members wait for.
+int Window::post(std::vector<int> origins) {
+  const Lock held = service_.lock();
+  if (origins_) return MPI_ERR_RMA_SYNC;
+  for (const int origin : origins) roster_.tell(origin, {.kind = Kind::post});
+  origins_ = std::move(origins);
+  service_.exchange().dispatch();
+  return MPI_SUCCESS;
+}
+
+int Window::start(std::vector<int> targets) {
+  Lock held = service_.lock();
+  if (is_passive() || targets_) return MPI_ERR_RMA_SYNC;
+  std::ranges::sort(targets);
+  for (const int target : targets) {
+    service_.await(held, [&] { return posts_.extract(target) || roster_[target].lost; });
+  }
+  targets_ = std::move(targets);
+  fenced_ = false;
+  return MPI_SUCCESS;
+}
+
+int Window::complete() {
+  Lock held = service_.lock();
+  if (!targets_) return MPI_ERR_RMA_SYNC;
+  std::vector<Mark> marks;
+  for (const int target : *targets_) {
+    origin_.issue(target, {.kind = Kind::complete, .answered = true});
+    marks.push_back(origin_.mark(target));
+  }
+  targets_.reset();
+  return reach(held, marks);
+}
+
+int Window::wait() {
+  Lock held = service_.lock();
+  service_.await(held, [&] { return !origins_ || is_exposure_over(); });
+  return origins_ ? end_exposure() : MPI_ERR_RMA_SYNC;
+}
+
+int Window::test(int* over) {
+  Lock held = service_.lock();
+  service_.step(held);
+  if (!origins_) return MPI_ERR_RMA_SYNC;
+  *over = is_exposure_over() ? 1 : 0;
+  return *over != 0 ? end_exposure() : MPI_SUCCESS;
+}
+
+bool Window::is_exposure_over() const {
+  return std::ranges::all_of(
+      *origins_, [&](int origin) { return completes_.contains(origin) || roster_[origin].lost; });
+}
+
+int Window::end_exposure() {
+  int error = MPI_SUCCESS;
+  for (const int origin : *origins_) {
+    if (!completes_.extract(origin)) error = error_of_loss;
+  }
+  origins_.reset();
+  return outcome(error);
+}
+
+}  // namespace orrery::mpi::osc

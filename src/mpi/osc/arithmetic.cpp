@@ -1,0 +1,70 @@
+#include "mpi/osc/arithmetic.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "mpi/osc/operators.h"
+
+namespace orrery::mpi::osc {
+namespace {
+
+const std::array<MPI_Op, 12> operators{MPI_MAX,  MPI_MIN,  MPI_SUM,    MPI_PROD,
+                                       MPI_LAND, MPI_BAND, MPI_LOR,    MPI_BOR,
+                                       MPI_LXOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC};
+
+/// Elements as they lie in an array: aligned, and with their gaps.
+std::vector<char> spread(const Arithmetic& shape, const char* packed, std::size_t count) {
+  if (shape.size == shape.extent) return {packed, packed + count * shape.size};
+  std::vector<char> elements(count * shape.extent);
+  for (std::size_t index = 0; index < count; ++index, packed += shape.size) {
+    char* element = &elements[index * shape.extent];
+    std::memcpy(element, packed, shape.first_length);
+    std::memcpy(element + shape.rest_at, packed + shape.first_length,
+                shape.size - shape.first_length);
+  }
+  return elements;
+}
+
+void pack(const Arithmetic& shape, const std::vector<char>& elements, char* packed) {
+  if (shape.size == shape.extent) {
+    std::memcpy(packed, elements.data(), elements.size());
+    return;
+  }
+  for (std::size_t at = 0; at < elements.size(); at += shape.extent, packed += shape.size) {
+    std::memcpy(packed, &elements[at], shape.first_length);
+    std::memcpy(packed + shape.first_length, &elements[at + shape.rest_at],
+                shape.size - shape.first_length);
+  }
+}
+
+}  // namespace
+
+std::optional<Arithmetic> Arithmetic::of(MPI_Op op, MPI_Datatype type) {
+  MPI_Datatype element = ompi_datatype_get_single_predefined_type_from_args(type);
+  const auto* listed = std::ranges::find(operators, op);
+  if (element == nullptr || listed == operators.end()) return std::nullopt;
+  const int function = orrery_find_operator_function(op, element);
+  if (function < 0) return std::nullopt;
+  const Pieces pieces = flatten(1, element);
+  if (pieces.empty()) return std::nullopt;
+  return Arithmetic{
+      .op = static_cast<std::uint8_t>(listed - operators.begin()),
+      .function = static_cast<std::uint8_t>(function),
+      .size = static_cast<std::uint8_t>(element->super.size),
+      .extent = static_cast<std::uint8_t>(element->super.ub - element->super.lb),
+      .first_length = static_cast<std::uint8_t>(pieces.front().length),
+      .rest_at = static_cast<std::uint8_t>(pieces.back().at),
+  };
+}
+
+void Arithmetic::apply(const char* operands, char* values, std::size_t length) const {
+  const int count = static_cast<int>(length / size);
+  if (count == 0) return;
+  std::vector<char> terms = spread(*this, operands, count);
+  std::vector<char> results = spread(*this, values, count);
+  orrery_call_operator_function(operators.at(op), function, terms.data(), results.data(), count);
+  pack(*this, results, values);
+}
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,28 @@
+// The operators of MPI_Accumulate, in a form that means the same in every process.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "mpi/pieces.hpp"
+
+namespace orrery::mpi::osc {
+
+/// A predefined operator on a predefined element. A pair such as MPI_SHORT_INT has gaps.
+struct Arithmetic {
+  std::uint8_t op = 0;        ///< Its place among the predefined ones.
+  std::uint8_t function = 0;  ///< In the operator's table.
+  std::uint8_t size = 0;
+  std::uint8_t extent = 0;
+  std::uint8_t first_length = 0;  ///< Of the element's bytes before its gap.
+  std::uint8_t rest_at = 0;
+
+  /// Nothing if the operator isn't defined on the type's elements, or they aren't all alike.
+  static std::optional<Arithmetic> of(MPI_Op op, MPI_Datatype type);
+
+  /// Combines packed elements into `values`. It touches nothing of Open MPI's that changes, so any
+  /// thread may call it.
+  void apply(const char* operands, char* values, std::size_t length) const;
+};
+
+}  // namespace orrery::mpi::osc

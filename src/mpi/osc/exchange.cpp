@@ -1,0 +1,200 @@
+#include "mpi/osc/exchange.hpp"
+
+#include <utility>
+
+namespace orrery::mpi::osc {
+namespace {
+
+constexpr Peer self{0};
+/// In place of a parcel's number: the sender has given the receiver up.
+constexpr Tag farewell{~std::uint64_t{0}};
+/// A receive that has failed may fail again at once, for ever.
+constexpr auto pause_after_failure = std::chrono::milliseconds(5);
+/// Sends mostly finish in order, so a look at the rest can wait.
+constexpr int unfinished_sends_looked_at = 64;
+
+/// After these, every peer has lost this process.
+bool is_own_loss(Cause cause) {
+  return cause == Cause::self_stopped || cause == Cause::agent_lost || cause == Cause::closed;
+}
+
+}  // namespace
+
+Result<Exchange> Exchange::open() {
+  return Endpoint::open().and_then([](Endpoint endpoint) {
+    const Address own = endpoint.address();
+    return endpoint.group(Context{0}, {&own, 1}).map([&](Group group) {
+      return Exchange(std::move(endpoint), std::move(group));
+    });
+  });
+}
+
+Exchange::Exchange(Endpoint endpoint, Group group)
+    : endpoint_(std::move(endpoint)),
+      group_(std::move(group)),
+      address_(endpoint_.address()),
+      peers_{{address_.bytes, self}},
+      channels_(1) {}
+
+Result<std::vector<Peer>> Exchange::meet(std::span<const Address> addresses) {
+  std::vector<Address> strangers;
+  for (const Address& address : addresses) {
+    if (!peers_.contains(address.bytes)) strangers.push_back(address);
+  }
+  if (!strangers.empty()) {
+    const auto first = group_.add(strangers);
+    if (!first) return tl::unexpected(first.error());
+    for (Peer peer = *first; const Address& address : strangers) {
+      peers_.emplace(address.bytes, peer);
+      ++peer.value;
+    }
+    channels_.resize(group_.size());
+  }
+  std::vector<Peer> met;
+  met.reserve(addresses.size());
+  for (const Address& address : addresses) met.push_back(peers_.at(address.bytes));
+  return met;
+}
+
+char* Exchange::append(Peer to, std::size_t length) {
+  Parcel& parcel = channels_[to.value].open;
+  if (parcel.size() + length > longest_parcel) send(to);
+  if (parcel.empty()) begun_.insert(to);
+  parcel.resize(parcel.size() + length);
+  return parcel.data() + parcel.size() - length;
+}
+
+void Exchange::dispatch() {
+  for (const Peer to : begun_) send(to);
+  begun_.clear();
+}
+
+void Exchange::send(Peer to) {
+  Channel& channel = channels_[to.value];
+  Parcel parcel = std::exchange(channel.open, {});
+  if (channel.loss != Cause::none) return;
+  if (to == self) return own_parcels_.push_back(std::move(parcel));
+  departures_.push_back({to, Tag{channel.sent++}, std::move(parcel)});
+  Departure& departure = departures_.back();
+  departure.request = group_.send(to, departure.number, std::span(departure.parcel));
+}
+
+bool Exchange::advance(Listener& listener) {
+  dispatch();
+  bool worked = take_own_parcels(listener);
+  worked |= take_arrivals(listener);
+  worked |= take_events(listener);
+  settle_departures(listener);
+  dispatch();
+  // These are the answers to what this process has asked of itself.
+  if (take_own_parcels(listener)) dispatch();
+  return worked;
+}
+
+void Exchange::wait(Timeout timeout) const {
+  std::array<std::uint64_t, std::tuple_size_v<decltype(berths_)>> cookies{};
+  endpoint_.take_finished(cookies, timeout);
+}
+
+bool Exchange::take_events(Listener& listener) {
+  bool any = false;
+  while (const auto event = endpoint_.next_event()) {
+    any = true;
+    const Peer peer = group_.rank_of(*event);
+    lose(peer, event->cause == Cause::none ? Cause::peer_returned : event->cause, listener);
+    if (event->change == PeerChange::lost) {
+      endpoint_.give_up(*event);
+    } else {
+      endpoint_.acknowledge(*event);
+      bid_farewell(peer);
+    }
+  }
+  return any;
+}
+
+bool Exchange::take_own_parcels(Listener& listener) {
+  const std::vector<Parcel> parcels = std::exchange(own_parcels_, {});
+  for (const Parcel& parcel : parcels) listener.take(self, parcel);
+  return !parcels.empty();
+}
+
+bool Exchange::take_arrivals(Listener& listener) {
+  bool any = false;
+  for (Berth& berth : berths_) {
+    if (berth.request.valid()) {
+      if (!berth.request.test()) continue;
+      const auto message = std::exchange(berth.request, {}).wait();
+      any = true;
+      message ? take_arrival(*message, berth.buffer, listener)
+              : take_failure(message.error(), listener);
+    }
+    if (Clock::now() < listens_from_) continue;
+    berth.buffer.resize(longest_parcel);
+    berth.request = group_.receive(any_source, any_tag, std::span(berth.buffer));
+    berth.request.announce(0);
+  }
+  return any;
+}
+
+void Exchange::take_arrival(const Completion& message, const Parcel& buffer, Listener& listener) {
+  const Peer from = message.peer;
+  if (from.value < 0) return;
+  if (message.tag == farewell) return lose(from, Cause::peer_returned, listener);
+  Channel& channel = channels_[from.value];
+  if (channel.loss != Cause::none) return bid_farewell(from);
+  const auto parcel = std::span(buffer).first(message.length);
+  if (message.tag.value != channel.taken) {
+    channel.early[message.tag.value].assign(parcel.begin(), parcel.end());
+    return;
+  }
+  listener.take(from, parcel);
+  while (const auto next = channel.early.extract(++channel.taken)) {
+    listener.take(from, next.mapped());
+  }
+}
+
+void Exchange::take_failure(const Error& error, Listener& listener) {
+  listens_from_ = Clock::now() + pause_after_failure;
+  if (!is_own_loss(error.cause)) {
+    lose(error.matched.peer, error.cause, listener);
+    return lose(error.peer, error.cause, listener);
+  }
+  for (Peer peer{0}; peer.value < std::ssize(channels_); ++peer.value) {
+    lose(peer, error.cause, listener);
+  }
+}
+
+void Exchange::settle_departures(Listener& listener) {
+  int unfinished = 0;
+  auto departure = departures_.begin();
+  while (departure != departures_.end() && unfinished < unfinished_sends_looked_at) {
+    if (!departure->request.test()) {
+      ++unfinished;
+      ++departure;
+      continue;
+    }
+    const auto outcome = departure->request.wait();
+    if (!outcome && outcome.error().cause == Cause::try_again) {
+      departure->request =
+          group_.send(departure->to, departure->number, std::span(departure->parcel));
+      return;
+    }
+    if (!outcome) lose(departure->to, outcome.error().cause, listener);
+    departure = departures_.erase(departure);
+  }
+}
+
+void Exchange::lose(Peer peer, Cause cause, Listener& listener) {
+  if (peer.value <= self.value || loss_of(peer) != Cause::none) return;
+  channels_[peer.value].loss = cause;
+  channels_[peer.value].early.clear();
+  bid_farewell(peer);
+  listener.lose(peer, cause);
+}
+
+/// A peer that is alive may know of no loss, and would wait for ever for its answers.
+void Exchange::bid_farewell(Peer peer) const {
+  if (peer.value > self.value) static_cast<void>(group_.send_buffered(peer, farewell, {}));
+}
+
+}  // namespace orrery::mpi::osc

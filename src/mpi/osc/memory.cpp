@@ -1,0 +1,68 @@
+#include "mpi/osc/memory.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+
+namespace orrery::mpi::osc {
+namespace {
+
+/// Without this check, a lack of room would show only later, as a bus error.
+bool has_room(int file, std::size_t length) {
+  struct statvfs volume {};
+  if (::fstatvfs(file, &volume) != 0 || volume.f_blocks == 0) return true;
+  return length / volume.f_frsize <= volume.f_bavail;
+}
+
+}  // namespace
+
+/// The launcher names a folder that it removes when the job ends.
+FileName make_shared_file(std::size_t length) {
+  const char* folder = std::getenv("OMPI_MCA_osc_sm_backing_directory");
+  FileName name{};
+  std::snprintf(name.data(), name.size(), "%s/orrery-window-XXXXXX",
+                folder != nullptr ? folder : "/dev/shm");
+  const int file = ::mkostemp(name.data(), O_CLOEXEC);
+  if (file < 0) return {};
+  const bool made = has_room(file, length) && ::ftruncate(file, static_cast<off_t>(length)) == 0;
+  ::close(file);
+  if (made) return name;
+  ::unlink(name.data());
+  return {};
+}
+
+std::optional<Mapping> Mapping::of_own_memory(std::size_t length) {
+  return map(length, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+}
+
+std::optional<Mapping> Mapping::of_file(const FileName& name, std::size_t length) {
+  const int file = ::open(name.data(), O_RDWR | O_CLOEXEC);
+  if (file < 0) return std::nullopt;
+  auto mapping = map(length, MAP_SHARED, file);
+  ::close(file);
+  return mapping;
+}
+
+std::optional<Mapping> Mapping::map(std::size_t length, int flags, int file) {
+  length = std::max<std::size_t>(length, 1);
+  void* start = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, flags, file, 0);
+  if (start == MAP_FAILED) return std::nullopt;
+  return Mapping(start, length);
+}
+
+Mapping& Mapping::operator=(Mapping&& other) noexcept {
+  std::swap(start_, other.start_);
+  std::swap(length_, other.length_);
+  return *this;
+}
+
+Mapping::~Mapping() {
+  if (start_ != nullptr) ::munmap(start_, length_);
+}
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,39 @@
+// A window as Open MPI holds it.
+#pragma once
+
+#include "mpi/osc/memory.hpp"
+#include "mpi/osc/window.hpp"
+
+namespace orrery::mpi::osc {
+
+/// Where one member's part of a shared window lies in this process.
+struct SharedPart {
+  void* start;
+  std::size_t size;
+  int unit;
+};
+
+struct Module : ompi_osc_base_module_t {
+  /// Fills in the table of calls.
+  Module();
+
+  std::optional<Mapping> memory;
+  std::vector<SharedPart> shared_parts;
+  std::optional<Window> window;
+};
+
+/// What this member asks of a new window.
+struct Wish {
+  void* base;
+  std::size_t size;
+  int unit;
+  int flavor;
+  bool wants_own_pages;
+};
+
+/// Collective. It fails at every member if it does at one, as for a null `service`. Sets
+/// `wish.base`.
+tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, MPI_Comm comm,
+                                                         Wish& wish);
+
+}  // namespace orrery::mpi::osc

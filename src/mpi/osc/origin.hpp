@@ -1,0 +1,73 @@
+// What this member has sent to the targets of one window, and has yet to hear back about.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "mpi/osc/request.hpp"
+#include "mpi/osc/roster.hpp"
+
+namespace orrery::mpi::osc {
+
+/// What is to be done with an answer.
+struct Expectation {
+  void* result = nullptr;
+  Pieces pieces;
+  WindowRequest* request = nullptr;
+  bool ends_request = false;
+};
+
+/// The point that a target's answers must reach for a flush to be over.
+struct Mark {
+  int target;
+  std::uint64_t answers;
+};
+
+class Origin {
+ public:
+  /// `finished` is where requests go that only need completing.
+  Origin(Roster& roster, WindowRequests& finished) : roster_(roster), finished_(finished) {}
+
+  /// Returns the room for the record's body. The expectation counts if the record is answered.
+  char* issue(int target, Record record, Expectation expectation = {});
+  /// While this is false, an access waits. Targets never hold an answer back, so that is not long.
+  [[nodiscard]] bool has_room() const { return charged_ < budget; }
+
+  /// These ask for an answer to everything issued so far.
+  Mark mark(int target);
+  std::vector<Mark> mark_all();
+  [[nodiscard]] bool has_reached(Mark mark) const;
+  /// What has gone wrong with the records to that target. A loss is reported for good.
+  int take_error(int target);
+
+  void take_answer(const Record& record, Body payload);
+  /// The roster must have it as lost already.
+  void lose(int target);
+
+ private:
+  /// For the bytes of records and their answers that are under way.
+  static constexpr std::size_t budget = 4 << 20;
+  /// A record is answered if this much has gone to its target since the last that was.
+  static constexpr std::size_t most_unconfirmed = 256 << 10;
+
+  struct Awaited {
+    Expectation expectation;
+    std::size_t charge;
+  };
+
+  struct Ledger {
+    std::deque<Awaited> awaited;
+    std::uint64_t answers = 0;
+    std::size_t unconfirmed = 0;
+    int error = MPI_SUCCESS;
+  };
+
+  void settle_oldest(Ledger& ledger, int error);
+
+  Roster& roster_;
+  WindowRequests& finished_;
+  std::map<int, Ledger> ledgers_;  ///< Of the targets that have been used.
+  std::size_t charged_ = 0;
+};
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,57 @@
+// What the members of a window say to each other. A parcel is a row of records, which its receiver
+// carries out one at a time and in order. That alone makes accumulates atomic and ordered.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "mpi/osc/arithmetic.hpp"
+
+namespace orrery::mpi::osc {
+
+/// Each process numbers its own windows, and never uses a number twice.
+using WindowNumber = std::uint64_t;
+
+enum class Kind : std::uint8_t {
+  access,     ///< With no pieces, it only asks for an answer.
+  answer,     ///< To the oldest unanswered record. `detail` is MPI's error code.
+  lock,       ///< `detail` is a `Mode`.
+  verdict,    ///< On a lock. `detail` is a `Verdict`.
+  unlock,     ///< It is answered.
+  post,       ///< The sender has opened an exposure epoch.
+  complete,   ///< The sender has ended an access epoch. It is answered.
+  arrival,    ///< At a barrier. `detail` is the round.
+  breakdown,  ///< The sender's barriers fail from now on.
+  departure,  ///< The sender no longer has the window.
+};
+
+/// What an access does to the target's bytes, after it has fetched them.
+enum class Effect : std::uint8_t {
+  none,
+  replace,
+  combine,
+  swap,  ///< The payload is the new value, and then the one to compare with.
+};
+
+/// The target's pieces follow, and then the payload.
+struct Record {
+  Kind kind = Kind::access;
+  Effect effect = Effect::none;
+  bool fetches = false;
+  bool answered = false;
+  std::int32_t detail = 0;
+  std::uint32_t piece_count = 0;
+  std::uint32_t payload_length = 0;
+  Arithmetic arithmetic;
+  std::uint16_t attempt = 0;  ///< Of a lock, from 0.
+  std::int32_t sender = 0;    ///< Its rank in the window.
+  WindowNumber window = 0;
+  WindowNumber senders_window = 0;
+
+  [[nodiscard]] std::size_t pieces_length() const { return piece_count * sizeof(Piece); }
+  [[nodiscard]] std::size_t body_length() const { return pieces_length() + payload_length; }
+};
+
+using Body = std::span<const char>;
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,35 @@
+#include "mpi/osc/request.hpp"
+
+#include <utility>
+
+namespace orrery::mpi::osc {
+
+WindowRequest* WindowRequest::make(MPI_Win window) {
+  auto* request = new WindowRequest();
+  OBJ_CONSTRUCT(static_cast<ompi_request_t*>(request), ompi_request_t);
+  OMPI_REQUEST_INIT(request, false);
+  request->req_type = OMPI_REQUEST_WIN;
+  request->req_state = OMPI_REQUEST_ACTIVE;
+  request->req_status = ompi_status_empty;
+  request->req_mpi_object.win = window;
+  request->req_free = [](ompi_request_t** handle) -> int {
+    static_cast<WindowRequest*>(std::exchange(*handle, MPI_REQUEST_NULL))->let_go();
+    return OMPI_SUCCESS;
+  };
+  return request;
+}
+
+void WindowRequest::complete() {
+  req_status.MPI_ERROR = error;
+  ompi_request_complete(this, true);
+  let_go();
+}
+
+void WindowRequest::let_go() {
+  if (--owners_ > 0) return;
+  OMPI_REQUEST_FINI(this);
+  OBJ_DESTRUCT(static_cast<ompi_request_t*>(this));
+  delete this;
+}
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,29 @@
+#include "mpi/osc/roster.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace orrery::mpi::osc {
+
+Roster::Roster(Exchange& exchange, std::vector<Member> members, int own_rank)
+    : exchange_(exchange), members_(std::move(members)), own_rank_(own_rank) {}
+
+int Roster::rank_of(Peer peer) const {
+  const auto found = std::ranges::find(members_, peer, &Member::peer);
+  return found == members_.end() ? -1 : static_cast<int>(found - members_.begin());
+}
+
+char* Roster::tell(int rank, Record record) {
+  record.sender = own_rank_;
+  record.window = members_[rank].window;
+  record.senders_window = members_[own_rank_].window;
+  return append(exchange_, members_[rank].peer, record);
+}
+
+char* append(Exchange& exchange, Peer to, const Record& record) {
+  char* room = exchange.append(to, sizeof(record) + record.body_length());
+  std::memcpy(room, &record, sizeof(record));
+  return room + sizeof(record);
+}
+
+}  // namespace orrery::mpi::osc

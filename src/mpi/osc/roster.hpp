@@ -1,0 +1,45 @@
+// The members of one window: how to reach each, and which have been lost.
+#pragma once
+
+#include <vector>
+
+#include "mpi/osc/exchange.hpp"
+#include "mpi/osc/record.hpp"
+
+namespace orrery::mpi::osc {
+
+/// What MPI calls an error that comes from the loss of a member.
+inline constexpr int error_of_loss = MPI_ERR_OTHER;
+
+struct Member {
+  Peer peer;
+  WindowNumber window = 0;
+  std::size_t size = 0;
+  int unit = 1;  ///< Of displacements.
+  bool lost = false;
+};
+
+class Roster {
+ public:
+  Roster(Exchange& exchange, std::vector<Member> members, int own_rank);
+
+  [[nodiscard]] int size() const { return static_cast<int>(members_.size()); }
+  [[nodiscard]] int own_rank() const { return own_rank_; }
+  [[nodiscard]] const Member& operator[](int rank) const { return members_[rank]; }
+  /// -1 if the peer is no member.
+  [[nodiscard]] int rank_of(Peer peer) const;
+  void mark_lost(int rank) { members_[rank].lost = true; }
+
+  /// Returns the room for the record's body, which must be filled at once.
+  char* tell(int rank, Record record);
+
+ private:
+  Exchange& exchange_;
+  std::vector<Member> members_;
+  int own_rank_;
+};
+
+/// Appends a record that is fully addressed, and returns the room for its body.
+char* append(Exchange& exchange, Peer to, const Record& record);
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,122 @@
+#include "mpi/osc/service.hpp"
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "mpi/osc/window.hpp"
+
+namespace orrery::mpi::osc {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The thread looks this often even if nothing arrives, for parcels that the application has begun.
+constexpr auto longest_wait = 20ms;
+/// While the application's calls do the work, the thread keeps out of their way, and off their
+/// core.
+constexpr auto nap = 1ms;
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> Service::start() {
+  auto exchange = Exchange::open();
+  if (!exchange) return tl::unexpected(exchange.error());
+  std::unique_ptr<Service> service(new Service(std::move(*exchange)));
+  if (const int error = service->start_thread()) {
+    return tl::unexpected(
+        Error{.operation = Operation::join,
+              .cause = Cause::system,
+              .detail = std::string("cannot start a thread: ") + std::strerror(error)});
+  }
+  return service;
+}
+
+Service::~Service() {
+  stopping_ = true;
+  if (thread_) ::pthread_join(*thread_, nullptr);
+  for (advance(); exchange_.is_sending(); advance()) std::this_thread::sleep_for(100us);
+}
+
+/// The thread takes none of the program's signals.
+int Service::start_thread() {
+  sigset_t signals;
+  ::sigfillset(&signals);
+  pthread_attr_t attributes;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setsigmask_np(&attributes, &signals);
+  const auto enter = [](void* service) -> void* {
+    ::pthread_setname_np(::pthread_self(), "orrery-windows");
+    static_cast<Service*>(service)->serve();
+    return nullptr;
+  };
+  pthread_t thread{};
+  const int error = ::pthread_create(&thread, &attributes, enter, this);
+  ::pthread_attr_destroy(&attributes);
+  if (error == 0) thread_ = thread;
+  return error;
+}
+
+void Service::serve() {
+  while (!stopping_) {
+    if (called_.exchange(false, std::memory_order_relaxed)) {
+      std::this_thread::sleep_for(nap);
+      continue;
+    }
+    Lock held = lock();
+    const bool worked = advance();
+    held.unlock();
+    if (!worked) exchange_.wait(longest_wait);
+  }
+}
+
+bool Service::progress() {
+  called_.store(true, std::memory_order_relaxed);
+  Lock held = lock();
+  const bool worked = advance();
+  const WindowRequests finished = std::exchange(finished_, {});
+  held.unlock();
+  for (WindowRequest* request : finished) request->complete();
+  return worked || !finished.empty();
+}
+
+void Service::step(Lock& held) {
+  held.unlock();
+  opal_progress();
+  held.lock();
+}
+
+bool Service::advance() {
+  std::erase_if(contended_, [&](WindowNumber number) {
+    Target& target = windows_.at(number)->target();
+    target.decide_on_waiters();
+    return !target.has_waiters();
+  });
+  return exchange_.advance(*this);
+}
+
+void Service::remove(WindowNumber number) {
+  windows_.erase(number);
+  contended_.erase(number);
+}
+
+void Service::take(Peer from, std::span<const char> parcel) {
+  while (!parcel.empty()) {
+    Record record;
+    std::memcpy(&record, parcel.data(), sizeof(record));
+    const Body body = parcel.subspan(sizeof(record), record.body_length());
+    parcel = parcel.subspan(sizeof(record) + body.size());
+    if (const auto found = windows_.find(record.window); found != windows_.end()) {
+      found->second->take(from, record, body);
+      if (found->second->target().has_waiters()) contended_.insert(record.window);
+    } else if (record.kind != Kind::departure) {
+      append(exchange_, from, {.kind = Kind::departure, .window = record.senders_window});
+    }
+  }
+}
+
+void Service::lose(Peer peer, Cause cause) {
+  for (const auto& [number, window] : windows_) window->lose(peer, cause);
+}
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,70 @@
+// Keeps all of a process's windows going: from MPI's calls, and between those from a thread.
+//
+// One lock guards the exchange and every window. It is never held across a call of Open MPI's that
+// may make progress.
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "mpi/osc/exchange.hpp"
+#include "mpi/osc/record.hpp"
+#include "mpi/osc/request.hpp"
+
+namespace orrery::mpi::osc {
+
+class Window;
+
+class Service final : private Exchange::Listener {
+ public:
+  using Lock = std::unique_lock<std::mutex>;
+
+  static Result<std::unique_ptr<Service>> start();
+  /// Leaves, once everything has been sent.
+  ~Service();
+
+  [[nodiscard]] Lock lock() { return Lock(mutex_); }
+  /// For the application's threads, without the lock. Returns whether there was any work.
+  bool progress();
+
+  // The rest need the lock.
+
+  /// Lets go of the lock while it waits.
+  void await(Lock& held, const auto& done) {
+    while (!done()) step(held);
+    exchange_.dispatch();
+  }
+  /// Makes progress with all of MPI once.
+  void step(Lock& held);
+
+  [[nodiscard]] Exchange& exchange() { return exchange_; }
+  [[nodiscard]] WindowRequests& finished_requests() { return finished_; }
+  WindowNumber new_number() { return ++latest_number_; }
+  void add(WindowNumber number, Window& window) { windows_[number] = &window; }
+  void remove(WindowNumber number);
+
+ private:
+  explicit Service(Exchange exchange) : exchange_(std::move(exchange)) {}
+
+  int start_thread();
+  void serve();
+  bool advance();
+  void take(Peer from, std::span<const char> parcel) override;
+  void lose(Peer peer, Cause cause) override;
+
+  std::mutex mutex_;
+  Exchange exchange_;
+  std::map<WindowNumber, Window*> windows_;
+  std::set<WindowNumber> contended_;  ///< Their locks have waiters, whose patience may run out.
+  WindowNumber latest_number_ = 0;
+  WindowRequests finished_;
+  std::optional<pthread_t> thread_;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> called_ = false;  ///< Whether `progress` has run since the thread last looked.
+};
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,108 @@
+#include "mpi/osc/target.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace orrery::mpi::osc {
+namespace {
+
+constexpr std::uintptr_t page_length = 4096;
+
+std::uintptr_t end_of_page(std::uintptr_t address) {
+  return (address + page_length - 1) / page_length * page_length;
+}
+
+}  // namespace
+
+void Target::attach(const void* start, std::size_t length) {
+  const auto address = reinterpret_cast<std::uintptr_t>(start);
+  attached_.emplace(address, address + length);
+}
+
+void Target::detach(const void* start) {
+  const auto found = attached_.find(reinterpret_cast<std::uintptr_t>(start));
+  if (found != attached_.end()) attached_.erase(found);
+}
+
+/// By whole pages, as Open MPI's own components judge it. That is enough to prevent a crash.
+bool Target::is_attached(const Piece& piece) const {
+  const auto start = static_cast<std::uintptr_t>(piece.at);
+  if (piece.at < 0) return false;
+  for (std::uintptr_t at = start; at < start + piece.length;) {
+    const auto earlier = std::make_reverse_iterator(attached_.lower_bound(end_of_page(at + 1)));
+    const auto region = std::find_if(earlier, attached_.rend(), [&](const auto& each) {
+      return each.first != each.second && end_of_page(each.second) > at;
+    });
+    if (region == attached_.rend()) return false;
+    at = end_of_page(region->second);
+  }
+  return true;
+}
+
+/// The origin has checked the bounds of a window that isn't dynamic.
+void Target::access(const Record& record, Body body) {
+  Pieces pieces(record.piece_count);
+  std::copy_n(body.data(), record.pieces_length(), reinterpret_cast<char*>(pieces.data()));
+  if (dynamic_ &&
+      !std::ranges::all_of(pieces, [&](const Piece& piece) { return is_attached(piece); })) {
+    untold_errors_[record.sender] = MPI_ERR_RMA_RANGE;
+    if (record.answered) answer(record.sender);
+    return;
+  }
+  std::size_t length = 0;
+  for (const Piece& piece : pieces) length += piece.length;
+  // An answer leaves only after this call has returned.
+  if (record.fetches) {
+    gather(answer(record.sender, length), base_, pieces);
+  } else if (record.answered) {
+    answer(record.sender);
+  }
+  change(record, pieces, length, body.subspan(record.pieces_length()));
+}
+
+void Target::change(const Record& record, const Pieces& pieces, std::size_t length, Body payload) {
+  if (record.effect == Effect::none) return;
+  if (record.effect == Effect::replace) {
+    return scatter(payload.data(), payload.size(), base_, pieces);
+  }
+  std::vector<char> values(length);
+  gather(values.data(), base_, pieces);
+  if (record.effect == Effect::combine) {
+    record.arithmetic.apply(payload.data(), values.data(), payload.size());
+    scatter(values.data(), payload.size(), base_, pieces);
+  } else if (std::ranges::equal(values, payload.last(length))) {
+    scatter(payload.data(), length, base_, pieces);
+  }
+}
+
+char* Target::answer(int origin, std::size_t length) {
+  const auto untold = untold_errors_.extract(origin);
+  return roster_.tell(origin, {.kind = Kind::answer,
+                               .detail = untold ? untold.mapped() : MPI_SUCCESS,
+                               .payload_length = static_cast<std::uint32_t>(length)});
+}
+
+void Target::lock(int origin, Mode mode, int attempt) {
+  lock_.request(origin, mode, Clock::now(), attempt);
+  decide_on_waiters();
+}
+
+void Target::unlock(int origin) {
+  lock_.release(origin);
+  answer(origin);
+  decide_on_waiters();
+}
+
+void Target::lose(int origin) {
+  lock_.lose(origin);
+  decide_on_waiters();
+}
+
+void Target::decide_on_waiters() {
+  if (!has_waiters()) return;
+  for (const auto [origin, verdict] : lock_.decide(Clock::now())) {
+    roster_.tell(origin, {.kind = Kind::verdict, .detail = static_cast<std::int32_t>(verdict)});
+  }
+}
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,42 @@
+// This member's part of a window, as the target of the others' records.
+#pragma once
+
+#include <map>
+
+#include "mpi/osc/roster.hpp"
+#include "mpi/osc/window_lock.hpp"
+
+namespace orrery::mpi::osc {
+
+class Target {
+ public:
+  /// A dynamic window has no base, and its displacements are addresses.
+  Target(Roster& roster, void* base, bool dynamic)
+      : roster_(roster), base_(base), dynamic_(dynamic) {}
+
+  void attach(const void* start, std::size_t length);
+  void detach(const void* start);
+
+  void access(const Record& record, Body body);
+  void lock(int origin, Mode mode, int attempt);
+  void unlock(int origin);
+  /// Returns the room for the payload.
+  char* answer(int origin, std::size_t length = 0);
+
+  void lose(int origin);
+  [[nodiscard]] bool has_waiters() const { return lock_.has_waiters(); }
+  void decide_on_waiters();
+
+ private:
+  [[nodiscard]] bool is_attached(const Piece& piece) const;
+  void change(const Record& record, const Pieces& pieces, std::size_t length, Body payload);
+
+  Roster& roster_;
+  void* base_;
+  bool dynamic_;
+  std::multimap<std::uintptr_t, std::uintptr_t> attached_;  ///< From starts to ends.
+  std::map<int, int> untold_errors_;                        ///< By origin.
+  WindowLock lock_;
+};
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,102 @@
+// One window of MPI. Each call takes the service's lock, and returns MPI's error code.
+//
+// After the loss of a member, whatever needs that member fails, and so does every fence. The others
+// can go on among themselves with locks, and with MPI_Win_post and MPI_Win_start.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "mpi/osc/access.hpp"
+#include "mpi/osc/barrier.hpp"
+#include "mpi/osc/service.hpp"
+#include "mpi/osc/target.hpp"
+
+namespace orrery::mpi::osc {
+
+class Window {
+ public:
+  /// Needs the service's lock. From then on the window is served, until `close`.
+  Window(Service& service, Roster roster, void* base, int flavor);
+  Window(const Window&) = delete;
+  Window& operator=(const Window&) = delete;
+
+  int attach(const void* start, std::size_t length);
+  int detach(const void* start);
+  int access(const Access& access);
+  static int sync();
+  int flush(int rank);
+  int flush_all();
+
+  // These are in active_target.cpp. Ranks are the window's.
+  int fence(int assertions);
+  /// Returns once every member has called it, and so has no more use for the window.
+  int finish();
+  int post(std::vector<int> origins);
+  int start(std::vector<int> targets);
+  int complete();
+  int wait();
+  int test(int* over);
+
+  // These are in passive_target.cpp.
+  int lock(int rank, Mode mode, int assertions);
+  int unlock(int rank);
+  int lock_all(int assertions);
+  int unlock_all();
+
+  /// After this, nothing touches the window's memory or a buffer of one of its calls, and every
+  /// call fails. `tell_members` is for when they may not know that it is over.
+  void close(bool tell_members);
+
+  // These are for the service, which holds its lock.
+  void take(Peer from, const Record& record, Body body);
+  void lose(Peer peer, Cause cause);
+  Target& target() { return target_; }
+
+ private:
+  using Lock = Service::Lock;
+
+  struct HeldLock {
+    bool asked = true;  ///< False under MPI_MODE_NOCHECK, when the target hears nothing of it.
+    std::optional<Verdict> verdict;
+  };
+
+  [[nodiscard]] bool is_checked() const;
+  [[nodiscard]] bool may_access(int rank) const;
+  [[nodiscard]] bool is_passive() const { return locks_all_ || !locks_.empty(); }
+  /// Waits for the answers, and returns the first error.
+  int reach(Lock& held, const std::vector<Mark>& marks);
+  void lose(int rank, const char* reason);
+  /// Says why, the first time that a call fails for a loss.
+  int outcome(int error);
+
+  int pass_barrier(Lock& held);
+  [[nodiscard]] bool is_exposure_over() const;
+  int end_exposure();
+
+  void ask_for_lock(int rank, Mode mode, std::uint16_t attempt = 0);
+  Verdict try_to_lock_all(Lock& held, std::uint16_t attempt);
+  Verdict await_verdict(Lock& held, int rank);
+  Mark release(int rank);
+  int release_all(Lock& held);
+
+  Service& service_;
+  Roster roster_;
+  int flavor_;
+  Origin origin_;
+  Target target_;
+  Barrier barrier_;
+
+  bool fenced_ = false;
+  std::optional<std::vector<int>> targets_;  ///< Of MPI_Win_start, sorted.
+  std::optional<std::vector<int>> origins_;  ///< Of MPI_Win_post.
+  std::multiset<int> posts_;                 ///< Heard, and not yet used.
+  std::multiset<int> completes_;             ///< Likewise.
+  std::map<int, HeldLock> locks_;            ///< Also those that are being waited for.
+  bool locks_all_ = false;
+
+  std::string first_loss_;
+  bool has_explained_ = false;
+};
+
+}  // namespace orrery::mpi::osc

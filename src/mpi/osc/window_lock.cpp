@@ -1,0 +1,48 @@
+#include "mpi/osc/window_lock.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace orrery::mpi::osc {
+
+void WindowLock::request(int rank, Mode mode, Instant now, int attempt) {
+  constexpr int most_doublings = 8;
+  const Duration patience = least_patience * (1 << std::min(attempt, most_doublings));
+  waiters_.push_back(
+      {rank, mode, now, mode == Mode::shared_with_all ? now + patience : Instant::max()});
+}
+
+void WindowLock::lose(int rank) {
+  std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.rank == rank; });
+  if (holders_.erase(rank) != 0 && exclusive_) spoiled_ = true;
+}
+
+bool WindowLock::admits(Mode mode) const {
+  return mode == Mode::exclusive ? holders_.empty() : !is_held_exclusively();
+}
+
+std::vector<WindowLock::Decision> WindowLock::decide(Instant now) {
+  std::vector<Decision> decisions;
+  bool overtaken = false;
+  for (const Waiter& waiter : std::exchange(waiters_, {})) {
+    const bool first = waiters_.empty();
+    const bool impatient = now - waiter.since >= patience_;
+    if (spoiled_) {
+      decisions.push_back({waiter.rank, Verdict::failed});
+    } else if (admits(waiter.mode) && (first || impatient)) {
+      holders_.insert(waiter.rank);
+      exclusive_ = waiter.mode == Mode::exclusive;
+      if (exclusive_) patience_ = least_patience;
+      overtaken |= !first;
+      decisions.push_back({waiter.rank, Verdict::granted});
+    } else if (is_held_exclusively() && now >= waiter.gives_up_at) {
+      decisions.push_back({waiter.rank, Verdict::busy});
+    } else {
+      waiters_.push_back(waiter);
+    }
+  }
+  if (overtaken) patience_ = std::min(2 * patience_, most_patience);
+  return decisions;
+}
+
+}  // namespace orrery::mpi::osc

@@ -1,0 +1,68 @@
+// The lock on one member's part of a window.
+//
+// Requests are granted in order, so that nobody starves. Two exceptions keep that order from making
+// a deadlock out of a correct program:
+// - A shared request that waits only behind an exclusive request overtakes it after a while, since
+//   the holders may be waiting for its rank. That while doubles until the exclusive one has its
+//   turn.
+// - A request of MPI_Win_lock_all is sent away after a while if the lock is held exclusively, since
+//   the holder may be waiting for another lock that the same call has got. That while doubles with
+//   each attempt.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <set>
+#include <vector>
+
+namespace orrery::mpi::osc {
+
+enum class Mode : std::uint8_t { exclusive, shared, shared_with_all };
+
+enum class Verdict : std::uint8_t {
+  granted,
+  busy,
+  failed,  ///< The lock's owner was lost, or its exclusive holder, whose changes may be half made.
+};
+
+class WindowLock {
+ public:
+  using Instant = std::chrono::steady_clock::time_point;
+  using Duration = std::chrono::steady_clock::duration;
+
+  static constexpr Duration least_patience = std::chrono::milliseconds(10);
+  static constexpr Duration most_patience = std::chrono::milliseconds(640);
+
+  struct Decision {
+    int rank;
+    Verdict verdict;
+    friend bool operator==(const Decision&, const Decision&) = default;
+  };
+
+  void request(int rank, Mode mode, Instant now, int attempt = 0);
+  void release(int rank) { holders_.erase(rank); }
+  void lose(int rank);
+
+  [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
+  /// Ends the requests that can be ended now.
+  std::vector<Decision> decide(Instant now);
+
+ private:
+  struct Waiter {
+    int rank;
+    Mode mode;
+    Instant since;
+    Instant gives_up_at;
+  };
+
+  [[nodiscard]] bool is_held_exclusively() const { return exclusive_ && !holders_.empty(); }
+  [[nodiscard]] bool admits(Mode mode) const;
+
+  std::vector<Waiter> waiters_;
+  std::set<int> holders_;
+  bool exclusive_ = false;
+  bool spoiled_ = false;
+  Duration patience_ = least_patience;
+};
+
+}  // namespace orrery::mpi::osc

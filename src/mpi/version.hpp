@@ -1,0 +1,9 @@
+#pragma once
+
+namespace orrery::mpi {
+
+/// For a component's `mca_register_component_params`, which is the first thing that Open MPI calls.
+/// It declines, and says why, in any version but the one whose internal headers were compiled in.
+int require_own_version();
+
+}  // namespace orrery::mpi
