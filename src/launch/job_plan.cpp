@@ -8,6 +8,7 @@
 #include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "bootstrap/phrase.hpp"
+#include "launch/mpi/components.hpp"
 #include "launch/mpi/linkage.hpp"
 
 namespace orrery::launch {
@@ -132,7 +133,10 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
                 system_failure("run " + options.command[0], program.error()).value()});
   }
   plan.program = *program;
-  if (needs_pmix(plan)) plan.folder = name_folder();
+  if (needs_pmix(plan)) {
+    plan.folder = name_folder();
+    plan.mpi_components = find_components_for(plan.program);
+  }
   if (const auto agent = bootstrap::find_agent_program(); !agent) {
     return tl::unexpected(Failure{.reason = agent.error()});
   }

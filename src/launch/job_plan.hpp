@@ -51,6 +51,8 @@ struct JobPlan {
   std::optional<wire::NetworkAddress> listen;
   /// For the files of PMIx and Open MPI. Empty if the job has no PMIx server.
   std::filesystem::path folder;
+  /// The folder of Orrery's components for Open MPI, or why they are of no use to this program.
+  Outcome<std::filesystem::path> mpi_components;
 
   static tl::expected<JobPlan, Failure> from(const Options& options);
 

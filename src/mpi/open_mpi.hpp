@@ -10,6 +10,10 @@
 #undef OPAL_ATOMIC_COMPARE_EXCHANGE_STRONG_PTR
 #define OPAL_ATOMIC_COMPARE_EXCHANGE_STRONG_PTR(at, expected, value) \
   opal_thread_compare_exchange_strong_ptr((volatile intptr_t*)(at), (void**)(expected), (void*)(value))
+// This one forgets to say that it is C.
+extern "C" {
+#include <opal/util/info_subscriber.h>
+}
 #include <ompi/communicator/communicator.h>
 #include <ompi/datatype/ompi_datatype.h>
 #include <ompi/mca/pml/pml.h>

@@ -25,8 +25,8 @@ TEST(OpenMpi, TheLauncherSaysOnceWhatCarriesTheMessages) {
   Command job(orrery_run("--machines 2 --ranks-per-machine 2", shell("exec " MPI_RANKS)));
   EXPECT_EQ(job.wait(), 0);
   EXPECT_EQ(job.errors(),
-            "orrery: MPI runs on Open MPI's own transports, not on Orrery's (OMPI_MCA_pml=ob1 "
-            "OMPI_MCA_osc=sm,orrery)\n");
+            "orrery: MPI runs on Open MPI's own transports, not on Orrery's, except for its "
+            "windows (OMPI_MCA_pml=ob1)\n");
 
   // A library with a sanitizer can't be loaded into this program, so its status is left aside.
   Command other(orrery_run("--mpi-transport orrery", {MPI_RANKS}));
@@ -42,19 +42,19 @@ TEST(OpenMpi, TheUsersVariablesWin) {
     EXPECT_EQ(job.wait(), 0);
     return lines_of(job.output()).at(0);
   };
-  EXPECT_EQ(selected("", {}), "ob1/sm,orrery//lo");
-  EXPECT_EQ(selected("", {{"OMPI_MCA_pml", "cm"}}), "cm/sm,orrery//lo");
+  EXPECT_EQ(selected("", {}), "ob1/^sm,rdma,pt2pt,ucx//lo");
+  EXPECT_EQ(selected("", {{"OMPI_MCA_pml", "cm"}}), "cm/^sm,rdma,pt2pt,ucx//lo");
   EXPECT_EQ(selected("", {{"OMPI_MCA_osc", "rdma"}, {"OMPI_MCA_btl_tcp_if_exclude", "eth9"}}),
             "ob1/rdma//");
   const Scratch home;
   std::filesystem::create_directory(home / ".openmpi");
   std::ofstream(home / ".openmpi/mca-params.conf") << "# Mine.\n  btl_tcp_if_exclude = eth9\n";
-  EXPECT_EQ(selected("", {{"HOME", home / ""}}), "ob1/sm,orrery//");
+  EXPECT_EQ(selected("", {{"HOME", home / ""}}), "ob1/^sm,rdma,pt2pt,ucx//");
 
   const std::string provider = "--mpi-transport provider";
-  EXPECT_EQ(selected(provider, {}), "orrery/sm,orrery//lo");
+  EXPECT_EQ(selected(provider, {}), "orrery/^sm,rdma,pt2pt,ucx//lo");
   EXPECT_EQ(selected(provider, {{"OMPI_MCA_osc", "pt2pt"}}), "orrery/pt2pt//lo");
-  EXPECT_EQ(selected(provider, {{"OMPI_MCA_pml", "ob1"}}), "ob1/sm,orrery//lo");
+  EXPECT_EQ(selected(provider, {{"OMPI_MCA_pml", "ob1"}}), "ob1/^sm,rdma,pt2pt,ucx//lo");
 }
 
 }  // namespace

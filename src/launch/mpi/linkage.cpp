@@ -1,12 +1,20 @@
 #include "launch/mpi/linkage.hpp"
 
+#include <dlfcn.h>
 #include <elf.h>
+#include <sys/auxv.h>
+#include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <fstream>
+#include <sstream>
 #include <string>
 #include <vector>
+
+#include "base/descriptor.hpp"
+#include "bootstrap/process.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -19,31 +27,95 @@ Record read_at(std::ifstream& file, std::uint64_t offset) {
   return file.read(reinterpret_cast<char*>(&record), sizeof(record)) ? record : Record{};
 }
 
-/// The shared libraries that a 64-bit ELF file names itself.
-std::vector<std::string> needed_libraries(std::ifstream file) {
-  std::vector<std::string> libraries;
+std::string read_text(std::ifstream& file, std::uint64_t offset) {
+  std::string text;
+  std::getline(file.seekg(static_cast<std::streamoff>(offset)), text, '\0');
+  return text;
+}
+
+Elf64_Shdr read_section(std::ifstream& file, std::uint64_t index) {
+  return read_at<Elf64_Shdr>(file,
+                             read_at<Elf64_Ehdr>(file, 0).e_shoff + index * sizeof(Elf64_Shdr));
+}
+
+/// Calls `visit` with each entry of the sections of one type in a 64-bit ELF file, and with where
+/// that section's names are.
+template <typename Entry>
+void visit_entries(std::ifstream& file, std::uint32_t type, const auto& visit) {
   const auto header = read_at<Elf64_Ehdr>(file, 0);
   if (std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0 || header.e_ident[EI_CLASS] != ELFCLASS64) {
-    return libraries;
+    return;
   }
-  const auto section = [&](std::uint64_t index) {
-    return read_at<Elf64_Shdr>(file, header.e_shoff + index * sizeof(Elf64_Shdr));
-  };
   for (std::uint64_t index = 0; index < header.e_shnum; ++index) {
-    const Elf64_Shdr dynamic = section(index);
-    if (dynamic.sh_type != SHT_DYNAMIC) continue;
-    const std::uint64_t names = section(dynamic.sh_link).sh_offset;
-    for (std::uint64_t offset = 0; file && offset < dynamic.sh_size; offset += sizeof(Elf64_Dyn)) {
-      const auto entry = read_at<Elf64_Dyn>(file, dynamic.sh_offset + offset);
-      if (entry.d_tag != DT_NEEDED) continue;
-      file.seekg(static_cast<std::streamoff>(names + entry.d_un.d_val));
-      std::getline(file, libraries.emplace_back(), '\0');
+    const Elf64_Shdr table = read_section(file, index);
+    if (table.sh_type != type) continue;
+    const std::uint64_t names = read_section(file, table.sh_link).sh_offset;
+    for (std::uint64_t offset = 0; file && offset < table.sh_size; offset += sizeof(Entry)) {
+      visit(read_at<Entry>(file, table.sh_offset + offset), names);
     }
   }
+}
+
+/// The shared libraries that the file names itself.
+std::vector<std::string> needed_libraries(std::ifstream file) {
+  std::vector<std::string> libraries;
+  visit_entries<Elf64_Dyn>(file, SHT_DYNAMIC, [&](const Elf64_Dyn& entry, std::uint64_t names) {
+    if (entry.d_tag == DT_NEEDED) libraries.push_back(read_text(file, names + entry.d_un.d_val));
+  });
   return libraries;
 }
 
+/// The content of an array of characters that a library exports, or an empty string.
+std::string exported_text(std::ifstream file, std::string_view name) {
+  std::string text;
+  visit_entries<Elf64_Sym>(file, SHT_DYNSYM, [&](const Elf64_Sym& symbol, std::uint64_t names) {
+    if (ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT || symbol.st_shndx == SHN_UNDEF) return;
+    if (read_text(file, names + symbol.st_name) != name) return;
+    const Elf64_Shdr home = read_section(file, symbol.st_shndx);
+    text = read_text(file, home.sh_offset + symbol.st_value - home.sh_addr);
+  });
+  return text;
+}
+
+/// What `ldd` would print. Only the system's loader knows all its rules, and it runs nothing of the
+/// file.
+std::string list_libraries(const std::filesystem::path& file) {
+  Dl_info loader{};
+  if (::dladdr(reinterpret_cast<void*>(::getauxval(AT_BASE)), &loader) == 0) return {};
+  auto pipe = create_pipe();
+  if (!pipe) return {};
+  const auto process = bootstrap::spawn(
+      {.program = loader.dli_fname,
+       .arguments = {loader.dli_fname, "--list", std::filesystem::absolute(file)},
+       .environment = bootstrap::Environment::of_this_process(),
+       .descriptors = {bootstrap::null_device, pipe->write.get(), bootstrap::null_device}});
+  if (!process) return {};
+  pipe->write = {};
+  std::string listing;
+  std::array<char, 4096> part{};
+  for (ssize_t length = 0;
+       (length = TEMP_FAILURE_RETRY(::read(pipe->read.get(), part.data(), part.size()))) > 0;) {
+    listing.append(part.data(), length);
+  }
+  ::waitpid(*process, nullptr, 0);
+  return listing;
+}
+
 }  // namespace
+
+std::optional<std::string> open_mpi_version_of(const std::filesystem::path& file) {
+  if (needed_libraries(std::ifstream(file, std::ios::binary)).empty()) return std::nullopt;
+  std::istringstream lines(list_libraries(file));
+  // Such as "libmpi.so.40 => /lib/libmpi.so.40 (0x7f0000000000)", or only its second half.
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    const std::size_t arrow = line.find(" => ");
+    const std::size_t start = arrow == std::string::npos ? 0 : arrow + 4;
+    const std::filesystem::path library = line.substr(start, line.rfind(" (0x") - start);
+    if (!library.filename().string().starts_with("libmpi.so")) continue;
+    return exported_text(std::ifstream(library, std::ios::binary), "ompi_version_string");
+  }
+  return std::nullopt;
+}
 
 Linkage linkage_of(const std::filesystem::path& program) {
   const auto libraries = needed_libraries(std::ifstream(program, std::ios::binary));

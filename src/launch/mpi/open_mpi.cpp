@@ -5,7 +5,6 @@
 #include <fstream>
 #include <sstream>
 
-#include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
 
 namespace orrery::launch {
@@ -19,7 +18,7 @@ void set_parameter(Environment& environment, std::string_view name, const std::s
 
 /// A user who names another `pml` gets that one, whatever `--mpi-transport` says.
 bool runs_over_orrery(const JobPlan& plan) {
-  return plan.options.mpi_transport == MpiTransport::orrery &&
+  return plan.options.mpi_transport == MpiTransport::orrery && plan.mpi_components &&
          bootstrap::read_variable("OMPI_MCA_pml").value_or("orrery") == "orrery";
 }
 
@@ -28,14 +27,18 @@ void select_own_transports(Environment& environment) {
   set_parameter(environment, "pml", "ob1");
 }
 
-/// Each of Open MPI's own one-sided components gives wrong answers, and so does its reordering.
-void select_windows_and_topologies(Environment& environment) {
-  set_parameter(environment, "osc", "sm,orrery");
-  set_parameter(environment, "topo", "basic");
-  if (const auto library = bootstrap::find_installed("lib/orrery/liborrery-mpi.so")) {
-    set_parameter(environment, "opal_mca_base_component_path",
-                  library->parent_path().string() + ":SYSTEM_DEFAULT:USER_DEFAULT");
+/// Open MPI has three names for this path. The first overrules the others, so it takes in theirs.
+void add_components(const std::filesystem::path& folder, Environment& environment) {
+  std::string others = "SYSTEM_DEFAULT:USER_DEFAULT";
+  for (const char* name : {"OMPI_MCA_mca_component_path", "OMPI_MCA_mca_base_component_path"}) {
+    others = environment.find(name).value_or(others);
+    environment.remove(name);
   }
+  set_parameter(environment, "opal_mca_base_component_path",
+                fmt::format("{}:{}", folder.string(), others));
+  // Each of these gives wrong answers. Naming Orrery's instead would fail MPI_Init wherever that
+  // declines, even for a program that has no windows.
+  set_parameter(environment, "osc", "^sm,rdma,pt2pt,ucx");
 }
 
 /// Whether one of Open MPI's usual parameter files sets `btl_tcp_if_include` or its opposite.
@@ -93,18 +96,28 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
     set_parameter(environment, name, plan.folder_of(machine.id));
   }
   select_tcp_interface(agent_address, environment);
-  select_windows_and_topologies(environment);
+  // Where Open MPI reorders the ranks of a graph, it gives wrong neighbours or ends the job.
+  set_parameter(environment, "topo", "basic");
+  if (plan.mpi_components) add_components(*plan.mpi_components, environment);
   runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
 }
 
 std::string describe_mpi_transport(const JobPlan& plan) {
+  if (!plan.mpi_components) {
+    return fmt::format(
+        "{}. So MPI runs on Open MPI's own transports and one-sided components, with none of "
+        "Orrery's promises. Its "
+        "windows may give wrong answers, or be refused between machines; see docs/mpi.md",
+        plan.mpi_components.error());
+  }
   if (runs_over_orrery(plan)) return "MPI runs over Orrery";
   Environment environment = Environment::of_this_process();
   select_own_transports(environment);
-  select_windows_and_topologies(environment);
-  return fmt::format(
-      "MPI runs on Open MPI's own transports, not on Orrery's (OMPI_MCA_pml={} OMPI_MCA_osc={})",
-      environment.find("OMPI_MCA_pml").value_or(""), environment.find("OMPI_MCA_osc").value_or(""));
+  const auto windows = environment.find("OMPI_MCA_osc");
+  return fmt::format("MPI runs on Open MPI's own transports, not on Orrery's{} (OMPI_MCA_pml={}{})",
+                     windows ? "" : ", except for its windows",
+                     environment.find("OMPI_MCA_pml").value_or(""),
+                     windows ? " OMPI_MCA_osc=" + *windows : "");
 }
 
 }  // namespace orrery::launch

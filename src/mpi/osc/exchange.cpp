@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "wire/contexts.hpp"
+
 namespace orrery::mpi::osc {
 namespace {
 
@@ -23,7 +25,7 @@ bool is_own_loss(Cause cause) {
 Result<Exchange> Exchange::open() {
   return Endpoint::open().and_then([](Endpoint endpoint) {
     const Address own = endpoint.address();
-    return endpoint.group(Context{0}, {&own, 1}).map([&](Group group) {
+    return endpoint.group(wire::fabric_notice_context, {&own, 1}).map([&](Group group) {
       return Exchange(std::move(endpoint), std::move(group));
     });
   });

@@ -7,6 +7,7 @@
 #include "mpi/pml/farewell.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/wait_all.hpp"
+#include "mpi/version.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
@@ -114,7 +115,8 @@ int finalize() {
 
 extern "C" {
 [[gnu::visibility("default")]] mca_pml_base_component_t mca_pml_orrery_component{
-    .pmlm_version = {MCA_PML_BASE_VERSION_2_0_0, .mca_component_name = "orrery"},
+    .pmlm_version = {MCA_PML_BASE_VERSION_2_0_0, .mca_component_name = "orrery",
+                     .mca_register_component_params = orrery::mpi::require_own_version},
     .pmlm_init = orrery::mpi::pml::initialize,
     .pmlm_finalize = orrery::mpi::pml::finalize};
 }
