@@ -334,7 +334,9 @@ class Endpoint {
   ///
   /// After a success, all that was sent successfully stays receivable, whatever happens to this
   /// machine. `peer_unreachable` means that the named peer's machine could not be told, so it may
-  /// take this endpoint for dead and drop its messages. The endpoint is closed in either case.
+  /// take this endpoint for dead and drop its messages. So may any peer after `agent_lost`, which a
+  /// leave also gives for an earlier loss that has not been acknowledged. The endpoint is closed in
+  /// any case.
   Result<> leave();
 
  protected:

@@ -4,6 +4,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <csignal>
+
 #include "base/suspension.hpp"
 
 namespace orrery::agent {
@@ -42,6 +44,7 @@ Agent::Agent(Inheritance inheritance)
       plan_(inheritance.plan),
       cores_(plan_.cores, cores_of(0)),
       owner_(std::move(inheritance.owner)),
+      ledger_(std::move(inheritance.ledger)),
       engine_(*this, settings_, inheritance.table, plan_.machine, now_),
       sessions_(settings_, plan_, *inheritance.table, std::move(inheritance.rank_listener), poller_,
                 engine_, cores_),
@@ -56,6 +59,7 @@ Agent::Agent(Inheritance inheritance)
 
 int Agent::run() {
   placement_.begin();
+  if (ledger_) engine_.inherit(ledger_->take_lines());
   // Ranks that ended before this agent began must be known before any roster is written.
   if (owner_) hear_owner(EPOLLIN);
   plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks();
@@ -230,6 +234,7 @@ void Agent::tick() {
     warn_of_successor(*successor);
   if (engine_.is_doubted() && !std::exchange(warned_of_doubt_, true)) warn_of_doubt();
   if (owner_) tell_owner_of_job_age();
+  if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
   if ((finished_ && engine_.may_exit()) || must_rejoin()) over_ = true;
@@ -288,6 +293,14 @@ void Agent::note_departure(wire::PeerId endpoint) {
   if (!owner_ || !engine_.directory().is_rank(endpoint)) return;
   const wire::Departure news{Clock::now(), endpoint.slot};
   transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT);
+}
+
+/// The launcher knows nothing of further endpoints, and may have told the last agent of a rank.
+void Agent::miss_ended_survivors() {
+  for (const core::Seat& seat : engine_.endpoints().seats()) {
+    if (seat.awaited && ::kill(seat.endpoint->owner.process, 0) != 0 && errno == ESRCH)
+      engine_.rank_exited({seat.member.slot});
+  }
 }
 
 void Agent::finish() {

@@ -5,6 +5,7 @@
 #include "agent/batching.hpp"
 #include "agent/control_placement.hpp"
 #include "agent/insight/instruments.hpp"
+#include "agent/ledger_file.hpp"
 #include "agent/network.hpp"
 #include "agent/sessions.hpp"
 
@@ -20,6 +21,7 @@ struct Inheritance {
   Descriptor rank_listener;
   transport::AgentSockets sockets;
   Descriptor owner;
+  std::optional<LedgerFile> ledger;
 };
 
 class Agent final : core::Host {
@@ -51,6 +53,7 @@ class Agent final : core::Host {
   void hear_owner(std::uint32_t events);
   /// The engine's clock stands still while the whole job is suspended.
   [[nodiscard]] Instant engine_time() const { return now_ - suspended_; }
+  void miss_ended_survivors();
   void finish();
   SliceEnd end_of(const core::SliceJob& job) {
     Session& session = sessions_[job.session];
@@ -64,6 +67,12 @@ class Agent final : core::Host {
   }
   void announce(core::SessionId session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
+  }
+  void acquaint(core::SessionId session, const wire::PeerReport& report) override {
+    announce(session, report);
+  }
+  void record(std::size_t number, const wire::LedgerLine& line) override {
+    if (ledger_) ledger_->write(number, line);
   }
   void describe(core::SessionId session, const wire::RegionReport& report) override {
     // Where spare cores carry all the traffic, a rank loses less time by leaving its reads to them.
@@ -116,6 +125,7 @@ class Agent final : core::Host {
   Cores cores_;
   Descriptor owner_;
   AwaitedRanks awaited_;
+  std::optional<LedgerFile> ledger_;
   Instant now_ = Clock::now();
   Duration suspended_{};
   const Instant started_at_ = now_;

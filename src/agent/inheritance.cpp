@@ -39,6 +39,11 @@ Outcome<Inheritance> Inheritance::collect() {
   inheritance.rank_listener = inherit(AgentDescriptor::rank_listener);
   inheritance.sockets.streams = inherit(AgentDescriptor::stream_listener);
   inheritance.sockets.datagrams = inherit(AgentDescriptor::datagrams);
+  if (plan->replaceable != 0) {
+    auto ledger = LedgerFile::open(inherit(AgentDescriptor::ledger));
+    if (!ledger) return tl::unexpected(ledger.error());
+    inheritance.ledger = std::move(*ledger);
+  }
   if (plan->owned != 0) {
     inheritance.owner = inherit(AgentDescriptor::owner);
     // The wait for wire::start_signal, or for the owner's end.

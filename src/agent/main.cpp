@@ -18,5 +18,6 @@ int main() {
     // Its ranks may need it through their grace, also if a signal has gone to every process.
     for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) std::signal(number, SIG_IGN);
   }
+  std::signal(SIGXFSZ, SIG_IGN);
   return orrery::agent::Agent(std::move(*inheritance)).run();
 }

@@ -183,8 +183,10 @@ void Sessions::hear_applicant(Applicant applicant) {
   if (!files) return;
   const auto id = open_session(applicant, request, std::move(*files));
   const auto attached = id.and_then([&](core::SessionId session) {
-    return engine_.attach(session, request.slot, request.survivor != 0,
-                          {applicant.process, request.launched_as});
+    const bool returns = request.survivor != 0 &&
+                         request.former.agent.shares_ledger_with(engine_.directory().self().card);
+    return engine_.attach(session, returns ? request.former.slot : request.slot,
+                          request.survivor != 0, {applicant.process, request.launched_as});
   });
   Session* session = id ? &(*this)[*id] : nullptr;
   if (!attached) {

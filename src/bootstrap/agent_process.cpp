@@ -1,5 +1,6 @@
 #include "bootstrap/agent_process.hpp"
 
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -12,7 +13,7 @@ namespace {
 
 Outcome<Descriptor> write_plan(const AgentStart& start, bool owned) {
   const wire::AgentPlan plan{start.secret, start.machine, static_cast<std::uint8_t>(owned),
-                             start.layout};
+                             start.layout, static_cast<std::uint8_t>(start.ledger != nullptr)};
   std::vector<std::byte> content = start.table.encode();
   content.insert(content.begin(), bytes_of(plan).begin(), bytes_of(plan).end());
   return create_memory_file("orrery-plan", content);
@@ -44,6 +45,7 @@ Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
   hand_over(wire::AgentDescriptor::stream_listener, start.post.network.streams);
   hand_over(wire::AgentDescriptor::datagrams, start.post.network.datagrams);
   if (owner) hand_over(wire::AgentDescriptor::owner, owner);
+  if (start.ledger != nullptr) hand_over(wire::AgentDescriptor::ledger, *start.ledger);
   return spawn(process);
 }
 
@@ -80,6 +82,12 @@ void OwnedAgent::hear(AgentNews& news) const {
       news.ending = take<wire::JobEnding>(packet);
     }
   }
+}
+
+Outcome<Descriptor> create_ledger() {
+  Descriptor file(::memfd_create("orrery-ledger", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file) return system_failure("create the agent's ledger");
+  return file;
 }
 
 Outcome<OwnedAgent> start_owned_agent(const AgentStart& start) {

@@ -34,6 +34,8 @@ struct AgentStart {
   wire::CoreLayout layout{};
   int errors = STDERR_FILENO;         ///< The agent's standard error.
   std::vector<pid_t> rank_processes;  ///< As in wire::rank_processes_variable.
+  /// From `create_ledger`, and the same for each successor. Null if there will be none.
+  const Descriptor* ledger = nullptr;
 };
 
 /// What an owner has heard from its agents.
@@ -50,6 +52,9 @@ struct OwnedAgent {
   /// Adds all that the agent has said so far. The job's beginning only ever becomes earlier.
   void hear(AgentNews& news) const;
 };
+
+/// An empty file for wire/ledger.hpp.
+Outcome<Descriptor> create_ledger();
 
 Outcome<OwnedAgent> start_owned_agent(const AgentStart& start);
 /// The agent exits by itself after its last endpoint.

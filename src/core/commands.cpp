@@ -209,6 +209,12 @@ bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
     return true;
   }
   const wire::PeerId peer{machine->id, address.slot};
+  // A launcher starts an agent only after the last has ended, so this news needs no challenge.
+  if (!directory_.is_self(*machine) && address.agent.shares_ledger_with(machine->card) &&
+      address.agent.succeeds(machine->card)) {
+    links_.replace(*machine, address.agent);
+    links_.open(*machine);
+  }
   if (machine->card == address.agent) losses_.presume(*machine, address.slot, address.generation);
   // An address is of one incarnation. It may be news here, but must not be history.
   const Member* member = directory_.find(peer);

@@ -10,6 +10,14 @@ Engine::Engine(Host& host, const Settings& settings, std::shared_ptr<const wire:
       last_tick_(now - tick_interval),
       directory_(std::move(table), self) {}
 
+void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
+  for (const wire::LedgerLine& line : ledger_.open(ledger)) tenancy_.inherit(line);
+  // Nobody else would tell a machine of another job that this one has a new agent.
+  for (Machine* machine : directory_.met()) {
+    if (!directory_.in_job(machine->id) && !machine->all_have_left()) links_.want(*machine);
+  }
+}
+
 void Engine::flush(bool bare_acknowledgements) {
   outbox_.begin_round();
   do {
@@ -33,22 +41,25 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                                                                    wire::Owner owner) {
   // The predecessor's death and the arrival itself are no news to the newcomer.
   while (read_own_stream()) continue;
-  const auto seated = tenancy_.seat(slot);
+  const auto seated = tenancy_.seat(slot, survivor, owner);
   if (!seated) return tl::unexpected(seated.error());
   while (read_own_stream()) continue;
 
   Endpoint& endpoint = **seated;
   endpoint.session = session;
-  endpoint.owner = owner;
-  endpoints_.seat_of(endpoint).liveness.attached(environment_.now, environment_.clock.skipped());
   environment_.tracer.attached(endpoint.id, directory_.find(endpoint.id)->incarnation, owner);
   losses_.brief(endpoint);
   if (survivor) {
     losses_.estrange_from_all(endpoint, Cause::agent_lost);
     // This agent's table may name incarnations that the survivor knows to be dead.
-    for (Machine* machine : directory_.met()) links_.want(*machine);
-    losses_.reconcile(endpoint);
+    for (Machine* machine : directory_.met()) {
+      if (directory_.in_job(machine->id) || !machine->all_have_left()) links_.want(*machine);
+    }
+  } else {
+    losses_.acquaint(endpoint);
   }
+  // It may also have been declared stopped before it attached.
+  losses_.reconcile(endpoint);
   const wire::Card& card = directory_.self().card;
   const std::uint16_t generation = endpoints_.seat_of(endpoint).member.generation;
   return Attached{&endpoint,
@@ -56,7 +67,8 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                   {.agent = card,
                    .slot = endpoint.id.slot,
                    .generation = generation,
-                   .settings = SharedSettings::of(environment_.settings)},
+                   .settings = SharedSettings::of(environment_.settings),
+                   .further = !directory_.is_rank(endpoint.id)},
                   generation > 0 || !card.original()};
 }
 
@@ -96,7 +108,7 @@ void Engine::tick() {
   const Duration elapsed = std::min(gap, 2 * tick_interval);
   environment_.clock.note_tick(std::exchange(last_tick_, environment_.now), environment_.now);
   environment_.host_load.note_tick(gap - tick_interval);
-  tenancy_.tick();
+  tenancy_.tick(gap);
   detector_.tick();
   links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);

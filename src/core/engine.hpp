@@ -27,6 +27,10 @@ class Engine final : LinkObserver {
   Engine(Host& host, const Settings& settings, std::shared_ptr<const wire::JobTable> table,
          wire::MachineId self, Instant now);
 
+  /// Comes first, if at all. The engine takes over what its predecessors have written into the
+  /// ledger, and keeps that up to date from then on.
+  void inherit(std::span<const wire::LedgerLine> ledger);
+
   /// Runs the timers, before any input is looked at: after a pause that outlasted a lease, what
   /// waits in that machine's sockets is void. True if a tick has passed.
   bool advance(Instant now) {
@@ -168,6 +172,7 @@ class Engine final : LinkObserver {
   Directory directory_;
   Links links_{environment_, directory_, *this};
   Detector detector_{environment_, directory_, links_};
+  Ledger ledger_{environment_, directory_};
   Endpoints endpoints_{environment_, directory_};
   Lookahead lookahead_{directory_, endpoints_};
   PinCache pins_{environment_};
@@ -181,10 +186,15 @@ class Engine final : LinkObserver {
   Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_};
   Server server_{environment_, links_,  endpoints_, pins_, regions_,
                  outbox_,      outlet_, puller_,    inbox_};
-  Losses losses_{environment_, directory_, endpoints_, admission_, inbox_, outbox_, puller_};
-  Tenancy tenancy_{environment_, directory_,
-                   links_,       detector_,
-                   endpoints_,   {inbox_, outbox_, puller_, server_, regions_, pins_, losses_}};
+  Losses losses_{environment_, directory_, endpoints_, admission_,
+                 inbox_,       outbox_,    puller_,    ledger_};
+  Tenancy tenancy_{environment_,
+                   directory_,
+                   links_,
+                   detector_,
+                   endpoints_,
+                   ledger_,
+                   {inbox_, outbox_, puller_, server_, regions_, pins_, losses_}};
   ByteQueue own_frames_;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.
 };

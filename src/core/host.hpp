@@ -5,6 +5,7 @@
 #include "base/time.hpp"
 #include "wire/frames.hpp"
 #include "wire/greeting.hpp"
+#include "wire/ledger.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::core {
@@ -42,6 +43,8 @@ class Host {
   virtual void complete(SessionId session, const wire::CompletionReport& report,
                         ByteView payload) = 0;
   virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
+  /// For the library alone, which judges a later agent's reports by it.
+  virtual void acquaint(SessionId /*session*/, const wire::PeerReport& /*report*/) {}
   /// A hint, which the host may drop. If it doesn't, it keeps its place among the reports.
   virtual void describe(SessionId /*session*/, const wire::RegionReport& /*report*/) {}
   /// The endpoint has begun to leave, or has died. No peer has been told yet.
@@ -55,6 +58,9 @@ class Host {
   virtual bool has_died(SessionId /*session*/) { return false; }
   /// The core will never name this session again.
   virtual void release(SessionId session) = 0;
+
+  /// Writes a line of the ledger, which is there for a successor by the time that this returns.
+  virtual void record(std::size_t /*number*/, const wire::LedgerLine& /*line*/) {}
 
   /// The host proves the secret over it, and checks that of those it receives.
   virtual void send_datagram(const wire::NetworkAddress& address, ByteView datagram) = 0;

@@ -12,13 +12,19 @@ constexpr Duration retry_pause = 10ms;
 }  // namespace
 
 Outcome<> AgentKeeper::start() {
+  if (!ledger_ && plan_.options.on_failure != FailurePolicy::stop) {
+    auto ledger = bootstrap::create_ledger();
+    if (!ledger) return tl::unexpected(ledger.error());
+    ledger_ = std::move(*ledger);
+  }
   seat_.table.age = Clock::now() - news_.job_began_at;
   auto agent = bootstrap::start_owned_agent({.post = seat_.post,
                                              .table = seat_.table,
                                              .secret = plan_.secret,
                                              .machine = machine_.id,
                                              .cores = machine_.cores.agent,
-                                             .layout = machine_.cores.layout});
+                                             .layout = machine_.cores.layout,
+                                             .ledger = ledger_ ? &ledger_ : nullptr});
   if (!agent) return tl::unexpected(agent.error());
   agent_ = std::move(*agent);
   if (plan_.options.verbose) {

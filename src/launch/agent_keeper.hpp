@@ -40,6 +40,7 @@ class AgentKeeper {
   Seat& seat_;
   bootstrap::AgentNews news_{Clock::now() - seat_.table.age};
   bootstrap::OwnedAgent agent_;
+  Descriptor ledger_;  ///< What each agent leaves to the next. None if its death stops the job.
   /// What a paused agent's socket had no room for. At most one for each slot.
   std::vector<wire::RankExit> untold_;
   bool finished_ = false;

@@ -117,7 +117,8 @@ class Attempt {
 
     const wire::AttachRequest request{
         .slot = placement_.slot,
-        .survivor = options_.survivor,
+        .survivor = options_.former.has_value(),
+        .former = options_.former.value_or(wire::EndpointAddress{}),
         .guard_address = address_of(made_.guard),
         .arena_address = reinterpret_cast<std::uintptr_t>(arena_.bytes().data()),
         .launched_as = bootstrap::launched_rank(),

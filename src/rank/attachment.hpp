@@ -37,7 +37,7 @@ struct AttachFailure {
 
 struct AttachOptions {
   SharedSettings settings;  ///< This process's. An agent that has others refuses it.
-  bool survivor = false;
+  std::optional<wire::EndpointAddress> former;  ///< Of an endpoint that has outlived an agent.
   int interrupt = -1;  ///< A descriptor that ends the attempt when it turns readable.
 };
 

@@ -147,8 +147,8 @@ Result<Rank> GroupState::add(std::span<const Address> addresses) {
 
 void GroupState::append(std::span<const wire::PeerId> peers, std::span<const Address> addresses) {
   const wire::PeerId own = session_->identity().self;
-  members_.addresses.insert(members_.addresses.end(), addresses.begin(), addresses.end());
   const Session::Lock held = session_->lock();
+  members_.addresses.insert(members_.addresses.end(), addresses.begin(), addresses.end());
   for (const wire::PeerId peer : peers) members_.table.append(peer);
   members_.size = static_cast<int>(members_.table.size());
   if (self() == no_rank) members_.self = members_.table.rank_of(own);
@@ -165,7 +165,6 @@ void GroupState::enroll_in_own_context() {
 
 void GroupState::enroll(Context context, std::size_t first_rank) {
   const auto enroll_one = [&](wire::PeerId peer) {
-    if (peer == wire::any_peer) return;
     session_->notify(members_.epoch, wire::EnrollCommand{.peer = peer, .context = context});
   };
   // With nobody enrolled, the agent would take the job's ranks for the members.
@@ -175,26 +174,14 @@ void GroupState::enroll(Context context, std::size_t first_rank) {
   }
 }
 
-/// If the agent is lost again meanwhile, the members stay out of date, and posts go on failing.
+/// If the agent is lost again meanwhile, the members stay out of date, and posts go on failing. So
+/// they do for good under an agent that has no ledger of the one that named them: no member could
+/// tell that this endpoint is the one that it has lost.
 void GroupState::reintroduce() {
   const Epoch epoch = session_->epoch();
-  if (members_.epoch.load() == epoch) return;
-  if (members_.by_address()) {
-    if (self() != no_rank) {
-      members_.addresses[self().value] = std::bit_cast<Address>(session_->identity().address);
-    }
-    RankTable table;
-    for (const auto& peer : resolve(*session_, members_.addresses)) {
-      if (!peer &&
-          (peer.error().cause == Cause::agent_lost || peer.error().cause == Cause::closed ||
-           peer.error().cause == Cause::try_again)) {
-        return;
-      }
-      table.append(peer.value_or(wire::any_peer));
-    }
-    const Session::Lock held = session_->lock();
-    members_.table = std::move(table);
-  }
+  const Epoch named_in = members_.epoch.load();
+  if (named_in == epoch) return;
+  if (members_.by_address() && size() > 0 && named_in < session_->names_date_from()) return;
   members_.epoch = epoch;
   for (const Context context : members_.contexts) enroll(context, 0);
 }
@@ -202,8 +189,12 @@ void GroupState::reintroduce() {
 Rank GroupState::rank_of(const PeerEvent& event) {
   keep_current();
   const Session::Lock held = session_->lock();
-  if (members_.by_address() && event.epoch != members_.epoch.load().value) return no_rank;
-  return members_.table.rank_of(wire::PeerId::unpack(event.peer));
+  const Epoch named_in = members_.epoch.load();
+  const Epoch first = session_->names_date_from();
+  if (members_.by_address() && (named_in < first) != (event.epoch < first.value)) return no_rank;
+  const auto peer = wire::PeerId::unpack(event.peer);
+  return event.change == PeerChange::lost ? members_.table.rank_of(peer)
+                                          : session_->peers().rank_of(members_, peer);
 }
 
 std::uint64_t GroupState::begin_collective() {

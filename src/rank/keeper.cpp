@@ -72,12 +72,12 @@ bool Keeper::watch(const Attachment& attachment) {
 }
 
 const Attachment* Keeper::attach_again() {
+  const wire::EndpointAddress former = session_.identity().address;
   std::array stop{pollfd{stop_event_.get(), POLLIN}};
   for (Duration pause = 10ms; !poll_for(stop, pause); pause = std::min(2 * pause, 2 * beat)) {
-    auto attachment = attach(placement_, arena_,
-                             {.settings = session_.identity().address.settings,
-                              .survivor = true,
-                              .interrupt = stop_event_.get()});
+    auto attachment =
+        attach(placement_, arena_,
+               {.settings = former.settings, .former = former, .interrupt = stop_event_.get()});
     if (attachment) return session_.adopt(std::move(*attachment));
   }
   return nullptr;

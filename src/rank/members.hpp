@@ -8,7 +8,7 @@
 
 namespace orrery::rank {
 
-/// Counts a session's agents. A PeerId from outside the job means something in one epoch only.
+/// Counts a session's agents.
 using Epoch = Strong<struct EpochKind, std::uint32_t>;
 
 /// Ranks to peers and back, both in constant time.
@@ -59,14 +59,15 @@ struct Members {
   /// Changed under both the session's lock and its membership mutex, and read under either.
   RankTable table;
 
+  std::vector<Address> addresses;  ///< The same. By rank, if `by_address`.
+
   // Under the membership mutex.
-  std::vector<Address> addresses;  ///< By rank, if `by_address`.
-  std::vector<Context> contexts;   ///< Where the members are enrolled.
+  std::vector<Context> contexts;  ///< Where the members are enrolled.
 
   // Changed under the membership mutex, and read freely.
   std::atomic<int> size = 0;
   std::atomic<Rank> self = no_rank;
-  std::atomic<Epoch> epoch;  ///< In which the members were last resolved and enrolled.
+  std::atomic<Epoch> epoch;  ///< In which the members were last enrolled.
 
  private:
   std::size_t holders_ = 0;

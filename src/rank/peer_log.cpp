@@ -6,24 +6,45 @@
 namespace orrery::rank {
 
 void PeerLog::start_over() {
+  has_outlived_an_agent_ = true;
   now_ = 0;
   peers_.clear();
   untaken_.clear();
 }
 
+void PeerLog::forget_peers() {
+  known_.clear();
+  seatings_.clear();
+}
+
+void PeerLog::acquaint(wire::PeerId peer, Incarnation incarnation) {
+  known_.try_emplace(peer.packed(), Incarnations{incarnation, incarnation});
+}
+
+void PeerLog::note_seating(wire::PeerId peer, Duration seated_at) {
+  if (seated_at > 0ns) seatings_[peer] = seated_at;
+}
+
+bool PeerLog::has_other_seating(const Members& members, Rank member) const {
+  const auto address = std::bit_cast<wire::EndpointAddress>(members.addresses[member.value]);
+  const auto seating = seatings_.find(members.table.peer_of(member));
+  return address.further != 0 && seating != seatings_.end() &&
+         seating->second > address.agent.seated_at;
+}
+
 void PeerLog::correct(PeerEvent& event) {
-  if (event.rank == no_rank) return;
-  if (event.change == PeerChange::lost) {
-    const auto known = returned_.find(event.peer);
-    if (known != returned_.end() && event.cause == Cause::agent_lost)
-      event.incarnation = known->second.latest;
+  const bool lost = event.change == PeerChange::lost;
+  if (lost) acquaint(wire::PeerId::unpack(event.peer), event.incarnation);
+  // Only the successor of a leaver returns without a loss, and is none that the application knows.
+  Incarnations& known = known_[event.peer];
+  if (lost) {
+    if (event.cause == Cause::agent_lost) event.incarnation = known.latest;
     return;
   }
-  Incarnations& known = returned_[event.peer];
   known.latest = event.incarnation;
-  if (!known.acknowledged) return;
+  if (!has_outlived_an_agent_) return;
   event.change =
-      event.incarnation == *known.acknowledged ? PeerChange::resumed : PeerChange::restarted;
+      event.incarnation == known.acknowledged ? PeerChange::resumed : PeerChange::restarted;
 }
 
 void PeerLog::record(PeerEvent event, bool black_hole) {
@@ -46,14 +67,15 @@ void PeerLog::record(PeerEvent event, bool black_hole) {
   untaken_.emplace(now_, event);
 }
 
-void PeerLog::acknowledge(const PeerEvent& event) {
+bool PeerLog::acknowledge(const PeerEvent& event) {
   const auto found = peers_.find(event.peer);
-  if (found == peers_.end() || event.change == PeerChange::lost) return;
+  if (found == peers_.end() || event.change == PeerChange::lost) return false;
   Peer& peer = found->second;
-  if (peer.standing == Standing::returned && peer.serial == event.serial) {
-    peer.standing = Standing::good;
-    if (event.rank != no_rank) returned_[event.peer].acknowledged = event.incarnation;
-  }
+  if (peer.standing != Standing::returned || peer.serial != event.serial) return false;
+  peer.standing = Standing::good;
+  Incarnations& known = known_[event.peer];
+  known.acknowledged = known.latest;
+  return true;
 }
 
 std::optional<PeerEvent> PeerLog::take_event() {

@@ -9,6 +9,9 @@
 namespace orrery::rank {
 
 /// What one agent has reported of lost peers. It holds at most two events for each of them.
+///
+/// Only the library can know which incarnation of a peer the application is in good standing with
+/// when an agent dies. So that is kept across agents, and a new agent's reports are judged by it.
 class PeerLog {
  public:
   /// Orders the events, from 1.
@@ -16,12 +19,28 @@ class PeerLog {
 
   /// `black_hole` is as in a wire::PeerReport.
   void record(PeerEvent event, bool black_hole = false);
-  /// For a new agent. It knows nothing of the restarts that the application has seen, so its
-  /// reports are corrected by what is kept of those.
+  /// The application starts out with that incarnation, unless it knows the peer already.
+  void acquaint(wire::PeerId peer, Incarnation incarnation);
+  /// Notes which launcher the peer's agent has, by its card's `seated_at`.
+  void note_seating(wire::PeerId peer, Duration seated_at);
+  /// Whether another endpoint has the slot of the one at this address. A rank's successor takes its
+  /// place, but a machine that rejoins gives the other slots to whoever comes.
+  [[nodiscard]] bool is_displaced(const Members& members, Rank member) const {
+    return !seatings_.empty() && members.by_address() && has_other_seating(members, member);
+  }
+  /// The member that now has that name, or `no_rank`.
+  [[nodiscard]] Rank rank_of(const Members& members, wire::PeerId peer) const {
+    const Rank rank = members.table.rank_of(peer);
+    return rank == no_rank || is_displaced(members, rank) ? no_rank : rank;
+  }
+  /// For a new agent, which has the same names for peers.
   void start_over();
+  /// For one that has not.
+  void forget_peers();
   /// False for an event that the application has made up.
   [[nodiscard]] bool knows(const PeerEvent& event) const { return peers_.contains(event.peer); }
-  void acknowledge(const PeerEvent& event);
+  /// True if the peer is in good standing again.
+  bool acknowledge(const PeerEvent& event);
 
   [[nodiscard]] bool has_events() const { return !untaken_.empty(); }
   std::optional<PeerEvent> take_event();
@@ -36,13 +55,13 @@ class PeerLog {
  private:
   enum class Standing : std::uint8_t { good, lost, returned };
 
-  /// Of a rank that has returned at some time.
   struct Incarnations {
     Incarnation latest;
-    std::optional<Incarnation> acknowledged;
+    Incarnation acknowledged;
   };
 
   void correct(PeerEvent& event);
+  [[nodiscard]] bool has_other_seating(const Members& members, Rank member) const;
 
   struct Peer {
     Standing standing = Standing::good;
@@ -52,10 +71,12 @@ class PeerLog {
     Stamp returned_at = 0;
   };
 
+  bool has_outlived_an_agent_ = false;
   Stamp now_ = 0;
   std::map<std::uint32_t, Peer> peers_;
   std::map<Stamp, PeerEvent> untaken_;
-  std::map<std::uint32_t, Incarnations> returned_;
+  std::map<std::uint32_t, Incarnations> known_;
+  std::map<wire::PeerId, Duration> seatings_;  ///< Of peers on machines that have rejoined.
 };
 
 }  // namespace orrery::rank

@@ -70,6 +70,7 @@ Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
   world_->size = static_cast<int>(job_.ranks.size());
   world_->self = world_->table.rank_of(first.reply.self);
   use(std::move(first));
+  meet_itself();
 }
 
 Session::~Session() {
@@ -102,6 +103,12 @@ void Session::use(Attachment attachment) {
   attachments_.push_back(std::move(attachment));
 }
 
+void Session::meet_itself() {
+  const wire::AttachReply& reply = attachments_.back().reply;
+  const wire::EndpointAddress& own = reply.address;
+  peers_.acquaint(reply.self, wire::incarnation_of(own.agent, own.slot, own.generation));
+}
+
 wire::AttachReply Session::identity() {
   const Lock held(lock_);
   return attachments_.back().reply;
@@ -116,6 +123,7 @@ bool Session::lose_agent() {
   read_reports();
   local_regions_.forget_all();
   fail_unfinished(Cause::agent_lost);
+  sent_in_vain_ |= std::exchange(has_sent_, false);
   phase_ = phase() == Phase::attached ? Phase::orphaned : Phase::closed;
   wake_sleepers();
   return phase() == Phase::orphaned;
@@ -125,8 +133,15 @@ const Attachment* Session::adopt(Attachment attachment) {
   const Lock held(lock_);
   if (phase() != Phase::orphaned) return nullptr;
   wake_sleepers();
+  const wire::EndpointAddress former = attachments_.back().reply.address;
   use(std::move(attachment));
   peers_.start_over();
+  const wire::AttachReply& reply = attachments_.back().reply;
+  if (!reply.address.agent.shares_ledger_with(former.agent)) {
+    names_date_from_ = Epoch{epoch().value + 1};
+    peers_.forget_peers();
+    peers_.acquaint(reply.self, wire::incarnation_of(former.agent, former.slot, former.generation));
+  }
   has_events_ = false;
   epoch_ = Epoch{epoch().value + 1};
   ++disturbances_;
@@ -176,8 +191,13 @@ Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {
   // An error may name any rank of the job.
   RequestState& request = submit({Operation::leave, world_, any_source}, command, {});
   phase_ = Phase::leaving;
+  const bool sent_in_vain = sent_in_vain_;
   held.unlock();
   wait(request);
+  if (sent_in_vain) {
+    return error(Operation::leave,
+                 Refusal{Cause::agent_lost, "what was sent before that may have been dropped"});
+  }
   if (request.cause != Cause::none) return tl::unexpected(request.error());
   return {};
 }

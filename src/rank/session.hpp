@@ -60,6 +60,8 @@ class Session {
   /// In a forked child, nothing else may be called.
   [[nodiscard]] bool inherited() const { return lineage_.inherited(); }
   [[nodiscard]] Epoch epoch() const { return epoch_.load(std::memory_order_acquire); }
+  /// The first epoch whose agent had the present one's names for peers.
+  [[nodiscard]] Epoch names_date_from() const { return names_date_from_.load(); }
   [[nodiscard]] wire::AttachReply identity();
   [[nodiscard]] bool restarted() const { return restarted_; }
   [[nodiscard]] const wire::JobTable& job() const { return job_; }
@@ -157,6 +159,7 @@ class Session {
   void unlock_or_destroy(Lock held);
   [[nodiscard]] Phase phase() const { return phase_.load(std::memory_order_acquire); }
   void use(Attachment attachment);
+  void meet_itself();
   Result<> say_farewell(Duration flush_time, bool flush_failed);
   void fail_unfinished(Cause cause);
 
@@ -182,7 +185,7 @@ class Session {
   }
   [[nodiscard]] bool is_current(const Members& members, Rank peer) const {
     return members.epoch.load(std::memory_order_relaxed) == epoch() &&
-           (peer == any_source || members.table.peer_of(peer) != wire::any_peer);
+           (peer == any_source || !peers_.is_displaced(members, peer));
   }
   Refusal admit_unusual(const Intent& intent);
   Refusal admit_copy(const Intent& intent, std::size_t length);
@@ -225,6 +228,9 @@ class Session {
   void read_reports();
   void prefetch_requests();
   void take_completion(const wire::CompletionReport& report, ByteView payload);
+  [[nodiscard]] bool is_rank(wire::PeerId peer) const {
+    return world_->table.rank_of(peer) != no_rank;
+  }
   void take_peer_report(const wire::PeerReport& report);
   /// Every posted request ends here, once.
   void finish(RequestState& request, Cause cause);
@@ -269,6 +275,10 @@ class Session {
 
   std::uint32_t sleep_ticket_ = 0;
   PeerLog peers_;
+  std::atomic<Epoch> names_date_from_;
+  bool has_sent_ = false;  ///< Successfully, through the present agent.
+  /// Peers drop what it sent through an agent that is lost, and the application may not know that.
+  bool sent_in_vain_ = false;
   const bool restarted_;
   const wire::JobTable job_;
   Members* world_;

@@ -44,7 +44,7 @@ Refusal Session::admit_unusual(const Intent& intent) {
   if (phase() != Phase::attached) return {Cause::closed};
   if (intent.members != nullptr && !is_current(*intent.members, intent.peer)) {
     if (intent.members->epoch.load() != epoch()) return {Cause::agent_lost};
-    return {Cause::peer_died, "its address means nothing to this machine's new agent"};
+    return {Cause::peer_died, "its machine has been started again without it"};
   }
   drain();
   const bool urgent = intent.operation == Operation::withdraw;
@@ -212,7 +212,8 @@ void Session::acknowledge(const PeerEvent& event, bool give_up) {
   const Lock held = lock_with_room(sizeof(command));
   if (phase() != Phase::attached || event.epoch != epoch().value) return;
   if (!peers_.knows(event)) return;
-  peers_.acknowledge(event);
+  if (peers_.acknowledge(event) && command.peer == attachments_.back().reply.self)
+    sent_in_vain_ = false;
   write(command);
 }
 

@@ -59,7 +59,7 @@ void Session::read_reports() {
       local_regions_.learn(take<wire::RegionReport>(record).value());
     } else {
       const auto report = take<wire::PeerReport>(record);
-      ORRERY_INVARIANT(report && report->kind == wire::ReportKind::peer);
+      ORRERY_INVARIANT(report.has_value());
       take_peer_report(*report);
     }
   }
@@ -89,7 +89,7 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
   request.matched = report.matched != 0;
   request.completion = {
       .peer =
-          request.members != nullptr ? request.members->table.rank_of(report.peer) : request.peer,
+          request.members != nullptr ? peers_.rank_of(*request.members, report.peer) : request.peer,
       .incarnation = report.incarnation,
       .tag = report.tag,
       .length = report.length,
@@ -97,10 +97,22 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
       .protocol = report.protocol};
   if (report.cause == Cause::peer_unreachable && peers_.is_behind_black_hole(report.peer))
     request.detail = black_hole_detail;
+  if (report.cause == Cause::none) {
+    has_sent_ |= request.operation == Operation::send;
+    if (request.operation == Operation::group && !is_rank(report.peer))
+      peers_.acquaint(report.peer, report.incarnation);
+  }
   finish(request, report.cause);
 }
 
 void Session::take_peer_report(const wire::PeerReport& report) {
+  if (report.kind == wire::ReportKind::acquaintance)
+    return peers_.acquaint(report.peer, report.incarnation);
+  if (epoch() != Epoch{} && is_rank(report.peer)) {
+    const wire::Card& card = job_.machines[report.peer.machine.value];
+    peers_.acquaint(report.peer, wire::incarnation_of(card, report.peer.slot, 0));
+  }
+  if (report.change != PeerChange::lost) peers_.note_seating(report.peer, report.seated_at);
   peers_.record({.change = report.change,
                  .cause = report.cause,
                  .rank = world_->table.rank_of(report.peer),

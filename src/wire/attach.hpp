@@ -22,6 +22,8 @@ struct AttachRequest {
   /// Whether this process has outlived an earlier agent. Messages were then lost, so every peer
   /// is reported as lost and resumed.
   std::uint16_t survivor = 0;
+  /// A survivor's last address. An agent with the same ledger gives it that slot again.
+  EndpointAddress former;
   /// A writable page at a random address that children don't inherit. The agent touches it first
   /// in each cross-process copy, which therefore fails in any other process with the same id.
   std::uint64_t guard_address = 0;

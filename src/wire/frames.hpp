@@ -150,8 +150,15 @@ struct FinishFrame {
   std::uint64_t value = 0;  ///< What an atomic found.
 };
 
-/// `left_earlier` is only ever in a roster, for a leaver that has a successor.
-enum class MemberState : std::uint8_t { unknown, present, stopped, dead, left, left_earlier };
+enum class MemberState : std::uint8_t {
+  unknown,
+  present,
+  stopped,
+  dead,
+  left,
+  left_earlier,            ///< Only ever in a roster, for a leaver that has a successor.
+  left_under_predecessor,  ///< The same for one that has never attached to the speaker.
+};
 
 /// The state of one of the speaker's endpoints. It comes after all that the endpoint sent before.
 struct MemberFrame {
@@ -163,7 +170,8 @@ struct MemberFrame {
 };
 
 /// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. The frame of
-/// a restarted rank follows those of its predecessors that left cleanly.
+/// a restarted rank follows those of its predecessors that left cleanly. An endpoint of an earlier
+/// agent is left out for as long as it is awaited.
 struct RosterFrame {
   FrameKind kind = FrameKind::roster;
 };

@@ -25,7 +25,7 @@ using MachineId = Strong<struct MachineKind, std::uint16_t>;
 inline constexpr std::size_t machine_limit = 0xffff;
 
 /// An endpoint's place on its machine. Ranks come first, and keep their slot across restarts.
-/// Other endpoints never reuse one.
+/// Any other endpoint keeps its slot under all the agents of its launcher, and nobody else gets it.
 using Slot = Strong<struct SlotKind, std::uint16_t>;
 inline constexpr std::size_t slot_limit = 0xffff;
 inline constexpr Slot no_slot{0xffff};
@@ -71,6 +71,10 @@ struct Card {
   [[nodiscard]] constexpr bool original() const { return seated_at == 0ns && replacements == 0; }
   /// Whether its launcher joined the job after the start, and so perhaps at a new address.
   [[nodiscard]] constexpr bool rejoined() const { return seated_at > 0ns; }
+  /// Whether one launcher has started both, so that they have one ledger.
+  [[nodiscard]] constexpr bool shares_ledger_with(const Card& other) const {
+    return job == other.job && machine == other.machine && seated_at == other.seated_at;
+  }
   friend bool operator==(const Card&, const Card&) = default;
 };
 
@@ -80,8 +84,9 @@ struct EndpointAddress {
   Slot slot;
   std::uint16_t generation = 0;  ///< How many processes had the slot before, under this agent.
   std::uint32_t wire_version = version;
-  SharedSettings settings;  ///< The agent's.
-  std::array<std::byte, 4> unused{};
+  SharedSettings settings;   ///< The agent's.
+  std::uint8_t further = 0;  ///< Not 0 if it is no rank.
+  std::array<std::byte, 3> unused{};
 };
 static_assert(Plain<EndpointAddress> && sizeof(EndpointAddress) == sizeof(Address));
 
@@ -92,6 +97,10 @@ constexpr Incarnation incarnation_of(const Card& agent, Slot slot, std::uint16_t
 /// Whether both are starts in a slot of one agent, and `one` is the later.
 constexpr bool is_later(Incarnation one, Incarnation other) {
   return one != other && one.value - other.value <= UINT32_MAX;
+}
+
+constexpr bool is_start_under(const Card& agent, Incarnation incarnation) {
+  return incarnation.value - agent.incarnation.value <= UINT32_MAX;
 }
 
 /// Memory of a rank, by its address in that rank's process.

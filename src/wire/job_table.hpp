@@ -50,6 +50,7 @@ enum class AgentDescriptor : int {
   datagrams,        ///< The UDP socket at its card's address.
   /// A SOCK_SEQPACKET socket, if the plan is `owned`. Its packets are below, and differ in length.
   owner,
+  ledger,  ///< The memory file of wire/ledger.hpp, if the plan is `replaceable`.
 };
 
 /// Nobody tells an agent without an owner of its ranks' exits. So this variable of its environment
@@ -67,6 +68,8 @@ struct AgentPlan {
   MachineId machine;
   std::uint8_t owned = 0;
   CoreLayout cores{};
+  std::uint8_t replaceable = 0;
+  std::uint8_t unused = 0;
 };
 static_assert(Plain<AgentPlan>);
 
@@ -102,7 +105,7 @@ static_assert(sizeof(JobEnding) < sizeof(JobBeginning) && sizeof(JobBeginning) <
 /// A rank's process has ended.
 struct RankExit {
   Slot slot;
-  std::uint8_t clean = 0;  ///< Matters only if the process never attached to this agent.
+  std::uint8_t clean = 0;  ///< Matters only if the process never attached to any agent.
   /// The launcher starts the rank again, so its slot may be taken even if the process left cleanly.
   std::uint8_t restarts = 0;
   std::uint16_t status = 0;  ///< For the job, if the rank has failed and will not run again.

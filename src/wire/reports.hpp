@@ -5,7 +5,7 @@
 
 namespace orrery::wire {
 
-enum class ReportKind : std::uint8_t { completion = 1, peer, region };
+enum class ReportKind : std::uint8_t { completion = 1, peer, region, acquaintance };
 
 struct CompletionReport {
   ReportKind kind = ReportKind::completion;
@@ -25,6 +25,9 @@ struct CompletionReport {
 };
 
 /// Comes before the completions that the change fails.
+///
+/// As an `acquaintance` it reports no change. It tells a newly attached endpoint of a rank whose
+/// incarnation is not the one that the job's table implies.
 struct PeerReport {
   ReportKind kind = ReportKind::peer;
   PeerChange change{};
@@ -34,6 +37,7 @@ struct PeerReport {
   std::uint32_t serial = 0;
   std::uint32_t unused_too = 0;
   Incarnation incarnation;
+  Duration seated_at{};  ///< From the card of the peer's agent.
 };
 
 /// Where a readable region of a rank of the same machine lies. It holds until the next PeerReport.

@@ -97,5 +97,42 @@ TEST(PeerLogAcrossAgents, ANewAgentsReportsAreMeasuredAgainstWhatTheApplicationK
   EXPECT_EQ(told(PeerChange::resumed, Cause::agent_lost, 12).change, PeerChange::restarted);
 }
 
+TEST(PeerLogAcrossAgents, ARestartThatTheApplicationHasNotSeenIsNotForgottenWithTheAgent) {
+  PeerLog log;
+  log.record({.change = lost, .cause = Cause::peer_died, .incarnation = {10}, .peer = 1});
+  log.record({.change = restarted, .cause = Cause::peer_died, .incarnation = {11}, .peer = 1});
+  log.start_over();
+  log.start_over();
+  log.record({.change = lost, .cause = Cause::agent_lost, .incarnation = {11}, .peer = 1});
+  log.record({.change = resumed, .cause = Cause::agent_lost, .incarnation = {11}, .peer = 1});
+  log.take_event();
+  EXPECT_EQ(log.take_event().value().change, restarted);
+}
+
+TEST(PeerLogAcrossAgents, APeerThatRestartedBeforeThisOneJoinedHasOnlyResumed) {
+  PeerLog log;
+  log.acquaint(wire::PeerId::unpack(1), {11});
+  log.start_over();
+  log.record({.change = lost, .cause = Cause::agent_lost, .incarnation = {10}, .peer = 1});
+  log.record({.change = restarted, .cause = Cause::agent_lost, .incarnation = {11}, .peer = 1});
+  EXPECT_EQ(log.take_event().value().incarnation.value, 11U);
+  EXPECT_EQ(log.take_event().value().change, resumed);
+}
+
+TEST(PeerLogAcrossAgents, OnlyARankHasASuccessorOnAMachineThatHasRejoined) {
+  PeerLog log;
+  Members members(Members::Origin::addresses);
+  const auto add = [&](std::uint32_t peer, const wire::EndpointAddress& address) {
+    members.table.append(wire::PeerId::unpack(peer));
+    members.addresses.push_back(std::bit_cast<Address>(address));
+    log.note_seating(wire::PeerId::unpack(peer), 5s);
+    return log.rank_of(members, wire::PeerId::unpack(peer));
+  };
+  EXPECT_EQ(add(0, {}), Rank{0});
+  EXPECT_EQ(add(1, {.further = 1}), no_rank);
+  EXPECT_EQ(add(1, {.agent = {.seated_at = 5s}, .further = 1}), Rank{2});
+  EXPECT_TRUE(log.is_displaced(members, Rank{1}));
+}
+
 }  // namespace
 }  // namespace orrery::rank

@@ -65,7 +65,7 @@ void Detector::receive(ByteView datagram) {
   const ByteView failures = datagram.first(failure_bytes);
   datagram = datagram.subspan(failure_bytes);
   const wire::Card& own = directory_.self().card;
-  if (beat->sender.job != own.job && beat->wanted != own.incarnation) return;
+  if (beat->sender.job != own.job && !directory_.is_of_this_post(beat->wanted)) return;
   if (beat->sender.job == own.job) {
     herald_.hear_job_age(beat->job_age);
     succession_.look_for_successor(*beat, datagram);

@@ -1,6 +1,13 @@
 #include "core/membership/directory.hpp"
 
 namespace orrery::core {
+namespace {
+
+auto post_of(const wire::Card& card) {
+  return std::tuple{card.job, card.machine.value, card.seated_at.count()};
+}
+
+}  // namespace
 
 Directory::Directory(std::shared_ptr<const wire::JobTable> table, wire::MachineId self)
     : table_(std::move(table)), self_(self), ranks_on_(job_size()), machines_(job_size()) {
@@ -10,14 +17,23 @@ Directory::Directory(std::shared_ptr<const wire::JobTable> table, wire::MachineI
 
 Machine* Directory::place_of(const wire::Card& card) {
   if (card.job == self().card.job) return in_job(card.machine) ? &(*this)[card.machine] : nullptr;
-  if (const auto known = strangers_.find(card.incarnation.value); known != strangers_.end()) {
+  if (const auto known = strangers_.find(post_of(card)); known != strangers_.end()) {
     return &(*this)[known->second];
   }
   if (machines_.size() == wire::machine_limit) return nullptr;
   const wire::MachineId id{static_cast<std::uint16_t>(machines_.size())};
   machines_.emplace_back();
-  strangers_.emplace(card.incarnation.value, id);
   return &make_record(id, card);
+}
+
+void Directory::restore(wire::MachineId id, const wire::Card& card) {
+  if (!in_job(id)) {
+    if (id.value >= machines_.size()) machines_.resize(id.value + 1);
+    make_record(id, card);
+  } else if (Machine& machine = (*this)[id]; card.succeeds(machine.card)) {
+    machine.card = card;
+    presume_ranks(machine);
+  }
 }
 
 void Directory::meet_whole_job() {
@@ -36,13 +52,18 @@ Machine& Directory::make_record(wire::MachineId id, const wire::Card& card) {
   Machine& machine = *(machines_[id.value] = std::make_unique<Machine>());
   machine.id = id;
   machine.card = card;
-  // Ranks count as present from the start: their agent holds messages until they attach.
-  for (wire::Slot slot; slot.value < ranks_on(id); ++slot.value) {
-    machine.members.push_back(
-        {wire::incarnation_of(card, slot, 0), {}, wire::MemberState::present});
-  }
+  presume_ranks(machine);
+  if (!in_job(id)) strangers_.try_emplace(post_of(card), id);
   met_.push_back(&machine);
   return machine;
+}
+
+/// Ranks count as present from the start: their agent holds messages until they attach.
+void Directory::presume_ranks(Machine& machine) const {
+  for (wire::Slot slot; slot.value < ranks_on(machine.id); ++slot.value) {
+    machine.make_member(slot) = {
+        wire::incarnation_of(machine.card, slot, 0), {}, wire::MemberState::present};
+  }
 }
 
 }  // namespace orrery::core

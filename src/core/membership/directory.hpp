@@ -23,13 +23,24 @@ class Directory {
   Machine& self() { return *machines_[self_.value]; }
   [[nodiscard]] bool is_self(const Machine& machine) const { return machine.id == self_; }
 
-  /// The place that a card claims, which another incarnation may hold. A card from another job
-  /// gets a place of its own. Null if the card is impossible or `machine_limit` is reached.
+  /// The place that a card claims, which another incarnation may hold. A machine of another job
+  /// gets a place of its own, for all the agents of one launcher. Null if the card is impossible or
+  /// `machine_limit` is reached.
   Machine* place_of(const wire::Card& card);
+  /// Takes over an earlier agent's name for a machine, and its card unless the table's is later.
+  void restore(wire::MachineId id, const wire::Card& card);
+  void add_predecessor(Incarnation agent) { predecessors_.push_back(agent); }
+  /// Whether it is this agent, or an earlier one with the same ledger.
+  [[nodiscard]] bool is_of_this_post(Incarnation agent) {
+    return agent == self().card.incarnation || std::ranges::count(predecessors_, agent) > 0;
+  }
 
   /// Null unless the peer is known to exist, or to have existed.
   Member* find(wire::PeerId peer) {
-    if (peer.machine.value >= machines_.size()) return nullptr;
+    if (!in_job(peer.machine) &&
+        (peer.machine.value >= machines_.size() || !machines_[peer.machine.value])) {
+      return nullptr;
+    }
     std::vector<Member>& members = (*this)[peer.machine].members;
     if (peer.slot.value >= members.size()) return nullptr;
     Member& member = members[peer.slot.value];
@@ -43,6 +54,14 @@ class Directory {
   }
   [[nodiscard]] bool is_rank(wire::PeerId peer) const {
     return peer.slot.value < ranks_on(peer.machine);
+  }
+  /// Whether the table alone says as much of this rank.
+  [[nodiscard]] bool is_as_presumed(wire::PeerId rank, const Member& member) const {
+    return member.state == wire::MemberState::present && member.life == wire::Life{} &&
+           member.incarnation == first_start_of(rank);
+  }
+  [[nodiscard]] Incarnation first_start_of(wire::PeerId rank) const {
+    return wire::incarnation_of(table_->machines[rank.machine.value], rank.slot, 0);
   }
   /// The machine `distance` places after this one, around the job.
   [[nodiscard]] wire::MachineId after_self(std::size_t distance) const {
@@ -60,13 +79,17 @@ class Directory {
 
  private:
   Machine& make_record(wire::MachineId id, const wire::Card& card);
+  void presume_ranks(Machine& machine) const;
 
   std::shared_ptr<const wire::JobTable> table_;
   wire::MachineId self_;
   std::vector<std::uint16_t> ranks_on_;
   std::vector<std::unique_ptr<Machine>> machines_;
   std::vector<Machine*> met_;
-  absl::flat_hash_map<std::uint64_t, wire::MachineId> strangers_;  ///< By incarnation.
+  /// By their job, their number in it, and when their launcher took that place.
+  absl::flat_hash_map<std::tuple<std::uint64_t, std::uint16_t, Duration::rep>, wire::MachineId>
+      strangers_;
+  std::vector<Incarnation> predecessors_;
 };
 
 }  // namespace orrery::core

@@ -1,6 +1,7 @@
 // All that this agent knows of one machine, itself included.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -132,6 +133,10 @@ struct Machine {
   bool has_silent_member = false;  ///< By its last echo.
   std::uint16_t finished = 0;
 
+  Member& make_member(wire::Slot slot) {
+    if (slot.value >= members.size()) members.resize(slot.value + 1);
+    return members[slot.value];
+  }
   /// Only this machine's own errors wait for such a lease, and no news, so it is renewed less
   /// often.
   [[nodiscard]] bool leased_at_leisure() const { return !neighbour && link.wanted(); }
@@ -166,6 +171,11 @@ struct Machine {
     return std::nullopt;
   }
   [[nodiscard]] bool has_live_members() const { return live_member().has_value(); }
+  [[nodiscard]] bool all_have_left() const {
+    return std::ranges::all_of(members, [](const Member& member) {
+      return member.state == wire::MemberState::left || member.state == wire::MemberState::unknown;
+    });
+  }
 };
 
 }  // namespace orrery::core

@@ -20,6 +20,9 @@ class RankLiveness {
   /// Attaching is the first sign of life.
   void attached(Instant now, Duration skipped) {
     attached_at_ = now;
+    pulse_at_.reset();
+    proven_silence_ = {};
+    stopped_ = false;
     skipped_ = skipped;
   }
   /// Takes the host's latest look. `skipped` is how far the engine's clock is ahead of the host's.

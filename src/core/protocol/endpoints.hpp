@@ -20,6 +20,14 @@ struct Seat {
   /// The processes that have left and have a successor here, oldest first.
   std::vector<wire::MemberFrame> earlier_leavers;
   RankLiveness liveness;
+
+  /// The incarnation that had the slot under an earlier agent, if any did.
+  std::optional<Incarnation> former;
+  bool left_under_predecessor = false;
+  /// Its process had attached to an earlier agent, and has yet to attach to this one.
+  bool awaited = false;
+  /// For how long a process that has no session, and so no pulse, has seemed not to run.
+  std::optional<Silence> absence;
 };
 
 /// Why an operation with an endpoint in this state fails.
@@ -84,7 +92,13 @@ class Endpoints {
       return estrangement->returned_serial != 0 ? Cause::peer_returned : estrangement->cause;
     }
     const Member* member = directory_.find(peer);
-    return member != nullptr ? cause_of(member->state) : Cause::bad_rank;
+    if (member == nullptr) return Cause::bad_rank;
+    if (member->state != wire::MemberState::left) return cause_of(member->state);
+    // What a leaver had sent has gone with this endpoint's last agent, which `peer_left` would
+    // hide.
+    const Estrangement* own = endpoint.estrangement(endpoint.id);
+    const bool untold = own != nullptr && own->cause == Cause::agent_lost && !own->acknowledged;
+    return untold ? Cause::agent_lost : Cause::peer_left;
   }
 
   /// False if the rank may not use that number.

@@ -28,22 +28,18 @@ void sort_into_send_order(std::vector<Kept>& messages) {
   });
 }
 
-Member& make_member(Machine& machine, wire::Slot slot) {
-  if (slot.value >= machine.members.size()) machine.members.resize(slot.value + 1);
-  return machine.members[slot.value];
-}
-
 }  // namespace
 
 Losses::Losses(Environment& environment, Directory& directory, Endpoints& endpoints,
-               Admission& admission, Inbox& inbox, Outbox& outbox, Puller& puller)
+               Admission& admission, Inbox& inbox, Outbox& outbox, Puller& puller, Ledger& ledger)
     : environment_(environment),
       directory_(directory),
       endpoints_(endpoints),
       admission_(admission),
       inbox_(inbox),
       outbox_(outbox),
-      puller_(puller) {}
+      puller_(puller),
+      ledger_(ledger) {}
 
 template <typename Dropped>
 void Losses::drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause,
@@ -57,20 +53,25 @@ void Losses::drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Caus
 
 bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   if (frame.state == MemberState::left_earlier) return receive_earlier_leave(machine, frame);
+  if (frame.state == MemberState::left_under_predecessor)
+    return receive_inherited_leave(machine, frame);
   if (frame.slot == wire::no_slot || cause_of(frame.state) == Cause::bad_rank) return false;
-  const wire::PeerId peer{machine.id, frame.slot};
-  const Member now{wire::incarnation_of(machine.card, frame.slot, frame.generation), frame.life,
-                   frame.state};
-  Member& member = make_member(machine, frame.slot);
+  update(
+      machine, frame.slot,
+      {wire::incarnation_of(machine.card, frame.slot, frame.generation), frame.life, frame.state});
+  return true;
+}
+
+void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
+  const wire::PeerId peer{machine.id, slot};
+  Member& member = machine.make_member(slot);
   if (member.state == MemberState::unknown)
     member = {now.incarnation, now.life, MemberState::present};
   // Each roster repeats the leave of a predecessor, which may be old news.
-  if (now.state == MemberState::left && wire::is_later(member.incarnation, now.incarnation))
-    return true;
-  if (member.state == MemberState::left) {
-    if (now.state == MemberState::left) return true;
-    succeed_leaver(peer, now);
-  }
+  if (now.state == MemberState::left && wire::is_later(member.incarnation, now.incarnation)) return;
+  if (member.state == MemberState::left && now.state == MemberState::left) return;
+  ledger_.note_member(machine, slot, now);
+  if (member.state == MemberState::left) succeed_leaver(peer, now);
 
   // A death or stop may be over by the time that it is heard of. It counts all the same.
   const bool succeeded = now.incarnation != member.incarnation;
@@ -101,13 +102,28 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
     }
     if (now.state == MemberState::left) inbox_.fail_hopeless_receives(endpoint);
   });
+}
+
+/// No new incarnation has come of it, so nobody must be told of a restart.
+bool Losses::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) {
+  if (frame.slot == wire::no_slot) return false;
+  const Member& member = machine.make_member(frame.slot);
+  const Incarnation first = wire::incarnation_of(machine.card, frame.slot, 0);
+  if (member.state == MemberState::unknown || member.state == MemberState::left ||
+      wire::is_later(member.incarnation, first)) {
+    return true;
+  }
+  // A machine that has had a link, and yet missed the leave, has dropped the leaver's messages.
+  update(machine, frame.slot,
+         member.vouched ? Member{first, {}, MemberState::dead}
+                        : Member{member.incarnation, member.life, MemberState::left});
   return true;
 }
 
 /// It matters only if this machine knows of somebody in that slot.
 bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
   if (frame.slot == wire::no_slot) return false;
-  if (make_member(machine, frame.slot).state == MemberState::unknown) return true;
+  if (machine.make_member(frame.slot).state == MemberState::unknown) return true;
   frame.state = MemberState::left;
   return receive(machine, frame);
 }
@@ -152,7 +168,7 @@ void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
 }
 
 void Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation) {
-  Member& member = make_member(machine, slot);
+  Member& member = machine.make_member(slot);
   // A stranger whose members have all left is no longer challenged. This may be a new one.
   if (machine.link.state == LinkState::lost && !machine.lease.held())
     machine.lease.start(environment_.now);
@@ -160,6 +176,7 @@ void Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation
   // Each restart has begun a new life. A further one means a stop, which is worth reporting.
   member = {wire::incarnation_of(machine.card, slot, generation), wire::Life{generation},
             MemberState::present};
+  ledger_.note_member(machine, slot, member);
   if (machine.link.state == LinkState::lost) lose({machine.id, slot}, Cause::peer_unreachable);
 }
 
@@ -231,6 +248,18 @@ void Losses::brief(Endpoint& endpoint) {
   }
 }
 
+void Losses::acquaint(Endpoint& endpoint) {
+  for (const Machine* machine : directory_.met()) {
+    for (wire::PeerId rank{machine->id}; directory_.is_rank(rank); ++rank.slot.value) {
+      const Incarnation incarnation = machine->members[rank.slot.value].incarnation;
+      if (incarnation == directory_.first_start_of(rank)) continue;
+      environment_.host.acquaint(
+          *endpoint.session,
+          {.kind = wire::ReportKind::acquaintance, .peer = rank, .incarnation = incarnation});
+    }
+  }
+}
+
 void Losses::estrange_from_all(Endpoint& endpoint, Cause cause) {
   directory_.meet_whole_job();
   std::vector<wire::PeerId> peers;
@@ -240,11 +269,23 @@ void Losses::estrange_from_all(Endpoint& endpoint, Cause cause) {
 
 void Losses::reconcile(Endpoint& endpoint) {
   for (auto& [peer, estrangement] : endpoint.estranged) {
-    const Member& member = *directory_.find(peer);
-    // The roster will tell whether it is back, and as which incarnation.
-    if (!member.vouched && directory_[peer.machine].link.state == LinkState::opening) continue;
-    if (member.lost == Cause::none) report_return(endpoint, peer, estrangement);
+    if (directory_.find(peer)->lost == Cause::none && !awaits_word_of(peer))
+      report_return(endpoint, peer, estrangement);
   }
+}
+
+/// Whether its agent has yet to tell if it is there, and as which incarnation.
+bool Losses::awaits_word_of(wire::PeerId peer) {
+  const Machine& machine = directory_[peer.machine];
+  if (directory_.is_self(machine)) return endpoints_.seats()[peer.slot.value].awaited;
+  return !machine.members[peer.slot.value].vouched && machine.link.wanted();
+}
+
+/// A survivor knew this machine's endpoints by the incarnations that they had before.
+Incarnation Losses::lost_incarnation(wire::PeerId peer, Cause cause) {
+  const Incarnation latest = directory_.find(peer)->incarnation;
+  if (cause != Cause::agent_lost || peer.machine != directory_.self().id) return latest;
+  return endpoints_.seats()[peer.slot.value].former.value_or(latest);
 }
 
 void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
@@ -287,7 +328,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
     estrangement.cause = cause;
     if (!first && estrangement.returned_serial == 0) continue;
     if (first || std::exchange(estrangement.acknowledged, false)) ++endpoint.unacknowledged_losses;
-    if (first) estrangement.incarnation = directory_.find(peer)->incarnation;
+    if (first) estrangement.incarnation = lost_incarnation(peer, cause);
     estrangement.lost_serial = ++endpoint.last_serial;
     estrangement.returned_serial = 0;
     // All that a survivor's new agent holds was sent after the loss.
@@ -296,7 +337,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
                         .cause = cause,
                         .peer = peer,
                         .serial = estrangement.lost_serial,
-                        .incarnation = directory_.find(peer)->incarnation});
+                        .incarnation = lost_incarnation(peer, cause)});
     changed = true;
   }
   if (changed) set_messages_aside(endpoint, cause);
@@ -356,6 +397,7 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
 
 void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
   report.black_hole = directory_[report.peer.machine].link.ended_in_black_hole() ? 1 : 0;
+  report.seated_at = directory_[report.peer.machine].card.seated_at;
   if (endpoint.session) environment_.host.announce(*endpoint.session, report);
 }
 

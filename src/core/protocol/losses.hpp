@@ -12,6 +12,7 @@
 // standing to "estranged, back", and the leaver's messages stay receivable as orphans.
 #pragma once
 
+#include "core/membership/ledger.hpp"
 #include "core/protocol/inbox.hpp"
 #include "core/protocol/outbox.hpp"
 
@@ -20,7 +21,7 @@ namespace orrery::core {
 class Losses {
  public:
   Losses(Environment& environment, Directory& directory, Endpoints& endpoints, Admission& admission,
-         Inbox& inbox, Outbox& outbox, Puller& puller);
+         Inbox& inbox, Outbox& outbox, Puller& puller, Ledger& ledger);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
@@ -40,6 +41,8 @@ class Losses {
 
   /// Tells a newly attached endpoint of the losses so far.
   void brief(Endpoint& endpoint);
+  /// Tells it which incarnations of the job's ranks it starts with.
+  void acquaint(Endpoint& endpoint);
   /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
   /// reports those that are there.
   void estrange_from_all(Endpoint& endpoint, Cause cause);
@@ -50,6 +53,10 @@ class Losses {
  private:
   void lose(wire::PeerId peer, Cause cause);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
+  bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
+  void update(Machine& machine, wire::Slot slot, const Member& now);
+  Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
+  bool awaits_word_of(wire::PeerId peer);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
   void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
@@ -67,6 +74,7 @@ class Losses {
   Inbox& inbox_;
   Outbox& outbox_;
   Puller& puller_;
+  Ledger& ledger_;
 };
 
 }  // namespace orrery::core

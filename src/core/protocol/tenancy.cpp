@@ -38,34 +38,63 @@ void note_untold(Endpoint& leaver, const Machine& machine) {
 }  // namespace
 
 Tenancy::Tenancy(Environment& environment, Directory& directory, Links& links, Detector& detector,
-                 Endpoints& endpoints, Holders holders)
+                 Endpoints& endpoints, Ledger& ledger, Holders holders)
     : environment_(environment),
       directory_(directory),
       links_(links),
       detector_(detector),
       endpoints_(endpoints),
+      ledger_(ledger),
       holders_(holders) {
   while (endpoints_.seats().size() < directory_.ranks_on(directory_.self().id)) add_seat();
 }
 
-tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot) {
+void Tenancy::inherit(const wire::LedgerLine& line) {
+  const wire::Slot slot = line.peer.slot;
+  while (endpoints_.seats().size() <= slot.value) add_seat();
+  Seat& seat = endpoints_.seats()[slot.value];
+  seat.former = line.incarnation;
+  if (line.state == MemberState::left || line.state == MemberState::dead) {
+    seat.member.state = line.state;
+    seat.endpoint.reset();
+    // The launcher may have announced a restart to the agent that died.
+    seat.restart_expected = seat.left_under_predecessor = line.state == MemberState::left;
+  } else {
+    seat.awaited = true;
+    seat.endpoint->owner.process = line.process;
+    seat.liveness.attached(environment_.now, environment_.clock.skipped());
+    if (!environment_.settings.allow_stopped) seat.absence.emplace(tick_interval);
+  }
+  const bool dead = line.state == MemberState::dead;
+  directory_.self().make_member(slot) = {
+      .incarnation = wire::incarnation_of(directory_.self().card, slot, 0),
+      .state = seat.member.state,
+      .lost = dead ? Cause::peer_died : Cause::none};
+  if (dead && directory_.is_rank(line.peer)) detector_.announce_roster_change(false);
+}
+
+tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot, bool survivor,
+                                                           wire::Owner owner) {
   using wire::AttachRefusal;
   if (slot == wire::no_slot) {
     if (endpoints_.seats().size() == wire::slot_limit) {
       return tl::unexpected(AttachRefusal::too_many_endpoints);
     }
     Seat& seat = add_seat();
-    change(seat, MemberState::present);
+    welcome(seat, owner, true);
     return seat.endpoint.get();
   }
   const wire::PeerId id{directory_.self().id, slot};
-  if (!directory_.is_rank(id)) return tl::unexpected(AttachRefusal::no_such_rank);
+  const bool had_it =
+      survivor && slot.value < endpoints_.seats().size() && endpoints_.seats()[slot.value].former;
+  if (!directory_.is_rank(id) && !had_it) return tl::unexpected(AttachRefusal::no_such_rank);
   Seat& seat = endpoints_.seats()[slot.value];
   if (seat.member.state == MemberState::left && !seat.restart_expected) {
     return tl::unexpected(AttachRefusal::rank_left);
   }
   if (seat.endpoint && seat.endpoint->session) return tl::unexpected(AttachRefusal::rank_taken);
   seat.restart_expected = false;
+  const bool is_news = seat.awaited || seat.member.state != MemberState::present;
   if (!seat.endpoint) {
     // An incarnation's number must never come round again.
     if (seat.member.generation == UINT16_MAX)
@@ -74,9 +103,21 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot) {
     seat.endpoint = std::make_unique<Endpoint>(id, environment_.settings.unexpected_bytes);
     ++seat.member.generation;
     ++seat.member.life.value;
-    change(seat, MemberState::present);
   }
+  welcome(seat, owner, is_news);
   return seat.endpoint.get();
+}
+
+void Tenancy::welcome(Seat& seat, wire::Owner owner, bool is_news) {
+  seat.endpoint->owner = owner;
+  seat.awaited = false;
+  seat.absence.reset();
+  // A machine that has evicted it while it was overdue may yet say so.
+  if (seat.member.state == MemberState::stopped) seat.liveness.begin_new_life();
+  seat.member.state = MemberState::present;
+  ledger_.note_seat(seat.member, owner.process);
+  seat.liveness.attached(environment_.now, environment_.clock.skipped());
+  if (is_news) change(seat, MemberState::present);
 }
 
 bool Tenancy::watch(Endpoint& endpoint, const Silence& silence) {
@@ -107,7 +148,12 @@ void Tenancy::stop_if_was_overdue(Endpoint& endpoint) {
   if (seat.member.state == MemberState::present && seat.liveness.was_overdue()) stop(seat);
 }
 
-void Tenancy::tick() {
+void Tenancy::tick(Duration gap) {
+  for (Seat& seat : endpoints_.seats()) {
+    if (!seat.absence) continue;
+    seat.absence->continues(gap);
+    watch(*seat.endpoint, *seat.absence);
+  }
   const auto expired = [&](const FailureList::Entry& entry) {
     return environment_.now - entry.silent_since >= failure_lifetime;
   };
@@ -148,20 +194,27 @@ void Tenancy::die(Endpoint& endpoint) {
 }
 
 void Tenancy::miss(const wire::RankExit& exit) {
-  if (!directory_.is_rank({directory_.self().id, exit.slot})) return;
+  if (exit.slot.value >= endpoints_.seats().size()) return;
   Seat& seat = endpoints_.seats()[exit.slot.value];
   seat.restart_expected = exit.restarts != 0;
   if (!seat.endpoint || seat.endpoint->session) return;
-  const MemberState state = exit.clean != 0 ? MemberState::left : MemberState::dead;
+  const MemberState state =
+      exit.clean != 0 && !seat.awaited ? MemberState::left : MemberState::dead;
   depart(*seat.endpoint, state, cause_of(state));
 }
 
 void Tenancy::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
   for (const Seat& seat : endpoints_.seats()) {
+    if (seat.awaited && seat.member.state == MemberState::present) continue;
+    const auto tell = [&](wire::MemberFrame frame) {
+      if (seat.left_under_predecessor && frame.generation == 0)
+        frame.state = MemberState::left_under_predecessor;
+      stream.append(frame);
+    };
     // A machine that had no link when a rank left would take its successor for news of a death.
-    for (const wire::MemberFrame& leaver : seat.earlier_leavers) stream.append(leaver);
-    stream.append(seat.member);
+    std::ranges::for_each(seat.earlier_leavers, tell);
+    tell(seat.member);
   }
   stream.append(wire::RosterFrame{});
 }
@@ -228,7 +281,11 @@ void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   Seat& seat = endpoints_.seat_of(endpoint);
   if (state == MemberState::dead) note_failure(seat, state);
   seat.liveness = {};
+  seat.absence.reset();
+  seat.awaited = false;
   liveness_changed_ = true;
+  seat.member.state = state;
+  ledger_.note_seat(seat.member, 0);
   change(seat, state);
   abort_transfers(endpoint, cause);
   holders_.inbox.close(endpoint, cause);

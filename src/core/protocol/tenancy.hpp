@@ -5,6 +5,10 @@
 //       +-------> left, or dead <+        a dead rank's slot may be taken by a successor
 //
 // So may the slot of a rank that left, if its process then failed and the launcher restarts it.
+//
+// A successor of the agent takes the seats over from the ledger. A process that had attached is
+// awaited: nobody hears of it until it has attached again, or has stayed away for a lease, which
+// counts as a stop.
 #pragma once
 
 #include "core/membership/detector.hpp"
@@ -28,10 +32,14 @@ class Tenancy {
   };
 
   Tenancy(Environment& environment, Directory& directory, Links& links, Detector& detector,
-          Endpoints& endpoints, Holders holders);
+          Endpoints& endpoints, Ledger& ledger, Holders holders);
 
-  /// Seats a process in a rank's slot, or in a new one for `no_slot`.
-  tl::expected<Endpoint*, wire::AttachRefusal> seat(wire::Slot slot);
+  /// Takes over a seat from the earlier agents, before anybody attaches.
+  void inherit(const wire::LedgerLine& line);
+  /// Seats a process in a rank's slot, or in a new one for `no_slot`. A survivor may ask for a
+  /// further endpoint's slot too.
+  tl::expected<Endpoint*, wire::AttachRefusal> seat(wire::Slot slot, bool survivor,
+                                                    wire::Owner owner);
   /// At each tick. True if the endpoint has just resumed.
   bool watch(Endpoint& endpoint, const Silence& silence);
   /// Another machine has given it up. Unless a new life has begun already, one must, since that is
@@ -46,10 +54,11 @@ class Tenancy {
   void note_loss(const Machine& machine, Cause cause);
   /// From now on the host hears nothing of the session but its release.
   void die(Endpoint& endpoint);
-  /// A rank's process has ended. Unless it never attached, that is known already.
+  /// A process has ended. If it has attached to this agent, that is known already.
   void miss(const wire::RankExit& exit);
 
-  void tick();
+  /// `gap` is the time since the last tick.
+  void tick(Duration gap);
   void write_roster(Machine& machine);
   /// Lets go of the departed endpoints that nothing refers to any more.
   void flush() {
@@ -60,6 +69,7 @@ class Tenancy {
 
  private:
   Seat& add_seat();
+  void welcome(Seat& seat, wire::Owner owner, bool is_news);
   void stop(Seat& seat);
   void note_failure(const Seat& seat, wire::MemberState state);
   void tell_of_endpoints();
@@ -75,6 +85,7 @@ class Tenancy {
   Links& links_;
   Detector& detector_;
   Endpoints& endpoints_;
+  Ledger& ledger_;
   Holders holders_;
   std::vector<std::unique_ptr<Endpoint>> departing_;
   /// Each is kept for `failure_lifetime`. A slot adds one for each stop or death.

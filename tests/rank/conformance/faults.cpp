@@ -54,6 +54,22 @@ class Fault : public Conformance {
     }
   }
 
+  /// Returns once the endpoint has noticed.
+  static void end_agent_of(const Endpoint& endpoint) {
+    const std::uint64_t process = must(endpoint.statistics()).agent_process;
+    ::kill(static_cast<pid_t>(process), SIGKILL);
+    while (endpoint.statistics().value_or(Statistics{}).agent_process == process) continue;
+  }
+
+  /// Acknowledges every event until the operation succeeds.
+  static void persist(const Endpoint& endpoint,
+                      const std::function<Result<Completion>()>& attempt) {
+    for (const auto end = Clock::now() + 60s; !attempt();) {
+      ASSERT_LT(Clock::now(), end);
+      while (const auto event = endpoint.next_event(10ms)) endpoint.acknowledge(*event);
+    }
+  }
+
   /// Rank 3 signals its agent, which the launcher replaces once it has ended.
   void lose_agent_by(int signal) {
     const Context later = fresh_context();
@@ -205,6 +221,34 @@ TEST_F(Fault, StoppedAgentIsEndedAndSucceeded) {
   lose_agent_by(SIGSTOP);
 }
 
+/// The second agent is killed as soon as it has a new endpoint, with survivors still on their way.
+TEST_F(Fault, FurtherEndpointsKeepTheirPlacesUnderTwoNewAgents) {
+  const Endpoint further = must(Endpoint::open());
+  const Group old = must(further.group(fresh_context(), gather(further.address())));
+  const auto opposite = Rank{self.value ^ 2};
+  must(old.barrier());
+  gather_at(Rank{3});
+  std::optional<Endpoint> newcomer;
+  if (self == Rank{3}) {
+    end_agent_of(job());
+    newcomer = must(Endpoint::open());
+    end_agent_of(*newcomer);
+    for (const Rank other : {Rank{0}, Rank{1}, Rank{2}})
+      persist(job(), [&] { return group.send(other, Tag{1}, {}).wait(); });
+  } else {
+    persist(job(), [&] { return group.receive(Rank{3}, Tag{1}, {}).wait(); });
+  }
+
+  // The survivor speaks first, since only it can tell that it has attached to the last agent.
+  const auto greet = [&] { return old.send_synchronous(opposite, Tag{1}, one(opposite)).wait(); };
+  Rank meant_for = no_rank;
+  const auto hear = [&] { return old.receive(opposite, Tag{1}, one(meant_for)).wait(); };
+  if (on_victim_machine()) persist(further, greet);
+  persist(further, hear);
+  if (!on_victim_machine()) persist(further, greet);
+  EXPECT_EQ(meant_for, self);
+}
+
 TEST_F(Fault, LocalReadsNeedNoAgentAndEndAtAWithdrawal) {
   std::uint64_t word = 7;
   Region region = must(job().expose(one(word), Access::read));
@@ -265,6 +309,8 @@ TEST_F(Fault, LocalReadsEndWithTheAgent) {
   std::uint64_t seen = 1;
   EXPECT_NE(cause_of(group.read(place, one(seen)).wait()), Cause::none);
   EXPECT_EQ(seen, 1);
+  // It has sent through the lost agent, so its leave succeeds only once it has taken note of that.
+  persist(job(), [&] { return group.send(self, Tag{2}, {}).wait(); });
 }
 
 TEST_F(Fault, PausedAgentCausesNoErrorEvenWithAFullRing) {

@@ -435,7 +435,9 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
       occupant != nullptr && process.standings[report.peer].known == occupant->incarnation();
   switch (report.cause) {
     case Cause::agent_lost: return process.survivor();
-    case Cause::self_stopped: return was_stopped(process);
+    case Cause::self_stopped:
+      return was_stopped(process) ||
+             (process.survivor() && process.attached_at - here.started_at() > harmless_silence);
     case Cause::peer_stopped: return any_occupant(process, report.peer, was_stopped);
     case Cause::peer_died:
       return replaced || any_occupant(process, report.peer, [](const Process& other) {

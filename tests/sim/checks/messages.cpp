@@ -70,7 +70,9 @@ void MessageCheck::check_return(Process& process, const wire::PeerReport& report
       return (other->state == Process::State::dead || other->failed_after_leaving) &&
              other->id().slot == report.peer.slot;
     });
-    for (std::uint16_t generation = 0; generation <= deaths; ++generation)
+    // A slot that was inherited empty is filled by its second generation.
+    const bool inherited_empty = agent.has_inherited_empty(report.peer.slot);
+    for (std::uint16_t generation = 0; generation <= deaths + inherited_empty; ++generation)
       starts.push_back(wire::incarnation_of(agent.card(), report.peer.slot, generation));
   }
   const auto named = std::ranges::find(starts, report.incarnation);

@@ -279,6 +279,21 @@ void Mischief::populate(Agent& successor, const Agent& predecessor,
       successor.when_awake([=, &successor] { successor.attach(slot, survivors.contains(slot)); });
     });
   }
+  // A real agent sees for itself which of the awaited processes have ended.
+  for (const core::Seat& seat : successor.engine().endpoints().seats()) {
+    const wire::Slot slot = seat.member.slot;
+    if (seat.awaited && !survivors.contains(slot)) successor.notice_exit({slot});
+  }
+  // Further endpoints come back in any order, and new ones are opened among them.
+  for (const wire::Slot slot : survivors) {
+    if (slot.value < world_.ranks_per_machine) continue;
+    for (const wire::Slot wanted : {slot, wire::no_slot}) {
+      if (wanted == wire::no_slot && !random_.one_in(3)) continue;
+      world_.timeline.after(random_.up_to(200ms), [=, &successor] {
+        successor.when_awake([=, &successor] { successor.attach(wanted, wanted == slot); });
+      });
+    }
+  }
 }
 
 /// As a launcher does, this asks the witnesses too, wherever the informant thinks that they are.

@@ -27,6 +27,14 @@ Agent::Agent(World& world, Site site, std::shared_ptr<const wire::JobTable> tabl
   world_.timeline.after(world_.random().between(0ms, 1ms), [this] { keep_ticking(); });
 }
 
+void Agent::inherit(std::vector<wire::LedgerLine> ledger) {
+  ledger_ = ledger;
+  engine_->inherit(ledger);
+  for (const core::Seat& seat : engine_->endpoints().seats()) {
+    if (!seat.endpoint) inherited_empty_.insert(seat.member.slot);
+  }
+}
+
 Process* Agent::attach(wire::Slot slot, bool survivor) {
   const core::SessionId session{static_cast<std::uint32_t>(sessions_.size())};
   Process& process =
@@ -68,7 +76,11 @@ void Agent::notice_death(Process& process) {
 }
 
 void Agent::notice_exit(const wire::RankExit& exit) {
-  when_awake([this, exit] { engine_->rank_exited(exit); });
+  when_awake([this, exit] {
+    if (engine_->endpoints().seats().at(exit.slot.value).awaited)
+      inherited_empty_.insert(exit.slot);
+    engine_->rank_exited(exit);
+  });
 }
 
 void Agent::finish() {
@@ -146,6 +158,9 @@ Process* Agent::occupant(wire::Slot slot) const {
 
 std::set<wire::Slot> Agent::present_slots() const {
   std::set<wire::Slot> slots;
+  for (const core::Seat& seat : engine_->endpoints().seats()) {
+    if (seat.awaited) slots.insert(seat.member.slot);
+  }
   for (const Process* process : sessions_) {
     if (process->present()) slots.insert(process->id().slot);
   }
@@ -181,6 +196,11 @@ bool Agent::is_exiting(core::SessionId session) {
 
 void Agent::release(core::SessionId session) {
   process_of(session).released = true;
+}
+
+void Agent::record(std::size_t number, const wire::LedgerLine& line) {
+  if (number >= ledger_.size()) ledger_.resize(number + 1);
+  ledger_[number] = line;
 }
 
 void Agent::send_datagram(const wire::NetworkAddress& address, ByteView datagram) {

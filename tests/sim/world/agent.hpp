@@ -23,6 +23,13 @@ class Agent final : core::Host, Station {
 
   void when_awake(Action action) override;
 
+  /// Comes first, and takes what a launcher keeps from one agent to the next.
+  void inherit(std::vector<wire::LedgerLine> ledger);
+  [[nodiscard]] const std::vector<wire::LedgerLine>& ledger() const { return ledger_; }
+  [[nodiscard]] bool has_inherited_empty(wire::Slot slot) const {
+    return inherited_empty_.contains(slot);
+  }
+
   /// Null if it is refused. The agent must be running.
   Process* attach(wire::Slot slot, bool survivor = false);
   /// Runs `take` when the agent gets to it, unless the process has been seen to end by then.
@@ -104,6 +111,7 @@ class Agent final : core::Host, Station {
   bool is_exiting(core::SessionId session) override;
   bool has_died(core::SessionId session) override { return is_exiting(session); }
   void release(core::SessionId session) override;
+  void record(std::size_t number, const wire::LedgerLine& line) override;
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override;
   void multicast(ByteView datagram) override;
   std::uint64_t random() override;
@@ -154,6 +162,8 @@ class Agent final : core::Host, Station {
   bool flush_scheduled_ = false;
   bool finished_ = false;
   std::unique_ptr<core::Engine> engine_;
+  std::vector<wire::LedgerLine> ledger_;
+  std::set<wire::Slot> inherited_empty_;
 
   std::vector<Process*> sessions_;
   Instant watched_at_;

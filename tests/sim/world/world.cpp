@@ -46,6 +46,7 @@ void World::start_job(Site first, std::size_t machines) {
   }
   for (const wire::Card& card : table->machines) {
     sites_[site_of(card)].agent = &agents.emplace_back(*this, site_of(card), table, card.machine);
+    agents.back().inherit({});
   }
 }
 
@@ -65,8 +66,10 @@ Process& World::rank(std::size_t rank) {
 Agent& World::agent_named(Agent& namer, wire::MachineId machine) {
   if (machine == namer.card().machine) return namer;
   if (namer.in_job(machine)) return agent(site_of(namer.table().machines[machine.value]));
-  // Each incarnation of a stranger has a number of its own.
-  return agent_believed(namer, machine);
+  // Each launcher of a stranger has a number of its own.
+  const wire::Card& card = namer.engine().directory()[machine].card;
+  return *std::find_if(agents.rbegin(), agents.rend(),
+                       [&](const Agent& other) { return other.card().shares_ledger_with(card); });
 }
 
 Agent& World::agent_believed(Agent& namer, wire::MachineId machine) {
@@ -173,10 +176,14 @@ Agent& World::start_successor(Site site, wire::JobTable table) {
   const wire::Card card = table.machines[agent(site).card().machine.value];
   timeline.trace("FAULT site {} restarts at port {}, seated at {:.6f} + {}", site,
                  card.address.port, seconds(card.seated_at), card.replacements);
+  const Agent& predecessor = agent(site);
   set_outage(site, Outage::Kind::crash);
   set_outage(site, std::nullopt);
   sites_[site].agent = &agents.emplace_back(
       *this, site, std::make_shared<wire::JobTable>(std::move(table)), card.machine);
+  agent(site).inherit(card.shares_ledger_with(predecessor.card())
+                          ? predecessor.ledger()
+                          : std::vector<wire::LedgerLine>{});
   return agent(site);
 }
 

@@ -1,0 +1,70 @@
+#include "core/membership/ledger.hpp"
+
+namespace orrery::core {
+
+using wire::LedgerKind;
+using wire::LedgerLine;
+using wire::MemberState;
+
+std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
+  std::vector<LedgerLine> seats;
+  // A machine's line comes before those of its members.
+  for (const LedgerLine& line : lines) {
+    if (line.kind == LedgerKind::start) {
+      directory_.add_predecessor(line.card.incarnation);
+    } else if (line.kind == LedgerKind::machine) {
+      directory_.restore(line.peer.machine, line.card);
+    } else if (line.peer.machine == directory_.self().id) {
+      seats.push_back(line);
+    } else {
+      restore_member(line);
+    }
+    if (line.kind != LedgerKind::start) written_[line.peer.packed()] = {length_, line};
+    ++length_;
+  }
+  environment_.host.record(length_++, {.kind = LedgerKind::start, .card = directory_.self().card});
+  return seats;
+}
+
+/// It is hearsay, like the table, until the machine's roster comes.
+void Ledger::restore_member(const LedgerLine& line) {
+  Machine& machine = directory_[line.peer.machine];
+  const bool outlived = !wire::is_start_under(machine.card, line.incarnation);
+  const bool left = line.state == MemberState::left;
+  if (outlived && !left && directory_.is_rank(line.peer)) return;
+  const bool dead = line.state == MemberState::dead;
+  machine.make_member(line.peer.slot) = {
+      .incarnation = line.incarnation,
+      .life = line.life,
+      .state = left || dead ? line.state : MemberState::present,
+      .lost = dead || (outlived && !left) ? Cause::peer_died : Cause::none};
+}
+
+void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& member) {
+  if (length_ == 0 || directory_.is_self(machine)) return;
+  const wire::PeerId peer{machine.id, slot};
+  if (!machine.card.original() || !directory_.is_rank(peer) || written_.contains(peer.packed()) ||
+      !directory_.is_as_presumed(peer, member)) {
+    write({.kind = LedgerKind::machine, .peer = {machine.id, wire::no_slot}, .card = machine.card});
+    write({LedgerKind::member, member.state, member.life, peer, member.incarnation});
+  }
+}
+
+void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process) {
+  if (length_ == 0) return;
+  const Machine& self = directory_.self();
+  write({.kind = LedgerKind::member,
+         .state = seat.state,
+         .peer = {self.id, seat.slot},
+         .incarnation = wire::incarnation_of(self.card, seat.slot, seat.generation),
+         .process = process});
+}
+
+void Ledger::write(const LedgerLine& line) {
+  const auto [entry, first] = written_.try_emplace(line.peer.packed(), Written{length_});
+  if (first) ++length_;
+  if (std::exchange(entry->second.line, line) != line)
+    environment_.host.record(entry->second.number, line);
+}
+
+}  // namespace orrery::core

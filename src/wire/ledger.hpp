@@ -1,0 +1,34 @@
+// What an agent leaves to its successor.
+//
+// A launcher that may replace its agent keeps a memory file of LedgerLines, and hands it to each
+// agent that it starts. The agent writes a line before it acts on what the line says, so whenever
+// it dies, nobody has been told anything that the ledger lacks.
+#pragma once
+
+#include "wire/frames.hpp"
+
+namespace orrery::wire {
+
+enum class LedgerKind : std::uint8_t {
+  blank,
+  start,    ///< `card` is that of an agent that has had this ledger.
+  machine,  ///< `card` is the latest known of the machine that `peer` names.
+  member,   ///< The endpoint `peer`, of this machine or another, as last heard of.
+};
+
+/// No line crosses a page, so each is written whole or not at all.
+struct LedgerLine {
+  LedgerKind kind{};
+  MemberState state{};
+  Life life;
+  PeerId peer;
+  Incarnation incarnation;
+  Card card;
+  std::int32_t process = 0;  ///< Of an endpoint of this machine.
+  std::array<std::byte, 60> unused{};
+
+  friend bool operator==(const LedgerLine&, const LedgerLine&) = default;
+};
+static_assert(Plain<LedgerLine> && sizeof(LedgerLine) == 128);
+
+}  // namespace orrery::wire
