@@ -2,9 +2,9 @@
 import copy
 
 from endpoint_rules import FIRST_FURTHER_SEAT, takes
-from record import CANCELLED, CAUSE, COLLECTIVE, COOKIE, CORRUPT, DROPPED, EVENT, EXCHANGE, GROWN
-from record import LEFT, LOST, MS, NEVER, Planter, RECEIVE, S, SEND, SENTINEL, STALE, SWAP, SYNC
-from record import UNSEEN, change
+from record import ADD, CANCELLED, CAUSE, COLLECTIVE, COOKIE, CORRUPT, DROPPED, EVENT, EXCHANGE
+from record import GROWN, LEFT, LOST, MS, NEVER, Planter, READ, RECEIVE, S, SEND, SENTINEL, STALE
+from record import SWAP, SYNC, UNSEEN, change
 
 
 def selftest(run, ops, stalls, before):
@@ -150,6 +150,10 @@ def plant_in_mpi(plant, pick, before):
             ),
             pending=before.got[s.place].done + 5 * S + 1,
         )
+    with plant("a get did not bring"):
+        change(pick(READ), flags=STALE)
+    with plant("atomic lost or repeated"):
+        change(pick(ADD), length=1 << 40)
     with plant("wrong result of a collective"):
         change(pick(COLLECTIVE), flags=CORRUPT)
     with plant("error without cause in a collective"):
@@ -209,7 +213,15 @@ def plant_in_endpoints(plant, pick, added, before):
     with plant("an endpoint that left was taken"):
         change(pick(RECEIVE, saw_leave, ok=False), cause=CAUSE.index("peer_died"))
     with plant("no error in 5 s from an endpoint"):
-        change(op := pick(RECEIVE, saw_leave, ok=False, quiet=False), pending=op.done + 1000 * S)
+        change(
+            op := pick(
+                RECEIVE,
+                lambda op: saw_leave(op) and op.done - op.post < 5 * S,
+                ok=False,
+                quiet=False,
+            ),
+            pending=op.done + 1000 * S,
+        )
     with plant("a leave took over"):
         change(x := next(iter(before.of[LEFT])), pending=x.post + 100 * S)
     with plant("a request was unfinished"):

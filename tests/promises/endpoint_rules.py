@@ -1,9 +1,9 @@
 """The rules for a record of endpoints.cpp or mpi.cpp. A `peer` or `source` there is a seat, and a `life` is one endpoint."""
 import bisect
 
-from record import ACK, BORN, CANCELLED, CAUSE, COOKIE, CORRUPT, ENDED, EVENT, EXCHANGE, EXITED
-from record import GROWN, LEFT, LOSSES, LOST, MS, NEVER, RECEIVE, S, SEND, SENTINEL, STALE, SWAP
-from record import SYNC, Timeline, UNSEEN, is_leave, table
+from record import ACK, ADD, BORN, CANCELLED, CAUSE, COOKIE, CORRUPT, ENDED, EVENT, EXCHANGE, EXITED
+from record import GROWN, LEFT, LOSSES, LOST, MS, NEVER, READ, RECEIVE, S, SEND, SENTINEL, STALE
+from record import SWAP, SYNC, Timeline, UNSEEN, is_leave, table
 
 FIRST_FURTHER_SEAT, OUTSIDER, TAGS = 256, -2, range(32)
 accepted = lambda r: [tag for tag in TAGS if not (tag ^ r.tag) & 31 & ~(r.tag >> 5)]
@@ -28,7 +28,9 @@ class EndpointRules(Timeline):
         self.leaves = {op.life: op for op in self.of[LEFT]}
         self.end = min([op.post for op in self.of[ENDED]], default=NEVER)
         self.sends, self.got, self.spoilt = {op.place: op for op in self.of[SEND]}, {}, set()
-        self.ops = [op for kind in (SEND, RECEIVE, SWAP, EXCHANGE) for op in self.of[kind]]
+        self.ops = [
+            op for kind in (SEND, RECEIVE, SWAP, EXCHANGE, READ, ADD) for op in self.of[kind]
+        ]
         for f in self.faults:
             if is_leave(f) or f["kind"] == "exit":  # The rank chose the moment.
                 gone = [
@@ -255,11 +257,12 @@ class EndpointRules(Timeline):
             if op.cause and op.flags & CORRUPT:
                 self.flag("failure", "an error lacks its cause or message", op)
         for op in self.of[GROWN]:
-            if (
-                op.flags & CORRUPT
-                or op.cause
+            refused = (
+                op.cause
                 and not self.unsettled(op.rank, op.rank, op.post, op.done)
-            ):
+                and self.last.get(op.theirs, 0) > op.done
+            )
+            if op.flags & CORRUPT or refused:
                 self.flag("limits", "a group did not grow by its new member", op)
 
     def causes(self):

@@ -51,7 +51,10 @@ struct Process {
   Board& board = *static_cast<Board*>(map_file(folder + "/board", 4 * MB));
   Directory& directory =
       *static_cast<Directory*>(map_file(folder + "/directory", sizeof(Directory)));
-  short rank = std::atoi(std::getenv("ORRERY_RANK")), size = std::atoi(std::getenv("ORRERY_SIZE"));
+  // Where each machine is a job of its own, ranks are counted through all of them.
+  short first_rank = std::atoi(std::getenv("FAULTS_FIRST_RANK")),
+        size = std::atoi(std::getenv("FAULTS_RANKS"));
+  short rank = first_rank + std::atoi(std::getenv("ORRERY_RANK"));
 
   bool quiet() const { return board.quiet_at && now() > board.quiet_at; }
   bool draining() const { return board.drain || quiet(); }
@@ -79,7 +82,7 @@ class Party {
     if (orrery_group_create(endpoint, traffic, &own, 1, &group, nullptr) ||
         orrery_group_create(endpoint, silence, &own, 1, &silent, nullptr))
       _exit(1);
-    seats.push_back(seat), members[seat] = {.place = 0, .rank = process.rank, .met = true};
+    seats = silent_seats = {seat}, members[seat] = {.rank = process.rank, .met = true};
   }
 
   void play(i64 until) {
@@ -106,7 +109,7 @@ class Party {
 
  private:
   struct Member {
-    int place;
+    int place = 0, silent_place = 0;
     short rank;
     const Directory::Entry* entry = nullptr;  // Its latest incarnation.
     bool met = false, watched = false;
@@ -126,8 +129,9 @@ class Party {
   };
 
   bool is_rank() const { return seat < first_further_seat; }
-  short seat_at(int place) const {
-    return place < 0 ? outsider : u64(place) < seats.size() ? seats[place] : -3;
+  short seat_at(int place, short context = traffic) const {
+    const auto& table = context == traffic ? seats : silent_seats;
+    return place < 0 ? outsider : u64(place) < table.size() ? table[place] : -3;
   }
 
   Record& note(Kind kind, short peer = outsider) {
@@ -183,30 +187,36 @@ class Party {
   // A member that has been reached keeps its first address, whatever happens to it. One that has
   // not is added again under each new one.
   void grow() {
-    std::map<short, const Directory::Entry*> news;
     for (; read < directory.count && (directory.entries[read].ready || read + 8 < directory.count);
          ++read) {
       if (directory.entries[read].ready)
-        news[directory.entries[read].seat] = &directory.entries[read];
+        newcomers[directory.entries[read].seat] = &directory.entries[read];
     }
-    for (const auto [peer, entry] : news) {
-      if (!members.contains(peer) && gone(peer, entry->rank)) continue;
-      Member& member = members[peer];
-      member.entry = entry, member.rank = entry->rank;
-      if (member.met) continue;
-      Record& record = note(Grown, peer);
-      int other = -1;
-      record.theirs = entry->incarnation,
-      record.cause = orrery_group_add(group, &entry->address, 1, &member.place, nullptr);
-      if (!record.cause)
-        record.cause = orrery_group_add(silent, &entry->address, 1, &other, nullptr);
-      if (!record.cause &&
-          (other != member.place || u64(other) != seats.size() || orrery_size(group) != other + 1))
-        record.flags = Corrupt;
-      record.done = now();
-      if (record.cause) _exit(1);
-      seats.push_back(peer);
-    }
+    if (now() < next_growth) return;
+    std::erase_if(newcomers, [&](auto& one) { return admit(*one.second); });
+    if (!newcomers.empty()) next_growth = now() + 200 * ms;
+  }
+
+  // Returns false if the address was refused.
+  bool admit(const Directory::Entry& entry) {
+    const auto known = members.find(entry.seat);
+    if (known == members.end() && gone(entry.seat, entry.rank)) return true;
+    if (known != members.end() && known->second.met) return known->second.entry = &entry, true;
+    Record& record = note(Grown, entry.seat);
+    int place = -1, silent_place = -1;
+    record.theirs = entry.incarnation,
+    record.cause = orrery_group_add(silent, &entry.address, 1, &silent_place, nullptr);
+    if (!record.cause)
+      silent_seats.push_back(entry.seat),
+          record.cause = orrery_group_add(group, &entry.address, 1, &place, nullptr);
+    record.done = now();
+    if (record.cause) return false;
+    seats.push_back(entry.seat);
+    if (u64(place) + 1 != seats.size() || orrery_size(group) != place + 1) record.flags = Corrupt;
+    Member& member = members[entry.seat];
+    member.place = place, member.silent_place = silent_place, member.rank = entry.rank,
+    member.entry = &entry;
+    return true;
   }
 
   // Since when a further endpoint has been known to be gone for good, or 0.
@@ -243,7 +253,7 @@ class Party {
     if (!std::exchange(watching_all, true)) watch(-1, ORRERY_ANY_SOURCE);
     for (auto& [peer, member] : members) {
       if (!member.watched && worth_trying(peer, member))
-        member.watched = true, watch(peer, member.place);
+        member.watched = true, watch(peer, member.silent_place);
     }
     const bool all = process.draining();
     for (; receiving < (all ? 16 : 8); ++receiving) {
@@ -291,9 +301,11 @@ class Party {
     record.flags = chance(.05) ? Sync : 0;
     fill(posted.buffer.data(), record.id, length);
     const orrery_send_options options{record.id, orrery_protocol(chance(.1) ? 1 + dice() % 3 : 0)};
-    const bool by_world = world && peer < first_further_seat && members[peer].met && chance(.3);
+    const int in_world = peer - process.first_rank;
+    const bool by_world =
+        world && in_world >= 0 && in_world < orrery_size(world) && members[peer].met && chance(.3);
     announce(posted, (record.flags ? orrery_send_synchronous : orrery_send)(
-                         by_world ? world : group, by_world ? peer : members[peer].place,
+                         by_world ? world : group, by_world ? in_world : members[peer].place,
                          spread(record.tag), posted.buffer.data(), length, &options));
   }
 
@@ -363,7 +375,7 @@ class Party {
     if (cause && (error.cause != cause || !error.message[0])) record.flags |= Corrupt;
     record.theirs = got.incarnation;
     if (record.kind == Receive) {
-      record.from = seat_at(cause ? error.peer : got.peer);
+      record.from = seat_at(cause ? error.peer : got.peer, record.context);
       record.id = got.immediate, record.length = got.length, record.got_tag = gather(got.tag);
       if (!cause && !intact(posted.buffer.data(), got.immediate, got.length, longest))
         record.flags |= Corrupt;
@@ -440,14 +452,16 @@ class Party {
   orrery_group *group = nullptr, *silent = nullptr, *world = nullptr;
   orrery_region* region = nullptr;
   Words words;
-  std::vector<short> seats;  // Of each place in the groups.
+  std::map<short, const Directory::Entry*> newcomers;
+  std::vector<short> seats, silent_seats;  // Of each place in the groups.
   std::map<short, Member> members;
   std::map<u64, Posted> open;  // By cookie, which is the place in the record.
   std::vector<std::vector<u64>> spares;
   std::deque<Unacknowledged> unacknowledged;
   std::atomic<bool> stopping = false;
   u64 count = 0, read = 0, incarnation = 0;
-  i64 command = 0, hoard_until = 0, next_scan = 0, next_receive = 0, next_traffic = 0;
+  i64 command = 0, hoard_until = 0, next_scan = 0, next_receive = 0, next_traffic = 0,
+      next_growth = 0;
   int receiving = 0;
   bool hoarding = false, watching_all = false;
 };

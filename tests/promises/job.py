@@ -48,7 +48,8 @@ KINDS = (
     + COMMANDS
     + SCRIPTS
 )
-PARTS = "buffered probe collective withdraw hoard cancel truncate give_up".split()
+REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut".split()  # These may need `--rejoin`.
+PARTS = "buffered probe collective withdraw hoard cancel truncate give_up windows".split()
 BUDGETS = dict(
     unexpected="unexpected-bytes",
     envelopes="envelope-limit",
@@ -181,6 +182,8 @@ class Job:
             if through is None
             else f"--rejoin {self.address(through)}:{self.ports[through]}"
         )
+        if o.separate_jobs:
+            entry = f"--machines 1 --ranks-per-machine {self.per} --meet {self.address(m)}:7000"
         cores, share = (
             sorted(os.sched_getaffinity(0)),
             {"none": 0, "full": self.per, "spare": self.per + 1}[o.pin],
@@ -196,7 +199,7 @@ class Job:
         )
         command = (
             f"mount -t tmpfs none /dev/shm && exec taskset -c {mine} {'setarch -R' * bool(o.sanitize)} {o.build}/bin/orrery run -v "
-            f"--machine-index {m} {entry} --bind {'core' if share else 'none'} {budgets} --network {o.network} "
+            f"--machine-index {0 if o.separate_jobs else m} {entry} --bind {'core' if share else 'none'} {budgets} --network {o.network} "
             f"--listen {self.address(m)}:{self.ports[m]} --on-failure {o.policy} --restarts-per-minute 1000 {o.launcher} "
             f"-- {self.folder}/workload {self.folder} {o.seed} {o.largest} {o.allocator} {o.pace} ,{','.join(o.without)}"
         )
@@ -213,7 +216,13 @@ class Job:
             stdin=subprocess.DEVNULL,
             stdout=open(f"{self.folder}/machine-{m}.log", "a"),
             stderr=subprocess.STDOUT,
-            env={**os.environ, "ORRERY_SECRET": self.secret, "FAULTS_START": str(start)},
+            env={
+                **os.environ,
+                "ORRERY_SECRET": self.secret,
+                "FAULTS_START": str(start),
+                "FAULTS_RANKS": str(o.machines * self.per),
+                "FAULTS_FIRST_RANK": str(m * self.per * o.separate_jobs),
+            },
             start_new_session=True,
         )
 

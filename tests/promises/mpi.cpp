@@ -1,5 +1,6 @@
 // One rank of the fault check, as a plain MPI program: random messages of three layouts, and
-// collectives between them. Its record is as that of endpoints.cpp, with ranks for seats.
+// collectives and one-sided calls between them. Its record is as that of endpoints.cpp, with ranks
+// for seats.
 #include <mpi.h>
 
 #include <list>
@@ -62,6 +63,7 @@ class Player {
     MPI_Comm_rank(MPI_COMM_WORLD, &self), MPI_Comm_size(MPI_COMM_WORLD, &size);
     MPI_Comm_dup(MPI_COMM_WORLD, &silent), MPI_Comm_dup(MPI_COMM_WORLD, &together);
     lost.resize(size), unfinished.resize(size);
+    if (has("windows")) open_window();
     note(Born, self).tag = self;
     board.rank[self].process = getpid(), board.rank[self].exposure = life;
     MPI_Barrier(MPI_COMM_WORLD);
@@ -76,6 +78,9 @@ class Player {
       if (const int peer = dice() % size;
           !quiet() && !lost[peer] && unfinished[peer] < 16 && chance(pace / 2))
         send(peer);
+      if (const int peer = dice() % size;
+          has("windows") && !quiet() && !lost[peer] && chance(pace / 10))
+        chance(.5) ? put_and_get(peer) : add(peer);
       open.remove_if([this](Posted& posted) { return observe(posted); });
       if (turn % 50 == 0 && collecting) collect(turn);
     }
@@ -199,23 +204,63 @@ class Player {
     if (!posted.buffer.holds(record.id, record.length)) record.flags |= Corrupt;
   }
 
+  // A window has a counter that all share, and then a stripe for each rank to write.
+  void open_window() {
+    exposed.resize(1 + size * most_words);
+    MPI_Win_create(exposed.data(), exposed.size() * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+    MPI_Win_lock_all(0, window);
+  }
+
+  void block_on(Record& record, auto failing) {
+    blocked = &record;
+    record.cause = failing() ? failed : 0;
+    blocked = nullptr;
+    if (record.cause && record.peer >= 0) lost[record.peer] = true;
+  }
+
+  void put_and_get(int peer) {
+    const u64 words = 2 + any_size(most_words - 2), id = dice(), stripe = 1 + self * most_words;
+    Buffer out(words), in(words);
+    for (u64 at = 0; at < words; ++at) out[at] = word(id, words * 8, at);
+    Record& record = note(Read, peer);
+    block_on(record, [&] {
+      return MPI_Put(out.start(), 1, out.type, peer, stripe, words, MPI_UINT64_T, window) ||
+             MPI_Win_flush(peer, window) ||
+             MPI_Get(in.start(), 1, in.type, peer, stripe, words, MPI_UINT64_T, window) ||
+             MPI_Win_flush(peer, window);
+    });
+    record.flags = !record.cause && !in.holds(id, words * 8) ? Stale : 0, record.length = words * 8,
+    record.done = now();
+  }
+
+  void add(int peer) {
+    const u64 one = 1;
+    Record& record = note(Add, peer);
+    block_on(record, [&] {
+      return MPI_Fetch_and_op(&one, &record.length, MPI_UINT64_T, peer, 0, MPI_SUM, window) ||
+             MPI_Win_flush(peer, window);
+    });
+    record.done = now();
+  }
+
   // A sum, which also settles whether to go on, and then an exchange between all.
   void collect(u64 turn) {
     Record& record = note(Collective);
-    blocked = &record;
     u64 sums[] = {quiet(), word(turn, 0, 2 + self)}, expected = 0;
     std::vector<u64> out(size), in(size);
     for (int peer = 0; peer < size; ++peer)
       expected += word(turn, 0, 2 + peer), out[peer] = word(turn + self, 0, 2 + peer);
-    const bool worked =
-        !MPI_Allreduce(MPI_IN_PLACE, sums, 2, MPI_UINT64_T, MPI_SUM, together) &&
-        !MPI_Alltoall(out.data(), 1, MPI_UINT64_T, in.data(), 1, MPI_UINT64_T, together);
-    blocked = nullptr;
+    block_on(record, [&] {
+      return MPI_Allreduce(MPI_IN_PLACE, sums, 2, MPI_UINT64_T, MPI_SUM, together) ||
+             MPI_Alltoall(out.data(), 1, MPI_UINT64_T, in.data(), 1, MPI_UINT64_T, together);
+    });
+    const bool worked = !record.cause;
     for (int peer = 0; worked && peer < size; ++peer) {
       if (sums[1] != expected || in[peer] != word(turn + peer, 0, 2 + self))
         record.flags |= Corrupt;
     }
-    record.cause = worked ? 0 : failed, record.done = now(), collecting = worked && !sums[0];
+    record.done = now(), collecting = worked && !sums[0];
   }
 
   const double pace;
@@ -224,6 +269,8 @@ class Player {
   const u64 life;
   Record* const records;
   MPI_Comm silent, together;
+  MPI_Win window;
+  std::vector<u64> exposed;
   int self = 0, size = 0, receiving = 0;
   std::list<Posted> open;
   std::vector<bool> lost;

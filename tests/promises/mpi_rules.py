@@ -1,12 +1,26 @@
 """The rules for a record of mpi.cpp, as far as they differ from those for endpoints."""
+import collections
+
 from endpoint_rules import EndpointRules
-from record import COLLECTIVE, CORRUPT, S
+from record import ADD, COLLECTIVE, CORRUPT, READ, S, STALE
 
 
 class MpiRules(EndpointRules):
     def apply(self):
         self.delivery(), self.kept(), self.order(), self.receive_order(), self.causes(), self.deadlines(), self.progress()
-        self.collectives(), self.unfinished_sends()
+        self.collectives(), self.unfinished_sends(), self.windows()
+
+    def windows(self):
+        finders, tried = {}, collections.Counter(op.peer for op in self.of[ADD])
+        for op in self.of[READ]:
+            if op.flags & STALE:
+                self.flag("buffers", "a get did not bring what had been put", op)
+        for op in self.of[ADD]:
+            if op.ok and (
+                finders.setdefault((op.peer, op.length), op) is not op
+                or op.length >= tried[op.peer]
+            ):
+                self.flag("buffers", "atomic lost or repeated", op)
 
     def unfinished_sends(self):
         for r in self.got.values():

@@ -4,8 +4,8 @@ import copy
 from rank_rules import RankRules
 from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLECTIVE, CORRUPT
 from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
-from record import RECEIVE, RESTARTED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW, change
-from record import is_leave
+from record import RECEIVE, RESTARTED, RESUMED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW
+from record import change, is_leave
 
 
 def selftest(run, ops, stalls, before):
@@ -211,6 +211,20 @@ def selftest(run, ops, stalls, before):
             ),
             tag=LOST,
             theirs=[x for x in before.of[LEFT] if x.rank == e.peer and x.post < e.post][-1].mine,
+        )
+    with plant("restarted for an incarnation"):
+        dealt = lambda e: any(
+            s.ok and (s.life, s.theirs) == (e.life, e.theirs) and s.done < e.post
+            for s in before.of[READ]
+        )
+        change(
+            pick(
+                EVENT,
+                lambda e: e.tag == RESUMED and e.rank != e.peer and dealt(e),
+                ok=False,
+                quiet=False,
+            ),
+            tag=RESTARTED,
         )
     kept = (
         lambda r: r.id in before.sends

@@ -153,7 +153,7 @@ class RankRules(Timeline):
                     news,
                 )
             for g in self.given_up[r.life, s.rank]:
-                if not (g.theirs == s.mine and s.ok and s.done < g.post < r.post):
+                if not (g.theirs == s.mine and s.ok and s.done < g.post < r.asked):
                     continue
                 first = min(
                     [f["begin"] for f in self.unsettled(s.rank, r.rank, g.post, g.post)], default=0
@@ -581,8 +581,9 @@ class RankRules(Timeline):
                 known[e.life, e.peer] = [e]
             if last and e.tag == RESUMED and self.born[last.theirs].life < self.born[e.theirs].life:
                 self.flag("delivery", "a new process was reported as resumed", e, last)
-            if last and e.tag == RESTARTED and last.theirs == e.theirs:
-                self.apart["`restarted` for an incarnation that was known"] += 1
+            dealt = [x for x in before if x.kind != EVENT and x.theirs == e.theirs]
+            if dealt and e.tag == RESTARTED and e.rank != e.peer:
+                self.flag("delivery", "restarted for an incarnation that was known", e, dealt[0])
             if (
                 last
                 and e.tag != LOST

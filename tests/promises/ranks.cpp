@@ -175,6 +175,7 @@ class Player {
       i64 until;
       Record* record;
       Claim claim;
+      int last_tries = 3;
     };
     std::list<Held> held;
     std::vector<u64> buffer(MB / 8);
@@ -194,19 +195,23 @@ class Player {
           describe(record, got), record.from = result ? got.peer.value : result.error().peer.value;
         if (result && !intact(buffer.data(), got.immediate, got.length)) record.flags |= Corrupt;
         std::memset(buffer.data(), guard, result ? got.length : MB);
-        record.cause = result ? 0 : short(result.error().cause), record.done = now();
-        return;
+        return short(result ? Cause::none : result.error().cause);
       }
     };
     for (; !leaving; usleep(draining() ? 100 : 2000)) {
       held.remove_if([&](Held& one) {
-        if (now() < one.until && !draining()) return false;
         Record& record = *one.record;
-        record.aux = now();
-        if (chance(.1))
-          record.flags |= Dropped, record.cause = short(Cause::cancelled), record.done = now();
-        else
-          finish(record, std::move(one.claim).receive({buffer.data(), MB}));
+        if (now() < one.until && (record.aux || !draining())) return false;
+        if (!std::exchange(record.aux, now()) && chance(.1)) record.flags |= Dropped;
+        const short cause = record.flags & Dropped
+                                ? short(Cause::cancelled)
+                                : finish(record, std::move(one.claim).receive({buffer.data(), MB}));
+        // While its sender is lost, a claim keeps its message, and is asked again.
+        one.until = now() + 100 * ms,
+        one.last_tries -= draining() && !(troubled >> record.from & 1);
+        if (cause > short(Cause::peer_died) && cause < short(Cause::agent_lost) && one.last_tries)
+          return false;
+        record.cause = cause, record.done = now();
         return true;
       });
       const bool all = draining(), claims = chance(.5), waits = all || chance(.5);
@@ -236,7 +241,7 @@ class Player {
       receive.context = 5, receive.tag = tag, record.aux = life << 32 | (&receive - records);
       Request request = groups[5].receive(seen->peer, filter, {buffer.data(), MB});
       if (job.incarnation().value != receive.mine) receive.mine = 0;
-      finish(receive, std::move(request));
+      receive.cause = finish(receive, std::move(request)), receive.done = now();
     }
     for (;;) pause();  // The claims that are held stay so.
   }
@@ -344,32 +349,56 @@ class Player {
         beside([=, this, &round, start = shape()] {
           const i64 made = now();
           const u64 mine = job.incarnation().value;
-          const Group group = make_group(Context(100 + number), members, start % 3 == 0);
+          const u64 first = start % 3 ? 0 : 1 + start / 3 % members.size();
+          const Growing growing = make_group(Context(100 + number), members, first);
+          if (!growing.made) return;
           if (now() > round.opened + 60 * ms) return;
           i64 ready = round.ready;
           while (!(ready & abandoned) &&
                  !round.ready.compare_exchange_weak(ready, ready | i64{1} << self)) {
           }
           while (round.ready != all && !(round.ready & abandoned)) usleep(500);
-          if (round.ready == all)
-            play_round(group, members, number, all, made, mine, std::mt19937_64(start),
+          if (round.ready == all && grow(growing, members, number, made, mine))
+            play_round(growing.group, members, number, all, made, mine, std::mt19937_64(start),
                        round.ended);
         });
       }
     }
   }
 
-  // A group of addresses starts with some of its members, and grows to the rest.
-  Group make_group(Context context, const std::vector<Rank>& members, bool by_address) {
-    if (!by_address) return *world.subgroup(context, members);
-    std::vector<Address> addresses;
+  // A group of addresses starts with its first members, and gets the rest from `grow`.
+  struct Growing {
+    Group group;
+    std::vector<Address> rest;
+    bool made = true;
+  };
+  Growing make_group(Context context, const std::vector<Rank>& members, u64 first) {
+    if (!first) return {*world.subgroup(context, members)};
+    std::vector<Address> addresses, rest;
     for (Rank member : members)
       addresses.push_back({board.exposure[board.rank[member.value].exposure].address});
-    const u64 first = 1 + dice() % members.size();
-    const auto group = job.group(context, std::span{addresses}.first(first));
-    const bool made =
-        group && (first == members.size() || group->add(std::span{addresses}.subspan(first)));
-    return made && group->rank() != no_rank ? *group : *world.subgroup(context, members);
+    if (u64(std::ranges::find(members, Rank{self}) - members.begin()) < first)
+      rest.assign(addresses.begin() + first, addresses.end());
+    const auto group =
+        job.group(context, std::span{addresses}.first(addresses.size() - rest.size()));
+    if (group && group->rank() != no_rank) return {*group, rest};
+    return {.made = false};  // Its own address was out of date.
+  }
+
+  // The first members may have had a barrier among themselves.
+  bool grow(const Growing& growing, const std::vector<Rank>& members, u64 number, i64 made,
+            u64 mine) {
+    if (growing.rest.empty()) return true;
+    if (number % 4 < 2) {
+      Record& record = note(Collective);
+      for (Rank member : std::span{members}.first(growing.group.size()))
+        record.aux |= u64{1} << member.value;
+      record.id = number << 16 | 0xfffe, record.length = made, record.mine = mine;
+      (void)watched(record, [&] { return growing.group.barrier(); });
+      if (record.from >= 0) record.from = members[record.from].value;
+      record.done = now();
+    }
+    return growing.group.add(growing.rest).has_value();
   }
 
   void play_round(const Group& group, const std::vector<Rank>& members, u64 number, u64 all,
