@@ -70,6 +70,7 @@ void Hub::admit(Descriptor socket, const wire::Greeting& greeting) {
   if (greeting.hello.connection < member.connection) return;
   member.name = greeting.dialler.incarnation;
   member.connection = greeting.hello.connection;
+  stamp_arrivals(socket);
   member.link->connect(std::move(socket));
   hand_out_table_if_all_are_here();
 }

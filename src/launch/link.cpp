@@ -1,5 +1,7 @@
 #include "launch/link.hpp"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 
 #include "transport/tcp/socket.hpp"
@@ -24,7 +26,37 @@ constexpr std::size_t read_bytes = 64 * kibibyte;
 /// Enough to include a pulse that was not delayed, and too few for the clocks to drift apart.
 constexpr std::size_t compared_pulses = 8;
 
+struct Arrival {
+  ssize_t count = 0;  ///< As `recv` gives it.
+  int error = 0;
+  Instant at;  ///< No earlier than the last of the bytes.
+};
+
+Arrival receive(const Descriptor& socket, ByteSpan buffer) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header{.msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  const ssize_t count = TEMP_FAILURE_RETRY(::recvmsg(socket.get(), &header, 0));
+  if (count < 0) return {count, errno};
+  const Duration calendar = std::chrono::system_clock::now().time_since_epoch();
+  Arrival arrival{.count = count, .at = Clock::now()};
+  if (const cmsghdr* note = CMSG_FIRSTHDR(&header); note && note->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec stamp{};
+    std::memcpy(&stamp, CMSG_DATA(note), sizeof(stamp));
+    arrival.at -= std::max<Duration>(calendar - (stamp.tv_sec * 1s + stamp.tv_nsec * 1ns), 0s);
+  }
+  return arrival;
+}
+
 }  // namespace
+
+void stamp_arrivals(const Descriptor& socket) {
+  const int on = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof(on));
+}
 
 Message Message::of(Kind kind, const Failure& failure) {
   const ByteView reason = std::as_bytes(std::span{failure.reason});
@@ -115,24 +147,23 @@ void Link::write_some() {
 
 void Link::read_some() {
   std::array<std::byte, read_bytes> buffer;
-  errno = 0;
-  const auto count = transport::receive_some(socket_, buffer);
-  if (!count) {
+  const Arrival arrival = receive(socket_, buffer);
+  if (arrival.error == EAGAIN) return;
+  if (arrival.count <= 0) {
     // An orderly close is that of its process, unless it came before the connection was taken up.
-    const bool closed = errno == 0 && !write_failed_ && has_spoken_;
+    const bool closed = arrival.count == 0 && !write_failed_ && has_spoken_;
     if (closed || peer_ != Peer::remote) return end();
     if (!patience_) patience_ = patience_after_reset;
     return disconnect();
   }
-  if (*count == 0) return;
   has_spoken_ = true;
   silence_ = {};
   patience_.reset();
-  incoming_.insert(incoming_.end(), buffer.begin(), buffer.begin() + *count);
+  incoming_.insert(incoming_.end(), buffer.begin(), buffer.begin() + arrival.count);
 
   while (auto message = take_message()) {
     if (message->kind == Message::Kind::pulse) {
-      hear_pulse(*message);
+      hear_pulse(*message, arrival.at);
     } else if (arriving_++ == received_) {
       ++received_;
       queue_pulse(acknowledged_ + unacknowledged_.size());
@@ -160,7 +191,7 @@ std::optional<Message> Link::take_message() {
   return message;
 }
 
-void Link::hear_pulse(const Message& message) {
+void Link::hear_pulse(const Message& message, Instant arrived_at) {
   ByteView body = message.body;
   const auto pulse = take<Pulse>(body);
   // Counts that don't fit are those of another job's launcher, at the same address.
@@ -171,7 +202,7 @@ void Link::hear_pulse(const Message& message) {
   arriving_ = pulse->next;
   for (; acknowledged_ < pulse->received; ++acknowledged_) unacknowledged_.pop_front();
   if (clock_leads_.size() == compared_pulses) clock_leads_.pop_front();
-  clock_leads_.push_back(Clock::now() - message.at);
+  clock_leads_.push_back(arrived_at - message.at);
 }
 
 void Link::disconnect() {

@@ -48,6 +48,10 @@ struct Join {
 using Frame = std::shared_ptr<const std::vector<std::byte>>;
 Frame encode(const Message& message);
 
+/// Has the kernel note when bytes arrive. A link's comparison of clocks is then exact also where
+/// its process is slow to wake.
+void stamp_arrivals(const Descriptor& socket);
+
 /// The queue of frames needs no limit, as each machine has at most one fence under way, and each
 /// rank fails for good only once. A link must live for as long as its loop runs.
 class Link {
@@ -92,7 +96,7 @@ class Link {
   void write_some();
   void read_some();
   std::optional<Message> take_message();
-  void hear_pulse(const Message& message);
+  void hear_pulse(const Message& message, Instant arrived_at);
   void disconnect();
 
   EventLoop& loop_;
