@@ -10,5 +10,6 @@ printer holds its text, which bounds the queue. After a failure the launcher end
 a signal it waits until 5 s past the grace.
 
 **Cost.** Up to two threads for each machine, started at its first output, and a hand-over between threads for each piece of text.
+Two ranks that print 500 MB each to /dev/null took 0.77 and 0.78 s on a busy host, against 0.47 and 0.62 s.
 
 **Test.** The case, and `Run.AStalledReaderHoldsUpNoStopAndMissesNothing`.

@@ -9,6 +9,8 @@ namespace {
 
 /// What a machine gets, beyond the ranks' grace, to reap them and forward their last words.
 constexpr Duration machine_slack = 5s;
+/// The same after a second signal.
+constexpr Duration last_slack = 1s;
 
 int run_machine(const JobPlan& plan, const LocalMachine& machine, Descriptor hub,
                 const wire::NetworkAddress& meeting_address) {
@@ -113,6 +115,7 @@ void Coordinator::on_signal(int number) {
     return;
   }
   if (ends_job(number)) interrupt(number);
+  if (number == no_more_grace()) loop_->after(last_slack, [this] { abandoned_ = true; });
   signal_machines(number);
 }
 

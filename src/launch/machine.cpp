@@ -186,8 +186,9 @@ void Machine::on_message(std::optional<Message> message) {
 /// A program behind a wrapper script gets its grace like any other. The wrapper may die of a signal
 /// to the whole job before this process has had its own.
 bool Machine::spares_group(const Ending& ending) const {
+  const bool signalled = ends_job(ending.status() - exit_status::of_signal(0));
   return state_ == State::stopping ||
-         (alive_.contains(ending.process) && (stops_at_failure() || ends_job(ending.signal)));
+         (alive_.contains(ending.process) && (stops_at_failure() || signalled));
 }
 
 void Machine::on_ending(const Ending& ending) {

@@ -9,6 +9,8 @@ namespace {
 
 /// For a hub that may still name an earlier failure. It outlasts the hub's own wait for the others.
 constexpr Duration verdict_patience = exit_patience + 2s;
+/// Ranks' daemons are the coordinator's to end, unless a reader keeps it waiting for longer.
+constexpr Duration stall_time = 1s;
 
 }  // namespace
 
@@ -132,6 +134,7 @@ void Machine::flush_output() {
     rank.output.close();
     rank.errors.close();
   }
+  loop_.after(stall_time, [] { kill_descendants(); });
   loop_.run_until([this] { return printer_.idle(); });
   for (const RankProcess& rank : ranks_) {
     rank.output.check();

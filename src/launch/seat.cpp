@@ -90,20 +90,38 @@ void ask_witnesses(wire::JobTable& table, wire::MachineId machine, const Secret&
   }
 }
 
-tl::expected<Seat, Failure> rejoin(const JobPlan& plan, wire::MachineId machine,
-                                   const Descriptor& agent, const wire::NetworkAddress& reachable) {
-  auto table = fetch_table(agent);
-  if (!table) return failed("cannot fetch the job's table: " + table.error());
-  if (machine.value >= table->machines.size()) {
+/// The job's table, and this machine's address as its informant was reached from.
+Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(const JobPlan& plan) {
+  const Instant deadline = Clock::now() + std::min(plan.meeting_patience(), answer_patience);
+  while (true) {
+    const auto agent = reach(plan, {.purpose = wire::Purpose::table}, deadline);
+    if (!agent) return tl::unexpected(agent.error());
+    const auto reachable = transport::local_address(*agent);
+    if (!reachable) return tl::unexpected(reachable.error());
+    const auto reply = transport::receive_reply(*agent, Clock::now() + answer_patience);
+    auto table = reply.and_then(wire::JobTable::decode);
+    if (table) return std::pair{std::move(*table), *reachable};
+    // The connection may only have been reset.
+    std::this_thread::sleep_for(Uplink::redial_pause);
+    if (reply || Clock::now() >= deadline)
+      return failure("cannot fetch the job's table: {}", table.error());
+  }
+}
+
+tl::expected<Seat, Failure> rejoin(const JobPlan& plan, wire::MachineId machine) {
+  auto answer = ask_informant(plan);
+  if (!answer) return failed(answer.error());
+  auto& [table, reachable] = *answer;
+  if (machine.value >= table.machines.size()) {
     return failed(fmt::format("the job has no machine {}", machine.value));
   }
-  const auto equal = require_equal(plan.settings, "on this machine", table->settings, "in the job");
+  const auto equal = require_equal(plan.settings, "on this machine", table.settings, "in the job");
   if (!equal) return tl::unexpected(Failure{exit_status::bad_usage, equal.error()});
-  ask_witnesses(*table, machine, plan.secret);
+  ask_witnesses(table, machine, plan.secret);
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());
-  table->seat(opened->second);
-  return Seat{std::move(opened->first), std::move(*table)};
+  table.seat(opened->second);
+  return Seat{std::move(opened->first), std::move(table)};
 }
 
 }  // namespace
@@ -113,15 +131,12 @@ tl::expected<Seat, Failure> take_seat(const JobPlan& plan, wire::MachineId machi
                                       const wire::NetworkAddress& meeting_address) {
   if (local_hub)
     return meet(plan, machine, Uplink::open(plan, std::move(local_hub), {}), meeting_address);
+  if (plan.rejoins()) return rejoin(plan, machine);
 
-  const Duration patience = plan.meeting_patience();
   const wire::Greeting greeting = Uplink::first_greeting();
-  auto socket = plan.rejoins() ? reach(plan, {.purpose = wire::Purpose::table},
-                                       Clock::now() + std::min(patience, answer_patience))
-                               : reach(plan, greeting, Clock::now() + patience);
+  auto socket = reach(plan, greeting, Clock::now() + plan.meeting_patience());
   const auto reachable = socket.and_then(transport::local_address);
   if (!reachable) return failed(reachable.error());
-  if (plan.rejoins()) return rejoin(plan, machine, *socket, *reachable);
   return meet(plan, machine, Uplink::open(plan, std::move(*socket), greeting), *reachable);
 }
 

@@ -53,7 +53,7 @@ class RealMachines : public testing::Test {
 
   /// Starts a machine that rejoins through an informant which gives it `table`, and is then gone.
   Command& rejoin_with(const wire::JobTable& table, int index, const Words& program,
-                       const std::string& policy = "continue") {
+                       const std::string& policy = "continue", int resets = 0) {
     const Descriptor listener =
         transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
     Command& launcher =
@@ -61,6 +61,11 @@ class RealMachines : public testing::Test {
                           transport::to_string(transport::local_address(listener).value())),
               program);
     const Instant deadline = Clock::now() + 1min;
+    for (; resets > 0 && transport::await(listener, POLLIN, deadline); --resets) {
+      const Descriptor cut_off = transport::accept_from(listener);
+      EXPECT_TRUE(transport::Handshake::as_acceptor(secret_).complete(cut_off, deadline));
+      transport::abort_on_close(cut_off);
+    }
     EXPECT_TRUE(transport::await(listener, POLLIN, deadline));
     const Descriptor caller = transport::accept_from(listener);
     EXPECT_TRUE(transport::Handshake::as_acceptor(secret_).complete(caller, deadline));
@@ -300,6 +305,10 @@ TEST_F(RealMachines, TheMeetingPointsMachineRejoinsThroughAnyAgent) {
     EXPECT_EQ(survivor->wait(), 0);
     EXPECT_THAT(survivor->output(), HasSubstr("heard the successor"));
   }
+}
+
+TEST_F(RealMachines, ARejoinSurvivesAReset) {
+  EXPECT_EQ(rejoin_with(table_of_a_dead_job(1), 0, {"true"}, "continue", 1).wait(), 0);
 }
 
 TEST_F(RealMachines, TwoThatRejoinFindEachOtherThoughTheirInformantIsGone) {
