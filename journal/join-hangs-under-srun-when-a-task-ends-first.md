@@ -1,0 +1,14 @@
+# Joins hang under srun when a task ends before its own
+
+**How it showed.** One task of `srun --mpi=pmix` exited before it had called `Job::join`. The other's join had not returned 10 s later.
+
+**Cause.** The ranks meet in a PMIx fence, which waits for every task. Slurm lets a step run on when a task fails, and its PMIx server knows nothing of a task
+that never connected. No agent exists yet, and on that task's node no code of Orrery's may ever have run.
+
+**Fix.** None. A waiting rank was made to listen for every PMIx event, and to ask for the step's table of processes. Under Slurm 22.05 no event came, and the query
+failed. So a task that has died can't be told from one that is still reading its input, and a timeout of 5 s would fail healthy jobs. `srun --kill-on-bad-exit` ends the step,
+unless the task exits with 0.
+
+**Cost.** None.
+
+**Test.** `tests/cases/join-hangs-under-srun-when-a-task-ends-first`, which is expected to fail.
