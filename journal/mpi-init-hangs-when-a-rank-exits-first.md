@@ -8,6 +8,7 @@ a machine's ranks were over.
 
 **Fix.** A machine stops the job once one of its ranks is over without ever having connected to PMIx, and another has connected, in either order. That holds
 under every policy, as MPI can't begin without all its ranks. A rank that `restart` brings back is not over.
+The machine also breaks the job's fences at once, so that `MPI_Init` fails elsewhere even if none of its own ranks ever connects.
 
 **Cost.** A job in which only some ranks of a machine use PMIx, and never fence, is stopped too if one of the others ends first.
 

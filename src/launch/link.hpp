@@ -17,7 +17,7 @@ struct Message {
     table,         ///< From the hub, once all have joined: the JobTable.
     ready,         ///< On one host: this agent has started. From the hub: all have.
     fence,         ///< To the hub, a machine's part of a PMIx fence. From it, all the parts.
-    fence_broken,  ///< To the hub: no rank is left here. From it: so the fence can't finish.
+    fence_broken,  ///< To the hub: this machine can't fence again. From it: so none can finish.
     failed,        ///< A rank has failed, and the job goes on. From the hub: the first so far.
     stop,          ///< The job must end, for this failure.
     finished,      ///< To the hub: every failure of this machine's ranks has been told.

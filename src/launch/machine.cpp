@@ -288,6 +288,7 @@ void Machine::on_agent_ending(const Ending& ending) {
 void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   rank.over = exit;
   check_mpi_can_begin();
+  if (pmix_ && !rank.began_mpi && state_ == State::running) tell_hub({Message::Kind::fence_broken});
   if (++retired_ < ranks_.size() || state_ == State::stopping) return;
   state_ = State::lingering;
   agent_.finish();

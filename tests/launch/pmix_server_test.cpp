@@ -47,6 +47,14 @@ TEST(PmixServer, ARankThatEndsBeforeMpiInitLeavesNobodyWaitingThere) {
   }
 }
 
+TEST(PmixServer, MpiInitFailsOnOtherMachinesThoughTheEndedRanksNeighbourIsBusy) {
+  Command job(orrery_run(
+      two_by_two,
+      shell(fmt::format("case $ORRERY_RANK in 2) ;; 3) exec sleep 600 ;; *) exec {} ;; esac",
+                        MPI_RANKS))));
+  EXPECT_GT(job.wait(), 0);
+}
+
 TEST(PmixServer, SurvivorsCanFinalize) {
   for (const char* shape : {"--machines 3", two_by_two}) {
     Command job(orrery_run(shape + std::string(" --on-failure continue"), {MPI_RANKS, "die"}));
