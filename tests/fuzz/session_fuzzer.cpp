@@ -17,8 +17,9 @@ using transport::Channel;
 /// The agent's loop, with no network.
 class LocalAgent final : core::Host {
  public:
+  /// Each has a name of its own, as its predecessor's listener may stay open for a moment.
   LocalAgent()
-      : name(fmt::format("orrery-fuzz-{}", ::getpid())),
+      : name(fmt::format("orrery-fuzz-{}", random_value<std::uint64_t>())),
         engine_(*this, settings_, Rig::job_table(), Rig::self, now_),
         sessions_(settings_, plan, *Rig::job_table(), transport::listen_locally(name).value(),
                   poller_, engine_, cores_) {}
