@@ -277,10 +277,15 @@ void Agent::tell_owner_of_job_age() {
 
 void Agent::hear_owner(std::uint32_t events) {
   if ((events & (EPOLLHUP | EPOLLERR)) != 0) over_ = true;
-  wire::RankExit exit;
+  std::array<std::byte, sizeof(wire::RankExit)> buffer;
   ssize_t length = 0;
-  while ((length = ::recv(owner_.get(), &exit, sizeof(exit), MSG_DONTWAIT)) == sizeof(exit)) {
-    engine_.rank_exited(exit);
+  while ((length = ::recv(owner_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT)) > 0) {
+    ByteView packet = ByteView{buffer}.first(length);
+    if (packet.size() == sizeof(wire::RankPause)) {
+      engine_.rank_paused(take<wire::RankPause>(packet).value());
+    } else if (const auto exit = take<wire::RankExit>(packet)) {
+      engine_.rank_exited(*exit);
+    }
   }
   if (length != 0 || finished_) return;
   poller_.watch(owner_, 0, {Source::owner});

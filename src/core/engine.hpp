@@ -63,6 +63,7 @@ class Engine final : LinkObserver {
   void rank_watched(Endpoint& endpoint, const Silence& silence);
 
   void rank_died(Endpoint& endpoint) { tenancy_.die(endpoint); }
+  void rank_paused(const wire::RankPause& pause) { tenancy_.note_pause(pause); }
   void rank_exited(const wire::RankExit& exit) {
     detector_.note_status(static_cast<std::uint8_t>(exit.status));
     tenancy_.miss(exit);

@@ -39,6 +39,7 @@ Outcome<> AgentKeeper::replace(const std::vector<wire::RankExit>& over) {
   card.incarnation = random_value<Incarnation>();
   ++card.replacements;
   untold_ = over;
+  untold_pauses_ = stopped_;
   return start().map([this] {
     flush();
     release();
@@ -64,6 +65,15 @@ void AgentKeeper::forget_departure(wire::Slot slot) {
 void AgentKeeper::tell(const wire::RankExit& exit) {
   std::erase_if(untold_, [&](const wire::RankExit& older) { return older.slot == exit.slot; });
   untold_.push_back(exit);
+  stopped_.erase(exit.slot);
+  untold_pauses_.erase(exit.slot);
+  flush();
+}
+
+void AgentKeeper::tell(const wire::RankPause& pause) {
+  stopped_.erase(pause.slot);
+  if (pause.stopped != 0) stopped_.insert(pause.slot);
+  untold_pauses_.insert(pause.slot);
   flush();
 }
 
@@ -79,15 +89,23 @@ void AgentKeeper::signal(int number) const {
 void AgentKeeper::flush() {
   if (!agent_.owner || retry_is_due_) return;
   for (; !untold_.empty(); untold_.pop_back()) {
-    const auto sent = transport::send_some(agent_.owner, bytes_of(untold_.back()), MSG_DONTWAIT);
-    if (sent != 0) continue;
-    retry_is_due_ = true;
-    return loop_.after(retry_pause, [this] {
-      retry_is_due_ = false;
-      flush();
-    });
+    if (!send(bytes_of(untold_.back()))) return;
+  }
+  for (; !untold_pauses_.empty(); untold_pauses_.erase(untold_pauses_.begin())) {
+    const wire::Slot slot = *untold_pauses_.begin();
+    if (!send(bytes_of(wire::RankPause{slot, stopped_.contains(slot)}))) return;
   }
   if (finished_) ::shutdown(agent_.owner.get(), SHUT_WR);
+}
+
+bool AgentKeeper::send(ByteView packet) {
+  if (transport::send_some(agent_.owner, packet, MSG_DONTWAIT) != 0) return true;
+  retry_is_due_ = true;
+  loop_.after(retry_pause, [this] {
+    retry_is_due_ = false;
+    flush();
+  });
+  return false;
 }
 
 }  // namespace orrery::launch

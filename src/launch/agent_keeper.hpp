@@ -1,6 +1,8 @@
 // A machine's agent, and its successors at the same post.
 #pragma once
 
+#include <set>
+
 #include "launch/event_loop.hpp"
 #include "launch/seat.hpp"
 
@@ -24,6 +26,7 @@ class AgentKeeper {
   void forget_departure(wire::Slot slot);
 
   void tell(const wire::RankExit& exit);
+  void tell(const wire::RankPause& pause);
   /// No rank will run again. The agent exits once the other machines no longer need it.
   void finish();
   void signal(int number) const;
@@ -33,6 +36,8 @@ class AgentKeeper {
 
  private:
   void flush();
+  /// False if the socket has no room. The flush is then repeated soon.
+  bool send(ByteView packet);
 
   EventLoop& loop_;
   const JobPlan& plan_;
@@ -43,6 +48,8 @@ class AgentKeeper {
   Descriptor ledger_;  ///< What each agent leaves to the next. None if its death stops the job.
   /// What a paused agent's socket had no room for. At most one for each slot.
   std::vector<wire::RankExit> untold_;
+  std::set<wire::Slot> stopped_;
+  std::set<wire::Slot> untold_pauses_;  ///< They are of later processes than the untold exits.
   bool finished_ = false;
   bool retry_is_due_ = false;
 };

@@ -69,6 +69,13 @@ bool has_child_in(pid_t group) {
   return ::waitid(P_PGID, group, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
+std::optional<Pause> next_pause() {
+  siginfo_t changed{};
+  ::waitid(P_ALL, 0, &changed, WSTOPPED | WCONTINUED | WNOHANG);
+  if (changed.si_pid == 0) return std::nullopt;
+  return Pause{changed.si_pid, changed.si_code != CLD_CONTINUED};
+}
+
 void adopt_orphans() {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 }

@@ -33,6 +33,14 @@ Outcome<pid_t> fork_process(const char* name, int orphan_signal, const std::func
 std::optional<Ending> reap(pid_t child = 0,
                            const std::function<bool(const Ending&)>& spares_group = {});
 
+struct Pause {
+  pid_t process = 0;
+  bool stopped = false;  ///< If not, it runs again.
+};
+
+/// Of any child that has been stopped or continued since it was last asked about, without waiting.
+std::optional<Pause> next_pause();
+
 /// Whether a child that has not been reaped is in the group, whose id then can't have been reused.
 bool has_child_in(pid_t group);
 

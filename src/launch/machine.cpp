@@ -129,6 +129,10 @@ void Machine::on_signal(int number) {
   if (number == SIGCHLD) {
     const auto spares = [this](const Ending& ending) { return spares_group(ending); };
     while (const auto ending = reap(0, spares)) on_ending(*ending);
+    while (const auto pause = next_pause()) {
+      if (const auto rank = alive_.find(pause->process); rank != alive_.end())
+        agent_.tell(wire::RankPause{rank->second->slot, pause->stopped});
+    }
     for (RankProcess& rank : ranks_) {
       if (rank.unsettled && !rank.runs()) settle(rank);
     }

@@ -111,6 +111,13 @@ struct RankExit {
   std::uint16_t status = 0;  ///< For the job, if the rank has failed and will not run again.
 };
 
+/// A rank's process has been stopped, or runs again. Until it attaches, it has no pulse to feel.
+struct RankPause {
+  Slot slot;
+  std::uint16_t stopped = 0;
+};
+static_assert(sizeof(RankPause) < sizeof(RankExit));
+
 /// An owned agent starts its leases only at its owner's first packet, so that agents whose
 /// processes took long to start still begin together. This one says nothing else.
 inline constexpr RankExit start_signal{no_slot};

@@ -26,6 +26,7 @@ struct Seat {
   bool left_under_predecessor = false;
   /// Its process had attached to an earlier agent, and has yet to attach to this one.
   bool awaited = false;
+  bool halted = false;  ///< Its launcher has seen the process stop before it attached.
   /// For how long a process that has no session, and so no pulse, has seemed not to run.
   std::optional<Silence> absence;
 };

@@ -85,8 +85,8 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot, bool
     return seat.endpoint.get();
   }
   const wire::PeerId id{directory_.self().id, slot};
-  const bool had_it =
-      survivor && slot.value < endpoints_.seats().size() && endpoints_.seats()[slot.value].former;
+  // It may also have been thrown out by this very agent.
+  const bool had_it = survivor && slot.value < endpoints_.seats().size();
   if (!directory_.is_rank(id) && !had_it) return tl::unexpected(AttachRefusal::no_such_rank);
   Seat& seat = endpoints_.seats()[slot.value];
   if (seat.member.state == MemberState::left && !seat.restart_expected) {
@@ -151,7 +151,7 @@ void Tenancy::stop_if_was_overdue(Endpoint& endpoint) {
 void Tenancy::tick(Duration gap) {
   for (Seat& seat : endpoints_.seats()) {
     if (!seat.absence) continue;
-    seat.absence->continues(gap);
+    seat.halted || seat.awaited ? seat.absence->continues(gap) : seat.absence->begins(gap, 0ns);
     watch(*seat.endpoint, *seat.absence);
   }
   const auto expired = [&](const FailureList::Entry& entry) {
@@ -201,6 +201,16 @@ void Tenancy::miss(const wire::RankExit& exit) {
   const MemberState state =
       exit.clean != 0 && !seat.awaited ? MemberState::left : MemberState::dead;
   depart(*seat.endpoint, state, cause_of(state));
+}
+
+void Tenancy::note_pause(const wire::RankPause& pause) {
+  if (!directory_.is_rank({directory_.self().id, pause.slot})) return;
+  Seat& seat = endpoints_.seats()[pause.slot.value];
+  if (!seat.endpoint || seat.endpoint->session || environment_.settings.allow_stopped) return;
+  seat.halted = pause.stopped != 0;
+  if (seat.absence) return;
+  seat.liveness.attached(environment_.now, environment_.clock.skipped());
+  seat.absence.emplace(tick_interval);
 }
 
 void Tenancy::write_roster(Machine& machine) {

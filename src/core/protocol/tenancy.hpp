@@ -56,6 +56,8 @@ class Tenancy {
   void die(Endpoint& endpoint);
   /// A process has ended. If it has attached to this agent, that is known already.
   void miss(const wire::RankExit& exit);
+  /// Stands in for the pulse of a rank that has yet to attach.
+  void note_pause(const wire::RankPause& pause);
 
   /// `gap` is the time since the last tick.
   void tick(Duration gap);

@@ -51,6 +51,15 @@ TEST(Ledger, FurtherEndpointsKeepTheirSlotsAndNewcomersGetOthers) {
   }
 }
 
+TEST(Ledger, AFurtherEndpointThatWasThrownOutGetsItsSlotBack) {
+  Simulated world({.machines = 1});
+  Process& further = *world.agent(0).attach(wire::no_slot);
+  world.kill(further);
+  world.run_for(10ms);
+  ASSERT_NE(world.agent(0).attach(further.id().slot, true), nullptr);
+  EXPECT_THAT(changes_of(further.id(), world.rank(0)), ElementsAre(lost, restarted));
+}
+
 TEST(Ledger, ASurvivorLosesAPeerThatIsNoRankBeforeAnyRosterComes) {
   Simulated world({.machines = 2});
   Process& sender = *world.agent(1).attach(wire::no_slot);
