@@ -319,7 +319,8 @@ class Endpoint {
   /// Fills `cookies` from requests that were announced and have finished. Returns how many.
   std::size_t take_finished(std::span<std::uint64_t> cookies, Timeout timeout = {}) const;
 
-  /// The oldest event not yet taken. Only a peer's latest loss and latest return are kept.
+  /// The oldest event not yet taken. Only a peer's latest loss and latest return are kept, and the
+  /// latest return that followed a leave.
   std::optional<PeerEvent> next_event(Timeout timeout = {}) const;
   /// Acknowledging a return covers the loss before it. Has no effect if the peer has been lost
   /// again since the event. Operations posted afterwards see the result.

@@ -55,10 +55,16 @@ void PeerLog::record(PeerEvent event, bool black_hole) {
   if (!lost && peer.standing == Standing::good) {
     untaken_.erase(std::exchange(peer.lost_at, ++now_));
   }
-  const auto superseded = untaken_.extract(lost ? peer.lost_at : peer.returned_at);
+  auto superseded = untaken_.extract(lost ? peer.lost_at : peer.returned_at);
   // Whoever missed the restart must not take the successor for the peer that it knew.
   if (superseded && superseded.mapped().change == PeerChange::restarted) {
     event.change = PeerChange::restarted;
+  }
+  // Only this event explains why a predecessor's messages can still be received.
+  if (superseded && superseded.mapped().cause == Cause::peer_left &&
+      event.cause != Cause::peer_left) {
+    untaken_.erase(std::exchange(peer.left_at, superseded.key()));
+    untaken_.insert(std::move(superseded));
   }
   (lost ? peer.lost_at : peer.returned_at) = ++now_;
   peer.standing = lost ? Standing::lost : Standing::returned;

@@ -8,7 +8,7 @@
 
 namespace orrery::rank {
 
-/// What one agent has reported of lost peers. It holds at most two events for each of them.
+/// What one agent has reported of lost peers. It holds at most three events for each of them.
 ///
 /// Only the library can know which incarnation of a peer the application is in good standing with
 /// when an agent dies. So that is kept across agents, and a new agent's reports are judged by it.
@@ -69,6 +69,7 @@ class PeerLog {
     std::uint32_t serial = 0;  ///< Of the latest event.
     Stamp lost_at = 0;
     Stamp returned_at = 0;
+    Stamp left_at = 0;  ///< Of an earlier return, which told of a leaver's successor.
   };
 
   bool has_outlived_an_agent_ = false;

@@ -167,6 +167,9 @@ struct MemberFrame {
   Slot slot;
   std::uint16_t generation = 0;
   Life life;
+  /// For `left_earlier`: how many incarnations just before this one left too, each after one life.
+  std::uint16_t predecessors = 0;
+  std::uint16_t unused = 0;
 };
 
 /// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. The frame of

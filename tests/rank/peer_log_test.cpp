@@ -39,6 +39,15 @@ TEST_F(PeerLogTest, KeepsTheLatestLossAndReturnInOrder) {
               ElementsAre(std::pair{4, resumed}, std::pair{5, lost}, std::pair{6, lost}));
 }
 
+TEST_F(PeerLogTest, TheLatestLeaveIsNotHiddenByALaterLoss) {
+  for (int leave = 0; leave < 2; ++leave) {
+    log.record({.change = restarted, .cause = Cause::peer_left, .peer = 10, .serial = ++serial});
+    for (const PeerChange change : {lost, restarted}) record(10, change);
+  }
+  EXPECT_THAT(take_all(),
+              ElementsAre(std::pair{4, restarted}, std::pair{5, lost}, std::pair{6, restarted}));
+}
+
 TEST_F(PeerLogTest, AMissedRestartIsNotHiddenByALaterResumption) {
   for (const PeerChange change : {lost, restarted, lost, resumed}) record(10, change);
   EXPECT_THAT(take_all(), ElementsAre(std::pair{3, lost}, std::pair{4, restarted}));

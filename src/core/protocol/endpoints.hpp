@@ -17,7 +17,8 @@ struct Seat {
   wire::MemberFrame member;
   std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left.
   bool restart_expected = false;       ///< The launcher has announced a successor, yet to attach.
-  /// The processes that have left and have a successor here, oldest first.
+  /// The processes that have left and have a successor here, oldest first. Those that followed one
+  /// another share a frame, so only a stop or a death adds one.
   std::vector<wire::MemberFrame> earlier_leavers;
   RankLiveness liveness;
 

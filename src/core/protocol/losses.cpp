@@ -120,10 +120,19 @@ bool Losses::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) 
   return true;
 }
 
-/// It matters only if this machine knows of somebody in that slot.
+/// It matters only if this machine knows of somebody in that slot, and only for that incarnation.
 bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
   if (frame.slot == wire::no_slot) return false;
-  if (machine.make_member(frame.slot).state == MemberState::unknown) return true;
+  const Member& member = machine.make_member(frame.slot);
+  if (member.state == MemberState::unknown) return true;
+  const auto follows_member = [&] {
+    return wire::is_later(wire::incarnation_of(machine.card, frame.slot, frame.generation),
+                          member.incarnation);
+  };
+  for (; frame.predecessors > 0 && follows_member(); --frame.predecessors) {
+    --frame.generation;
+    --frame.life.value;
+  }
   frame.state = MemberState::left;
   return receive(machine, frame);
 }
@@ -140,16 +149,13 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     estrangement.returned_serial = 0;
     estrangement.returned_at = {UINT64_MAX};
   });
-  // A read of the leaver would be refused as if it had died, and wait for that news for ever.
-  puller_.abort_if(
-      [&](const Pull& pull) {
-        return pull.purpose == Pull::Purpose::read && pull.report.peer == peer;
-      },
-      Cause::peer_left);
+  // A slice that is refused from now on would wait for news of a death for ever. And only a write
+  // that has failed is fenced.
+  puller_.abort_if([&](const Pull& pull) { return pull.report.peer == peer; }, Cause::peer_left);
   member = {successor.incarnation, successor.life, MemberState::present};
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Estrangement* estrangement = endpoint.estrangement(peer))
-      report_return(endpoint, peer, *estrangement);
+      report_return(endpoint, peer, *estrangement, true);
   });
 }
 
@@ -378,7 +384,10 @@ void Losses::set_messages_aside(Endpoint& endpoint, Cause cause) {
   }
 }
 
-void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement) {
+/// A leave is the cause even if a cut had hidden it, as that says that the leaver's messages
+/// remain.
+void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement,
+                           bool follows_leave) {
   if (estrangement.returned_serial != 0) return;
   const Incarnation incarnation = directory_.find(peer)->incarnation;
   // An address can be newer than the roster that follows it. The stream will catch up.
@@ -389,7 +398,7 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
   // Measured against the last incarnation that the application was in good standing with.
   const bool same = incarnation == estrangement.incarnation;
   announce(endpoint, {.change = same ? PeerChange::resumed : PeerChange::restarted,
-                      .cause = estrangement.cause,
+                      .cause = follows_leave ? Cause::peer_left : estrangement.cause,
                       .peer = peer,
                       .serial = estrangement.returned_serial,
                       .incarnation = incarnation});

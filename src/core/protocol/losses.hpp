@@ -64,7 +64,8 @@ class Losses {
   void set_messages_aside(Endpoint& endpoint, Cause cause);
   template <typename Dropped>
   void drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause, Dropped dropped);
-  void report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement);
+  void report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement,
+                     bool follows_leave = false);
   void announce(Endpoint& endpoint, wire::PeerReport report);
 
   Environment& environment_;

@@ -13,9 +13,6 @@ constexpr Duration forewarning = 1100ms;
 constexpr Duration late_warning = 1500ms;
 /// Echoes list a stop or death until its deadline has passed at every machine.
 constexpr Duration failure_lifetime = 6s;
-/// For each slot. Past this the oldest is forgotten, and a machine that has missed its leave takes
-/// it for dead.
-constexpr std::size_t earlier_leaver_limit = 64;
 
 FailureList::Entry failure_of(const Seat& seat, MemberState state, Instant silent_since) {
   const wire::MemberFrame& member = seat.member;
@@ -26,8 +23,14 @@ FailureList::Entry failure_of(const Seat& seat, MemberState state, Instant silen
 
 void remember_leaver(Seat& seat) {
   std::vector<wire::MemberFrame>& leavers = seat.earlier_leavers;
-  if (leavers.size() == earlier_leaver_limit) leavers.erase(leavers.begin());
-  leavers.emplace_back(seat.member).state = MemberState::left_earlier;
+  wire::MemberFrame leaver = seat.member;
+  leaver.state = MemberState::left_earlier;
+  if (!leavers.empty() && leavers.back().generation + 1 == leaver.generation &&
+      leavers.back().life.value + 1 == leaver.life.value) {
+    leaver.predecessors = leavers.back().predecessors + 1;
+    leavers.pop_back();
+  }
+  leavers.push_back(leaver);
 }
 
 void note_untold(Endpoint& leaver, const Machine& machine) {

@@ -1,4 +1,6 @@
 // What a leave promises about the messages that were sent before it.
+#include <gmock/gmock.h>
+
 #include "core/simulated.hpp"
 
 namespace orrery::sim {
@@ -83,6 +85,54 @@ TEST_F(Leaving, MessagesThatACutHadSetAsideAreKeptUntilThatIsAcknowledged) {
   for (int count = 0; count < 2; ++count) expect_message_from(leaver, leaver.id());
 }
 
+TEST_F(Leaving, TheSuccessorsEventTellsOfALeaveThatACutHid) {
+  Outage& cut = world.cut({1});
+  world.run_for(5s);
+  world.outcome(leaver.leave());
+  ASSERT_NE(world.restart_leaver(leaver), nullptr);
+  world.heal(cut);
+  world.run_for(1s);
+
+  const auto event =
+      std::ranges::find(receiver.reports, PeerChange::restarted, &wire::PeerReport::change);
+  ASSERT_NE(event, receiver.reports.end());
+  EXPECT_EQ(event->cause, Cause::peer_left);
+}
+
+TEST_F(Leaving, MessagesOutliveAnyNumberOfSuccessorsBehindACut) {
+  Outage& cut = world.cut({1});
+  world.run_for(5s);
+  Process* occupant = &leaver;
+  for (int count = 0; count < 400; ++count) {
+    // Each death ends a run of leavers.
+    count % 4 == 3 ? world.kill(*occupant) : void(occupant->leave());
+    world.run_for(50ms);
+    occupant = world.restart_leaver(*occupant);
+    ASSERT_NE(occupant, nullptr);
+  }
+  world.heal(cut);
+  world.run_for(1s);
+  catch_up(receiver);
+  for (int count = 0; count < 2; ++count) expect_message_from(leaver, leaver.id());
+}
+
+TEST_F(Leaving, OperationsThatReachTheSuccessorFailWithPeerLeft) {
+  Region* region = leaver.expose(8).region;
+  world.run_for(10ms);
+  Outage& cut = world.cut({1});
+  const std::array operations{
+      &receiver.send(leaver.id(), {}), &receiver.access(leaver.id(), region, {}),
+      &receiver.access(leaver.id(), region, {.mode = wire::AccessMode::fetch_add})};
+  leaver.leave();
+  world.run_for(100ms);
+  world.kill(leaver);
+  world.run_for(100ms);
+  ASSERT_NE(world.restart_leaver(leaver), nullptr);
+  world.heal(cut);
+  for (const Operation* operation : operations)
+    EXPECT_EQ(world.outcome(*operation), Cause::peer_left);
+}
+
 TEST_F(Leaving, ItFailsInTimeIfAMachineThatKeepsItsMessagesCannotBeTold) {
   world.cut({1}, {0});
   const Operation& leave = leaver.leave();
@@ -105,6 +155,56 @@ TEST_F(Leaving, ItSucceedsIfTheLostMachineKeepsNoneOfItsMessages) {
   world.crash(2, false);
   world.run_for(5s);
   EXPECT_EQ(world.outcome(leaver.leave()), Cause::none);
+}
+
+/// A short cut leaves a slice in a lane that backs off, while the control stream goes on at once.
+class StrandedSlice : public testing::Test {
+ protected:
+  void strand_it() {
+    world.run_for(500us);
+    Outage& cut = world.cut({0});
+    world.run_for(210ms);
+    world.heal(cut);
+  }
+
+  Simulated world{{.machines = 2, .network = {.bytes_per_microsecond = 125}}};
+  Process& target = world.rank(0);
+  Process& leaver = world.rank(1);
+};
+
+TEST_F(StrandedSlice, OfALeaversWriteDoesNotLandAfterItsSuccessorIsKnown) {
+  constexpr OneSided block{.mode = wire::AccessMode::write, .length = 100 * kibibyte};
+  Region* region = target.expose(block.length).region;
+  world.run_for(10ms);
+  ASSERT_EQ(world.outcome(leaver.access(target.id(), region, block)), Cause::none);
+  leaver.access(target.id(), region, block);
+  strand_it();
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  ASSERT_NE(world.restart_leaver(leaver), nullptr);
+  ASSERT_TRUE(world.run_until([&] { return !target.reports.empty(); }, 200ms));
+
+  const ByteView memory = target.memory.bytes(region->memory);
+  const std::vector at_return(memory.begin(), memory.end());
+  world.run_for(3s);
+  EXPECT_TRUE(std::ranges::equal(memory, at_return));
+}
+
+TEST(KilledLeaver, HangsNoReceiveWheneverItsSuccessorComes) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Simulated world(
+        {.machines = 2,
+         .network = {.latency = 500us, .bytes_per_microsecond = 125, .socket_bytes = 16 * kibibyte},
+         .seed = seed});
+    Process& leaver = world.rank(1);
+    world.talk(leaver, world.rank(0));
+    const Operation& receive = world.rank(0).receive(leaver.id(), {.length = 2 * mebibyte});
+    leaver.send(world.rank(0).id(), {.length = 2 * mebibyte});
+    world.run_for(4ms + seed * 100us);
+    leaver.leave();
+    world.kill(leaver);
+    ASSERT_NE(world.restart_leaver(leaver), nullptr);
+    EXPECT_THAT(world.outcome(receive), testing::AnyOf(Cause::peer_left, Cause::message_withdrawn));
+  }
 }
 
 TEST(LeavingAtTheEnd, NoAgentExitsWhileAnotherWaitsForItsAcknowledgement) {

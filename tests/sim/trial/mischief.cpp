@@ -212,15 +212,25 @@ void Mischief::make_rank_leave(Site site) {
     if (relented_ || process->state != Process::State::running || !process->receiving) return;
     process->stop_receiving();
     process->leave();
+    if (random_.one_in(3)) return kill_in_mid_leave(*process);
     restart_once_left(*process);
   });
 }
 
-void Mischief::restart_once_left(Process& process) {
-  world_.timeline.after(1ms + random_.up_to(2s), [this, &process] {
+/// Its successor may be there before the slices that the leaver can no longer give are refused.
+void Mischief::kill_in_mid_leave(Process& process) {
+  if (process.agent().state() != Agent::State::running) return restart_once_left(process);
+  world_.timeline.after(random_.up_to(2 * world_.network.shape.latency), [this, &process] {
+    if (!relented_ && process.state == Process::State::leaving) world_.kill(process);
+    restart_once_left(process, random_.one_of<Duration>({1ms, 100ms, 2s}));
+  });
+}
+
+void Mischief::restart_once_left(Process& process, Duration within) {
+  world_.timeline.after(1ms + random_.up_to(within), [this, &process] {
     Agent& agent = process.agent();
     if (relented_ || !agent.alive() || world_.superseded(agent)) return;
-    if (process.state != Process::State::left || agent.state() != Agent::State::running)
+    if (process.state == Process::State::leaving || agent.state() != Agent::State::running)
       return restart_once_left(process);
     Process* successor = world_.restart_leaver(process);
     world_.after_fault();

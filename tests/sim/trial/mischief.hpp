@@ -42,7 +42,8 @@ class Mischief {
   void stop_and_cut(Site site);
   void kill_rank(Site site);
   void make_rank_leave(Site site);
-  void restart_once_left(Process& process);
+  void kill_in_mid_leave(Process& process);
+  void restart_once_left(Process& process, Duration within = 2s);
   void replace_agent(Site site);
   void restart_machine(Site site, bool as_zombie);
   void populate(Agent& successor, const Agent& predecessor, const std::set<wire::Slot>& survivors);
