@@ -314,7 +314,8 @@ class Endpoint {
   [[nodiscard]] Result<Group> group(Context context, std::span<const Address> members) const;
 
   [[nodiscard]] Result<Region> expose(Bytes memory, Access access) const;
-  /// Waits for the buffer-only sends made so far. Reports the first lost since the last flush.
+  /// Waits for the buffer-only sends made so far. Reports the first lost since the last flush,
+  /// without waiting for the rest, which go on. Flushes that overlap each report it.
   Result<> flush(Timeout timeout = forever) const;
   /// Fills `cookies` from requests that were announced and have finished. Returns how many.
   std::size_t take_finished(std::span<std::uint64_t> cookies, Timeout timeout = {}) const;
@@ -337,7 +338,7 @@ class Endpoint {
   /// machine. `peer_unreachable` means that the named peer's machine could not be told, so it may
   /// take this endpoint for dead and drop its messages. So may any peer after `agent_lost`, which a
   /// leave also gives for an earlier loss that has not been acknowledged. The endpoint is closed in
-  /// any case.
+  /// any case, and a further call gives the same result.
   Result<> leave();
 
  protected:

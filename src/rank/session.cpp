@@ -163,10 +163,11 @@ void Session::fail_unfinished(Cause cause) {
 
 Result<> Session::leave() {
   const std::lock_guard only_one(leave_mutex_);
-  if (phase() == Phase::closed) return {};
+  if (phase() == Phase::closed) return leave_result_;
   notify(epoch(), wire::StopReceivingCommand{});
   const Instant called_at = Clock::now();
-  const Result<> flushed = flush(Deadline(forever));
+  // The farewell cancels what is unfinished, so no loss may cut the other sends short.
+  const Result<> flushed = flush(Deadline(forever), forever);
   const Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   keeper_.stop();
 
@@ -175,7 +176,8 @@ Result<> Session::leave() {
   fail_unfinished(Cause::closed);
   phase_ = Phase::closed;
   wake_sleepers();
-  return flushed ? left : flushed;
+  leave_result_ = flushed ? left : flushed;
+  return leave_result_;
 }
 
 Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {

@@ -14,6 +14,7 @@
 #include "rank/copy_budget.hpp"
 #include "rank/copy_pool.hpp"
 #include "rank/deadline.hpp"
+#include "rank/flush_ledger.hpp"
 #include "rank/keeper.hpp"
 #include "rank/key_words.hpp"
 #include "rank/local_regions.hpp"
@@ -44,11 +45,14 @@ class Session {
 
   /// Sleepers are woken, so this only limits the harm of an agent that forgets to.
   static constexpr Duration longest_nap = 100ms;
+  /// The sends to one lost peer end within moments of each other, and should fail only one flush.
+  static constexpr Duration patience_after_loss = 200ms;
 
   // Its life (session.cpp).
 
   /// The session outlives the last of these pointers for as long as any Request refers to it.
   static Result<std::shared_ptr<Session>> open(const Placer& place);
+  /// Any later call gives the result of the first.
   Result<> leave();
   /// Returns once the agent has let go of this process's memory, if `leave` has begun.
   void await_leaving();
@@ -124,7 +128,8 @@ class Session {
   /// Changes whenever a request may have finished.
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
 
-  Result<> flush(const Deadline& deadline);
+  /// After a loss, it waits for the other sends for at most `patience`.
+  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss);
   void announce(RequestState& request, std::uint64_t cookie);
   std::size_t take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline);
   std::optional<PeerEvent> next_event(const Deadline& deadline);
@@ -266,7 +271,7 @@ class Session {
   alignas(cache_line_bytes) RequestList finished_;  ///< Announced, and not yet taken.
   RequestList buffered_;                            ///< Unfinished, oldest first.
   std::uint64_t buffered_count_ = 0;
-  std::optional<Error> buffered_error_;
+  FlushLedger flushes_;
   CopyBudget copy_budget_;
   CopyPool copies_;
   BounceBuffers bounce_buffers_;
@@ -284,6 +289,7 @@ class Session {
   Members* world_;
   std::mutex membership_mutex_;
   std::mutex leave_mutex_;
+  Result<> leave_result_;              ///< Under that mutex.
   std::list<Attachment> attachments_;  ///< The last one is current.
   Keeper keeper_;
 };

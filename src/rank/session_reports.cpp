@@ -143,9 +143,10 @@ void Session::finish(RequestState& request, Cause cause) {
 }
 
 void Session::finish_buffered(RequestState& request) {
-  if (request.cause != Cause::none && !buffered_error_) [[unlikely]] {
-    buffered_error_ = request.error();
-    buffered_error_->operation = Operation::flush;
+  if (request.cause != Cause::none) [[unlikely]] {
+    Error loss = request.error();
+    loss.operation = Operation::flush;
+    flushes_.note_loss(request.mark, loss);
   }
   copies_.give_back(request.copy);
   copy_budget_.give_back(request.charged, request.copy.size());
@@ -216,16 +217,22 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   if (!holds()) transport::sleep_on(word, ticket, nap);
 }
 
-Result<> Session::flush(const Deadline& deadline) {
+Result<> Session::flush(const Deadline& deadline, Timeout patience) {
   Lock held(lock_);
-  const std::uint64_t count = buffered_count_;
+  FlushLedger::Flush flush{.count = buffered_count_};
+  flushes_.begin(flush);
   held.unlock();
-  const auto settled = [&] { return buffered_settled_.load(std::memory_order_acquire) >= count; };
-  if (!wait_until(settled, deadline)) return error(Operation::flush, Cause::timed_out);
+  const auto settled = [&] {
+    return buffered_settled_.load(std::memory_order_acquire) >= flush.count;
+  };
+  const auto decided = [&] { return settled() || flush.failed.load(std::memory_order_acquire); };
+  if (wait_until(decided, deadline) && !settled())
+    wait_until(settled, Deadline(std::min<Timeout>(patience, deadline.left())));
+
   held.lock();
-  if (auto lost = std::exchange(buffered_error_, std::nullopt)) {
-    return tl::unexpected(std::move(*lost));
-  }
+  flushes_.end(flush);
+  if (flush.loss) return tl::unexpected(std::move(*flush.loss));
+  if (!settled()) return error(Operation::flush, Cause::timed_out);
   return {};
 }
 

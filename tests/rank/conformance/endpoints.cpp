@@ -140,6 +140,13 @@ TEST_F(Endpoints, TwoThatFlushAtEachOtherBothLeave) {
   EXPECT_EQ(cause_of(second.leave()), Cause::peer_left);
 }
 
+TEST_F(Endpoints, ASecondLeaveGivesTheResultOfTheFirst) {
+  Endpoint second = must(Endpoint::open());
+  const Buffer data(16 * mebibyte);
+  must(group_of(second).send_buffered(next, Tag{1}, std::span{data}));
+  for (int call = 0; call < 2; ++call) EXPECT_EQ(cause_of(second.leave()), Cause::peer_left);
+}
+
 TEST_F(Endpoints, HandlesOutliveTheirEndpoint) {
   std::optional<Endpoint> second = must(Endpoint::open());
   const Group seconds = group_of(*second);

@@ -198,6 +198,25 @@ TEST_F(Fault, SilentMachineLeavesBudgetForBufferOnlySendsToOthers) {
   EXPECT_EQ(cause_of(job().flush()), self == Rank{0} ? Cause::peer_left : Cause::none);
 }
 
+TEST_F(Fault, FlushReportsADeathInTimeWhileAnotherSendAwaitsItsReceive) {
+  const Rank victim{3};
+  const Rank slow{2};
+  gather_at(victim);
+  if (self == victim) std::_Exit(0);
+  Buffer data(mebibyte);
+  if (self == Rank{0}) {
+    fill(data, 5);
+    for (const Rank peer : {slow, victim}) must(group.send_buffered(peer, Tag{1}, std::span{data}));
+    EXPECT_EQ(cause_of(job().flush()), Cause::peer_died);
+    must(group.send(slow, Tag{2}, {}).wait());
+    must(job().flush());
+  } else if (self == slow) {
+    must(group.receive(Rank{0}, Tag{2}, {}).wait());
+    must(group.receive(Rank{0}, Tag{1}, std::span{data}).wait());
+    EXPECT_TRUE(is_filled(data, 5));
+  }
+}
+
 TEST_F(Fault, RestartedRankJoinsNewGroupsOnly) {
   const Rank victim{3};
   if (!job().restarted()) {

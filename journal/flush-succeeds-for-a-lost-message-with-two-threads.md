@@ -1,0 +1,11 @@
+# A flush succeeded for a lost message with two threads
+
+**How it showed.** Two threads each made a buffer-only send and flushed. The receiver died. One flush reported the loss, and the other reported success.
+
+**Cause.** The endpoint kept one error, and the first flush to wake took it away. It could also take the error of a send that was made after it began.
+
+**Fix.** `FlushLedger` gives a loss to every flush under way that covers the send, and to each that begins before one of those has returned. A flush leaves the losses of later sends to the next.
+
+**Cost.** One loss may be reported by several flushes. A flush that begins after another has returned the loss still doesn't repeat it, whichever thread made the send.
+
+**Test.** `tests/rank/flush_ledger_test.cpp`, and `tests/cases/flush-succeeds-for-a-lost-message-with-two-threads`.

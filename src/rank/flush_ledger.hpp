@@ -1,0 +1,61 @@
+// Which flush reports the loss of which buffer-only send.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "orrery/orrery.hpp"
+
+namespace orrery::rank {
+
+/// Sends are numbered in the order of their calls. A flush covers those that came before it, and
+/// fails if one of them is lost, unless another flush had reported that before it began. The caller
+/// holds the session's lock.
+class FlushLedger {
+ public:
+  struct Flush {
+    std::uint64_t count = 0;  ///< Of the sends that it covers.
+    std::optional<Error> loss;
+    std::atomic<bool> failed = false;  ///< Whether there is a `loss`, to be read without the lock.
+  };
+
+  void begin(Flush& flush) {
+    under_way_.push_back(&flush);
+    if (first_) fail(flush, first_->error);
+  }
+
+  void note_loss(std::uint64_t send, const Error& error) {
+    for (Flush* flush : under_way_) {
+      if (send < flush->count) fail(*flush, error);
+    }
+    if (!first_) first_ = {send, error};
+    if (!youngest_ || send > youngest_->send) youngest_ = {send, error};
+  }
+
+  /// The flush must return its `loss`, which stands for all that it covers.
+  void end(const Flush& flush) {
+    std::erase(under_way_, &flush);
+    if (youngest_ && youngest_->send < flush.count) youngest_.reset();
+    if (first_ && first_->send < flush.count) first_ = youngest_;
+  }
+
+ private:
+  struct Loss {
+    std::uint64_t send = 0;
+    Error error;
+  };
+
+  static void fail(Flush& flush, const Error& error) {
+    if (flush.loss) return;
+    flush.loss = error;
+    flush.failed.store(true, std::memory_order_release);
+  }
+
+  std::vector<Flush*> under_way_;  ///< At most one for each thread.
+  /// Of the losses that no flush has reported: the first to be noted, and that of the latest send.
+  std::optional<Loss> first_;
+  std::optional<Loss> youngest_;
+};
+
+}  // namespace orrery::rank
