@@ -63,7 +63,11 @@ enum class NoticeKind : std::uint8_t {
               ///< about its own place.
   introduce,  ///< Tell `subject` to look at the sender, who can't reach it.
   ask_for_card,  ///< Answer with a `look` if you know a successor of `subject`.
+  /// The low half of `version` has a bit for each slot of `subject` whose first rank has left, and
+  /// the high half for each that is filled again. `overdue` numbers the group of slots.
+  departures,
 };
+inline constexpr std::size_t departures_per_notice = 16;
 
 struct Notice {
   NoticeKind kind{};

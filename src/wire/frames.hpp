@@ -169,7 +169,9 @@ struct MemberFrame {
   Life life;
   /// For `left_earlier`: how many incarnations just before this one left too, each after one life.
   std::uint16_t predecessors = 0;
-  std::uint16_t unused = 0;
+  /// Not 0 if the process failed after it left, and is being started again.
+  std::uint8_t successor_due = 0;
+  std::uint8_t unused = 0;
 };
 
 /// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. The frame of

@@ -94,6 +94,11 @@ constexpr Incarnation incarnation_of(const Card& agent, Slot slot, std::uint16_t
   return {agent.incarnation.value + (std::uint64_t{generation} << 16 | slot.value)};
 }
 
+/// The next start in the same slot of the same agent.
+constexpr Incarnation successor_of(Incarnation incarnation) {
+  return {incarnation.value + (std::uint64_t{1} << 16)};
+}
+
 /// Whether both are starts in a slot of one agent, and `one` is the later.
 constexpr bool is_later(Incarnation one, Incarnation other) {
   return one != other && one.value - other.value <= UINT32_MAX;

@@ -213,7 +213,7 @@ Record Forge::datagram(MachineId machine) {
     record.insert(record.end(), bytes_of(failure).begin(), bytes_of(failure).end());
   }
   while (record.size() + sizeof(Notice) <= beat_limit && input_.one_in(4)) {
-    const Notice notice{.kind = input_.below<NoticeKind>(3),
+    const Notice notice{.kind = input_.below<NoticeKind>(4),
                         .hops_left = input_.below<std::uint8_t>(3),
                         .overdue = input_.one_in(2),
                         .version = input_.below<std::uint32_t>(3),

@@ -20,6 +20,8 @@ constexpr Duration reminder_memory = 2 * RecentNews::lifetime + 100ms;
 constexpr Duration warning_interval = 250ms;
 constexpr std::uint8_t hop_limit = 40;
 constexpr std::size_t introducers = 3;
+/// In a larger job, floods for the leaves of all ranks at its end would drown the beats.
+constexpr std::size_t machines_told_of_each_departure = 64;
 constexpr Duration lost_retry_interval = 250ms;
 /// For a lost machine that is no neighbour: from 0.4 to 3.2 s.
 constexpr std::size_t least_ticks_between_turns = 8;
@@ -126,6 +128,11 @@ void Detector::ask_to_be_looked_at(bool overdue) {
     flood(self, ++news_version_, hop_limit, overdue);
 }
 
+void Detector::announce_departure(wire::Slot slot) {
+  directory_.self().departures.note(slot, false);
+  pass_on_new_departures(directory_.self());
+}
+
 void Detector::check_own_clock(const Machine& machine, const wire::Beat& beat) {
   const Duration missed =
       machine.clock.time_missed(environment_.clock, environment_.now, beat.uptime_ms);
@@ -226,6 +233,7 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, bool reminder) 
         flood(*subject, notice.version, notice.hops_left - 1, notice.overdue != 0);
       return;
     }
+    case wire::NoticeKind::departures: return hear_of_departures(*subject, notice);
     case wire::NoticeKind::introduce:
       herald_.tell(subject->id, {.kind = wire::NoticeKind::look, .subject = sender.card});
       return;
@@ -364,7 +372,10 @@ bool Detector::has_turn_while_lost(const Machine& machine) const {
 /// For a lost machine of another job. Only it can tell that a dead rank of its has a successor, and
 /// it may think the same of this machine's.
 void Detector::await_restarts(Machine& machine) {
-  if (std::ranges::count(machine.members, wire::MemberState::dead, &Member::state) == 0) {
+  const auto may_restart = [](const Member& member) {
+    return member.state == wire::MemberState::dead || member.successor_due;
+  };
+  if (std::ranges::none_of(machine.members, may_restart)) {
     machine.lease.stop();
   } else if (machine.lease.wants_challenge(environment_.now, restart_retry_interval)) {
     herald_.challenge(machine);
@@ -396,8 +407,36 @@ void Detector::flood(Machine& subject, std::uint32_t version, std::uint8_t hops,
   subject.gossip.forwarded_version = std::max(subject.gossip.forwarded_version, version);
   const wire::Notice notice{wire::NoticeKind::look, hops, overdue, version, subject.card};
   if (hops > 0) recent_news_.add(environment_.now, notice);
+  tell_of_departures(subject);
   for (const Machine* neighbour : neighbours_) {
     if (neighbour != &subject) herald_.tell(neighbour->id, notice);
+  }
+}
+
+void Detector::hear_of_departures(Machine& subject, const wire::Notice& notice) {
+  if (notice.subject != subject.card ||
+      notice.overdue * wire::departures_per_notice >= directory_.ranks_on(subject.id)) {
+    return;
+  }
+  subject.departures.merge(notice.overdue, notice.version);
+  pass_on_new_departures(subject);
+}
+
+/// Its neighbours might fall silent with it, and then no suspicion would bring the news.
+void Detector::pass_on_new_departures(Machine& subject) {
+  if (directory_.job_size() <= machines_told_of_each_departure && subject.departures.take_change())
+    tell_of_departures(subject);
+}
+
+void Detector::tell_of_departures(const Machine& subject) {
+  const std::vector<std::uint32_t>& words = subject.departures.words();
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if (words[index] == 0) continue;
+    const wire::Notice notice{wire::NoticeKind::departures, 0, static_cast<std::uint16_t>(index),
+                              words[index], subject.card};
+    for (const Machine* neighbour : neighbours_) {
+      if (neighbour != &subject) herald_.tell(neighbour->id, notice);
+    }
   }
 }
 

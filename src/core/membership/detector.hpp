@@ -32,6 +32,8 @@ class Detector {
   void announce_roster_change(bool overdue);
   /// One of them may be about to.
   void ask_to_be_looked_at(bool overdue);
+  /// One of them has left, which matters to the others only if they lose this machine.
+  void announce_departure(wire::Slot slot);
   /// For every echo to say: the endpoints that have failed lately or are overdue, and the oldest
   /// sign of life among the others.
   void tell_of_endpoints(std::vector<FailureList::Entry> failures,
@@ -70,6 +72,9 @@ class Detector {
   void await_restarts(Machine& machine);
   void raise_suspicion(Machine& machine);
   void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue = false);
+  void hear_of_departures(Machine& subject, const wire::Notice& notice);
+  void pass_on_new_departures(Machine& subject);
+  void tell_of_departures(const Machine& subject);
   void tell_some_neighbours(const wire::Notice& notice, std::size_t count);
 
   Environment& environment_;

@@ -84,6 +84,7 @@ void Links::replace(Machine& machine, const wire::Card& successor) {
   machine.card = successor;
   machine.finished = 0;
   machine.clock = {};
+  machine.departures = {};
   machine.link = {.state = LinkState::lost, .listed = machine.link.listed};
 }
 

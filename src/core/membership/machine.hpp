@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/membership/black_hole_watch.hpp"
+#include "core/membership/departures.hpp"
 #include "core/membership/evictions.hpp"
 #include "core/membership/failure_list.hpp"
 #include "core/membership/lease.hpp"
@@ -23,6 +24,8 @@ struct Member {
   bool vouched = false;  ///< By its own agent. Until then, all this is presumed from the table.
   /// It has succeeded a dead incarnation, for which operations may still await the agent's answers.
   bool follows_death = false;
+  /// It has left, and its slot is being filled again. That successor is lost with the machine.
+  bool successor_due = false;
 
   [[nodiscard]] bool can_be_lost() const {
     return state == wire::MemberState::present && lost == Cause::none;
@@ -128,6 +131,7 @@ struct Machine {
   Lease lease;
   Gossip gossip;
   FailureList failures;
+  Departures departures;
   PeerClock clock;
   bool neighbour = false;          ///< Watched even without business.
   bool has_silent_member = false;  ///< By its last echo.

@@ -62,6 +62,7 @@ struct Estrangement {
   std::vector<Kept> set_aside;
   /// Messages past this were sent after the return, so giving up on the loss leaves them alone.
   wire::Ticket returned_at{UINT64_MAX};
+  std::uint32_t ticks_unacknowledged = 0;  ///< Counted only for the successor of a peer that left.
 };
 
 struct Endpoint {
@@ -113,6 +114,7 @@ struct Endpoint {
 
   std::map<wire::PeerId, Estrangement> estranged;
   std::size_t unacknowledged_losses = 0;
+  bool may_neglect_successor = false;  ///< False unless a peer that left has one among `estranged`.
   std::uint32_t last_serial = 0;
 };
 

@@ -8,6 +8,15 @@ constexpr std::size_t idle_contexts_kept = 64;
 /// Past this, an endpoint's oldest closed context is forgotten, and so open again.
 constexpr std::size_t closed_contexts_kept = 4096;
 
+/// A leaver's successor comes without a loss, so nothing has made the application look at its
+/// events. One that does so anyway gets this long, and then sees no wildcard fail.
+constexpr std::uint32_t ticks_to_acknowledge = 3s / tick_interval;
+constexpr std::uint32_t ticks_between_searches = 5;
+
+bool is_neglected(const Estrangement& estrangement) {
+  return estrangement.lost_serial == 0 && estrangement.ticks_unacknowledged >= ticks_to_acknowledge;
+}
+
 }  // namespace
 
 Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
@@ -46,6 +55,8 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
       pattern.any_source() ? Cause::none : endpoints_.obstacle(endpoint, pattern.source);
   if (cause != Cause::none)
     return endpoints_.fail(endpoint, command.request, cause, pattern.source);
+  if (const auto sender = neglected_sender(endpoint, command.context, pattern))
+    return endpoints_.fail(endpoint, command.request, Cause::peer_returned, *sender);
   watch_sources(queues, pattern);
   if (command.waits == 0) {
     const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
@@ -246,6 +257,7 @@ void Inbox::close(Endpoint& endpoint, Cause cause) {
 void Inbox::tick() {
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (!endpoint.held.empty()) admission_.offer_room(endpoint);
+    if (endpoint.may_neglect_successor) watch_successors(endpoint);
     if (endpoint.contexts.size() <= idle_contexts_kept) return;
     endpoint.recent_queues = nullptr;
     std::erase_if(endpoint.contexts, [](const auto& entry) {
@@ -260,11 +272,63 @@ std::optional<Inbox::Obstacle> Inbox::loss_of_member(const Endpoint& endpoint,
                                                      const ContextQueues& queues) {
   if (endpoint.unacknowledged_losses == 0) return std::nullopt;
   for (const auto& [peer, estrangement] : endpoint.estranged) {
-    const bool member =
-        queues.members.empty() ? directory_.is_rank(peer) : queues.members.contains(peer.packed());
-    if (member && !estrangement.acknowledged) return Obstacle{estrangement.cause, peer};
+    if (!estrangement.acknowledged && is_member(queues, peer))
+      return Obstacle{estrangement.cause, peer};
   }
   return std::nullopt;
+}
+
+bool Inbox::is_member(const ContextQueues& queues, wire::PeerId peer) const {
+  return queues.members.empty() ? directory_.is_rank(peer) : queues.members.contains(peer.packed());
+}
+
+/// A neglected successor that has a message for this wildcard, or may have one at its own machine.
+std::optional<wire::PeerId> Inbox::neglected_sender(Endpoint& endpoint, Context context,
+                                                    const Pattern& pattern) {
+  if (!endpoint.may_neglect_successor || !pattern.any_source()) return std::nullopt;
+  const auto accepted = [&](const Kept& message) {
+    return message.context == context &&
+           pattern.accepts(message.envelope.source, message.envelope.tag);
+  };
+  for (const auto& [peer, estrangement] : endpoint.estranged) {
+    if (!is_neglected(estrangement)) continue;
+    const bool held =
+        endpoint.held.contains(peer.machine) && is_member(endpoint.queues(context), peer);
+    if (held || std::ranges::any_of(estrangement.set_aside, accepted)) return peer;
+  }
+  return std::nullopt;
+}
+
+void Inbox::watch_successors(Endpoint& endpoint) {
+  endpoint.may_neglect_successor = false;
+  for (auto& [peer, estrangement] : endpoint.estranged) {
+    if (estrangement.lost_serial != 0) continue;
+    endpoint.may_neglect_successor = true;
+    // A rank that has yet to attach has not been told.
+    if (endpoint.session) ++estrangement.ticks_unacknowledged;
+    if (is_neglected(estrangement) &&
+        estrangement.ticks_unacknowledged % ticks_between_searches == 0) {
+      fail_wildcards_for(endpoint, peer, estrangement);
+    }
+  }
+}
+
+/// Fails the receives that `neglected_sender` would. None that names the peer is waiting.
+void Inbox::fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer,
+                               const Estrangement& successor) {
+  for (const Kept& message : successor.set_aside) {
+    const Envelope& envelope = message.envelope;
+    PostedQueue& posted = endpoint.queues(message.context).posted;
+    for (PoolIndex found = posted.find(peer, envelope.tag); found != no_index;
+         found = posted.find(peer, envelope.tag)) {
+      endpoints_.fail(endpoint, posted.take(found).request, Cause::peer_returned, peer);
+    }
+  }
+  if (!endpoint.held.contains(peer.machine)) return;
+  fail_receives(endpoint, [&](const ContextQueues& queues, const Pattern& pattern) {
+    const bool affected = pattern.any_source() && is_member(queues, peer);
+    return affected ? std::optional{Obstacle{Cause::peer_returned, peer}} : std::nullopt;
+  });
 }
 
 /// News of the job's ranks reaches every machine. Of any other endpoint, only a link tells.

@@ -48,6 +48,11 @@ class Inbox {
   };
 
   std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, const ContextQueues& queues);
+  [[nodiscard]] bool is_member(const ContextQueues& queues, wire::PeerId peer) const;
+  std::optional<wire::PeerId> neglected_sender(Endpoint& endpoint, Context context,
+                                               const Pattern& pattern);
+  void watch_successors(Endpoint& endpoint);
+  void fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer, const Estrangement& successor);
   void watch_sources(ContextQueues& queues, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   bool hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);

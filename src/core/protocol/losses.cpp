@@ -56,9 +56,11 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   if (frame.state == MemberState::left_under_predecessor)
     return receive_inherited_leave(machine, frame);
   if (frame.slot == wire::no_slot || cause_of(frame.state) == Cause::bad_rank) return false;
-  update(
-      machine, frame.slot,
-      {wire::incarnation_of(machine.card, frame.slot, frame.generation), frame.life, frame.state});
+  update(machine, frame.slot,
+         {.incarnation = wire::incarnation_of(machine.card, frame.slot, frame.generation),
+          .life = frame.life,
+          .state = frame.state,
+          .successor_due = frame.state == MemberState::left && frame.successor_due != 0});
   return true;
 }
 
@@ -69,7 +71,8 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
     member = {now.incarnation, now.life, MemberState::present};
   // Each roster repeats the leave of a predecessor, which may be old news.
   if (now.state == MemberState::left && wire::is_later(member.incarnation, now.incarnation)) return;
-  if (member.state == MemberState::left && now.state == MemberState::left) return;
+  if (member.state == MemberState::left && now.state == MemberState::left)
+    return expect_successor(peer, now.successor_due);
   ledger_.note_member(machine, slot, now);
   if (member.state == MemberState::left) succeed_leaver(peer, now);
 
@@ -93,6 +96,7 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
   if (now.state == MemberState::left) {
     outbox_.abort(peer, Cause::peer_left);
     puller_.note_left(peer);
+    expect_successor(peer, now.successor_due);
   }
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Estrangement* estrangement = endpoint.estrangement(peer)) {
@@ -109,14 +113,17 @@ bool Losses::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) 
   if (frame.slot == wire::no_slot) return false;
   const Member& member = machine.make_member(frame.slot);
   const Incarnation first = wire::incarnation_of(machine.card, frame.slot, 0);
-  if (member.state == MemberState::unknown || member.state == MemberState::left ||
-      wire::is_later(member.incarnation, first)) {
+  if (member.state == MemberState::unknown || wire::is_later(member.incarnation, first))
     return true;
-  }
   // A machine that has had a link, and yet missed the leave, has dropped the leaver's messages.
-  update(machine, frame.slot,
-         member.vouched ? Member{first, {}, MemberState::dead}
-                        : Member{member.incarnation, member.life, MemberState::left});
+  if (member.state != MemberState::left) {
+    update(machine, frame.slot,
+           member.vouched ? Member{first, {}, MemberState::dead}
+                          : Member{member.incarnation, member.life, MemberState::left});
+  }
+  // The new agent may not know of a restart that was announced to its predecessor.
+  if (member.state == MemberState::left && frame.successor_due != 0)
+    expect_successor({machine.id, frame.slot}, true);
   return true;
 }
 
@@ -134,12 +141,46 @@ bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
     --frame.life.value;
   }
   frame.state = MemberState::left;
+  frame.successor_due = 1;
   return receive(machine, frame);
+}
+
+/// For a peer that has left.
+void Losses::expect_successor(wire::PeerId peer, bool due) {
+  Member& member = *directory_.find(peer);
+  member.successor_due = due;
+  note_departure(peer, due);
+  if (due || std::exchange(member.lost, Cause::none) == Cause::none) return;
+  // The successor that was lost has left too, or has ended without joining.
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (Estrangement* estrangement = endpoint.estrangement(peer))
+      report_return(endpoint, peer, *estrangement);
+  });
+}
+
+void Losses::note_departure(wire::PeerId leaver, bool refilled) {
+  Machine& machine = directory_[leaver.machine];
+  if (!directory_.is_rank(leaver)) return;
+  const Incarnation first = wire::incarnation_of(machine.card, leaver.slot, 0);
+  machine.departures.note(leaver.slot, refilled || directory_.find(leaver)->incarnation != first);
+}
+
+/// The machine has never spoken for its ranks here, so this one holds nothing of theirs.
+void Losses::believe_departures(Machine& machine) {
+  for (wire::Slot slot; slot.value < directory_.ranks_on(machine.id); ++slot.value) {
+    const Member& member = machine.members[slot.value];
+    if (member.vouched || !member.can_be_lost() || !machine.departures.has_left(slot)) continue;
+    if (member.incarnation != wire::incarnation_of(machine.card, slot, 0)) continue;
+    receive(machine, {.state = MemberState::left, .slot = slot});
+    const wire::PeerId peer{machine.id, slot};
+    puller_.abort_if([&](const Pull& pull) { return pull.report.peer == peer; }, Cause::peer_left);
+  }
 }
 
 /// The slot passes to the successor without a loss. If that one is away already, its loss follows.
 void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
   Member& member = *directory_.find(peer);
+  note_departure(peer, true);
   endpoints_.for_each([&](Endpoint& endpoint) {
     orphan_messages(endpoint, peer);
     if (peer == endpoint.id) return;
@@ -148,6 +189,7 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     Estrangement& estrangement = endpoint.estranged.try_emplace(peer, no_loss).first->second;
     estrangement.returned_serial = 0;
     estrangement.returned_at = {UINT64_MAX};
+    endpoint.may_neglect_successor = true;
   });
   // A slice that is refused from now on would wait for news of a death for ever. And only a write
   // that has failed is fenced.
@@ -187,7 +229,12 @@ void Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation
 }
 
 void Losses::lose(Machine& machine, Cause cause) {
+  believe_departures(machine);
   std::vector<wire::PeerId> peers;
+  collect(machine, peers,
+          [](const Member& member) { return member.successor_due && member.lost == Cause::none; });
+  for (const wire::PeerId leaver : peers)
+    endpoints_.for_each([&](Endpoint& endpoint) { orphan_messages(endpoint, leaver); });
   collect(machine, peers, &Member::can_be_lost);
   for (const wire::PeerId peer : peers) machine.members[peer.slot.value].lost = cause;
   endpoints_.for_each([&](Endpoint& endpoint) {
@@ -339,11 +386,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
     estrangement.returned_serial = 0;
     // All that a survivor's new agent holds was sent after the loss.
     estrangement.returned_at = {cause == Cause::agent_lost ? 0 : UINT64_MAX};
-    announce(endpoint, {.change = PeerChange::lost,
-                        .cause = cause,
-                        .peer = peer,
-                        .serial = estrangement.lost_serial,
-                        .incarnation = lost_incarnation(peer, cause)});
+    announce_loss(endpoint, peer, estrangement);
     changed = true;
   }
   if (changed) set_messages_aside(endpoint, cause);
@@ -357,6 +400,23 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
     }
   }
   if (changed) inbox_.fail_hopeless_receives(endpoint);
+}
+
+void Losses::announce_loss(Endpoint& endpoint, wire::PeerId peer,
+                           const Estrangement& estrangement) {
+  Incarnation lost = lost_incarnation(peer, estrangement.cause);
+  if (directory_.find(peer)->successor_due && endpoint.session) {
+    // The library would take the successor for the incarnation that the application has known.
+    environment_.host.acquaint(
+        *endpoint.session,
+        {.kind = wire::ReportKind::acquaintance, .peer = peer, .incarnation = lost});
+    lost = wire::successor_of(lost);
+  }
+  announce(endpoint, {.change = PeerChange::lost,
+                      .cause = estrangement.cause,
+                      .peer = peer,
+                      .serial = estrangement.lost_serial,
+                      .incarnation = lost});
 }
 
 void Losses::fence_set_aside(Endpoint& endpoint, const Machine& machine,

@@ -9,7 +9,8 @@
 // that a claim held goes back to that claim instead.
 //
 // A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
-// standing to "estranged, back", and the leaver's messages stay receivable as orphans.
+// standing to "estranged, back", and the leaver's messages stay receivable as orphans. A successor
+// that has been announced is lost with its machine, even if it has not joined yet.
 #pragma once
 
 #include "core/membership/ledger.hpp"
@@ -57,9 +58,13 @@ class Losses {
   void update(Machine& machine, wire::Slot slot, const Member& now);
   Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
   bool awaits_word_of(wire::PeerId peer);
+  void expect_successor(wire::PeerId peer, bool due);
+  void note_departure(wire::PeerId leaver, bool refilled);
+  void believe_departures(Machine& machine);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
   void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
+  void announce_loss(Endpoint& endpoint, wire::PeerId peer, const Estrangement& estrangement);
   void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
   void set_messages_aside(Endpoint& endpoint, Cause cause);
   template <typename Dropped>

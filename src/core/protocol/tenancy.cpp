@@ -21,21 +21,24 @@ FailureList::Entry failure_of(const Seat& seat, MemberState state, Instant silen
       silent_since};
 }
 
+wire::MemberFrame as_told(const Seat& seat, wire::MemberFrame frame) {
+  if (seat.left_under_predecessor && frame.generation == 0)
+    frame.state = MemberState::left_under_predecessor;
+  return frame;
+}
+
 void remember_leaver(Seat& seat) {
   std::vector<wire::MemberFrame>& leavers = seat.earlier_leavers;
   wire::MemberFrame leaver = seat.member;
   leaver.state = MemberState::left_earlier;
-  if (!leavers.empty() && leavers.back().generation + 1 == leaver.generation &&
+  const bool follows_inherited_leave = seat.left_under_predecessor && leaver.generation == 1;
+  if (!leavers.empty() && !follows_inherited_leave &&
+      leavers.back().generation + 1 == leaver.generation &&
       leavers.back().life.value + 1 == leaver.life.value) {
     leaver.predecessors = leavers.back().predecessors + 1;
     leavers.pop_back();
   }
   leavers.push_back(leaver);
-}
-
-void note_untold(Endpoint& leaver, const Machine& machine) {
-  if (!leaver.untold_peer) leaver.untold_peer = machine.live_member();
-  if (leaver.untold_peer) leaver.leave_deadline.note_failure();
 }
 
 }  // namespace
@@ -200,6 +203,11 @@ void Tenancy::miss(const wire::RankExit& exit) {
   if (exit.slot.value >= endpoints_.seats().size()) return;
   Seat& seat = endpoints_.seats()[exit.slot.value];
   seat.restart_expected = exit.restarts != 0;
+  if (seat.member.state == MemberState::left &&
+      seat.restart_expected != (seat.member.successor_due != 0)) {
+    seat.member.successor_due = seat.restart_expected ? 1 : 0;
+    tell_of_change(seat);
+  }
   if (!seat.endpoint || seat.endpoint->session) return;
   const MemberState state =
       exit.clean != 0 && !seat.awaited ? MemberState::left : MemberState::dead;
@@ -220,11 +228,7 @@ void Tenancy::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
   for (const Seat& seat : endpoints_.seats()) {
     if (seat.awaited && seat.member.state == MemberState::present) continue;
-    const auto tell = [&](wire::MemberFrame frame) {
-      if (seat.left_under_predecessor && frame.generation == 0)
-        frame.state = MemberState::left_under_predecessor;
-      stream.append(frame);
-    };
+    const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
     // A machine that had no link when a rank left would take its successor for news of a death.
     std::ranges::for_each(seat.earlier_leavers, tell);
     tell(seat.member);
@@ -271,14 +275,30 @@ void Tenancy::tell_of_endpoints() {
 
 void Tenancy::change(Seat& seat, MemberState state) {
   seat.member.state = state;
-  // Leaving fails no wildcard, so it is told only to those who ask, and without haste.
-  if (state == MemberState::left) {
-    seat.endpoint->leave_notice = links_.tell_all_at_leisure(seat.member);
-    return;
+  // The launcher's news of a process that was killed as it left may have come first.
+  seat.member.successor_due = state == MemberState::left && seat.restart_expected ? 1 : 0;
+  if (state == MemberState::left) tell_of_leave(seat);
+  if (state != MemberState::left || seat.restart_expected) tell_of_change(seat);
+}
+
+/// Leaving fails no wildcard, so it is told without haste. But should this machine fall silent,
+/// its neighbours will make the whole job look, and must be able to say which ranks had left.
+void Tenancy::tell_of_leave(Seat& seat) {
+  if (directory_.is_rank(seat.endpoint->id)) {
+    for (Machine* machine : directory_.met()) {
+      if (!machine->neighbour || machine->link.state != LinkState::dormant) continue;
+      witnesses_.insert(machine->id);
+      links_.want(*machine);
+    }
+    detector_.announce_departure(seat.member.slot);
   }
-  for (Machine* machine : directory_.met()) links_.reply(*machine, seat.member);
+  seat.endpoint->leave_notice = links_.tell_all_at_leisure(seat.member);
+}
+
+void Tenancy::tell_of_change(const Seat& seat) {
+  for (Machine* machine : directory_.met()) links_.reply(*machine, as_told(seat, seat.member));
   if (directory_.is_rank({directory_.self().id, seat.member.slot})) {
-    detector_.announce_roster_change(state == MemberState::stopped);
+    detector_.announce_roster_change(seat.member.state == MemberState::stopped);
   }
 }
 
@@ -304,6 +324,12 @@ void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   holders_.inbox.close(endpoint, cause);
   holders_.regions.withdraw_all(endpoint);
   departing_.push_back(std::move(seat.endpoint));
+}
+
+void Tenancy::note_untold(Endpoint& leaver, const Machine& machine) const {
+  if (witnesses_.contains(machine.id) && !leaver.message_holders.contains(machine.id)) return;
+  if (!leaver.untold_peer) leaver.untold_peer = machine.live_member();
+  if (leaver.untold_peer) leaver.leave_deadline.note_failure();
 }
 
 /// The leave stays in the streams, so a machine that is given up here may still hear of it later.

@@ -76,8 +76,11 @@ class Tenancy {
   void note_failure(const Seat& seat, wire::MemberState state);
   void tell_of_endpoints();
   void change(Seat& seat, wire::MemberState state);
+  void tell_of_leave(Seat& seat);
+  void tell_of_change(const Seat& seat);
   void abort_transfers(Endpoint& endpoint, Cause cause);
   void depart(Endpoint& endpoint, wire::MemberState state, Cause cause);
+  void note_untold(Endpoint& leaver, const Machine& machine) const;
   void keep_deadline(Endpoint& leaver);
   void end_remote_transfers(const Endpoint& leaver);
   bool dismiss(Endpoint& endpoint);
@@ -92,6 +95,8 @@ class Tenancy {
   std::vector<std::unique_ptr<Endpoint>> departing_;
   /// Each is kept for `failure_lifetime`. A slot adds one for each stop or death.
   std::vector<FailureList::Entry> recent_failures_;
+  /// Neighbours that were linked only to hear of a leave. Their loss fails none.
+  MachineSet witnesses_;
   bool liveness_changed_ = false;
 };
 

@@ -59,6 +59,46 @@ TEST_F(Leaving, ASuccessorFailsNoWildcardButMustBeAcknowledged) {
   EXPECT_EQ(world.outcome(wildcard), Cause::none);
 }
 
+TEST_F(Leaving, AWildcardFailsIfItsMessageWaitsForASuccessorThatIsNotAcknowledged) {
+  const Operation& wildcard = receiver.receive(wire::any_peer, {.tag = {7}});
+  const Operation& other = receiver.receive(wire::any_peer, {.tag = {8}});
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  Process& successor = *world.restart_leaver(leaver);
+  ASSERT_EQ(world.outcome(successor.send(receiver.id(), {.tag = {7}})), Cause::none);
+
+  ASSERT_EQ(world.outcome(wildcard), Cause::peer_returned);
+  EXPECT_EQ(wildcard.report->peer, leaver.id());
+  const Wanted probe{.tag = {7}, .mode = wire::ReceiveMode::peek, .waits = false};
+  EXPECT_EQ(world.outcome(receiver.receive(wire::any_peer, probe)), Cause::peer_returned);
+  expect_message_from(leaver, wire::any_peer);
+  catch_up(receiver);
+  EXPECT_EQ(world.outcome(receiver.receive(wire::any_peer, {.tag = {7}})), Cause::none);
+  EXPECT_FALSE(other.done());
+}
+
+TEST_F(Leaving, ASuccessorIsLostWithItsMachineEvenBeforeItHasJoined) {
+  const Operation& wildcard = receiver.receive(wire::any_peer, {.tag = {7}});
+  const Operation& unlinked = world.rank(2).receive(wire::any_peer, {});
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  world.fail_after_leaving(leaver);
+  world.run_for(200ms);
+  ASSERT_TRUE(receiver.reports.empty());
+  Outage& cut = world.cut({1});
+  const Process& successor = *world.restart_leaver(leaver);
+  world.run_for(5s);
+
+  EXPECT_TRUE(wildcard.ended_with(Cause::peer_unreachable));
+  EXPECT_TRUE(unlinked.ended_with(Cause::peer_unreachable));
+  ASSERT_EQ(receiver.reports.size(), 1);
+  EXPECT_EQ(receiver.reports[0].incarnation, successor.incarnation());
+  receiver.acknowledge(receiver.reports[0], true);
+  expect_message_from(leaver, wire::any_peer);
+  world.heal(cut);
+  world.run_for(1s);
+  EXPECT_EQ(receiver.reports.back().change, PeerChange::restarted);
+  expect_message_from(leaver, leaver.id());
+}
+
 TEST_F(Leaving, MessagesOutliveTheLossOfTheSuccessorToo) {
   Operation& claim = receiver.receive(leaver.id(), {.mode = wire::ReceiveMode::claim});
   ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
@@ -205,6 +245,51 @@ TEST(KilledLeaver, HangsNoReceiveWheneverItsSuccessorComes) {
     ASSERT_NE(world.restart_leaver(leaver), nullptr);
     EXPECT_THAT(world.outcome(receive), testing::AnyOf(Cause::peer_left, Cause::message_withdrawn));
   }
+}
+
+TEST(UnlinkedLeaver, IsLostToNobodyWhenItsMachineGoesAtOnce) {
+  for (const std::size_t machines : {3, 12, 80}) {
+    Simulated world({.machines = machines, .ranks_per_machine = 2});
+    world.run_for(1s);
+    ASSERT_EQ(world.outcome(world.rank(1).leave()), Cause::none);
+    world.crash(0, false);
+    world.run_for(6s);
+    for (std::size_t rank = 2; rank < 2 * machines; ++rank) {
+      Process& other = world.rank(rank);
+      ASSERT_EQ(other.reports.size(), 1) << rank << " on " << machines << " machines";
+      EXPECT_EQ(other.reports[0].peer, world.rank(0).id());
+      EXPECT_EQ(world.outcome(other.send(world.rank(1).id(), {})), Cause::peer_left);
+    }
+  }
+}
+
+TEST(UnlinkedLeaver, NorWhenAllItsNeighboursGoWithIt) {
+  Simulated world({.machines = 12});
+  const Operation& wildcard = world.rank(0).receive(wire::any_peer, {});
+  for (std::size_t rank = 1; rank < 12; ++rank) world.rank(rank).leave();
+  world.run_for(500ms);
+  for (Site site = 1; site < 12; ++site) world.crash(site, false);
+  world.run_for(10s);
+  EXPECT_FALSE(wildcard.done());
+}
+
+TEST(UnlinkedLeaver, DoesNotFailForANeighbourThatItHadNoBusinessWith) {
+  Simulated world({.machines = 3});
+  world.run_for(1s);
+  world.crash(1, false);
+  EXPECT_EQ(world.outcome(world.rank(0).leave()), Cause::none);
+}
+
+/// Machine 5 hears of the leave, but can't reach machine 0 to hear of the successor.
+TEST(UnlinkedLeaver, DoesNotHideItsSuccessor) {
+  Simulated world({.machines = 12});
+  const Operation& wildcard = world.rank(5).receive(wire::any_peer, {});
+  Process& leaver = world.rank(0);
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  world.run_for(1s);
+  world.cut({0}, {5});
+  ASSERT_NE(world.restart_leaver(leaver), nullptr);
+  EXPECT_EQ(world.outcome(wildcard), Cause::peer_unreachable);
 }
 
 TEST(LeavingAtTheEnd, NoAgentExitsWhileAnotherWaitsForItsAcknowledgement) {

@@ -257,18 +257,19 @@ TEST(Tenancy, ALeaversSlotIsTakenOnlyOnceForEachRestartThatTheLauncherAnnounces)
   EXPECT_EQ(agent.attach({0}), nullptr);
 }
 
+/// Machine 5 is no neighbour of machine 0, so no leave waits for it.
 TEST(Tenancy, AMachineThatMissedSeveralLeavesInOneSlotTakesNoneForADeath) {
-  Simulated world({.machines = 2});
-  Outage& cut = world.cut({0});
+  Simulated world({.machines = 12});
+  Outage& cut = world.cut({0}, {5});
   for (int count = 0; count < 3; ++count) {
     ASSERT_EQ(world.outcome(world.rank(0).leave()), Cause::none);
     ASSERT_NE(world.restart_leaver(world.rank(0)), nullptr);
   }
   world.heal(cut);
   world.run_for(2s);
-  ASSERT_EQ(world.rank(1).reports.size(), 1);
-  EXPECT_EQ(world.rank(1).reports[0].cause, Cause::peer_left);
-  EXPECT_EQ(world.rank(1).reports[0].incarnation, world.rank(0).incarnation());
+  ASSERT_EQ(world.rank(5).reports.size(), 1);
+  EXPECT_EQ(world.rank(5).reports[0].cause, Cause::peer_left);
+  EXPECT_EQ(world.rank(5).reports[0].incarnation, world.rank(0).incarnation());
 }
 
 /// Seed 30564 of `--leavers` found this.

@@ -20,6 +20,16 @@ bool is_loss(Cause cause) {
   return cause >= Cause::peer_died && cause <= Cause::agent_lost;
 }
 
+/// Whether the slot's process took longer than is harmless to attach to a replacement agent.
+bool came_back_late(const Agent& agent, wire::Slot slot, Instant now) {
+  const auto was_there_in_time = [&](const Process* process) {
+    return process->id().slot == slot &&
+           process->attached_at - agent.started_at() <= harmless_silence;
+  };
+  return agent.card().replacements > 0 && now - agent.started_at() > harmless_silence &&
+         std::ranges::none_of(agent.processes(), was_there_in_time);
+}
+
 std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other) {
   return {one.card().incarnation.value, other.card().incarnation.value};
 }
@@ -438,7 +448,9 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
     case Cause::self_stopped:
       return was_stopped(process) ||
              (process.survivor() && process.attached_at - here.started_at() > harmless_silence);
-    case Cause::peer_stopped: return any_occupant(process, report.peer, was_stopped);
+    case Cause::peer_stopped:
+      return any_occupant(process, report.peer, was_stopped) ||
+             came_back_late(there, report.peer.slot, world_.now());
     case Cause::peer_died:
       return replaced || any_occupant(process, report.peer, [](const Process& other) {
                return other.state == State::dead;

@@ -263,7 +263,8 @@ bool MessageCheck::counts_as_dead(const Process& sender, const Agent& listener) 
 /// Whether the receiver's machine has heard the sender leave, and the sender's name has passed to a
 /// successor. What the receiver is told of that successor has no bearing on the message.
 bool MessageCheck::outlives_its_slot(const Operation& message, const Process& receiver) {
-  return receiver.agent().has_heard_leave_of(*message.owner) && has_successor(*message.owner);
+  return receiver.agent().has_heard_leave_of(*message.owner) &&
+         (has_successor(*message.owner) || message.owner->failed_after_leaving);
 }
 
 /// A send that reported success must really have succeeded.

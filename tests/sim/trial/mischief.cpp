@@ -229,9 +229,15 @@ void Mischief::kill_in_mid_leave(Process& process) {
 void Mischief::restart_once_left(Process& process, Duration within) {
   world_.timeline.after(1ms + random_.up_to(within), [this, &process] {
     Agent& agent = process.agent();
+    // The successor that was announced ends well, without ever joining.
+    if (relented_ && process.failed_after_leaving) agent.notice_exit({process.id().slot, 1});
     if (relented_ || !agent.alive() || world_.superseded(agent)) return;
     if (process.state == Process::State::leaving || agent.state() != Agent::State::running)
       return restart_once_left(process);
+    if (!process.failed_after_leaving && random_.one_in(2)) {
+      world_.fail_after_leaving(process);
+      return restart_once_left(process);
+    }
     Process* successor = world_.restart_leaver(process);
     world_.after_fault();
     workload_.burst(successor);

@@ -98,10 +98,14 @@ void World::kill(Process& process) {
   faulted();
 }
 
-Process* World::restart_leaver(Process& process) {
+void World::fail_after_leaving(Process& process) {
   timeline.trace("{} fails after leaving", process);
   process.failed_after_leaving = has_restarted_a_leaver_ = true;
   process.agent().notice_exit({.slot = process.id().slot, .restarts = 1});
+}
+
+Process* World::restart_leaver(Process& process) {
+  if (!process.failed_after_leaving) fail_after_leaving(process);
   return process.agent().attach(process.id().slot);
 }
 

@@ -54,6 +54,8 @@ class World {
   /// A rank that has left exits with a failure, and its launcher restarts it. Returns the
   /// successor.
   Process* restart_leaver(Process& process);
+  /// The first half of that: the launcher announces the restart.
+  void fail_after_leaving(Process& process);
   [[nodiscard]] bool has_restarted_a_leaver() const { return has_restarted_a_leaver_; }
   void stop(Process& process);
   void resume(Process& process);
