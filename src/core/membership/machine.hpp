@@ -26,6 +26,8 @@ struct Member {
   bool follows_death = false;
   /// It has left, and its slot is being filled again. That successor is lost with the machine.
   bool successor_due = false;
+  /// The stream still speaks of a predecessor, which has ended, so its messages are refused.
+  bool stream_is_behind = false;
 
   [[nodiscard]] bool can_be_lost() const {
     return state == wire::MemberState::present && lost == Cause::none;

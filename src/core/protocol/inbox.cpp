@@ -111,8 +111,10 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
                     .ticket = {machine.link.received},
                     .source = {machine.id, frame.source}};
   if (envelope.length != frame.length || envelope.proposal != frame.proposal) return false;
-  if (directory_.find(envelope.source) == nullptr) return false;
-  const auto target = endpoints_.addressed(frame.target, frame.life);
+  const Member* source = directory_.find(envelope.source);
+  if (source == nullptr) return false;
+  const auto target = source->stream_is_behind ? tl::unexpected(Cause::peer_died)
+                                               : endpoints_.addressed(frame.target, frame.life);
   if (!target || !(*target)->receiving) {
     links_.reply(machine, wire::FinishFrame{.cause = target ? Cause::peer_left : target.error(),
                                             .ticket = envelope.ticket});

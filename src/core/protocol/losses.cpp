@@ -69,8 +69,10 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
   Member& member = machine.make_member(slot);
   if (member.state == MemberState::unknown)
     member = {now.incarnation, now.life, MemberState::present};
-  // Each roster repeats the leave of a predecessor, which may be old news.
-  if (now.state == MemberState::left && wire::is_later(member.incarnation, now.incarnation)) return;
+  // Each roster repeats the leave of a predecessor, which may be old news. And an address can be
+  // newer than all that the stream has told so far.
+  member.stream_is_behind = wire::is_later(member.incarnation, now.incarnation);
+  if (member.stream_is_behind) return;
   if (member.state == MemberState::left && now.state == MemberState::left)
     return expect_successor(peer, now.successor_due);
   ledger_.note_member(machine, slot, now);

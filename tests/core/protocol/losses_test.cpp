@@ -13,6 +13,31 @@ TEST(Losses, AStrangerThatRestartedBeforeItWasResolvedIsNotAccused) {
   EXPECT_TRUE(world.rank(0).reports.empty());
 }
 
+/// The agent that was dialled writes its roster and a message, the sender is restarted, and the
+/// successor's address is resolved before any of that has been read.
+TEST(Losses, ARosterThatIsOlderThanAnAddressAccusesNobodyAndLendsItNoMessage) {
+  Simulated world({.machines = 1, .strangers = 1, .network = {.latency = 10ms}});
+  Process& receiver = world.rank(1);
+  Process& predecessor = world.rank(0);
+  const wire::PeerId name = predecessor.resolve(receiver).report->peer;
+  receiver.send(receiver.resolve(*world.agent(0).attach(wire::no_slot)).report->peer, {});
+  const core::Link& link = world.agent(0).engine().directory()[name.machine].link;
+  ASSERT_TRUE(world.run_until([&] { return link.state == core::LinkState::open; }, 1s));
+  predecessor.send(name, {.tag = {1}});
+  world.run_for(1ms);
+  world.kill(predecessor);
+  world.run_for(1ms);
+  Process& successor = *world.agent(0).attach({0});
+  const wire::PeerId peer = receiver.resolve(successor).report->peer;
+
+  const Operation& receive = receiver.receive(peer, {.ignore = ~std::uint64_t{0}});
+  successor.send(name, {.tag = {2}});
+  ASSERT_EQ(world.outcome(receive), Cause::none);
+  EXPECT_EQ(receive.report->tag, Tag{2});
+  EXPECT_EQ(receive.report->incarnation, successor.incarnation());
+  EXPECT_TRUE(receiver.reports.empty());
+}
+
 TEST(Losses, GivingUpADeadPeerLateSparesItsSuccessorsMessages) {
   Simulated world({.machines = 2});
   Process& receiver = world.rank(0);

@@ -347,13 +347,13 @@ TEST(Tenancy, AnOldRosterDoesNotBringBackThePredecessorOfAResolvedRank) {
   world.kill(world.rank(1));
   world.run_for(100ms);
   const Process& successor = *world.agent(0).attach({1});
-  stranger.resolve(successor);
+  const Operation& resolved = stranger.resolve(successor);
   world.wake(world.agent(1));
   world.run_for(2s);
-  ASSERT_FALSE(stranger.reports.empty());
-  for (const wire::PeerReport& report : stranger.reports)
-    EXPECT_EQ(report.incarnation, successor.incarnation());
-  EXPECT_EQ(stranger.reports.back().change, PeerChange::resumed);
+  EXPECT_TRUE(stranger.reports.empty());
+  const Operation& send = stranger.send(resolved.report->peer, {});
+  ASSERT_EQ(world.outcome(send), Cause::none);
+  EXPECT_EQ(send.report->incarnation, successor.incarnation());
 }
 
 /// A short cut leaves a write's slice in a lane that backs off, and then one of the two is given
