@@ -72,6 +72,11 @@ void select_orrery(Environment& environment) {
   set_parameter(environment, "btl", "self");
 }
 
+/// Open MPI's TCP transport would listen on every interface, though it had nobody to talk to.
+void do_without_tcp(Environment& environment) {
+  set_parameter(environment, "btl", "self,vader");
+}
+
 bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
   if (!machine.cores.ranks.empty()) return machine.cores.spare.empty();
   cpu_set_t allowed;
@@ -100,6 +105,7 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   set_parameter(environment, "topo", "basic");
   if (plan.mpi_components) add_components(*plan.mpi_components, environment);
   runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
+  if (plan.options.machines == 1) do_without_tcp(environment);
 }
 
 std::string describe_mpi_transport(const JobPlan& plan) {

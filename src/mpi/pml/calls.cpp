@@ -1,33 +1,16 @@
 #include "mpi/pml/calls.hpp"
 
-#include <dlfcn.h>
 #include <ompi/message/message.h>
 
-#include <string_view>
-
 #include "mpi/pml/messenger.hpp"
+#include "mpi/pml/repairs.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
 
 using Kind = Call::Kind;
 
-/// This thread's latest nonblocking receive, until its next blocking send, and who began it.
-struct LatestReceive {
-  MPI_Request request = nullptr;
-  const void* caller = nullptr;
-};
-thread_local LatestReceive latest_receive;
-
-/// Whether the code belongs to a function of the standard whose name starts like this. It is asked
-/// only after a failure, since Open MPI's interface doesn't tell a component who calls.
-bool is_within(const void* code, std::string_view function) {
-  Dl_info found{};
-  if (::dladdr(code, &found) == 0 || found.dli_sname == nullptr) return false;
-  std::string_view name = found.dli_sname;
-  if (name.starts_with('P')) name.remove_prefix(1);
-  return name.starts_with(function);
-}
+thread_local Repairs repairs;
 
 Kind kind_of(SendMode mode) {
   if (mode == MCA_PML_BASE_SEND_BUFFERED) return Kind::buffered_send;
@@ -35,7 +18,7 @@ Kind kind_of(SendMode mode) {
 }
 
 int release(MPI_Request* request) {
-  if (latest_receive.request == *request) latest_receive = {};
+  repairs.forget(*request);
   static_cast<Transfer*>(std::exchange(*request, MPI_REQUEST_NULL))->disown();
   return OMPI_SUCCESS;
 }
@@ -53,14 +36,13 @@ Transfer& make(const Call& call, bool persistent) {
   return *transfer;
 }
 
-/// A program learns of a failure when it waits. Open MPI's own steps, such as those that make a
-/// communicator, look only at what this returns, and might otherwise try again for ever.
-int begin(const Call& call, MPI_Request* request, const void* caller) {
+/// A program learns of a failure when it waits. A collective learns at once, as it may not look.
+int begin(const Call& call, MPI_Request* request) {
   Transfer& transfer = make(call, false);
   *request = &transfer;
   Messenger::instance->start(transfer);
   const bool refused = REQUEST_COMPLETE(&transfer) && transfer.failed_for_loss();
-  if (!refused || is_within(caller, "MPI_")) return OMPI_SUCCESS;
+  if (!refused || !is_collective(call.tag)) return OMPI_SUCCESS;
   release(request);
   return error_of_loss;
 }
@@ -81,23 +63,20 @@ int run(const Call& call, MPI_Status* status) {
 
 }  // namespace
 
-/// If the send of MPI_Sendrecv fails, Open MPI returns at once and forgets the receive, which would
-/// later take a message and write to the program's buffer.
 int send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int tag, SendMode mode,
          MPI_Comm comm) {
-  const LatestReceive other_half = std::exchange(latest_receive, {});
   const int error = run({kind_of(mode), buffer, count, type, to, tag, comm}, MPI_STATUS_IGNORE);
-  if (error != MPI_SUCCESS && is_within(other_half.caller, "MPI_Sendrecv")) {
-    cancel(other_half.request, 1);
-    finish(other_half.request, MPI_STATUS_IGNORE);
+  if (MPI_Request forgotten = repairs.after_send(error)) {
+    cancel(forgotten, 1);
+    finish(forgotten, MPI_STATUS_IGNORE);
   }
   return error;
 }
 
 int begin_send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int tag,
                SendMode mode, MPI_Comm comm, MPI_Request* request) {
-  return begin({kind_of(mode), buffer, count, type, to, tag, comm}, request,
-               __builtin_return_address(0));
+  repairs.before_nonblocking_send(buffer);
+  return begin({kind_of(mode), buffer, count, type, to, tag, comm}, request);
 }
 
 int make_send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int tag,
@@ -113,9 +92,11 @@ int receive(void* buffer, std::size_t count, MPI_Datatype type, int from, int ta
 
 int begin_receive(void* buffer, std::size_t count, MPI_Datatype type, int from, int tag,
                   MPI_Comm comm, MPI_Request* request) {
-  const void* caller = __builtin_return_address(0);
-  const int error = begin({Kind::receive, buffer, count, type, from, tag, comm}, request, caller);
-  latest_receive = error == OMPI_SUCCESS ? LatestReceive{*request, caller} : LatestReceive{};
+  const int error = begin({Kind::receive, buffer, count, type, from, tag, comm}, request);
+  if (error == OMPI_SUCCESS) {
+    repairs.after_nonblocking_receive(*static_cast<Transfer*>(*request),
+                                      __builtin_return_address(0));
+  }
   return error;
 }
 

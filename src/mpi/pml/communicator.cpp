@@ -71,6 +71,7 @@ void Communicator::share_fate_of(const Communicator& whole, const Peers& peers) 
 
 bool Communicator::refuses(int rank, int tag, const Peers& peers) const {
   if (is_collective(tag) && broken_) return true;
+  if (rank == MPI_PROC_NULL) return false;
   if (rank != MPI_ANY_SOURCE) return peers.is_lost(in_world(rank));
   return lost_ > reported_ || (lost_ > 0 && lost_ >= others_);
 }

@@ -5,6 +5,7 @@
 // often Open MPI has used the number before.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "mpi/open_mpi.hpp"
@@ -16,6 +17,9 @@ namespace orrery::mpi::pml {
 constexpr bool is_collective(int tag) {
   return tag < MPI_ANY_TAG;
 }
+
+/// None of Open MPI's has this one.
+inline constexpr int some_collective_tag = -3;
 
 class Communicator {
  public:
@@ -46,11 +50,14 @@ class Communicator {
   /// Whether the collectives fail, which is for good.
   [[nodiscard]] bool broken() const { return broken_; }
   void break_collectives() { broken_ = true; }
-  /// Whether a call with this rank, or MPI_ANY_SOURCE, and this tag fails without being posted.
+  /// Whether a call with this rank and tag fails without being posted.
   /// A wildcard does until some call has reported the loss, and for good if nobody else is left.
   [[nodiscard]] bool refuses(int rank, int tag, const Peers& peers) const;
   /// A call has failed for a loss.
   void note_report() { reported_ = lost_; }
+
+  /// As Open MPI has chosen them.
+  mca_coll_base_comm_coll_t unchecked_collectives{};
 
  private:
   Communicator() = default;
@@ -62,7 +69,7 @@ class Communicator {
   std::size_t others_ = 0;     ///< How many of `named_` are not this rank.
   std::size_t lost_ = 0;       ///< How many of `named_`.
   std::size_t reported_ = 0;
-  bool broken_ = false;
+  std::atomic<bool> broken_ = false;
 };
 
 inline Rank source_of(int rank) {

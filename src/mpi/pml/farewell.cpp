@@ -16,8 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A tag of a collective, which none of Open MPI's has.
-constexpr int farewell_tag = -3;
+constexpr int farewell_tag = some_collective_tag;
 
 opal_pmix_base_module_fence_nb_fn_t launchers_fence = nullptr;
 bool has_untold_loss = false;
@@ -52,14 +51,24 @@ bool meet_all_ranks() {
   return true;
 }
 
+/// Where the making of a communicator has failed, Open MPI leaves the parent in the table under the
+/// new number too, and would free it twice. Numbers up to 2 are those of its built-in ones.
+void forget_failed_communicators() {
+  for (int number = 3; number < opal_pointer_array_get_size(&ompi_mpi_communicators); ++number) {
+    if (Messenger::instance->has_communicator(number)) continue;
+    opal_pointer_array_set_item(&ompi_mpi_communicators, number, nullptr);
+  }
+}
+
 /// Even after a loss, the sends that the program has let go of must reach the survivors.
 int fence(opal_list_t* ranks, int collect, opal_pmix_op_cbfunc_t done, void* context) {
   if (ompi_mpi_state < OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) {
     return launchers_fence(ranks, collect, done, context);
   }
-  const bool told = Messenger::instance->has_reported();
+  const bool told = Messenger::instance->failures() > 0;
   has_untold_loss = !meet_all_ranks() && !told;
   while (Messenger::instance->wind_down()) idle();
+  if (told) forget_failed_communicators();
   done(OPAL_SUCCESS, context);
   return OPAL_SUCCESS;
 }
@@ -73,6 +82,9 @@ void take_over_farewell() {
 
 bool end_farewell() {
   if (opal_pmix.fence_nb == fence) opal_pmix.fence_nb = launchers_fence;
+  // After an error Open MPI skips the rest, and the launcher would think that the call was never
+  // made.
+  if (has_untold_loss) opal_pmix.finalize();
   return !has_untold_loss;
 }
 

@@ -47,7 +47,7 @@ bool Messenger::add(MPI_Comm comm) {
     Communicator::of(comm->c_local_comm)->share_fate_of(*made, *peers_);
   }
   comm->c_pml_comm = reinterpret_cast<mca_pml_comm_t*>(made.get());
-  communicators_[comm->c_contextid] = std::move(made);
+  communicators_[comm] = std::move(made);
   return true;
 }
 
@@ -57,8 +57,13 @@ void Messenger::remove(MPI_Comm comm) {
   if (Communicator::of(comm) == nullptr) return;
   take_news();
   Communicator::of(comm)->discard_messages();
-  communicators_.erase(comm->c_contextid);
+  communicators_.erase(comm);
   comm->c_pml_comm = nullptr;
+}
+
+bool Messenger::has_communicator(std::uint32_t number) {
+  const Visit visit(*this);
+  return find(number) != nullptr;
 }
 
 void Messenger::start(Transfer& transfer) {
@@ -135,7 +140,7 @@ bool Messenger::refuses(MPI_Comm comm, int rank, int tag) {
   take_news();
   if (!Communicator::of(comm)->refuses(rank, tag, *peers_)) return false;
   Communicator::of(comm)->note_report();
-  has_reported_ = true;
+  ++failures_;
   return true;
 }
 
@@ -143,7 +148,7 @@ void Messenger::note_report(MPI_Comm comm) {
   const Visit visit(*this);
   take_news();
   Communicator::of(comm)->note_report();
-  has_reported_ = true;
+  ++failures_;
 }
 
 /// This is under the lock so that it can't come between the two steps of `serve`. Only a claim that
@@ -163,28 +168,34 @@ bool Messenger::wind_down() {
   for (Transfer* transfer : under_way_) {
     if (!transfer->sending()) transfer->cancel(*peers_);
   }
-  for (const auto& [number, communicator] : communicators_) communicator->discard_messages();
+  for (const auto& [comm, communicator] : communicators_) communicator->discard_messages();
   return true;
+}
+
+/// While a number is being chosen, or after that has failed, Open MPI's table has the parent there.
+const Communicator* Messenger::find(std::uint32_t number) const {
+  const auto found = communicators_.find(ompi_comm_lookup(number));
+  const bool real = found != communicators_.end() && found->first->c_contextid == number;
+  return real ? found->second.get() : nullptr;
 }
 
 void Messenger::take_news() {
   const Peers::News news = peers_->take_news();
   for (const Recall& recall : news.recalls) serve(recall);
   if (!news.losses) return;
-  for (const auto& [number, communicator] : communicators_) communicator->review(*peers_);
+  for (const auto& [comm, communicator] : communicators_) communicator->review(*peers_);
   abandon_broken_collectives();
 }
 
 /// Only the first in line of a sender's messages with one tag can be taken out of matching.
 void Messenger::serve(const Recall& recall) {
-  const auto found = communicators_.find(recall.communicator);
-  if (found == communicators_.end()) return peers_->answer(recall, false);
-  const Group& group = found->second->group();
-  const Tag tag = found->second->tag_for(recall.tag);
+  const Communicator* home = find(recall.communicator);
+  if (home == nullptr) return peers_->answer(recall, false);
+  const Group& group = home->group();
+  const Tag tag = home->tag_for(recall.tag);
   const Result<Completion> first = group.probe(recall.sender, tag);
-  const bool is_first = first &&
-                        found->second->in_world(recall.sender.value) == recall.sender_in_world &&
-                        first->immediate == recall.serial;
+  const bool is_first = first && first->immediate == recall.serial &&
+                        home->in_world(recall.sender.value) == recall.sender_in_world;
   peers_->answer(recall, is_first && group.claim(recall.sender, tag));
 }
 
@@ -200,7 +211,7 @@ void Messenger::end(Transfer& transfer) {
     }
     if (transfer.owned()) {
       home.note_report();
-      has_reported_ = true;
+      ++failures_;
     }
   }
   ended_.push_back(&transfer);
@@ -214,7 +225,7 @@ void Messenger::abandon_broken_collectives() {
     }
   }
   for (Transfer* transfer : doomed) {
-    transfer->abandon(error_of_loss);
+    if (!transfer->settle()) transfer->abandon(error_of_loss);
     end(*transfer);
   }
 }

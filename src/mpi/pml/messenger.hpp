@@ -26,6 +26,7 @@ class Messenger {
   Result<> meet(std::span<const Address> addresses);
   bool add(MPI_Comm comm);
   void remove(MPI_Comm comm);
+  bool has_communicator(std::uint32_t number);
 
   void start(Transfer& transfer);
   void cancel(Transfer& transfer);
@@ -36,8 +37,8 @@ class Messenger {
   bool refuses(MPI_Comm comm, int rank, int tag);
   /// For a call that has failed by itself, and is about to say so.
   void note_report(MPI_Comm comm);
-  /// Whether any call has reported a loss.
-  [[nodiscard]] bool has_reported() const { return has_reported_; }
+  /// How many calls and transfers have reported a loss.
+  [[nodiscard]] std::uint64_t failures() const { return failures_; }
   Result<Claim> claim(MPI_Comm comm, int rank, int tag);
 
   /// For MPI_Finalize: cancels the receives, and drops what has arrived. Returns whether
@@ -51,6 +52,7 @@ class Messenger {
   void start_carrier(Transfer& transfer);
 
   // These are called under the lock.
+  [[nodiscard]] const Communicator* find(std::uint32_t number) const;
   void take_news();
   void serve(const Recall& recall);
   void end(Transfer& transfer);
@@ -59,11 +61,11 @@ class Messenger {
   std::mutex mutex_;
   Endpoint endpoint_;
   std::optional<Peers> peers_;
-  std::map<std::uint32_t, std::unique_ptr<Communicator>> communicators_;  ///< By number.
+  std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
   std::unordered_set<Transfer*> under_way_;
   std::vector<Transfer*> ended_;  ///< Open MPI has yet to be told.
   std::uint64_t last_serial_ = 0;
-  std::atomic<bool> has_reported_ = false;
+  std::atomic<std::uint64_t> failures_ = 0;
 };
 
 }  // namespace orrery::mpi::pml

@@ -1,0 +1,14 @@
+// Makes Open MPI's collectives tell of a loss.
+//
+// Some of them, such as MPI_Allgatherv, ignore the failure of their messages and report success.
+// And a new communicator's number is sought again for ever unless a collective refuses to start.
+#pragma once
+
+#include "mpi/open_mpi.hpp"
+
+namespace orrery::mpi {
+
+/// Puts a check around each of the collectives that Open MPI has chosen for the communicator.
+void check_collectives(MPI_Comm comm);
+
+}  // namespace orrery::mpi

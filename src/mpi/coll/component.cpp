@@ -1,0 +1,44 @@
+// A component for collectives that has none of its own. Open MPI calls such a component at the
+// moments that are needed to guard its ports, and to check the collectives of the others.
+#include "mpi/coll/checks.hpp"
+#include "mpi/coll/ports.hpp"
+#include "mpi/pml/messenger.hpp"
+#include "mpi/version.hpp"
+
+namespace orrery::mpi {
+namespace {
+
+/// Above all of Open MPI's, so that they have filled in their collectives first.
+constexpr int last_priority = 1000;
+
+int open_component() {
+  shut_ports();
+  return OMPI_SUCCESS;
+}
+
+int initialize(bool /*progress_threads*/, bool /*threads*/) {
+  open_ports_to_job();
+  return pml::Messenger::instance != nullptr ? OMPI_SUCCESS : OMPI_ERR_NOT_AVAILABLE;
+}
+
+mca_coll_base_module_t* offer_module(MPI_Comm /*comm*/, int* priority) {
+  mca_coll_base_module_t* module = OBJ_NEW(mca_coll_base_module_t);
+  module->coll_module_enable = [](mca_coll_base_module_t* /*module*/, MPI_Comm comm) -> int {
+    check_collectives(comm);
+    return OMPI_SUCCESS;
+  };
+  *priority = last_priority;
+  return module;
+}
+
+}  // namespace
+}  // namespace orrery::mpi
+
+extern "C" {
+[[gnu::visibility("default")]] mca_coll_base_component_t mca_coll_orrery_component{
+    .collm_version = {MCA_COLL_BASE_VERSION_2_0_0, .mca_component_name = "orrery",
+                      .mca_open_component = orrery::mpi::open_component,
+                      .mca_register_component_params = orrery::mpi::require_own_version},
+    .collm_init_query = orrery::mpi::initialize,
+    .collm_comm_query = orrery::mpi::offer_module};
+}

@@ -1,0 +1,2 @@
+orrery_tests(mpi test_commands)
+add_subdirectory(pml)

@@ -1,0 +1,90 @@
+// MPI's messages over Orrery, in real jobs.
+#include <csignal>
+
+#include "launch/command.hpp"
+
+namespace orrery::test {
+namespace {
+
+using testing::Each;
+using testing::Lt;
+using testing::SizeIs;
+using testing::Values;
+
+constexpr const char* two_by_two = "--machines 2 --ranks-per-machine 2";
+
+/// Open MPI leaks, and a sanitizer doesn't see how it hands requests from thread to thread.
+const Variables for_sanitizers{
+    {"ASAN_OPTIONS", "detect_leaks=0"},
+    {"TSAN_OPTIONS", "ignore_noninstrumented_modules=1 detect_deadlocks=0"}};
+
+void expect_done(const std::string& options, std::size_t ranks, const Words& program) {
+  Command job(orrery_run_over_provider(options, program), for_sanitizers);
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(ranks));
+}
+
+struct MpiCorner : testing::TestWithParam<const char*> {};
+
+TEST_P(MpiCorner, FollowsTheStandard) {
+  expect_done(two_by_two, 4, {MPI_CORNERS, GetParam()});
+}
+
+INSTANTIATE_TEST_SUITE_P(, MpiCorner,
+                         Values("persistent_buffered_sends", "synchronous_sends_wait",
+                                "cancelled_receives", "cancelled_sends", "truncation",
+                                "reused_numbers", "freed_requests", "leftovers", "joined_before",
+                                "joined_after"),
+                         [](const auto& test) { return test.param; });
+
+/// It takes over 4 GB of memory.
+TEST(MpiMessages, DISABLED_CountsBeyond32Bits) {
+  expect_done("--machines 2", 2, {MPI_CORNERS, "huge_counts"});
+}
+
+TEST(MpiMessages, RandomProgramsGetWhatWasSent) {
+  expect_done("--machines 3 --ranks-per-machine 2", 6, {MPI_RANDOM, "1", "30", "1"});
+}
+
+TEST(MpiMessages, SoDoTheirThreads) {
+  expect_done("--machines 2", 2, {MPI_RANDOM, "2", "15", "3"});
+}
+
+#ifdef MPI_FORTRAN
+TEST(MpiMessages, FortranProgramsWork) {
+  expect_done(two_by_two, 4, {MPI_FORTRAN});
+}
+#endif
+
+/// The arguments of mpi_survivors.
+struct MpiSurvivors : testing::TestWithParam<Words> {};
+
+TEST_P(MpiSurvivors, GetErrorsAndFinalizeInTime) {
+  Words program = GetParam();
+  const bool stops = program[1] == "stopped";
+  program[1] = std::to_string(stops ? SIGSTOP : SIGKILL);
+  program.insert(program.begin(), MPI_SURVIVORS);
+  Command job(orrery_run_over_provider(std::string(two_by_two) + " --on-failure continue", program),
+              for_sanitizers);
+  std::vector<double> seconds;
+  for (const std::string& time : job.await(R"(finalized after (\S+) s)", 3)) {
+    seconds.push_back(std::stod(time));
+  }
+  EXPECT_THAT(seconds, Each(Lt(5)));
+  if (stops) ::kill(std::stoi(job.await(R"(victim is process (\d+))").at(0)), SIGCONT);
+  EXPECT_EQ(job.wait(), stops ? 0 : 128 + SIGKILL);
+}
+
+INSTANTIATE_TEST_SUITE_P(, MpiSurvivors,
+                         Values(Words{"messages", "killed"}, Words{"messages", "killed", "threads"},
+                                Words{"finalize", "killed"}, Words{"finalize", "stopped"},
+                                Words{"small0", "stopped"}, Words{"large0", "killed"},
+                                Words{"large3", "killed", "threads"}, Words{"large4", "killed"},
+                                Words{"small6", "killed"}, Words{"small8", "killed"},
+                                Words{"inter0", "killed"}),
+                         [](const auto& test) {
+                           return fmt::to_string(fmt::join(test.param, "_"));
+                         });
+
+}  // namespace
+}  // namespace orrery::test

@@ -1,0 +1,238 @@
+// The corners of MPI's point-to-point calls. Each rank has a partner in the other half of the
+// world.
+#include <orrery/orrery.h>
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "program.hpp"
+
+namespace {
+
+using namespace program;
+
+int partner() {
+  return (rank + size / 2) % size;
+}
+
+bool was_cancelled(MPI_Request& request) {
+  MPI_Status status;
+  int cancelled = 0;
+  CHECK(MPI_Wait(&request, &status) == MPI_SUCCESS);
+  MPI_Test_cancelled(&status, &cancelled);
+  return cancelled != 0;
+}
+
+bool has_message(MPI_Comm comm) {
+  int found = 0;
+  MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, comm, &found, MPI_STATUS_IGNORE);
+  return found != 0;
+}
+
+Ints receive(int count, int tag = 0, MPI_Comm comm = world) {
+  Ints in(count, -1);
+  CHECK(MPI_Recv(in.data(), count, MPI_INT, partner(), tag, comm, MPI_STATUS_IGNORE) == 0);
+  return in;
+}
+
+void persistent_buffered_sends() {
+  std::vector<char> space(2 * (large * sizeof(int) + MPI_BSEND_OVERHEAD));
+  MPI_Buffer_attach(space.data(), static_cast<int>(space.size()));
+  for (const int count : {0, 10, large}) {
+    Ints out(count);
+    MPI_Request request;
+    MPI_Bsend_init(out.data(), count, MPI_INT, partner(), 0, world, &request);
+    for (int round = 0; round < 6; ++round) {
+      std::iota(out.begin(), out.end(), round);
+      MPI_Start(&request);
+      MPI_Wait(&request, MPI_STATUS_IGNORE);
+      std::ranges::fill(out, -2);
+      CHECK(receive(count) == numbered(count, round));
+    }
+    MPI_Request_free(&request);
+  }
+  void* start = nullptr;
+  int length = 0;
+  MPI_Buffer_detach(&start, &length);
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  CHECK(MPI_Bsend(numbered(large).data(), large, MPI_INT, partner(), 0, world) == MPI_ERR_BUFFER);
+}
+
+void synchronous_sends_wait() {
+  MPI_Request request;
+  MPI_Issend(&rank, 1, MPI_INT, partner(), 0, world, &request);
+  MPI_Probe(partner(), 0, world, MPI_STATUS_IGNORE);
+  int done = 0;
+  MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  CHECK(done == 0);
+  MPI_Barrier(world);
+  MPI_Message message;
+  int in = -1;
+  MPI_Mprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, world, &message, MPI_STATUS_IGNORE);
+  CHECK(!has_message(world));
+  MPI_Mrecv(&in, 1, MPI_INT, &message, MPI_STATUS_IGNORE);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  CHECK(in == partner());
+}
+
+void cancelled_receives() {
+  int in = -1;
+  MPI_Request request;
+  MPI_Recv_init(&in, 1, MPI_INT, MPI_ANY_SOURCE, 0, world, &request);
+  MPI_Start(&request);
+  MPI_Cancel(&request);
+  CHECK(was_cancelled(request));
+  MPI_Barrier(world);
+  MPI_Start(&request);
+  MPI_Ssend(&rank, 1, MPI_INT, partner(), 0, world);
+  MPI_Barrier(world);
+  MPI_Cancel(&request);
+  CHECK(!was_cancelled(request) && in == partner());
+  MPI_Request_free(&request);
+}
+
+void cancelled_sends() {
+  const Ints out = numbered(large);
+  MPI_Request request;
+  for (const int to : {partner(), rank}) {
+    for (const int count : {1, large}) {
+      MPI_Issend(out.data(), count, MPI_INT, to, 0, world, &request);
+      MPI_Cancel(&request);
+      CHECK(was_cancelled(request));
+    }
+  }
+  MPI_Barrier(world);
+  CHECK(!has_message(world));
+
+  // One that has matched goes on, and the next in line is not taken for it.
+  Ints in(large);
+  MPI_Request others[2];
+  MPI_Irecv(in.data(), large, MPI_INT, partner(), 0, world, &others[0]);
+  MPI_Barrier(world);
+  MPI_Isend(out.data(), large, MPI_INT, partner(), 0, world, &request);
+  MPI_Isend(&rank, 1, MPI_INT, partner(), 0, world, &others[1]);
+  MPI_Cancel(&request);
+  CHECK(!was_cancelled(request));
+  MPI_Waitall(2, others, MPI_STATUSES_IGNORE);
+  CHECK(in == out && receive(1)[0] == partner());
+}
+
+void truncation() {
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  for (const int count : {4, large}) {
+    for (const int stride : {1, 2}) {
+      MPI_Datatype type;
+      MPI_Type_vector(count / 2, 1, stride, MPI_INT, &type);
+      Ints in(2 * count, -1);
+      MPI_Status status;
+      CHECK(MPI_Sendrecv(numbered(count).data(), count, MPI_INT, partner(), 5, in.data(), 1,
+                         committed(type), MPI_ANY_SOURCE, MPI_ANY_TAG, world,
+                         &status) == MPI_ERR_TRUNCATE);
+      CHECK(status.MPI_SOURCE == partner() && status.MPI_TAG == 5);
+      CHECK(in[(count / 2 - 1) * stride] == count / 2 - 1 && in[count / 2 * stride] == -1);
+      MPI_Type_free(&type);
+    }
+  }
+}
+
+/// A message that nobody received must not turn up in the next communicator with that number.
+void reused_numbers() {
+  for (int round = 0; round < 20; ++round) {
+    MPI_Comm comm;
+    MPI_Comm_dup(world, &comm);
+    MPI_Send(&round, 1, MPI_INT, partner(), 0, comm);
+    MPI_Send(&rank, 1, MPI_INT, partner(), 0, comm);
+    CHECK(receive(1, 0, comm)[0] == round);
+    MPI_Probe(partner(), 0, comm, MPI_STATUS_IGNORE);
+    MPI_Comm_free(&comm);
+  }
+}
+
+/// The request, its type and its communicator all go while the send is under way, and then the
+/// sender finalizes.
+void freed_requests() {
+  static const Ints out = numbered(2 * large);
+  MPI_Comm comm;
+  MPI_Comm_dup(world, &comm);
+  if (rank < partner()) {
+    MPI_Datatype type;
+    MPI_Type_vector(large, 1, 2, MPI_INT, &type);
+    MPI_Request request;
+    MPI_Isend(out.data(), 1, committed(type), partner(), 0, comm, &request);
+    MPI_Type_free(&type);
+    MPI_Request_free(&request);
+    MPI_Comm_free(&comm);
+  }
+  MPI_Barrier(world);
+  if (rank > partner()) CHECK(receive(large, 0, comm).back() == 2 * large - 2);
+}
+
+/// Neither these nor a receive that is still posted may hold up MPI_Finalize.
+void leftovers() {
+  static Ints numbers = numbered(large);
+  MPI_Request request;
+  MPI_Isend(numbers.data(), large, MPI_INT, partner(), 1, world, &request);
+  MPI_Irecv(numbers.data(), 1, MPI_INT, partner(), 2, world, &request);
+  for (int sent = 0; sent < 3000; ++sent) MPI_Send(&numbers[1], 1000, MPI_INT, partner(), 3, world);
+}
+
+/// More than 4 GB, of which only the ends are touched here.
+void huge_counts() {
+  if (rank != 0 && partner() != 0) return;
+  constexpr std::size_t count = (std::size_t{1} << 29) + 5;
+  auto* words = static_cast<long*>(std::calloc(count, sizeof(long)));
+  if (rank == 0) {
+    words[0] = words[count - 1] = 7;
+    MPI_Send(words, count, MPI_LONG, partner(), 0, world);
+  } else {
+    MPI_Status status;
+    MPI_Count bytes = 0;
+    MPI_Recv(words, count, MPI_LONG, 0, 0, world, &status);
+    MPI_Get_elements_x(&status, MPI_BYTE, &bytes);
+    CHECK(bytes == count * sizeof(long) && words[0] == 7 && words[count - 1] == 7);
+  }
+  std::free(words);
+}
+
+orrery_endpoint* job = nullptr;
+
+/// Neither library sees the other's messages, and MPI goes on after the program has left.
+void joined_too() {
+  if (job == nullptr) CHECK(orrery_join(&job, nullptr) == ORRERY_OK);
+  int in = -1;
+  orrery_request* native =
+      orrery_receive(orrery_world(job), ORRERY_ANY_SOURCE, 0, ORRERY_ANY_TAG, &in, sizeof(in));
+  MPI_Send(&size, 1, MPI_INT, partner(), 0, world);
+  CHECK(receive(1)[0] == size && !orrery_test(native));
+  MPI_Barrier(world);
+  CHECK(orrery_finish(orrery_send(orrery_world(job), partner(), 0, &rank, sizeof(rank), nullptr),
+                      nullptr, nullptr) == ORRERY_OK);
+  CHECK(orrery_finish(native, nullptr, nullptr) == ORRERY_OK && in == partner());
+  CHECK(!has_message(world) && orrery_leave(job, nullptr) == ORRERY_OK);
+  orrery_endpoint_free(job);
+  CHECK(MPI_Barrier(world) == MPI_SUCCESS);
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) {
+  const std::string name = arguments[1];
+  if (name == "joined_before") CHECK(orrery_join(&job, nullptr) == ORRERY_OK);
+  begin(false);
+  const std::map<std::string, void (*)()> cases{
+      {"persistent_buffered_sends", persistent_buffered_sends},
+      {"synchronous_sends_wait", synchronous_sends_wait},
+      {"cancelled_receives", cancelled_receives},
+      {"cancelled_sends", cancelled_sends},
+      {"truncation", truncation},
+      {"reused_numbers", reused_numbers},
+      {"freed_requests", freed_requests},
+      {"leftovers", leftovers},
+      {"huge_counts", huge_counts},
+      {"joined_before", joined_too},
+      {"joined_after", joined_too}};
+  cases.at(name)();
+  CHECK(MPI_Finalize() == MPI_SUCCESS);
+  std::puts("done");
+}

@@ -1,0 +1,173 @@
+// mpi_survivors CASE SIGNAL [threads]: the last rank gives itself the signal, and the others make
+// calls that involve it. Each survivor says how long after the fault it was through MPI_Finalize.
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "program.hpp"
+
+namespace {
+
+using namespace program;
+using Clock = std::chrono::steady_clock;
+
+int fatal_signal = 0;
+int victim = 0;
+Clock::time_point fault;
+
+/// The victim hears from each survivor first, so that no earlier collective is still under way.
+void lose_victim() {
+  if (rank != victim) {
+    MPI_Send(nullptr, 0, MPI_INT, victim, 99, world);
+    fault = Clock::now();
+    return;
+  }
+  for (int heard = 1; heard < size; ++heard) {
+    MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 99, world, MPI_STATUS_IGNORE);
+  }
+  std::printf("the victim is process %d\n", ::getpid());
+  std::raise(fatal_signal);
+  // It was stopped for longer than a lease, and is now lost to all.
+  CHECK(MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 0, world, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  CHECK(MPI_Send(nullptr, 0, MPI_INT, 0, 0, world) != MPI_SUCCESS);
+  MPI_Finalize();
+  std::exit(0);
+}
+
+/// Those in which every rank needs something from every other.
+std::vector<std::function<int()>> collectives(MPI_Comm comm, int count) {
+  static Ints out;
+  static Ints in;
+  out.resize(large * static_cast<std::size_t>(size));
+  in.resize(out.size());
+  const auto wait = [](auto begin) {
+    MPI_Request request;
+    const int error = begin(&request);
+    return error != MPI_SUCCESS ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
+  };
+  return {
+      [=] { return MPI_Allreduce(out.data(), in.data(), count, MPI_INT, MPI_SUM, comm); },
+      [=] { return MPI_Barrier(comm); },
+      [=] { return MPI_Allgather(out.data(), count, MPI_INT, in.data(), count, MPI_INT, comm); },
+      [=] { return MPI_Alltoall(out.data(), count, MPI_INT, in.data(), count, MPI_INT, comm); },
+      [=] {
+        return wait(
+            std::bind_front(MPI_Iallreduce, out.data(), in.data(), count, MPI_INT, MPI_SUM, comm));
+      },
+      [=] {
+        return wait(std::bind_front(MPI_Ialltoall, out.data(), count, MPI_INT, in.data(), count,
+                                    MPI_INT, comm));
+      },
+      [=] {
+        MPI_Comm made;
+        return MPI_Comm_dup(comm, &made);
+      },
+      [=] {
+        MPI_Comm made;
+        return MPI_Comm_split(comm, 0, 0, &made);
+      },
+      [=] {
+        const Ints counts(size, count);
+        Ints starts = numbered(size);
+        for (int& start : starts) start *= count;
+        return MPI_Allgatherv(out.data(), count, MPI_INT, in.data(), counts.data(), starts.data(),
+                              MPI_INT, comm);
+      },
+      [] {
+        MPI_Group all;
+        MPI_Comm made;
+        MPI_Comm_group(world, &all);
+        return MPI_Comm_create_group(world, all, 1, &made);
+      }};
+}
+
+/// A barrier among the survivors, on a communicator that they make after the loss.
+void recover() {
+  MPI_Group all;
+  MPI_Group rest;
+  MPI_Comm survivors;
+  MPI_Comm_group(world, &all);
+  MPI_Group_excl(all, 1, &victim, &rest);
+  CHECK(MPI_Comm_create_group(world, rest, 0, &survivors) == MPI_SUCCESS);
+  int count = 1;
+  CHECK(MPI_Allreduce(MPI_IN_PLACE, &count, 1, MPI_INT, MPI_SUM, survivors) == MPI_SUCCESS);
+  CHECK(count == size - 1);
+}
+
+/// One of them is under way when the loss is found, and all are tried afterwards. Nobody leaves
+/// before the end, so no survivor is freed from a collective by another's MPI_Finalize.
+void fail_collectives(MPI_Comm comm, std::size_t first, int count) {
+  const auto all = collectives(comm, count);
+  lose_victim();
+  CHECK(all[first]() != MPI_SUCCESS);
+  for (const auto& collective : all) CHECK(collective() != MPI_SUCCESS);
+  recover();
+}
+
+void messages() {
+  MPI_Comm without;
+  MPI_Comm with;
+  MPI_Comm_split(world, rank == victim ? 1 : 0, 0, &without);
+  MPI_Comm_dup(world, &with);
+  const Ints out = numbered(large);
+  int in = -1;
+  MPI_Request unharmed;
+  MPI_Irecv(&in, 1, MPI_INT, MPI_ANY_SOURCE, 0, without, &unharmed);
+  lose_victim();
+
+  MPI_Request requests[3];
+  MPI_Isend(out.data(), large, MPI_INT, victim, 0, world, &requests[0]);
+  MPI_Issend(nullptr, 0, MPI_INT, victim, 0, world, &requests[1]);
+  MPI_Irecv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 0, world, &requests[2]);
+  MPI_Cancel(&requests[1]);
+  CHECK(MPI_Probe(victim, 0, world, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  for (MPI_Request& request : requests) CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  CHECK(MPI_Send(nullptr, 0, MPI_INT, victim, 0, world) != MPI_SUCCESS);
+  CHECK(MPI_Bsend(nullptr, 0, MPI_INT, victim, 0, world) != MPI_SUCCESS);
+  // A loss that was reported on one communicator is still news on another.
+  CHECK(MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 0, with, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+
+  // The receive of a failed MPI_Sendrecv doesn't stay behind to take the next message.
+  int abandoned = -1;
+  CHECK(MPI_Sendrecv(nullptr, 0, MPI_INT, victim, 0, &abandoned, 1, MPI_INT, rank, 1, world,
+                     MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  MPI_Status statuses[2];
+  MPI_Irecv(nullptr, 0, MPI_INT, victim, 0, world, &requests[0]);
+  int later = -1;
+  MPI_Irecv(&later, 1, MPI_INT, rank, 1, world, &requests[1]);
+  CHECK(MPI_Waitall(2, requests, statuses) == MPI_ERR_IN_STATUS);
+  CHECK(statuses[0].MPI_ERROR != MPI_SUCCESS && statuses[1].MPI_ERROR == MPI_ERR_PENDING);
+  MPI_Send(&rank, 1, MPI_INT, rank, 1, world);
+  CHECK(MPI_Wait(&requests[1], MPI_STATUS_IGNORE) == MPI_SUCCESS);
+  CHECK(later == rank && abandoned == -1);
+
+  MPI_Send(&size, 1, MPI_INT, (rank + 1) % victim, 0, without);
+  CHECK(MPI_Wait(&unharmed, MPI_STATUS_IGNORE) == MPI_SUCCESS && in == size);
+}
+
+}  // namespace
+
+int main(int count, char** arguments) {
+  const std::string name = arguments[1];
+  fatal_signal = std::atoi(arguments[2]);
+  begin(count > 3);
+  victim = size - 1;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  if (name == "messages") {
+    messages();
+  } else if (name == "finalize") {
+    lose_victim();
+  } else {
+    // As in "small3", or "inter0": the size of the messages or the communicator, and an index.
+    MPI_Comm comm = name.starts_with("inter") ? bridge(world, size / 2) : world;
+    fail_collectives(comm, name.back() - '0', name.starts_with("large") ? large / 4 : 1);
+  }
+  // It fails only if no other call has told of the loss.
+  CHECK((MPI_Finalize() == MPI_SUCCESS) == (name != "finalize"));
+  const std::chrono::duration<double> taken = Clock::now() - fault;
+  std::printf("finalized after %.2f s\n", taken.count());
+}
