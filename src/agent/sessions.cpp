@@ -236,13 +236,15 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
   if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
     return tl::unexpected(AttachRefusal::bad_memory);
   }
-  auto memory =
-      transport::RankMemory::open({.process = applicant.process,
-                                   .guard_address = request.guard_address,
-                                   .arena = std::move(*arena),
-                                   .arena_address = request.arena_address,
-                                   .memory_file = take_file(files, AttachDescriptor::memory)},
-                                  settings_.cross_memory);
+  auto memory = transport::RankMemory::open(
+      {.process = applicant.process,
+       .guard_address = request.guard_address,
+       .arena = std::move(*arena),
+       .arena_address = request.arena_address,
+       .memory_file = take_file(files, AttachDescriptor::memory),
+       .map = transport::MemoryMap(take_file(files, AttachDescriptor::map)),
+       .death_mark = &reinterpret_cast<transport::Channel*>(channel->bytes().data())->rank_death},
+      settings_.cross_memory);
   if (!memory) return tl::unexpected(AttachRefusal::bad_memory);
   by_id_.push_back(std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
                                              std::move(*channel), std::move(*memory)));

@@ -59,9 +59,12 @@ Arena::Arena(Descriptor file, Mapping mapping)
 ByteSpan Arena::take(std::size_t length) {
   if (length == 0 || length > bytes().size()) return {};
   const std::uint64_t alignment = alignment_for(length);
+  reclaim();
   const std::lock_guard lock(mutex_);
   const auto start = ranges_.take(round_up(length, alignment), alignment);
-  return start ? bytes().subspan(*start, length) : ByteSpan{};
+  if (!start) return {};
+  in_use_.add(bytes().subspan(*start, length));
+  return bytes().subspan(*start, length);
 }
 
 void Arena::give_back(ByteSpan memory) {
@@ -69,7 +72,22 @@ void Arena::give_back(ByteSpan memory) {
   if (memory.empty() || arena->lineage_.inherited()) return;
   const ByteSpan all = arena->bytes();
   if (std::less{}(memory.data(), all.data()) || std::less{}(&all.back(), memory.data())) return;
-  arena->clear_and_free(memory);
+  // A region over it doesn't keep its pages, only its addresses.
+  if (AllocationsInUse::Entry* exposed = arena->in_use_.free(memory)) {
+    arena->clear(memory);
+    arena->in_use_.let_go(*exposed, AllocationsInUse::User::request);
+  }
+  arena->reclaim();
+}
+
+void Arena::reclaim() {
+  for (ByteSpan memory = in_use_.take_unused(); !memory.empty(); memory = in_use_.take_unused())
+    clear_and_free(memory);
+}
+
+void Arena::clear(ByteSpan memory) {
+  const auto start = static_cast<std::uint64_t>(memory.data() - bytes().data());
+  if (!punch_hole(file_, start, start + memory.size())) std::ranges::fill(memory, std::byte{});
 }
 
 void Arena::clear_and_free(ByteSpan memory) {

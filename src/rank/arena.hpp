@@ -4,6 +4,7 @@
 
 #include "base/descriptor.hpp"
 #include "orrery/orrery.hpp"
+#include "rank/allocations_in_use.hpp"
 #include "rank/lineage.hpp"
 #include "rank/range_allocator.hpp"
 
@@ -23,10 +24,15 @@ class Arena {
 
   /// Aligned to a page if it is that long, and else to a cache line. Empty if there is no room.
   ByteSpan take(std::size_t length);
-  /// Ignores memory of another arena, such as a forked child has from its parent.
+  /// Ignores memory of another arena, such as a forked child has from its parent. Memory that
+  /// is in use waits for a `reclaim` after its last user.
   static void give_back(ByteSpan memory);
+  [[nodiscard]] AllocationsInUse& in_use() { return in_use_; }
+  /// May take long, so no session's lock must be held.
+  void reclaim();
 
  private:
+  void clear(ByteSpan memory);
   void clear_and_free(ByteSpan memory);
 
   Lineage lineage_;
@@ -34,6 +40,7 @@ class Arena {
   Mapping mapping_;
   std::mutex mutex_;
   RangeAllocator ranges_;
+  AllocationsInUse in_use_;
 };
 
 }  // namespace orrery::rank

@@ -8,6 +8,7 @@
 #include "bootstrap/environment.hpp"
 #include "rank/deadline.hpp"
 #include "transport/local/local_socket.hpp"
+#include "transport/local/memory_map.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -126,9 +127,12 @@ class Attempt {
         .nonce = nonce_,
         .proof = placement_.secret.prove(wire::rank_purpose, {challenge.nonce})};
     const Descriptor memory(::open("/proc/self/mem", O_RDWR | O_CLOEXEC));
-    const std::array descriptors{channel_file_.get(), arena_.file().get(), memory.get()};
-    const auto sent = transport::send_packet(made_.socket, bytes_of(request),
-                                             std::span{descriptors}.first(memory ? 3 : 2));
+    const auto map = transport::MemoryMap::of_this_process();
+    const std::array descriptors{channel_file_.get(), arena_.file().get(), memory.get(),
+                                 map.file().get()};
+    const auto sent =
+        transport::send_packet(made_.socket, bytes_of(request),
+                               std::span{descriptors}.first(memory && map.file() ? 4 : 2));
     return sent ? Step{} : passing(sent.error());
   }
 

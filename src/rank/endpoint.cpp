@@ -14,16 +14,12 @@ Result<Completion> call(Session& session, Operation operation, const Command& co
   return Handles::request(session.post({operation}, command)).wait();
 }
 
-/// Looks at the two ends only: faulting in all of a large region would be a surprise.
-rank::Refusal check_region(ByteView memory, Access access) {
+rank::Refusal check_region(const Session& session, ByteView memory, Access access) {
   if (access < Access::read || access > Access::read_write) {
     return {Cause::bad_argument, "no such access"};
   }
-  if (memory.empty()) return {};
   const rank::Use use = access == Access::read ? rank::Use::read : rank::Use::write;
-  const wire::Extent extent = rank::extent_of(memory);
-  const bool usable = extent.address + extent.length > extent.address &&
-                      rank::is_usable(memory.first(1), use) && rank::is_usable(memory.last(1), use);
+  const bool usable = rank::is_mapped(session.memory_map(), memory, use);
   return usable ? rank::Refusal{} : rank::Refusal{Cause::bad_buffer};
 }
 
@@ -49,8 +45,9 @@ void Region::withdraw() {
   session->revoke(key_);
   for (;; std::this_thread::yield()) {
     const auto done = call(*session, Operation::withdraw, wire::WithdrawCommand{.key = key_});
-    if (done) return;
-    if (done.error().cause != Cause::try_again) return session->await_leaving();
+    if (!done && done.error().cause == Cause::try_again) continue;
+    if (!done) session->await_leaving();
+    return session->forget_region(key_);
   }
 }
 
@@ -88,7 +85,7 @@ Result<Group> Endpoint::group(Context context, std::span<const Address> members)
 }
 
 Result<Region> Endpoint::expose(Bytes memory, Access access) const {
-  if (const auto refusal = check_region(memory, access)) {
+  if (const auto refusal = check_region(*session_, memory, access)) {
     return rank::error(Operation::expose, refusal);
   }
   return session_->expose(memory, access).map([&](Key key) {

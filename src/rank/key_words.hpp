@@ -2,13 +2,14 @@
 //
 // The word holds the region's key for as long as the key is valid. The owner clears it before a
 // withdrawal, a leave or the loss of its agent can hand the memory back to the application.
+// A reader may remember a word's address for any time, so that address never gets another use.
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <map>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "orrery/types.hpp"
 
 namespace orrery::rank {
@@ -21,18 +22,17 @@ class KeyWords {
   KeyWords() = default;
   KeyWords(const KeyWords&) = delete;
   KeyWords& operator=(const KeyWords&) = delete;
-  ~KeyWords() { revoke_all(); }
+  ~KeyWords();
 
   /// A word for a region whose key is not known yet. Either `publish` or `give_back` must follow.
-  Word& take() {
-    if (free_.empty()) return words_.emplace_back();
-    Word& word = *free_.back();
-    free_.pop_back();
-    return word;
+  Word& take();
+  /// What to tell the agent. If 0, the region is read only through the agent.
+  [[nodiscard]] std::uint64_t address_of(const Word& word) const {
+    return &word != &unpublished_ ? reinterpret_cast<std::uintptr_t>(&word) : 0;
   }
   void give_back(Word& word) {
     word.store(0);
-    free_.push_back(&word);
+    if (&word != &unpublished_) free_.push_back(&word);
   }
 
   void publish(Word& word, Key key) {
@@ -47,7 +47,10 @@ class KeyWords {
   }
 
  private:
-  std::deque<Word> words_;
+  void add_page();
+
+  std::vector<void*> pages_;  ///< Never unmapped.
+  Word unpublished_ = 0;      ///< Stands in when no page is to be had.
   std::vector<Word*> free_;
   std::map<Key, Word*> published_;
 };

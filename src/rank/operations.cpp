@@ -1,6 +1,6 @@
 // Sends, receives, probes and one-sided operations: their arguments checked and made into commands.
 //
-// The library checks the part of a buffer that it may copy itself. The agent finds the rest bad.
+// A bad buffer is refused here, before it can take a message or a receive with it.
 #include "rank/group_state.hpp"
 #include "rank/page_check.hpp"
 
@@ -10,23 +10,26 @@ namespace {
 constexpr Refusal unreadable{Cause::bad_buffer, "the data is not readable"};
 constexpr Refusal unwritable{Cause::bad_buffer, "the buffer is not writable"};
 
-bool is_plausible(ByteView bytes) {
-  const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
-  return bytes.empty() || (start >= page_bytes && start + bytes.size() > start);
-}
-
 ByteView inline_part(ByteView data) {
   return data.size() <= wire::inline_limit ? data : ByteView{};
 }
 
-Refusal check_data(ByteView data) {
-  return is_plausible(data) && known_pages.is_usable(inline_part(data), Use::read) ? Refusal{}
-                                                                                   : unreadable;
+/// The library copies no more than this much of a buffer itself.
+ByteView own_part(ByteView buffer) {
+  return buffer.first(std::min(buffer.size(), wire::inline_limit));
 }
 
-Refusal check_buffer(ByteView buffer) {
-  const ByteView start = buffer.first(std::min(buffer.size(), wire::inline_limit));
-  return is_plausible(buffer) && known_pages.is_usable(start, Use::write) ? Refusal{} : unwritable;
+Refusal check_data(const Session& session, ByteView data) {
+  const bool good = inline_part(data).empty() ? is_mapped(session.memory_map(), data, Use::read)
+                                              : is_usable(data, Use::read);
+  return good ? Refusal{} : unreadable;
+}
+
+Refusal check_buffer(const Session& session, ByteView buffer) {
+  const bool good =
+      is_usable(own_part(buffer), Use::write) &&
+      (buffer.size() <= wire::inline_limit || is_mapped(session.memory_map(), buffer, Use::write));
+  return good ? Refusal{} : unwritable;
 }
 
 Refusal check_rank(const GroupState& group, Rank rank) {
@@ -40,7 +43,7 @@ Refusal check_source(const GroupState& group, Rank rank) {
 Refusal check_send(const GroupState& group, Rank to, ByteView data, SendOptions options) {
   if (options.protocol > Protocol::pipeline) return {Cause::bad_argument, "no such protocol"};
   const Refusal refusal = check_rank(group, to);
-  return refusal ? refusal : check_data(data);
+  return refusal ? refusal : check_data(group.session(), data);
 }
 
 template <Plain Command>
@@ -123,7 +126,7 @@ void GroupState::close_context(Context context, Rank at, std::uint64_t value) {
 
 Request GroupState::receive(Context context, Rank from, TagFilter filter, ByteSpan buffer) {
   const Refusal refusal = check_source(*this, from);
-  return post_unless(refusal ? refusal : check_buffer(buffer), *session_,
+  return post_unless(refusal ? refusal : check_buffer(*session_, buffer), *session_,
                      intent(Operation::receive, from),
                      wire::ReceiveCommand{.context = context,
                                           .tag = filter.tag,
@@ -179,19 +182,20 @@ Request Claim::receive(Bytes buffer) && {
   const rank::RequestState* claim = Handles::state(probe_);
   if (claim == nullptr) return {};
   rank::Session& session = *claim->session;
-  return Handles::request(session.receive_claimed(*claim, buffer, rank::check_buffer(buffer)));
+  return Handles::request(
+      session.receive_claimed(*claim, buffer, rank::check_buffer(session, buffer)));
 }
 
 Request Group::read(Remote source, Bytes buffer) const {
   return rank::access(*state_, Operation::read, source,
                       {.mode = AccessMode::read, .buffer = rank::extent_of(buffer)},
-                      rank::check_buffer(buffer), buffer);
+                      rank::check_buffer(state_->session(), buffer), buffer);
 }
 
 Request Group::write(Remote target, ConstBytes data) const {
   return rank::access(*state_, Operation::write, target,
                       {.mode = AccessMode::write, .buffer = rank::extent_of(data)},
-                      rank::check_data(data));
+                      rank::check_data(state_->session(), data));
 }
 
 Request Group::fetch_add(Remote target, std::uint64_t addend, Width width) const {

@@ -10,6 +10,16 @@
 namespace orrery::rank {
 namespace {
 
+/// Up to this length, it is cheaper to try each page than to ask about the range.
+constexpr std::size_t probing_limit = 2 * page_bytes;
+/// Up to this length, it is cheaper to fault the pages in than to read the map as text.
+constexpr std::size_t populating_limit = 256 * kibibyte;
+
+bool is_plausible(ByteView bytes) {
+  const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
+  return start >= page_bytes && start + bytes.size() > start;
+}
+
 /// Has the kernel load the page's first word, or atomically add nothing to it. Populating the page
 /// would also mark it as active, under a lock for which all of a host's ranks then queue.
 bool probe(std::uintptr_t page, Use use) {
@@ -24,17 +34,12 @@ bool probe(std::uintptr_t page, Use use) {
   return result >= 0 || errno != EFAULT;
 }
 
-}  // namespace
-
-bool is_usable(ByteView bytes, Use use) {
+bool populate(ByteView bytes, Use use) {
   // Before Linux 5.14 this advice is unknown, and only a missing mapping can be found.
   static const bool can_populate = ::madvise(nullptr, 0, MADV_POPULATE_READ) == 0;
   static const auto system_page_bytes = static_cast<std::uintptr_t>(::sysconf(_SC_PAGESIZE));
 
-  if (bytes.empty()) return true;
-  const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
-  if (start < page_bytes || start + bytes.size() < start) return false;
-  const std::size_t lead = start % system_page_bytes;
+  const std::size_t lead = reinterpret_cast<std::uintptr_t>(bytes.data()) % system_page_bytes;
   void* page = const_cast<std::byte*>(bytes.data() - lead);
   const std::size_t length = lead + bytes.size();
   if (!can_populate) return ::msync(page, length, MS_ASYNC) == 0;
@@ -42,15 +47,27 @@ bool is_usable(ByteView bytes, Use use) {
   return TEMP_FAILURE_RETRY(::madvise(page, length, advice)) == 0;
 }
 
-bool PageCache::learn(ByteView bytes, Use use) {
+}  // namespace
+
+bool is_usable(ByteView bytes, Use use) {
+  if (bytes.empty()) return true;
+  if (!is_plausible(bytes)) return false;
+  if (bytes.size() > probing_limit) return populate(bytes, use);
   const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
-  if (start + bytes.size() < start) return false;
-  for (auto page = start / page_bytes; page * page_bytes < start + bytes.size(); ++page) {
-    if (knows(page, use)) continue;
+  for (auto page = start / page_bytes; page <= (start + bytes.size() - 1) / page_bytes; ++page) {
     if (!probe(page, use)) return false;
-    place_of(page).store(entry_for(page, use), std::memory_order_relaxed);
   }
   return true;
+}
+
+bool is_mapped(const transport::MemoryMap& map, ByteView bytes, Use use) {
+  if (bytes.size() <= probing_limit) return is_usable(bytes, use);
+  if (!is_plausible(bytes)) return false;
+  const wire::Extent memory{reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size()};
+  if (const auto answer = map.ask(memory, use)) return *answer;
+  if (bytes.size() <= populating_limit) return populate(bytes, use);
+  if (const auto answer = map.look_up(memory, use)) return *answer;
+  return is_usable(bytes.first(1), use) && is_usable(bytes.last(1), use);
 }
 
 }  // namespace orrery::rank

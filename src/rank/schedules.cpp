@@ -17,9 +17,7 @@ using rank::Use;
 
 Refusal check(const GroupState& group, ByteView buffer = {}, Use use = Use::read) {
   if (group.self() == no_rank) return {Cause::bad_rank, "this endpoint is not a member"};
-  const bool usable = buffer.size() <= wire::inline_limit ? rank::known_pages.is_usable(buffer, use)
-                                                          : rank::is_usable(buffer, use);
-  return usable ? Refusal{} : Refusal{Cause::bad_buffer};
+  return rank::is_usable(buffer, use) ? Refusal{} : Refusal{Cause::bad_buffer};
 }
 
 /// The group as a circle, with distances counted from this member.

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/invariant.hpp"
+#include "rank/allocation_holds.hpp"
 #include "rank/attachment.hpp"
 #include "rank/bounce_buffers.hpp"
 #include "rank/copy_budget.hpp"
@@ -21,6 +22,7 @@
 #include "rank/peer_log.hpp"
 #include "rank/request_table.hpp"
 #include "rank/spin_lock.hpp"
+#include "transport/local/memory_map.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::rank {
@@ -69,6 +71,7 @@ class Session {
   [[nodiscard]] wire::AttachReply identity();
   [[nodiscard]] bool restarted() const { return restarted_; }
   [[nodiscard]] const wire::JobTable& job() const { return job_; }
+  [[nodiscard]] const transport::MemoryMap& memory_map() const { return memory_map_; }
   [[nodiscard]] Members& world() { return *world_; }
 
   // Commands (session_commands.cpp). Each request returned belongs to a handle.
@@ -104,6 +107,8 @@ class Session {
   Result<Key> expose(ByteSpan memory, Access access);
   /// Stops the ranks of this machine from reading the region. The agent must be told next.
   void revoke(Key key);
+  /// Nothing can touch the region any more.
+  void forget_region(Key key);
   RequestState& read(const Intent& intent, wire::AccessCommand command, ByteSpan buffer);
 
   // Reports, and waiting for them (session_reports.cpp).
@@ -201,6 +206,7 @@ class Session {
   RequestState& submit(const Intent& intent, Command& command, ByteView payload) {
     RequestState& request = begin(intent);
     command.request = request.id;
+    if constexpr (requires { command.buffer; }) holds_.begin(request.id, command.buffer);
     if constexpr (requires { command.source; }) {
       command.source =
           intent.peer == any_source ? wire::any_peer : intent.members->table.peer_of(intent.peer);
@@ -226,6 +232,7 @@ class Session {
   void wake_agent(transport::AgentState from = transport::AgentState::asleep);
   void end_claim(RequestState& claim);
   void release(RequestState& request);
+  void take_back_cookie(RequestState& request);
 
   void try_to_drain();
   /// False if the agent is busy with the reports.
@@ -275,6 +282,9 @@ class Session {
   CopyBudget copy_budget_;
   CopyPool copies_;
   BounceBuffers bounce_buffers_;
+  Arena& arena_;
+  AllocationHolds holds_{arena_};
+  const transport::MemoryMap memory_map_ = transport::MemoryMap::of_this_process();
   KeyWords key_words_;
   LocalRegions local_regions_;
 

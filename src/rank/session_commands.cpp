@@ -175,19 +175,28 @@ void Session::cancel(RequestState& request, bool abandon) {
 }
 
 void Session::drop(RequestState& request) {
+  // Its cookie may point to whatever is dropping it, so another thread must not get that now.
+  if (request.announced) {
+    const Lock held(lock_);
+    take_back_cookie(request);
+  }
   if (!request.finished() && !wait(request, Deadline({}))) [[unlikely]] {
     cancel(request, true);
     wait(request);
   }
+  arena_.reclaim();
   detach(request);
+}
+
+void Session::take_back_cookie(RequestState& request) {
+  request.announced = false;
+  if (!request.listed) return;
+  finished_.remove(request);
+  has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
 }
 
 void Session::detach(RequestState& request) {
   Lock held(lock_);
-  if (request.listed) {
-    finished_.remove(request);
-    has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
-  }
   if (request.claims) [[unlikely]] {
     await_room(held, sizeof(wire::ReceiveClaimedCommand));
     if (request.claims && phase() == Phase::attached) end_claim(request);

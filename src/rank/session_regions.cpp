@@ -9,10 +9,9 @@ Result<Key> Session::expose(ByteSpan memory, Access access) {
   const Epoch posted_in = epoch();
   held.unlock();
   RequestState& request =
-      post({Operation::expose},
-           wire::ExposeCommand{.access = access,
-                               .memory = extent_of(memory),
-                               .key_word = reinterpret_cast<std::uintptr_t>(&word)});
+      post({Operation::expose}, wire::ExposeCommand{.access = access,
+                                                    .memory = extent_of(memory),
+                                                    .key_word = key_words_.address_of(word)});
   wait(request);
   Result<Key> key = request.cause == Cause::none ? Result<Key>(Key{request.completion.immediate})
                                                  : tl::unexpected(request.error());
@@ -23,6 +22,7 @@ Result<Key> Session::expose(ByteSpan memory, Access access) {
   } else {
     key_words_.give_back(word);
   }
+  if (key) holds_.begin(*key, extent_of(memory));
   held.unlock();
   detach(request);
   return key;
@@ -31,6 +31,13 @@ Result<Key> Session::expose(ByteSpan memory, Access access) {
 void Session::revoke(Key key) {
   const Lock held(lock_);
   key_words_.revoke(key);
+}
+
+void Session::forget_region(Key key) {
+  Lock held(lock_);
+  holds_.end(key);
+  held.unlock();
+  arena_.reclaim();
 }
 
 RequestState& Session::read(const Intent& intent, wire::AccessCommand command, ByteSpan buffer) {

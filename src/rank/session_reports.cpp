@@ -129,6 +129,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
 void Session::finish(RequestState& request, Cause cause) {
   request.cause = cause;
   if (cause != Cause::none) request.claims = false;
+  holds_.end(request.id);
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
   if (request.owner != Owner::flush && !request.copy.empty())
     bounce_buffers_.give_back(std::exchange(request.copy, {}));

@@ -34,11 +34,12 @@ struct AttachRequest {
   Proof proof{};  ///< Of `rank_purpose`, over the agent's nonce.
 };
 
-/// The last one may be left out.
+/// The last two may be left out.
 enum class AttachDescriptor : std::uint8_t {
   channel,  ///< Shared memory that holds a Channel.
   arena,    ///< Shared memory behind the allocator.
   memory,   ///< /proc/self/mem, open for reading and writing, for where process_vm_readv is denied.
+  map,      ///< /proc/self/maps, for the rights that the one before ignores.
 };
 
 enum class AttachRefusal : std::uint8_t {

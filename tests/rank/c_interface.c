@@ -78,6 +78,27 @@ static void test_errors(void) {
   CHECK(orrery_finish(request, NULL, NULL) == ORRERY_CANCELLED);
 }
 
+static void test_absurd_counts(void) {
+  int64_t values[2] = {1, 1};
+  const orrery_address address = orrery_endpoint_address(job);
+  const int32_t rank = 0;
+  orrery_request* none = NULL;
+  orrery_group* made = NULL;
+  /* Times eight, the first is 8 again. */
+  const size_t counts[] = {SIZE_MAX / 8 + 2, SIZE_MAX, (size_t)1 << 50};
+  for (size_t index = 0; index < 3; ++index) {
+    const size_t count = counts[index];
+    CHECK(orrery_allreduce(world, values, count, ORRERY_INT64, ORRERY_SUM, NULL) ==
+          ORRERY_BAD_BUFFER);
+    CHECK(orrery_allgather(world, values, count, values, NULL) == ORRERY_BAD_BUFFER);
+    CHECK(orrery_group_create(job, 1, &address, count, &made, NULL) == ORRERY_BAD_ARGUMENT);
+    CHECK(orrery_subgroup(world, 1, &rank, count, &made, NULL) == ORRERY_BAD_ARGUMENT);
+    CHECK(orrery_group_add(world, &address, count, NULL, NULL) == ORRERY_BAD_ARGUMENT);
+    CHECK(orrery_wait_any(&none, count, 0, NULL, NULL) == ORRERY_BAD_ARGUMENT);
+    CHECK(orrery_wait_all(&none, count, 0, NULL) == ORRERY_BAD_ARGUMENT);
+  }
+}
+
 static uint64_t found_by(orrery_request* request) {
   orrery_completion done;
   MUST(orrery_finish(request, &done, &error));
@@ -166,6 +187,7 @@ int main(int count, char** arguments) {
     test_messages();
     test_probes();
     test_errors();
+    test_absurd_counts();
     test_one_sided();
     test_groups();
     orrery_statistics statistics;

@@ -44,6 +44,20 @@ TEST_F(LocalRead, TouchesNothingOnceTheKeyIsRevokedEvenIfItsWordIsReused) {
   EXPECT_EQ(seen, 0);
 }
 
+TEST_F(LocalRead, AWordIsNotUsedForAnythingElseOnceItsEndpointIsGone) {
+  wire::RegionReport stale = region;
+  {
+    KeyWords gone;
+    KeyWords::Word& own = gone.take();
+    gone.publish(own, stale.key);
+    stale.key_word = gone.address_of(own);
+  }
+  const std::vector records(1000, std::vector(64, stale.key));
+  KeyWords later;
+  later.publish(later.take(), stale.key);
+  EXPECT_EQ(LocalRegions::read(stale, 0, writable_bytes_of(seen)), Outcome::failed);
+}
+
 TEST_F(LocalRead, AKeyIsKnownOnlyForItsOwner) {
   LocalRegions regions;
   EXPECT_EQ(regions.find({}, {}), nullptr);

@@ -20,15 +20,17 @@ inline Mapping map_pages(std::size_t count) {
 /// This process, as an agent would see it if it were a rank.
 struct OwnMemory {
   [[nodiscard]] std::optional<transport::RankMemory> open(bool cross_memory = true) const {
-    return transport::RankMemory::open(
-        {.process = ::getpid(),
-         .guard_address = address_of(guard.bytes().data()),
-         .arena = Mapping::of_shared_memory(arena_file).value(),
-         .arena_address = address_of(arena.bytes().data()),
-         .memory_file = Descriptor(::open("/proc/self/mem", O_RDWR))},
-        cross_memory);
+    return transport::RankMemory::open({.process = ::getpid(),
+                                        .guard_address = address_of(guard.bytes().data()),
+                                        .arena = Mapping::of_shared_memory(arena_file).value(),
+                                        .arena_address = address_of(arena.bytes().data()),
+                                        .memory_file = Descriptor(::open("/proc/self/mem", O_RDWR)),
+                                        .map = transport::MemoryMap::of_this_process(),
+                                        .death_mark = &death_mark},
+                                       cross_memory);
   }
 
+  std::atomic<std::uint32_t> death_mark = 0;
   Mapping guard = map_pages(1);
   Descriptor arena_file = create_shared_memory("arena", 16 * mebibyte).value();
   Mapping arena = Mapping::of_shared_memory(arena_file).value();

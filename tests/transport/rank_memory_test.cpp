@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <linux/futex.h>
 
 #include "transport/own_memory.hpp"
 
@@ -28,6 +29,17 @@ TEST_P(RankMemoryBy, FailsWhereNothingIsMapped) {
     EXPECT_FALSE(memory.write(address, bytes_of(pattern)));
     EXPECT_FALSE(memory.read(address, writable_bytes_of(found)));
   }
+}
+
+TEST_P(RankMemoryBy, KeepsToThePagesRights) {
+  const Mapping pages = map_pages(1);
+  const std::uint64_t address = address_of(pages.bytes().data());
+  ::mprotect(pages.bytes().data(), page_bytes, PROT_READ);
+  EXPECT_FALSE(memory.write(address, bytes_of(pattern)));
+  EXPECT_TRUE(memory.read(address, writable_bytes_of(found)));
+  EXPECT_EQ(found, 0);
+  ::mprotect(pages.bytes().data(), page_bytes, PROT_NONE);
+  EXPECT_FALSE(memory.read(address, writable_bytes_of(found)));
 }
 
 TEST_P(RankMemoryBy, MapsOnlyWhatLiesWhollyInTheArena) {
@@ -69,6 +81,25 @@ TEST(RankMemory, WithoutTheGuardNothingIsTouched) {
   EXPECT_FALSE(pieces[0].written);
   EXPECT_FALSE(memory.write(address_of(&word), bytes_of(other)));
   EXPECT_FALSE(memory.read(address_of(&word), writable_bytes_of(other)));
+  EXPECT_EQ(word, 1);
+  EXPECT_EQ(other, 2);
+}
+
+/// This process stands for one that has the dead rank's id, and memory where its guard was.
+TEST(RankMemory, AfterTheRanksDeathNothingIsTouchedThoughAGuardIsThere) {
+  OwnMemory own;
+  const RankMemory memory = own.open().value();
+  std::uint64_t word = 1;
+  std::uint64_t other = 2;
+  if (!RankMemory::open({.process = ::getpid(), .guard_address = address_of(&other)}, true)) {
+    GTEST_SKIP() << "process_vm_readv is denied here, and an open file can't reach a stranger";
+  }
+  own.death_mark = FUTEX_OWNER_DIED;
+  std::array pieces{RankMemory::Piece{address_of(&word), bytes_of(other)}};
+  memory.write_all(pieces);
+  EXPECT_FALSE(memory.write(address_of(&word), bytes_of(other)));
+  EXPECT_FALSE(memory.read(address_of(&word), writable_bytes_of(other)));
+  EXPECT_TRUE(memory.is_gone());
   EXPECT_EQ(word, 1);
   EXPECT_EQ(other, 2);
 }

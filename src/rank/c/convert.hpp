@@ -6,6 +6,7 @@
 
 #include "orrery/orrery.h"
 #include "rank/handles.hpp"
+#include "rank/page_check.hpp"
 
 struct orrery_group {
   orrery::Group group;
@@ -53,6 +54,20 @@ Enumeration from_c(const CEnumeration& value) {
   static_assert(sizeof(number) == sizeof(value));
   std::memcpy(&number, &value, sizeof(number));
   return static_cast<Enumeration>(std::min(number, 0xffU));
+}
+
+/// The length of `count` things. One that would wrap round is longer than any buffer.
+inline std::size_t length_of(std::size_t count, std::size_t each) {
+  std::size_t length = 0;
+  return __builtin_mul_overflow(count, each, &length) ? SIZE_MAX / each * each : length;
+}
+
+/// Fails unless the caller's array can be read, which no array with an absurd count can.
+template <typename Value>
+Result<> check_array(Operation operation, const Value* values, std::size_t count) {
+  if (count <= INT32_MAX && is_usable(std::as_bytes(std::span{values, count}), Use::read))
+    return {};
+  return error(operation, Cause::bad_argument, "the array is not as long as its count says");
 }
 
 /// A C request is the library's own record, so making one allocates nothing.

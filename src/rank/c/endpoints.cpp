@@ -103,6 +103,8 @@ void orrery_give_up(const orrery_endpoint* endpoint, const orrery_event* event) 
 orrery_cause orrery_group_create(const orrery_endpoint* endpoint, uint32_t context,
                                  const orrery_address* members, size_t count, orrery_group** made,
                                  orrery_error* error) {
+  if (const auto good = check_array(Operation::group, members, count); !good)
+    return report(good, error);
   return report_handle(endpoint->get().group({context}, addresses_of(members, count)), made, error);
 }
 
@@ -113,6 +115,8 @@ orrery_cause orrery_group_with_context(const orrery_group* group, uint32_t conte
 
 orrery_cause orrery_subgroup(const orrery_group* group, uint32_t context, const int32_t* members,
                              size_t count, orrery_group** made, orrery_error* error) {
+  if (const auto good = check_array(Operation::group, members, count); !good)
+    return report(good, error);
   std::vector<Rank> ranks(count);
   std::transform(members, members + count, ranks.begin(), [](int32_t rank) { return Rank{rank}; });
   return report_handle(group->group.subgroup({context}, ranks), made, error);
@@ -120,6 +124,8 @@ orrery_cause orrery_subgroup(const orrery_group* group, uint32_t context, const 
 
 orrery_cause orrery_group_add(const orrery_group* group, const orrery_address* members,
                               size_t count, int32_t* first, orrery_error* error) {
+  if (const auto good = check_array(Operation::group, members, count); !good)
+    return report(good, error);
   return report(group->group.add(addresses_of(members, count)), error,
                 [&](Rank rank) { *first = rank.value; });
 }

@@ -32,6 +32,11 @@ Remote place_of(orrery_remote remote) {
   return {{remote.owner}, {remote.key}, remote.offset};
 }
 
+/// Only a count that is hard to believe is worth a system call in each wait.
+Result<> check_requests(orrery_request* const* requests, std::size_t count) {
+  return count <= wire::request_limit ? Result<>{} : check_array(Operation::wait, requests, count);
+}
+
 }  // namespace
 
 orrery_request* orrery_send(const orrery_group* group, int32_t to, uint64_t tag, const void* data,
@@ -97,6 +102,7 @@ orrery_cause orrery_wait(orrery_request* request, int64_t timeout, orrery_comple
 
 orrery_cause orrery_wait_any(orrery_request* const* requests, size_t count, int64_t timeout,
                              size_t* index, orrery_error* error) {
+  if (const auto good = check_requests(requests, count); !good) return report(good, error);
   const rank::Deadline deadline(Timeout{timeout});
   return report(rank::wait_for_any(std::span{requests, count}, state_of, deadline), error,
                 [&](std::size_t found) { *index = found; });
@@ -104,6 +110,7 @@ orrery_cause orrery_wait_any(orrery_request* const* requests, size_t count, int6
 
 orrery_cause orrery_wait_all(orrery_request* const* requests, size_t count, int64_t timeout,
                              orrery_error* error) {
+  if (const auto good = check_requests(requests, count); !good) return report(good, error);
   const rank::Deadline deadline(Timeout{timeout});
   return report(rank::wait_for_all(std::span{requests, count}, state_of, deadline), error);
 }
@@ -166,13 +173,14 @@ orrery_cause orrery_broadcast(const orrery_group* group, int32_t root, void* dat
 
 orrery_cause orrery_allgather(const orrery_group* group, const void* mine, size_t length, void* all,
                               orrery_error* error) {
-  return report(group->group.allgather({mine, length}, {all, length * group->group.size()}), error);
+  return report(
+      group->group.allgather({mine, length}, {all, length_of(length, group->group.size())}), error);
 }
 
 orrery_cause orrery_allreduce(const orrery_group* group, void* values, size_t count,
                               orrery_element element, orrery_reduction reduction,
                               orrery_error* error) {
   const auto kind = from_c<Element>(element);
-  const Bytes bytes{values, count * rank::width_of(kind)};
+  const Bytes bytes{values, length_of(count, rank::width_of(kind))};
   return report(group->group.allreduce(bytes, kind, from_c<Reduction>(reduction)), error);
 }

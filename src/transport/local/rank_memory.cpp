@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "transport/local/death_mark.hpp"
+
 namespace orrery::transport {
 namespace {
 
@@ -24,7 +26,10 @@ std::optional<RankMemory> RankMemory::open(Parts parts, bool try_cross_memory) {
     memory.cross_memory_ = cross_memory;
     const std::uint64_t guard = memory.parts_.guard_address;
     if (memory.read(guard, probe) && memory.write(guard, probe)) {
-      if (cross_memory) memory.parts_.memory_file = {};
+      if (cross_memory) {
+        memory.parts_.memory_file = {};
+        memory.parts_.map = {};
+      }
       return memory;
     }
   }
@@ -37,9 +42,13 @@ bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
     copy_bytes(into.data(), {source, into.size()});
     return true;
   }
-  if (cross_memory_) return copy_across(::process_vm_readv, address, into);
-  return ::pread(parts_.memory_file.get(), into.data(), into.size(), static_cast<off_t>(address)) ==
-         std::ssize(into);
+  if (cross_memory_) {
+    return !may_have_lost_its_id() && copy_across(::process_vm_readv, address, into) &&
+           !may_have_lost_its_id();
+  }
+  return has_right({address, into.size()}, Use::read) &&
+         ::pread(parts_.memory_file.get(), into.data(), into.size(), static_cast<off_t>(address)) ==
+             std::ssize(into);
 }
 
 bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
@@ -48,8 +57,10 @@ bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
     copy_bytes(target, bytes);
     return true;
   }
-  if (cross_memory_) return copy_across(::process_vm_writev, address, bytes);
-  return ::pwrite(parts_.memory_file.get(), bytes.data(), bytes.size(),
+  if (cross_memory_)
+    return !may_have_lost_its_id() && copy_across(::process_vm_writev, address, bytes);
+  return has_right({address, bytes.size()}, Use::write) &&
+         ::pwrite(parts_.memory_file.get(), bytes.data(), bytes.size(),
                   static_cast<off_t>(address)) == std::ssize(bytes);
 }
 
@@ -61,8 +72,13 @@ void RankMemory::write_all(std::span<Piece> pieces) const {
   }
 }
 
-/// The kernel stops at the first piece that fails. With the guard first, a process that has
-/// inherited the rank's id, even while this agent was paused, is never touched.
+/// The kernel sets the mark before the id can pass to another process, or to another program.
+bool RankMemory::may_have_lost_its_id() const {
+  return parts_.death_mark != nullptr && DeathMark::is_on(*parts_.death_mark);
+}
+
+/// The kernel stops at the first piece that fails. So the guard goes first, in case this agent was
+/// paused between its look at the death mark and the call.
 template <typename Call>
 bool RankMemory::copy_across(Call call, std::uint64_t address, ByteView bytes) const {
   std::array<std::byte, 1> guard{};
@@ -92,6 +108,7 @@ std::size_t RankMemory::write_some(std::span<Piece> pieces) const {
     }
     end = piece.address + piece.bytes.size();
   }
+  if (may_have_lost_its_id()) return 0;
   ssize_t left =
       ::process_vm_writev(parts_.process, here.data(), locals, there.data(), remotes, 0) - 1;
   std::size_t written = 0;

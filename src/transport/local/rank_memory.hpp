@@ -7,7 +7,7 @@
 #include <atomic>
 
 #include "base/descriptor.hpp"
-#include "wire/identity.hpp"
+#include "transport/local/memory_map.hpp"
 
 namespace orrery::transport {
 
@@ -22,6 +22,8 @@ class RankMemory {
     Mapping arena;
     std::uint64_t arena_address = 0;
     Descriptor memory_file;
+    MemoryMap map;  ///< That file ignores the pages' rights, so they are looked up here.
+    const std::atomic<std::uint32_t>* death_mark = nullptr;
   };
 
   /// One of several writes that share a system call.
@@ -60,6 +62,10 @@ class RankMemory {
  private:
   explicit RankMemory(Parts parts) : parts_(std::move(parts)) {}
 
+  [[nodiscard]] bool may_have_lost_its_id() const;
+  [[nodiscard]] bool has_right(wire::Extent memory, Use use) const {
+    return parts_.map.allows(memory, use).value_or(true);
+  }
   template <typename Call>
   bool copy_across(Call call, std::uint64_t address, ByteView local) const;
   std::size_t write_some(std::span<Piece> pieces) const;

@@ -97,27 +97,80 @@ TEST_F(BadInput, BuffersThatTheLibraryWouldCopy) {
   must(group.receive(self, Tag{}, before_a_hole).wait());
 }
 
-/// Its first pages are fine, so only the agent can find it bad.
-std::span<std::byte> buffer_with_a_hole() {
-  const auto bytes = fresh_pages(mebibyte, PROT_READ | PROT_WRITE);
-  EXPECT_EQ(::munmap(bytes.data() + 512 * kibibyte, 64 * kibibyte), 0);
+TEST_F(BadInput, APageThatWasGoodOnce) {
+  const std::span<std::byte> page = fresh_pages(4096, PROT_READ | PROT_WRITE);
+  must(group.send_buffered(self, Tag{}, page));
+  must(group.receive(self, Tag{}, page).wait());
+  must(group.send_buffered(self, Tag{}, page));
+  ASSERT_EQ(::mprotect(page.data(), page.size(), PROT_NONE), 0);
+  const std::vector causes{cause_of(group.send(self, Tag{}, page).wait()),
+                           cause_of(group.send_buffered(self, Tag{}, page)),
+                           cause_of(group.receive(self, Tag{}, page).wait()),
+                           cause_of(group.allreduce(page, Element::int32, Reduction::sum))};
+  EXPECT_THAT(causes, testing::Each(Cause::bad_buffer));
+  EXPECT_EQ(cause_of(group.receive(self, Tag{}, {}).wait()), Cause::truncated);
+}
+
+/// Leaves both ends as they are.
+std::span<std::byte> spoil(std::span<std::byte> bytes, int protection) {
+  EXPECT_EQ(::mprotect(bytes.data() + 8 * kibibyte, 4 * kibibyte, protection), 0);
   return bytes;
 }
+
+std::span<std::byte> good_pages(std::size_t length) {
+  return fresh_pages(length, PROT_READ | PROT_WRITE);
+}
+
+TEST_F(BadInput, ABufferThatIsBadInTheMiddleIsRefused) {
+  const std::span<std::byte> bad = spoil(good_pages(mebibyte), PROT_NONE);
+  const std::vector causes{cause_of(group.send(self, Tag{}, bad).wait()),
+                           cause_of(group.receive(self, Tag{}, bad).wait()),
+                           cause_of(group.read({self, Key{}}, bad).wait()),
+                           cause_of(group.write({self, Key{}}, bad).wait()),
+                           cause_of(job().expose(bad, Access::read))};
+  EXPECT_THAT(causes, testing::Each(Cause::bad_buffer));
+}
+
+TEST_F(BadInput, AReceiveThatIsMendedGetsTheSameMessage) {
+  for (const std::size_t length : {16 * kibibyte, mebibyte}) {
+    play(
+        [&] {
+          const Buffer data = filled(length, 1);
+          for (int count = 0; count < 2; ++count)
+            must(group.send(receiver, Tag{1}, std::span{data}).wait());
+        },
+        [&] {
+          const std::span<std::byte> bad = spoil(good_pages(length), PROT_READ);
+          Buffer first(length);
+          EXPECT_EQ(cause_of(group.receive(sender, Tag{1}, bad).wait()), Cause::bad_buffer);
+          must(group.receive(sender, Tag{1}, std::span{first}).wait());
+
+          Buffer second(length);
+          Claim claim = must(group.claim(sender, Tag{1}, forever));
+          EXPECT_EQ(cause_of(std::move(claim).receive(bad).wait()), Cause::bad_buffer);
+          must(std::move(claim).receive(std::span{second}).wait());
+          EXPECT_TRUE(is_filled(first, 1) && is_filled(second, 1) && is_zero(bad));
+        });
+  }
+}
+
+// From here on, buffers go bad after the post, so only the agent can find that out.
 
 TEST_F(BadInput, ALargeSendWithAHoleNeverPassesForAMessage) {
   play(
       [&] {
-        EXPECT_EQ(cause_of(group.send(receiver, Tag{1}, buffer_with_a_hole()).wait()),
-                  Cause::bad_buffer);
+        const std::span<std::byte> data = good_pages(mebibyte);
+        Request send = group.send(receiver, Tag{1}, data);
+        // A head start may have the first pages already, but never the last.
+        spoil(data.last(16 * kibibyte), PROT_NONE);
         meet();
+        EXPECT_EQ(cause_of(send.wait()), Cause::bad_buffer);
       },
       [&] {
         Buffer buffer(mebibyte);
-        Request request = group.receive(sender, Tag{1}, std::span{buffer});
         meet();
-        request.cancel();
-        EXPECT_THAT(cause_of(request.wait()),
-                    testing::AnyOf(Cause::message_withdrawn, Cause::cancelled));
+        EXPECT_EQ(cause_of(group.receive(sender, Tag{1}, std::span{buffer}).wait()),
+                  Cause::message_withdrawn);
       });
 }
 
@@ -125,11 +178,15 @@ TEST_F(BadInput, ALargeReceiveWithAHoleFails) {
   play(
       [&] {
         const Buffer data(mebibyte);
-        static_cast<void>(group.send(receiver, Tag{1}, std::span{data}).wait());
+        meet();
+        EXPECT_EQ(cause_of(group.send(receiver, Tag{1}, std::span{data}).wait()), Cause::cancelled);
       },
       [&] {
-        EXPECT_EQ(cause_of(group.receive(sender, Tag{1}, buffer_with_a_hole()).wait()),
-                  Cause::bad_buffer);
+        const std::span<std::byte> buffer = good_pages(mebibyte);
+        Request receive = group.receive(sender, Tag{1}, buffer);
+        spoil(buffer, PROT_READ);
+        meet();
+        EXPECT_EQ(cause_of(receive.wait()), Cause::bad_buffer);
       });
 }
 

@@ -155,6 +155,62 @@ TEST_F(ChangingRegion, WithNoPagesGivesErrors) {
       });
 }
 
+TEST_F(ChangingRegion, KeepsToTheRightsOfItsPages) {
+  if (!can_pin()) GTEST_SKIP();
+  change(
+      [&](Span memory) {
+        ASSERT_EQ(::mprotect(memory.data(), memory.size(), PROT_READ), 0);
+        meet();
+        meet();
+        EXPECT_TRUE(is_filled(memory, 1));
+      },
+      [&](Remote remote, Span buffer) {
+        fill(buffer, 2);
+        meet();
+        EXPECT_EQ(cause_of(group.write(remote, buffer).wait()), Cause::bad_buffer);
+        EXPECT_EQ(cause_of(group.fetch_add(remote, 1).wait()), Cause::bad_buffer);
+        meet();
+      });
+}
+
+TEST_F(Registration, AnAllocationThatIsFreedUnderItsRequestsIsNotUsedAgainBeforeTheyEnd) {
+  for (const std::size_t length : {std::size_t{100}, block}) {
+    Allocation target = must(Allocation::create(length));
+    Allocation source = must(Allocation::create(length));
+    fill(source.bytes(), 1);
+    const std::byte* const first = target.bytes().data();
+    Request receive = group.receive(self, Tag{1}, target.bytes());
+    Request send = group.send_synchronous(self, Tag{2}, source.bytes());
+    source = {};
+    target = {};
+
+    const Allocation meanwhile = must(Allocation::create(length));
+    Buffer buffer(length);
+    must(group.receive(self, Tag{2}, std::span{buffer}).wait());
+    EXPECT_TRUE(is_filled(buffer, 1));
+    must(group.send(self, Tag{1}, std::span{buffer}).wait());
+    must(receive.wait());
+    must(send.wait());
+    EXPECT_TRUE(is_zero(meanwhile.bytes()));
+
+    const Allocation afterwards = must(Allocation::create(length));
+    EXPECT_EQ(afterwards.bytes().data(), first);
+    EXPECT_TRUE(is_zero(afterwards.bytes()));
+  }
+}
+
+TEST_F(Registration, NorIsOneThatIsFreedUnderARegion) {
+  if (!can_pin()) GTEST_SKIP();
+  Allocation allocation = must(Allocation::create(100));
+  Region region = must(job().expose(allocation.bytes(), Access::read_write));
+  allocation = {};
+  const Allocation meanwhile = must(Allocation::create(100));
+  must(group.fetch_add({self, region.key()}, 1).wait());
+  region = {};
+  const Allocation afterwards = must(Allocation::create(100));
+  EXPECT_TRUE(is_zero(meanwhile.bytes()) && is_zero(afterwards.bytes()));
+}
+
 TEST_F(Registration, ARegionOverAFreedAllocationReadsAsZeroes) {
   if (!can_pin()) GTEST_SKIP();
   play(

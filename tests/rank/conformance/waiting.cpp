@@ -61,6 +61,15 @@ TEST_F(Waiting, AnnouncedRequestsAreListedOnceUnlessDropped) {
   EXPECT_EQ(job().take_finished(cookies), 0);
 }
 
+TEST_F(Waiting, AnotherThreadNeverGetsTheCookieOfARequestThatIsBeingDropped) {
+  std::jthread taker([&](const std::stop_token& stop) {
+    std::array<std::uint64_t, 8> cookies{};
+    while (!stop.stop_requested()) EXPECT_EQ(job().take_finished(cookies, 1ms), 0);
+  });
+  for (std::uint64_t round = 0; round < 200; ++round)
+    group.receive(self, Tag{1}, {}).announce(round);
+}
+
 TEST_F(Waiting, AShortListOfFinishedRequestsLeavesNoneOut) {
   Request noticed = group.receive(Rank{-7}, Tag{1}, {});
   noticed.announce(1);

@@ -1,0 +1,42 @@
+// What a process may do with its own pages, by the kernel's list of its mappings.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/descriptor.hpp"
+#include "wire/identity.hpp"
+
+namespace orrery::transport {
+
+enum class Use : std::uint8_t { read, write };
+
+/// A look touches no page, so it is as cheap for a gigabyte as for a byte. Any thread may call.
+class MemoryMap {
+ public:
+  static MemoryMap of_this_process();
+
+  MemoryMap() = default;
+  /// `file` is the process's /proc/self/maps.
+  explicit MemoryMap(Descriptor file) : file_(std::move(file)) {}
+
+  [[nodiscard]] const Descriptor& file() const { return file_; }
+
+  /// Whether all of `memory` is mapped with the right to that use. Nothing if the kernel won't say.
+  [[nodiscard]] std::optional<bool> allows(wire::Extent memory, Use use) const {
+    const auto answer = ask(memory, use);
+    return answer ? answer : look_up(memory, use);
+  }
+  /// The quick half of `allows`, which needs Linux 6.11.
+  [[nodiscard]] std::optional<bool> ask(wire::Extent memory, Use use) const;
+  /// The slow half, which reads the list as text.
+  [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, Use use) const;
+
+ private:
+  Descriptor file_;
+  /// Two readers of the text would make each other lose their place.
+  std::unique_ptr<std::mutex> reading_ = std::make_unique<std::mutex>();
+};
+
+}  // namespace orrery::transport

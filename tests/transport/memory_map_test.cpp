@@ -1,0 +1,38 @@
+#include "transport/local/memory_map.hpp"
+
+#include <gtest/gtest.h>
+
+#include "transport/own_memory.hpp"
+
+namespace orrery::test {
+namespace {
+
+using transport::MemoryMap;
+using transport::Use;
+
+TEST(MemoryMap, GivesTheSameAnswersInEitherWay) {
+  const MemoryMap map = MemoryMap::of_this_process();
+  const Mapping pages = map_pages(6);
+  const auto page = [&](std::size_t number) { return pages.bytes().data() + number * page_bytes; };
+  ::mprotect(page(2), page_bytes, PROT_READ);
+  ::mprotect(page(4), page_bytes, PROT_NONE);
+  for (const auto way : {&MemoryMap::allows, &MemoryMap::look_up}) {
+    const auto allows = [&](std::size_t first, std::size_t length, Use use) {
+      return (map.*way)({address_of(page(first)), length}, use).value();
+    };
+    EXPECT_TRUE(allows(0, 2 * page_bytes, Use::write));
+    EXPECT_FALSE(allows(0, 2 * page_bytes + 1, Use::write));
+    EXPECT_FALSE(allows(0, 4 * page_bytes, Use::write));
+    EXPECT_TRUE(allows(0, 4 * page_bytes, Use::read));
+    EXPECT_FALSE(allows(0, 6 * page_bytes, Use::read));
+    EXPECT_FALSE(allows(5, SIZE_MAX / 2, Use::read));
+    EXPECT_EQ((map.*way)({page_bytes, 1}, Use::read), false);
+  }
+}
+
+TEST(MemoryMap, KnowsNothingWithoutItsFile) {
+  EXPECT_EQ(MemoryMap().allows({page_bytes, 1}, Use::read), std::nullopt);
+}
+
+}  // namespace
+}  // namespace orrery::test
