@@ -158,6 +158,10 @@ TEST_F(Collectives, MembersMayHaveMadeTheGroupInDifferentWays) {
 }
 
 TEST_F(Collectives, TwoGroupsOfOneContextDoNotMixTheirs) {
+  // Where a small send waits for its receive, broadcasts in different orders wait for each other.
+  const std::string forced = setting("ORRERY_PROTOCOL");
+  if (forced == "pull" || forced == "pipeline" || setting("ORRERY_UNEXPECTED_BYTES") == "0")
+    GTEST_SKIP();
   if (group.size() < 2) GTEST_SKIP();
   const Context context = fresh_context();
   const Group forwards = must(group.subgroup(context, std::array{Rank{0}, Rank{1}}));
