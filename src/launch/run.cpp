@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "launch/coordinator.hpp"
+#include "launch/mpi/open_mpi.hpp"
 #include "launch/output.hpp"
 #include "launch/signals.hpp"
 #include "launch/turn.hpp"
@@ -88,6 +89,7 @@ int run(const Options& options) {
     report(plan.error().reason);
     return plan.error().status;
   }
+  wait_for_stopped_mpi_ranks(*plan);
   std::fflush(nullptr);
   ::signal(SIGCHLD, SIG_DFL);
   const sigset_t signals = handled_signals();

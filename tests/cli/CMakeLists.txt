@@ -1,11 +1,10 @@
 add_executable(waiting_ranks waiting_ranks.cpp)
 target_link_libraries(waiting_ranks PRIVATE orrery)
 
-# Open MPI itself doesn't run clean under the sanitizers, so its program is built without them.
+# An MPI program loads Orrery's components, so it has whatever sanitizer they have.
 pkg_check_modules(open_mpi REQUIRED IMPORTED_TARGET ompi-c)
-add_executable(waiting_mpi_ranks waiting_mpi_ranks.c)
+add_executable(waiting_mpi_ranks waiting_mpi_ranks.c ../launch/beside_open_mpi.c)
 target_link_libraries(waiting_mpi_ranks PRIVATE PkgConfig::open_mpi)
-set_target_properties(waiting_mpi_ranks PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
 
 set_target_properties(waiting_ranks waiting_mpi_ranks PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                                  ${PROJECT_BINARY_DIR}/tests)

@@ -58,6 +58,7 @@ check_exports() {
       { echo "$name is exported, and is not in the interface" && exit 1; }
   done < names
   [[ $(exported libfabric/liborrery-fi.so) == fi_prov_ini ]]
+  [[ -z $(exported orrery/liborrery-mpi.so | grep -vx 'mca_[a-z]*_orrery_component') ]]
 }
 
 check_mpi() {
@@ -66,6 +67,7 @@ check_mpi() {
   FI_PROVIDER_PATH=$prefix/lib/libfabric fi_info -p orrery
   [[ $("${over_orrery[@]}" "$build/tests/mpi_ranks") == *"sum 6"* ]]
   [[ $(run "$build/tests/mpi_ranks") == *"sum 6"* ]]
+  [[ $(run "$build/tests/window_random" 1 2) == *done* ]]
 }
 
 check_bench() {
@@ -78,6 +80,7 @@ check_deb() {
   dpkg-deb --extract package/orrery_*.deb root
   prefix=$scratch/root/usr
   check_pkg_config
+  check_mpi
 }
 
 "check_$check"

@@ -2,15 +2,14 @@
 add_executable(native_ranks native_ranks.cpp)
 target_link_libraries(native_ranks PRIVATE orrery fmt::fmt-header-only)
 
-# Open MPI itself doesn't run clean under the sanitizers, so its programs are built without them.
+# An MPI program loads Orrery's components, so it has whatever sanitizer they have.
 pkg_check_modules(open_mpi REQUIRED IMPORTED_TARGET ompi-c)
 foreach(program IN ITEMS mpi_ranks mpi_answers)
-  add_executable(${program} ${program}.c)
+  add_executable(${program} ${program}.c beside_open_mpi.c)
   target_link_libraries(${program} PRIVATE PkgConfig::open_mpi)
-  set_target_properties(${program} PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
 endforeach()
 
-# Nor does libpmix.
+# libpmix doesn't run clean under the sanitizers.
 pkg_check_modules(pmix_client REQUIRED IMPORTED_TARGET pmix)
 add_executable(pmix_intruder pmix_intruder.c)
 target_link_libraries(pmix_intruder PRIVATE PkgConfig::pmix_client)

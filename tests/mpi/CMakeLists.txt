@@ -1,2 +1,3 @@
 orrery_tests(mpi test_commands)
+add_subdirectory(osc)
 add_subdirectory(pml)

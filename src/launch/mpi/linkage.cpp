@@ -117,6 +117,13 @@ std::optional<std::string> open_mpi_version_of(const std::filesystem::path& file
   return std::nullopt;
 }
 
+bool uses_only_mpi(const std::filesystem::path& program) {
+  if (linkage_of(program) != Linkage::mpi) return false;
+  const std::string listing = list_libraries(program);
+  return !listing.empty() && listing.find("liborrery.so") == std::string::npos &&
+         listing.find("libfabric.so") == std::string::npos;
+}
+
 Linkage linkage_of(const std::filesystem::path& program) {
   const auto libraries = needed_libraries(std::ifstream(program, std::ios::binary));
   const auto links = [&](std::string_view prefix) {

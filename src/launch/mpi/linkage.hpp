@@ -16,6 +16,10 @@ enum class Linkage : std::uint8_t {
 
 Linkage linkage_of(const std::filesystem::path& program);
 
+/// Whether it links Open MPI, and loads neither Orrery's library nor libfabric, even through
+/// another.
+bool uses_only_mpi(const std::filesystem::path& program);
+
 /// The version of the MPI library that a program or library would load in this environment, such as
 /// "4.1.4". It is empty if that is not Open MPI, and there is none if the file needs no MPI.
 std::optional<std::string> open_mpi_version_of(const std::filesystem::path& file);

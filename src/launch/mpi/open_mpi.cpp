@@ -2,10 +2,12 @@
 
 #include <sched.h>
 
+#include <cstdlib>
 #include <fstream>
 #include <sstream>
 
 #include "bootstrap/listen_address.hpp"
+#include "launch/mpi/linkage.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -103,17 +105,24 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   select_tcp_interface(agent_address, environment);
   // Where Open MPI reorders the ranks of a graph, it gives wrong neighbours or ends the job.
   set_parameter(environment, "topo", "basic");
+  // Its vector arithmetic saturates where a sum of small unsigned integers should wrap.
+  set_parameter(environment, "op", "^avx");
   if (plan.mpi_components) add_components(*plan.mpi_components, environment);
   runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
   if (plan.options.machines == 1) do_without_tcp(environment);
+}
+
+void wait_for_stopped_mpi_ranks(const JobPlan& plan) {
+  if (runs_over_orrery(plan) || bootstrap::read_variable("OMPI_MCA_pml")) return;
+  if (uses_only_mpi(plan.program)) ::setenv("ORRERY_ALLOW_STOPPED", "on", 0);
 }
 
 std::string describe_mpi_transport(const JobPlan& plan) {
   if (!plan.mpi_components) {
     return fmt::format(
         "{}. So MPI runs on Open MPI's own transports and one-sided components, with none of "
-        "Orrery's promises. Its "
-        "windows may give wrong answers, or be refused between machines; see docs/mpi.md",
+        "Orrery's promises. Its windows may give wrong answers, or be refused between machines; "
+        "see docs/mpi.md",
         plan.mpi_components.error());
   }
   if (runs_over_orrery(plan)) return "MPI runs over Orrery";

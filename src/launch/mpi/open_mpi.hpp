@@ -11,6 +11,11 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
                         const wire::NetworkAddress& agent_address,
                         bootstrap::Environment& environment);
 
+/// On its own transports, Open MPI waits for a rank that is stopped, as by a debugger. This has the
+/// agents do the same for its windows, unless the user has chosen, or the program may count on
+/// Orrery's promises. It changes this process's environment, so it must come before any thread.
+void wait_for_stopped_mpi_ranks(const JobPlan& plan);
+
 /// A line that tells the user what carries the job's MPI messages.
 std::string describe_mpi_transport(const JobPlan& plan);
 

@@ -16,10 +16,14 @@ struct Card {
   int unit = 0;
   int error = MPI_SUCCESS;
   std::size_t span = 0;  ///< What it takes up of a shared window.
+  bool wants_own_pages = false;
 };
 
 Card prepare(Service* service, Module& module, Wish& wish) {
-  Card card{.size = wish.size, .unit = wish.unit, .span = wish.size};
+  Card card{.size = wish.size,
+            .unit = wish.unit,
+            .span = wish.size,
+            .wants_own_pages = wish.wants_own_pages};
   if (service == nullptr) return {.error = MPI_ERR_OTHER};
   if (wish.flavor == MPI_WIN_FLAVOR_ALLOCATE) {
     module.memory = Mapping::of_own_memory(wish.size);
@@ -67,7 +71,8 @@ int share_memory(MPI_Comm comm, const std::vector<Card>& cards, Module& module) 
   if (makes_file) ::unlink(name.data());
   if (error != MPI_SUCCESS) return error;
   for (char* start = module.memory->start(); const Card& card : cards) {
-    module.shared_parts.push_back({start, card.size, card.unit});
+    module.shared_parts.push_back(
+        {card.wants_own_pages && card.size == 0 ? nullptr : start, card.size, card.unit});
     start += card.span;
   }
   return MPI_SUCCESS;

@@ -9,6 +9,7 @@ namespace orrery::mpi::osc {
 int Window::lock(int rank, Mode mode, int assertions) {
   Lock held = service_.lock();
   if (locks_all_ || targets_ || locks_.contains(rank)) return MPI_ERR_RMA_SYNC;
+  fenced_ = false;
   if ((assertions & MPI_MODE_NOCHECK) != 0) {
     locks_[rank] = {.asked = false, .verdict = Verdict::granted};
   } else {
@@ -28,6 +29,7 @@ int Window::unlock(int rank) {
 int Window::lock_all(int assertions) {
   Lock held = service_.lock();
   if (is_passive() || targets_) return MPI_ERR_RMA_SYNC;
+  fenced_ = false;
   Verdict verdict = (assertions & MPI_MODE_NOCHECK) != 0 ? Verdict::granted : Verdict::busy;
   for (std::uint16_t attempt = 0; verdict == Verdict::busy; ++attempt) {
     verdict = try_to_lock_all(held, attempt);

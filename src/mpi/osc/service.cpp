@@ -1,5 +1,7 @@
 #include "mpi/osc/service.hpp"
 
+#include <sched.h>
+
 #include <csignal>
 #include <cstring>
 #include <thread>
@@ -13,9 +15,14 @@ using namespace std::chrono_literals;
 
 /// The thread looks this often even if nothing arrives, for parcels that the application has begun.
 constexpr auto longest_wait = 20ms;
-/// While the application's calls do the work, the thread keeps out of their way, and off their
-/// core.
+/// While the application's calls do the work, a thread that has only their core keeps off it. Any
+/// other goes on waiting, since an agent that sees nobody wait may serve on a timer.
 constexpr auto nap = 1ms;
+
+bool has_one_core() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) == 1;
+}
 
 }  // namespace
 
@@ -58,8 +65,9 @@ int Service::start_thread() {
 }
 
 void Service::serve() {
+  const bool gives_way = has_one_core();
   while (!stopping_) {
-    if (called_.exchange(false, std::memory_order_relaxed)) {
+    if (gives_way && called_.exchange(false, std::memory_order_relaxed)) {
       std::this_thread::sleep_for(nap);
       continue;
     }

@@ -1,0 +1,1 @@
+const char ompi_version_string[] = "4.1.99";
