@@ -127,7 +127,8 @@ int culprit(Rank guilty, std::chrono::milliseconds delay) {
     std::this_thread::sleep_for(300ms);
   }
   std::this_thread::sleep_for(delay);
-  return 42;
+  // The sanitizers' work at an ordinary exit can take seconds.
+  std::_Exit(42);
 }
 
 void save() {

@@ -246,17 +246,16 @@ TEST_F(RealMachines, ALauncherThatComesEarlyWaitsForTheNextJobAtThatAddress) {
 }
 
 TEST_F(RealMachines, AFailureReachesEveryLauncherWithoutTheMeetingPoint) {
-  const Words program = after_go("[ $ORRERY_RANK != 1 ] || exit 42");
+  const Words program =
+      shell(fmt::format("{} successor 0 && [ $ORRERY_RANK != 1 ] || exit 42", NATIVE_RANKS));
   Command& first = meet(0, 3, "--on-failure continue", program);
   Command& second = meet(1, 3, "--on-failure continue", program);
   Command& third = meet(2, 3, "--on-failure continue -v", program);
-  for (Command& launcher : launchers_) launcher.await("ready");
+  for (Command& launcher : launchers_) launcher.await("is waiting");
   ::kill(first.process(), SIGKILL);
   ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
   const std::string agent = third.await(R"(agent of machine 2 is process \d+ at (.*)\n)")[0];
   Command& rejoined = start("--on-failure continue --machine-index 0 --rejoin " + agent, program);
-  rejoined.await("ready");
-  std::ofstream{scratch_ / "go"};
   for (Command* launcher : {&second, &third, &rejoined}) {
     EXPECT_EQ(launcher->wait(), 42);
     EXPECT_THAT(launcher->errors(), HasSubstr("status 42"));

@@ -196,9 +196,9 @@ TEST(Run, ASignalToEveryProcessLeavesWrappedRanksTheirGraceAndTheirAgents) {
     Command job(orrery_run("--machines 2 --grace 30 --pmix off --on-failure " + policy,
                            shell(fmt::format("{} save; true", NATIVE_RANKS))));
     job.await("ready", 2);
-    // The wrappers go first, before the launcher knows of the signal.
-    for (const char* name :
-         {"sh", "orrery-agent", "native_ranks", "orrery-machine", "orrery-job", "orrery"}) {
+    // The wrappers go first, before the launcher knows of the signal. It passes that on to the
+    // rest.
+    for (const char* name : {"sh", "orrery-agent", "orrery-machine", "orrery-job", "orrery"}) {
       for (const pid_t process : job.family(name)) ::kill(process, SIGTERM);
     }
     EXPECT_EQ(job.wait(), 128 + SIGTERM);
