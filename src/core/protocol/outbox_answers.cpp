@@ -77,9 +77,8 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
     selector_.note_time(operation.buffer.length, frame.protocol,
                         environment_.now - operation.fetched_at);
   }
-  // A frame for an earlier life is refused with `peer_died`, however that life has ended.
-  const bool refused_here = frame.cause != Cause::none && operation.doom != Cause::none &&
-                            (operation.lent || frame.cause == Cause::peer_died);
+  const bool refused_here =
+      frame.cause != Cause::none && operation.lent && operation.doom != Cause::none;
   finish(index, refused_here ? operation.doom : as_seen_by_origin(frame.cause), payload);
   return true;
 }
