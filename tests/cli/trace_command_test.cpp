@@ -82,6 +82,15 @@ TEST(Trace, AJobThatHangsAndIsInterruptedStillLeavesOne) {
   EXPECT_EQ(Timeline(file).details("receive from rank 0", 7)["outcome"], "unfinished");
 }
 
+TEST(Trace, AReceiveWhoseOwnRankDiesBlamesNoPeer) {
+  const Scratch scratch;
+  const std::string file = scratch / "trace.json";
+  Command(
+      orrery_run("--machines 2 --on-failure continue --trace " + file, {WAITING_RANKS, "death"}))
+      .wait();
+  EXPECT_EQ(Timeline(file).details("receive from rank 0", 7)["outcome"], "unfinished");
+}
+
 TEST(Trace, AHangLastsUntilTheJobEnds) {
   const Scratch scratch;
   const std::string file = scratch / "trace.json";

@@ -42,6 +42,14 @@ void lasting_mismatch(const Job& job) {
   std::ignore = job.next_event(forever);
 }
 
+/// Rank 1 dies with a receive posted.
+void death(const Job& job) {
+  if (job.world().rank() == Rank{0}) return static_cast<void>(job.next_event(forever));
+  const Request receive = job.world().receive(Rank{0}, Tag{7}, {});
+  std::ignore = job.statistics();
+  ::_exit(1);
+}
+
 /// Rank 1 never gets to the barrier.
 void straggler(const Job& job) {
   if (job.world().rank() != Rank{1}) std::ignore = job.world().barrier();
@@ -89,13 +97,11 @@ void traffic(const Job& job) {
 }  // namespace
 
 int main(int, char** arguments) {
-  const std::map<std::string, void (*)(const Job&)> scenes{{"cycle", cycle},
-                                                           {"mismatch", mismatch},
-                                                           {"straggler", straggler},
-                                                           {"loss", loss},
-                                                           {"flood", flood},
-                                                           {"traffic", traffic},
-                                                           {"lasting-mismatch", lasting_mismatch}};
+  const std::map<std::string, void (*)(const Job&)> scenes{
+      {"cycle", cycle},         {"mismatch", mismatch},
+      {"straggler", straggler}, {"loss", loss},
+      {"flood", flood},         {"traffic", traffic},
+      {"death", death},         {"lasting-mismatch", lasting_mismatch}};
   const auto job = Job::join();
   if (!job) return 1;
   std::puts("joined");

@@ -123,8 +123,10 @@ class Endpoints {
                      record.place != RequestRecord::Place::claimed);
     record.place = RequestRecord::Place::none;
     --endpoint.unfinished;
+    // What ends with its own rank's death is unfinished in a trace, and blames no peer.
+    if (!endpoint.alive) return;
     environment_.tracer.reached(wire::Milestone::completed, endpoint.id, report, report.protocol);
-    if (endpoint.alive) environment_.host.complete(*endpoint.session, report, payload);
+    environment_.host.complete(*endpoint.session, report, payload);
   }
 
   void fail(Endpoint& endpoint, wire::RequestId request, Cause cause,
