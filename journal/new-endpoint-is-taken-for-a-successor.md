@@ -3,8 +3,10 @@
 **How it showed.** In `tests/promises`, with `--workload endpoints`, the first operation on a newly opened endpoint failed with `peer_returned`, many seconds
 after its machine had rejoined, and with no fault between the two. It was so at 99c9612 too.
 
-**Cause.** Not traced. It needs an endpoint of the machine's earlier start, whose number may be in use again.
+**Cause.** A machine that rejoins gives its slots out from the start, and peers took whoever had an old slot for the successor of its last tenant.
 
-**Fix.** None has been tried yet.
+**Fix.** The newcomer has [a name of its own](agent-runs-out-of-endpoints.md).
 
-**Test.** `tests/cases/new-endpoint-is-taken-for-a-successor`.
+**Cost.** None beyond that.
+
+**Test.** `Aliases.AnEndpointOfAMachineThatRejoinedIsNobodysSuccessor`, and the case.

@@ -43,8 +43,11 @@ bool Engine::command(Endpoint& endpoint, ByteView record) {
 /// The command is copied out first, since the rank can still write to the record.
 template <typename Command>
 bool Engine::decode(Endpoint& endpoint, ByteView record) {
-  const auto command = take<Command>(record);
+  auto command = take<Command>(record);
   if (!command) return false;
+  if constexpr (requires { command->peer; }) command->peer = directory_.peer_named(command->peer);
+  if constexpr (requires { command->source; })
+    command->source = directory_.peer_named(command->source);
   environment_.tracer.posted(endpoint.id, *command);
   if constexpr (std::is_same_v<Command, wire::SendCommand>) {
     if (!execute(endpoint, *command, record)) return false;
@@ -215,17 +218,17 @@ bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
     links_.replace(*machine, address.agent);
     links_.open(*machine);
   }
-  if (machine->card == address.agent) losses_.presume(*machine, address.slot, address.generation);
+  const bool is_tenant =
+      machine->card == address.agent && losses_.presume(*machine, address.slot, address.generation);
   // An address is of one incarnation. It may be news here, but must not be history.
   const Member* member = directory_.find(peer);
   const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
   // Until a new agent's roster comes, the member is its predecessor's, whose numbers are unrelated.
   const bool superseded = machine->card != address.agent ||
                           (member != nullptr && wire::is_later(member->incarnation, named));
-  endpoints_.complete(endpoint, {.cause = superseded ? Cause::peer_died : Cause::none,
-                                 .request = command.request,
-                                 .peer = peer,
-                                 .incarnation = named});
+  const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
+  endpoints_.complete(
+      endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
   return true;
 }
 

@@ -63,12 +63,11 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   const wire::Card& card = directory_.self().card;
   const std::uint16_t generation = endpoints_.seat_of(endpoint).member.generation;
   return Attached{&endpoint,
-                  endpoint.id,
+                  directory_.name_of(endpoint.id),
                   {.agent = card,
                    .slot = endpoint.id.slot,
                    .generation = generation,
-                   .settings = SharedSettings::of(environment_.settings),
-                   .further = !directory_.is_rank(endpoint.id)},
+                   .settings = SharedSettings::of(environment_.settings)},
                   generation > 0 || !card.original()};
 }
 

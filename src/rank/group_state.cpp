@@ -147,8 +147,8 @@ Result<Rank> GroupState::add(std::span<const Address> addresses) {
 
 void GroupState::append(std::span<const wire::PeerId> peers, std::span<const Address> addresses) {
   const wire::PeerId own = session_->identity().self;
-  const Session::Lock held = session_->lock();
   members_.addresses.insert(members_.addresses.end(), addresses.begin(), addresses.end());
+  const Session::Lock held = session_->lock();
   for (const wire::PeerId peer : peers) members_.table.append(peer);
   members_.size = static_cast<int>(members_.table.size());
   if (self() == no_rank) members_.self = members_.table.rank_of(own);
@@ -192,9 +192,7 @@ Rank GroupState::rank_of(const PeerEvent& event) {
   const Epoch named_in = members_.epoch.load();
   const Epoch first = session_->names_date_from();
   if (members_.by_address() && (named_in < first) != (event.epoch < first.value)) return no_rank;
-  const auto peer = wire::PeerId::unpack(event.peer);
-  return event.change == PeerChange::lost ? members_.table.rank_of(peer)
-                                          : session_->peers().rank_of(members_, peer);
+  return members_.table.rank_of(wire::PeerId::unpack(event.peer));
 }
 
 std::uint64_t GroupState::begin_collective() {

@@ -59,10 +59,9 @@ struct Members {
   /// Changed under both the session's lock and its membership mutex, and read under either.
   RankTable table;
 
-  std::vector<Address> addresses;  ///< The same. By rank, if `by_address`.
-
   // Under the membership mutex.
-  std::vector<Context> contexts;  ///< Where the members are enrolled.
+  std::vector<Address> addresses;  ///< By rank, if `by_address`.
+  std::vector<Context> contexts;   ///< Where the members are enrolled.
 
   // Changed under the membership mutex, and read freely.
   std::atomic<int> size = 0;

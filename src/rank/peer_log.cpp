@@ -14,22 +14,10 @@ void PeerLog::start_over() {
 
 void PeerLog::forget_peers() {
   known_.clear();
-  seatings_.clear();
 }
 
 void PeerLog::acquaint(wire::PeerId peer, Incarnation incarnation) {
   known_.try_emplace(peer.packed(), Incarnations{incarnation, incarnation});
-}
-
-void PeerLog::note_seating(wire::PeerId peer, Duration seated_at) {
-  if (seated_at > 0ns) seatings_[peer] = seated_at;
-}
-
-bool PeerLog::has_other_seating(const Members& members, Rank member) const {
-  const auto address = std::bit_cast<wire::EndpointAddress>(members.addresses[member.value]);
-  const auto seating = seatings_.find(members.table.peer_of(member));
-  return address.further != 0 && seating != seatings_.end() &&
-         seating->second > address.agent.seated_at;
 }
 
 void PeerLog::correct(PeerEvent& event) {

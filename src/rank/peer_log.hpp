@@ -21,18 +21,6 @@ class PeerLog {
   void record(PeerEvent event, bool black_hole = false);
   /// The application starts out with that incarnation, unless it knows the peer already.
   void acquaint(wire::PeerId peer, Incarnation incarnation);
-  /// Notes which launcher the peer's agent has, by its card's `seated_at`.
-  void note_seating(wire::PeerId peer, Duration seated_at);
-  /// Whether another endpoint has the slot of the one at this address. A rank's successor takes its
-  /// place, but a machine that rejoins gives the other slots to whoever comes.
-  [[nodiscard]] bool is_displaced(const Members& members, Rank member) const {
-    return !seatings_.empty() && members.by_address() && has_other_seating(members, member);
-  }
-  /// The member that now has that name, or `no_rank`.
-  [[nodiscard]] Rank rank_of(const Members& members, wire::PeerId peer) const {
-    const Rank rank = members.table.rank_of(peer);
-    return rank == no_rank || is_displaced(members, rank) ? no_rank : rank;
-  }
   /// For a new agent, which has the same names for peers.
   void start_over();
   /// For one that has not.
@@ -61,7 +49,6 @@ class PeerLog {
   };
 
   void correct(PeerEvent& event);
-  [[nodiscard]] bool has_other_seating(const Members& members, Rank member) const;
 
   struct Peer {
     Standing standing = Standing::good;
@@ -77,7 +64,6 @@ class PeerLog {
   std::map<std::uint32_t, Peer> peers_;
   std::map<Stamp, PeerEvent> untaken_;
   std::map<std::uint32_t, Incarnations> known_;
-  std::map<wire::PeerId, Duration> seatings_;  ///< Of peers on machines that have rejoined.
 };
 
 }  // namespace orrery::rank

@@ -189,13 +189,12 @@ class Session {
 
   Refusal admit(const Intent& intent) {
     const bool usual = phase() == Phase::attached && requests_.in_use() < ordinary_request_limit;
-    return usual && (intent.members == nullptr || is_current(*intent.members, intent.peer))
+    return usual && (intent.members == nullptr || is_current(*intent.members))
                ? Refusal{}
                : admit_unusual(intent);
   }
-  [[nodiscard]] bool is_current(const Members& members, Rank peer) const {
-    return members.epoch.load(std::memory_order_relaxed) == epoch() &&
-           (peer == any_source || !peers_.is_displaced(members, peer));
+  [[nodiscard]] bool is_current(const Members& members) const {
+    return members.epoch.load(std::memory_order_relaxed) == epoch();
   }
   Refusal admit_unusual(const Intent& intent);
   Refusal admit_copy(const Intent& intent, std::size_t length);

@@ -42,10 +42,7 @@ void Session::wake_agent(transport::AgentState from) {
 Refusal Session::admit_unusual(const Intent& intent) {
   if (phase() == Phase::orphaned) return {Cause::agent_lost};
   if (phase() != Phase::attached) return {Cause::closed};
-  if (intent.members != nullptr && !is_current(*intent.members, intent.peer)) {
-    if (intent.members->epoch.load() != epoch()) return {Cause::agent_lost};
-    return {Cause::peer_died, "its machine has been started again without it"};
-  }
+  if (intent.members != nullptr && !is_current(*intent.members)) return {Cause::agent_lost};
   drain();
   const bool urgent = intent.operation == Operation::withdraw;
   // The very last number is for leaving.

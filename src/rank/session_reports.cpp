@@ -89,7 +89,7 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
   request.matched = report.matched != 0;
   request.completion = {
       .peer =
-          request.members != nullptr ? peers_.rank_of(*request.members, report.peer) : request.peer,
+          request.members != nullptr ? request.members->table.rank_of(report.peer) : request.peer,
       .incarnation = report.incarnation,
       .tag = report.tag,
       .length = report.length,
@@ -112,7 +112,6 @@ void Session::take_peer_report(const wire::PeerReport& report) {
     const wire::Card& card = job_.machines[report.peer.machine.value];
     peers_.acquaint(report.peer, wire::incarnation_of(card, report.peer.slot, 0));
   }
-  if (report.change != PeerChange::lost) peers_.note_seating(report.peer, report.seated_at);
   peers_.record({.change = report.change,
                  .cause = report.cause,
                  .rank = world_->table.rank_of(report.peer),

@@ -25,7 +25,7 @@ using MachineId = Strong<struct MachineKind, std::uint16_t>;
 inline constexpr std::size_t machine_limit = 0xffff;
 
 /// An endpoint's place on its machine. Ranks come first, and keep their slot across restarts.
-/// Any other endpoint keeps its slot under all the agents of its launcher, and nobody else gets it.
+/// Any other endpoint keeps its slot under all the agents of its launcher, until it has left.
 using Slot = Strong<struct SlotKind, std::uint16_t>;
 inline constexpr std::size_t slot_limit = 0xffff;
 inline constexpr Slot no_slot{0xffff};
@@ -84,11 +84,20 @@ struct EndpointAddress {
   Slot slot;
   std::uint16_t generation = 0;  ///< How many processes had the slot before, under this agent.
   std::uint32_t wire_version = version;
-  SharedSettings settings;   ///< The agent's.
-  std::uint8_t further = 0;  ///< Not 0 if it is no rank.
-  std::array<std::byte, 3> unused{};
+  SharedSettings settings;  ///< The agent's.
+  std::array<std::byte, 4> unused{};
 };
 static_assert(Plain<EndpointAddress> && sizeof(EndpointAddress) == sizeof(Address));
+
+/// Once a machine has used all its slots, it gives those of leavers to new endpoints. Each such
+/// tenure has a few generations of its own, from here up, for when its process attaches again.
+inline constexpr std::uint16_t first_reused_generation = 0x8000;
+inline constexpr std::uint16_t generations_in_a_tenure = 8;
+
+constexpr std::uint16_t first_of_tenure(std::uint16_t generation) {
+  return generation < first_reused_generation ? 0
+                                              : generation - generation % generations_in_a_tenure;
+}
 
 constexpr Incarnation incarnation_of(const Card& agent, Slot slot, std::uint16_t generation) {
   return {agent.incarnation.value + (std::uint64_t{generation} << 16 | slot.value)};

@@ -14,6 +14,7 @@ enum class LedgerKind : std::uint8_t {
   start,    ///< `card` is that of an agent that has had this ledger.
   machine,  ///< `card` is the latest known of the machine that `peer` names.
   member,   ///< The endpoint `peer`, of this machine or another, as last heard of.
+  alias,    ///< `peer` names the tenure of `seated_at` and `generation` on the machine `under`.
 };
 
 /// No line crosses a page, so each is written whole or not at all.
@@ -24,8 +25,11 @@ struct LedgerLine {
   PeerId peer;
   Incarnation incarnation;
   Card card;
-  std::int32_t process = 0;  ///< Of an endpoint of this machine.
-  std::array<std::byte, 60> unused{};
+  std::int32_t process = 0;      ///< Of an endpoint of this machine.
+  MachineId under;               ///< For a member, the machine in its name, which may be an alias.
+  std::uint16_t generation = 0;  ///< The first of its tenure.
+  Duration seated_at{};          ///< Of an alias's tenure.
+  std::array<std::byte, 48> unused{};
 
   friend bool operator==(const LedgerLine&, const LedgerLine&) = default;
 };

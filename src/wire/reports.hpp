@@ -37,7 +37,6 @@ struct PeerReport {
   std::uint32_t serial = 0;
   std::uint32_t unused_too = 0;
   Incarnation incarnation;
-  Duration seated_at{};  ///< From the card of the peer's agent.
 };
 
 /// Where a readable region of a rank of the same machine lies. It holds until the next PeerReport.

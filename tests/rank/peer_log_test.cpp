@@ -128,20 +128,5 @@ TEST(PeerLogAcrossAgents, APeerThatRestartedBeforeThisOneJoinedHasOnlyResumed) {
   EXPECT_EQ(log.take_event().value().change, resumed);
 }
 
-TEST(PeerLogAcrossAgents, OnlyARankHasASuccessorOnAMachineThatHasRejoined) {
-  PeerLog log;
-  Members members(Members::Origin::addresses);
-  const auto add = [&](std::uint32_t peer, const wire::EndpointAddress& address) {
-    members.table.append(wire::PeerId::unpack(peer));
-    members.addresses.push_back(std::bit_cast<Address>(address));
-    log.note_seating(wire::PeerId::unpack(peer), 5s);
-    return log.rank_of(members, wire::PeerId::unpack(peer));
-  };
-  EXPECT_EQ(add(0, {}), Rank{0});
-  EXPECT_EQ(add(1, {.further = 1}), no_rank);
-  EXPECT_EQ(add(1, {.agent = {.seated_at = 5s}, .further = 1}), Rank{2});
-  EXPECT_TRUE(log.is_displaced(members, Rank{1}));
-}
-
 }  // namespace
 }  // namespace orrery::rank

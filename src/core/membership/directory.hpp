@@ -37,15 +37,36 @@ class Directory {
 
   /// Null unless the peer is known to exist, or to have existed.
   Member* find(wire::PeerId peer) {
-    if (!in_job(peer.machine) &&
-        (peer.machine.value >= machines_.size() || !machines_[peer.machine.value])) {
-      return nullptr;
-    }
+    if (!has_record(peer.machine)) return nullptr;
     std::vector<Member>& members = (*this)[peer.machine].members;
     if (peer.slot.value >= members.size()) return nullptr;
     Member& member = members[peer.slot.value];
     return member.state != wire::MemberState::unknown ? &member : nullptr;
   }
+
+  // Aliases (aliases.cpp).
+
+  /// What ranks call the peer, and back. Whatever is unknown is left as it is.
+  wire::PeerId name_of(wire::PeerId peer) {
+    return aliases_.empty() ? peer : aliased_name_of(peer);
+  }
+  wire::PeerId peer_named(wire::PeerId name) {
+    return aliases_.empty() ? name : aliased_peer_named(name);
+  }
+  /// The machine in the name of that start under the machine's present card. Nothing if
+  /// `machine_limit` is reached.
+  std::optional<wire::MachineId> alias_for(const Machine& machine, wire::Slot slot,
+                                           std::uint16_t generation);
+  void restore_alias(wire::MachineId id, const Alias& alias, const wire::Card& card);
+  /// The record of those that are gone from the first tenures. It exists if any other alias does.
+  [[nodiscard]] wire::MachineId first_alias_of(wire::MachineId machine) const {
+    return aliases_.at({machine, {}});
+  }
+  [[nodiscard]] const std::map<Alias, wire::MachineId>& aliases() const { return aliases_; }
+  /// Of an answer of `alias_for`.
+  Tenure tenure_under(wire::MachineId alias);
+  /// What the core will know a slot's present tenant as, once it has gone.
+  wire::PeerId resting_place_of(wire::PeerId tenant);
 
   [[nodiscard]] std::size_t job_size() const { return table_->machines.size(); }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < job_size(); }
@@ -79,6 +100,11 @@ class Directory {
 
  private:
   Machine& make_record(wire::MachineId id, const wire::Card& card);
+  [[nodiscard]] bool has_record(wire::MachineId id) const {
+    return in_job(id) || (id.value < machines_.size() && machines_[id.value]);
+  }
+  wire::PeerId aliased_name_of(wire::PeerId peer);
+  wire::PeerId aliased_peer_named(wire::PeerId name);
   void presume_ranks(Machine& machine) const;
 
   std::shared_ptr<const wire::JobTable> table_;
@@ -90,6 +116,7 @@ class Directory {
   absl::flat_hash_map<std::tuple<std::uint64_t, std::uint16_t, Duration::rep>, wire::MachineId>
       strangers_;
   std::vector<Incarnation> predecessors_;
+  std::map<Alias, wire::MachineId> aliases_;
 };
 
 }  // namespace orrery::core

@@ -14,6 +14,9 @@ std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
       directory_.add_predecessor(line.card.incarnation);
     } else if (line.kind == LedgerKind::machine) {
       directory_.restore(line.peer.machine, line.card);
+    } else if (line.kind == LedgerKind::alias) {
+      directory_.restore_alias(line.peer.machine, {line.under, {line.seated_at, line.generation}},
+                               line.card);
     } else if (line.peer.machine == directory_.self().id) {
       seats.push_back(line);
     } else {
@@ -33,6 +36,7 @@ void Ledger::restore_member(const LedgerLine& line) {
   const bool left = line.state == MemberState::left;
   if (outlived && !left && directory_.is_rank(line.peer)) return;
   const bool dead = line.state == MemberState::dead;
+  if (line.under != machine.id) machine.aliases[line.peer.slot] = line.under;
   machine.make_member(line.peer.slot) = {
       .incarnation = line.incarnation,
       .life = line.life,
@@ -45,9 +49,31 @@ void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& 
   const wire::PeerId peer{machine.id, slot};
   if (!machine.card.original() || !directory_.is_rank(peer) || written_.contains(peer.packed()) ||
       !directory_.is_as_presumed(peer, member)) {
-    write({.kind = LedgerKind::machine, .peer = {machine.id, wire::no_slot}, .card = machine.card});
-    write({LedgerKind::member, member.state, member.life, peer, member.incarnation});
+    write_machine(machine);
+    write({.kind = LedgerKind::member,
+           .state = member.state,
+           .life = member.life,
+           .peer = peer,
+           .incarnation = member.incarnation,
+           .under = machine.alias_in(slot)});
   }
+}
+
+void Ledger::note_alias(const Machine& machine, wire::MachineId alias) {
+  if (length_ == 0) return;
+  if (!directory_.is_self(machine)) write_machine(machine);
+  write_machine(directory_[directory_.first_alias_of(machine.id)]);
+  write_machine(directory_[alias]);
+}
+
+void Ledger::write_machine(const Machine& machine) {
+  const Alias alias = machine.alias.value_or(Alias{});
+  write({.kind = machine.alias ? LedgerKind::alias : LedgerKind::machine,
+         .peer = {machine.id, wire::no_slot},
+         .card = machine.card,
+         .under = alias.machine,
+         .generation = alias.tenure.first_generation,
+         .seated_at = alias.tenure.seated_at});
 }
 
 void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process) {
@@ -57,7 +83,8 @@ void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process) {
          .state = seat.state,
          .peer = {self.id, seat.slot},
          .incarnation = wire::incarnation_of(self.card, seat.slot, seat.generation),
-         .process = process});
+         .process = process,
+         .generation = wire::first_of_tenure(seat.generation)});
 }
 
 void Ledger::write(const LedgerLine& line) {

@@ -1,8 +1,9 @@
 // Keeps what a successor of this agent must not have to guess: the agent's names for machines of
 // other jobs, and what has become of every endpoint that the job's table doesn't describe.
 //
-// So a PeerId means the same to all the agents of one launcher, a slot is never given to a second
-// further endpoint, and a process that outlives an agent loses exactly the peers that it had.
+// So a PeerId means the same to all the agents of one launcher, no slot is given away
+// before its endpoint has left, and a process that outlives an agent loses exactly the peers that
+// it had.
 #pragma once
 
 #include "core/environment.hpp"
@@ -22,10 +23,12 @@ class Ledger {
 
   /// Of another machine. An endpoint of this one is left to `note_seat`.
   void note_member(const Machine& machine, wire::Slot slot, const Member& member);
+  void note_alias(const Machine& machine, wire::MachineId alias);
   void note_seat(const wire::MemberFrame& seat, std::int32_t process);
 
  private:
   void restore_member(const wire::LedgerLine& line);
+  void write_machine(const Machine& machine);
   void write(const wire::LedgerLine& line);
 
   struct Written {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -125,10 +126,29 @@ struct Gossip {
   bool counted_silent = false;  ///< In the Neighbourhood.
 };
 
+/// Tells apart, and orders, the unrelated endpoints that have had one slot.
+struct Tenure {
+  Duration seated_at{};  ///< Of the launcher, since a machine that rejoins knows no slot as used.
+  std::uint16_t first_generation = 0;
+  friend auto operator<=>(const Tenure&, const Tenure&) = default;
+};
+
+/// To a rank, a name means one endpoint for good. So from a slot's second tenure on, the name has
+/// an alias in place of the machine. The rest of the core knows a slot's present tenant by its
+/// machine, and those that are gone as members of their alias's record, which is never linked.
+struct Alias {
+  wire::MachineId machine;
+  Tenure tenure;
+  friend auto operator<=>(const Alias&, const Alias&) = default;
+};
+
 struct Machine {
   wire::MachineId id;
   wire::Card card;
   std::vector<Member> members;  ///< By slot.
+  std::map<wire::Slot, wire::MachineId>
+      aliases;                 ///< Of the slots that are past their first tenure.
+  std::optional<Alias> alias;  ///< If this record is one.
   Link link;
   Lease lease;
   Gossip gossip;
@@ -139,6 +159,11 @@ struct Machine {
   bool has_silent_member = false;  ///< By its last echo.
   std::uint16_t finished = 0;
 
+  /// The machine in the name of the slot's present tenant.
+  [[nodiscard]] wire::MachineId alias_in(wire::Slot slot) const {
+    const auto found = aliases.find(slot);
+    return found != aliases.end() ? found->second : id;
+  }
   Member& make_member(wire::Slot slot) {
     if (slot.value >= members.size()) members.resize(slot.value + 1);
     return members[slot.value];

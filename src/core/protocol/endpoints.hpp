@@ -88,6 +88,8 @@ class Endpoints {
     return seat.endpoint.get();
   }
 
+  wire::PeerId name_of(wire::PeerId peer) { return directory_.name_of(peer); }
+
   /// Why `endpoint` can't start anything with `peer` now, if there is a reason.
   Cause obstacle(Endpoint& endpoint, wire::PeerId peer) {
     if (const Estrangement* estrangement = endpoint.estrangement(peer)) {
@@ -126,7 +128,9 @@ class Endpoints {
     // What ends with its own rank's death is unfinished in a trace, and blames no peer.
     if (!endpoint.alive) return;
     environment_.tracer.reached(wire::Milestone::completed, endpoint.id, report, report.protocol);
-    environment_.host.complete(*endpoint.session, report, payload);
+    wire::CompletionReport named = report;
+    named.peer = name_of(report.peer);
+    environment_.host.complete(*endpoint.session, named, payload);
   }
 
   void fail(Endpoint& endpoint, wire::RequestId request, Cause cause,

@@ -51,11 +51,17 @@ void Losses::drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Caus
   });
 }
 
+void Losses::drop_all_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause) {
+  drop_set_aside(endpoint, estrangement, cause, [](auto&) { return true; });
+}
+
 bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
+  if (frame.slot == wire::no_slot || !begin_tenure(machine, frame.slot, frame.generation))
+    return false;
   if (frame.state == MemberState::left_earlier) return receive_earlier_leave(machine, frame);
   if (frame.state == MemberState::left_under_predecessor)
     return receive_inherited_leave(machine, frame);
-  if (frame.slot == wire::no_slot || cause_of(frame.state) == Cause::bad_rank) return false;
+  if (cause_of(frame.state) == Cause::bad_rank) return false;
   update(machine, frame.slot,
          {.incarnation = wire::incarnation_of(machine.card, frame.slot, frame.generation),
           .life = frame.life,
@@ -102,7 +108,7 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
   }
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Estrangement* estrangement = endpoint.estrangement(peer)) {
-      if (succeeded) drop_set_aside(endpoint, *estrangement, cause, [](auto&) { return true; });
+      if (succeeded) drop_all_set_aside(endpoint, *estrangement, cause);
       if (away && peer != endpoint.id) estrangement->cause = cause;
       if (!away) report_return(endpoint, peer, *estrangement);
     }
@@ -112,9 +118,8 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
 
 /// No new incarnation has come of it, so nobody must be told of a restart.
 bool Losses::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) {
-  if (frame.slot == wire::no_slot) return false;
   const Member& member = machine.make_member(frame.slot);
-  const Incarnation first = wire::incarnation_of(machine.card, frame.slot, 0);
+  const Incarnation first = wire::incarnation_of(machine.card, frame.slot, frame.generation);
   if (member.state == MemberState::unknown || wire::is_later(member.incarnation, first))
     return true;
   // A machine that has had a link, and yet missed the leave, has dropped the leaver's messages.
@@ -131,7 +136,6 @@ bool Losses::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) 
 
 /// It matters only if this machine knows of somebody in that slot, and only for that incarnation.
 bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
-  if (frame.slot == wire::no_slot) return false;
   const Member& member = machine.make_member(frame.slot);
   if (member.state == MemberState::unknown) return true;
   const auto follows_member = [&] {
@@ -217,17 +221,21 @@ void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
   }
 }
 
-void Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation) {
+bool Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation) {
   Member& member = machine.make_member(slot);
+  const bool is_speaking = member.vouched && member.can_be_lost();
+  if (!is_speaking && !begin_tenure(machine, slot, generation)) return false;
+  if (directory_.alias_for(machine, slot, generation) != machine.alias_in(slot)) return false;
   // A stranger whose members have all left is no longer challenged. This may be a new one.
   if (machine.link.state == LinkState::lost && !machine.lease.held())
     machine.lease.start(environment_.now);
-  if (member.state != MemberState::unknown) return;
+  if (member.state != MemberState::unknown) return true;
   // Each restart has begun a new life. A further one means a stop, which is worth reporting.
   member = {wire::incarnation_of(machine.card, slot, generation), wire::Life{generation},
             MemberState::present};
   ledger_.note_member(machine, slot, member);
   if (machine.link.state == LinkState::lost) lose({machine.id, slot}, Cause::peer_unreachable);
+  return true;
 }
 
 void Losses::lose(Machine& machine, Cause cause) {
@@ -295,7 +303,9 @@ void Losses::brief(Endpoint& endpoint) {
     if (std::exchange(estrangement.returned_serial, 0) != 0)
       report_return(endpoint, peer, estrangement);
   }
-  for (const Machine* machine : directory_.met()) {
+  std::vector<Machine*> records = directory_.met();
+  for (const auto& [alias, id] : directory_.aliases()) records.push_back(&directory_[id]);
+  for (const Machine* machine : records) {
     std::vector<wire::PeerId> peers;
     collect(*machine, peers, [](const Member& member) { return member.lost != Cause::none; });
     for (const wire::PeerId peer : peers)
@@ -468,7 +478,7 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
 
 void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
   report.black_hole = directory_[report.peer.machine].link.ended_in_black_hole() ? 1 : 0;
-  report.seated_at = directory_[report.peer.machine].card.seated_at;
+  report.peer = directory_.name_of(report.peer);
   if (endpoint.session) environment_.host.announce(*endpoint.session, report);
 }
 

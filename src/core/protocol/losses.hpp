@@ -27,7 +27,11 @@ class Losses {
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
   /// An address has named an endpoint before any roster has.
-  void presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
+  /// False if the slot's last tenant has yet to be heard out, or there is no name left.
+  bool presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
+  /// If that start is of a later tenure than the slot's, the last tenant makes way for it. False if
+  /// there is no name left (losses_tenures.cpp).
+  bool begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void lose(Machine& machine, Cause cause);
   /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.
   void forsake(wire::PeerId peer, Cause cause);
@@ -55,6 +59,9 @@ class Losses {
   void lose(wire::PeerId peer, Cause cause);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
+  /// A launcher gives a slot away only if its tenant `has_left`.
+  void end_tenure(Machine& machine, wire::Slot slot, bool has_left);
+  void drop_all_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause);
   void update(Machine& machine, wire::Slot slot, const Member& now);
   Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
   bool awaits_word_of(wire::PeerId peer);

@@ -75,7 +75,7 @@ void Regions::describe(const Endpoint& reader, wire::PeerId owner, Incarnation i
       !locate(*region.owner, key, 0, 0, Access::read)) {
     return;
   }
-  environment_.host.describe(*reader.session, {.owner = owner,
+  environment_.host.describe(*reader.session, {.owner = endpoints_.name_of(owner),
                                                .process = region.owner->owner.process,
                                                .incarnation = incarnation,
                                                .key = key,

@@ -22,7 +22,7 @@ FailureList::Entry failure_of(const Seat& seat, MemberState state, Instant silen
 }
 
 wire::MemberFrame as_told(const Seat& seat, wire::MemberFrame frame) {
-  if (seat.left_under_predecessor && frame.generation == 0)
+  if (seat.left_under_predecessor && frame.generation == wire::first_of_tenure(frame.generation))
     frame.state = MemberState::left_under_predecessor;
   return frame;
 }
@@ -60,6 +60,8 @@ void Tenancy::inherit(const wire::LedgerLine& line) {
   while (endpoints_.seats().size() <= slot.value) add_seat();
   Seat& seat = endpoints_.seats()[slot.value];
   seat.former = line.incarnation;
+  seat.member.generation = seat.member.life.value = line.generation;
+  holders_.losses.begin_tenure(directory_.self(), slot, line.generation);
   if (line.state == MemberState::left || line.state == MemberState::dead) {
     seat.member.state = line.state;
     seat.endpoint.reset();
@@ -73,7 +75,8 @@ void Tenancy::inherit(const wire::LedgerLine& line) {
   }
   const bool dead = line.state == MemberState::dead;
   directory_.self().make_member(slot) = {
-      .incarnation = wire::incarnation_of(directory_.self().card, slot, 0),
+      .incarnation = wire::incarnation_of(directory_.self().card, slot, line.generation),
+      .life = seat.member.life,
       .state = seat.member.state,
       .lost = dead ? Cause::peer_died : Cause::none};
   if (dead && directory_.is_rank(line.peer)) detector_.announce_roster_change(false);
@@ -83,12 +86,10 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot, bool
                                                            wire::Owner owner) {
   using wire::AttachRefusal;
   if (slot == wire::no_slot) {
-    if (endpoints_.seats().size() == wire::slot_limit) {
-      return tl::unexpected(AttachRefusal::too_many_endpoints);
-    }
-    Seat& seat = add_seat();
-    welcome(seat, owner, true);
-    return seat.endpoint.get();
+    Seat* seat = endpoints_.seats().size() < wire::slot_limit ? &add_seat() : reuse_seat();
+    if (seat == nullptr) return tl::unexpected(AttachRefusal::too_many_endpoints);
+    welcome(*seat, owner, true);
+    return seat->endpoint.get();
   }
   const wire::PeerId id{directory_.self().id, slot};
   // It may also have been thrown out by this very agent.
@@ -103,7 +104,8 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot, bool
   const bool is_news = seat.awaited || seat.member.state != MemberState::present;
   if (!seat.endpoint) {
     // An incarnation's number must never come round again.
-    if (seat.member.generation == UINT16_MAX)
+    const std::uint16_t generation = seat.member.generation;
+    if (wire::first_of_tenure(generation + 1) != wire::first_of_tenure(generation))
       return tl::unexpected(AttachRefusal::too_many_endpoints);
     if (seat.member.state == MemberState::left) remember_leaver(seat);
     seat.endpoint = std::make_unique<Endpoint>(id, environment_.settings.unexpected_bytes);
@@ -242,6 +244,27 @@ Seat& Tenancy::add_seat() {
       Seat{{.state = MemberState::present, .slot = slot},
            std::make_unique<Endpoint>(wire::PeerId{directory_.self().id, slot},
                                       environment_.settings.unexpected_bytes)});
+}
+
+/// Slots take turns, so that news of one tenant is long past before the next comes. That of an
+/// endpoint which has died is kept, in case its process was only thrown out.
+Seat* Tenancy::reuse_seat() {
+  std::vector<Seat>& seats = endpoints_.seats();
+  for (std::size_t tried = 0; tried < seats.size(); ++tried) {
+    Seat& seat = seats[next_to_reuse_++ % seats.size()];
+    const wire::PeerId id{directory_.self().id, seat.member.slot};
+    const std::uint16_t last = wire::first_of_tenure(seat.member.generation);
+    const int next =
+        last == 0 ? wire::first_reused_generation : last + wire::generations_in_a_tenure;
+    if (seat.member.state != MemberState::left || directory_.is_rank(id) || next > UINT16_MAX)
+      continue;
+    const auto generation = static_cast<std::uint16_t>(next);
+    if (!directory_.alias_for(directory_.self(), id.slot, generation)) return nullptr;
+    seat = {{.slot = id.slot, .generation = generation, .life = {generation}},
+            std::make_unique<Endpoint>(id, environment_.settings.unexpected_bytes)};
+    return &seat;
+  }
+  return nullptr;
 }
 
 void Tenancy::stop(Seat& seat) {

@@ -71,6 +71,7 @@ class Tenancy {
 
  private:
   Seat& add_seat();
+  Seat* reuse_seat();
   void welcome(Seat& seat, wire::Owner owner, bool is_news);
   void stop(Seat& seat);
   void note_failure(const Seat& seat, wire::MemberState state);
@@ -97,6 +98,7 @@ class Tenancy {
   std::vector<FailureList::Entry> recent_failures_;
   /// Neighbours that were linked only to hear of a leave. Their loss fails none.
   MachineSet witnesses_;
+  std::size_t next_to_reuse_ = 0;
   bool liveness_changed_ = false;
 };
 

@@ -72,7 +72,7 @@ void FailureCheck::posted(Operation& operation) {
   time_operation(operation);
   if (process.standings[operation.peer].state != Standing::State::good) return;
   Agent& here = process.agent();
-  Agent& there = world_.agent_named(here, operation.peer.machine);
+  Agent& there = world_.agent_named(here, operation.peer);
   const Process* other = there.occupant(operation.peer.slot);
   if (other == nullptr || !other->present() || !process.receiving) return;
   if (first_posts_.emplace(pair_of(here, there), world_.now()).second) {
@@ -264,7 +264,7 @@ void FailureCheck::check_reunited() {
   for (Process& process : world_.processes) {
     if (!process.present() || world_.superseded(process.agent())) continue;
     for (const auto& [peer, standing] : process.standings) {
-      Agent& there = world_.agent_named(process.agent(), peer.machine);
+      Agent& there = world_.agent_named(process.agent(), peer);
       const Process* other = there.occupant(peer.slot);
       if (other == nullptr || !other->present() || world_.superseded(there)) continue;
       world_.timeline.require(standing.state != Standing::State::lost,

@@ -25,7 +25,7 @@ class Agent final : core::Host, Station {
 
   /// Comes first, and takes what a launcher keeps from one agent to the next.
   void inherit(std::vector<wire::LedgerLine> ledger);
-  [[nodiscard]] const std::vector<wire::LedgerLine>& ledger() const { return ledger_; }
+  std::vector<wire::LedgerLine>& ledger() { return ledger_; }
   [[nodiscard]] bool has_inherited_empty(wire::Slot slot) const {
     return inherited_empty_.contains(slot);
   }

@@ -66,13 +66,25 @@ Process& World::rank(std::size_t rank) {
 Agent& World::agent_named(Agent& namer, wire::MachineId machine) {
   if (machine == namer.card().machine) return namer;
   if (namer.in_job(machine)) return agent(site_of(namer.table().machines[machine.value]));
-  // Each launcher of a stranger has a number of its own.
-  const wire::Card& card = namer.engine().directory()[machine].card;
+  // Each launcher of a stranger has a number of its own, and so has each alias.
+  return last_with_ledger_of(namer.engine().directory()[machine].card);
+}
+
+Agent& World::agent_named(Agent& namer, wire::PeerId peer) {
+  if (!namer.in_job(peer.machine) || namer.is_rank(peer) || peer.machine == namer.card().machine)
+    return agent_named(namer, peer.machine);
+  wire::Card original = namer.table().machines[peer.machine.value];
+  original.seated_at = 0ns;
+  return last_with_ledger_of(original);
+}
+
+Agent& World::last_with_ledger_of(const wire::Card& card) {
   return *std::find_if(agents.rbegin(), agents.rend(),
                        [&](const Agent& other) { return other.card().shares_ledger_with(card); });
 }
 
 Agent& World::agent_believed(Agent& namer, wire::MachineId machine) {
+  if (const auto alias = namer.engine().directory()[machine].alias) machine = alias->machine;
   return *std::ranges::find(agents, namer.engine().directory()[machine].card, &Agent::card);
 }
 
@@ -80,7 +92,7 @@ bool World::names(const Process& namer, wire::PeerId name, const Process& other)
   Agent& here = namer.agent();
   if (name.slot != other.id().slot) return false;
   if (!here.alive() && !here.in_job(name.machine))
-    return here.card().job != other.agent().card().job;
+    return here.card().job != other.agent().card().job || !here.is_rank(other.id());
   return agent_named(here, name.machine).site() == other.agent().site();
 }
 
@@ -180,7 +192,7 @@ Agent& World::start_successor(Site site, wire::JobTable table) {
   const wire::Card card = table.machines[agent(site).card().machine.value];
   timeline.trace("FAULT site {} restarts at port {}, seated at {:.6f} + {}", site,
                  card.address.port, seconds(card.seated_at), card.replacements);
-  const Agent& predecessor = agent(site);
+  Agent& predecessor = agent(site);
   set_outage(site, Outage::Kind::crash);
   set_outage(site, std::nullopt);
   sites_[site].agent = &agents.emplace_back(

@@ -40,6 +40,8 @@ class World {
   Process& rank(std::size_t rank);
   /// The last agent to have had the place that `namer` knows by that number.
   Agent& agent_named(Agent& namer, wire::MachineId machine);
+  /// The same for an endpoint. One that is no rank belongs to one launcher.
+  Agent& agent_named(Agent& namer, wire::PeerId peer);
   /// The agent that the namer takes for that machine, which may have a successor by now.
   Agent& agent_believed(Agent& namer, wire::MachineId machine);
   /// Whether the name stands for the place of `other`. An agent that has ended has taken its
@@ -110,6 +112,7 @@ class World {
   void start_job(Site first, std::size_t machines);
   [[nodiscard]] std::vector<bool> mask(const std::vector<Site>& members) const;
   void set_outage(Site site, std::optional<Outage::Kind> kind);
+  Agent& last_with_ledger_of(const wire::Card& card);
   void faulted() const;
 
   std::vector<Place> sites_;
