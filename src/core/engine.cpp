@@ -24,7 +24,6 @@ void Engine::flush(bool bare_acknowledgements) {
     outbox_.flush();
     puller_.flush();
   } while (read_own_stream());
-  if (!head_starts_.empty() && puller_.port_is_idle_and_slow()) head_starts_.fetch_more();
   outlet_.flush();
   regions_.flush();
   tenancy_.flush();
@@ -141,7 +140,6 @@ void Engine::link_interrupted(Machine& machine) {
 
 void Engine::link_lost(Machine& machine, Cause cause) {
   server_.interrupt(machine.id);
-  head_starts_.drop(machine);
   losses_.lose(machine, cause);
   tenancy_.note_loss(machine, cause);
 }

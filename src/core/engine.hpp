@@ -182,8 +182,7 @@ class Engine final : LinkObserver {
   Outlet outlet_{environment_, directory_, outbox_};
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
 
-  HeadStarts head_starts_{environment_, directory_, links_};
-  Admission admission_{environment_, directory_, links_, endpoints_, head_starts_};
+  Admission admission_{environment_, directory_, links_, endpoints_};
   Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_};
   Server server_{environment_, links_,  endpoints_, pins_, regions_,
                  outbox_,      outlet_, puller_,    inbox_};

@@ -117,7 +117,6 @@ struct FetchFrame {
   std::uint64_t offset = 0;
   std::uint32_t length = 0;
   /// How many of the receiver's transfers take turns on these lanes, which weighs its share.
-  /// 0 for a head start: no receive waits, so it may be refused with `try_again`.
   std::uint32_t transfers = 0;
   /// From `offset` to the end of the whole transfer, which fails untouched if out of bounds.
   std::uint64_t reach = 0;

@@ -15,12 +15,11 @@ std::uint64_t reserve_count(Directory& directory) {
 }  // namespace
 
 Admission::Admission(Environment& environment, Directory& directory, Links& links,
-                     Endpoints& endpoints, HeadStarts& head_starts)
+                     Endpoints& endpoints)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
-      head_starts_(head_starts),
       reserve_(std::max<std::uint64_t>(
           1, environment.settings.envelope_limit / 8 / reserve_count(directory))) {}
 
@@ -48,9 +47,8 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
   ++environment_.statistics.waiting_envelopes;
   environment_.tracer.reached(wire::Milestone::arrived, endpoint.id, {.peer = envelope.source},
                               envelope.proposal, envelope.ticket);
-  if (envelope.at_sender) return head_starts_.offer(endpoint, envelope);
-  if (!synchronous && (endpoint.payloads.fits(payload.size()) ||
-                       head_starts_.make_room(endpoint, payload.size()))) {
+  if (envelope.at_sender) return;
+  if (!synchronous && endpoint.payloads.fits(payload.size())) {
     envelope.payload = endpoint.payloads.store(payload);
     return;
   }
@@ -65,7 +63,6 @@ void Admission::release(Endpoint& endpoint, const Envelope& envelope) {
   if (--endpoint.envelopes < reserve_) --in_reserves_;
   --environment_.statistics.waiting_envelopes;
   endpoint.payloads.take(envelope.payload, {});
-  if (envelope.at_sender) head_starts_.drop(endpoint, envelope);
 
   if (!endpoint.declined.empty() && endpoint.payloads.half_free()) {
     for (const wire::MachineId machine : std::exchange(endpoint.declined, {}))
@@ -85,8 +82,7 @@ void Admission::drop(Endpoint& endpoint, const Envelope& envelope, Cause cause,
                    .cause = as_seen_by_peer(cause), .ticket = envelope.ticket, .value = value});
 }
 
-void Admission::orphan(const Endpoint& endpoint, Envelope& envelope) {
-  if (envelope.at_sender) head_starts_.drop(endpoint, envelope);
+void Admission::orphan(Envelope& envelope) {
   envelope.orphan(directory_.find(envelope.source)->incarnation);
 }
 

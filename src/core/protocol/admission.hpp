@@ -8,14 +8,14 @@
 // showing envelopes during a hold for as long as a receive might want one of them.
 #pragma once
 
-#include "core/protocol/head_starts.hpp"
+#include "core/membership/links.hpp"
+#include "core/protocol/endpoints.hpp"
 
 namespace orrery::core {
 
 class Admission {
  public:
-  Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-            HeadStarts& head_starts);
+  Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints);
 
   /// Null, unless an earlier envelope of that machine went back. This one then can't be kept for a
   /// later receive, which would get it out of order.
@@ -28,17 +28,12 @@ class Admission {
   /// Counts the envelope, and stores the payload or leaves it with the sender.
   void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
             ByteView payload);
-  /// Before `release`. Places what has been fetched ahead of the match, and returns its length.
-  std::uint64_t place_head_start(Endpoint& endpoint, const Envelope& envelope,
-                                 wire::Extent buffer) {
-    return envelope.at_sender ? head_starts_.place(endpoint, envelope, buffer) : 0;
-  }
   /// Frees what `keep` took.
   void release(Endpoint& endpoint, const Envelope& envelope);
   /// Releases a message that will never be received, and tells a sender that still waits.
   void drop(Endpoint& endpoint, const Envelope& envelope, Cause cause, std::uint64_t value = 0);
   /// Unties a kept message from its sender, which has left and is about to get a successor.
-  void orphan(const Endpoint& endpoint, Envelope& envelope);
+  void orphan(Envelope& envelope);
   [[nodiscard]] bool sender_has_left(const Envelope& envelope) const {
     return envelope.orphaned || directory_.find(envelope.source)->state == wire::MemberState::left;
   }
@@ -66,7 +61,6 @@ class Admission {
   Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
-  HeadStarts& head_starts_;
   std::uint64_t reserve_;  ///< Envelopes that each endpoint may have, whatever the others do.
   std::uint64_t in_reserves_ = 0;
 };

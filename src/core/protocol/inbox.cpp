@@ -368,9 +368,8 @@ bool Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Ke
   }
   gathered_.clear();
   const ByteSpan payload = gathered_.extend(envelope.at_sender ? 0 : envelope.length);
-  const std::uint64_t in_place = admission_.place_head_start(endpoint, envelope, receive.buffer);
   endpoint.payloads.copy(envelope.payload, payload);
-  if (!deliver(endpoint, receive, envelope, payload, in_place)) return false;
+  if (!deliver(endpoint, receive, envelope, payload)) return false;
   admission_.release(endpoint, envelope);
   return true;
 }
@@ -378,7 +377,7 @@ bool Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Ke
 /// False if the receive has failed for its buffer, which leaves the message to another. The host
 /// places a shorter payload later, into pages that the library has tried.
 bool Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
-                    ByteView payload, std::uint64_t in_place) {
+                    ByteView payload) {
   const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
   payload = payload.first(envelope.at_sender ? 0 : length);
   if (payload.size() > wire::inline_limit &&
@@ -409,8 +408,7 @@ bool Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .endpoint = &endpoint,
                  .target = receive.buffer.part(0, length),
                  .report = report,
-                 .ticket = envelope.ticket,
-                 .in_place = in_place});
+                 .ticket = envelope.ticket});
   return true;
 }
 

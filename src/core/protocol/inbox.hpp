@@ -57,7 +57,7 @@ class Inbox {
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   bool hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
   bool deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
-               ByteView payload, std::uint64_t in_place = 0);
+               ByteView payload);
   template <typename ObstacleTo>
   void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
   void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);

@@ -9,10 +9,6 @@ constexpr std::uint64_t largest_slice = 2 * mebibyte;
 constexpr std::uint64_t slices_per_window = 4;
 /// Slices shrink until every transfer has had a turn within this many windows.
 constexpr std::uint64_t windows_per_round = 2;
-/// Below 5 Gbit/s, two more copies take far less time than the wire.
-constexpr std::uint64_t slow_bytes_per_second = 600'000'000;
-/// Head starts may leave nothing to measure by, so a first impression must not last.
-constexpr Duration slow_for = 5s;
 
 }  // namespace
 
@@ -20,11 +16,6 @@ void Intake::wake(Source& source, Instant now, Duration round_trip) {
   source.pacer_.note_round_trip(now, round_trip);
   source.pacer_.wake(now, source.pacer_.round_trip());
   if (!source.local_) port_.wake(source.user_, now, source.pacer_.round_trip());
-}
-
-bool Intake::is_idle_and_slow(Instant now) const {
-  return port_.is_idle() && port_.rate().bytes_per_second() < slow_bytes_per_second &&
-         now - port_.rate().measured_at() < slow_for;
 }
 
 bool Intake::may_ask(const Source& source) const {

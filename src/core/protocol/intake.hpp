@@ -31,9 +31,6 @@ class Intake {
   /// Takes back what silent sources hold, so that a dead or paused peer delays nobody for long.
   void expire(Instant now) { port_.expire(now); }
 
-  /// Whether no slice is on its way here, over a port that is much slower than a copy.
-  [[nodiscard]] bool is_idle_and_slow(Instant now) const;
-
   /// Before a source is asked for a slice. The round trip is the latest measured.
   void wake(Source& source, Instant now, Duration round_trip);
   [[nodiscard]] bool may_ask(const Source& source) const;

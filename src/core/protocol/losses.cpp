@@ -209,7 +209,7 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
 
 void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
   const auto orphan = [&](Envelope& envelope) {
-    if (envelope.source == leaver && !envelope.orphaned) admission_.orphan(endpoint, envelope);
+    if (envelope.source == leaver && !envelope.orphaned) admission_.orphan(envelope);
   };
   for (auto& [context, queues] : endpoint.contexts) queues.unexpected.for_each(orphan);
   for (auto& [request, claimed] : endpoint.claims) {

@@ -7,8 +7,6 @@ namespace {
 constexpr std::uint32_t most_overtaken = 32;
 /// A slice that is overtaken by this much was thrown away.
 constexpr Duration presumed_lost = 500ms;
-/// Of head starts, for all machines together. Past it they are refused.
-constexpr std::size_t piece_limit = 12;
 
 }  // namespace
 
@@ -35,17 +33,6 @@ bool Outlet::receive(Machine& machine, const wire::ReceiptFrame& frame) {
   route.under_way.erase(slice);
   while (!route.under_way.empty() && route.under_way.front().left_at < forgotten_before)
     forget_oldest(route);
-  return true;
-}
-
-bool Outlet::admits_head_start(Machine& machine) {
-  std::erase_if(pieces_, [&](const Piece& piece) {
-    return piece.machine->link.stream.acknowledged() > piece.position ||
-           environment_.now - piece.left_at > presumed_lost;
-  });
-  port_.expire(environment_.now);
-  if (!port_.is_idle() || pieces_.size() == piece_limit) return false;
-  pieces_.push_back({&machine, machine.link.stream.end(), environment_.now});
   return true;
 }
 

@@ -24,8 +24,6 @@ class Outlet {
   /// `Server::slice_limit` bounds what waits.
   void offer(Machine& machine, const SliceJob& job, const wire::FetchFrame& fetch);
   bool receive(Machine& machine, const wire::ReceiptFrame& frame);
-  /// Whether a piece of a head start may leave, which nothing else is to wait behind.
-  bool admits_head_start(Machine& machine);
   /// Hands the host what there is now room for.
   void flush();
   /// Drops this machine's slices, as the host has done.
@@ -38,12 +36,6 @@ class Outlet {
   struct Departure {
     wire::SliceId slice;
     std::uint64_t length;
-    Instant left_at;
-  };
-
-  struct Piece {
-    Machine* machine;
-    std::uint64_t position;  ///< In its stream.
     Instant left_at;
   };
 
@@ -71,7 +63,6 @@ class Outlet {
   PortWindow port_;
   std::map<wire::MachineId, Route> routes_;
   std::vector<Route*> listed_;  ///< Those with slices waiting.
-  std::vector<Piece> pieces_;   ///< Of head starts, on their way.
 };
 
 }  // namespace orrery::core

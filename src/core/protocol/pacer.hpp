@@ -34,7 +34,6 @@ class Pacer {
   }
   [[nodiscard]] std::uint64_t window_bytes() const { return window_bytes_; }
   [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
-  [[nodiscard]] const RateMeter& rate() const { return rate_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   /// Before `take`. After a rest, others may be about to use the link too, so the window that was

@@ -48,9 +48,6 @@ class PortWindow {
   [[nodiscard]] bool is_ahead(const User& user) const;
   /// Whether it is that late user, and others share the port.
   [[nodiscard]] bool is_behind(const User& user) const;
-  /// Silent users are left out.
-  [[nodiscard]] bool is_idle() const { return holders_.empty(); }
-  [[nodiscard]] const RateMeter& rate() const { return pacer_.rate(); }
   [[nodiscard]] std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
 
   void note_overload(bool host_overloaded) { pacer_.note_overload(host_overloaded); }

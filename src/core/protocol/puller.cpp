@@ -26,9 +26,7 @@ Puller::Puller(Environment& environment, Directory& directory, Links& links, End
 
 void Puller::start(const Pull& pull) {
   const PoolIndex index =
-      transfers_.add({.pull = pull,
-                      .asked = pull.in_place,
-                      .all_registered = pull.proposal == Protocol::pull && pull.in_place == 0});
+      transfers_.add({.pull = pull, .all_registered = pull.proposal == Protocol::pull});
   if (pull.purpose == Pull::Purpose::write) regions_.hold(pull.key);
   Machine& source = directory_[pull.report.peer.machine];
   if (pull.purpose == Pull::Purpose::receive && pull.proposal == Protocol::pull &&

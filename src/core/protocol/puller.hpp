@@ -30,7 +30,6 @@ struct Pull {
   wire::Ticket ticket;  ///< Of the send or write.
   Key key;              ///< Of the region that is read, or of the local one that is written.
   std::uint64_t source_offset = 0;
-  std::uint64_t in_place = 0;  ///< Of the target, from its start. Never all of it.
 };
 
 class Puller {
@@ -66,9 +65,6 @@ class Puller {
   /// If its process dies now, with slices still to be read, there will be no news of that.
   void note_left(wire::PeerId source);
 
-  [[nodiscard]] bool port_is_idle_and_slow() const {
-    return intake_.is_idle_and_slow(environment_.now);
-  }
   [[nodiscard]] std::size_t size() const { return transfers_.size(); }
   [[nodiscard]] bool empty() const { return transfers_.empty(); }
 

@@ -156,7 +156,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   } else {
     expect_on_lane(machine, route, slice, fetch);
   }
-  if (slice.range.offset == pull.in_place && pull.purpose != Pull::Purpose::write) {
+  if (slice.range.offset == 0 && pull.purpose != Pull::Purpose::write) {
     environment_.tracer.reached(wire::Milestone::moving, pull.endpoint->id, pull.report,
                                 pull.proposal);
   }

@@ -30,12 +30,10 @@ class RateMeter {
     const std::uint64_t rate =
         std::exchange(bytes_, 0) * (1s / 1ns) / (std::exchange(busy_, 0ns) / 1ns);
     best_ = std::max(rate, best_ - best_ / 512);
-    measured_at_ = now;
   }
 
   /// 0 until it has been measured.
   [[nodiscard]] std::uint64_t bytes_per_second() const { return best_; }
-  [[nodiscard]] Instant measured_at() const { return measured_at_; }
 
  private:
   /// One of no more than this measures latency.
@@ -49,7 +47,6 @@ class RateMeter {
   Duration busy_{};
   std::uint64_t bytes_ = 0;
   std::uint64_t best_ = 0;
-  Instant measured_at_{-1h};
 };
 
 }  // namespace orrery::core

@@ -37,8 +37,7 @@ bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
       frame.length > frame.reach || (!in_stream && on_lanes_[machine.id].size() >= slice_limit)) {
     return false;
   }
-  const bool refused = in_stream && frame.transfers == 0 && !outlet_.admits_head_start(machine);
-  const auto source = refused ? tl::unexpected(Cause::try_again) : borrow(machine, frame);
+  const auto source = borrow(machine, frame);
   if (!source) {
     links_.reply(machine, wire::DataFrame{.cause = source.error(), .slice = frame.slice});
   } else if (in_stream) {

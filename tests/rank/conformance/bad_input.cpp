@@ -161,7 +161,6 @@ TEST_F(BadInput, ALargeSendWithAHoleNeverPassesForAMessage) {
       [&] {
         const std::span<std::byte> data = good_pages(mebibyte);
         Request send = group.send(receiver, Tag{1}, data);
-        // A head start may have the first pages already, but never the last.
         spoil(data.last(16 * kibibyte), PROT_NONE);
         meet();
         EXPECT_EQ(cause_of(send.wait()), Cause::bad_buffer);
