@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "agent/warnings.hpp"
 #include "base/suspension.hpp"
 
 namespace orrery::agent {
@@ -255,17 +256,15 @@ void Agent::watch_ranks_without_owner() {
 }
 
 void Agent::warn_of_successor(const wire::Card& successor) const {
-  fmt::print(stderr,
-             "orrery-agent: a later start at {} has taken over as machine {}, so the job ignores "
-             "this one\n",
-             transport::to_string(successor.address), plan_.machine.value);
+  warn(fmt::format("a later start at {} has taken over as machine {}, so the job ignores this one",
+                   transport::to_string(successor.address), plan_.machine.value));
 }
 
 void Agent::warn_of_doubt() const {
-  fmt::print(stderr,
-             "orrery-agent: stopped clocks hide which of two starts of machine {} is the later, so "
-             "part of the job ignores this one; start this machine again with --rejoin\n",
-             plan_.machine.value);
+  warn(
+      fmt::format("stopped clocks hide which of two starts of machine {} is the later, so "
+                  "part of the job ignores this one; start this machine again with --rejoin",
+                  plan_.machine.value));
 }
 
 void Agent::tell_owner_of_job_age() {

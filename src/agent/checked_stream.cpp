@@ -1,5 +1,6 @@
 #include "agent/checked_stream.hpp"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 #if __has_include(<xxh_x86dispatch.h>)
 #include <xxh_x86dispatch.h>  // Turns the calls below into ones that use AVX where there is any.
@@ -7,6 +8,7 @@
 
 #include <atomic>
 
+#include "agent/warnings.hpp"
 #include "base/invariant.hpp"
 #include "transport/tcp/socket.hpp"
 
@@ -84,9 +86,8 @@ std::optional<ByteView> CheckedReader::next() {
 void warn_of_corruption(wire::MachineId machine) {
   static std::atomic<std::size_t> total = 0;
   if (const std::size_t count = ++total; std::has_single_bit(count)) {
-    std::fprintf(stderr,
-                 "orrery-agent: damaged bytes from machine %u will be sent again (%zu so far)\n",
-                 unsigned{machine.value}, count);
+    warn(fmt::format("damaged bytes from machine {} will be sent again ({} so far)", machine.value,
+                     count));
   }
 }
 

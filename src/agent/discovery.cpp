@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/warnings.hpp"
 #include "transport/tcp/multicast.hpp"
 
 namespace orrery::agent {
@@ -10,9 +11,8 @@ Discovery::Discovery(const wire::Card& own, const Secret& secret) {
   if (!own.rejoined()) return;
   auto group = transport::MulticastGroup::join(own.job, own.address);
   if (!group) {
-    fmt::print(stderr,
-               "orrery-agent: {}; only live agents can introduce other machines that rejoin\n",
-               group.error());
+    warn(fmt::format("{}; only live agents can introduce other machines that rejoin",
+                     group.error()));
     return;
   }
   datagrams_.emplace(std::move(group->socket), secret);

@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "agent/agent.hpp"
+#include "agent/warnings.hpp"
 #include "base/suspension.hpp"
 
 int main() {
@@ -19,5 +20,7 @@ int main() {
     for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) std::signal(number, SIG_IGN);
   }
   std::signal(SIGXFSZ, SIG_IGN);
-  return orrery::agent::Agent(std::move(*inheritance)).run();
+  const int status = orrery::agent::Agent(std::move(*inheritance)).run();
+  orrery::agent::await_warnings();
+  return status;
 }

@@ -1,5 +1,7 @@
 #include "agent/network.hpp"
 
+#include "agent/warnings.hpp"
+
 namespace orrery::agent {
 namespace {
 
@@ -141,11 +143,10 @@ void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
 void Network::take_datagrams(const transport::Datagrams& from) {
   const auto refused = from.receive([&](ByteView bytes) { on_datagram(bytes); });
   if (!refused || std::exchange(warned_of_version_, true)) return;
-  std::fprintf(
-      stderr,
-      "orrery-agent: refusing an agent that speaks wire version %u, as this one speaks %u; "
-      "install the same Orrery on every machine\n",
-      *refused, wire::version);
+  warn(
+      fmt::format("refusing an agent that speaks wire version {}, as this one speaks {}; "
+                  "install the same Orrery on every machine",
+                  *refused, wire::version));
 }
 
 void Network::on_datagram(ByteView bytes) {
@@ -233,8 +234,8 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
 bool Network::has_equal_settings(const wire::Greeting& greeting) {
   const auto equal = require_equal(greeting.settings, "there", settings_, "here");
   if (!equal && !std::exchange(warned_of_settings_, true)) {
-    fmt::print(stderr, "orrery-agent: refusing the agent at {}: {}\n",
-               transport::to_string(greeting.dialler.address), equal.error());
+    warn(fmt::format("refusing the agent at {}: {}", transport::to_string(greeting.dialler.address),
+                     equal.error()));
   }
   return equal.has_value();
 }

@@ -1,6 +1,7 @@
 #include "agent/insight/instruments.hpp"
 
 #include "agent/insight/metrics.hpp"
+#include "agent/warnings.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -14,7 +15,7 @@ Outcome<Descriptor> listen_for_scrapers(const Settings& settings, const wire::Ca
 }
 
 void do_without(std::string_view what, const wire::Card& self, const std::string& reason) {
-  fmt::print(stderr, "orrery-agent: machine {} has no {}: {}\n", self.machine.value, what, reason);
+  warn(fmt::format("machine {} has no {}: {}", self.machine.value, what, reason));
 }
 
 }  // namespace
