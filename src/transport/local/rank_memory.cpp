@@ -1,6 +1,7 @@
 #include "transport/local/rank_memory.hpp"
 
 #include <array>
+#include <cerrno>
 
 #include "transport/local/death_mark.hpp"
 
@@ -20,20 +21,16 @@ iovec local(ByteView bytes) {
 }  // namespace
 
 std::optional<RankMemory> RankMemory::open(Parts parts, bool try_cross_memory) {
-  RankMemory memory(std::move(parts));
+  RankMemory memory(std::move(parts), try_cross_memory);
+  return memory.find_way_in() ? std::optional{std::move(memory)} : std::nullopt;
+}
+
+bool RankMemory::find_way_in() const {
   std::array<std::byte, 1> probe{};
-  for (const bool cross_memory : {try_cross_memory, false}) {
-    memory.cross_memory_ = cross_memory;
-    const std::uint64_t guard = memory.parts_.guard_address;
-    if (memory.read(guard, probe) && memory.write(guard, probe)) {
-      if (cross_memory) {
-        memory.parts_.memory_file = {};
-        memory.parts_.map = {};
-      }
-      return memory;
-    }
-  }
-  return std::nullopt;
+  const auto works = [&] {
+    return read(parts_.guard_address, probe) && write(parts_.guard_address, probe);
+  };
+  return works() || (std::atomic_ref(cross_memory_).exchange(false) && works());
 }
 
 bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
@@ -42,9 +39,10 @@ bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
     copy_bytes(into.data(), {source, into.size()});
     return true;
   }
-  if (cross_memory_) {
-    return !may_have_lost_its_id() && copy_across(::process_vm_readv, address, into) &&
-           !may_have_lost_its_id();
+  if (goes_across()) {
+    if (may_have_lost_its_id()) return false;
+    if (copy_across(::process_vm_readv, address, into)) return !may_have_lost_its_id();
+    if (goes_across()) return false;
   }
   return has_right({address, into.size()}, Use::read) &&
          ::pread(parts_.memory_file.get(), into.data(), into.size(), static_cast<off_t>(address)) ==
@@ -57,8 +55,11 @@ bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
     copy_bytes(target, bytes);
     return true;
   }
-  if (cross_memory_)
-    return !may_have_lost_its_id() && copy_across(::process_vm_writev, address, bytes);
+  if (goes_across()) {
+    if (may_have_lost_its_id()) return false;
+    if (copy_across(::process_vm_writev, address, bytes)) return true;
+    if (goes_across()) return false;
+  }
   return has_right({address, bytes.size()}, Use::write) &&
          ::pwrite(parts_.memory_file.get(), bytes.data(), bytes.size(),
                   static_cast<off_t>(address)) == std::ssize(bytes);
@@ -66,7 +67,7 @@ bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
 
 void RankMemory::write_all(std::span<Piece> pieces) const {
   while (!pieces.empty()) {
-    const std::size_t written = cross_memory_ ? write_some(pieces) : 0;
+    const std::size_t written = goes_across() ? write_some(pieces) : 0;
     if (written == 0) pieces.front().written = write(pieces.front().address, pieces.front().bytes);
     pieces = pieces.subspan(std::max<std::size_t>(written, 1));
   }
@@ -84,7 +85,12 @@ bool RankMemory::copy_across(Call call, std::uint64_t address, ByteView bytes) c
   std::array<std::byte, 1> guard{};
   const std::array here{local(guard), local(bytes)};
   const std::array there{remote(parts_.guard_address, 1), remote(address, bytes.size())};
-  return call(parts_.process, here.data(), 2, there.data(), 2, 0) == 1 + std::ssize(bytes);
+  const ssize_t count = call(parts_.process, here.data(), 2, there.data(), 2, 0);
+  // The main thread may have ended, or the rank may have made itself undumpable. The file still
+  // works then, and can lead to no other process.
+  if (count < 0 && (errno == ESRCH || errno == EPERM) && parts_.memory_file)
+    std::atomic_ref(cross_memory_).store(false);
+  return count == 1 + std::ssize(bytes);
 }
 
 /// How many pieces from the front were written whole.

@@ -12,7 +12,7 @@
 namespace orrery::transport {
 
 /// The allocator's arena is mapped here too. Other memory is reached by process_vm_readv and
-/// process_vm_writev, or where those are denied, through the /proc/PID/mem that the rank opened
+/// process_vm_writev, or once those are denied, through the /proc/PID/mem that the rank opened
 /// itself. Every access looks the pages up anew. Any thread may call.
 class RankMemory {
  public:
@@ -33,7 +33,11 @@ class RankMemory {
     bool written = false;
   };
 
-  /// Nothing if there is no way in.
+  RankMemory(Parts parts, bool try_cross_memory)
+      : parts_(std::move(parts)), cross_memory_(try_cross_memory) {}
+  /// Tries the guard. False if there is no way in.
+  [[nodiscard]] bool find_way_in() const;
+  /// Both at once. Nothing if there is no way in.
   static std::optional<RankMemory> open(Parts parts, bool try_cross_memory);
 
   /// The agent's own view of that memory. Null unless it lies wholly in the arena.
@@ -60,8 +64,7 @@ class RankMemory {
   Mapping take_arena() { return std::move(parts_.arena); }
 
  private:
-  explicit RankMemory(Parts parts) : parts_(std::move(parts)) {}
-
+  [[nodiscard]] bool goes_across() const { return std::atomic_ref(cross_memory_).load(); }
   [[nodiscard]] bool may_have_lost_its_id() const;
   [[nodiscard]] bool has_right(wire::Extent memory, Use use) const {
     return parts_.map.allows(memory, use).value_or(true);
@@ -71,7 +74,7 @@ class RankMemory {
   std::size_t write_some(std::span<Piece> pieces) const;
 
   Parts parts_;
-  bool cross_memory_ = true;
+  mutable bool cross_memory_;
   mutable bool found_gone_ = false;
 };
 
