@@ -10,8 +10,8 @@ function(orrery_example name source output)
                        PASS_REGULAR_EXPRESSION ${output} FAIL_REGULAR_EXPRESSION "failed;orrery:;Sanitizer")
 endfunction()
 
-orrery_example(hello hello.cpp "rank 0 got \"hello from rank 3\"")
-orrery_example(hello_c hello.c "rank 0 got \"hello from rank 3\"")
+orrery_example(hello hello.cpp "rank 0 heard \"hello from rank 3\"")
+orrery_example(hello_c hello.c "rank 0 heard \"hello from rank 3\"")
 orrery_example(remote_read remote_read.cpp "rank 3 found a mass of 5050")
 
 # Tested in tests/examples, which kills a machine under it.

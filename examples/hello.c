@@ -28,7 +28,7 @@ int main(void) {
   orrery_completion got;
   if (orrery_finish(out, NULL, &error) || orrery_finish(in, &got, &error)) return fail(&error);
 
-  printf("rank %d got \"%s\" (%s)\n", self, inbox, orrery_protocol_name(got.protocol));
+  printf("rank %d heard \"%s\" (%s)\n", self, inbox, orrery_protocol_name(got.protocol));
   orrery_endpoint_free(job);
   return 0;
 }

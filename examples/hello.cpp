@@ -29,5 +29,5 @@ int main() {
   or_exit(out.wait());
   const orrery::Completion got = or_exit(in.wait());
 
-  std::printf("rank %d got \"%s\" (%s)\n", self, inbox.data(), orrery::name(got.protocol));
+  std::printf("rank %d heard \"%s\" (%s)\n", self, inbox.data(), orrery::name(got.protocol));
 }
