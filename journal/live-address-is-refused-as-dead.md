@@ -3,8 +3,11 @@
 **How it showed.** In `tests/promises`, with `--workload endpoints`, a machine rejoined behind a cut. `orrery_group_add` then failed with `peer_died` for the
 addresses of its new, live endpoints. A cut of 1.5 s is enough, and it was so at 99c9612 too.
 
-**Cause.** Not traced. The address is refused only until the caller's machine has met the new start.
+**Cause.** The agent took every address whose card was not the one on record for history, even if the card was the later.
 
-**Fix.** None has been tried yet.
+**Fix.** Such a start is challenged, and the answer waits until it has taken its place, or fails with `peer_unreachable` after 4 s. The address alone is not believed, since it may be damaged, and only a fresh
+challenge settles which start has a place.
 
-**Test.** `tests/cases/live-address-is-refused-as-dead`.
+**Cost.** Making or growing a group can wait, in that case only.
+
+**Test.** `Aliases.AnAddressOfAStartThatHasNotBeenMetWaitsForItsAnswer`, and the case.

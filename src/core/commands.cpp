@@ -199,36 +199,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::WithdrawCommand& command) {
 
 bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
-  const wire::EndpointAddress& address = command.address;
-  const bool plausible = address.wire_version == wire::version && address.slot != wire::no_slot &&
-                         address.agent.address.port != 0 &&
-                         (address.agent.incarnation != directory_.self().card.incarnation ||
-                          address.agent == directory_.self().card);
-  Machine* machine = plausible ? directory_.place_of(address.agent) : nullptr;
-  const bool unheard_of_here = machine != nullptr && directory_.is_self(*machine) &&
-                               address.slot.value >= endpoints_.seats().size();
-  if (machine == nullptr || unheard_of_here) {
-    endpoints_.fail(endpoint, command.request, Cause::bad_argument);
-    return true;
-  }
-  const wire::PeerId peer{machine->id, address.slot};
-  // A launcher starts an agent only after the last has ended, so this news needs no challenge.
-  if (!directory_.is_self(*machine) && address.agent.shares_ledger_with(machine->card) &&
-      address.agent.succeeds(machine->card)) {
-    links_.replace(*machine, address.agent);
-    links_.open(*machine);
-  }
-  const bool is_tenant =
-      machine->card == address.agent && losses_.presume(*machine, address.slot, address.generation);
-  // An address is of one incarnation. It may be news here, but must not be history.
-  const Member* member = directory_.find(peer);
-  const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
-  // Until a new agent's roster comes, the member is its predecessor's, whose numbers are unrelated.
-  const bool superseded = machine->card != address.agent ||
-                          (member != nullptr && wire::is_later(member->incarnation, named));
-  const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
-  endpoints_.complete(
-      endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
+  resolver_.resolve(endpoint, command);
   return true;
 }
 

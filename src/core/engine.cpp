@@ -108,6 +108,7 @@ void Engine::tick() {
   environment_.host_load.note_tick(gap - tick_interval);
   tenancy_.tick(gap);
   detector_.tick();
+  resolver_.tick();
   links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
   inbox_.tick();

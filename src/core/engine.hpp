@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/protocol/lookahead.hpp"
+#include "core/protocol/resolver.hpp"
 #include "core/protocol/server.hpp"
 #include "core/protocol/tenancy.hpp"
 #include "core/protocol/turn.hpp"
@@ -188,6 +189,7 @@ class Engine final : LinkObserver {
                  outbox_,      outlet_, puller_,    inbox_};
   Losses losses_{environment_, directory_, endpoints_, admission_,
                  inbox_,       outbox_,    puller_,    ledger_};
+  Resolver resolver_{environment_, directory_, detector_, endpoints_, losses_};
   Tenancy tenancy_{environment_,
                    directory_,
                    links_,

@@ -27,6 +27,8 @@ class Detector {
   void flush() { herald_.flush(); }
 
   void challenge(Machine& machine) { herald_.challenge(machine); }
+  /// A start that has not been met takes its machine's place once it answers.
+  void challenge_claimant(const wire::Card& card) { succession_.challenge_claimant(card, 0); }
   /// One of this machine's ranks has failed or returned, which every machine must learn.
   /// It is `overdue` if finding that out has taken a lease.
   void announce_roster_change(bool overdue);

@@ -223,7 +223,7 @@ void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
 
 bool Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation) {
   Member& member = machine.make_member(slot);
-  const bool is_speaking = member.vouched && member.can_be_lost();
+  const bool is_speaking = directory_.is_self(machine) || (member.vouched && member.can_be_lost());
   if (!is_speaking && !begin_tenure(machine, slot, generation)) return false;
   if (directory_.alias_for(machine, slot, generation) != machine.alias_in(slot)) return false;
   // A stranger whose members have all left is no longer challenged. This may be a new one.
