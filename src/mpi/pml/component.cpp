@@ -58,7 +58,9 @@ int remove_communicator(MPI_Comm comm) {
 }
 
 int progress() {
-  return Messenger::instance != nullptr ? Messenger::instance->progress() : 0;
+  if (Messenger::instance == nullptr) return 0;
+  advance_farewell();
+  return Messenger::instance->progress();
 }
 
 constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };

@@ -19,7 +19,12 @@ using namespace std::chrono_literals;
 constexpr int farewell_tag = some_collective_tag;
 
 opal_pmix_base_module_fence_nb_fn_t launchers_fence = nullptr;
+bool has_met = false;
 bool has_untold_loss = false;
+
+bool is_finalizing() {
+  return ompi_mpi_state >= OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT;
+}
 
 /// A rank that has finished leaves its core to those that haven't.
 void idle() {
@@ -62,9 +67,8 @@ void forget_failed_communicators() {
 
 /// Even after a loss, the sends that the program has let go of must reach the survivors.
 int fence(opal_list_t* ranks, int collect, opal_pmix_op_cbfunc_t done, void* context) {
-  if (ompi_mpi_state < OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) {
-    return launchers_fence(ranks, collect, done, context);
-  }
+  if (!is_finalizing()) return launchers_fence(ranks, collect, done, context);
+  has_met = true;
   const bool told = Messenger::instance->failures() > 0;
   has_untold_loss = !meet_all_ranks() && !told;
   while (Messenger::instance->wind_down()) idle();
@@ -78,6 +82,12 @@ int fence(opal_list_t* ranks, int collect, opal_pmix_op_cbfunc_t done, void* con
 void take_over_farewell() {
   ompi_async_mpi_finalize = false;
   launchers_fence = std::exchange(opal_pmix.fence_nb, fence);
+}
+
+void advance_farewell() {
+  if (is_finalizing() && !has_met && Communicator::of(MPI_COMM_WORLD)->broken()) {
+    Messenger::instance->wind_down();
+  }
 }
 
 bool end_farewell() {

@@ -6,7 +6,10 @@ namespace orrery::mpi::pml {
 
 /// Has MPI_Finalize meet the other ranks over Orrery instead.
 void take_over_farewell();
-/// Undoes that. Returns false if the meeting failed for a loss of which no call had told.
+/// For each step of progress. Before that meeting, Open MPI waits for this rank's buffered sends.
+/// After a loss, two survivors may each hold one that the other will never receive.
+void advance_farewell();
+/// Undoes `take_over_farewell`. Returns false if the meeting failed for a loss of which no call had told.
 bool end_farewell();
 
 }  // namespace orrery::mpi::pml

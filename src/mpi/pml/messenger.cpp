@@ -95,7 +95,8 @@ void Messenger::start_carrier(Transfer& transfer) {
 /// program's help, so it is worth waiting for room unless the program holds most of them itself.
 Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
   const Visit visit(*this);
-  take_news();
+  // A program that frees its requests may never wait.
+  collect();
   auto posted = Transfer::Posted::ended;
   if (transfer.communicator().refuses(transfer.call().peer, transfer.call().tag, *peers_)) {
     transfer.abandon(error_of_loss);
@@ -124,14 +125,7 @@ void Messenger::cancel(Transfer& transfer) {
 int Messenger::progress() {
   const Visit visit(*this, std::try_to_lock);
   if (!visit || !peers_) return 0;
-  std::array<std::uint64_t, 64> cookies;  // NOLINT(*-member-init): it is filled at once.
-  const std::size_t count = endpoint_.take_finished(cookies);
-  // A loss is reported before what it has failed, so it is known by the time that those end.
-  take_news();
-  for (const std::uint64_t cookie : std::span(cookies).first(count)) {
-    auto* transfer = reinterpret_cast<Transfer*>(cookie);
-    if (under_way_.contains(transfer) && transfer->settle()) end(*transfer);
-  }
+  collect();
   return static_cast<int>(ended_.size());
 }
 
@@ -177,6 +171,17 @@ const Communicator* Messenger::find(std::uint32_t number) const {
   const auto found = communicators_.find(ompi_comm_lookup(number));
   const bool real = found != communicators_.end() && found->first->c_contextid == number;
   return real ? found->second.get() : nullptr;
+}
+
+void Messenger::collect() {
+  std::array<std::uint64_t, 64> cookies;  // NOLINT(*-member-init): it is filled at once.
+  const std::size_t count = endpoint_.take_finished(cookies);
+  // A loss is reported before what it has failed, so it is known by the time that those end.
+  take_news();
+  for (const std::uint64_t cookie : std::span(cookies).first(count)) {
+    auto* transfer = reinterpret_cast<Transfer*>(cookie);
+    if (under_way_.contains(transfer) && transfer->settle()) end(*transfer);
+  }
 }
 
 void Messenger::take_news() {

@@ -53,6 +53,8 @@ class Messenger {
 
   // These are called under the lock.
   [[nodiscard]] const Communicator* find(std::uint32_t number) const;
+  /// Takes in the news, and ends the transfers that have finished.
+  void collect();
   void take_news();
   void serve(const Recall& recall);
   void end(Transfer& transfer);

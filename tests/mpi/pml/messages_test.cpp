@@ -77,7 +77,7 @@ TEST_P(MpiSurvivors, GetErrorsAndFinalizeInTime) {
 
 INSTANTIATE_TEST_SUITE_P(, MpiSurvivors,
                          Values(Words{"messages", "killed"}, Words{"messages", "killed", "threads"},
-                                Words{"finalize", "killed"}, Words{"finalize", "stopped"},
+                                Words{"stranded", "killed"}, Words{"finalize", "killed"}, Words{"finalize", "stopped"},
                                 Words{"small0", "stopped"}, Words{"large0", "killed"},
                                 Words{"large3", "killed", "threads"}, Words{"large4", "killed"},
                                 Words{"small6", "killed"}, Words{"small8", "killed"},

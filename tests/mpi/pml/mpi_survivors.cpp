@@ -149,6 +149,15 @@ void messages() {
   CHECK(MPI_Wait(&unharmed, MPI_STATUS_IGNORE) == MPI_SUCCESS && in == size);
 }
 
+/// Each survivor gives up with a buffered send that the next will never receive.
+void strand_buffered_sends() {
+  static std::vector<char> space(large * sizeof(int) + MPI_BSEND_OVERHEAD);
+  MPI_Buffer_attach(space.data(), static_cast<int>(space.size()));
+  lose_victim();
+  MPI_Bsend(numbered(large).data(), large, MPI_INT, (rank + 1) % victim, 0, world);
+  CHECK(MPI_Barrier(world) != MPI_SUCCESS);
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
@@ -159,6 +168,8 @@ int main(int count, char** arguments) {
   MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
   if (name == "messages") {
     messages();
+  } else if (name == "stranded") {
+    strand_buffered_sends();
   } else if (name == "finalize") {
     lose_victim();
   } else {
