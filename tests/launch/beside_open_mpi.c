@@ -8,3 +8,11 @@ const char* __asan_default_options(void) {
 const char* __tsan_default_options(void) {
   return "ignore_noninstrumented_modules=1 detect_deadlocks=0";
 }
+
+/* Open MPI's inline functions for requests, and for counting references, order nothing that the
+ * sanitizer sees. */
+const char* __tsan_default_suppressions(void) {
+  return "race:ompi_request_wait_completion\n"
+         "race:pml::Transfer::complete\n"
+         "race:pml::Transfer::~Transfer\n";
+}

@@ -41,18 +41,25 @@ int begin(const Call& call, MPI_Request* request) {
   Transfer& transfer = make(call, false);
   *request = &transfer;
   Messenger::instance->start(transfer);
-  const bool refused = REQUEST_COMPLETE(&transfer) && transfer.failed_for_loss();
+  const bool refused = has_ended(&transfer) && transfer.failed_for_loss();
   if (!refused || !is_collective(call.tag)) return OMPI_SUCCESS;
   release(request);
   return error_of_loss;
 }
 
 int finish(MPI_Request request, MPI_Status* status) {
-  ompi_request_wait_completion(request);
+  while (!has_ended(request)) ompi_request_wait_completion(request);
   if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, request->req_status, false);
   const int error = request->req_status.MPI_ERROR;
   release(&request);
   return error;
+}
+
+void free_message(MPI_Message message) {
+  if (message->m_f_to_c_index != MPI_UNDEFINED) {
+    opal_pointer_array_set_item(&ompi_message_f_to_c_table, message->m_f_to_c_index, nullptr);
+  }
+  OBJ_RELEASE(message);
 }
 
 int run(const Call& call, MPI_Status* status) {
@@ -122,7 +129,7 @@ int begin_claimed(void* buffer, std::size_t count, MPI_Datatype type, MPI_Messag
       make({Kind::receive, buffer, count, type, (*message)->peer, tag, comm}, false);
   transfer.adopt(std::move(*claim));
   OBJ_RELEASE(comm);
-  ompi_message_return(std::exchange(*message, MPI_MESSAGE_NULL));
+  free_message(std::exchange(*message, MPI_MESSAGE_NULL));
   *request = &transfer;
   Messenger::instance->start(transfer);
   return OMPI_SUCCESS;

@@ -40,7 +40,7 @@ bool exchange(int to, int from) {
           OMPI_SUCCESS) {
     return false;
   }
-  while (!REQUEST_COMPLETE(request)) idle();
+  while (!has_ended(request)) idle();
   const bool heard = request->req_status.MPI_ERROR == MPI_SUCCESS;
   ompi_request_free(&request);
   return heard;

@@ -37,7 +37,7 @@ Result<Completion> peek(const Probe& probe, Timeout timeout) {
 Result<Completion> take(const Probe& probe) {
   return Messenger::instance->claim(probe.comm, probe.from, probe.tag).map([&](Claim claim) {
     const Completion found = claim.message();
-    MPI_Message message = *probe.message = ompi_message_alloc();
+    MPI_Message message = *probe.message = OBJ_NEW(ompi_message_t);
     message->comm = probe.comm;
     message->req_ptr = new Claim(std::move(claim));
     message->peer = found.peer.value;

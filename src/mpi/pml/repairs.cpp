@@ -38,8 +38,7 @@ void Repairs::after_nonblocking_receive(Transfer& receive, const void* caller) {
   its_caller_ = caller;
   const Call& call = receive.call();
   const bool is_result = call.buffer == std::exchange(latest_sent_, nullptr);
-  if (REQUEST_COMPLETE(&receive) && receive.failed_for_loss() && !is_result &&
-      is_vote(call, caller)) {
+  if (has_ended(&receive) && receive.failed_for_loss() && !is_result && is_vote(call, caller)) {
     *static_cast<int*>(const_cast<void*>(call.buffer)) = 1;
   }
 }

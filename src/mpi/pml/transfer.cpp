@@ -62,7 +62,7 @@ bool Transfer::needs_carrier() const {
 }
 
 void Transfer::activate() {
-  req_complete = REQUEST_PENDING;
+  static_cast<void>(__atomic_exchange_n(&req_complete, REQUEST_PENDING, __ATOMIC_ACQUIRE));
   req_state = OMPI_REQUEST_ACTIVE;
   req_status = {sending() ? call_.comm->c_my_rank : call_.peer, call_.tag, MPI_SUCCESS, 0,
                 sending() ? payload_.length() : 0};
@@ -87,6 +87,8 @@ bool Transfer::prepare() {
 
 void Transfer::complete() {
   payload_.unstage();
+  // Open MPI's own exchange orders nothing that came before it.
+  __atomic_fetch_add(&req_complete, 0, __ATOMIC_RELEASE);
   ompi_request_complete(this, true);
 }
 

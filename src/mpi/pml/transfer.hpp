@@ -28,6 +28,11 @@ struct Call {
   MPI_Comm comm;
 };
 
+/// If so, its status and its buffer may be read, whichever thread has completed it.
+inline bool has_ended(MPI_Request request) {
+  return __atomic_load_n(&request->req_complete, __ATOMIC_ACQUIRE) == REQUEST_COMPLETED;
+}
+
 /// Fills in all but the error.
 void describe(ompi_status_public_t& status, const Completion& message);
 

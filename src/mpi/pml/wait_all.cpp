@@ -3,7 +3,7 @@
 #include <span>
 #include <utility>
 
-#include "mpi/open_mpi.hpp"
+#include "mpi/pml/transfer.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 ompi_request_wait_all_fn_t own_wait_all = nullptr;
 
 bool is_pending(MPI_Request request) {
-  return request->req_state != OMPI_REQUEST_INACTIVE && !REQUEST_COMPLETE(request);
+  return request->req_state != OMPI_REQUEST_INACTIVE && !has_ended(request);
 }
 
 /// Waits until all have ended, or one has failed. Returns whether none has.
@@ -21,9 +21,9 @@ bool await_success(std::span<MPI_Request> requests) {
     for (MPI_Request request : requests) {
       if (is_pending(request)) {
         pending = true;
-      } else if (request->req_state != OMPI_REQUEST_INACTIVE) {
-        opal_atomic_rmb();
-        if (request->req_status.MPI_ERROR != MPI_SUCCESS) return false;
+      } else if (request->req_state != OMPI_REQUEST_INACTIVE &&
+                 request->req_status.MPI_ERROR != MPI_SUCCESS) {
+        return false;
       }
     }
     if (pending) opal_progress();

@@ -13,13 +13,8 @@ using testing::Values;
 
 constexpr const char* two_by_two = "--machines 2 --ranks-per-machine 2";
 
-/// Open MPI leaks, and a sanitizer doesn't see how it hands requests from thread to thread.
-const Variables for_sanitizers{
-    {"ASAN_OPTIONS", "detect_leaks=0"},
-    {"TSAN_OPTIONS", "ignore_noninstrumented_modules=1 detect_deadlocks=0"}};
-
 void expect_done(const std::string& options, std::size_t ranks, const Words& program) {
-  Command job(orrery_run_over_provider(options, program), for_sanitizers);
+  Command job(orrery_run_over_provider(options, program));
   EXPECT_EQ(job.wait(), 0);
   EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(ranks));
 }
@@ -64,8 +59,8 @@ TEST_P(MpiSurvivors, GetErrorsAndFinalizeInTime) {
   const bool stops = program[1] == "stopped";
   program[1] = std::to_string(stops ? SIGSTOP : SIGKILL);
   program.insert(program.begin(), MPI_SURVIVORS);
-  Command job(orrery_run_over_provider(std::string(two_by_two) + " --on-failure continue", program),
-              for_sanitizers);
+  Command job(
+      orrery_run_over_provider(std::string(two_by_two) + " --on-failure continue", program));
   std::vector<double> seconds;
   for (const std::string& time : job.await(R"(finalized after (\S+) s)", 3)) {
     seconds.push_back(std::stod(time));
@@ -77,11 +72,11 @@ TEST_P(MpiSurvivors, GetErrorsAndFinalizeInTime) {
 
 INSTANTIATE_TEST_SUITE_P(, MpiSurvivors,
                          Values(Words{"messages", "killed"}, Words{"messages", "killed", "threads"},
-                                Words{"stranded", "killed"}, Words{"finalize", "killed"}, Words{"finalize", "stopped"},
-                                Words{"small0", "stopped"}, Words{"large0", "killed"},
-                                Words{"large3", "killed", "threads"}, Words{"large4", "killed"},
-                                Words{"small6", "killed"}, Words{"small8", "killed"},
-                                Words{"inter0", "killed"}),
+                                Words{"stranded", "killed"}, Words{"finalize", "killed"},
+                                Words{"finalize", "stopped"}, Words{"small0", "stopped"},
+                                Words{"large0", "killed"}, Words{"large3", "killed", "threads"},
+                                Words{"large4", "killed"}, Words{"small6", "killed"},
+                                Words{"small8", "killed"}, Words{"inter0", "killed"}),
                          [](const auto& test) {
                            return fmt::to_string(fmt::join(test.param, "_"));
                          });
