@@ -35,8 +35,8 @@ Machine* Resolver::machine_at(const wire::EndpointAddress& address) {
                          address.agent.address.port != 0 &&
                          (address.agent.incarnation != own.incarnation || address.agent == own);
   Machine* machine = plausible ? directory_.place_of(address.agent) : nullptr;
-  const bool unheard_of_here = machine != nullptr && directory_.is_self(*machine) &&
-                               address.slot.value >= endpoints_.seats().size();
+  const bool unheard_of_here =
+      address.agent == own && address.slot.value >= endpoints_.seats().size();
   return unheard_of_here ? nullptr : machine;
 }
 

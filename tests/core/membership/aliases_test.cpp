@@ -80,6 +80,14 @@ TEST(Aliases, AnAddressOfAStartThatHasNotBeenMetWaitsForItsAnswer) {
   }
 }
 
+TEST(Aliases, AnAddressOfThisMachinesLastStartIsHistoryAndNoMistake) {
+  Simulated world({.machines = 2});
+  const Process& further = *world.agent(1).attach(wire::no_slot);
+  world.crash(1, true);
+  world.rejoin(1, 0);
+  EXPECT_EQ(world.outcome(world.rank(1).resolve(further)), Cause::peer_died);
+}
+
 // The checks know nothing of the endpoints that are pretended to have left.
 TEST(Aliases, ALeaversSlotIsUsedAgainUnderAnotherName) {
   World world({.machines = 2});
