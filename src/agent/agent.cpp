@@ -235,6 +235,7 @@ void Agent::tick() {
     warn_of_successor(*successor);
   if (engine_.is_doubted() && !std::exchange(warned_of_doubt_, true)) warn_of_doubt();
   if (owner_) tell_owner_of_job_age();
+  if (owner_ && !engine_.directory().self().card.rejoined()) tell_owner_of_rejoins();
   if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
@@ -272,6 +273,17 @@ void Agent::tell_owner_of_job_age() {
   if (job_began_at_ - news.at < wire::JobBeginning::least_change) return;
   if (transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT) == sizeof(news))
     job_began_at_ = news.at;
+}
+
+void Agent::tell_owner_of_rejoins() {
+  const core::Directory& directory = engine_.directory();
+  for (const core::Machine* machine : directory.met()) {
+    if (!directory.in_job(machine->id) || !machine->card.rejoined()) continue;
+    if (told_rejoins_.contains(machine->id)) continue;
+    const wire::Rejoin news{machine->id};
+    if (transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT) != sizeof(news)) return;
+    told_rejoins_.insert(machine->id);
+  }
 }
 
 void Agent::hear_owner(std::uint32_t events) {

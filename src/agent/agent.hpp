@@ -1,6 +1,8 @@
 // One machine's agent: the engine, given a clock, sockets, threads and ranks.
 #pragma once
 
+#include <set>
+
 #include "agent/awaited_ranks.hpp"
 #include "agent/batching.hpp"
 #include "agent/control_placement.hpp"
@@ -49,6 +51,7 @@ class Agent final : core::Host {
   void warn_of_doubt() const;
   void warn_of_successor(const wire::Card& successor) const;
   void tell_owner_of_job_age();
+  void tell_owner_of_rejoins();
   void watch_ranks_without_owner();
   void hear_owner(std::uint32_t events);
   /// The engine's clock stands still while the whole job is suspended.
@@ -132,6 +135,7 @@ class Agent final : core::Host {
   Poller poller_;
   core::Engine engine_;
   Instant job_began_at_ = now_ - engine_.job_age();  ///< As the owner has it.
+  std::set<wire::MachineId> told_rejoins_;
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;
   Movers movers_;  ///< After the sessions, so that it stops before their memory goes.

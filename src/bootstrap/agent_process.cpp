@@ -66,12 +66,12 @@ wire::Card AgentPost::new_card(wire::MachineId machine) const {
       .incarnation = random_value<Incarnation>(), .address = network.address, .machine = machine};
 }
 
-void OwnedAgent::hear(AgentNews& news) const {
+bool OwnedAgent::hear(AgentNews& news) const {
   while (true) {
     std::array<std::byte, sizeof(wire::Departure)> buffer{};
     const ssize_t length = ::recv(owner.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
     // A reset comes first, if it left packets unread.
-    if (length == 0 || (length < 0 && errno != ECONNRESET)) return;
+    if (length == 0 || (length < 0 && errno != ECONNRESET)) return length < 0 && errno == EAGAIN;
     ByteView packet = buffer;
     if (length == sizeof(wire::JobBeginning)) {
       news.job_began_at = std::min(news.job_began_at, take<wire::JobBeginning>(packet)->at);
@@ -80,6 +80,8 @@ void OwnedAgent::hear(AgentNews& news) const {
       news.departures.try_emplace(departure->slot.value, departure->at);
     } else if (length == sizeof(wire::JobEnding)) {
       news.ending = take<wire::JobEnding>(packet);
+    } else if (length == sizeof(wire::Rejoin)) {
+      news.rejoined.push_back(take<wire::Rejoin>(packet)->machine);
     }
   }
 }

@@ -43,6 +43,7 @@ struct AgentNews {
   Instant job_began_at;
   std::map<std::uint16_t, Instant> departures;  ///< By slot.
   std::optional<wire::JobEnding> ending;
+  std::vector<wire::MachineId> rejoined;
 };
 
 struct OwnedAgent {
@@ -50,7 +51,8 @@ struct OwnedAgent {
   Descriptor owner;  ///< Carries RankExits. The agent exits when it closes.
 
   /// Adds all that the agent has said so far. The job's beginning only ever becomes earlier.
-  void hear(AgentNews& news) const;
+  /// False if it will say no more.
+  bool hear(AgentNews& news) const;
 };
 
 /// An empty file for wire/ledger.hpp.

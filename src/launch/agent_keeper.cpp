@@ -27,6 +27,9 @@ Outcome<> AgentKeeper::start() {
                                              .ledger = ledger_ ? &ledger_ : nullptr});
   if (!agent) return tl::unexpected(agent.error());
   agent_ = std::move(*agent);
+  loop_.watch(agent_.owner, [this] {
+    if (!agent_.hear(news_)) loop_.forget(agent_.owner);
+  });
   if (plan_.options.verbose) {
     report(fmt::format("the agent of machine {} is process {} at {}", machine_.id.value, process(),
                        transport::to_string(seat_.table.machines[machine_.id.value].address)));
@@ -47,6 +50,7 @@ Outcome<> AgentKeeper::replace(const std::vector<wire::RankExit>& over) {
 }
 
 std::optional<wire::JobEnding> AgentKeeper::bury() {
+  loop_.forget(agent_.owner);
   std::exchange(agent_, {}).hear(news_);
   return std::exchange(news_.ending, std::nullopt);
 }

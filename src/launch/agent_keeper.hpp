@@ -24,6 +24,8 @@ class AgentKeeper {
   /// When the rank's latest process began to leave the job, or was found dead.
   std::optional<Instant> departure_of(wire::Slot slot);
   void forget_departure(wire::Slot slot);
+  /// The machines whose start of the meeting has been found replaced since the last call.
+  std::vector<wire::MachineId> take_rejoined() { return std::exchange(news_.rejoined, {}); }
 
   void tell(const wire::RankExit& exit);
   void tell(const wire::RankPause& pause);

@@ -94,6 +94,7 @@ void Hub::hear(Member& member, Message message) {
   if (message.kind == ready && ++ready_ == seats_.size()) broadcast({ready});
   if (message.kind == fence) add_to_fence(member, std::move(message.body));
   if (message.kind == fence_broken) break_fences();
+  if (message.kind == rejoined) dismiss(message.body);
 }
 
 void Hub::lose(Member& member) {
@@ -116,6 +117,14 @@ void Hub::lose(Member& member) {
     break_fences();
   }
   give_verdict_if_all_have_finished();
+}
+
+/// The job ignores a start that has been replaced. So its ranks are bound to fail, which must
+/// neither stop the job nor give it its status, and nobody need wait for them.
+void Hub::dismiss(ByteView body) {
+  const auto machine = take<wire::MachineId>(body);
+  if (!machine || machine->value >= seats_.size()) return;
+  if (plan_.options.on_failure != FailurePolicy::stop) seats_[machine->value]->link->end();
 }
 
 void Hub::note(const Failure& failure) {

@@ -56,6 +56,7 @@ class Hub {
   void admit(Descriptor socket, const wire::Greeting& greeting);
   void hear(Member& member, Message message);
   void lose(Member& member);
+  void dismiss(ByteView body);
 
   [[nodiscard]] Outcome<Join> check_join(const Member& member, ByteView body) const;
   void seat(Member& member, ByteView body);

@@ -25,6 +25,7 @@ struct Message {
     undecided,     ///< From the hub: it has lost a machine, which may have rejoined without it.
     goodbye,       ///< The speaker is done, so the end of the link says nothing more.
     pulse,         ///< The Link's own: a sign of life, and an acknowledgement.
+    rejoined,      ///< To the hub: a later start has taken the place of this MachineId.
   };
 
   Kind kind{};

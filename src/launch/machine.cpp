@@ -49,6 +49,7 @@ void Machine::run() {
   if (seat_.hub) seat_.hub->listen(loop_, [this](auto heard) { on_message(std::move(heard)); });
   start_agent();
   const auto ran = loop_.run_until([this] {
+    tell_hub_of_rejoins();
     wind_down();
     return done();
   });
@@ -234,7 +235,8 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   const bool failed = !ending.clean() || in_mpi;
   const bool restarts = !ending.clean() && plan_.options.on_failure == FailurePolicy::restart;
   const Failure failure = failure_of(rank, ending);
-  const auto status = static_cast<std::uint16_t>(failed && !restarts ? failure.status : 0);
+  const bool counts = failed && !restarts && !rank.asked;
+  const auto status = static_cast<std::uint16_t>(counts ? failure.status : 0);
   const wire::RankExit exit{rank.slot, ending.clean(), restarts, status};
   agent_.tell(exit);
   if (state_ == State::stopping) {
@@ -295,9 +297,8 @@ void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   if (pmix_ && !rank.began_mpi && state_ == State::running) tell_hub({Message::Kind::fence_broken});
   if (++retired_ < ranks_.size() || state_ == State::stopping) return;
   state_ = State::lingering;
-  agent_.finish();
   tell_hub({Message::Kind::fence_broken});
-  tell_hub({Message::Kind::finished});
+  finish_once_printed();
 }
 
 void Machine::on_mpi_beginning(Rank rank) {

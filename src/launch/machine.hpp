@@ -75,6 +75,7 @@ class Machine {
 
   // machine_stop.cpp
   void tell_hub(const Message& message) const;
+  void tell_hub_of_rejoins();
   void note(const Failure& failure, Message::Kind kind);
   void carry_on_after(const Failure& failure, std::string_view remark);
   void lose_output(Rank rank, int error);
@@ -88,12 +89,15 @@ class Machine {
   /// Takes whatever step of a stop has become possible.
   void wind_down();
   void explain_stop() const;
+  void finish_once_printed();
+  void finish();
   void await_verdict();
   [[nodiscard]] bool awaits_hub() const;
   [[nodiscard]] bool done() const;
   /// Returns the exit status, and gives its reason unless that has been done.
   int conclude();
   void flush_output();
+  void check_output() const;
 
   const JobPlan& plan_;
   const LocalMachine& place_;

@@ -18,6 +18,13 @@ void Machine::tell_hub(const Message& message) const {
   if (seat_.hub) seat_.hub->send(message);
 }
 
+void Machine::tell_hub_of_rejoins() {
+  for (const wire::MachineId machine : agent_.take_rejoined()) {
+    const ByteView body = bytes_of(machine);
+    tell_hub({.kind = Message::Kind::rejoined, .body = {body.begin(), body.end()}});
+  }
+}
+
 void Machine::note(const Failure& failure, Message::Kind kind) {
   verdict_.note(failure);
   tell_hub(Message::of(kind, failure));
@@ -83,6 +90,24 @@ void Machine::explain_stop() const {
   if (interruption_ == 0 && !hub_explains) report(cause_of_stop_ + "; stopping the job");
 }
 
+/// Output that is still on its way may yet be lost, and then no other launcher may have ended with
+/// 0.
+void Machine::finish_once_printed() {
+  if (plan_.on_one_host() || printer_.idle()) return finish();
+  printer_.queue({.target = STDOUT_FILENO}, [this](int /*error*/) {
+    printer_.queue({.target = STDERR_FILENO}, [this](int /*error*/) { finish(); });
+  });
+}
+
+void Machine::finish() {
+  check_output();
+  if (state_ != State::lingering) return;
+  if (output_is_lost_)
+    agent_.tell(wire::RankExit{.slot = wire::no_slot, .status = exit_status::failed});
+  agent_.finish();
+  tell_hub({Message::Kind::finished});
+}
+
 /// The agents have ended the job. Once it is known to have failed, the hub has only the order of
 /// the failures to add, which is not worth waiting for a machine that is gone or has been replaced.
 void Machine::await_verdict() {
@@ -136,6 +161,10 @@ void Machine::flush_output() {
   }
   loop_.after(stall_time, [] { kill_descendants(); });
   loop_.run_until([this] { return printer_.idle(); });
+  check_output();
+}
+
+void Machine::check_output() const {
   for (const RankProcess& rank : ranks_) {
     rank.output.check();
     rank.errors.check();

@@ -93,6 +93,12 @@ struct Departure {
   std::array<std::uint8_t, 6> unused{};
 };
 
+/// From an agent whose launcher came to the meeting: that machine's start of the meeting has been
+/// replaced by one that rejoined.
+struct Rejoin {
+  MachineId machine;
+};
+
 /// From the agent, when it exits because every machine has finished or is lost.
 struct JobEnding {
   std::uint8_t status = 0;      ///< Of some rank that has failed for good, anywhere in the job.
@@ -100,7 +106,8 @@ struct JobEnding {
   MachineId missing;            ///< Such a machine.
   std::uint16_t rejoined = 0;   ///< Not 0 if that one had rejoined.
 };
-static_assert(sizeof(JobEnding) < sizeof(JobBeginning) && sizeof(JobBeginning) < sizeof(Departure));
+static_assert(sizeof(Rejoin) < sizeof(JobEnding) && sizeof(JobEnding) < sizeof(JobBeginning) &&
+              sizeof(JobBeginning) < sizeof(Departure));
 
 /// A rank's process has ended.
 struct RankExit {

@@ -275,6 +275,77 @@ TEST_F(RealMachines, AMachineThatNeverComesBackIsNoSuccess) {
   }
 }
 
+TEST_F(RealMachines, AStartThatHasBeenReplacedNeitherStopsTheJobNorGivesItsStatus) {
+  for (const auto& [policy, replaced] :
+       {std::pair{"continue", 1}, {"restart", 1}, {"restart", 0}}) {
+    launchers_.clear();
+    for (const char* file : {"go", "fail"}) std::filesystem::remove(scratch_ / file);
+    const std::string options = fmt::format("--on-failure {} --restarts-per-minute 1 -v", policy);
+    Command& zombie =
+        meet(replaced, 2, options,
+             shell(fmt::format("until [ -e {} ]; do sleep 0.02; done; exit 7", scratch_ / "fail")));
+    Command& other = meet(1 - replaced, 2, options, after_go("true"));
+    const std::string agent = other.await(R"(agent of machine \d is process \d+ at (.*)\n)")[0];
+    Command& successor =
+        start(fmt::format("{} --machine-index {} --rejoin {}", options, replaced, agent),
+              after_go("true"));
+    zombie.await("has taken over");
+    std::this_thread::sleep_for(1s);
+    std::ofstream{scratch_ / "fail"};
+    zombie.await("exited with status 7");
+    std::this_thread::sleep_for(500ms);
+    std::ofstream{scratch_ / "go"};
+    EXPECT_EQ(other.wait(), 0) << policy << other.errors();
+    EXPECT_EQ(successor.wait(), 0) << policy << successor.errors();
+    EXPECT_EQ(zombie.wait(), 7);
+  }
+}
+
+TEST_F(RealMachines, RanksThatTheirOwnLauncherHasEndedAreNoFailureOfTheJob) {
+  // The second keeps its agent alive for long enough to tell of the first.
+  const Words program = shell("[ $ORRERY_RANK = 2 ] && trap '' TERM; echo ready; exec sleep 600");
+  Command& first = meet(0, 2, "--on-failure continue -v", after_go("true"));
+  Command& second = meet(1, 2, "--on-failure continue --ranks-per-machine 2 --grace 1.5", program);
+  second.await("ready", 2);
+  ::kill(second.process(), SIGTERM);
+  EXPECT_EQ(second.wait(), 128 + SIGTERM);
+  const std::string agent = first.await(R"(agent of machine 0 is process \d+ at (.*)\n)")[0];
+  Command& successor = start("--on-failure continue --machine-index 1 --rejoin " + agent,
+                             shell(fmt::format("sleep 1; touch {}", scratch_ / "go")));
+  EXPECT_EQ(successor.wait(), 0) << successor.errors();
+  EXPECT_EQ(first.wait(), 0) << first.errors();
+}
+
+TEST_F(RealMachines, OutputThatIsLostAfterTheLastRankHasEndedFailsEveryLauncher) {
+  // Its reader takes nothing, and then resets the connection.
+  constexpr const char* read_badly = R"(
+import socket, subprocess, sys, time
+listener = socket.create_server(("127.0.0.1", 0))
+output = socket.create_connection(listener.getsockname())
+reader = listener.accept()[0]
+try:
+    while True:
+        output.send(bytes(65536), socket.MSG_DONTWAIT)
+except BlockingIOError:
+    output.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+launcher = subprocess.Popen(sys.argv[1:], stdout=output, stderr=subprocess.PIPE)
+launcher.stderr.readline()
+time.sleep(1)
+reader.close()
+sys.exit(launcher.wait()))";
+  for (const std::string policy : {"stop", "continue"}) {
+    launchers_.clear();
+    Words words = orrery_run(
+        fmt::format("--on-failure {} --machines 2 --machine-index 1 --meet {}", policy, meet_),
+        shell("head -c 50000 /dev/zero; echo printed >&2"));
+    words.insert(words.begin(), {"/usr/bin/python3", "-c", read_badly});
+    launchers_.emplace_back(words, Variables{{"ORRERY_SECRET", "open sesame"}});
+    Command& first = meet(0, 2, "--on-failure " + policy, {"true"});
+    for (Command& launcher : launchers_) EXPECT_EQ(launcher.wait(), 1) << policy;
+    EXPECT_THAT(first.errors(), HasSubstr("cannot write the output of rank 1"));
+  }
+}
+
 TEST_F(RealMachines, AKilledLauncherStopsTheOthers) {
   for (const int victim : {0, 2}) {
     launchers_.clear();
