@@ -28,21 +28,25 @@ std::filesystem::path prefix_of(const std::filesystem::path& file) {
   return is_plugin ? above.parent_path() : above;
 }
 
-/// Whether it exists, and nobody but root, this user or `installer` can have put it there, or can
-/// replace it. The prefix itself may be a place where anybody can make folders, such as /tmp.
+/// Whether it exists, and nobody but root, this user or the owner of `own` can have put it there,
+/// or can replace it. The prefix itself may be a place where anybody can make folders, such as
+/// /tmp. Where anybody may write `own` itself, as on a file system without modes, modes tell
+/// nothing.
 bool is_trusted(std::filesystem::path path, const std::filesystem::path& relative,
-                uid_t installer) {
+                const struct stat& own) {
+  const uid_t installer = own.st_uid;
+  const mode_t too_open = (own.st_mode & S_IWOTH) == 0 ? S_IWOTH : 0;
   for (const std::filesystem::path& part : relative) {
     struct stat folder {};
     if (::stat(path.c_str(), &folder) != 0) return false;
-    if ((folder.st_mode & (S_IWOTH | S_ISVTX)) == S_IWOTH) return false;
+    if ((folder.st_mode & (too_open | S_ISVTX)) == S_IWOTH) return false;
     path /= part;
     struct stat entry {};
     if (::lstat(path.c_str(), &entry) != 0) return false;
     if (entry.st_uid != 0 && entry.st_uid != ::geteuid() && entry.st_uid != installer) return false;
   }
   struct stat file {};
-  return ::stat(path.c_str(), &file) == 0 && (file.st_mode & S_IWOTH) == 0;
+  return ::stat(path.c_str(), &file) == 0 && (file.st_mode & too_open) == 0;
 }
 
 }  // namespace
@@ -57,7 +61,7 @@ std::optional<std::filesystem::path> find_installed(const std::filesystem::path&
   struct stat own {};
   if (::stat(own_file.c_str(), &own) != 0) return std::nullopt;
   const std::filesystem::path prefix = prefix_of(own_file);
-  if (!is_trusted(prefix, relative, own.st_uid)) return std::nullopt;
+  if (!is_trusted(prefix, relative, own)) return std::nullopt;
   return prefix / relative;
 }
 

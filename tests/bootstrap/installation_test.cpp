@@ -53,6 +53,13 @@ TEST_F(Installation, WhatAnybodyCanReplaceIsPassedOver) {
   EXPECT_EQ(agent_seen_from("job/liborrery.so"), agent_);
 }
 
+TEST_F(Installation, ModesDoNotCountWhereEverythingIsOpenToAll) {
+  for (const std::string& path : {root_ / "", root_ / "bin", agent_, make("lib/liborrery.so")}) {
+    ::chmod(path.c_str(), 0777);
+  }
+  EXPECT_EQ(agent_seen_from("lib/liborrery.so"), agent_);
+}
+
 TEST_F(Installation, AnotherUsersFilesCountOnlyBesideThatUsersLibrary) {
   if (::geteuid() != 0) GTEST_SKIP() << "needs root, to give files away";
   give_away("bin");
