@@ -1,5 +1,6 @@
 #include "agent/sessions.hpp"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "transport/local/local_socket.hpp"
@@ -10,6 +11,27 @@ namespace {
 Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor which) {
   const auto index = static_cast<std::size_t>(which);
   return index < files.size() ? std::move(files[index]) : Descriptor{};
+}
+
+/// The next caller of this user's, and its process. Turning strangers away takes a thread, so it is
+/// done for many at a time, or a flood of them would hold up the ranks that queue behind.
+std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener) {
+  constexpr std::size_t strangers_at_a_time = 64;
+  std::pair<Descriptor, pid_t> caller;
+  std::vector<Descriptor> strangers;
+  pollfd waiting{listener.get(), POLLIN};
+  // The listener blocks.
+  while (!caller.first && strangers.size() < strangers_at_a_time && ::poll(&waiting, 1, 0) > 0) {
+    Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) break;
+    if (const auto process = transport::trusted_peer(socket)) {
+      caller = {std::move(socket), *process};
+    } else {
+      strangers.push_back(std::move(socket));
+    }
+  }
+  transport::close_without_waiting(std::move(strangers));
+  return caller;
 }
 
 }  // namespace
@@ -154,16 +176,14 @@ void Sessions::stop_listening() {
 }
 
 void Sessions::greet_applicant() {
-  Descriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  auto [socket, process] = accept_past_strangers(listener_);
   if (!socket) return;
-  const auto process = transport::trusted_peer(socket);
-  if (!process) return transport::close_without_waiting(std::move(socket));
   const wire::AttachChallenge challenge{.agent_process = ::getpid(),
                                         .nonce = random_value<Nonce>()};
   if (!transport::send_packet(socket, bytes_of(challenge))) return;
   if (applicants_.size() == applicant_limit) applicants_.erase(applicants_.begin());
   poller_.watch(socket, EPOLLIN, {Source::applicant, ++last_applicant_});
-  applicants_.emplace(last_applicant_, Applicant{std::move(socket), *process, challenge.nonce});
+  applicants_.emplace(last_applicant_, Applicant{std::move(socket), process, challenge.nonce});
 }
 
 std::size_t Sessions::couriers_per_rank() const {

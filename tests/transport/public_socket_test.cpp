@@ -39,6 +39,19 @@ TEST_F(LingeringGift, DoesNotHoldUpTheClosingOfItsConnection) {
   expect_a_prompt_close(accept_from(listener));
 }
 
+TEST_F(LingeringGift, DoesNotHoldUpTheClosingOfManyConnections) {
+  std::vector<Descriptor> callers;
+  std::vector<Descriptor> sockets;
+  for (int count = 0; count < 3; ++count) {
+    callers.push_back(connect_locally(name).value());
+    sockets.push_back(accept_from(listener));
+  }
+  const Instant deadline = Clock::now() + 30s;
+  close_without_waiting(std::move(sockets));
+  EXPECT_TRUE(await(caller, POLLRDHUP, deadline));
+  EXPECT_TRUE(await(callers[1], POLLRDHUP, deadline));
+}
+
 TEST_F(LingeringGift, DoesNotHoldUpTheClosingOfTheListener) {
   expect_a_prompt_close(std::move(listener));
 }

@@ -4,17 +4,19 @@
 #include <sched.h>
 #include <semaphore.h>
 
+#include <algorithm>
 #include <csignal>
 
 namespace orrery::transport {
 namespace {
 
 /// The kernel doesn't linger for a thread that is exiting, and nobody waits for one that has been
-/// joined. So a new thread takes the last reference to the socket with it, in a table of
+/// joined. So a new thread takes the last references to the sockets with it, in a table of
 /// descriptors of its own. One lasting thread for all sockets could be held up for good.
 class LastHolder {
  public:
-  explicit LastHolder(Descriptor socket) : socket_(std::move(socket)) {
+  explicit LastHolder(std::vector<Descriptor> sockets) : sockets_(std::move(sockets)) {
+    std::ranges::sort(sockets_, {}, [](const Descriptor& socket) { return socket.get(); });
     ::sem_init(&held_, 0, 0);
     ::sem_init(&released_, 0, 0);
   }
@@ -23,7 +25,7 @@ class LastHolder {
     pthread_t thread{};
     if (!start(thread)) return;
     TEMP_FAILURE_RETRY(::sem_wait(&held_));
-    socket_ = {};
+    sockets_.clear();
     ::sem_post(&released_);
     ::pthread_join(thread, nullptr);
   }
@@ -46,18 +48,27 @@ class LastHolder {
   }
 
   void hold() {
-    const auto number = static_cast<unsigned>(socket_.get());
-    if (::close_range(number + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
+    if (::close_range(static_cast<unsigned>(sockets_.back().get()) + 1, ~0U, CLOSE_RANGE_UNSHARE) !=
+        0) {
       // Before Linux 5.9, the copies of the other descriptors last until the exit.
       ::unshare(CLONE_FILES);
-    } else if (number > 0) {
-      ::close_range(0, number - 1, 0);
+    } else {
+      close_the_gaps();
     }
     ::sem_post(&held_);
     TEMP_FAILURE_RETRY(::sem_wait(&released_));
   }
 
-  Descriptor socket_;
+  void close_the_gaps() const {
+    unsigned next = 0;
+    for (const Descriptor& socket : sockets_) {
+      const auto number = static_cast<unsigned>(socket.get());
+      if (number > next) ::close_range(next, number - 1, 0);
+      next = number + 1;
+    }
+  }
+
+  std::vector<Descriptor> sockets_;
   sem_t held_{};
   sem_t released_{};
 };
@@ -65,7 +76,14 @@ class LastHolder {
 }  // namespace
 
 void close_without_waiting(Descriptor socket) {
-  if (socket) LastHolder(std::move(socket)).run();
+  if (!socket) return;
+  std::vector<Descriptor> sockets;
+  sockets.push_back(std::move(socket));
+  close_without_waiting(std::move(sockets));
+}
+
+void close_without_waiting(std::vector<Descriptor> sockets) {
+  if (!sockets.empty()) LastHolder(std::move(sockets)).run();
 }
 
 }  // namespace orrery::transport

@@ -5,12 +5,16 @@
 // this goes for a listener with connections in its backlog, and for any connection to a stranger.
 #pragma once
 
+#include <vector>
+
 #include "base/descriptor.hpp"
 
 namespace orrery::transport {
 
 /// Doesn't wait for what is in the socket's queue. The socket may stay open for a moment longer.
 void close_without_waiting(Descriptor socket);
+/// The same for many open sockets, at about the cost of one.
+void close_without_waiting(std::vector<Descriptor> sockets);
 
 /// Closes in that way.
 class PublicSocket : public Descriptor {
