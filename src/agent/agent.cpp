@@ -239,7 +239,15 @@ void Agent::tick() {
   if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
-  if ((finished_ && engine_.may_exit()) || must_rejoin()) over_ = true;
+  if (may_exit() || must_rejoin()) over_ = true;
+}
+
+/// A job that outlives its machines may outlive its hub, and its launchers then have only their
+/// agents' word for how it has ended.
+bool Agent::may_exit() {
+  if (!finished_ || !engine_.may_exit()) return false;
+  if (!owner_ || engine_.exchange_farewells()) return true;
+  return plan_.replaceable == 0 && !engine_.directory().self().card.rejoined();
 }
 
 void Agent::watch_ranks_without_owner() {

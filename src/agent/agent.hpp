@@ -47,6 +47,7 @@ class Agent final : core::Host {
   bool handle(std::span<const epoll_event> events);
   void advance_clock();
   void tick();
+  bool may_exit();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
   void warn_of_doubt() const;
   void warn_of_successor(const wire::Card& successor) const;

@@ -100,6 +100,9 @@ class Engine final : LinkObserver {
   void finish() { finish_requested_ = true; }
   /// Whether no other machine needs this agent any longer.
   [[nodiscard]] bool may_exit();
+  /// At each tick from then on. A host that waits for this to be true as well leaves no machine in
+  /// doubt for the sake of a lost datagram.
+  bool exchange_farewells() { return detector_.exchange_farewells(); }
   /// Once it may: how the job has ended, as far as this machine has heard.
   [[nodiscard]] wire::JobEnding job_ending() const { return detector_.job_ending(); }
 

@@ -38,7 +38,9 @@ struct Beat {
   std::uint8_t black_hole = 0;
   /// The exit status of a rank that the sender knows to have failed for good, or 0.
   std::uint8_t job_status = 0;
-  std::array<std::uint8_t, 6> unused{};
+  /// Not 0 once the sender knows how the job has ended, and so needs no other machine.
+  std::uint8_t farewell = 0;
+  std::array<std::uint8_t, 5> unused{};
   Duration seated_over{};  ///< As in the sender's JobTable.
   /// How much the sender has had to move its job age forward. Its seat may be that much too early.
   Duration adopted_age{};

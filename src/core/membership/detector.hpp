@@ -51,6 +51,7 @@ class Detector {
 
   void finish() { ending_.finish(); }
   [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }
+  bool exchange_farewells() { return ending_.exchange_farewells(); }
   void note_status(std::uint8_t status) { ending_.note_status(status); }
   [[nodiscard]] wire::JobEnding job_ending() const { return ending_.outcome(); }
 

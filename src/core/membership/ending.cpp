@@ -14,8 +14,22 @@ void Ending::hear(Machine& machine, const wire::Beat& beat) {
   machine.finished = std::max(machine.finished, beat.finished);
   if (!directory_.in_job(machine.id)) return;
   note_status(beat.job_status);
+  machine.said_farewell |= beat.farewell != 0;
   end_heard_ |= beat.finished >= directory_.job_size();
   roll_call_ |= beat.roll_call != 0;
+}
+
+bool Ending::exchange_farewells() {
+  const bool first = !std::exchange(herald_.tidings.farewell, true);
+  bool awaits_any = false;
+  for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
+    if (!directory_.in_job(machine->id) || directory_.is_self(*machine)) continue;
+    if (first) herald_.send(machine->card.address, herald_.beat_for(*machine));
+    if (machine->said_farewell || machine->link.state == LinkState::lost) continue;
+    if (!machine->lease.held()) machine->lease.start(environment_.now);
+    awaits_any = true;
+  }
+  return !awaits_any;
 }
 
 wire::JobEnding Ending::outcome() const {

@@ -21,6 +21,9 @@ class Ending {
   void finish();
   /// Whether the same is true of every machine of the job that is not lost.
   [[nodiscard]] bool job_finished() const { return counted_all() && !awaits_roll_; }
+  /// At each tick once the job has finished: says so. True once every machine that may need this
+  /// one's word has said the same, or is lost. Any other could take this agent's exit for a loss.
+  bool exchange_farewells();
   /// Every beat passes this on, so it reaches a machine no later than the count that covers it.
   void note_status(std::uint8_t status) {
     if (herald_.tidings.job_status == 0) herald_.tidings.job_status = status;

@@ -48,7 +48,8 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
           .wants_connection = link.wanted() && link.connection == ConnectionState::none,
           .roll_call = tidings.roll_call,
           .black_hole = link.ended_in_black_hole(),
-          .job_status = tidings.job_status};
+          .job_status = tidings.job_status,
+          .farewell = tidings.farewell};
 }
 
 void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,

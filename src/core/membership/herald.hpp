@@ -23,6 +23,7 @@ class Herald {
     std::size_t finished = 0;
     bool roll_call = false;
     std::uint8_t job_status = 0;
+    bool farewell = false;
   };
 
   Herald(Environment& environment, Directory& directory);

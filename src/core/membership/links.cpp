@@ -83,6 +83,7 @@ void Links::replace(Machine& machine, const wire::Card& successor) {
 
   machine.card = successor;
   machine.finished = 0;
+  machine.said_farewell = false;
   machine.clock = {};
   machine.departures = {};
   machine.link = {.state = LinkState::lost, .listed = machine.link.listed};

@@ -158,6 +158,7 @@ struct Machine {
   bool neighbour = false;          ///< Watched even without business.
   bool has_silent_member = false;  ///< By its last echo.
   std::uint16_t finished = 0;
+  bool said_farewell = false;
 
   /// The machine in the name of the slot's present tenant.
   [[nodiscard]] wire::MachineId alias_in(wire::Slot slot) const {
