@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bootstrap/listen_address.hpp"
+#include "launch/output.hpp"
 #include "wire/job_table.hpp"
 
 namespace orrery::launch {
@@ -124,7 +125,11 @@ void Hub::lose(Member& member) {
 void Hub::dismiss(ByteView body) {
   const auto machine = take<wire::MachineId>(body);
   if (!machine || machine->value >= seats_.size()) return;
-  if (plan_.options.on_failure != FailurePolicy::stop) seats_[machine->value]->link->end();
+  Member& member = *seats_[machine->value];
+  if (plan_.options.on_failure == FailurePolicy::stop || std::exchange(member.replaced, true))
+    return;
+  member.link->end();
+  if (plan_.options.verbose) report(fmt::format("machine {} has rejoined", machine->value));
 }
 
 void Hub::note(const Failure& failure) {

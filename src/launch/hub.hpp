@@ -50,6 +50,7 @@ class Hub {
     bool finished = false;
     bool said_goodbye = false;
     bool gone = false;
+    bool replaced = false;
   };
 
   Member& add_member(bool local);

@@ -289,8 +289,7 @@ TEST_F(RealMachines, AStartThatHasBeenReplacedNeitherStopsTheJobNorGivesItsStatu
     Command& successor =
         start(fmt::format("{} --machine-index {} --rejoin {}", options, replaced, agent),
               after_go("true"));
-    zombie.await("has taken over");
-    std::this_thread::sleep_for(1s);
+    (replaced == 0 ? zombie : other).await("has rejoined");
     std::ofstream{scratch_ / "fail"};
     zombie.await("exited with status 7");
     std::this_thread::sleep_for(500ms);
@@ -310,8 +309,9 @@ TEST_F(RealMachines, RanksThatTheirOwnLauncherHasEndedAreNoFailureOfTheJob) {
   ::kill(second.process(), SIGTERM);
   EXPECT_EQ(second.wait(), 128 + SIGTERM);
   const std::string agent = first.await(R"(agent of machine 0 is process \d+ at (.*)\n)")[0];
-  Command& successor = start("--on-failure continue --machine-index 1 --rejoin " + agent,
-                             shell(fmt::format("sleep 1; touch {}", scratch_ / "go")));
+  Command& successor = start("--on-failure continue --machine-index 1 --rejoin " + agent, {"true"});
+  first.await("machine 1 has rejoined");
+  std::ofstream{scratch_ / "go"};
   EXPECT_EQ(successor.wait(), 0) << successor.errors();
   EXPECT_EQ(first.wait(), 0) << first.errors();
 }
