@@ -6,8 +6,6 @@
 namespace orrery::test {
 namespace {
 
-using testing::Each;
-using testing::Lt;
 using testing::SizeIs;
 using testing::Values;
 
@@ -61,11 +59,10 @@ TEST_P(MpiSurvivors, GetErrorsAndFinalizeInTime) {
   program.insert(program.begin(), MPI_SURVIVORS);
   Command job(
       orrery_run_over_provider(std::string(two_by_two) + " --on-failure continue", program));
-  std::vector<double> seconds;
-  for (const std::string& time : job.await(R"(finalized after (\S+) s)", 3)) {
-    seconds.push_back(std::stod(time));
+  const double fault = std::stod(job.await(R"(lost at (\S+) s)").at(0));
+  for (const std::string& time : job.await(R"(finalized at (\S+) s)", 3)) {
+    EXPECT_LT(std::stod(time) - fault, 5);
   }
-  EXPECT_THAT(seconds, Each(Lt(5)));
   if (stops) ::kill(std::stoi(job.await(R"(victim is process (\d+))").at(0)), SIGCONT);
   EXPECT_EQ(job.wait(), stops ? 0 : 128 + SIGKILL);
 }

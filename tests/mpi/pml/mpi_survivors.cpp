@@ -1,5 +1,5 @@
 // mpi_survivors CASE SIGNAL [threads]: the last rank gives itself the signal, and the others make
-// calls that involve it. Each survivor says how long after the fault it was through MPI_Finalize.
+// calls that involve it. Each survivor says when it was through MPI_Finalize.
 #include <unistd.h>
 
 #include <chrono>
@@ -13,23 +13,24 @@
 namespace {
 
 using namespace program;
-using Clock = std::chrono::steady_clock;
 
 int fatal_signal = 0;
 int victim = 0;
-Clock::time_point fault;
+
+double seconds() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
 
 /// The victim hears from each survivor first, so that no earlier collective is still under way.
 void lose_victim() {
   if (rank != victim) {
     MPI_Send(nullptr, 0, MPI_INT, victim, 99, world);
-    fault = Clock::now();
     return;
   }
   for (int heard = 1; heard < size; ++heard) {
     MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 99, world, MPI_STATUS_IGNORE);
   }
-  std::printf("the victim is process %d\n", ::getpid());
+  std::printf("the victim is process %d, lost at %.2f s\n", ::getpid(), seconds());
   std::raise(fatal_signal);
   // It was stopped for longer than a lease, and is now lost to all.
   CHECK(MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 0, world, MPI_STATUS_IGNORE) != MPI_SUCCESS);
@@ -117,12 +118,13 @@ void messages() {
   int in = -1;
   MPI_Request unharmed;
   MPI_Irecv(&in, 1, MPI_INT, MPI_ANY_SOURCE, 0, without, &unharmed);
+  MPI_Request requests[3];
+  MPI_Irecv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 2, world, &requests[2]);
   lose_victim();
 
-  MPI_Request requests[3];
   MPI_Isend(out.data(), large, MPI_INT, victim, 0, world, &requests[0]);
   MPI_Issend(nullptr, 0, MPI_INT, victim, 0, world, &requests[1]);
-  MPI_Irecv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 0, world, &requests[2]);
+  // A send that is not the first in line is never taken back, so this fails whoever is faster.
   MPI_Cancel(&requests[1]);
   CHECK(MPI_Probe(victim, 0, world, MPI_STATUS_IGNORE) != MPI_SUCCESS);
   for (MPI_Request& request : requests) CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
@@ -179,6 +181,5 @@ int main(int count, char** arguments) {
   }
   // It fails only if no other call has told of the loss.
   CHECK((MPI_Finalize() == MPI_SUCCESS) == (name != "finalize"));
-  const std::chrono::duration<double> taken = Clock::now() - fault;
-  std::printf("finalized after %.2f s\n", taken.count());
+  std::printf("finalized at %.2f s\n", seconds());
 }
