@@ -5,6 +5,12 @@ never came after the sender had resumed. A C++ program can ask its claim again, 
 
 **Cause.** A claimed message no longer goes back into matching, and `orrery_receive_claimed` frees the claim whatever the outcome.
 
-**Fix.** None has been tried yet.
+The libfabric provider and MPI's component let go of their claims in the same way. Neither ever resumes with a lost peer, but both did so for a call that was only refused: a bad buffer, or
+`try_again`. The provider then lost the message. MPI posted the receive again as an ordinary one, which took another message or none.
 
-**Test.** `tests/cases/claim-in-c-is-destroyed-by-a-loss`.
+**Fix.** `orrery_claim_receive` leaves the claim standing, as `Claim::receive` does. The provider and MPI's component keep a claim whose receive was refused.
+Putting the message back into matching would have needed no new call, but is [the bug](claimed-message-returns-out-of-order.md) that came before: another receive gets it, out of order.
+
+**Cost.** One more function. `orrery_receive_claimed` still frees the claim, since programs count on that. One that wants the message after a loss must use the new call.
+
+**Test.** `tests/cases/claim-in-c-is-destroyed-by-a-loss`, and the provider's `Messages.AClaimOutlivesAReceiveThatIsRefused`. MPI's refusal needs two million requests, and was read from the code.

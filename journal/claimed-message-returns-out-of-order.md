@@ -8,8 +8,7 @@ only asked that no message be *received* twice, so it passed.
 
 **Fix.** A message that is set aside remembers its claim, and goes back to it. So every rule for dropping such messages holds for claimed ones too: the fence,
 a successor and `give_up`. Dropping the claim discards the message at any time. `Claim::receive` must fail while the sender is lost, and that must not cost a
-confirmed message, so it now has a request of its own and leaves the claim standing. C and libfabric give the claim up with its receive, as their calls say. There
-a receive that fails discards the message, which the caller has had described and is told of.
+confirmed message, so it now has a request of its own and leaves the claim standing. [C, libfabric and MPI](claim-in-c-is-destroyed-by-a-loss.md) followed.
 Longer claims in the simulation also showed that the error of a fenced one could name its sender's successor. It keeps the sender's incarnation now.
 
 **Cost.** The command `receive_claimed` names the claim beside the request. Each claim takes one more command, which nothing waits for, and holds its request

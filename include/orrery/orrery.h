@@ -239,10 +239,12 @@ orrery_cause orrery_probe(const orrery_group* group, int32_t from, uint64_t tag,
 orrery_cause orrery_probe_and_claim(const orrery_group* group, int32_t from, uint64_t tag,
                                     uint64_t ignore, int64_t timeout, orrery_claim** claim,
                                     orrery_completion* message, orrery_error* error);
-/* Frees the claim, so the message is discarded if the receive fails, as while its sender is lost.
- */
+/* If this fails without taking the message, as for a bad buffer or while the sender is lost, the
+ * claim keeps the message and can be asked again. The claim may be freed at any time. */
+orrery_request* orrery_claim_receive(orrery_claim* claim, void* buffer, size_t length);
+/* The same, and then orrery_claim_free: for a caller that would not ask again. */
 orrery_request* orrery_receive_claimed(orrery_claim* claim, void* buffer, size_t length);
-/* Discards the message. */
+/* Discards the message, unless a receive has taken it. */
 void orrery_claim_free(orrery_claim* claim);
 
 /* Requests. In arrays of them, NULL is skipped. */

@@ -77,13 +77,15 @@ ssize_t Endpoint::peek(const Transfer& transfer, Rank from, TagFilter filter, Do
 }
 
 ssize_t Endpoint::receive_claimed(const Transfer& transfer) {
-  auto claimed = claims_.extract(transfer.context);
-  if (claimed.empty()) return -FI_EINVAL;
-  Claim& claim = claimed.mapped();
-  if ((transfer.flags & FI_DISCARD) == 0) {
-    return track(transfer, std::move(claim).receive(transfer.buffer));
+  const auto claimed = claims_.find(transfer.context);
+  if (claimed == claims_.end()) return -FI_EINVAL;
+  Claim& claim = claimed->second;
+  if ((transfer.flags & FI_DISCARD) != 0) {
+    report({.flags = transfer.flags, .context = transfer.context}, claim.message());
+  } else if (const ssize_t refusal = track(transfer, std::move(claim).receive(transfer.buffer))) {
+    return refusal;  // The call can be made again.
   }
-  report({.flags = transfer.flags, .context = transfer.context}, claim.message());
+  claims_.erase(claimed);
   return 0;
 }
 

@@ -77,6 +77,17 @@ TEST_F(Messages, TruncationGivesBothLengths) {
               testing::StrEq("truncated"));
 }
 
+TEST_F(Messages, AClaimOutlivesAReceiveThatIsRefused) {
+  deliver(5, 42);
+  ASSERT_EQ(look(FI_PEEK | FI_CLAIM, 5).err, 0);
+  int got = 0;
+  const iovec nowhere{nullptr, sizeof(got)};
+  const fi_msg_tagged message{&nowhere, {}, 1, FI_ADDR_UNSPEC, 5, 0, &context};
+  EXPECT_LT(fi_trecvmsg(receiver, &message, FI_CLAIM), 0);
+  EXPECT_EQ(look(FI_CLAIM, 5, {&got, sizeof(got)}).err, 0);
+  EXPECT_EQ(got, 42);
+}
+
 TEST_F(Messages, PeekClaimAndDiscard) {
   EXPECT_EQ(look(FI_PEEK, 5).err, FI_ENOMSG);
   for (const int value : {1, 2, 3}) deliver(5, value);

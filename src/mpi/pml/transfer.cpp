@@ -111,7 +111,8 @@ void Transfer::post_receive() {
   if (claim_) {
     const std::size_t length = std::min<std::size_t>(bytes_.size(), claim_->message().length);
     native_ = std::move(*claim_).receive(bytes_.first(length));
-    return claim_.reset();
+    if (!is_refused(native_, Cause::try_again)) claim_.reset();
+    return;
   }
   const Communicator& home = communicator();
   const auto receive = [&] {

@@ -82,9 +82,13 @@ orrery_cause orrery_probe_and_claim(const orrery_group* group, int32_t from, uin
                 });
 }
 
+orrery_request* orrery_claim_receive(orrery_claim* claim, void* buffer, size_t length) {
+  return to_c(std::move(claim->claim).receive({buffer, length}));
+}
+
 orrery_request* orrery_receive_claimed(orrery_claim* claim, void* buffer, size_t length) {
   const std::unique_ptr<orrery_claim> owned(claim);
-  return to_c(std::move(owned->claim).receive({buffer, length}));
+  return orrery_claim_receive(claim, buffer, length);
 }
 
 void orrery_claim_free(orrery_claim* claim) {

@@ -36,12 +36,13 @@ int main(void) {
   if (orrery_finish(orrery_receive(world, 1, 0, 0, &process, sizeof process), NULL, NULL)) return 1;
   if (orrery_probe_and_claim(world, 1, 1, 0, second, &claim, NULL, NULL)) return 1;
   if (!getenv("CONTROL")) kill(process, SIGSTOP), await(job, ORRERY_CHANGE_LOST);
-  if (orrery_finish(orrery_receive_claimed(claim, &message, sizeof message), NULL, NULL)) {
+  if (orrery_finish(orrery_claim_receive(claim, &message, sizeof message), NULL, NULL)) {
     kill(process, SIGCONT), await(job, ORRERY_CHANGE_RESUMED);
-    orrery_request* again = orrery_receive(world, 1, 1, 0, &message, sizeof message);
+    orrery_request* again = orrery_claim_receive(claim, &message, sizeof message);
     orrery_wait(again, 3 * second, NULL, NULL);
     orrery_request_free(again);
   }
+  orrery_claim_free(claim);
   kill(process, SIGCONT);
   puts(message == 42 ? "held"
                      : "the message is gone, though its send succeeded and its sender has resumed");

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Bug: A C program claims a message whose send has succeeded. The sender is lost for a few seconds, and `orrery_receive_claimed` fails
 #   meanwhile. That call frees the claim, so the message is destroyed, and can't be had when the same incarnation resumes. A C++ claim keeps it.
-#   In the control the sender is not lost. If the C interface gets a way to ask again, this case should use it.
+#   In the control the sender is not lost. The case uses `orrery_claim_receive`, which leaves the claim standing.
 # Promise: docs/contract.md 1: "acknowledged messages from a lost peer are set aside. They become receivable again, in order, if that same
 #   incarnation resumes". orrery.h: "all that orrery.hpp offers".
 here=$(dirname "$(realpath "$0")") tree=$(realpath "$1")
