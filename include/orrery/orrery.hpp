@@ -315,7 +315,7 @@ class Endpoint {
 
   [[nodiscard]] Result<Region> expose(Bytes memory, Access access) const;
   /// Waits for the buffer-only sends made so far. Reports the first lost since the last flush,
-  /// without waiting for the rest, which go on. Flushes that overlap each report it.
+  /// without waiting for the rest, which go on. Each thread hears of its own sends' losses.
   Result<> flush(Timeout timeout = forever) const;
   /// Fills `cookies` from requests that were announced and have finished. Returns how many.
   std::size_t take_finished(std::span<std::uint64_t> cookies, Timeout timeout = {}) const;

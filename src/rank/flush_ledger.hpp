@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -10,12 +11,22 @@
 namespace orrery::rank {
 
 /// Sends are numbered in the order of their calls. A flush covers those that came before it, and
-/// fails if one of them is lost, unless another flush had reported that before it began. The caller
-/// holds the session's lock.
+/// fails if one of them is lost, unless another flush had reported that before it began. A thread
+/// hears of its own send's loss even then. The caller holds the session's lock.
 class FlushLedger {
  public:
+  /// Unlike the system's ids, this is never used again.
+  enum class Thread : std::uint64_t { none };
+
+  static Thread this_thread() {
+    static std::atomic<std::uint64_t> count = 0;
+    thread_local const Thread own{++count};
+    return own;
+  }
+
   struct Flush {
     std::uint64_t count = 0;  ///< Of the sends that it covers.
+    Thread thread{};          ///< A leave has none, as it speaks for the whole endpoint.
     std::optional<Error> loss;
     std::atomic<bool> failed = false;  ///< Whether there is a `loss`, to be read without the lock.
   };
@@ -23,9 +34,11 @@ class FlushLedger {
   void begin(Flush& flush) {
     under_way_.push_back(&flush);
     if (first_) fail(flush, first_->error);
+    if (const auto own = owed_.find(flush.thread); own != owed_.end()) fail(flush, own->second);
   }
 
-  void note_loss(std::uint64_t send, const Error& error) {
+  void note_loss(std::uint64_t send, const Error& error, Thread sender = Thread::none) {
+    if (sender != Thread::none) owed_.try_emplace(sender, error);
     for (Flush* flush : under_way_) {
       if (send < flush->count) fail(*flush, error);
     }
@@ -36,6 +49,7 @@ class FlushLedger {
   /// The flush must return its `loss`, which stands for all that it covers.
   void end(const Flush& flush) {
     std::erase(under_way_, &flush);
+    owed_.erase(flush.thread);
     if (youngest_ && youngest_->send < flush.count) youngest_.reset();
     if (first_ && first_->send < flush.count) first_ = youngest_;
   }
@@ -56,6 +70,8 @@ class FlushLedger {
   /// Of the losses that no flush has reported: the first to be noted, and that of the latest send.
   std::optional<Loss> first_;
   std::optional<Loss> youngest_;
+  /// For each thread, the first loss of its own sends since it last flushed.
+  std::map<Thread, Error> owed_;
 };
 
 }  // namespace orrery::rank

@@ -168,7 +168,7 @@ Result<> Session::leave() {
   notify(epoch(), wire::StopReceivingCommand{});
   const Instant called_at = Clock::now();
   // The farewell cancels what is unfinished, so no loss may cut the other sends short.
-  const Result<> flushed = flush(Deadline(forever), forever);
+  const Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
   const Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   keeper_.stop();
 

@@ -134,7 +134,8 @@ class Session {
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
 
   /// After a loss, it waits for the other sends for at most `patience`.
-  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss);
+  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss,
+                 FlushLedger::Thread thread = FlushLedger::this_thread());
   void announce(RequestState& request, std::uint64_t cookie);
   std::size_t take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline);
   std::optional<PeerEvent> next_event(const Deadline& deadline);
@@ -278,6 +279,7 @@ class Session {
   RequestList buffered_;                            ///< Unfinished, oldest first.
   std::uint64_t buffered_count_ = 0;
   FlushLedger flushes_;
+  std::vector<FlushLedger::Thread> senders_;  ///< Of buffer-only sends, by request number.
   CopyBudget copy_budget_;
   CopyPool copies_;
   BounceBuffers bounce_buffers_;

@@ -138,6 +138,8 @@ Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteVi
   request.owner = Owner::flush;
   request.copy = copy;
   request.charged = peer;
+  senders_.resize(requests_.capacity());
+  senders_[request.id.value] = FlushLedger::this_thread();
   request.mark = buffered_count_++;
   buffered_.push_back(request);
   return {};

@@ -146,7 +146,7 @@ void Session::finish_buffered(RequestState& request) {
   if (request.cause != Cause::none) [[unlikely]] {
     Error loss = request.error();
     loss.operation = Operation::flush;
-    flushes_.note_loss(request.mark, loss);
+    flushes_.note_loss(request.mark, loss, senders_[request.id.value]);
   }
   copies_.give_back(request.copy);
   copy_budget_.give_back(request.charged, request.copy.size());
@@ -217,9 +217,9 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   if (!holds()) transport::sleep_on(word, ticket, nap);
 }
 
-Result<> Session::flush(const Deadline& deadline, Timeout patience) {
+Result<> Session::flush(const Deadline& deadline, Timeout patience, FlushLedger::Thread thread) {
   Lock held(lock_);
-  FlushLedger::Flush flush{.count = buffered_count_};
+  FlushLedger::Flush flush{.count = buffered_count_, .thread = thread};
   flushes_.begin(flush);
   held.unlock();
   const auto settled = [&] {

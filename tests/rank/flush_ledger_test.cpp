@@ -8,8 +8,8 @@ namespace {
 class FlushLedgerTest : public testing::Test {
  protected:
   /// What a flush that begins and ends now reports.
-  Cause flush_now(std::uint64_t count) {
-    FlushLedger::Flush flush{.count = count};
+  Cause flush_now(std::uint64_t count, FlushLedger::Thread thread = {}) {
+    FlushLedger::Flush flush{.count = count, .thread = thread};
     ledger.begin(flush);
     ledger.end(flush);
     return flush.loss ? flush.loss->cause : Cause::none;
@@ -34,6 +34,17 @@ TEST_F(FlushLedgerTest, EveryFlushThatIsUnderWayReportsALossThatItCovers) {
   EXPECT_TRUE(earlier.failed && later.failed);
   EXPECT_EQ(flush_now(2), Cause::peer_died);
   EXPECT_EQ(flush_now(2), Cause::none);
+}
+
+TEST_F(FlushLedgerTest, AThreadHearsOfItsOwnLossOnceThoughAnotherHasReportedIt) {
+  const FlushLedger::Thread slow{1};
+  const FlushLedger::Thread quick{2};
+  ledger.note_loss(0, {.cause = Cause::peer_died}, slow);
+  EXPECT_EQ(flush_now(1, quick), Cause::peer_died);
+  EXPECT_EQ(flush_now(1, quick), Cause::none);
+  EXPECT_EQ(flush_now(1), Cause::none);
+  EXPECT_EQ(flush_now(1, slow), Cause::peer_died);
+  EXPECT_EQ(flush_now(1, slow), Cause::none);
 }
 
 TEST_F(FlushLedgerTest, AFlushDoesNotTakeAwayTheLossOfALaterSend) {

@@ -147,6 +147,17 @@ TEST_F(Endpoints, ASecondLeaveGivesTheResultOfTheFirst) {
   for (int call = 0; call < 2; ++call) EXPECT_EQ(cause_of(second.leave()), Cause::peer_left);
 }
 
+TEST_F(Endpoints, AThreadsFlushReportsItsLossThoughAnotherThreadsDidFirst) {
+  Endpoint own = must(Endpoint::open());
+  Endpoint gone = must(Endpoint::open());
+  const Group pair = must(own.group(fresh_context(), std::array{own.address(), gone.address()}));
+  must(gone.leave());
+  must(pair.send_buffered(Rank{1}, Tag{1}, {}));
+  std::jthread([&] { EXPECT_EQ(cause_of(own.flush()), Cause::peer_left); }).join();
+  EXPECT_EQ(cause_of(own.flush()), Cause::peer_left);
+  must(own.flush());
+}
+
 TEST_F(Endpoints, HandlesOutliveTheirEndpoint) {
   std::optional<Endpoint> second = must(Endpoint::open());
   const Group seconds = group_of(*second);
