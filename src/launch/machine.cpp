@@ -120,7 +120,7 @@ void Machine::start_rank(RankProcess& rank) {
                                          .cores = place_.cores.of_rank(rank.slot.value)});
   if (!process) return fail({exit_status::cannot_execute, process.error()});
   alive_[*process] = &rank;
-  rank.process = *process;
+  rank.process = rank.last_group = *process;
   if (suspended_at_) rank.signal(SIGSTOP);
   if (plan_.options.verbose)
     report(fmt::format("rank {} is process {}", rank.rank.value, *process));
@@ -298,7 +298,7 @@ void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   if (++retired_ < ranks_.size() || state_ == State::stopping) return;
   state_ = State::lingering;
   tell_hub({Message::Kind::fence_broken});
-  finish_once_printed();
+  await_last_output(plan_.grace());
 }
 
 void Machine::on_mpi_beginning(Rank rank) {

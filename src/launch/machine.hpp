@@ -32,6 +32,8 @@ class Machine {
     RankProcess(Machine& machine, Rank its_rank, wire::Slot its_slot);
 
     [[nodiscard]] bool runs() const;
+    /// Whether it has ended, and the rest of its group may have more to print.
+    [[nodiscard]] bool may_still_print() const;
     void signal(int number) const;
 
     Rank rank;
@@ -43,6 +45,7 @@ class Machine {
     bool began_mpi = false;
     pid_t process = 0;  ///< Until it is reaped.
     pid_t group = 0;  ///< Set if it has been reaped, and the rest of its group has been given time.
+    pid_t last_group = 0;
     std::optional<Ending> unsettled;  ///< Acted on when the rest of its group has ended.
     bool asked = false;               ///< To end. From then on, nothing that it does is a failure.
   };
@@ -89,6 +92,7 @@ class Machine {
   /// Takes whatever step of a stop has become possible.
   void wind_down();
   void explain_stop() const;
+  void await_last_output(Duration patience);
   void finish_once_printed();
   void finish();
   void await_verdict();

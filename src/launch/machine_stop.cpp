@@ -11,6 +11,7 @@ namespace {
 constexpr Duration verdict_patience = exit_patience + 2s;
 /// Ranks' daemons are the coordinator's to end, unless a reader keeps it waiting for longer.
 constexpr Duration stall_time = 1s;
+constexpr Duration output_poll_interval = 50ms;
 
 }  // namespace
 
@@ -88,6 +89,22 @@ void Machine::explain_stop() const {
   // A hub gives the reason once, however many of its launcher's machines fail.
   const bool hub_explains = plan_.hosts_meeting() && (!hub_is_gone_ || stops_at_failure());
   if (interruption_ == 0 && !hub_explains) report(cause_of_stop_ + "; stopping the job");
+}
+
+/// A rank's output may pass through a filter, which outlives it. Time for which the launcher's own
+/// reader holds the filter up doesn't count.
+void Machine::await_last_output(Duration patience) {
+  if (state_ != State::lingering || over_) return;
+  const auto printing = std::ranges::find_if(ranks_, &RankProcess::may_still_print);
+  if (printing == ranks_.end()) return finish_once_printed();
+  if (patience <= 0s) {
+    report(fmt::format("rank {} has left a process that holds its output; waiting no longer",
+                       printing->rank.value));
+    return finish_once_printed();
+  }
+  const bool output_is_held_up = printing->output.was_held_up();
+  if (!printing->errors.was_held_up() && !output_is_held_up) patience -= output_poll_interval;
+  loop_.after(output_poll_interval, [this, patience] { await_last_output(patience); });
 }
 
 /// Output that is still on its way may yet be lost, and then no other launcher may have ended with
@@ -173,6 +190,10 @@ void Machine::check_output() const {
 
 bool Machine::RankProcess::runs() const {
   return process != 0 || (group != 0 && has_child_in(group));
+}
+
+bool Machine::RankProcess::may_still_print() const {
+  return (output.is_open() || errors.is_open()) && has_child_in(last_group);
 }
 
 void Machine::RankProcess::signal(int number) const {

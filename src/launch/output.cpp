@@ -72,6 +72,7 @@ std::size_t OutputStream::forward_some() {
     if (count == 0 || errno != EAGAIN) release();
     return 0;
   }
+  read_lately_ = true;
   const std::string_view fresh(buffer.data(), static_cast<std::size_t>(count));
   // A carriage return ends a line too, for the sake of progress bars.
   std::size_t whole = fresh.find_last_of("\n\r") + 1;

@@ -37,6 +37,11 @@ class OutputStream {
   /// Once all has been printed, asks the file whether it has kept it.
   void check() const;
 
+  /// Whether some process may still write to it.
+  [[nodiscard]] bool is_open() const { return static_cast<bool>(source_); }
+  /// Whether the reader has kept it from being read for all the time since the last call.
+  bool was_held_up() { return !std::exchange(read_lately_, false) && unprinted_ != 0; }
+
  private:
   /// How many bytes it read.
   std::size_t forward_some();
@@ -53,6 +58,7 @@ class OutputStream {
   /// Texts that the printer holds. The source is left unread meanwhile, which bounds them.
   std::size_t unprinted_ = 0;
   bool forwarded_ = false;
+  bool read_lately_ = false;
   Descriptor source_;
   std::string unfinished_;
 };

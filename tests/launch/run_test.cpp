@@ -218,6 +218,21 @@ TEST(Run, SuspendingTheLauncherSuspendsRanksAndAgents) {
   }
 }
 
+TEST(Run, OutputArrivesThroughAFilterThatOutlivesItsRank) {
+  Command job(orrery_run("--machines 2 --grace 60",
+                         {"bash", "-c", "exec > >(sleep 1; cat); echo last words"}));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.output(), "last words\nlast words\n");
+}
+
+TEST(Run, AProcessThatHoldsAFinishedRanksOutputIsWaitedForOnlyForTheGrace) {
+  for (const char* script : {"sleep 600 &", "while sleep 0.01; do echo more; done &"}) {
+    Command job(orrery_run("--grace 0.3", shell(script)));
+    EXPECT_EQ(job.wait(), 0);
+    EXPECT_THAT(job.errors(), HasSubstr("rank 0 has left a process that holds its output"));
+  }
+}
+
 TEST(Run, AFinishedJobTakesItsDaemonsAndFilesAlong) {
   Command job(orrery_run("", shell("setsid sleep 600 & echo $PMIX_SERVER_TMPDIR")));
   EXPECT_EQ(job.wait(), 0);
