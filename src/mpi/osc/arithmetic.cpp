@@ -44,6 +44,9 @@ std::optional<Arithmetic> Arithmetic::of(MPI_Op op, MPI_Datatype type) {
   MPI_Datatype element = ompi_datatype_get_single_predefined_type_from_args(type);
   const auto* listed = std::ranges::find(operators, op);
   if (element == nullptr || listed == operators.end()) return std::nullopt;
+  // Open MPI's tables have the wrong sign for these two.
+  if (element == MPI_UNSIGNED_LONG) element = MPI_UINT64_T;
+  if (element == MPI_OFFSET) element = MPI_INT64_T;
   const int function = orrery_find_operator_function(op, element);
   if (function < 0) return std::nullopt;
   const Pieces pieces = flatten(1, element);

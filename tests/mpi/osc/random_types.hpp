@@ -106,7 +106,9 @@ class ShapeMaker {
   Shape vector(const Shape& part) {
     const int count = dice_.between(1, 5);
     const int length = dice_.between(1, 3);
-    const int stride = length + dice_.between(0, 2);
+    int stride = length + dice_.between(0, 2);
+    // Open MPI builds the type wrongly if its stride is one byte backwards.
+    if (dice_.one_in(3) && stride * extent_of(part) * width_ != 1) stride = -stride;
     Shape shape;
     MPI_Type_vector(count, length, stride, part.type, &shape.type);
     for (int block = 0; block < count; ++block) {
@@ -120,7 +122,8 @@ class ShapeMaker {
     std::vector<int> starts;
     Shape shape;
     for (int& length : lengths) {
-      length = dice_.between(1, 3);
+      // Open MPI repeats a struct at the wrong stride if one of its members is an empty type.
+      length = dice_.between(starts.empty() ? 1 : 0, 3);
       starts.push_back(dice_.between(-4, 12));
       add(shape, part, starts.back() * extent_of(part), length);
     }

@@ -153,6 +153,31 @@ void pairs() {
   pairs_of<long double>(MPI_LONG_DOUBLE_INT);
 }
 
+template <typename Number>
+void largest_of(std::initializer_list<MPI_Datatype> types) {
+  for (MPI_Datatype type : types) {
+    Window<Number> window(1, MPI_COMM_WORLD, 1);
+    const auto all_ones = static_cast<Number>(-1);
+    MPI_Win_fence(0, window);
+    MPI_Accumulate(&all_ones, 1, type, rank, 0, 1, type, MPI_MAX, window);
+    MPI_Win_fence(0, window);
+    require(window.values[0] == std::max<Number>(1, all_ones));
+  }
+}
+
+/// Open MPI's own tables have the wrong sign for some of these.
+void signs() {
+  largest_of<std::int8_t>({MPI_INT8_T, MPI_SIGNED_CHAR, MPI_INTEGER1});
+  largest_of<std::uint8_t>({MPI_UINT8_T, MPI_UNSIGNED_CHAR});
+  largest_of<std::int16_t>({MPI_INT16_T, MPI_SHORT, MPI_INTEGER2});
+  largest_of<std::uint16_t>({MPI_UINT16_T, MPI_UNSIGNED_SHORT});
+  largest_of<std::int32_t>({MPI_INT32_T, MPI_INT, MPI_INTEGER, MPI_INTEGER4});
+  largest_of<std::uint32_t>({MPI_UINT32_T, MPI_UNSIGNED});
+  largest_of<std::int64_t>(
+      {MPI_INT64_T, MPI_LONG, MPI_LONG_LONG, MPI_AINT, MPI_OFFSET, MPI_COUNT, MPI_INTEGER8});
+  largest_of<std::uint64_t>({MPI_UINT64_T, MPI_UNSIGNED_LONG, MPI_UNSIGNED_LONG_LONG});
+}
+
 /// Each machine has its own, and its first rank adds nothing to it.
 void shared() {
   MPI_Comm machine;
@@ -253,9 +278,10 @@ void own_join() {
 #endif
 
 const std::map<std::string, void (*)()> corners{
-    {"audits", audits},     {"overtaking", overtaking}, {"no_calls", no_calls},
-    {"threads", threads},   {"pairs", pairs},           {"shared", shared},
-    {"mistakes", mistakes}, {"leftovers", leftovers},   {"long_stop", long_stop},
+    {"audits", audits},       {"signs", signs},       {"overtaking", overtaking},
+    {"no_calls", no_calls},   {"threads", threads},   {"pairs", pairs},
+    {"shared", shared},       {"mistakes", mistakes}, {"leftovers", leftovers},
+    {"long_stop", long_stop},
 #ifdef JOINS
     {"own_join", own_join},
 #endif

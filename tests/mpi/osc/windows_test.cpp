@@ -55,7 +55,7 @@ TEST_P(MpiWindows, LocksExcludeAndNeverDeadlock) {
 
 TEST_P(MpiWindows, CornersFollowTheStandard) {
   expect_done("--machines 2 --ranks-per-machine 3", 6,
-              {WINDOW_CORNERS, "no_calls", "pairs", "shared", "mistakes", "leftovers"});
+              {WINDOW_CORNERS, "no_calls", "pairs", "signs", "shared", "mistakes", "leftovers"});
 }
 
 TEST_P(MpiWindows, ThreadsShareThem) {
