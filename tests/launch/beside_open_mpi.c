@@ -13,6 +13,7 @@ const char* __tsan_default_options(void) {
  * sanitizer sees. */
 const char* __tsan_default_suppressions(void) {
   return "race:ompi_request_wait_completion\n"
+         "race:osc::WindowRequest::complete\n"
          "race:pml::Transfer::complete\n"
          "race:pml::Transfer::~Transfer\n";
 }
