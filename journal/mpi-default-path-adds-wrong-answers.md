@@ -10,6 +10,7 @@ at the wrong place or rank.
 The launcher loads it only into the Open MPI that it was built for. Hardening a first form of it changed these things:
 
 - Locks in strict order deadlock correct programs, and so does an `MPI_Win_lock_all` that takes them one by one. `window_lock.hpp` has the two exceptions.
+  Simply trying again starved that call, and stalled everybody else, so its next attempt begins with the lock that was busy.
 - Open MPI's barrier, and its `sm`, wait for ever for a lost rank. So a window has its own barrier, and makes its own shared memory.
 - Random programs found that Open MPI's vector arithmetic gives wrong accumulates, so the launcher sets `op=^avx`. Its tables also have the wrong sign for
   `MPI_UNSIGNED_LONG` and `MPI_OFFSET`, which accumulates now avoid.

@@ -31,24 +31,32 @@ int Window::lock_all(int assertions) {
   if (is_passive() || targets_) return MPI_ERR_RMA_SYNC;
   fenced_ = false;
   Verdict verdict = (assertions & MPI_MODE_NOCHECK) != 0 ? Verdict::granted : Verdict::busy;
+  std::optional<int> busy;
   for (std::uint16_t attempt = 0; verdict == Verdict::busy; ++attempt) {
-    verdict = try_to_lock_all(held, attempt);
+    verdict = try_to_lock_all(held, attempt, busy);
   }
   locks_all_ = verdict == Verdict::granted;
   return locks_all_ ? MPI_SUCCESS : outcome(error_of_loss);
 }
 
-/// It gets all the locks or none.
-Verdict Window::try_to_lock_all(Lock& held, std::uint16_t attempt) {
+/// It gets all the locks or none. It begins with one that was `busy` last time, for which it can
+/// wait as long as it takes, since it holds no other.
+Verdict Window::try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional<int>& busy) {
   for (int rank = 0; rank < roster_.size(); ++rank) {
     if (roster_[rank].lost) return Verdict::failed;
   }
+  if (busy) {
+    ask_for_lock(*busy, Mode::shared);
+    await_verdict(held, *busy);
+  }
   for (int rank = 0; rank < roster_.size(); ++rank) {
-    ask_for_lock(rank, Mode::shared_with_all, attempt);
+    if (rank != busy) ask_for_lock(rank, Mode::shared_with_all, attempt);
   }
   Verdict worst = Verdict::granted;
   for (int rank = 0; rank < roster_.size(); ++rank) {
-    worst = std::max(worst, await_verdict(held, rank));
+    const Verdict verdict = await_verdict(held, rank);
+    if (verdict == Verdict::busy && worst == Verdict::granted) busy = rank;
+    worst = std::max(worst, verdict);
   }
   if (worst != Verdict::granted) release_all(held);
   return worst;

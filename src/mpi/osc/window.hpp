@@ -75,7 +75,7 @@ class Window {
   int end_exposure();
 
   void ask_for_lock(int rank, Mode mode, std::uint16_t attempt = 0);
-  Verdict try_to_lock_all(Lock& held, std::uint16_t attempt);
+  Verdict try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional<int>& busy);
   Verdict await_verdict(Lock& held, int rank);
   Mark release(int rank);
   int release_all(Lock& held);

@@ -50,7 +50,7 @@ TEST_P(MpiWindows, RandomProgramsMatchTheirModel) {
 }
 
 TEST_P(MpiWindows, LocksExcludeAndNeverDeadlock) {
-  expect_done(two_by_two, 4, {WINDOW_CORNERS, "audits", "overtaking"});
+  expect_done("--machines 2 --ranks-per-machine 4", 8, {WINDOW_CORNERS, "audits", "overtaking"});
 }
 
 TEST_P(MpiWindows, CornersFollowTheStandard) {
