@@ -11,6 +11,8 @@ target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal open-rt
 target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_VERSION="${ompi_VERSION}")
 # Open MPI's headers were configured for a compare-and-swap of 16 bytes.
 target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
+# They also spin on a volatile bool. With this check g++ reads that only once, and spins for ever.
+target_compile_options(orrery-mpi PRIVATE -fno-sanitize=bool)
 target_link_options(orrery-mpi PRIVATE LINKER:--no-undefined
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(orrery-mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder}
