@@ -29,8 +29,8 @@ constexpr Duration idle_flush_interval = 50us;
 constexpr Duration mover_licence = 1s;
 /// Reads come in chains, so after one, others are expected for this long.
 constexpr Duration chain_time = 10ms;
-/// What the control thread copies at a time, and so the most that a read waits behind. A rank's own
-/// thread takes four times as much.
+/// What the control thread has a porter copy at a time, and so the most that a read waits behind. A
+/// rank's own thread takes four times as much.
 constexpr std::size_t piece_bytes = 128 * kibibyte;
 constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
 /// After a gap this long, the whole job may have been suspended.
@@ -86,6 +86,7 @@ void Agent::run_on_own_core() {
 /// Serves whatever is ready, each kind as soon as it is found. False if nothing was.
 bool Agent::poll() {
   bool commanded = sessions_.take_commands() > 0;
+  commanded |= sessions_.lift_holdups(now_);
   if (network_.take_results()) {
     cores_.set_waiting(sessions_.waiting_cores());
     commanded = true;
@@ -122,7 +123,8 @@ void Agent::idle() {
 void Agent::copy_a_piece() {
   const bool reads_expected = engine_time() - engine_.accessed_at() < chain_time;
   cores_.set_waiting(sessions_.waiting_cores());
-  movers_.workers().work_here(reads_expected ? piece_bytes_beside_reads : piece_bytes);
+  const std::size_t bytes = reads_expected ? piece_bytes_beside_reads : piece_bytes;
+  lane_porters_.run([this, bytes] { movers_.workers().work_here(bytes); }, [] { return false; });
 }
 
 /// Here every system call is taken from a rank's compute. So each round sends to a machine once,
@@ -143,13 +145,16 @@ bool Agent::serve_round(std::span<const epoll_event> events) {
   handle(events);
   const std::size_t commands = sessions_.take_commands();
   operations_ += commands;
+  sessions_.lift_holdups(now_);
   network_.take_results();
   flush(true);
   cores_.set_waiting(sessions_.waiting_cores());
   if (network_.take_news_of_slices()) movers_.workers().dispatch();
+  if (movers_.workers().is_stalled()) copy_a_piece();
   // Commands that have only just come can wait for the next batch, but not those past a turn's end.
   const bool turn_was_cut = commands >= core::Turn::most_pulls && sessions_.has_commands();
-  return network_.take_news_of_full_read() || turn_was_cut || engine_.has_more_to_flush();
+  return network_.take_news_of_full_read() || turn_was_cut || engine_.has_more_to_flush() ||
+         movers_.workers().is_stalled();
 }
 
 /// Lets work gather until the next round is due. False if the load is too light for that, or a rank

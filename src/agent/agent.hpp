@@ -61,7 +61,7 @@ class Agent final : core::Host {
   void finish();
   SliceEnd end_of(const core::SliceJob& job) {
     Session& session = sessions_[job.session];
-    return {job, &session.memory, &session.couriers};
+    return {job, &session.memory, &session.couriers, &session.copier.holdup()};
   }
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
@@ -85,12 +85,15 @@ class Agent final : core::Host {
   void note_departure(wire::PeerId endpoint) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override {
     ++operations_;
-    return sessions_[session].memory.read(address, into);
+    return sessions_[session].copier.read(address, into);
   }
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override {
-    return sessions_[session].memory.write(address, bytes);
+    return sessions_[session].copier.write(address, bytes);
   }
-  bool is_exiting(core::SessionId session) override { return sessions_[session].memory.is_gone(); }
+  bool is_held_up(core::SessionId session) override {
+    return sessions_[session].copier.is_held_up();
+  }
+  bool is_exiting(core::SessionId session) override { return sessions_[session].copier.is_gone(); }
   bool has_died(core::SessionId session) override { return sessions_[session].has_died(); }
   void release(core::SessionId session) override { sessions_[session].endpoint = nullptr; }
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
@@ -140,6 +143,8 @@ class Agent final : core::Host {
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;
   Movers movers_;  ///< After the sessions, so that it stops before their memory goes.
+  /// They take the turns for which no copy worker is to be had.
+  Porters lane_porters_{{.looks = 1}};
   Network network_;
 
   std::array<epoll_event, 64> events_{};

@@ -31,10 +31,13 @@ void edit(std::byte* record, Edit change) {
 
 void Reporter::complete(wire::CompletionReport report, ByteView payload) {
   if (payload.empty()) return write_in_order(report);
-  if (payload.size() > wire::inline_limit ||
-      memory_.mapped({report.address, payload.size()}) != nullptr) {
-    if (!memory_.write(report.address, payload)) report.cause = Cause::bad_buffer;
-    return write_in_order(report);
+  const bool fits_ring = payload.size() <= wire::inline_limit;
+  if (!fits_ring || memory_.is_mapped({report.address, payload.size()})) {
+    const bool written = memory_.write(report.address, payload);
+    if (written || !memory_.is_held_up()) {
+      if (!written) report.cause = Cause::bad_buffer;
+      return write_in_order(report);
+    }
   }
 
   report.unplaced = static_cast<std::uint32_t>(payload.size());
@@ -46,7 +49,7 @@ void Reporter::complete(wire::CompletionReport report, ByteView payload) {
     lying_end_ = writer_.position();
     return;
   }
-  staged_reports_.push_back({backlog_.size(), staged_.size(), payload.size()});
+  staged_reports_.push_back({backlog_start_ + backlog_.size(), payload.size()});
   backlog_.append(bytes_of(report));
   staged_.append(payload);
   if (staged_.size() >= staged_limit) place_staged();
@@ -75,7 +78,7 @@ void Reporter::write_in_order(const Report& report) {
 /// A round's first report goes out at once, as it may be all that the rank waits for.
 template <typename Report>
 bool Reporter::write(const Report& report, ByteView payload) {
-  if (!writer_.stage(report, payload)) return false;
+  if (memory_.is_held_up() || !writer_.stage(report, payload)) return false;
   if (!std::exchange(written_, true) || writer_.staged_bytes() >= batch_bytes) writer_.publish();
   return true;
 }
@@ -88,6 +91,11 @@ bool Reporter::rank_is_looking() {
 }
 
 void Reporter::catch_up(Instant now) {
+  if (placing_ != Placing::none && !memory_.is_held_up()) {
+    // These go out before the next payloads can begin another holdup.
+    finish_placing();
+    write_backlog();
+  }
   if (!backlog_.empty()) {
     place_staged();
     write_backlog();
@@ -105,18 +113,20 @@ void Reporter::catch_up(Instant now) {
 }
 
 void Reporter::place_staged() {
+  if (memory_.is_held_up()) return;
+  ByteView rest = staged_.bytes();
   for (const Staged& staged : staged_reports_) {
-    piece_reports_.push_back(backlog_.bytes().data() + staged.report);
-    pieces_.push_back({.bytes = staged_.bytes().subspan(staged.start, staged.length)});
+    piece_reports_.push_back(report_of(staged));
+    pieces_.push_back({.bytes = rest.first(staged.length)});
+    rest = rest.subspan(staged.length);
   }
-  place();
-  staged_reports_.clear();
-  staged_.clear();
+  place(Placing::staged);
 }
 
 void Reporter::write_backlog() {
   full_at_ = channel_.reports.released.load(std::memory_order_acquire);
-  while (!backlog_.empty()) {
+  while (!backlog_.empty() &&
+         (staged_reports_.empty() || staged_reports_.front().report != backlog_start_)) {
     ByteView rest = backlog_.bytes();
     const bool completion =
         static_cast<wire::ReportKind>(rest.front()) == wire::ReportKind::completion;
@@ -124,12 +134,14 @@ void Reporter::write_backlog() {
                      : write(*take<wire::PeerReport>(rest)))) {
       return;
     }
+    backlog_start_ += backlog_.size() - rest.size();
     backlog_.drop_front(backlog_.size() - rest.size());
   }
   backlog_.trim(mebibyte);
 }
 
 void Reporter::place_lying(Instant now) {
+  if (memory_.is_held_up()) return;
   const auto released = [&] { return channel_.reports.released.load(std::memory_order_acquire); };
   if (const std::uint64_t seen = released(); seen > lying_start_) {
     // The rank is taking them itself. What is left gets its own time.
@@ -148,24 +160,36 @@ void Reporter::place_lying(Instant now) {
     piece_reports_.push_back(record.data());
     pieces_.push_back({.bytes = record.subspan(sizeof(wire::CompletionReport))});
   }
-  place();
-  channel_.unlock_reports();
-  lying_start_ = lying_end_;
-  lying_since_.reset();
-  written_ = true;  // The rank may have found the lock taken, and gone to sleep.
+  place(Placing::lying);
 }
 
-/// Writes each of `pieces_` to where its report says, and notes that in the report.
-void Reporter::place() {
+/// Writes each of `pieces_` to where its report says.
+void Reporter::place(Placing placing) {
   for (std::size_t index = 0; index < pieces_.size(); ++index) {
     edit(piece_reports_[index], [&](auto& report) { pieces_[index].address = report.address; });
   }
-  memory_.write_all(pieces_);
+  placing_ = placing;
+  if (memory_.write_all(pieces_)) finish_placing();
+}
+
+/// Notes in each report how that went. In a holdup, the backlog may have grown and moved.
+void Reporter::finish_placing() {
+  const bool staged = std::exchange(placing_, Placing::none) == Placing::staged;
   for (std::size_t index = 0; index < pieces_.size(); ++index) {
-    edit(piece_reports_[index], [&](wire::CompletionReport& report) {
+    std::byte* record = staged ? report_of(staged_reports_[index]) : piece_reports_[index];
+    edit(record, [&](wire::CompletionReport& report) {
       report.unplaced = 0;
-      if (!pieces_[index].written) report.cause = Cause::bad_buffer;
+      if (!memory_.was_written(index)) report.cause = Cause::bad_buffer;
     });
+  }
+  if (staged) {
+    staged_reports_.erase(staged_reports_.begin(), staged_reports_.begin() + std::ssize(pieces_));
+    for (const auto& piece : pieces_) staged_.drop_front(piece.bytes.size());
+  } else {
+    channel_.unlock_reports();
+    lying_start_ = lying_end_;
+    lying_since_.reset();
+    written_ = true;  // The rank may have found the lock taken, and gone to sleep.
   }
   pieces_.clear();
   piece_reports_.clear();

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "agent/copier.hpp"
 #include "base/byte_queue.hpp"
 #include "transport/local/channel.hpp"
-#include "transport/local/rank_memory.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::agent {
@@ -17,12 +17,14 @@ namespace orrery::agent {
 ///
 /// When the ring is full, reports wait here until the rank's background thread has made room.
 /// There is at most one for each of the rank's requests, and `backlog_limit` bounds the rest.
+///
+/// They also wait while the rank's memory is held up, so no copy lands after its completion.
 class Reporter {
  public:
   static constexpr std::size_t backlog_limit =
       2 * sizeof(wire::CompletionReport) * wire::request_limit;
 
-  Reporter(transport::Channel& channel, const transport::RankMemory& memory)
+  Reporter(transport::Channel& channel, Copier& memory)
       : channel_(channel), memory_(memory), writer_(channel.reports) {}
 
   void complete(wire::CompletionReport report, ByteView payload);
@@ -43,12 +45,14 @@ class Reporter {
   [[nodiscard]] bool overflows() const { return backlog_.size() > backlog_limit; }
 
  private:
-  /// A payload that waits for the end of the round. Offsets are into the backlog and `staged_`.
+  /// A payload that waits for the end of the round. They lie in `staged_` in order.
   struct Staged {
-    std::size_t report;
-    std::size_t start;
+    std::size_t report;  ///< Counted from the first that was ever in the backlog.
     std::size_t length;
   };
+
+  /// Which payloads are on their way. That outlasts the call only in a holdup.
+  enum class Placing : std::uint8_t { none, staged, lying };
 
   template <typename Report>
   void write_in_order(const Report& report);
@@ -59,20 +63,26 @@ class Reporter {
   void place_staged();
   void write_backlog();
   void place_lying(Instant now);
-  void place();
+  void place(Placing placing);
+  void finish_placing();
+  [[nodiscard]] std::byte* report_of(const Staged& staged) const {
+    return backlog_.bytes().data() + (staged.report - backlog_start_);
+  }
 
   transport::Channel& channel_;
-  const transport::RankMemory& memory_;
+  Copier& memory_;
   transport::RingWriter writer_;
   bool written_ = false;
 
   ByteQueue backlog_;
+  std::size_t backlog_start_ = 0;
   std::uint64_t full_at_ = 0;  ///< Where the rank stood when the backlog was last tried.
   std::uint64_t told_full_at_ = UINT64_MAX;
   ByteQueue staged_;
   std::vector<Staged> staged_reports_;
   std::vector<transport::RankMemory::Piece> pieces_;
   std::vector<std::byte*> piece_reports_;
+  Placing placing_ = Placing::none;
 
   /// The stretch of the ring that may hold payloads which are not in their buffers yet.
   std::uint64_t lying_start_ = 0;

@@ -8,6 +8,9 @@
 namespace orrery::agent {
 namespace {
 
+/// Nothing rings when a holdup ends.
+constexpr Duration holdup_visit_interval = 1ms;
+
 Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor which) {
   const auto index = static_cast<std::size_t>(which);
   return index < files.size() ? std::move(files[index]) : Descriptor{};
@@ -37,14 +40,15 @@ std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener) {
 }  // namespace
 
 Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-                 transport::RankMemory rank_memory)
+                 transport::RankMemory rank_memory, Porters& porters)
     : socket(std::move(local_socket)),
       process(std::move(process_handle)),
       mapping(std::move(channel_memory)),
       channel(*reinterpret_cast<transport::Channel*>(mapping.bytes().data())),
       memory(std::move(rank_memory)),
+      copier(memory, porters),
       commands(channel.commands),
-      reporter(channel, memory) {}
+      reporter(channel, copier) {}
 
 Sessions::Sessions(const Settings& settings, const wire::AgentPlan& plan,
                    const wire::JobTable& table, Descriptor listener, const Poller& poller,
@@ -123,7 +127,24 @@ void Sessions::flush(Instant now) {
   if (any_ended_) remove_ended();
 }
 
+bool Sessions::lift_holdups(Instant now) {
+  bool any = false;
+  for (const core::SessionId id : active_) {
+    Session& session = (*this)[id];
+    if (!session.copier.is_held_up()) continue;
+    const auto late = session.copier.lift();
+    if (!late) continue;
+    any = true;
+    // The reports go first, as the engine may begin the next holdup at once.
+    session.reporter.flush(now);
+    engine_.holdup_ended(id, late->succeeded, late->bytes.bytes());
+  }
+  return any;
+}
+
 void Sessions::tick(Instant now) {
+  porters_.renew();
+  for (auto& session : std::exchange(lingering_, {})) destroy(std::move(session));
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];
     transport::beat(session.channel.agent_pulse, now);
@@ -160,6 +181,8 @@ Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
   Instant earliest = at_the_latest;
   for (const core::SessionId id : active_) {
     earliest = std::min(earliest, by_id_[id.value]->reporter.next_visit(now).value_or(earliest));
+    if (by_id_[id.value]->copier.is_held_up())
+      earliest = std::min(earliest, now + holdup_visit_interval);
   }
   return earliest;
 }
@@ -256,7 +279,7 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
   if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
     return tl::unexpected(AttachRefusal::bad_memory);
   }
-  auto memory = transport::RankMemory::open(
+  transport::RankMemory memory(
       {.process = applicant.process,
        .guard_address = request.guard_address,
        .arena = std::move(*arena),
@@ -265,9 +288,13 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
        .map = transport::MemoryMap(take_file(files, AttachDescriptor::map)),
        .death_mark = &reinterpret_cast<transport::Channel*>(channel->bytes().data())->rank_death},
       settings_.cross_memory);
-  if (!memory) return tl::unexpected(AttachRefusal::bad_memory);
-  by_id_.push_back(std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
-                                             std::move(*channel), std::move(*memory)));
+  auto session = std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
+                                           std::move(*channel), std::move(memory), porters_);
+  if (!session->copier.find_way_in()) {
+    applicant.socket = std::move(session->socket);
+    return tl::unexpected(AttachRefusal::bad_memory);
+  }
+  by_id_.push_back(std::move(session));
   return core::SessionId{static_cast<std::uint32_t>(by_id_.size() - 1)};
 }
 
@@ -297,6 +324,8 @@ void Sessions::remove_ended() {
 }
 
 void Sessions::destroy(std::unique_ptr<Session> session) {
+  if (session->copier.is_held_up() && !session->copier.lift())
+    return lingering_.push_back(std::move(session));
   unmapper_.unmap(session->memory.take_arena());
 }
 

@@ -17,7 +17,7 @@ namespace orrery::agent {
 
 struct Session {
   Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-          transport::RankMemory rank_memory);
+          transport::RankMemory rank_memory, Porters& porters);
 
   [[nodiscard]] bool has_died() const { return transport::DeathMark::is_on(channel.rank_death); }
 
@@ -27,6 +27,7 @@ struct Session {
   Mapping mapping;
   transport::Channel& channel;
   transport::RankMemory memory;
+  Copier copier;  ///< The control thread uses this, and never `memory` itself.
   transport::RingReader commands;
   Reporter reporter;
   transport::Couriers couriers;
@@ -51,6 +52,8 @@ class Sessions {
   std::size_t take_commands();
   [[nodiscard]] bool has_commands() const;
   void flush(Instant now);
+  /// Tells the engine of the holdups that have ended. False if none has.
+  bool lift_holdups(Instant now);
   /// Beats the agent's pulse, and feels each rank's.
   void tick(Instant now);
 
@@ -99,7 +102,10 @@ class Sessions {
   std::uint64_t last_applicant_ = 0;
   std::vector<std::unique_ptr<Session>> by_id_;
   std::vector<core::SessionId> active_;
+  std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended in a holdup.
   bool any_ended_ = false;
+  /// Last, so that its threads stop before the sessions go.
+  Porters porters_{{.looks = 100, .looks_at_sleep = 8}};
 };
 
 }  // namespace orrery::agent

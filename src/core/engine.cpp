@@ -75,6 +75,12 @@ void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
   while (read_own_stream()) continue;
 }
 
+void Engine::holdup_ended(SessionId session, bool succeeded, ByteView bytes_read) {
+  server_.answer_late(session, succeeded, bytes_read);
+  puller_.holdup_ended(session, succeeded);
+  outbox_.try_again();
+}
+
 std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
   const Machine* machine = links_.accept(greeting);
   if (machine == nullptr) return std::nullopt;
@@ -111,6 +117,7 @@ void Engine::tick() {
   resolver_.tick();
   links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
+  outbox_.try_again();
   inbox_.tick();
 }
 
@@ -141,6 +148,7 @@ void Engine::link_interrupted(Machine& machine) {
 
 void Engine::link_lost(Machine& machine, Cause cause) {
   server_.interrupt(machine.id);
+  server_.forget_late_answers(machine);
   losses_.lose(machine, cause);
   tenancy_.note_loss(machine, cause);
 }

@@ -63,6 +63,9 @@ class Engine final : LinkObserver {
   /// At each tick, with what the host has seen of the rank's pulse.
   void rank_watched(Endpoint& endpoint, const Silence& silence);
 
+  /// If a `read` or `write` began the holdup, this is how its copy has ended.
+  void holdup_ended(SessionId session, bool succeeded, ByteView bytes_read);
+
   void rank_died(Endpoint& endpoint) { tenancy_.die(endpoint); }
   void rank_paused(const wire::RankPause& pause) { tenancy_.note_pause(pause); }
   void rank_exited(const wire::RankExit& exit) {

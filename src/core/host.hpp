@@ -49,9 +49,14 @@ class Host {
   virtual void describe(SessionId /*session*/, const wire::RegionReport& /*report*/) {}
   /// The endpoint has begun to leave, or has died. No peer has been told yet.
   virtual void note_departure(wire::PeerId /*endpoint*/) {}
-  /// These take effect before they return. False if the memory isn't there.
+  /// These take effect before they return. False if the memory isn't there, or is held up.
   virtual bool read(SessionId session, std::uint64_t address, ByteSpan into) = 0;
   virtual bool write(SessionId session, std::uint64_t address, ByteView bytes) = 0;
+  /// Whether a copy that the host no longer waits for may still touch the session's memory. That
+  /// begins in a `read` or `write` which fails while its copy goes on, or in any other call that
+  /// names the session, or in `disconnect`. It lasts until just before `Engine::holdup_ended`.
+  /// Meanwhile no report reaches the session, and a `read` or `write` that fails has done nothing.
+  virtual bool is_held_up(SessionId /*session*/) { return false; }
   /// Asked after an access has failed. If true, `Engine::rank_died` is sure to follow.
   virtual bool is_exiting(SessionId /*session*/) { return false; }
   /// The same, but cheap enough to ask before anything is accepted for the session.
@@ -74,7 +79,8 @@ class Host {
   /// How much the control connection took. If not all, `Engine::writable` follows.
   virtual std::size_t transmit(wire::MachineId machine, ByteView bytes) = 0;
   /// Ends the control connection, any dial and all bulk lanes, and drops their slice jobs. On
-  /// return, none of those touches memory any more. Their events may still arrive.
+  /// return, none of those touches memory any more, unless its session is held up. Their events may
+  /// still arrive.
   virtual void disconnect(wire::MachineId machine) = 0;
   /// Whether the present connection to this machine, or its bulk lanes, have yet to deliver a large
   /// packet, and are trying in vain to do so.
@@ -91,7 +97,8 @@ class Host {
   virtual void forget_slice(wire::MachineId machine, wire::SliceId slice) = 0;
 
   /// How many bytes of a guarded slice from another machine have been stored, from its start. The
-  /// core asks once, when the slice has landed or can no longer land, and the host then forgets it.
+  /// core asks when the slice has landed or been dropped, and the host then forgets it. If the
+  /// session was held up, it asks once more afterwards, for the bytes that have been stored since.
   virtual std::uint64_t take_stored_bytes(wire::SliceId /*slice*/) { return 0; }
 
   /// When a card would have registered a region of this length. The engine is flushed by then.

@@ -16,3 +16,8 @@ target_compile_definitions(agent_test PRIVATE STEADY_RANKS="$<TARGET_FILE:steady
                                               ONE_TRANSFER="$<TARGET_FILE:one_transfer>"
                                               DAMAGED_AGENT="$<TARGET_FILE:damaged_agent>")
 add_dependencies(agent_test steady_ranks one_transfer damaged_agent)
+
+add_executable(slow_memory_agent slow_memory.cpp ${PROJECT_SOURCE_DIR}/src/agent/main.cpp)
+target_link_libraries(slow_memory_agent PRIVATE orrery_agent)
+target_link_options(slow_memory_agent PRIVATE LINKER:--wrap=process_vm_readv,--wrap=process_vm_writev)
+set_target_properties(slow_memory_agent PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -22,9 +22,12 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
       source[index] = std::byte(index % 251);
   }
 
-  SliceEnd end_in(ByteSpan buffer, std::size_t slice) const {
+  SliceEnd end_in(ByteSpan buffer, std::size_t slice) {
     const wire::Extent extent{test::address_of(&buffer[slice * slice_bytes]), slice_bytes};
-    return {{.slice = {slice}, .receipt = slice, .memory = extent, .registered = true}, &memory};
+    return {{.slice = {slice}, .receipt = slice, .memory = extent, .registered = true},
+            &memory,
+            nullptr,
+            &holdup};
   }
 
   void start(const SliceEnd& from, const SliceEnd& to) {
@@ -37,6 +40,11 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
     ASSERT_TRUE(transport::await(listener, POLLIN, Clock::now() + 1min));
     movers.accepted(machine, transport::accept_from(listener));
     movers.dialled(machine, lane, std::move(socket));
+  }
+
+  void disconnect() {
+    movers.disconnect(machine);
+    while (holdup.is_on() && !holdup.lift()) std::this_thread::yield();
   }
 
   /// Each slice's outcome, once that many have both been sent and landed.
@@ -70,6 +78,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   const ByteSpan target = pool.last(slice_count * slice_bytes);
   const Descriptor listener =
       transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
+  Holdup holdup;
   Cores cores{wire::CoreLayout::unknown, {}};
   Movers movers{cores, {}, way == Way::checked};
 };
@@ -134,7 +143,7 @@ TEST_P(Lanes, AfterADisconnectTheBoardKnowsHowMuchOfAGuardedSliceWasStored) {
     start(end_in(source, slice), to);
   }
   await_slices(1);
-  movers.disconnect(machine);
+  disconnect();
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     const ByteSpan place = target.subspan(slice * slice_bytes, slice_bytes);
     const auto untouched = std::ranges::find(place, std::byte{0xff});
@@ -147,7 +156,7 @@ TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
     start(end_in(source, slice), end_in(target, slice));
   }
   movers.workers().dispatch();
-  movers.disconnect(machine);
+  disconnect();
   std::memset(target.data(), 0, target.size());
   std::this_thread::sleep_for(50ms);
   EXPECT_EQ(std::memcmp(target.data(), std::vector<char>(target.size()).data(), target.size()), 0);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <climits>
 #include <numeric>
 #include <thread>
 
@@ -40,7 +41,9 @@ class ReporterTest : public testing::Test {
   const transport::RankMemory memory = own.open().value();
   const std::unique_ptr<transport::Channel> channel = std::make_unique<transport::Channel>();
   transport::RingReader reader{channel->reports};
-  Reporter reporter{*channel, memory};
+  Porters porters{{.looks = INT_MAX, .looks_at_sleep = INT_MAX}};
+  Copier copier{memory, porters};
+  Reporter reporter{*channel, copier};
   Instant now;
 };
 
@@ -50,6 +53,22 @@ TEST_F(ReporterTest, APayloadIsPlacedThoughTheRankNeverLooks) {
   let_time_pass();
   EXPECT_EQ(buffer, 7);
   EXPECT_EQ(take_reports().at(0).unplaced, 0);
+}
+
+TEST_F(ReporterTest, NoReportGoesOutInAHoldup) {
+  std::uint32_t buffer = 0;
+  copier.holdup().enter();
+  copier.holdup().begin();
+  complete(7, &buffer);
+  reporter.complete({.request = {8}}, {});
+  let_time_pass();
+  EXPECT_FALSE(copier.lift());
+  EXPECT_TRUE(take_reports().empty());
+  copier.holdup().leave();
+  ASSERT_TRUE(copier.lift());
+  let_time_pass();
+  EXPECT_EQ(buffer, 7);
+  EXPECT_EQ(take_reports().size(), 2);
 }
 
 TEST_F(ReporterTest, AReleasedBufferIsNeverWrittenAgain) {

@@ -32,6 +32,7 @@ class LocalAgent final : core::Host {
       const agent::Token token = agent::Token::of(event);
       if (token.source != agent::Source::doorbell) sessions_.on_event(token);
     }
+    sessions_.lift_holdups(now_);
     engine_.flush();
     sessions_.flush(now_);
     cores_.set_waiting(sessions_.waiting_cores());
@@ -51,11 +52,12 @@ class LocalAgent final : core::Host {
     sessions_[session].reporter.announce(report);
   }
   bool read(Id session, std::uint64_t address, ByteSpan into) override {
-    return sessions_[session].memory.read(address, into);
+    return sessions_[session].copier.read(address, into);
   }
   bool write(Id session, std::uint64_t address, ByteView bytes) override {
-    return sessions_[session].memory.write(address, bytes);
+    return sessions_[session].copier.write(address, bytes);
   }
+  bool is_held_up(Id session) override { return sessions_[session].copier.is_held_up(); }
   void release(Id session) override { sessions_[session].endpoint = nullptr; }
   void send_datagram(const wire::NetworkAddress&, ByteView) override {}
   void dial(wire::MachineId, const wire::NetworkAddress&, const wire::Greeting&) override {}

@@ -69,6 +69,11 @@ endforeach()
 conformance(profile ${usual} LAUNCH ${network} --network ethernet-10)
 # With checksums, all bulk bytes are staged by design.
 conformance(checksum ${usual}:Staging* LAUNCH ${network} SETTINGS ORRERY_CHECKSUM=on)
+# Every thirtieth copy is held up. The bursts would take a minute.
+foreach(transport one_machine network)
+  conformance(${transport}.slow_memory OneSided*:Matching*:Messages.ArriveExactly* LAUNCH ${${transport}}
+              SETTINGS ORRERY_AGENT=$<TARGET_FILE:slow_memory_agent>)
+endforeach()
 conformance(alone Groups*:Endpoints*:BadInput*:OneSided*)
 conformance(polling Messages.Bursts*:Waiting* LAUNCH --machines 2 --ranks-per-machine 1 --poll)
 # With a rank on every core, the agent works on theirs, and in batches. These jobs are pinned.

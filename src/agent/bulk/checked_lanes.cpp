@@ -60,7 +60,7 @@ bool CheckedReceivingLane::place(ByteView record) {
   if (!piece) return false;
   if (!first_) {
     first_ = piece;
-    target_ = board_.claim(machine_, piece->slice);
+    target_ = claim(piece->slice);
     offset_ = 0;
     placed_ = true;
   }
@@ -79,6 +79,7 @@ bool CheckedReceivingLane::place(ByteView record) {
   if (intact && offset_ < length) return true;
 
   first_.reset();
+  end_use();
   if (target_) {
     board_.post({LaneEvent::Kind::landed, machine_, piece->slice.value,
                  slice_outcome(piece->source, placed_), piece->registered != 0, book(0)});

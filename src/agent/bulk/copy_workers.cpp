@@ -11,6 +11,8 @@ namespace {
 /// A staged piece should stay in the core's cache between its two copies.
 constexpr std::size_t worker_piece_bytes = 256 * kibibyte;
 constexpr int pieces_per_turn = 4;
+/// A turn that has taken this long is waiting for a rank's memory, and may go on doing so.
+constexpr Duration longest_turn = 40ms;
 
 }  // namespace
 
@@ -37,7 +39,8 @@ void CopyWorkers::dispatch() {
 
 bool CopyWorkers::is_stalled() const {
   return has_backlog() && std::ranges::all_of(workers_, [](const Worker& worker) {
-           return worker.state == Worker::State::free;
+           return worker.state == Worker::State::free ||
+                  Clock::now() - worker.assigned_at.load() > longest_turn;
          });
 }
 
@@ -47,8 +50,8 @@ void CopyWorkers::work_here(std::size_t piece_bytes) {
   const std::uint64_t lane = ready_.front();
   ready_.pop_front();
   lock.unlock();
-  control_scratch_.resize(worker_piece_bytes);
-  const Lane::Turn turn = work_(lane, ByteSpan{control_scratch_}.first(piece_bytes), 1);
+  thread_local std::vector<std::byte> scratch(worker_piece_bytes);
+  const Lane::Turn turn = work_(lane, ByteSpan{scratch}.first(piece_bytes), 1);
   hand_out(nullptr, turn.still_ready ? std::optional{lane} : std::nullopt);
 }
 
@@ -86,6 +89,7 @@ void CopyWorkers::hand_out(Worker* finished, std::optional<std::uint64_t> still_
     for (Worker* next = nullptr; !ready_.empty() && (next = cheapest_free(finished)) != nullptr;) {
       next->lane = ready_.front();
       ready_.pop_front();
+      next->assigned_at = Clock::now();
       next->state = Worker::State::assigned;
       cores_.set_copying(next->core, true);
       assigned.push_back(next);

@@ -16,7 +16,7 @@
 
 namespace orrery::agent {
 
-/// Only the control thread calls in.
+/// Only the control thread calls in, and its porters `work_here`.
 class CopyWorkers {
  public:
   /// Gives the lane with this number one turn, with that scratch memory and number of pieces.
@@ -32,10 +32,10 @@ class CopyWorkers {
 
   /// Whether a lane is ready that no worker was free for.
   [[nodiscard]] bool has_backlog() const { return has_backlog_.load(std::memory_order_relaxed); }
-  /// Whether there is a backlog, and no worker is at work that would come to it.
+  /// Whether there is a backlog, and no worker is at work that would soon come to it.
   [[nodiscard]] bool is_stalled() const;
   /// Moves one piece of at most that size from the backlog, on the calling thread. After a long
-  /// pause it does nothing until the next tick, since only the calling thread can renew the
+  /// pause it does nothing until the next tick, since only the control thread can renew the
   /// licence.
   void work_here(std::size_t piece_bytes);
 
@@ -46,6 +46,7 @@ class CopyWorkers {
     Cores::Index core = 0;
     std::uint64_t lane = 0;
     std::atomic<State> state = State::free;
+    std::atomic<Instant> assigned_at{};
     std::jthread thread;
   };
 
@@ -56,7 +57,6 @@ class CopyWorkers {
   Cores& cores_;
   const LaneBoard& board_;
   const Work work_;
-  std::vector<std::byte> control_scratch_;
   std::atomic<bool> has_backlog_ = false;
 
   std::mutex mutex_;                 ///< Never held during a system call.

@@ -6,7 +6,8 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
   const SliceEnd* source = current();
   if (source == nullptr) return Step::waits;
   const core::SliceJob& job = source->job;
-  if (copied_ == 0) target_ = board_.claim(machine_, job.slice);
+  if (copied_ == 0) target_ = claim(job.slice);
+  if (is_closed()) return Step::waits;
   ORRERY_INVARIANT(target_ && target_->job.memory.length == job.memory.length);
 
   const auto helped = copy_through_ranks(*source, pieces_per_errand * scratch.size());

@@ -52,12 +52,26 @@ void LaneBoard::take_events(std::vector<LaneEvent>& into) {
 }
 
 Lane::Turn Lane::take_turn(ByteSpan scratch, int pieces) {
-  const std::lock_guard lock(turn_);
+  const std::lock_guard only_one(turn_);
+  std::unique_lock lock(use_);
   if (closed_) return {};
+  in_turn_ = true;
+  lock.unlock();
+  const Turn turn = move(scratch, pieces);
+  lock.lock();
+  in_turn_ = false;
+  if (closed_) {
+    file_ = {};
+    for (Holdup* holdup : in_use_) holdup->leave();
+  }
+  return turn;
+}
+
+Lane::Turn Lane::move(ByteSpan scratch, int pieces) {
   Step last = Step::moved;
   if (throttle_) scratch = throttle_->piece_of(scratch);
   // Short slices count for what they are, or each would cost a whole turn's system calls.
-  for (std::size_t used = 0; last == Step::moved && used < pieces * scratch.size() &&
+  for (std::size_t used = 0; last == Step::moved && !closed_ && used < pieces * scratch.size() &&
                              !(throttle_ && throttle_->rests());) {
     booked_bytes_ = 0;
     last = step(scratch);
@@ -84,9 +98,32 @@ Lane::Step Lane::book(const transport::CourierLine::Moved& moved) {
 }
 
 void Lane::close() {
-  const std::lock_guard lock(turn_);
+  const std::lock_guard lock(use_);
   closed_ = true;
-  file_ = {};
+  if (!in_turn_) {
+    file_ = {};
+    return;
+  }
+  for (Holdup* holdup : in_use_) {
+    holdup->enter();
+    holdup->begin();
+  }
+}
+
+bool Lane::begin_use(const SliceEnd& end) {
+  const std::lock_guard lock(use_);
+  if (!closed_ && end.holdup != nullptr) in_use_.push_back(end.holdup);
+  return !closed_;
+}
+
+std::optional<SliceEnd> Lane::claim(wire::SliceId slice) {
+  const auto end = board_.claim(machine_, slice);
+  return end && begin_use(*end) ? end : std::nullopt;
+}
+
+void Lane::end_use() {
+  const std::lock_guard lock(use_);
+  if (!closed_) in_use_.clear();
 }
 
 void SourceLane::start(Descriptor file) {
@@ -105,7 +142,7 @@ void SourceLane::push(const SliceEnd& source) {
 const SliceEnd* SourceLane::current() {
   if (!current_) {
     const std::lock_guard lock(mutex_);
-    if (waiting_.empty()) return nullptr;
+    if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;
     current_ = waiting_.front();
     waiting_.pop_front();
   }
@@ -113,6 +150,7 @@ const SliceEnd* SourceLane::current() {
 }
 
 void SourceLane::finish_current() {
+  end_use();
   backlog_bytes_ -= current_->job.memory.length;
   board_.post({LaneEvent::Kind::sent, machine_, current_->job.receipt});
   current_.reset();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agent/emulation/throttle.hpp"
+#include "agent/holdup.hpp"
 #include "agent/poller.hpp"
 #include "core/host.hpp"
 #include "transport/local/couriers.hpp"
@@ -20,6 +21,7 @@ struct SliceEnd {
   core::SliceJob job;
   const transport::RankMemory* memory = nullptr;
   transport::Couriers* couriers = nullptr;
+  Holdup* holdup = nullptr;
 
   [[nodiscard]] wire::SourceState read(std::uint64_t offset, ByteSpan into) const {
     if (memory->read(job.memory.address + offset, into)) return wire::SourceState::intact;
@@ -103,11 +105,12 @@ class Lane {
   Turn take_turn(ByteSpan scratch, int pieces);
   /// Before the first turn, if the lane is to pass through an emulated port.
   void throttle(transport::Port& port) { throttle_.emplace(port); }
-  /// Waits out a turn in progress. The lane touches no memory afterwards.
+  /// The lane touches no memory afterwards, except that a turn in progress ends its step. The
+  /// sessions of its slice are held up until then.
   void close();
 
   [[nodiscard]] std::uint64_t number() const { return number_; }
-  /// For the control thread, which alone opens and closes it.
+  /// For the control thread, while the lane is open.
   [[nodiscard]] const Descriptor& file() const { return file_; }
 
  protected:
@@ -131,17 +134,31 @@ class Lane {
   /// Books what a rank's own thread has helped to move, and says how the step ended.
   Step book(const transport::CourierLine::Moved& moved);
 
+  /// Comes before a slice's memory is touched. False if the lane has been closed.
+  bool begin_use(const SliceEnd& end);
+  /// The expected end, which is then in use. Nothing if there is none, or the lane has been closed.
+  std::optional<SliceEnd> claim(wire::SliceId slice);
+  /// Comes before the end of a slice is reported.
+  void end_use();
+  [[nodiscard]] bool is_closed() const { return closed_; }
+
   LaneBoard& board_;
   const wire::MachineId machine_;
   Descriptor file_;
 
  private:
+  Turn move(ByteSpan scratch, int pieces);
+
   const std::uint64_t number_;
   std::optional<Throttle> throttle_;
   std::mutex turn_;
   std::size_t booked_bytes_ = 0;  ///< In this step.
   Duration rank_cpu_time_{};      ///< In this turn.
-  bool closed_ = false;
+
+  std::mutex use_;  ///< Guards the rest. Never held during a step.
+  std::atomic<bool> closed_ = false;
+  bool in_turn_ = false;
+  std::vector<Holdup*> in_use_;  ///< Of the slice under way. Once closed, those that were begun.
 };
 
 /// A lane that is given its slices by the control thread.

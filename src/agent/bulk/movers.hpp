@@ -33,7 +33,7 @@ class Movers {
   std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job);
   void dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket);
   void accepted(wire::MachineId machine, Descriptor socket);
-  /// On return, no lane of that machine touches memory any more.
+  /// On return, no lane of that machine touches memory any more, unless its session is held up.
   void disconnect(wire::MachineId machine);
   [[nodiscard]] bool is_open(std::uint64_t lane) { return find(lane) != nullptr; }
   /// Of the open lanes to another machine.

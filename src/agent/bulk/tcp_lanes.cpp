@@ -100,6 +100,7 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
   if (trailer_read_ < sizeof(trailer_)) return step;
 
   if (held_) place_held();
+  end_use();
   if (target_) {
     const Cause cause = slice_outcome(trailer_.source, placed_);
     board_.post({LaneEvent::Kind::landed, machine_, header_.slice.value, cause,
@@ -115,7 +116,7 @@ Lane::Step ReceivingLane::read_header() {
   if (!count) return Step::broke;
   header_read_ += *count;
   if (header_read_ < sizeof(header_)) return Step::waits;
-  target_ = board_.claim(machine_, header_.slice);
+  target_ = claim(header_.slice);
   placed_ = true;
   if (target_ && target_->job.memory.length != header_.length) return Step::broke;
   if (target_ && target_->job.guarded)

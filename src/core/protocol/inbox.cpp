@@ -375,16 +375,18 @@ bool Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Ke
 }
 
 /// False if the receive has failed for its buffer, which leaves the message to another. The host
-/// places a shorter payload later, into pages that the library has tried.
+/// places a shorter payload later, into pages that the library has tried, and any that is held up.
 bool Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                     ByteView payload) {
   const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
   payload = payload.first(envelope.at_sender ? 0 : length);
-  if (payload.size() > wire::inline_limit &&
-      !environment_.host.write(*endpoint.session, receive.buffer.address,
-                               std::exchange(payload, {}))) {
-    endpoints_.fail(endpoint, receive.request, Cause::bad_buffer, envelope.source);
-    return false;
+  if (payload.size() > wire::inline_limit) {
+    if (environment_.host.write(*endpoint.session, receive.buffer.address, payload)) {
+      payload = {};
+    } else if (!environment_.host.is_held_up(*endpoint.session)) {
+      endpoints_.fail(endpoint, receive.request, Cause::bad_buffer, envelope.source);
+      return false;
+    }
   }
   wire::CompletionReport report = describe(receive, envelope);
   environment_.tracer.reached(wire::Milestone::matched, endpoint.id, report, envelope.proposal,

@@ -18,6 +18,8 @@ constexpr int clogged_after_round_trips = 8;
 constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
 /// Leaving a shorter payload behind would save little of the stream.
 constexpr std::uint64_t least_flood_length = 256;
+/// Of the accesses to one peer that were put off, so many go again at each tick and each answer.
+constexpr std::size_t trial_accesses = 16;
 
 }  // namespace
 
@@ -154,8 +156,9 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
   Machine& machine = directory_[peer.machine];
   Route& route = route_to(peer.machine);
   Line& line = line_of(route, operation);
-  if (route.turns.empty() && line.may_send() && has_room(machine, route, operation)) {
-    return transmit(machine, route, line, index, copy);
+  if (route.turns.empty() && line.may_send() && has_room(machine, route, operation) &&
+      transmit(machine, route, line, index, copy)) {
+    return;
   }
   enqueue(line, line.waiting, index);
   give_turn(machine, route, line);
@@ -207,8 +210,11 @@ void Outbox::take_turns(Machine& machine, Route& route) {
     const PoolIndex index = dequeue(line);
     if (operations_[index].stage == Stage::ended) {
       operations_.remove(index);
-    } else {
-      transmit(machine, route, line, index, {});
+    } else if (!transmit(machine, route, line, index, {})) {
+      PoolQueue front;
+      enqueue(line, front, index);
+      line.waiting.prepend(operations_, front);
+      continue;
     }
     line.gate.left(index, environment_.now);
     give_turn(machine, route, line);
@@ -243,18 +249,26 @@ bool Outbox::append(Machine& machine, const Outgoing& operation, Frame frame, By
   });
 }
 
-void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy) {
+/// False if it has stalled the line, and is still queued.
+bool Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy) {
   Outgoing& operation = operations_[index];
   operation.stage = Stage::sent;
   const Stream& stream = links_.stream_to(machine);
   const std::uint64_t start = stream.end();
   std::uint64_t reply_bytes = 0;
   if (const auto* access = std::get_if<wire::AccessFrame>(&operation.frame)) {
-    if (!append(machine, operation, *access, copy)) return finish(index, Cause::bad_buffer);
+    if (!append(machine, operation, *access, copy)) {
+      environment_.host.is_held_up(*operation.endpoint->session) ? put_off(route, index)
+                                                                 : finish(index, Cause::bad_buffer);
+      return true;
+    }
     if (access->mode == wire::AccessMode::read) reply_bytes = access->length;
     if (takes_lanes(access->proposal, access->length)) prepare_lanes(machine);
-  } else {
-    append_envelope(machine, route, line, operation, copy);
+  } else if (!append_envelope(machine, route, line, operation, copy)) {
+    operation.stage = Stage::queued;
+    line.stalled = true;
+    held_up_.insert(machine.id);
+    return false;
   }
   operation.report.incarnation = machine.members[operation.report.peer.slot.value].incarnation;
   operation.ticket = {stream.end()};
@@ -266,9 +280,11 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   route.sent.push(operations_, index);
   ++line.sent;
   trace(wire::Milestone::sent, operation);
+  return true;
 }
 
-void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
+/// False, with nothing changed, if the payload must go with it and is held up.
+bool Outbox::append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
                              ByteView copy) {
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
   if (operation.abandoned) {
@@ -287,16 +303,52 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
     envelope.proposal = Protocol::pipeline;
   }
   const std::uint64_t payload_bytes = envelope.proposal == Protocol::eager ? envelope.length : 0;
+  const Gate gate_before = line.gate;
   envelope.resumes = line.gate.count_envelope(payload_bytes, line.waiting.empty()) ? 1 : 0;
   if (!append(machine, operation, envelope, copy)) {
+    const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
+    if (held_up && (!operation.automatic || operation.is_small_message())) {
+      line.gate = gate_before;
+      return false;
+    }
     // Its process may just have died, so it keeps its place, or later messages would hide the
-    // loss. The receive that matches it finds it withdrawn.
+    // loss. The receive that matches it finds it withdrawn, unless it is only held up.
     envelope.proposal = Protocol::pipeline;
-    operation.unreadable = true;
+    operation.unreadable = !held_up;
     append(machine, operation, envelope, copy);
   }
   if (takes_lanes(envelope.proposal, envelope.length)) prepare_lanes(machine);
   operation.carried = envelope.proposal == Protocol::eager;
+  return true;
+}
+
+void Outbox::put_off(Route& route, PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  operation.stage = Stage::queued;
+  line_to(route, operation.report.peer.slot).put_off.push(operations_, index);
+  held_up_.insert(operation.report.peer.machine);
+}
+
+void Outbox::try_again() {
+  std::erase_if(held_up_, [&](wire::MachineId id) {
+    Route& route = route_to(id);
+    for (Line& line : route.lines) {
+      line.stalled = false;
+      give_turn(directory_[id], route, line);
+      take_up(directory_[id], route, line);
+    }
+    return std::ranges::all_of(route.lines, [](const Line& line) { return line.put_off.empty(); });
+  });
+}
+
+/// Those that have ended don't count.
+void Outbox::take_up(Machine& machine, Route& route, Line& line) {
+  for (std::size_t count = 0; count < trial_accesses && !line.put_off.empty();) {
+    const PoolIndex index = line.put_off.pop(operations_);
+    if (operations_[index].stage != Stage::ended) ++count;
+    route.lines.front().waiting.push(operations_, index);
+    give_turn(machine, route, route.lines.front());
+  }
 }
 
 /// On a long link, dialling takes two round trips, and the fetch only one.

@@ -9,6 +9,9 @@
 // Aborting a queued or parked operation ends it here. A sent one is only doomed: the peer's
 // answer, or the loss of the link, is on its way, and decides whether the bytes arrived.
 //
+// An access that meets a holdup at either end is queued again, but aside, so that others pass it. A
+// message that must go eagerly stalls its line instead, as its order matters.
+//
 // Nobody is told of a send that is abandoned, so its envelope must arrive all the same, or its
 // receive would take the next message. If it is queued, or comes back, it goes on as a stand-in:
 // with no request and no payload. Any other abort, of which the receiver does hear, ends that too.
@@ -60,6 +63,8 @@ class Outbox {
 
   /// Sends what the windows now have room for.
   void flush();
+  /// At each tick, and when a holdup ends: for the operations that have met one.
+  void try_again();
   /// No window holds up a line that is showing to a rank of this machine, as the answers come at
   /// once. So it stops after `shown_here_limit` envelopes, until the next round.
   void begin_round() { shown_here_ = 0; }
@@ -131,6 +136,7 @@ class Outbox {
   struct Line {
     PoolQueue waiting;
     PoolQueue returned;
+    PoolQueue put_off;  ///< Accesses to this line's endpoint, until they are tried again.
     std::uint32_t sent = 0;
     /// Of the waiting messages that would go eagerly on any link, how many and how long.
     std::uint32_t small_count = 0;
@@ -139,9 +145,10 @@ class Outbox {
     std::uint64_t flood_length = UINT64_MAX;
     bool has_turn = false;  ///< Whether it is in the route's `turns`.
     bool declined = false;
+    bool stalled = false;  ///< The payload at its front is held up.
     Gate gate;
 
-    [[nodiscard]] bool may_send() const { return gate.may_send(sent); }
+    [[nodiscard]] bool may_send() const { return !stalled && gate.may_send(sent); }
     [[nodiscard]] bool is_ready() const {
       return may_send() && (!waiting.empty() || (!returned.empty() && !gate.is_showing()));
     }
@@ -184,11 +191,13 @@ class Outbox {
   void give_turn(Machine& machine, Route& route, Line& line);
   void take_turns(Machine& machine, Route& route);
   Choice choose(const Machine& machine, const Route& route, const Outgoing& operation);
-  void transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy);
-  void append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
+  bool transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy);
+  bool append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
                        ByteView copy);
   template <typename Frame>
   bool append(Machine& machine, const Outgoing& operation, Frame frame, ByteView copy);
+  void put_off(Route& route, PoolIndex index);
+  void take_up(Machine& machine, Route& route, Line& line);
   void prepare_lanes(const Machine& machine);
   void trace(wire::Milestone milestone, const Outgoing& operation) const;
 
@@ -211,6 +220,8 @@ class Outbox {
   Pool<Outgoing> operations_;
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<Machine*> listed_;  ///< Those with lines that wait for their turn.
+  std::set<wire::MachineId>
+      held_up_;  ///< Those with lines that are stalled, or have accesses put off.
   std::size_t shown_here_ = 0;
 };
 

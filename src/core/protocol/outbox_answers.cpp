@@ -63,6 +63,17 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
     return true;
   }
   const auto* access = std::get_if<wire::AccessFrame>(&operation.frame);
+  if (access != nullptr && frame.cause == Cause::try_again && operation.stage == Stage::sent) {
+    // One that has been aborted meanwhile must not be sent again.
+    if (operation.doom != Cause::none || operation.endpoint == nullptr) {
+      finish(index, operation.doom);
+    } else {
+      put_off(route, index);
+    }
+    return true;
+  }
+  if (access != nullptr && !held_up_.empty())
+    take_up(machine, route, line_to(route, operation.report.peer.slot));
   const bool brings_bytes =
       access != nullptr && access->mode == wire::AccessMode::read && frame.cause == Cause::none;
   if (payload.size() != (brings_bytes ? operation.buffer.length : 0)) {
@@ -166,6 +177,7 @@ void Outbox::abort(Machine& machine, Cause cause) {
   while (!route.sent.empty()) finish(route.sent.pop(operations_), cause);
   for (Line& line : route.lines) {
     line.waiting.prepend(operations_, line.returned);
+    line.waiting.prepend(operations_, line.put_off);
     while (!line.waiting.empty()) operations_.remove(line.waiting.pop(operations_));
   }
   route = {.listed = route.listed};

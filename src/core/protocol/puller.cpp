@@ -43,20 +43,58 @@ bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView pa
   const auto found = route.slices.find(frame.slice);
   if (found == route.slices.end()) return true;  // It was interrupted, and asked for again.
   const Slice& slice = found->second;
-  const Transfer& transfer = transfers_[slice.transfer];
-
-  Cause cause = frame.cause;
-  if (cause != Cause::none) {
-    if (!slice.in_stream) environment_.host.forget_slice(machine.id, frame.slice);
-  } else if (!slice.in_stream || payload.size() != slice.range.length) {
-    return false;
-  } else if (transfer.failure == Cause::none &&
-             !environment_.host.write(*transfer.pull.endpoint->session,
-                                      transfer.pull.target.address + slice.range.offset, payload)) {
-    cause = Cause::bad_buffer;
+  if (frame.cause == Cause::none) {
+    if (!slice.in_stream || payload.size() != slice.range.length) return false;
+    place(machine, route, frame.slice, payload);
+    return true;
   }
-  settle(route, frame.slice, cause);
+  if (!slice.in_stream) environment_.host.forget_slice(machine.id, frame.slice);
+  frame.cause == Cause::try_again ? put_off(route, frame.slice)
+                                  : settle(route, frame.slice, frame.cause);
   return true;
+}
+
+void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView payload) {
+  Host& host = environment_.host;
+  const Slice& slice = route.slices.at(id);
+  const Transfer& transfer = transfers_[slice.transfer];
+  if (transfer.failure != Cause::none || payload.empty()) return settle(route, id, Cause::none);
+  const SessionId session = *transfer.pull.endpoint->session;
+  if (host.is_held_up(session)) return put_off(route, id);
+  if (host.write(session, transfer.pull.target.address + slice.range.offset, payload))
+    return settle(route, id, Cause::none);
+  if (!host.is_held_up(session)) return settle(route, id, Cause::bad_buffer);
+  late_slices_[session] = {machine.id, id};
+  // It has left the stream, so others may have its share of the window.
+  route.small_bytes -= std::exchange(route.slices.at(id).range.length, 0);
+}
+
+void Puller::holdup_ended(SessionId session, bool succeeded) {
+  if (const auto late = late_slices_.extract(session)) {
+    const auto [machine, id] = late.mapped();
+    Route& route = route_from(machine);
+    if (route.slices.contains(id)) settle(route, id, succeeded ? Cause::none : Cause::bad_buffer);
+  }
+  wake_resting();
+}
+
+/// Nothing of the slice has been stored, and it will be asked for again.
+void Puller::put_off(Route& route, wire::SliceId id) {
+  const Slice slice = route.slices.extract(id).mapped();
+  retire(route, id, slice);
+  transfers_[slice.transfer].gaps.push_back(slice.range);
+  rest(slice.transfer);
+  review(slice.transfer);
+}
+
+void Puller::rest(PoolIndex index) {
+  if (!std::exchange(transfers_[index].rests, true)) resting_.push_back(index);
+}
+
+void Puller::wake_resting() {
+  for (const PoolIndex index : std::exchange(resting_, {})) {
+    if (std::exchange(transfers_[index].rests, false)) review(index);
+  }
 }
 
 void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered) {
@@ -73,6 +111,7 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
 }
 
 void Puller::tick(Duration elapsed) {
+  wake_resting();
   for (auto& [id, route] : routes_) {
     Machine& machine = directory_[id];
     if (directory_.is_self(machine)) continue;
@@ -99,8 +138,12 @@ void Puller::interrupt(Machine& machine) {
     // A write applies at most once, so the bytes that it has stored are not fetched again.
     const std::uint64_t stored = retire(route, id, slice);
     if (stored < slice.range.length) {
-      transfers_[slice.transfer].gaps.push_back(
-          {slice.range.offset + stored, slice.range.length - stored});
+      Transfer& transfer = transfers_[slice.transfer];
+      transfer.gaps.push_back({slice.range.offset + stored, slice.range.length - stored});
+      if (transfer.pull.purpose == Pull::Purpose::write &&
+          environment_.host.is_held_up(*transfer.pull.endpoint->session)) {
+        transfer.gaps.back().still_landing = id;
+      }
     }
     review(slice.transfer);
     return true;
@@ -241,7 +284,7 @@ void Puller::review(PoolIndex index) {
     transfer.gaps.push_back({transfer.pull.target.length, 0});
   }
   if (transfer.wants_more()) {
-    give_turn(index);
+    if (!transfer.rests) give_turn(index);
   } else if (transfer.outstanding == 0 && !transfer.awaits_obituary) {
     finish(index);
   }
@@ -276,6 +319,7 @@ void Puller::finish(PoolIndex index) {
     endpoints_.complete(*pull.endpoint, pull.report);
   }
   pull.endpoint = nullptr;
+  transfer.rests = false;
   transfers_.remove(index);
 }
 

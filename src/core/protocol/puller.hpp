@@ -7,6 +7,8 @@
 //
 // Each slice is pulled if both ends can register it, and is copied through the agents' buffers if
 // not. So a transfer never waits for a pin, and pins only the window in flight.
+//
+// A transfer rests while the memory at either end is held up, and so takes up no lane or window.
 #pragma once
 
 #include <deque>
@@ -43,6 +45,8 @@ class Puller {
   bool receive(Machine& machine, const wire::DataFrame& frame, ByteView payload);
   void landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered);
 
+  void holdup_ended(SessionId session, bool succeeded);
+
   /// Asks for what the windows now have room for.
   void flush();
   void tick(Duration elapsed);
@@ -74,6 +78,8 @@ class Puller {
   struct Range {
     std::uint64_t offset;
     std::uint64_t length;
+    /// For a gap in a write: the slice of which a held-up lane may yet store more.
+    std::optional<wire::SliceId> still_landing;
   };
 
   /// A source that lends its pages may give the link up while some are still on their way, and its
@@ -86,6 +92,7 @@ class Puller {
     std::vector<Range> gaps;  ///< Interrupted slices.
     std::uint32_t outstanding = 0;
     bool has_turn = false;
+    bool rests = false;  ///< Until the next tick, or the end of a holdup.
     bool all_registered = true;
     bool awaits_obituary = false;  ///< The source is exiting, and the rank must hear that first.
     Confirmation confirmation = Confirmation::needless;
@@ -135,10 +142,15 @@ class Puller {
   bool take_large_turn();
   void serve(Machine& machine, Route& route, std::deque<PoolIndex>& turns, std::uint64_t most);
   void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
+  void shrink_gaps(Transfer& transfer);
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
 
   /// Frees what the slice holds. For a write on a lane, returns how much of it has been stored.
   std::uint64_t retire(Route& route, wire::SliceId id, const Slice& slice);
+  void place(Machine& machine, Route& route, wire::SliceId id, ByteView payload);
+  void put_off(Route& route, wire::SliceId id);
+  void rest(PoolIndex index);
+  void wake_resting();
   void settle(Route& route, wire::SliceId id, Cause cause);
   void review(PoolIndex index);
   void finish(PoolIndex index);
@@ -153,6 +165,9 @@ class Puller {
   Pool<Transfer> transfers_;
   std::map<wire::MachineId, Route> routes_;
   std::vector<Machine*> listed_;
+  std::vector<PoolIndex> resting_;
+  /// The slices from a stream whose copies have begun a holdup.
+  std::map<SessionId, std::pair<wire::MachineId, wire::SliceId>> late_slices_;
   wire::SliceId last_slice_;
 };
 

@@ -123,10 +123,24 @@ void Puller::serve(Machine& machine, Route& route, std::deque<PoolIndex>& turns,
   transfer.has_turn = false;
   if (transfer.pull.purpose == Pull::Purpose::write && !regions_.is_open(transfer.pull.key)) {
     transfer.failure = Cause::bad_key;
+  } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session)) {
+    rest(index);
   } else {
-    ask(machine, route, index, most);
+    shrink_gaps(transfer);
+    if (transfer.wants_more()) ask(machine, route, index, most);
   }
   review(index);
+}
+
+/// Once no holdup is left, it is known how much of each interrupted slice was stored.
+void Puller::shrink_gaps(Transfer& transfer) {
+  if (transfer.pull.purpose != Pull::Purpose::write) return;
+  for (Range& gap : transfer.gaps) {
+    if (!gap.still_landing) continue;
+    const std::uint64_t stored = environment_.host.take_stored_bytes(*gap.still_landing);
+    gap = {gap.offset + stored, gap.length - stored};
+  }
+  std::erase_if(transfer.gaps, [](const Range& gap) { return gap.length == 0; });
 }
 
 void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most) {

@@ -40,15 +40,19 @@ bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
   const auto source = borrow(machine, frame);
   if (!source) {
     links_.reply(machine, wire::DataFrame{.cause = source.error(), .slice = frame.slice});
+  } else if (frame.length > 0 && environment_.host.is_held_up(source->session)) {
+    links_.reply(machine, wire::DataFrame{.cause = Cause::try_again, .slice = frame.slice});
+    give_back(*source);
   } else if (in_stream) {
     const wire::DataFrame data{.length = frame.length, .slice = frame.slice};
     const bool read = links_.stream_to(machine).try_append(data, [&](ByteSpan payload) {
       return environment_.host.read(source->session, source->memory.address, payload);
     });
     if (!read) {
-      links_.reply(machine, wire::DataFrame{.cause = environment_.fault_in(
-                                                source->session, Cause::message_withdrawn),
-                                            .slice = frame.slice});
+      const Cause cause = environment_.host.is_held_up(source->session)
+                              ? Cause::try_again
+                              : environment_.fault_in(source->session, Cause::message_withdrawn);
+      links_.reply(machine, wire::DataFrame{.cause = cause, .slice = frame.slice});
     }
     give_back(*source);
   } else {
@@ -73,6 +77,27 @@ bool Server::receive(Machine& machine, const wire::AccessFrame& frame, ByteView 
 
 void Server::sent(wire::MachineId machine, std::uint64_t receipt) {
   if (const auto source = on_lanes_[machine].extract(receipt)) give_back(source.mapped());
+}
+
+void Server::answer_late(SessionId session, bool succeeded, ByteView bytes_read) {
+  const auto found = late_answers_.extract(session);
+  if (!found) return;
+  const LateAnswer& late = found.mapped();
+  if (late.machine != nullptr && succeeded) {
+    const ByteSpan payload = links_.stream_to(*late.machine).append(late.answer);
+    copy_bytes(payload.data(), bytes_read.first(payload.size()));
+  } else if (late.machine != nullptr) {
+    links_.reply(*late.machine, wire::FinishFrame{.cause = environment_.fault_in(session),
+                                                  .protocol = Protocol::eager,
+                                                  .ticket = late.answer.ticket});
+  }
+  regions_.release(late.key);
+}
+
+void Server::forget_late_answers(const Machine& machine) {
+  for (auto& [session, late] : late_answers_) {
+    if (late.machine == &machine) late.machine = nullptr;
+  }
 }
 
 void Server::interrupt(wire::MachineId machine) {
@@ -149,6 +174,7 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
   const auto memory =
       regions_.locate(**owner, frame.key, frame.offset, frame.length, needed_for(frame.mode));
   if (!memory) return memory.error();
+  if (environment_.host.is_held_up(*(*owner)->session)) return Cause::try_again;
   return touch(machine, **owner, *memory, frame, payload);
 }
 
@@ -163,13 +189,13 @@ std::optional<Cause> Server::touch(Machine& machine, Endpoint& owner, wire::Exte
     const bool read = links_.stream_to(machine).try_append(answer, [&](ByteSpan bytes) {
       return environment_.host.read(session, memory.address, bytes);
     });
-    return read ? std::nullopt : std::optional{environment_.fault_in(session)};
+    return read ? std::nullopt : fail_or_await(session, {&machine, answer, frame.key});
   }
   if (frame.mode == wire::AccessMode::write && frame.proposal == Protocol::eager) {
     environment_.count_received(Protocol::eager, payload.size(), false);
     return environment_.host.write(session, memory.address, payload)
                ? Cause::none
-               : environment_.fault_in(session);
+               : fail_or_await(session, {&machine, answer, frame.key});
   }
   if (frame.mode == wire::AccessMode::write) {
     puller_.start({.purpose = Pull::Purpose::write,
@@ -181,32 +207,45 @@ std::optional<Cause> Server::touch(Machine& machine, Endpoint& owner, wire::Exte
                    .key = frame.key});
     return std::nullopt;
   }
-  const auto found = apply_atomic(session, memory, frame);
-  if (!found) return found.error();
-  answer.value = *found;
+  return apply_atomic(machine, session, memory, frame, answer);
+}
+
+/// Every atomic on this machine's memory, local or remote, passes through here on one thread.
+std::optional<Cause> Server::apply_atomic(Machine& machine, SessionId session, wire::Extent memory,
+                                          const wire::AccessFrame& frame,
+                                          wire::FinishFrame answer) {
+  Host& host = environment_.host;
+  const std::uint64_t width = memory.length;
+  if ((width != 4 && width != 8) || memory.address % width != 0) return Cause::bad_argument;
+  if (may_overlap_late_atomic(memory.address)) return Cause::try_again;
+  std::uint64_t found = 0;
+  if (!host.read(session, memory.address, writable_bytes_of(found).first(width)))
+    return host.is_held_up(session) ? Cause::try_again : environment_.fault_in(session);
+  answer.value = found;
+  const std::uint64_t expected = width == 4 ? frame.expected & 0xffffffff : frame.expected;
+  const bool changes = frame.mode != wire::AccessMode::compare_swap || found == expected;
+  const std::uint64_t next =
+      frame.operand + (frame.mode == wire::AccessMode::fetch_add ? found : 0);
+  if (changes && !host.write(session, memory.address, bytes_of(next).first(width)))
+    return fail_or_await(session, {&machine, answer, frame.key, memory.address});
   links_.reply(machine, answer);
   return std::nullopt;
 }
 
-/// Every atomic on this machine's memory, local or remote, passes through here on one thread.
-tl::expected<std::uint64_t, Cause> Server::apply_atomic(SessionId session, wire::Extent memory,
-                                                        const wire::AccessFrame& frame) {
-  const std::uint64_t width = memory.length;
-  if ((width != 4 && width != 8) || memory.address % width != 0) {
-    return tl::unexpected(Cause::bad_argument);
-  }
-  std::uint64_t found = 0;
-  if (!environment_.host.read(session, memory.address, writable_bytes_of(found).first(width))) {
-    return tl::unexpected(environment_.fault_in(session));
-  }
-  const std::uint64_t expected = width == 4 ? frame.expected & 0xffffffff : frame.expected;
-  if (frame.mode == wire::AccessMode::compare_swap && found != expected) return found;
-  const std::uint64_t next =
-      frame.operand + (frame.mode == wire::AccessMode::fetch_add ? found : 0);
-  if (!environment_.host.write(session, memory.address, bytes_of(next).first(width))) {
-    return tl::unexpected(environment_.fault_in(session));
-  }
-  return found;
+std::optional<Cause> Server::fail_or_await(SessionId session, const LateAnswer& late) {
+  if (!environment_.host.is_held_up(session)) return environment_.fault_in(session);
+  regions_.hold(late.key);
+  late_answers_.emplace(session, late);
+  return std::nullopt;
+}
+
+/// Another endpoint may expose the same word, at any address that has the same place in its page.
+bool Server::may_overlap_late_atomic(std::uint64_t address) const {
+  const auto word_in_page = [](std::uint64_t at) { return at % page_bytes / sizeof(at); };
+  return std::ranges::any_of(late_answers_, [&](const auto& entry) {
+    const std::optional<std::uint64_t> late = entry.second.atomic_address;
+    return late && word_in_page(*late) == word_in_page(address);
+  });
 }
 
 }  // namespace orrery::core

@@ -1,4 +1,7 @@
 // The passive side: answers fetches and one-sided operations, with no help from any rank.
+//
+// While a rank's memory is held up, all that needs it is refused with `try_again`, and the other
+// agent asks again. Only the access whose copy began the holdup is answered late.
 #pragma once
 
 #include "core/protocol/inbox.hpp"
@@ -21,6 +24,9 @@ class Server {
   bool receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
 
   void sent(wire::MachineId machine, std::uint64_t receipt);
+  /// The session's holdup has ended.
+  void answer_late(SessionId session, bool succeeded, ByteView bytes_read);
+  void forget_late_answers(const Machine& machine);
   /// The host has dropped this machine's slices.
   void interrupt(wire::MachineId machine);
   /// Adds the machines whose lanes have yet to read a slice of the endpoint's memory.
@@ -36,6 +42,14 @@ class Server {
     bool pinned = false;
   };
 
+  /// An access whose copy is still under way. It holds its region.
+  struct LateAnswer {
+    Machine* machine;  ///< Null once the link has been lost.
+    wire::FinishFrame answer;
+    Key key;
+    std::optional<std::uint64_t> atomic_address;
+  };
+
   tl::expected<Source, Cause> borrow(Machine& machine, const wire::FetchFrame& frame);
   void give_back(const Source& source);
   void send_on_lane(Machine& machine, const wire::FetchFrame& frame, Source source);
@@ -43,8 +57,11 @@ class Server {
   std::optional<Cause> perform(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
   std::optional<Cause> touch(Machine& machine, Endpoint& owner, wire::Extent memory,
                              const wire::AccessFrame& frame, ByteView payload);
-  tl::expected<std::uint64_t, Cause> apply_atomic(SessionId session, wire::Extent memory,
-                                                  const wire::AccessFrame& frame);
+  std::optional<Cause> apply_atomic(Machine& machine, SessionId session, wire::Extent memory,
+                                    const wire::AccessFrame& frame, wire::FinishFrame answer);
+  /// For a copy that has not succeeded.
+  std::optional<Cause> fail_or_await(SessionId session, const LateAnswer& late);
+  [[nodiscard]] bool may_overlap_late_atomic(std::uint64_t address) const;
 
   Environment& environment_;
   Links& links_;
@@ -56,6 +73,7 @@ class Server {
   Puller& puller_;
   Inbox& inbox_;
   std::map<wire::MachineId, std::map<std::uint64_t, Source>> on_lanes_;  ///< By receipt.
+  std::map<SessionId, LateAnswer> late_answers_;
   std::uint64_t last_receipt_ = 0;
 };
 

@@ -40,8 +40,8 @@ bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
     return true;
   }
   if (goes_across()) {
-    if (may_have_lost_its_id()) return false;
-    if (copy_across(::process_vm_readv, address, into)) return !may_have_lost_its_id();
+    if (has_died()) return false;
+    if (copy_across(::process_vm_readv, address, into)) return !has_died();
     if (goes_across()) return false;
   }
   return has_right({address, into.size()}, Use::read) &&
@@ -56,7 +56,7 @@ bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
     return true;
   }
   if (goes_across()) {
-    if (may_have_lost_its_id()) return false;
+    if (has_died()) return false;
     if (copy_across(::process_vm_writev, address, bytes)) return true;
     if (goes_across()) return false;
   }
@@ -74,7 +74,7 @@ void RankMemory::write_all(std::span<Piece> pieces) const {
 }
 
 /// The kernel sets the mark before the id can pass to another process, or to another program.
-bool RankMemory::may_have_lost_its_id() const {
+bool RankMemory::has_died() const {
   return parts_.death_mark != nullptr && DeathMark::is_on(*parts_.death_mark);
 }
 
@@ -114,7 +114,7 @@ std::size_t RankMemory::write_some(std::span<Piece> pieces) const {
     }
     end = piece.address + piece.bytes.size();
   }
-  if (may_have_lost_its_id()) return 0;
+  if (has_died()) return 0;
   ssize_t left =
       ::process_vm_writev(parts_.process, here.data(), locals, there.data(), remotes, 0) - 1;
   std::size_t written = 0;

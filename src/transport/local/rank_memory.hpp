@@ -1,4 +1,4 @@
-// The agent's way into one rank's memory, which works whatever the rank is doing.
+// The agent's way into one rank's memory, which needs no help from the rank.
 #pragma once
 
 #include <sys/uio.h>
@@ -13,7 +13,8 @@ namespace orrery::transport {
 
 /// The allocator's arena is mapped here too. Other memory is reached by process_vm_readv and
 /// process_vm_writev, or once those are denied, through the /proc/PID/mem that the rank opened
-/// itself. Every access looks the pages up anew. Any thread may call.
+/// itself. Every access looks the pages up anew. Any thread may call, and may
+/// be kept for as long as a page of the rank, or the lock on its address space, takes.
 class RankMemory {
  public:
   struct Parts {
@@ -60,12 +61,14 @@ class RankMemory {
   }
   [[nodiscard]] bool was_found_gone() const { return std::atomic_ref(found_gone_).load(); }
 
+  /// Unlike `is_gone`, this makes no system call.
+  [[nodiscard]] bool has_died() const;
+
   /// For the end of the rank's session. No other thread may be using this memory.
   Mapping take_arena() { return std::move(parts_.arena); }
 
  private:
   [[nodiscard]] bool goes_across() const { return std::atomic_ref(cross_memory_).load(); }
-  [[nodiscard]] bool may_have_lost_its_id() const;
   [[nodiscard]] bool has_right(wire::Extent memory, Use use) const {
     return parts_.map.allows(memory, use).value_or(true);
   }

@@ -175,19 +175,67 @@ Process& Agent::process_of(core::SessionId session) {
 
 void Agent::complete(core::SessionId session, const wire::CompletionReport& report,
                      ByteView payload) {
-  process_of(session).on_completion(report, payload);
+  Process& process = process_of(session);
+  if (!is_held_up(session)) return process.on_completion(report, payload);
+  holdups_.at(&process).reports.emplace_back(
+      [&process, report, kept = std::vector(payload.begin(), payload.end())] {
+        process.on_completion(report, kept);
+      });
 }
 
 void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
-  process_of(session).on_report(report);
+  Process& process = process_of(session);
+  if (!is_held_up(session)) return process.on_report(report);
+  holdups_.at(&process).reports.emplace_back([&process, report] { process.on_report(report); });
 }
 
 bool Agent::read(core::SessionId session, std::uint64_t address, ByteSpan into) {
-  return process_of(session).read(address, into);
+  Process& process = process_of(session);
+  if (into.empty() || !holdups_.contains(&process)) return process.read(address, into);
+  if (is_held_up(session)) return false;
+  if (!begins_holdup(session)) return process.read(address, into);
+  end_holdup_later(session, [&process, address, length = into.size()](ByteQueue& read) {
+    return process.read(address, read.extend(length));
+  });
+  return false;
 }
 
 bool Agent::write(core::SessionId session, std::uint64_t address, ByteView bytes) {
-  return process_of(session).write(address, bytes);
+  Process& process = process_of(session);
+  if (bytes.empty() || !holdups_.contains(&process)) return process.write(address, bytes);
+  if (is_held_up(session)) return false;
+  if (!begins_holdup(session)) return process.write(address, bytes);
+  end_holdup_later(session, [&process, address, kept = std::vector(bytes.begin(), bytes.end())](
+                                ByteQueue&) { return process.write(address, kept); });
+  return false;
+}
+
+void Agent::hold_up(Process& process, Duration time, std::size_t spared) {
+  holdups_.emplace(&process, Holdup{time, spared});
+}
+
+bool Agent::is_held_up(core::SessionId session) {
+  if (holdups_.empty()) return false;
+  const auto found = holdups_.find(sessions_.at(session.value));
+  return found != holdups_.end() && found->second.is_on;
+}
+
+bool Agent::begins_holdup(core::SessionId session) {
+  Holdup& holdup = holdups_.at(sessions_.at(session.value));
+  holdup.is_on = holdup.spared-- == 0;
+  return holdup.is_on;
+}
+
+void Agent::end_holdup_later(core::SessionId session, std::function<bool(ByteQueue& read)> copy) {
+  const Process* process = sessions_.at(session.value);
+  const Action end = [this, session, process, copy = std::move(copy)] {
+    ByteQueue read;
+    const bool succeeded = copy(read);
+    const auto ended = holdups_.extract(process);
+    for (const Action& report : ended.mapped().reports) report();
+    engine_->holdup_ended(session, succeeded, read.bytes());
+  };
+  world_.timeline.after(holdups_.at(process).time, [this, end] { handle_soon(end); });
 }
 
 bool Agent::is_exiting(core::SessionId session) {

@@ -37,6 +37,8 @@ class Agent final : core::Host, Station {
   void execute(Process& process, ByteView record);
   void notice_death(Process& process);
   void notice_exit(const wire::RankExit& exit);
+  /// After `spared` more reads and writes of the process's memory, the next takes so long.
+  void hold_up(Process& process, Duration time, std::size_t spared = 0);
   /// No process will attach any more. The agent exits once the rest of its job has finished too.
   void finish();
 
@@ -103,11 +105,19 @@ class Agent final : core::Host, Station {
     std::vector<std::byte> held;  ///< Of a guarded slice.
   };
 
+  struct Holdup {
+    Duration time;
+    std::size_t spared = 0;
+    bool is_on = false;
+    std::vector<Action> reports;
+  };
+
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
   void announce(core::SessionId session, const wire::PeerReport& report) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
+  bool is_held_up(core::SessionId session) override;
   bool is_exiting(core::SessionId session) override;
   bool has_died(core::SessionId session) override { return is_exiting(session); }
   void release(core::SessionId session) override;
@@ -118,6 +128,8 @@ class Agent final : core::Host, Station {
   void on_datagram(ByteView bytes) override;
 
   Process& process_of(core::SessionId session);
+  bool begins_holdup(core::SessionId session);
+  void end_holdup_later(core::SessionId session, std::function<bool(ByteQueue& read)> copy);
   void advance();
   void watch_ranks();
   void keep_ticking();
@@ -169,6 +181,7 @@ class Agent final : core::Host, Station {
   Instant watched_at_;
   std::vector<Silence> silences_;  ///< By session.
   std::set<const Process*> mourned_;
+  std::map<const Process*, Holdup> holdups_;
   std::vector<Action> waiting_commands_;
   std::vector<Action> waiting_events_;
   std::vector<std::vector<std::byte>> siding_;  ///< Unhurried beats, which wait for the tick.

@@ -208,7 +208,7 @@ void Agent::pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& la
                 {job.slice, static_cast<std::uint32_t>(job.memory.length), job.registered},
                 lane->done};
   const std::uint64_t address = job.memory.address + lane->done;
-  if (!read(job.session, address, piece.bytes)) {
+  if (!process_of(job.session).read(address, piece.bytes)) {
     piece.source =
         is_exiting(job.session) ? wire::SourceState::exiting : wire::SourceState::unreadable;
   } else if (job.may_lend && lane->socket) {
@@ -246,11 +246,11 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
   const bool last = piece.offset + piece.bytes.size() == piece.slice.length;
   bool written = true;
   if (!job.guarded) {
-    written = write(job.session, job.memory.address + piece.offset, piece.bytes);
+    written = process_of(job.session).write(job.memory.address + piece.offset, piece.bytes);
   } else {
     connection.held.insert(connection.held.end(), piece.bytes.begin(), piece.bytes.end());
     if (last && connection.outcome == Cause::none) {
-      written = write(job.session, job.memory.address, connection.held);
+      written = process_of(job.session).write(job.memory.address, connection.held);
       if (written) stored_bytes_[job.slice] = connection.held.size();
     }
   }

@@ -1,0 +1,75 @@
+#include "agent/copier.hpp"
+
+#include "base/invariant.hpp"
+
+namespace orrery::agent {
+
+/// False if the job has been left behind.
+template <typename Job>
+bool Copier::run(Job job) {
+  holdup_.enter();
+  const auto work = [this, job] {
+    succeeded_ = job();
+    holdup_.leave();
+  };
+  if (porters_.run(work, [&] { return memory_.has_died(); })) return true;
+  holdup_.begin();
+  return false;
+}
+
+bool Copier::read(std::uint64_t address, ByteSpan into) {
+  if (into.empty() || is_mapped({address, into.size()})) return memory_.read(address, into);
+  if (is_held_up()) return false;
+  address_ = address;
+  buffer_.clear();
+  buffer_.extend(into.size());
+  if (!run([this] { return memory_.read(address_, buffer_.bytes()); }) || !succeeded_) return false;
+  copy_bytes(into.data(), buffer_.bytes());
+  return true;
+}
+
+bool Copier::write(std::uint64_t address, ByteView bytes) {
+  if (bytes.empty() || is_mapped({address, bytes.size()})) return memory_.write(address, bytes);
+  if (is_held_up()) return false;
+  address_ = address;
+  buffer_.clear();
+  buffer_.append(bytes);
+  return run([this] { return memory_.write(address_, buffer_.bytes()); }) && succeeded_;
+}
+
+bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {
+  ORRERY_INVARIANT(!is_held_up());
+  if (pieces.empty()) return true;
+  buffer_.clear();
+  for (const auto& piece : pieces) buffer_.append(piece.bytes);
+  pieces_.clear();
+  ByteView rest = buffer_.bytes();
+  for (const auto& piece : pieces) {
+    pieces_.push_back({piece.address, rest.first(piece.bytes.size())});
+    rest = rest.subspan(piece.bytes.size());
+  }
+  const auto write_them = [this] {
+    memory_.write_all(pieces_);
+    return true;
+  };
+  if (!run(write_them)) return false;
+  buffer_.clear();
+  buffer_.trim(mebibyte);
+  return true;
+}
+
+bool Copier::find_way_in() {
+  return is_held_up() || !run([this] { return memory_.find_way_in(); }) || succeeded_;
+}
+
+bool Copier::is_gone() {
+  if (memory_.has_died()) return true;
+  return !is_held_up() && run([this] { return memory_.is_gone(); }) && succeeded_;
+}
+
+std::optional<Copier::Late> Copier::lift() {
+  if (!holdup_.lift()) return std::nullopt;
+  return Late{succeeded_, std::exchange(buffer_, {})};
+}
+
+}  // namespace orrery::agent

@@ -1,0 +1,59 @@
+// The control thread's way into one rank's memory, which never keeps it waiting for long.
+#pragma once
+
+#include "agent/holdup.hpp"
+#include "agent/porters.hpp"
+#include "base/byte_queue.hpp"
+#include "transport/local/rank_memory.hpp"
+
+namespace orrery::agent {
+
+/// The arena is copied directly, and other memory by a porter, through a buffer of this object. A
+/// call whose porter is left behind fails and begins a holdup, while its copy goes on. Until that
+/// is lifted, calls on other memory than the arena fail and touch nothing.
+class Copier {
+ public:
+  /// How the copy ended that began a holdup.
+  struct Late {
+    bool succeeded = false;
+    ByteQueue bytes;  ///< Of a read.
+  };
+
+  Copier(const transport::RankMemory& memory, Porters& porters)
+      : memory_(memory), porters_(porters) {}
+
+  [[nodiscard]] bool is_mapped(wire::Extent extent) const {
+    return memory_.mapped(extent) != nullptr;
+  }
+  [[nodiscard]] bool read(std::uint64_t address, ByteSpan into);
+  [[nodiscard]] bool write(std::uint64_t address, ByteView bytes);
+  /// Not in a holdup. False if it has begun one.
+  [[nodiscard]] bool write_all(std::span<const transport::RankMemory::Piece> pieces);
+  /// Of the last `write_all`, once that has ended.
+  [[nodiscard]] bool was_written(std::size_t piece) const { return pieces_[piece].written; }
+  /// In a holdup, these two assume the best of a rank that has not died.
+  [[nodiscard]] bool find_way_in();
+  [[nodiscard]] bool is_gone();
+
+  /// Lanes that are closed in mid-turn begin it too.
+  Holdup& holdup() { return holdup_; }
+  [[nodiscard]] bool is_held_up() const { return holdup_.is_on(); }
+  /// Nothing unless a holdup has ended.
+  std::optional<Late> lift();
+
+ private:
+  template <typename Job>
+  bool run(Job job);
+
+  const transport::RankMemory& memory_;
+  Porters& porters_;
+  Holdup holdup_;
+
+  // A porter has these while it works.
+  std::uint64_t address_ = 0;
+  ByteQueue buffer_;
+  std::vector<transport::RankMemory::Piece> pieces_;
+  bool succeeded_ = false;
+};
+
+}  // namespace orrery::agent

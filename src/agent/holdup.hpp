@@ -1,0 +1,31 @@
+// Whether threads that the control thread no longer waits for may still touch a rank's memory.
+#pragma once
+
+#include <atomic>
+
+namespace orrery::agent {
+
+/// It begins and is lifted only by the control thread, so it never changes under the engine.
+class Holdup {
+ public:
+  /// A thread may be in the rank's memory until it calls `leave`.
+  void enter() { ++threads_; }
+  /// For that thread, which must not use the session afterwards.
+  void leave() { --threads_; }
+
+  /// The control thread goes on without those that have entered.
+  void begin() { on_ = true; }
+  [[nodiscard]] bool is_on() const { return on_; }
+  /// True if it was on, and all have left.
+  bool lift() {
+    if (!on_ || threads_ > 0) return false;
+    on_ = false;
+    return true;
+  }
+
+ private:
+  std::atomic<int> threads_ = 0;
+  bool on_ = false;
+};
+
+}  // namespace orrery::agent
