@@ -30,7 +30,7 @@ lingers. So the unmapping thread has a descriptor table of its own, and the agen
 noticed such a kill after 1 ms. The launcher still starts the successor only when the old process has gone. At the end of a job the agent
 finishes freeing before it exits.
 
-## A suspect that was cleared
+## A suspect that was wrongly cleared
 
 `process_vm_readv` holds a reference to the rank's address space. If the rank dies during the call, the caller might be left to tear all of
-that down. It never happened in 44 deaths under traffic, nor in 12 with a bare loop of such calls. Older kernels were not tried.
+that down. It never happened in 44 deaths under traffic, nor in 12 with a bare loop of such calls. Older kernels were not tried. [It does happen.](agent-frees-a-dead-ranks-heap.md)
