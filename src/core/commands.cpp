@@ -2,14 +2,13 @@
 // malformed one, so that is a sign of a scribbled ring.
 #include "core/engine.hpp"
 #include "core/protocol/selector.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::core {
 namespace {
 
 /// No process has addresses this high, and sums of such numbers can't wrap.
 constexpr std::uint64_t address_limit = std::uint64_t{1} << 57;
-/// Members of one context.
-constexpr std::size_t member_limit = std::size_t{1} << 22;
 
 bool is_possible(wire::Extent memory) {
   return memory.length < address_limit && (memory.length == 0 || memory.address < address_limit);
@@ -36,6 +35,7 @@ bool Engine::command(Endpoint& endpoint, ByteView record) {
     case CommandKind::statistics: return decode<StatisticsCommand>(endpoint, record);
     case CommandKind::stop_receiving: return decode<StopReceivingCommand>(endpoint, record);
     case CommandKind::leave: return decode<LeaveCommand>(endpoint, record);
+    case CommandKind::close_contexts: return decode<CloseContextsCommand>(endpoint, record);
   }
   return false;
 }
@@ -142,7 +142,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
-  if (command.mode > wire::AccessMode::close_context ||
+  if (command.mode > wire::AccessMode::try_context ||
       !Endpoints::begin(endpoint, command.request)) {
     return false;
   }
@@ -204,14 +204,17 @@ bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::EnrollCommand& command) {
-  ContextQueues& queues = endpoint.queues(command.context);
-  if (directory_.find(command.peer) == nullptr || queues.members.size() >= member_limit)
-    return false;
-  queues.members.insert(command.peer.packed());
-  if (queues.members_watched && !directory_.is_rank(command.peer)) {
-    links_.want(directory_[command.peer.machine]);
+  switch (command.change) {
+    case wire::Enrolment::enroll: return inbox_.enroll(endpoint, command.context, command.peer);
+    case wire::Enrolment::dismiss: endpoint.dismiss(command.context, command.peer); return true;
+    case wire::Enrolment::watch: inbox_.watch_members(endpoint, command.context); return true;
   }
-  if (endpoint.estrangement(command.peer) != nullptr) inbox_.fail_hopeless_receives(endpoint);
+  return false;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::CloseContextsCommand& command) {
+  if (command.first.value < wire::private_contexts || command.last < command.first) return false;
+  inbox_.close_contexts(endpoint, {command.first, command.last, command.value});
   return true;
 }
 

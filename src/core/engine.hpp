@@ -150,6 +150,7 @@ class Engine final : LinkObserver {
   bool execute(Endpoint& endpoint, const wire::WithdrawCommand& command);
   bool execute(Endpoint& endpoint, const wire::ResolveCommand& command);
   bool execute(Endpoint& endpoint, const wire::EnrollCommand& command);
+  bool execute(Endpoint& endpoint, const wire::CloseContextsCommand& command);
   bool execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
   bool execute(Endpoint& endpoint, const wire::StatisticsCommand& command);
   bool execute(Endpoint& endpoint, const wire::StopReceivingCommand& command);

@@ -11,10 +11,15 @@ class AllocationHolds {
  public:
   explicit AllocationHolds(Arena& arena) : arena_(arena) {}
 
+  /// Then `begin` allocates nothing for those requests.
+  void reserve(std::size_t requests) {
+    if (requests > of_requests_.size()) of_requests_.resize(2 * requests + 256);
+  }
+
   void begin(wire::RequestId request, wire::Extent buffer) {
     Entry* entry = hold(buffer, User::request);
     if (entry == nullptr) return;
-    if (request.value >= of_requests_.size()) of_requests_.resize(2 * request.value + 256);
+    reserve(request.value + 1);
     of_requests_[request.value] = entry;
   }
   void end(wire::RequestId request) {

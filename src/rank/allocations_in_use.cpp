@@ -1,5 +1,7 @@
 #include "rank/allocations_in_use.hpp"
 
+#include <bit>
+
 namespace orrery::rank {
 namespace {
 
@@ -11,6 +13,8 @@ std::uintptr_t end_of(ByteView memory) {
 
 void AllocationsInUse::add(ByteSpan memory) {
   const std::lock_guard held(lock_);
+  // Letting go of it must need no memory.
+  unused_.reserve(std::bit_ceil(unused_.size() + by_end_.size() + 1));
   by_end_.emplace(end_of(memory), Entry{memory});
 }
 

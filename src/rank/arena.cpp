@@ -112,14 +112,17 @@ void Arena::clear_and_free(ByteSpan memory) {
 namespace orrery {
 
 Result<Allocation> Allocation::create(std::size_t length) {
-  const auto arena = rank::Arena::of_this_process(Operation::allocate);
-  if (!arena) return tl::unexpected(arena.error());
-  Allocation allocation;
-  allocation.bytes_ = (*arena)->take(length);
-  if (allocation.bytes_.size() == length) return allocation;
-  return rank::error(Operation::allocate, Cause::try_again,
-                     fmt::format("no {} bytes are free of the {} that ORRERY_ALLOCATOR_BYTES gave",
-                                 length, (*arena)->bytes().size()));
+  return rank::within_memory(Operation::allocate, [&]() -> Result<Allocation> {
+    const auto arena = rank::Arena::of_this_process(Operation::allocate);
+    if (!arena) return tl::unexpected(arena.error());
+    Allocation allocation;
+    allocation.bytes_ = (*arena)->take(length);
+    if (allocation.bytes_.size() == length) return allocation;
+    return rank::error(
+        Operation::allocate, Cause::try_again,
+        fmt::format("no {} bytes are free of the {} that ORRERY_ALLOCATOR_BYTES gave", length,
+                    (*arena)->bytes().size()));
+  });
 }
 
 Allocation::Allocation(Allocation&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}

@@ -9,9 +9,14 @@ constexpr Tag unused_tag{~std::uint64_t{0}};
 /// A send that ends within this time costs no receive for a farewell.
 constexpr auto usual_send = std::chrono::milliseconds(20);
 
-Context private_context(const GroupState& group) {
-  return {group.context().value | private_contexts};
-}
+/// How often a member that waits asks whether its partner has failed.
+constexpr auto asking_interval = std::chrono::milliseconds(250);
+
+/// Nobody waits for the answer to a question that no longer matters.
+struct Detach {
+  void operator()(RequestState* request) const { request->session->detach(*request); }
+};
+using Question = std::unique_ptr<RequestState, Detach>;
 
 bool is_about_peer(Cause cause) {
   return cause >= Cause::message_withdrawn && cause <= Cause::peer_returned;
@@ -20,20 +25,21 @@ bool is_about_peer(Cause cause) {
 }  // namespace
 
 Collective::Collective(GroupState& group, Operation operation)
-    : group_(group),
-      operation_(operation),
-      context_(private_context(group)),
-      number_(group.begin_collective()) {
+    : group_(group), operation_(operation), context_(group.collective_context()) {
+  group_.begin_collective();
   group_.session().progress();
   notice_breakage();
 }
 
 void Collective::send(int to, unsigned round, ByteView data) {
+  // Another thread may have acknowledged a successor, for whom this is not meant.
+  notice_breakage();
   if (failed()) return;
   sends_.at(send_count_++) = {group_.send(context_, Rank{to}, tag_of(round), data, {}), Rank{to}};
 }
 
 void Collective::receive(int from, unsigned round, ByteSpan buffer) {
+  notice_breakage();
   if (failed()) return;
   const Rank partner{from};
   Request request = group_.receive(context_, partner, tag_of(round), buffer);
@@ -64,6 +70,21 @@ Result<> Collective::finish() {
   return {};
 }
 
+template <typename Condition>
+void Collective::wait_for(Rank partner, const Condition& over) {
+  Question question;
+  const auto refused = [&] {
+    return question && question->finished() && question->cause == Cause::group_broken;
+  };
+  const auto decided = [&] { return over() || group_.broken() || refused(); };
+  while (!group_.session().wait_until(decided, Deadline(asking_interval))) {
+    if (!question || question->finished()) question.reset(&group_.try_context(context_, partner));
+  }
+  if (over() || !refused()) return;
+  fail(Cause::group_broken, group_.culprit_of(question->completion.immediate, partner),
+       fmt::format("the collectives had failed at rank {}", partner.value));
+}
+
 /// Only receives hear a farewell, and a send that the envelope cap holds back may never end.
 void Collective::listen_beside(Send& send) {
   const RequestState& sending = *Handles::state(send.request);
@@ -71,22 +92,22 @@ void Collective::listen_beside(Send& send) {
   while (!group_.session().wait_until(over, Deadline(usual_send))) {
     Request listener = group_.receive(context_, group_.self(), unused_tag, {});
     const RequestState& listening = *Handles::state(listener);
-    group_.session().wait_until([&] { return over() || listening.finished(); }, Deadline(forever));
-    if (listening.finished()) std::ignore = await(listener, send.to);
+    const auto heard = [&] { return listening.finished() && !listener.refused(); };
+    wait_for(send.to, [&] { return sending.finished() || heard(); });
+    if (heard()) std::ignore = await(listener, send.to);
   }
 }
 
 Result<Completion> Collective::await(Request& request, Rank partner) {
   RequestState& state = *Handles::state(request);
-  group_.session().wait_until([&] { return state.finished() || group_.broken(); },
-                              Deadline(forever));
+  wait_for(partner, [&] { return state.finished(); });
   if (!state.finished()) {
     notice_breakage();
     group_.session().cancel(state, true);
   }
   auto done = request.wait();
   if (!done && done.error().cause == Cause::group_broken) {
-    fail(Cause::group_broken, Rank{static_cast<std::int32_t>(state.completion.immediate)},
+    fail(Cause::group_broken, group_.culprit_of(state.completion.immediate, partner),
          fmt::format("a member failed while this one waited for rank {}", partner.value));
   }
   return done;
@@ -98,12 +119,13 @@ void Collective::notice_breakage() {
   fail(Cause::group_broken, culprit, "that member was lost, or failed a collective");
 }
 
-void Collective::fail(Cause cause, Rank culprit, std::string detail) {
+void Collective::fail(Cause cause, Rank culprit, std::string_view detail) {
   if (failed()) return;
-  failure_ = error(operation_, cause, std::move(detail), culprit).value();
+  failure_ = error(operation_, cause, detail, culprit).value();
   if (!group_.history().broken_by) {
     group_.history().broken_by = cause == Cause::group_broken ? culprit : group_.self();
   }
+  close_collectives(group_);
   bid_farewell(group_);
 }
 
@@ -114,18 +136,27 @@ void Collective::fail_over(const Error& error, Rank partner) {
     fail(Cause::group_broken, partner, error.message());
   } else if (error.cause == Cause::truncated) {
     fail(Cause::bad_argument, partner, "the members' lengths differ");
+  } else if (error.cause == Cause::try_again) {
+    // That cause would promise that the call can be made again.
+    fail(Cause::group_broken, group_.self(), error.detail);
   } else {
     fail(error.cause, no_rank, error.detail);
   }
 }
 
+/// That also drops what has arrived, and what still will.
+void close_collectives(GroupState& group) {
+  std::optional<Rank>& culprit = group.history().broken_by;
+  if (!culprit) culprit = group.self();
+  group.session().close_context(group.collective_context(),
+                                static_cast<std::uint32_t>(culprit->value));
+}
+
 void bid_farewell(GroupState& group) {
   if (group.self() == no_rank || std::exchange(group.history().bade_farewell, true)) return;
   const auto culprit = static_cast<std::uint32_t>(group.history().broken_by->value);
-  // Closing it here too drops what has arrived, and what still will.
-  group.close_context(private_context(group), group.self(), culprit);
   for (const Rank partner : possible_partners(group.meeting(), group.self().value)) {
-    group.close_context(private_context(group), partner, culprit);
+    group.close_context(group.collective_context(), partner, culprit);
   }
 }
 

@@ -10,7 +10,12 @@ namespace orrery::rank {
 ///
 /// No member may be left waiting, though a loss need not be known to all, and the others may be in
 /// a later collective than the one that failed here. So a member that fails bids farewell to all
-/// who could ever wait for it, by closing the collectives' context at their agents.
+/// who could ever wait for it, by closing the collectives' context at their agents. A farewell
+/// can't reach a member that is lost, or has yet to start. So the member closes its own context
+/// for good, and whoever has waited a while for it asks its agent, again and again.
+///
+/// Messages between two members keep their order, which alone tells one collective from the next.
+/// A count would differ between members that have made the same group a different number of times.
 class Collective {
  public:
   /// No schedule has more rounds.
@@ -36,25 +41,31 @@ class Collective {
     Rank to;
   };
 
-  [[nodiscard]] Tag tag_of(unsigned round) const { return {number_ << 8 | round}; }
+  [[nodiscard]] Tag tag_of(unsigned round) const {
+    return {group_.history().fingerprint << 8 | round};
+  }
   /// Returns once the send has ended or the group is broken.
   void listen_beside(Send& send);
   /// Withdraws the request if the collective has failed, or fails first.
   Result<Completion> await(Request& request, Rank partner);
+  /// Returns once `over` holds or the group is broken, be it only at the partner.
+  template <typename Condition>
+  void wait_for(Rank partner, const Condition& over);
 
   void notice_breakage();
-  void fail(Cause cause, Rank culprit, std::string detail);
+  void fail(Cause cause, Rank culprit, std::string_view detail);
   void fail_over(const Error& error, Rank partner);
 
   GroupState& group_;
   const Operation operation_;
   const Context context_;
-  const std::uint64_t number_;
   std::optional<Error> failure_;
   std::array<Send, send_limit> sends_;
   std::size_t send_count_ = 0;
 };
 
+/// Breaks the group, and lets any member that asks know it. It can't fail.
+void close_collectives(GroupState& group);
 /// Tells every member that could wait for this one that the broken group is over, once.
 void bid_farewell(GroupState& group);
 

@@ -38,21 +38,23 @@ Region::~Region() {
   withdraw();
 }
 
-/// Any failure but a lack of requests means that the key is dead, or is about to be.
+/// Any failure but a lack of requests or memory means that the key is dead, or is about to be.
 void Region::withdraw() {
   const std::shared_ptr<Session> session = std::move(session_);
   if (session == nullptr || session->inherited()) return;
   session->revoke(key_);
   for (;; std::this_thread::yield()) {
     const auto done = call(*session, Operation::withdraw, wire::WithdrawCommand{.key = key_});
-    if (!done && done.error().cause == Cause::try_again) continue;
+    const Cause cause = done ? Cause::none : done.error().cause;
+    if (cause == Cause::try_again || cause == Cause::system) continue;
     if (!done) session->await_leaving();
     return session->forget_region(key_);
   }
 }
 
 Result<Endpoint> Endpoint::open() {
-  auto session = Session::open(bootstrap::place_endpoint);
+  auto session =
+      rank::within_memory(Operation::join, [] { return Session::open(bootstrap::place_endpoint); });
   if (!session) return tl::unexpected(session.error());
   return Endpoint(std::move(*session));
 }
@@ -81,14 +83,16 @@ Incarnation Endpoint::incarnation() const {
 }
 
 Result<Group> Endpoint::group(Context context, std::span<const Address> members) const {
-  return rank::GroupState::of_addresses(session_, context, members);
+  return rank::within_memory(
+      Operation::group, [&] { return rank::GroupState::of_addresses(session_, context, members); });
 }
 
 Result<Region> Endpoint::expose(Bytes memory, Access access) const {
   if (const auto refusal = check_region(*session_, memory, access)) {
     return rank::error(Operation::expose, refusal);
   }
-  return session_->expose(memory, access).map([&](Key key) {
+  const auto expose = [&] { return session_->expose(memory, access); };
+  return rank::within_memory(Operation::expose, expose).map([&](Key key) {
     return Handles::region(session_, key);
   });
 }
@@ -123,7 +127,7 @@ Result<Statistics> Endpoint::statistics() const {
 
 Result<> Endpoint::leave() {
   if (session_ == nullptr || session_->inherited()) return {};
-  return session_->leave();
+  return rank::within_memory(Operation::leave, [&] { return session_->leave(); });
 }
 
 Result<Job> Job::join() {
@@ -131,15 +135,18 @@ Result<Job> Job::join() {
   if (joined_by.exchange(::getpid()) == ::getpid()) {
     return rank::error(Operation::join, Cause::bad_argument, "this process has joined already");
   }
-  auto session = Session::open(bootstrap::place_rank);
+  auto session =
+      rank::within_memory(Operation::join, [] { return Session::open(bootstrap::place_rank); });
   if (!session) {
     bootstrap::withdraw_rank(session.error().detail);
     joined_by = 0;
     return tl::unexpected(session.error());
   }
   Job job(std::move(*session));
-  job.world_ = rank::GroupState::world(job.session_);
-  return job;
+  return rank::within_memory(Operation::join, [&]() -> Result<Job> {
+    job.world_ = rank::GroupState::world(job.session_);
+    return std::move(job);
+  });
 }
 
 Group Job::world() const {

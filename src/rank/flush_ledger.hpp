@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "orrery/orrery.hpp"
+#include "rank/node_reserve.hpp"
 
 namespace orrery::rank {
 
@@ -30,6 +31,8 @@ class FlushLedger {
     std::optional<Error> loss;
     std::atomic<bool> failed = false;  ///< Whether there is a `loss`, to be read without the lock.
   };
+
+  FlushLedger() { under_way_.reserve(usual_threads); }
 
   void begin(Flush& flush) {
     under_way_.push_back(&flush);
@@ -55,6 +58,9 @@ class FlushLedger {
   }
 
  private:
+  /// So many can flush, as they do to leave, or be owed a loss when there is no memory to be had.
+  static constexpr std::size_t usual_threads = 64;
+
   struct Loss {
     std::uint64_t send = 0;
     Error error;
@@ -70,8 +76,9 @@ class FlushLedger {
   /// Of the losses that no flush has reported: the first to be noted, and that of the latest send.
   std::optional<Loss> first_;
   std::optional<Loss> youngest_;
+  NodeReserve<sizeof(Error) + 64> reserve_{usual_threads};
   /// For each thread, the first loss of its own sends since it last flushed.
-  std::map<Thread, Error> owed_;
+  std::pmr::map<Thread, Error> owed_{&reserve_};
 };
 
 }  // namespace orrery::rank

@@ -45,6 +45,20 @@ std::vector<Result<wire::PeerId>> resolve(Session& session, std::span<const Addr
   return peers;
 }
 
+std::shared_ptr<GroupState> with_new_members(const std::shared_ptr<Session>& session, Origin origin,
+                                             Context context) {
+  auto members = std::make_unique<Members>(origin);
+  auto state = std::make_shared<GroupState>(session, *members, context);
+  std::ignore = members.release();  // The group holds them now.
+  return state;
+}
+
+/// Grows as a vector does, so that adding members one by one stays cheap.
+template <typename Value>
+void reserve(std::vector<Value>& values, std::size_t size) {
+  if (size > values.capacity()) values.reserve(std::max(size, 2 * values.size()));
+}
+
 }  // namespace
 
 GroupState::GroupState(std::shared_ptr<Session> session, Members& members, Context context)
@@ -59,9 +73,16 @@ GroupState::GroupState(std::shared_ptr<Session> session, Members& members, Conte
 GroupState::~GroupState() {
   if (session_->inherited()) return;
   // Members that know nothing of the loss may be waiting in a collective that never began here.
-  if (history_.count > 0 && broken()) {
-    plan_meeting();
-    bid_farewell(*this);
+  if (history_.begun && broken()) {
+    close_collectives(*this);
+    found_memory_for([&] {
+      plan_meeting();
+      bid_farewell(*this);
+    });
+  }
+  if (enrolled_) {
+    const std::lock_guard only_one(session_->membership_mutex());
+    leave_own_context();
   }
   const Session::Lock held = session_->lock();
   members_.release();
@@ -71,14 +92,15 @@ Group GroupState::world(const std::shared_ptr<Session>& session) {
   auto state = std::make_shared<GroupState>(session, session->world(), Context{0});
   // The others' collectives broke when this rank's predecessor was lost.
   if (session->restarted()) state->history_.broken_by = state->self();
-  state->look_for_losses();
+  const std::lock_guard only_one(session->membership_mutex());
+  state->enroll_in_own_context();
   return Handles::group(std::move(state));
 }
 
 Result<Group> GroupState::of_addresses(const std::shared_ptr<Session>& session, Context context,
                                        std::span<const Address> addresses) {
   if (context.value >= private_contexts) return error(Operation::group, reserved_context);
-  auto state = std::make_shared<GroupState>(session, *new Members(Origin::addresses), context);
+  auto state = with_new_members(session, Origin::addresses, context);
   if (const auto added = state->add(addresses); !added) return tl::unexpected(added.error());
   const std::lock_guard only_one(session->membership_mutex());
   state->enroll_in_own_context();
@@ -111,10 +133,9 @@ Result<Group> GroupState::subgroup(Context context, std::span<const Rank> ranks)
     if (members_.by_address()) addresses.push_back(members_.addresses[rank.value]);
   }
 
-  auto* part =
-      new Members(members_.by_address() ? Origin::part_of_addresses : Origin::part_of_world);
-  part->epoch = members_.epoch.load();
-  auto state = std::make_shared<GroupState>(session_, *part, context);
+  auto state = with_new_members(
+      session_, members_.by_address() ? Origin::part_of_addresses : Origin::part_of_world, context);
+  state->members_.epoch = members_.epoch.load();
   state->append(peers, addresses);
   state->enroll_in_own_context();
   return Handles::group(std::move(state));
@@ -141,36 +162,59 @@ Result<Rank> GroupState::add(std::span<const Address> addresses) {
     peers.push_back(*peer);
   }
   append(peers, addresses);
-  for (const Context context : members_.contexts) enroll(context, first.value);
+  if (peers.empty()) return first;
+  for (const auto& [context, groups] : members_.contexts) {
+    tell_agent(wire::Enrolment::enroll, context, first.value);
+    if (first.value > 0) continue;
+    session_->notify(members_.epoch, wire::EnrollCommand{.change = wire::Enrolment::dismiss,
+                                                         .peer = session_->identity().self,
+                                                         .context = context});
+  }
   return first;
 }
 
+/// If memory runs out, nobody has been added.
 void GroupState::append(std::span<const wire::PeerId> peers, std::span<const Address> addresses) {
   const wire::PeerId own = session_->identity().self;
-  members_.addresses.insert(members_.addresses.end(), addresses.begin(), addresses.end());
+  const std::size_t count = members_.table.size() + peers.size();
+  if (members_.by_address()) reserve(members_.addresses, count);
   const Session::Lock held = session_->lock();
+  members_.table.reserve(count);
+  if (members_.origin == Origin::addresses) {
+    const bool current = members_.epoch.load() == session_->epoch();
+    members_.added_at.resize(count, current ? session_->peers().now() : 0);
+  }
+  members_.addresses.insert(members_.addresses.end(), addresses.begin(), addresses.end());
   for (const wire::PeerId peer : peers) members_.table.append(peer);
   members_.size = static_cast<int>(members_.table.size());
   if (self() == no_rank) members_.self = members_.table.rank_of(own);
 }
 
-/// The last step of making a group. The agent takes the world for granted.
+/// The last step of making a group.
 void GroupState::enroll_in_own_context() {
-  if (members_.origin != Origin::world && std::ranges::count(members_.contexts, context_) == 0) {
-    members_.contexts.push_back(context_);
-    enroll(context_, 0);
-  }
+  if (members_.contexts[context_]++ == 0) tell_agent(wire::Enrolment::enroll, context_, 0);
+  enrolled_ = true;
   look_for_losses();
 }
 
-void GroupState::enroll(Context context, std::size_t first_rank) {
-  const auto enroll_one = [&](wire::PeerId peer) {
-    session_->notify(members_.epoch, wire::EnrollCommand{.peer = peer, .context = context});
+void GroupState::leave_own_context() {
+  const auto own = members_.contexts.find(context_);
+  if (--own->second > 0) return;
+  members_.contexts.erase(own);
+  tell_agent(wire::Enrolment::dismiss, context_, 0);
+}
+
+void GroupState::tell_agent(wire::Enrolment change, Context context, std::size_t first_rank) {
+  const auto tell_of = [&](wire::PeerId peer) {
+    session_->notify(members_.epoch,
+                     wire::EnrollCommand{.change = change, .peer = peer, .context = context});
   };
-  // With nobody enrolled, the agent would take the job's ranks for the members.
-  if (members_.table.size() == 0) enroll_one(session_->identity().self);
+  if (members_.origin == Origin::world) return tell_of(wire::any_peer);
+  // With nobody enrolled, the agent would take the job's ranks for the members. So this endpoint
+  // stands in for them, until `add` brings some.
+  if (size() == 0) tell_of(session_->identity().self);
   for (auto rank = static_cast<int>(first_rank); rank < size(); ++rank) {
-    enroll_one(members_.table.peer_of(Rank{rank}));
+    tell_of(members_.table.peer_of(Rank{rank}));
   }
 }
 
@@ -182,8 +226,13 @@ void GroupState::reintroduce() {
   const Epoch named_in = members_.epoch.load();
   if (named_in == epoch) return;
   if (members_.by_address() && size() > 0 && named_in < session_->names_date_from()) return;
+  {
+    const Session::Lock held = session_->lock();
+    std::ranges::fill(members_.added_at, 0);
+  }
   members_.epoch = epoch;
-  for (const Context context : members_.contexts) enroll(context, 0);
+  for (const auto& [context, groups] : members_.contexts)
+    tell_agent(wire::Enrolment::enroll, context, 0);
 }
 
 Rank GroupState::rank_of(const PeerEvent& event) {
@@ -195,19 +244,30 @@ Rank GroupState::rank_of(const PeerEvent& event) {
   return members_.table.rank_of(wire::PeerId::unpack(event.peer));
 }
 
-std::uint64_t GroupState::begin_collective() {
-  plan_meeting();
-  return history_.fingerprint + history_.count++;
+Rank GroupState::culprit_of(std::uint64_t value, Rank otherwise) {
+  if (value < wire::culprit_is_a_peer) return {static_cast<std::int32_t>(value)};
+  const Session::Lock held = session_->lock();
+  const Rank rank = members_.table.rank_of(wire::PeerId::unpack(static_cast<std::uint32_t>(value)));
+  return rank != no_rank ? rank : otherwise;
 }
 
-/// A newcomer knows of no earlier collective, and has heard no farewell.
+void GroupState::begin_collective() {
+  if (!std::exchange(history_.begun, true) && members_.by_address()) {
+    session_->notify(made_in_, wire::EnrollCommand{.change = wire::Enrolment::watch,
+                                                   .peer = wire::any_peer,
+                                                   .context = context_});
+  }
+  plan_meeting();
+}
+
+/// A newcomer has heard no farewell, and may have been lost before it was added.
 void GroupState::plan_meeting() {
   if (meeting_ && meeting_->size() == size()) return;
   const std::vector<Whereabouts> members = whereabouts_of_members();
   meeting_ = Meeting::across(machines_of(members), self().value);
   history_.fingerprint = fingerprint_of(members);
-  history_.count = 0;
   history_.bade_farewell = false;
+  look_for_losses();
 }
 
 std::vector<Whereabouts> GroupState::whereabouts_of_members() {
@@ -217,7 +277,9 @@ std::vector<Whereabouts> GroupState::whereabouts_of_members() {
   for (Rank rank{0}; rank.value < size(); ++rank.value) {
     if (members_.by_address()) {
       const auto address = std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]);
-      members.push_back({address.agent.job, {address.agent.machine, address.slot}});
+      members.push_back({address.agent.job,
+                         {address.agent.machine, address.slot},
+                         wire::first_of_tenure(address.generation)});
     } else {
       members.push_back({own_job, members_.table.peer_of(rank)});
     }
@@ -231,9 +293,12 @@ void GroupState::look_for_losses() {
   if (history_.broken_by) return;
   if (session_->epoch() != made_in_) {
     history_.broken_by = self();
-  } else if (const Rank lost = session_->peers().lost_member(members_.table, made_at_);
+  } else if (const Rank lost =
+                 session_->peers().lost_member(members_.table, made_at_, members_.added_at);
              lost != no_rank) {
     history_.broken_by = lost;
+  } else if (const auto closed = session_->closed_contexts().find(collective_context())) {
+    history_.broken_by = Rank{static_cast<std::int32_t>(*closed)};
   }
 }
 
@@ -258,15 +323,15 @@ Rank Group::rank_of(const PeerEvent& event) const {
 }
 
 Result<Group> Group::with_context(Context context) const {
-  return state_->with_context(context);
+  return rank::within_memory(Operation::group, [&] { return state_->with_context(context); });
 }
 
 Result<Group> Group::subgroup(Context context, std::span<const Rank> members) const {
-  return state_->subgroup(context, members);
+  return rank::within_memory(Operation::group, [&] { return state_->subgroup(context, members); });
 }
 
 Result<Rank> Group::add(std::span<const Address> members) const {
-  return state_->add(members);
+  return rank::within_memory(Operation::group, [&] { return state_->add(members); });
 }
 
 }  // namespace orrery

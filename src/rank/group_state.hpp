@@ -14,7 +14,7 @@ using wire::private_contexts;
 
 /// What a group's collectives keep from one to the next.
 struct CollectiveHistory {
-  std::uint64_t count = 0;  ///< Since the group last grew.
+  bool begun = false;
   /// The same at every member, and different for other members or another order of them.
   std::uint64_t fingerprint = 0;
   /// Set for good, to the member to blame.
@@ -44,6 +44,8 @@ class GroupState {
   [[nodiscard]] int size() const { return members_.size.load(std::memory_order_acquire); }
   [[nodiscard]] bool has(Rank rank) const { return members_.has(rank); }
   Rank rank_of(const PeerEvent& event);
+  /// Whom the value of a closed context blames. That may be a member that is yet to be added here.
+  Rank culprit_of(std::uint64_t value, Rank otherwise);
 
   /// For an operation with a member, or with `any_source`.
   Intent intent(Operation operation, Rank peer) {
@@ -58,10 +60,13 @@ class GroupState {
 
   /// Nobody waits for it, or hears if it fails.
   void close_context(Context context, Rank at, std::uint64_t value);
+  /// Fails with `group_broken` if the context is closed at that member. Only `Session::detach`
+  /// ends it without waiting for the answer.
+  RequestState& try_context(Context context, Rank at);
 
-  /// For a member, between collectives. Returns the new one's number, which is the same at every
-  /// member, and which no other group of this context has.
-  std::uint64_t begin_collective();
+  /// For a member, between collectives.
+  void begin_collective();
+  [[nodiscard]] Context collective_context() const { return {context_.value | private_contexts}; }
   [[nodiscard]] const Meeting& meeting() const { return meeting_.value(); }
   CollectiveHistory& history() { return history_; }
   /// Whether the collectives are broken, by all that has been reported so far.
@@ -78,6 +83,12 @@ class GroupState {
       reintroduce();
     }
   }
+  /// For an operation in that context, which may be the collectives'.
+  Intent intent_in(Context context, Operation operation, Rank peer) {
+    Intent made = intent(operation, peer);
+    made.urgent = context.value >= private_contexts;
+    return made;
+  }
   void look_for_losses();
   /// It does nothing more once done, until the group grows.
   void plan_meeting();
@@ -85,14 +96,16 @@ class GroupState {
 
   // These are called with the membership mutex.
   void reintroduce();
-  void enroll(Context context, std::size_t first_rank);
+  void tell_agent(wire::Enrolment change, Context context, std::size_t first_rank);
   void enroll_in_own_context();
+  void leave_own_context();
   void append(std::span<const wire::PeerId> peers, std::span<const Address> addresses);
 
   const std::shared_ptr<Session> session_;
   Members& members_;
   const Context context_;
 
+  bool enrolled_ = false;
   Epoch made_in_;
   PeerLog::Stamp made_at_ = 0;
   std::uint64_t disturbances_seen_ = 0;

@@ -58,7 +58,8 @@ bool Keeper::watch(const Attachment& attachment) {
   bool ring_full = false;
   while (true) {
     transport::beat(channel.rank_pulse, Clock::now());
-    if (poll_for(watched, ring_full ? drain_retry_interval : beat)) {
+    const bool told = session_.try_to_close_again();
+    if (poll_for(watched, ring_full || !told ? drain_retry_interval : beat)) {
       if (stop.revents != 0) return false;
       if (process.revents != 0 || socket.revents != POLLIN) return true;
       discard_notice(attachment.socket);

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <bit>
+
 namespace orrery::rank {
 
 /// The pages read as zeroes from here on, and take no memory.
@@ -20,6 +22,9 @@ KeyWords::Word& KeyWords::take() {
 
 /// A forked child gets no keys, as it may come to have this process's id.
 void KeyWords::add_page() {
+  // Giving a word back must need no memory.
+  pages_.reserve(std::bit_ceil(pages_.size() + 1));
+  free_.reserve(pages_.capacity() * page_bytes / sizeof(Word));
   void* page =
       ::mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (page == MAP_FAILED) return;

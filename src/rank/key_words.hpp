@@ -35,9 +35,10 @@ class KeyWords {
     if (&word != &unpublished_) free_.push_back(&word);
   }
 
+  /// If memory runs out, nothing has changed.
   void publish(Word& word, Key key) {
-    word.store(key.value);
     published_.emplace(key, &word);
+    word.store(key.value);
   }
   void revoke(Key key) {
     if (const auto entry = published_.extract(key)) give_back(*entry.mapped());

@@ -1,15 +1,21 @@
 #include "rank/members.hpp"
 
+#include <bit>
+#include <utility>
+
 namespace orrery::rank {
 
 void RankTable::append(wire::PeerId peer) {
-  const auto count = static_cast<std::int32_t>(peers_.size());
-  if (2 * peers_.size() >= index_.size()) {
-    index_.assign(2 * index_.size(), no_rank);
-    for (std::int32_t rank = 0; rank < count; ++rank) enter(Rank{rank});
-  }
+  reserve(peers_.size() + 1);
   peers_.push_back(peer);
-  enter(Rank{count});
+  enter(Rank{static_cast<std::int32_t>(peers_.size() - 1)});
+}
+
+void RankTable::reserve(std::size_t size) {
+  if (size > peers_.capacity()) peers_.reserve(std::bit_ceil(size));
+  if (2 * size <= index_.size()) return;
+  index_ = std::vector(std::bit_ceil(2 * size), no_rank);
+  for (Rank rank{0}; std::cmp_less(rank.value, peers_.size()); ++rank.value) enter(rank);
 }
 
 void RankTable::enter(Rank rank) {

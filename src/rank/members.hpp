@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <vector>
 
 #include "orrery/types.hpp"
@@ -16,6 +17,9 @@ class RankTable {
  public:
   /// A peer that appears twice is known by its later rank. `any_peer` holds a place for nobody.
   void append(wire::PeerId peer);
+
+  /// Then `append` allocates nothing up to that size.
+  void reserve(std::size_t size);
 
   [[nodiscard]] std::size_t size() const { return peers_.size(); }
   [[nodiscard]] wire::PeerId peer_of(Rank rank) const { return peers_[rank.value]; }
@@ -60,8 +64,12 @@ struct Members {
   RankTable table;
 
   // Under the membership mutex.
-  std::vector<Address> addresses;  ///< By rank, if `by_address`.
-  std::vector<Context> contexts;   ///< Where the members are enrolled.
+  std::vector<Address> addresses;           ///< By rank, if `by_address`.
+  std::map<Context, std::size_t> contexts;  ///< Where they are enrolled, and for how many groups.
+
+  /// By rank, if the group can grow: the PeerLog's stamp when the member was added, or 0 if that
+  /// was under an earlier agent. Guarded as `table` is.
+  std::vector<std::uint64_t> added_at;
 
   // Changed under the membership mutex, and read freely.
   std::atomic<int> size = 0;

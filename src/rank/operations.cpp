@@ -107,7 +107,8 @@ Request atomic(GroupState& group, wire::AccessMode mode, Remote target, Width wi
 
 Request GroupState::send(Context context, Rank to, Tag tag, ByteView data, SendOptions options,
                          bool synchronous) {
-  return post_unless(check_send(*this, to, data, options), *session_, intent(Operation::send, to),
+  return post_unless(check_send(*this, to, data, options), *session_,
+                     intent_in(context, Operation::send, to),
                      wire::SendCommand{.protocol = options.protocol,
                                        .synchronous = synchronous,
                                        .context = context,
@@ -120,14 +121,18 @@ Request GroupState::send(Context context, Rank to, Tag tag, ByteView data, SendO
 void GroupState::close_context(Context context, Rank at, std::uint64_t value) {
   const wire::AccessCommand command{
       .mode = wire::AccessMode::close_context, .key = {context.value}, .operand = value};
-  session_->detach(
-      *Handles::release(post_unless({}, *session_, intent(Operation::send, at), command)));
+  session_->detach(session_->post(intent_in(context, Operation::send, at), command));
+}
+
+RequestState& GroupState::try_context(Context context, Rank at) {
+  const wire::AccessCommand command{.mode = wire::AccessMode::try_context, .key = {context.value}};
+  return session_->post(intent_in(context, Operation::probe, at), command);
 }
 
 Request GroupState::receive(Context context, Rank from, TagFilter filter, ByteSpan buffer) {
   const Refusal refusal = check_source(*this, from);
   return post_unless(refusal ? refusal : check_buffer(*session_, buffer), *session_,
-                     intent(Operation::receive, from),
+                     intent_in(context, Operation::receive, from),
                      wire::ReceiveCommand{.context = context,
                                           .tag = filter.tag,
                                           .ignore = filter.ignore,

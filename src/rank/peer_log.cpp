@@ -82,13 +82,16 @@ bool PeerLog::is_behind_black_hole(wire::PeerId peer) const {
   return found != peers_.end() && found->second.black_hole;
 }
 
-Rank PeerLog::lost_member(const RankTable& members, Stamp since) const {
+Rank PeerLog::lost_member(const RankTable& members, Stamp since,
+                          std::span<const Stamp> added_at) const {
   Rank first = no_rank;
   Stamp first_lost_at = std::numeric_limits<Stamp>::max();
   const auto consider = [&](std::uint32_t packed, const Peer& peer) {
     if (peer.standing == Standing::good && peer.lost_at <= since) return;
     const Rank rank = members.rank_of(wire::PeerId::unpack(packed));
     if (rank == no_rank || peer.lost_at > first_lost_at) return;
+    const bool before_its_time = !added_at.empty() && peer.lost_at <= added_at[rank.value];
+    if (peer.standing == Standing::good && before_its_time) return;
     first = rank;
     first_lost_at = peer.lost_at;
   };

@@ -5,6 +5,7 @@
 
 #include "orrery/orrery.hpp"
 #include "rank/members.hpp"
+#include "rank/node_reserve.hpp"
 
 namespace orrery::rank {
 
@@ -16,6 +17,10 @@ class PeerLog {
  public:
   /// Orders the events, from 1.
   using Stamp = std::uint64_t;
+
+  /// Events come unasked, so no call could be refused for them. For that many peers and some more,
+  /// there is room even when the heap has none.
+  explicit PeerLog(std::size_t peers = 0) : reserve_(nodes_for_a_peer * (peers + further_peers)) {}
 
   /// `black_hole` is as in a wire::PeerReport.
   void record(PeerEvent event, bool black_hole = false);
@@ -38,9 +43,14 @@ class PeerLog {
 
   [[nodiscard]] Stamp now() const { return now_; }
   /// Of the members lost after `since`, or whose return has not been acknowledged, the first lost.
-  [[nodiscard]] Rank lost_member(const RankTable& members, Stamp since) const;
+  /// One that was added later counts from its own stamp in `added_at`.
+  [[nodiscard]] Rank lost_member(const RankTable& members, Stamp since,
+                                 std::span<const Stamp> added_at = {}) const;
 
  private:
+  static constexpr std::size_t nodes_for_a_peer = 5;
+  static constexpr std::size_t further_peers = 256;
+
   enum class Standing : std::uint8_t { good, lost, returned };
 
   struct Incarnations {
@@ -61,9 +71,10 @@ class PeerLog {
 
   bool has_outlived_an_agent_ = false;
   Stamp now_ = 0;
-  std::map<std::uint32_t, Peer> peers_;
-  std::map<Stamp, PeerEvent> untaken_;
-  std::map<std::uint32_t, Incarnations> known_;
+  NodeReserve<96> reserve_;
+  std::pmr::map<std::uint32_t, Peer> peers_{&reserve_};
+  std::pmr::map<Stamp, PeerEvent> untaken_{&reserve_};
+  std::pmr::map<std::uint32_t, Incarnations> known_{&reserve_};
 };
 
 }  // namespace orrery::rank

@@ -1,6 +1,7 @@
 #include "rank/range_allocator.hpp"
 
 #include "base/bytes.hpp"
+#include "rank/errors.hpp"
 
 namespace orrery::rank {
 
@@ -13,8 +14,8 @@ std::optional<std::uint64_t> RangeAllocator::take(std::uint64_t length, std::uin
     const std::uint64_t start = round_up(free.start, alignment);
     if (start + length > free.end) continue;
     erase(free);
-    insert({free.start, start});
     insert({start + length, free.end});
+    insert({free.start, start});
     return start;
   }
   return std::nullopt;
@@ -34,15 +35,29 @@ RangeAllocator::Range RangeAllocator::give_back(Range range) {
   return range;
 }
 
+/// It takes the nodes of the range that was erased last, so all that a lack of memory can lose is
+/// padding, or the addresses that are being given back.
 void RangeAllocator::insert(Range range) {
   if (range.start == range.end) return;
-  end_by_start_.emplace(range.start, range.end);
-  lengths_and_starts_.emplace(range.end - range.start, range.start);
+  const std::pair length_and_start{range.end - range.start, range.start};
+  if (spare_by_start_ && spare_by_length_) {
+    spare_by_start_.key() = range.start;
+    spare_by_start_.mapped() = range.end;
+    spare_by_length_.value() = length_and_start;
+    end_by_start_.insert(std::exchange(spare_by_start_, {}));
+    lengths_and_starts_.insert(std::exchange(spare_by_length_, {}));
+    return;
+  }
+  const bool listed = found_memory_for([&] {
+    end_by_start_.emplace(range.start, range.end);
+    lengths_and_starts_.insert(length_and_start);
+  });
+  if (!listed) end_by_start_.erase(range.start);
 }
 
 void RangeAllocator::erase(Range range) {
-  end_by_start_.erase(range.start);
-  lengths_and_starts_.erase({range.end - range.start, range.start});
+  spare_by_start_ = end_by_start_.extract(range.start);
+  spare_by_length_ = lengths_and_starts_.extract({range.end - range.start, range.start});
 }
 
 }  // namespace orrery::rank

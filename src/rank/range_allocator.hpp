@@ -28,6 +28,8 @@ class RangeAllocator {
 
   std::map<std::uint64_t, std::uint64_t> end_by_start_;
   std::set<std::pair<std::uint64_t, std::uint64_t>> lengths_and_starts_;
+  decltype(end_by_start_)::node_type spare_by_start_;
+  decltype(lengths_and_starts_)::node_type spare_by_length_;
 };
 
 }  // namespace orrery::rank

@@ -9,7 +9,7 @@ Error RequestState::error() const {
           .cause = cause,
           .peer = peer == any_source ? completion.peer : peer,
           .matched = matched ? completion : Completion{},
-          .detail = detail};
+          .detail = detail_of(detail)};
 }
 
 void RequestTable::grow() {

@@ -75,8 +75,10 @@ class RequestTable {
  public:
   /// About as many as stay in a core's cache.
   static constexpr std::uint32_t cached_count = 8192;
+  static constexpr std::uint32_t chunk_length = 256;
 
   [[nodiscard]] std::uint32_t in_use() const { return in_use_; }
+  [[nodiscard]] std::uint32_t spare() const { return capacity() - in_use_; }
   [[nodiscard]] std::uint32_t capacity() const {
     return static_cast<std::uint32_t>(chunks_.size()) * chunk_length;
   }
@@ -92,16 +94,15 @@ class RequestTable {
     ++in_use_;
     return *std::exchange(free_, free_->next);
   }
+  /// Adds some free ones, while there are fewer than `wire::request_limit` in all.
+  void grow();
   void give_back(RequestState& request) {
     request.next = std::exchange(free_, &request);
     --in_use_;
   }
 
  private:
-  static constexpr std::uint32_t chunk_length = 256;
   using Chunk = std::array<RequestState, chunk_length>;
-
-  void grow();
 
   RequestState* free_ = nullptr;
   std::uint32_t in_use_ = 0;

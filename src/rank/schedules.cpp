@@ -20,6 +20,19 @@ Refusal check(const GroupState& group, ByteView buffer = {}, Use use = Use::read
   return rank::is_usable(buffer, use) ? Refusal{} : Refusal{Cause::bad_buffer};
 }
 
+/// A member that runs out of memory has failed like any other, or the rest would wait for it.
+template <typename Schedule>
+Result<> run(GroupState& group, Operation operation, Schedule schedule) {
+  try {
+    Collective collective(group, operation);
+    if (!collective.failed()) schedule(collective);
+    return collective.finish();
+  } catch (const std::bad_alloc&) {
+    rank::close_collectives(group);
+    return rank::error(operation, rank::out_of_memory);
+  }
+}
+
 /// The group as a circle, with distances counted from this member.
 struct Circle {
   Circle(int member, int members) : self(member), size(members) {}
@@ -37,9 +50,9 @@ struct Circle {
 /// Of no values, it is a barrier.
 class Allreduce {
  public:
-  Allreduce(GroupState& group, Operation operation, ByteSpan values, Element element,
+  Allreduce(GroupState& group, Collective& collective, ByteSpan values, Element element,
             Reduction reduction)
-      : collective_(group, operation),
+      : collective_(collective),
         meeting_(group.meeting()),
         self_(group.self().value),
         values_(values),
@@ -50,7 +63,7 @@ class Allreduce {
     if (scratch_.size() < copies * values.size()) scratch_.resize(copies * values.size());
   }
 
-  Result<> run() {
+  void run() {
     for (const int child : meeting_.children()) {
       collective_.receive(child, upward_round, incoming());
       combine(values_, incoming());
@@ -66,7 +79,6 @@ class Allreduce {
     const std::span<const int> children = meeting_.children();
     std::for_each(children.rbegin(), children.rend(),
                   [&](int child) { collective_.send(child, downward_round, values_); });
-    return collective_.finish();
   }
 
  private:
@@ -128,7 +140,7 @@ class Allreduce {
     if (!collective_.failed()) rank::reduce(element_, reduction_, lower, upper, values_);
   }
 
-  Collective collective_;
+  Collective& collective_;
   const rank::Meeting& meeting_;
   const int self_;
   const ByteSpan values_;
@@ -159,7 +171,9 @@ std::vector<Rank> rank::possible_partners(const Meeting& meeting, int self) {
 
 Result<> Group::barrier() const {
   if (const Refusal refusal = check(*state_)) return rank::error(Operation::barrier, refusal);
-  return Allreduce(*state_, Operation::barrier, {}, Element::int32, Reduction::sum).run();
+  return run(*state_, Operation::barrier, [&](Collective& collective) {
+    Allreduce(*state_, collective, {}, Element::int32, Reduction::sum).run();
+  });
 }
 
 /// A binomial tree: a member's parent is at its distance from the root less the lowest bit.
@@ -172,12 +186,12 @@ Result<> Group::broadcast(Rank root, Bytes data) const {
   const std::int64_t place = circle.behind(root.value);
   const std::int64_t reach =
       place == 0 ? std::int64_t(std::bit_ceil(std::uint64_t(circle.size))) : place & -place;
-  Collective collective(*state_, Operation::broadcast);
-  if (place != 0) collective.receive(circle.behind(reach), 0, data);
-  for (std::int64_t distance = reach / 2; distance > 0; distance /= 2) {
-    if (place + distance < circle.size) collective.send(circle.ahead(distance), 0, data);
-  }
-  return collective.finish();
+  return run(*state_, Operation::broadcast, [&](Collective& collective) {
+    if (place != 0) collective.receive(circle.behind(reach), 0, data);
+    for (std::int64_t distance = reach / 2; distance > 0; distance /= 2) {
+      if (place + distance < circle.size) collective.send(circle.ahead(distance), 0, data);
+    }
+  });
 }
 
 /// Bruck's: a member gathers the parts from its own onwards, doubling them in each round, and
@@ -195,15 +209,17 @@ Result<> Group::allgather(ConstBytes mine, Bytes all) const {
     return all.subspan(first * mine.size(), count * mine.size());
   };
   if (!mine.empty()) std::memmove(all.data(), mine.data(), mine.size());
-  Collective collective(*state_, Operation::allgather);
-  unsigned round = 0;
-  for (std::int64_t held = 1; held < circle.size; held *= 2, ++round) {
-    const std::int64_t count = std::min(held, circle.size - held);
-    collective.send(circle.behind(held), round, parts(0, count));
-    collective.receive(circle.ahead(held), round, parts(held, count));
-  }
-  return collective.finish().map(
-      [&] { std::rotate(all.begin(), all.end() - parts(0, circle.self).size(), all.end()); });
+  const auto gather = [&](Collective& collective) {
+    unsigned round = 0;
+    for (std::int64_t held = 1; held < circle.size; held *= 2, ++round) {
+      const std::int64_t count = std::min(held, circle.size - held);
+      collective.send(circle.behind(held), round, parts(0, count));
+      collective.receive(circle.ahead(held), round, parts(held, count));
+    }
+  };
+  return run(*state_, Operation::allgather, gather).map([&] {
+    std::rotate(all.begin(), all.end() - parts(0, circle.self).size(), all.end());
+  });
 }
 
 Result<> Group::allreduce(Bytes values, Element element, Reduction reduction) const {
@@ -215,7 +231,9 @@ Result<> Group::allreduce(Bytes values, Element element, Reduction reduction) co
     refusal = {Cause::bad_argument, "the length is no whole number of elements"};
   }
   if (refusal) return rank::error(Operation::allreduce, refusal);
-  return Allreduce(*state_, Operation::allreduce, values, element, reduction).run();
+  return run(*state_, Operation::allreduce, [&](Collective& collective) {
+    Allreduce(*state_, collective, values, element, reduction).run();
+  });
 }
 
 }  // namespace orrery

@@ -62,10 +62,12 @@ Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
       copies_(buffered_bytes),
       bounce_buffers_(memory_for_bouncing(arena)),
       arena_(arena),
+      peers_(first.table.ranks.size()),
       restarted_(first.reply.restarted != 0),
       job_(std::move(first.table)),
       world_(new Members(Members::Origin::world)),
       keeper_(*this, std::move(placement), arena) {
+  make_spare_requests();
   world_->hold();
   for (const wire::PeerId peer : job_.ranks) world_->table.append(peer);
   world_->size = static_cast<int>(job_.ranks.size());
@@ -144,6 +146,7 @@ const Attachment* Session::adopt(Attachment attachment) {
     peers_.acquaint(reply.self, wire::incarnation_of(former.agent, former.slot, former.generation));
   }
   has_events_ = false;
+  untold_from_ = Context{};
   epoch_ = Epoch{epoch().value + 1};
   ++disturbances_;
   phase_ = Phase::attached;
@@ -168,8 +171,8 @@ Result<> Session::leave() {
   notify(epoch(), wire::StopReceivingCommand{});
   const Instant called_at = Clock::now();
   // The farewell cancels what is unfinished, so no loss may cut the other sends short.
-  const Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
-  const Result<> left = say_farewell(Clock::now() - called_at, !flushed);
+  Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
+  Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   keeper_.stop();
 
   const Lock held(lock_);
@@ -177,7 +180,7 @@ Result<> Session::leave() {
   fail_unfinished(Cause::closed);
   phase_ = Phase::closed;
   wake_sleepers();
-  leave_result_ = flushed ? left : flushed;
+  leave_result_ = std::move(flushed ? left : flushed);
   return leave_result_;
 }
 

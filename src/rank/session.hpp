@@ -23,6 +23,7 @@
 #include "rank/request_table.hpp"
 #include "rank/spin_lock.hpp"
 #include "transport/local/memory_map.hpp"
+#include "wire/closed_contexts.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::rank {
@@ -38,6 +39,7 @@ struct Intent {
   Rank peer = no_rank;
   bool claims = false;
   bool buffered = false;  ///< A buffer-only send, which has a copy of its own.
+  bool urgent = false;    ///< It may have one of the numbers that are kept back.
 };
 
 class Session {
@@ -145,7 +147,14 @@ class Session {
   Lock lock() { return Lock(lock_); }
   /// Under the lock.
   [[nodiscard]] const PeerLog& peers() const { return peers_; }
-  /// Changes whenever `peers` or the epoch does.
+  /// Under the lock.
+  [[nodiscard]] const wire::ClosedContexts& closed_contexts() const { return closed_; }
+  /// For good, under this agent and all later ones. It can't fail.
+  void close_context(Context context, std::uint64_t value);
+  /// For the keeper, which must never wait: tells a new agent of the closed contexts, as far as it
+  /// can. False if it should be called again soon.
+  bool try_to_close_again();
+  /// Changes whenever `peers`, `closed_contexts` or the epoch does.
   [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }
   /// Held, and before the lock, while any group's members change.
   std::mutex& membership_mutex() { return membership_mutex_; }
@@ -156,8 +165,11 @@ class Session {
   ///     leaving  -->   closed
   enum class Phase : std::uint8_t { attached, orphaned, leaving, closed };
 
-  /// The numbers past this are kept for withdrawing and leaving, which must not be refused.
+  /// The numbers past this are kept for what must not be refused: withdrawing, leaving, and the
+  /// steps of a collective, for which others wait.
   static constexpr std::uint32_t ordinary_request_limit = wire::request_limit - 1024;
+  /// As many are kept for the same when there is no memory for more.
+  static constexpr std::uint32_t spare_requests = 128;
   /// A payload goes into the command ring while the agent is less than this far behind. Past that,
   /// payloads would fill the ring, and this thread would wait for the agent instead of computing.
   static constexpr std::size_t inline_backlog_limit = transport::Ring::capacity / 16;
@@ -189,7 +201,8 @@ class Session {
   // The rest is called under the lock, except for the waits.
 
   Refusal admit(const Intent& intent) {
-    const bool usual = phase() == Phase::attached && requests_.in_use() < ordinary_request_limit;
+    const bool usual = phase() == Phase::attached && requests_.in_use() < ordinary_request_limit &&
+                       requests_.spare() > spare_requests;
     return usual && (intent.members == nullptr || is_current(*intent.members))
                ? Refusal{}
                : admit_unusual(intent);
@@ -198,6 +211,7 @@ class Session {
     return members.epoch.load(std::memory_order_relaxed) == epoch();
   }
   Refusal admit_unusual(const Intent& intent);
+  void make_spare_requests();
   Refusal admit_copy(const Intent& intent, std::size_t length);
   RequestState& create_refused(const Intent& intent, Refusal refusal);
   RequestState& begin(const Intent& intent);
@@ -291,6 +305,10 @@ class Session {
 
   std::uint32_t sleep_ticket_ = 0;
   PeerLog peers_;
+  wire::ClosedContexts closed_;
+  std::optional<Context> untold_from_;  ///< The keeper has yet to tell those from here up.
+  /// For each operation, what all posts share that find no memory even for their refusal.
+  std::array<RequestState, static_cast<std::size_t>(Operation::allreduce) + 1> last_resorts_;
   std::atomic<Epoch> names_date_from_;
   bool has_sent_ = false;  ///< Successfully, through the present agent.
   /// Peers drop what it sent through an agent that is lost, and the application may not know that.

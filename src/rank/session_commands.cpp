@@ -44,10 +44,21 @@ Refusal Session::admit_unusual(const Intent& intent) {
   if (phase() != Phase::attached) return {Cause::closed};
   if (intent.members != nullptr && !is_current(*intent.members)) return {Cause::agent_lost};
   drain();
-  const bool urgent = intent.operation == Operation::withdraw;
+  const bool urgent = intent.urgent || intent.operation == Operation::withdraw;
   // The very last number is for leaving.
-  if (requests_.in_use() < (urgent ? wire::request_limit - 1 : ordinary_request_limit)) return {};
-  return {Cause::try_again, "the endpoint has too many requests"};
+  if (requests_.in_use() >= (urgent ? wire::request_limit - 1 : ordinary_request_limit))
+    return {Cause::try_again, "the endpoint has too many requests"};
+  make_spare_requests();
+  return requests_.spare() > (urgent ? 1 : spare_requests) ? Refusal{} : out_of_memory;
+}
+
+void Session::make_spare_requests() {
+  if (requests_.spare() > spare_requests || requests_.capacity() == wire::request_limit) return;
+  found_memory_for([&] {
+    holds_.reserve(requests_.capacity() + RequestTable::chunk_length);
+    senders_.resize(requests_.capacity() + RequestTable::chunk_length);
+    requests_.grow();
+  });
 }
 
 /// A caller that only ever sends must still get its blocks back, so this takes in reports.
@@ -97,11 +108,21 @@ RequestState& Session::refuse(const Intent& intent, Refusal refusal) {
 /// It lives outside the table, so that a full table can be reported too.
 RequestState& Session::create_refused(const Intent& intent, Refusal refusal) {
   ++handle_count_;
-  return *new RequestState{.session = this,
-                           .operation = intent.operation,
-                           .cause = refusal.cause,
-                           .peer = intent.peer,
-                           .detail = refusal.detail};
+  auto* refused = new (std::nothrow) RequestState{.session = this,
+                                                  .operation = intent.operation,
+                                                  .cause = refusal.cause,
+                                                  .peer = intent.peer,
+                                                  .detail = refusal.detail};
+  if (refused != nullptr) return *refused;
+  RequestState& shared = last_resorts_.at(static_cast<std::size_t>(intent.operation));
+  if (shared.session == nullptr) {
+    shared.session = this;
+    shared.operation = intent.operation;
+    shared.cause = out_of_memory.cause;
+    shared.peer = no_rank;
+    shared.detail = out_of_memory.detail;
+  }
+  return shared;
 }
 
 Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteView data) {
@@ -118,7 +139,10 @@ Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteVi
   if (block == nullptr) return refused({Cause::system, "there is no memory for the copy"});
   const ByteSpan copy{block, data.size()};
   const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
-  copy_budget_.take(peer, copy.size());
+  if (!found_memory_for([&] { copy_budget_.take(peer, copy.size()); })) {
+    copies_.give_back(copy);
+    return refused(out_of_memory);
+  }
 
   if (rides_inline) {
     copy_bytes(block, data);
@@ -138,7 +162,6 @@ Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteVi
   request.owner = Owner::flush;
   request.copy = copy;
   request.charged = peer;
-  senders_.resize(requests_.capacity());
   senders_[request.id.value] = FlushLedger::this_thread();
   request.mark = buffered_count_++;
   buffered_.push_back(request);
@@ -208,7 +231,7 @@ void Session::detach(RequestState& request) {
 
 void Session::release(RequestState& request) {
   if (request.id == RequestState::never_posted) [[unlikely]] {
-    delete &request;
+    if (&request != &last_resorts_.at(static_cast<std::size_t>(request.operation))) delete &request;
   } else {
     requests_.give_back(request);
   }
@@ -223,6 +246,32 @@ void Session::acknowledge(const PeerEvent& event, bool give_up) {
   if (peers_.acknowledge(event) && command.peer == attachments_.back().reply.self)
     sent_in_vain_ = false;
   write(command);
+}
+
+void Session::close_context(Context context, std::uint64_t value) {
+  const wire::CloseContextsCommand command{.first = context, .last = context, .value = value};
+  const Lock held = lock_with_room(sizeof(command));
+  if (closed_.find(context)) return;
+  // Without memory for the record, the present agent at least is told.
+  found_memory_for([&] { closed_.close({context, context, value}); });
+  ++disturbances_;
+  if (phase() == Phase::attached) write(command);
+}
+
+bool Session::try_to_close_again() {
+  if (!untold_from_) return true;
+  const Lock held(lock_, std::try_to_lock);
+  if (!held) return false;
+  while (phase() == Phase::attached) {
+    const auto run = closed_.first_from(*untold_from_);
+    if (!run) break;
+    if (!commands_.has_room(sizeof(wire::CloseContextsCommand))) return false;
+    write(wire::CloseContextsCommand{.first = run->first, .last = run->last, .value = run->value});
+    untold_from_ = Context{run->last.value + 1};
+    if (*untold_from_ == Context{}) break;
+  }
+  untold_from_.reset();
+  return true;
 }
 
 }  // namespace orrery::rank

@@ -17,12 +17,12 @@ Result<Key> Session::expose(ByteSpan memory, Access access) {
                                                  : tl::unexpected(request.error());
   held.lock();
   // An endpoint that has lost its agent meanwhile, or begun to leave, has revoked its other keys.
-  if (key && phase() == Phase::attached && epoch() == posted_in) {
-    key_words_.publish(word, *key);
-  } else {
+  // The region exists now, memory or not. Without its word it is read through the agent, and an
+  // allocation whose hold is not recorded is never handed out again.
+  const bool valid = key && phase() == Phase::attached && epoch() == posted_in;
+  if (!valid || !found_memory_for([&] { key_words_.publish(word, *key); }))
     key_words_.give_back(word);
-  }
-  if (key) holds_.begin(*key, extent_of(memory));
+  if (key) found_memory_for([&] { holds_.begin(*key, extent_of(memory)); });
   held.unlock();
   detach(request);
   return key;

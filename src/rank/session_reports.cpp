@@ -56,7 +56,7 @@ void Session::read_reports() {
       ORRERY_INVARIANT(report && report->unplaced <= record.size());
       take_completion(*report, record.first(report->unplaced));
     } else if (static_cast<wire::ReportKind>(record[0]) == wire::ReportKind::region) {
-      local_regions_.learn(take<wire::RegionReport>(record).value());
+      found_memory_for([&] { local_regions_.learn(take<wire::RegionReport>(record).value()); });
     } else {
       const auto report = take<wire::PeerReport>(record);
       ORRERY_INVARIANT(report.has_value());

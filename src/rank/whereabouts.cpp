@@ -21,14 +21,15 @@ std::uint64_t stir(std::uint64_t state, std::uint64_t word) {
 std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members) {
   std::vector<wire::MachineId> machines;
   std::map<std::pair<std::uint64_t, wire::MachineId>, std::uint16_t> names;
-  for (const auto& [job, place] : members)
+  for (const auto& [job, place, tenure] : members)
     machines.push_back({names.try_emplace({job, place.machine}, names.size()).first->second});
   return machines;
 }
 
 std::uint64_t fingerprint_of(std::span<const Whereabouts> members) {
   std::uint64_t state = 0;
-  for (const auto& [job, place] : members) state = stir(stir(state, job), place.packed());
+  for (const auto& [job, place, tenure] : members)
+    state = stir(stir(state, job), std::uint64_t{tenure} << 32 | place.packed());
   return state;
 }
 

@@ -11,7 +11,8 @@ namespace orrery::rank {
 /// It names no incarnation, so it is the same before and after a restart.
 struct Whereabouts {
   std::uint64_t job = 0;
-  wire::PeerId place;  ///< In that job.
+  wire::PeerId place;        ///< In that job.
+  std::uint16_t tenure = 0;  ///< Tells apart the endpoints that have that slot one after another.
 };
 
 /// A name for each member's machine. Only which of them are equal means anything.

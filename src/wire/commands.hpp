@@ -29,6 +29,7 @@ enum class CommandKind : std::uint8_t {
   statistics,
   stop_receiving,
   leave,
+  close_contexts,
 };
 
 /// May be followed by a copy of the payload, if that is within `inline_limit`. Even then, `buffer`
@@ -88,6 +89,8 @@ enum class AccessMode : std::uint8_t {
   /// Ends the private context in `key` at the target: its receives there, and all sends to it, fail
   /// with `group_broken` and the operand as their value. Unlike a message, it takes no envelope.
   close_context,
+  /// Fails as a receive in that context would at the target, if it is closed there.
+  try_context,
 };
 
 /// For an atomic, `buffer.length` is the width and `buffer.address` is unused. The completion's
@@ -132,13 +135,29 @@ struct ResolveCommand {
   EndpointAddress address;
 };
 
-/// Makes `peer` a member of `context`, so that its loss fails the wildcard receives there.
-/// A context in which nobody was enrolled has the job's ranks as members.
+enum class Enrolment : std::uint8_t {
+  enroll,   ///< One more group of the context has `peer` as a member.
+  dismiss,  ///< One fewer has. Receives that are waiting already keep it.
+  watch,    ///< The loss of any member is to be noticed, as for a wildcard. `peer` is `any_peer`.
+};
+
+/// Says who the members of `context` are, whose loss fails the wildcard receives there. `any_peer`
+/// stands for the job's ranks, who are also the members of a context in which nobody is enrolled.
 struct EnrollCommand {
   CommandKind kind = CommandKind::enroll;
-  std::array<std::uint8_t, 3> unused{};
+  Enrolment change{};
+  std::uint16_t unused = 0;
   PeerId peer;
   Context context;
+};
+
+/// As AccessMode::close_context, for this endpoint itself. Nothing can refuse it.
+struct CloseContextsCommand {
+  CommandKind kind = CommandKind::close_contexts;
+  std::array<std::uint8_t, 7> unused{};
+  Context first;
+  Context last;
+  std::uint64_t value = 0;
 };
 
 struct AcknowledgeCommand {

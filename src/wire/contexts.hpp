@@ -7,6 +7,9 @@ namespace orrery::wire {
 
 /// Contexts from here up are the library's: each group's collectives have one.
 inline constexpr std::uint32_t private_contexts = std::uint32_t{1} << 31;
+/// The errors of a closed one carry the rank of the member to blame. An agent knows no ranks, so
+/// where it closes one by itself they carry this bit above that member's packed PeerId.
+inline constexpr std::uint64_t culprit_is_a_peer = std::uint64_t{1} << 32;
 
 /// MPI's messages have these. A tag there is the communicator's number above MPI's own tag.
 inline constexpr std::uint32_t first_mpi_context = 0x7e000000;

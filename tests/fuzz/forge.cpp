@@ -1,5 +1,7 @@
 #include "fuzz/forge.hpp"
 
+#include "wire/contexts.hpp"
+
 namespace orrery::fuzz {
 namespace {
 
@@ -49,7 +51,14 @@ Record Forge::command(const CheckingHost::Session& session) {
       return record_of(AcknowledgeCommand{
           .give_up = input_.one_in(4), .peer = peer(), .serial = session.last_news.serial});
     case 28:
-      return record_of(EnrollCommand{.peer = peer(), .context = {input_.below<std::uint32_t>(2)}});
+      if (input_.one_in(8)) {
+        return record_of(
+            CloseContextsCommand{.first = {private_contexts + input_.below<std::uint32_t>(4)},
+                                 .last = {private_contexts + input_.below<std::uint32_t>(4)}});
+      }
+      return record_of(EnrollCommand{.change = input_.below<Enrolment>(3),
+                                     .peer = peer(),
+                                     .context = {input_.below<std::uint32_t>(2)}});
     case 29:
       return record_of(ReceiveClaimedCommand{.request = session.last_completion.request,
                                              .claim = session.last_completion.request,

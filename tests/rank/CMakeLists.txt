@@ -103,7 +103,8 @@ endif()
 
 # Each of these leaves its job damaged, and so has one to itself.
 foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsNeedNoAgent
-              LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent FurtherEndpoints FlushReports)
+              LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent FurtherEndpoints FlushReports
+              GroupsOfOneContext AFailureOutlives)
   conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2
               --on-failure continue)
 endforeach()
@@ -112,12 +113,22 @@ conformance(fault.KilledAgent.polling Fault.KilledAgent* LAUNCH --machines 2 --r
             --on-failure continue --poll)
 conformance(fault.RestartedRank Fault.RestartedRank* LAUNCH --machines 2 --ranks-per-machine 2
             --on-failure restart --restarts-per-minute 1)
+conformance(fault.ALeaversSuccessor Fault.ALeaversSuccessor* LAUNCH --machines 2 --ranks-per-machine 2
+            --on-failure restart)
 # Alone, since they hold messages to their deadline.
 foreach(case OfADeadRank BeingFreed)
   conformance(large_allocation.${case} LargeAllocation.${case}* LAUNCH --machines 1
               --ranks-per-machine 2 --on-failure continue)
   set_tests_properties(conformance.large_allocation.${case} PROPERTIES RUN_SERIAL ON)
 endforeach()
+
+add_executable(rank_short_of_memory short_of_memory.cpp)
+set_target_properties(rank_short_of_memory PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                      ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(rank_short_of_memory PRIVATE orrery)
+add_test(NAME short_of_memory COMMAND orrery_command run --bind none ${network} --on-failure continue --
+                                      $<TARGET_FILE:rank_short_of_memory>)
+set_tests_properties(short_of_memory PROPERTIES LABELS rank TIMEOUT 120)
 
 add_executable(rank_c_interface c_interface.c)
 set_target_properties(rank_c_interface PROPERTIES RUNTIME_OUTPUT_DIRECTORY

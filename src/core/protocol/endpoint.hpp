@@ -2,9 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -15,9 +13,11 @@
 #include "core/match/unexpected_queue.hpp"
 #include "core/membership/machine_set.hpp"
 #include "core/membership/notice.hpp"
+#include "core/protocol/context_members.hpp"
 #include "core/protocol/hold.hpp"
 #include "core/protocol/leave_deadline.hpp"
 #include "wire/census.hpp"
+#include "wire/closed_contexts.hpp"
 
 namespace orrery::core {
 
@@ -33,8 +33,6 @@ struct RequestRecord {
 struct ContextQueues {
   PostedQueue posted;
   UnexpectedQueue unexpected;
-  absl::flat_hash_set<std::uint32_t> members;  ///< If empty, the job's ranks.
-  bool members_watched = false;
 };
 
 /// An envelope outside its context's queue.
@@ -77,6 +75,29 @@ struct Endpoint {
     return *recent_queues;
   }
 
+  [[nodiscard]] bool awaits_message_in(Context context) const {
+    const auto found = contexts.find(context);
+    return found != contexts.end() && !found->second.posted.empty();
+  }
+
+  void dismiss(Context context, wire::PeerId peer) {
+    const auto found = members.find(context);
+    if (found == members.end()) return;
+    const bool awaited = awaits_message_in(context);
+    found->second.dismiss(peer, awaited ? next_order : 0);
+    if (awaited) outlived_groups.insert(context);
+    if (found->second.size() == 0) members.erase(found);
+  }
+
+  void forget_dismissed() {
+    std::erase_if(outlived_groups, [&](Context context) {
+      if (awaits_message_in(context)) return false;
+      members[context].forget_dismissed();
+      if (members[context].size() == 0) members.erase(context);
+      return true;
+    });
+  }
+
   Estrangement* estrangement(wire::PeerId peer) {
     if (estranged.empty()) return nullptr;
     const auto found = estranged.find(peer);
@@ -103,8 +124,10 @@ struct Endpoint {
   Context recent_context;
   std::uint64_t next_order = 0;  ///< For receives, in all contexts.
   std::map<wire::RequestId, Claimed> claims;
-  std::map<Context, std::uint64_t> closed;  ///< With the value that their errors carry.
-  std::deque<Context> closed_by_age;
+  wire::ClosedContexts closed;
+  /// Apart from the queues, which are walked, so that a group that is idle costs no time.
+  std::map<Context, ContextMembers> members;
+  std::set<Context> outlived_groups;  ///< Where receives were waiting when a group was dropped.
 
   PayloadStore payloads;
   std::uint64_t envelopes = 0;

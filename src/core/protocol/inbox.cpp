@@ -1,12 +1,14 @@
 #include "core/protocol/inbox.hpp"
 
+#include "wire/contexts.hpp"
+
 namespace orrery::core {
 namespace {
 
 /// An endpoint with more contexts than this has its unused ones forgotten.
 constexpr std::size_t idle_contexts_kept = 64;
-/// Past this, an endpoint's oldest closed context is forgotten, and so open again.
-constexpr std::size_t closed_contexts_kept = 4096;
+/// Members of one context.
+constexpr std::size_t member_limit = std::size_t{1} << 22;
 
 /// A leaver's successor comes without a loss, so nothing has made the application look at its
 /// events. One that does so anyway gets this long, and then sees no wildcard fail.
@@ -33,11 +35,13 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   const PostedReceive receive{pattern, command.buffer, command.request, command.mode,
                               endpoint.next_order++};
   if (!endpoint.receiving) return endpoints_.fail(endpoint, command.request, Cause::closed);
-  if (const auto closed = endpoint.closed.find(command.context); closed != endpoint.closed.end()) {
-    return fail_as_closed(endpoint, receive, closed->second);
+  if (const auto closed = endpoint.closed.find(command.context)) {
+    return fail_as_closed(endpoint, receive, *closed);
   }
   ContextQueues& queues = endpoint.queues(command.context);
-  if (const auto loss = pattern.any_source() ? loss_of_member(endpoint, queues) : std::nullopt) {
+  if (const auto loss = pattern.any_source()
+                            ? loss_of_member(endpoint, command.context, receive.order)
+                            : std::nullopt) {
     return endpoints_.fail(endpoint, command.request, loss->cause, loss->peer);
   }
 
@@ -57,7 +61,7 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
     return endpoints_.fail(endpoint, command.request, cause, pattern.source);
   if (const auto sender = neglected_sender(endpoint, command.context, pattern))
     return endpoints_.fail(endpoint, command.request, Cause::peer_returned, *sender);
-  watch_sources(queues, pattern);
+  watch_sources(endpoint, command.context, pattern);
   if (command.waits == 0) {
     const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
     return endpoints_.fail(endpoint, command.request,
@@ -122,10 +126,10 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   }
   Endpoint& endpoint = **target;
   Hold* hold = endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
-  if (const auto closed = endpoint.closed.find(frame.context); closed != endpoint.closed.end()) {
-    links_.reply(machine, wire::FinishFrame{.cause = Cause::group_broken,
-                                            .ticket = envelope.ticket,
-                                            .value = closed->second});
+  if (const auto closed = endpoint.closed.find(frame.context)) {
+    links_.reply(machine,
+                 wire::FinishFrame{
+                     .cause = Cause::group_broken, .ticket = envelope.ticket, .value = *closed});
     return true;
   }
   if (hold != nullptr) {
@@ -186,7 +190,7 @@ template <typename ObstacleTo>
 void Inbox::fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to) {
   for (auto& [context, queues] : endpoint.contexts) {
     for (const PoolIndex index : queues.posted.all()) {
-      const std::optional<Obstacle> obstacle = obstacle_to(queues, queues.posted[index].pattern);
+      const std::optional<Obstacle> obstacle = obstacle_to(context, queues.posted[index]);
       if (!obstacle) continue;
       endpoints_.fail(endpoint, queues.posted.take(index).request, obstacle->cause, obstacle->peer);
     }
@@ -194,34 +198,63 @@ void Inbox::fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to) {
 }
 
 void Inbox::fail_hopeless_receives(Endpoint& endpoint) {
-  fail_receives(endpoint, [&](const ContextQueues& queues, const Pattern& pattern) {
-    if (pattern.any_source()) return loss_of_member(endpoint, queues);
+  fail_receives(endpoint, [&](Context context, const PostedReceive& receive) {
+    const Pattern& pattern = receive.pattern;
+    if (pattern.any_source()) return loss_of_member(endpoint, context, receive.order);
     const Cause cause = endpoints_.obstacle(endpoint, pattern.source);
     return cause != Cause::none ? std::optional{Obstacle{cause, pattern.source}} : std::nullopt;
   });
 }
 
-void Inbox::close_context(Endpoint& endpoint, Context context, std::uint64_t value) {
-  if (!endpoint.closed.emplace(context, value).second) return;
-  endpoint.closed_by_age.push_back(context);
-  if (endpoint.closed_by_age.size() > closed_contexts_kept) {
-    endpoint.closed.erase(endpoint.closed_by_age.front());
-    endpoint.closed_by_age.pop_front();
-  }
-  ContextQueues& queues = endpoint.queues(context);
-  for (const PoolIndex index : queues.posted.all())
-    fail_as_closed(endpoint, queues.posted.take(index), value);
-  for (const Envelope& envelope : queues.unexpected.take_if([](const Envelope&) { return true; })) {
-    admission_.drop(endpoint, envelope, Cause::group_broken, value);
+void Inbox::close_contexts(Endpoint& endpoint, const wire::ClosedContexts::Run& run) {
+  if (run.first == run.last && endpoint.closed.find(run.first)) return;
+  endpoint.closed.close(run);
+  for (auto& [context, queues] : std::ranges::subrange(endpoint.contexts.lower_bound(run.first),
+                                                       endpoint.contexts.upper_bound(run.last))) {
+    for (const PoolIndex index : queues.posted.all())
+      fail_as_closed(endpoint, queues.posted.take(index), run.value);
+    for (const Envelope& envelope : queues.unexpected.take_if([](const Envelope&) { return true; }))
+      admission_.drop(endpoint, envelope, Cause::group_broken, run.value);
   }
   for (auto& [peer, estrangement] : endpoint.estranged) {
     std::erase_if(estrangement.set_aside, [&](const Kept& message) {
-      if (message.context == context)
-        admission_.drop(endpoint, message.envelope, Cause::group_broken, value);
-      return message.context == context;
+      const bool closed = run.first <= message.context && message.context <= run.last;
+      if (closed) admission_.drop(endpoint, message.envelope, Cause::group_broken, run.value);
+      return closed;
     });
   }
   admission_.invite_envelopes(endpoint);
+}
+
+void Inbox::break_collectives_of(Endpoint& endpoint, wire::PeerId leaver) {
+  std::set<Context> broken;
+  for (auto& entry : std::ranges::subrange(endpoint.contexts.lower_bound({wire::private_contexts}),
+                                           endpoint.contexts.end())) {
+    entry.second.unexpected.for_each([&](const Envelope& envelope) {
+      if (envelope.source == leaver) broken.insert(entry.first);
+    });
+  }
+  if (const Estrangement* estrangement = endpoint.estrangement(leaver)) {
+    for (const Kept& message : estrangement->set_aside) {
+      if (message.context.value >= wire::private_contexts) broken.insert(message.context);
+    }
+  }
+  const std::uint64_t culprit = wire::culprit_is_a_peer | directory_.name_of(leaver).packed();
+  for (const Context context : broken) close_contexts(endpoint, {context, context, culprit});
+}
+
+bool Inbox::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
+  const bool all_ranks = peer == wire::any_peer;
+  if (!all_ranks && directory_.find(peer) == nullptr) return false;
+  ContextMembers& members = endpoint.members[context];
+  if (members.size() >= member_limit) return false;
+  members.enroll(peer);
+  if (members.watched && !all_ranks && !directory_.is_rank(peer))
+    links_.want(directory_[peer.machine]);
+  const bool brings_loss =
+      all_ranks ? endpoint.unacknowledged_losses > 0 : endpoint.estrangement(peer) != nullptr;
+  if (brings_loss && endpoint.awaits_message_in(context)) fail_hopeless_receives(endpoint);
+  return true;
 }
 
 void Inbox::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value) {
@@ -233,8 +266,8 @@ void Inbox::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std
 
 void Inbox::close(Endpoint& endpoint, Cause cause) {
   endpoint.receiving = false;
-  fail_receives(endpoint, [&](const ContextQueues&, const Pattern& pattern) {
-    return Obstacle{cause, pattern.source};
+  fail_receives(endpoint, [&](Context, const PostedReceive& receive) {
+    return Obstacle{cause, receive.pattern.source};
   });
   for (auto& [context, queues] : endpoint.contexts) {
     for (const Envelope& envelope :
@@ -260,28 +293,32 @@ void Inbox::tick() {
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (!endpoint.held.empty()) admission_.offer_room(endpoint);
     if (endpoint.may_neglect_successor) watch_successors(endpoint);
+    endpoint.forget_dismissed();
     if (endpoint.contexts.size() <= idle_contexts_kept) return;
     endpoint.recent_queues = nullptr;
     std::erase_if(endpoint.contexts, [](const auto& entry) {
       const ContextQueues& queues = entry.second;
-      return queues.posted.empty() && queues.unexpected.empty() && queues.members.empty();
+      return queues.posted.empty() && queues.unexpected.empty();
     });
   });
 }
 
 /// The loss, if any, that keeps a wildcard receive from even looking at what has arrived.
-std::optional<Inbox::Obstacle> Inbox::loss_of_member(const Endpoint& endpoint,
-                                                     const ContextQueues& queues) {
+std::optional<Inbox::Obstacle> Inbox::loss_of_member(const Endpoint& endpoint, Context context,
+                                                     std::uint64_t order) {
   if (endpoint.unacknowledged_losses == 0) return std::nullopt;
   for (const auto& [peer, estrangement] : endpoint.estranged) {
-    if (!estrangement.acknowledged && is_member(queues, peer))
+    if (!estrangement.acknowledged && is_member(endpoint, context, order, peer))
       return Obstacle{estrangement.cause, peer};
   }
   return std::nullopt;
 }
 
-bool Inbox::is_member(const ContextQueues& queues, wire::PeerId peer) const {
-  return queues.members.empty() ? directory_.is_rank(peer) : queues.members.contains(peer.packed());
+bool Inbox::is_member(const Endpoint& endpoint, Context context, std::uint64_t order,
+                      wire::PeerId peer) const {
+  const auto found = endpoint.members.find(context);
+  const bool is_rank = directory_.is_rank(peer);
+  return found != endpoint.members.end() ? found->second.has(peer, is_rank, order) : is_rank;
 }
 
 /// A neglected successor that has a message for this wildcard, or may have one at its own machine.
@@ -294,8 +331,8 @@ std::optional<wire::PeerId> Inbox::neglected_sender(Endpoint& endpoint, Context 
   };
   for (const auto& [peer, estrangement] : endpoint.estranged) {
     if (!is_neglected(estrangement)) continue;
-    const bool held =
-        endpoint.held.contains(peer.machine) && is_member(endpoint.queues(context), peer);
+    const bool held = endpoint.held.contains(peer.machine) &&
+                      is_member(endpoint, context, endpoint.next_order, peer);
     if (held || std::ranges::any_of(estrangement.set_aside, accepted)) return peer;
   }
   return std::nullopt;
@@ -327,21 +364,26 @@ void Inbox::fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer,
     }
   }
   if (!endpoint.held.contains(peer.machine)) return;
-  fail_receives(endpoint, [&](const ContextQueues& queues, const Pattern& pattern) {
-    const bool affected = pattern.any_source() && is_member(queues, peer);
+  fail_receives(endpoint, [&](Context context, const PostedReceive& receive) {
+    const bool affected =
+        receive.pattern.any_source() && is_member(endpoint, context, receive.order, peer);
     return affected ? std::optional{Obstacle{Cause::peer_returned, peer}} : std::nullopt;
   });
 }
 
+void Inbox::watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern) {
+  if (pattern.any_source()) return watch_members(endpoint, context);
+  links_.want(directory_[pattern.source.machine]);
+}
+
 /// News of the job's ranks reaches every machine. Of any other endpoint, only a link tells.
-void Inbox::watch_sources(ContextQueues& queues, const Pattern& pattern) {
-  if (!pattern.any_source()) return links_.want(directory_[pattern.source.machine]);
-  if (std::exchange(queues.members_watched, true)) return;
+void Inbox::watch_members(Endpoint& endpoint, Context context) {
+  const auto found = endpoint.members.find(context);
+  if (found == endpoint.members.end() || std::exchange(found->second.watched, true)) return;
   std::set<wire::MachineId> machines;
-  for (const std::uint32_t member : queues.members) {
-    const auto peer = wire::PeerId::unpack(member);
+  found->second.for_each_named([&](wire::PeerId peer) {
     if (!directory_.is_rank(peer)) machines.insert(peer.machine);
-  }
+  });
   for (const wire::MachineId machine : machines) links_.want(directory_[machine]);
 }
 

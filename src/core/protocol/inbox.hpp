@@ -35,7 +35,13 @@ class Inbox {
   /// Fails the waiting receives that can't match any more, or that a loss must fail.
   void fail_hopeless_receives(Endpoint& endpoint);
   /// As wire::AccessMode::close_context says.
-  void close_context(Endpoint& endpoint, Context context, std::uint64_t value);
+  void close_contexts(Endpoint& endpoint, const wire::ClosedContexts::Run& run);
+  /// Closes the private contexts that hold messages of a leaver who now has a successor. That one
+  /// knows nothing of those collectives, and its own would be matched in the wrong places.
+  void break_collectives_of(Endpoint& endpoint, wire::PeerId leaver);
+  /// As wire::Enrolment says. False for a peer or a number of them that no library would give.
+  bool enroll(Endpoint& endpoint, Context context, wire::PeerId peer);
+  void watch_members(Endpoint& endpoint, Context context);
   /// Ends every receive and drops every message.
   void close(Endpoint& endpoint, Cause cause);
 
@@ -47,13 +53,16 @@ class Inbox {
     wire::PeerId peer;
   };
 
-  std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, const ContextQueues& queues);
-  [[nodiscard]] bool is_member(const ContextQueues& queues, wire::PeerId peer) const;
+  std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, Context context,
+                                         std::uint64_t order);
+  /// For the receive with that order.
+  [[nodiscard]] bool is_member(const Endpoint& endpoint, Context context, std::uint64_t order,
+                               wire::PeerId peer) const;
   std::optional<wire::PeerId> neglected_sender(Endpoint& endpoint, Context context,
                                                const Pattern& pattern);
   void watch_successors(Endpoint& endpoint);
   void fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer, const Estrangement& successor);
-  void watch_sources(ContextQueues& queues, const Pattern& pattern);
+  void watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   bool hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
   bool deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,

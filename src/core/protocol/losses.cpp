@@ -189,6 +189,7 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
   note_departure(peer, true);
   endpoints_.for_each([&](Endpoint& endpoint) {
     orphan_messages(endpoint, peer);
+    inbox_.break_collectives_of(endpoint, peer);
     if (peer == endpoint.id) return;
     const Estrangement no_loss{
         .cause = Cause::peer_left, .incarnation = member.incarnation, .acknowledged = true};

@@ -14,8 +14,8 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
       envelope.source = to;
       queues.unexpected.push(envelope, now);
     }
-    if (queues.members.erase(from.packed()) > 0) queues.members.insert(to.packed());
   }
+  for (auto& [context, members] : endpoint.members) members.rename(from, to);
   for (auto& [request, claimed] : endpoint.claims) {
     if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
   }

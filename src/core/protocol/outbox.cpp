@@ -55,7 +55,8 @@ void Outbox::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView
 }
 
 void Outbox::access(Endpoint& endpoint, const wire::AccessCommand& command, Protocol proposal) {
-  if (proposal == Protocol::eager) environment_.accessed_at = environment_.now;
+  if (proposal == Protocol::eager && command.mode < wire::AccessMode::close_context)
+    environment_.accessed_at = environment_.now;
   start({.frame = wire::AccessFrame{.mode = command.mode,
                                     .proposal = proposal,
                                     .source = endpoint.id.slot,

@@ -62,11 +62,12 @@ bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
 }
 
 bool Server::receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload) {
-  if (frame.mode > wire::AccessMode::close_context ||
+  if (frame.mode > wire::AccessMode::try_context ||
       (frame.mode == wire::AccessMode::read && frame.length > wire::payload_limit)) {
     return false;
   }
-  if (frame.proposal == Protocol::eager) environment_.accessed_at = environment_.now;
+  if (frame.proposal == Protocol::eager && frame.mode < wire::AccessMode::close_context)
+    environment_.accessed_at = environment_.now;
   if (const auto cause = perform(machine, frame, payload)) {
     links_.reply(machine, wire::FinishFrame{.cause = *cause,
                                             .protocol = Protocol::eager,
@@ -165,17 +166,28 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
                                      ByteView payload) {
   const auto owner = endpoints_.addressed(frame.target, frame.life);
   if (!owner) return owner.error();
-  if (frame.mode == wire::AccessMode::close_context) {
-    const Context context{static_cast<std::uint32_t>(frame.key.value)};
-    if (context.value < wire::private_contexts) return Cause::bad_argument;
-    inbox_.close_context(**owner, context, frame.operand);
-    return Cause::none;
-  }
+  if (frame.mode >= wire::AccessMode::close_context) return touch_context(machine, **owner, frame);
   const auto memory =
       regions_.locate(**owner, frame.key, frame.offset, frame.length, needed_for(frame.mode));
   if (!memory) return memory.error();
   if (environment_.host.is_held_up(*(*owner)->session)) return Cause::try_again;
   return touch(machine, **owner, *memory, frame, payload);
+}
+
+std::optional<Cause> Server::touch_context(Machine& machine, Endpoint& owner,
+                                           const wire::AccessFrame& frame) {
+  const Context context{static_cast<std::uint32_t>(frame.key.value)};
+  if (context.value < wire::private_contexts) return Cause::bad_argument;
+  if (frame.mode == wire::AccessMode::close_context) {
+    inbox_.close_contexts(owner, {context, context, frame.operand});
+    return Cause::none;
+  }
+  const auto closed = owner.closed.find(context);
+  if (!closed) return Cause::none;
+  links_.reply(machine, wire::FinishFrame{.cause = Cause::group_broken,
+                                          .ticket = {machine.link.received},
+                                          .value = *closed});
+  return std::nullopt;
 }
 
 /// The access has been found to be allowed.

@@ -55,6 +55,8 @@ class Server {
   void send_on_lane(Machine& machine, const wire::FetchFrame& frame, Source source);
   /// The cause, if nothing has been answered yet.
   std::optional<Cause> perform(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
+  std::optional<Cause> touch_context(Machine& machine, Endpoint& owner,
+                                     const wire::AccessFrame& frame);
   std::optional<Cause> touch(Machine& machine, Endpoint& owner, wire::Extent memory,
                              const wire::AccessFrame& frame, ByteView payload);
   std::optional<Cause> apply_atomic(Machine& machine, SessionId session, wire::Extent memory,

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "orrery/orrery.h"
+#include "rank/errors.hpp"
 #include "rank/handles.hpp"
 #include "rank/page_check.hpp"
 
@@ -105,7 +106,8 @@ inline orrery_cause report(const Error& failure, orrery_error* error) {
             .cause = cause,
             .peer = failure.peer.value,
             .matched = to_c(failure.matched)};
-  failure.message().copy(error->message, sizeof(error->message) - 1);
+  const auto message = within_memory({}, [&] { return Result<std::string>(failure.message()); });
+  (message ? *message : message.error().detail).copy(error->message, sizeof(error->message) - 1);
   return cause;
 }
 
@@ -121,10 +123,27 @@ orrery_cause report(Result<Value> result, orrery_error* error, Store store) {
   return ORRERY_OK;
 }
 
-template <typename Value, typename Handle>
-orrery_cause report_handle(Result<Value> result, Handle** handle, orrery_error* error) {
-  return report(std::move(result), error,
-                [&](Value value) { *handle = new Handle{std::move(value)}; });
+/// The handle is made first, so that the call is not made if there is no memory for it.
+template <typename Handle, typename Call, typename Store>
+orrery_cause report_handle(Operation operation, Handle** handle, orrery_error* error, Call call,
+                           Store store) {
+  const auto made = within_memory(operation, [&] {
+    auto fresh = std::make_unique<Handle>();
+    return call().map([&](auto&& value) {
+      store(*fresh, std::forward<decltype(value)>(value));
+      *handle = fresh.release();
+    });
+  });
+  return report(made, error);
+}
+
+/// For a handle that holds nothing but the call's value.
+template <typename Handle, typename Call>
+orrery_cause report_handle(Operation operation, Handle** handle, orrery_error* error, Call call) {
+  return report_handle(operation, handle, error, call, [](Handle& fresh, auto value) {
+    auto& [held] = fresh;
+    held = std::move(value);
+  });
 }
 
 inline orrery_cause report_completion(Result<Completion> result, orrery_completion* completion,

@@ -30,16 +30,17 @@ const char* orrery_protocol_name(orrery_protocol protocol) {
 }
 
 orrery_cause orrery_join(orrery_endpoint** job, orrery_error* error) {
-  return report(Job::join(), error, [&](Job joined) {
-    Group world = joined.world();
-    *job = new orrery_endpoint{.job = std::move(joined), .world = {std::move(world)}};
-  });
+  return report_handle(Operation::join, job, error, Job::join,
+                       [](orrery_endpoint& fresh, Job joined) {
+                         fresh.world = {joined.world()};
+                         fresh.job = std::move(joined);
+                       });
 }
 
 orrery_cause orrery_open(orrery_endpoint** endpoint, orrery_error* error) {
-  return report(Endpoint::open(), error, [&](Endpoint opened) {
-    *endpoint = new orrery_endpoint{.other = std::move(opened)};
-  });
+  return report_handle(
+      Operation::join, endpoint, error, Endpoint::open,
+      [](orrery_endpoint& fresh, Endpoint opened) { fresh.other = std::move(opened); });
 }
 
 orrery_cause orrery_leave(orrery_endpoint* endpoint, orrery_error* error) {
@@ -105,28 +106,35 @@ orrery_cause orrery_group_create(const orrery_endpoint* endpoint, uint32_t conte
                                  orrery_error* error) {
   if (const auto good = check_array(Operation::group, members, count); !good)
     return report(good, error);
-  return report_handle(endpoint->get().group({context}, addresses_of(members, count)), made, error);
+  return report_handle(Operation::group, made, error, [&] {
+    return endpoint->get().group({context}, addresses_of(members, count));
+  });
 }
 
 orrery_cause orrery_group_with_context(const orrery_group* group, uint32_t context,
                                        orrery_group** made, orrery_error* error) {
-  return report_handle(group->group.with_context({context}), made, error);
+  return report_handle(Operation::group, made, error,
+                       [&] { return group->group.with_context({context}); });
 }
 
 orrery_cause orrery_subgroup(const orrery_group* group, uint32_t context, const int32_t* members,
                              size_t count, orrery_group** made, orrery_error* error) {
   if (const auto good = check_array(Operation::group, members, count); !good)
     return report(good, error);
-  std::vector<Rank> ranks(count);
-  std::transform(members, members + count, ranks.begin(), [](int32_t rank) { return Rank{rank}; });
-  return report_handle(group->group.subgroup({context}, ranks), made, error);
+  return report_handle(Operation::group, made, error, [&] {
+    std::vector<Rank> ranks(count);
+    std::transform(members, members + count, ranks.begin(),
+                   [](int32_t rank) { return Rank{rank}; });
+    return group->group.subgroup({context}, ranks);
+  });
 }
 
 orrery_cause orrery_group_add(const orrery_group* group, const orrery_address* members,
                               size_t count, int32_t* first, orrery_error* error) {
   if (const auto good = check_array(Operation::group, members, count); !good)
     return report(good, error);
-  return report(group->group.add(addresses_of(members, count)), error,
+  const auto add = [&] { return group->group.add(addresses_of(members, count)); };
+  return report(rank::within_memory(Operation::group, add), error,
                 [&](Rank rank) { *first = rank.value; });
 }
 
@@ -151,7 +159,8 @@ int32_t orrery_rank_of(const orrery_group* group, const orrery_event* event) {
 }
 
 orrery_cause orrery_allocate(size_t length, orrery_allocation** allocation, orrery_error* error) {
-  return report_handle(Allocation::create(length), allocation, error);
+  return report_handle(Operation::allocate, allocation, error,
+                       [&] { return Allocation::create(length); });
 }
 
 void* orrery_allocation_bytes(const orrery_allocation* allocation) {
@@ -164,8 +173,9 @@ void orrery_allocation_free(orrery_allocation* allocation) {
 
 orrery_cause orrery_expose(const orrery_endpoint* endpoint, void* memory, size_t length,
                            orrery_access access, orrery_region** region, orrery_error* error) {
-  return report_handle(endpoint->get().expose({memory, length}, from_c<Access>(access)), region,
-                       error);
+  return report_handle(Operation::expose, region, error, [&] {
+    return endpoint->get().expose({memory, length}, from_c<Access>(access));
+  });
 }
 
 uint64_t orrery_region_key(const orrery_region* region) {

@@ -75,11 +75,15 @@ orrery_cause orrery_probe(const orrery_group* group, int32_t from, uint64_t tag,
 orrery_cause orrery_probe_and_claim(const orrery_group* group, int32_t from, uint64_t tag,
                                     uint64_t ignore, int64_t timeout, orrery_claim** claim,
                                     orrery_completion* message, orrery_error* error) {
-  return report(group->group.claim({from}, {{tag}, ignore}, Timeout{timeout}), error,
-                [&](Claim found) {
-                  if (message != nullptr) *message = to_c(found.message());
-                  *claim = new orrery_claim{std::move(found)};
-                });
+  return report_handle(
+      Operation::probe, claim, error,
+      [&] {
+        return group->group.claim({from}, {{tag}, ignore}, Timeout{timeout});
+      },
+      [&](orrery_claim& fresh, Claim found) {
+        if (message != nullptr) *message = to_c(found.message());
+        fresh.claim = std::move(found);
+      });
 }
 
 orrery_request* orrery_claim_receive(orrery_claim* claim, void* buffer, size_t length) {

@@ -157,23 +157,35 @@ TEST_F(Collectives, MembersMayHaveMadeTheGroupInDifferentWays) {
   reduce_as<std::int32_t>(same, 5);
 }
 
+/// The root has a thread for each group, since a send may wait for its receive.
 TEST_F(Collectives, TwoGroupsOfOneContextDoNotMixTheirs) {
-  // Where a small send waits for its receive, broadcasts in different orders wait for each other.
-  const std::string forced = setting("ORRERY_PROTOCOL");
-  if (forced == "pull" || forced == "pipeline" || setting("ORRERY_UNEXPECTED_BYTES") == "0")
-    GTEST_SKIP();
-  if (group.size() < 2) GTEST_SKIP();
+  if (group.size() == 1 || self.value > 1) return;
   const Context context = fresh_context();
   const Group forwards = must(group.subgroup(context, std::array{Rank{0}, Rank{1}}));
   const Group backwards = must(group.subgroup(context, std::array{Rank{1}, Rank{0}}));
   int first = self.value == 0 ? 1 : 0;
   int second = self.value == 0 ? 2 : 0;
-  if (self.value > 1) return;
-  if (self.value == 0) must(forwards.broadcast(Rank{0}, one(first)));
-  must(backwards.broadcast(Rank{1}, one(second)));
-  if (self.value == 1) must(forwards.broadcast(Rank{0}, one(first)));
+  if (self.value == 0) {
+    const std::jthread early([&] { must(forwards.broadcast(Rank{0}, one(first))); });
+    std::this_thread::sleep_for(100ms);
+    must(backwards.broadcast(Rank{1}, one(second)));
+  } else {
+    must(backwards.broadcast(Rank{1}, one(second)));
+    must(forwards.broadcast(Rank{0}, one(first)));
+  }
   EXPECT_EQ(first, 1);
   EXPECT_EQ(second, 2);
+}
+
+TEST_F(Collectives, EqualGroupsAreOneWheneverEachMemberMakesItAnew) {
+  const Context context = fresh_context();
+  Group same = must(group.with_context(context));
+  for (int turn = 1; turn <= 3; ++turn) {
+    if (turn == (self == Rank{0} ? 3 : 2)) same = must(group.with_context(context));
+    int value = self == Rank{0} ? turn : 0;
+    must(same.broadcast(Rank{0}, one(value)));
+    ASSERT_EQ(value, turn);
+  }
 }
 
 TEST_F(Collectives, GoOnAfterTheGroupHasGrown) {

@@ -148,6 +148,91 @@ TEST_F(Fault, DeadMemberBreaksOnlyTheGroupsThatHaveIt) {
   must(survivors.barrier());
 }
 
+TEST_F(Fault, GroupsOfOneContextEachCountForAsLongAsTheyAreNeeded) {
+  const Rank victim{3};
+  const std::array survivors{Rank{0}, Rank{1}, Rank{2}};
+  const Group beside_world = must(group.with_context(fresh_context()));
+  const Group part = must(group.subgroup(beside_world.context(), survivors));
+  const Context reused = fresh_context();
+  const Group after_world = must(must(group.with_context(reused)).subgroup(reused, survivors));
+  Request outliving =
+      must(group.subgroup(fresh_context(), one(victim))).receive(any_source, Tag{1}, {});
+  Request shared = beside_world.receive(any_source, Tag{1}, {});
+  Request spared = after_world.receive(any_source, Tag{1}, {});
+  const std::vector<Address> addresses = gather(job().address());
+  const Group growing = must(job().group(fresh_context(), std::span{addresses}.first(3)));
+  if (self != victim) must(growing.barrier());
+  gather_at(victim);
+  if (self == victim) std::_Exit(0);
+
+  EXPECT_EQ(cause_of(outliving.wait(30s)), Cause::peer_died);
+  EXPECT_EQ(cause_of(shared.wait(30s)), Cause::peer_died);
+  must(after_world.send(self, Tag{1}, {}).wait());
+  must(spared.wait());
+
+  // The root of a broadcast needs nothing from a member that is not its child.
+  must(growing.barrier());
+  must(after_world.barrier());
+  must(growing.add(one(addresses[victim.value])));
+  EXPECT_EQ(cause_of(growing.broadcast(Rank{0}, Bytes{})), Cause::group_broken);
+}
+
+/// The agent that knew of the failure is gone before the others come, and they have lost nobody
+/// since they made the group.
+TEST_F(Fault, AFailureOutlivesTheAgentThatKnewOfIt) {
+  const Context context = fresh_context();
+  const Context last = fresh_context();
+  gather_at(Rank{3});
+  if (self == Rank{3}) {
+    end_agent_of(job());
+    EXPECT_THAT(cause_of(must(group.with_context(context)).barrier()),
+                testing::AnyOf(Cause::group_broken, Cause::agent_lost));
+    while (!job().statistics()) continue;
+    end_agent_of(job());
+    while (!job().statistics()) continue;
+  }
+  for (Rank other{0}; self == Rank{3} && other != self; ++other.value)
+    persist(job(), [&] { return group.send_synchronous(other, Tag{1}, {}).wait(); });
+  if (self != Rank{3}) persist(job(), [&] { return group.receive(Rank{3}, Tag{1}, {}).wait(); });
+  // Each member has now met the last agent of the others, so no further loss is to come.
+  for (Rank other{0}; other.value < group.size(); ++other.value)
+    persist(job(), [&] { return group.send(other, Tag{2}, {}).wait(); });
+  if (self != Rank{3}) {
+    EXPECT_EQ(cause_of(must(group.with_context(context)).barrier()), Cause::group_broken);
+  }
+  must(must(group.with_context(last)).barrier());
+}
+
+TEST_F(Fault, ALeaversSuccessorIsNeitherLeftWaitingNorMistakenForIt) {
+  const Rank leaver{3};
+  const std::array ranks{leaver, Rank{0}};
+  const Context failed = fresh_context();
+  const Context begun = fresh_context();
+  const Context last = fresh_context();
+  const auto pair_in = [&](Context context) { return must(group.subgroup(context, ranks)); };
+  int value = 0;
+  if (self == leaver && !job().restarted()) {
+    value = 1;
+    must(pair_in(begun).broadcast(Rank{0}, one(value)));
+    must(group.receive(Rank{0}, Tag{1}, {}).wait());
+    must(job().leave());
+    std::_Exit(1);
+  }
+  if (self == Rank{0}) {
+    const Group early = pair_in(failed);
+    must(group.send(leaver, Tag{1}, {}).wait());
+    EXPECT_EQ(cause_of(early.barrier()), Cause::group_broken);
+  }
+  if (self == leaver) {
+    EXPECT_EQ(cause_of(pair_in(failed).barrier()), Cause::group_broken);
+  }
+  if (self != leaver) acknowledge_returns(1);
+  if (self == Rank{0}) {
+    EXPECT_EQ(cause_of(pair_in(begun).broadcast(Rank{0}, one(value))), Cause::group_broken);
+  }
+  must(must(group.with_context(last)).barrier());
+}
+
 /// A process with much memory takes a while to exit, and can't be read meanwhile.
 TEST_F(Fault, AnExitingRankIsReportedDeadAndNotAsABadBuffer) {
   const Rank victim{3};

@@ -1,0 +1,161 @@
+// Makes each call with the heap running dry at its first allocation, then at its second, and so on.
+// It may fail, but an exception that left the library would end this program.
+#include <cstdio>
+#include <cstdlib>
+#include <new>
+#include <vector>
+
+#include "orrery/orrery.h"
+#include "orrery/orrery.hpp"
+
+namespace {
+
+using namespace orrery;
+
+constexpr long plenty = -1;
+thread_local long allocations_left = plenty;
+thread_local bool ran_dry = false;
+
+void* allocate(std::size_t length, std::size_t alignment) noexcept {
+  if (allocations_left == 0) {
+    ran_dry = true;
+    return nullptr;
+  }
+  if (allocations_left > 0) --allocations_left;
+  return std::aligned_alloc(alignment, (length / alignment + 1) * alignment);
+}
+
+void* allocate_or_throw(std::size_t length, std::size_t alignment) {
+  if (void* memory = allocate(length, alignment)) return memory;
+  throw std::bad_alloc();
+}
+
+void require(bool holds, const char* what) {
+  if (holds) return;
+  std::fprintf(stderr, "failed: %s\n", what);
+  std::_Exit(1);
+}
+
+/// The call says whether it did what it should, as it must once there is enough.
+template <typename Call>
+void starve(const char* what, Call call) {
+  for (long allowed = 0;; ++allowed) {
+    ran_dry = false;
+    allocations_left = allowed;
+    const bool done = call();
+    allocations_left = plenty;
+    if (!ran_dry) return require(done, what);
+  }
+}
+
+void starve_local_calls(const Job& job) {
+  const Group world = job.world();
+  const Rank self = world.rank();
+  const std::array own{job.address()};
+  std::array<std::byte, 64> bytes{};
+  const auto good = [](const auto& result) { return result.has_value(); };
+  starve("with_context", [&] { return good(world.with_context({1})); });
+  starve("subgroup", [&] { return good(world.subgroup({1}, std::array{self})); });
+  starve("group", [&] { return good(job.group({1}, own)); });
+  const Group growing = job.group({2}, {}).value();
+  starve("add", [&] { return good(growing.add(own)); });
+  require(growing.size() == 1, "only the add that succeeded has added");
+  starve("allocate", [&] { return good(Allocation::create(100)); });
+  starve("expose", [&] { return good(job.expose(std::span{bytes}, Access::read)); });
+  starve("send_buffered",
+         [&] { return good(world.send_buffered(self, Tag{1}, std::span{bytes})); });
+  starve("a refusal", [&] { return !world.send(Rank{99}, Tag{1}, {}).wait(); });
+  starve("statistics", [&] { return good(job.statistics()); });
+
+  std::vector<Request> requests;
+  requests.reserve(2000);
+  starve("many receives", [&] {
+    requests.clear();
+    while (requests.size() < 2000) requests.push_back(world.receive(self, Tag{2}, {}));
+    return !requests.back().refused();
+  });
+  requests.clear();
+  while (world.probe(self, Tag{1}))
+    std::ignore = world.receive(self, Tag{1}, std::span{bytes}).wait();
+
+  orrery_error error;
+  starve("orrery_allocate", [&] {
+    orrery_allocation* made = nullptr;
+    if (orrery_allocate(100, &made, &error) != ORRERY_OK) return false;
+    orrery_allocation_free(made);
+    return true;
+  });
+}
+
+/// Rank 0 alone runs dry, and no other may be left waiting for it.
+void starve_collectives(const Group& world) {
+  for (std::uint32_t allowed = 0;; ++allowed) {
+    const Group fresh = world.with_context({100 + allowed}).value();
+    std::array<int, 100> values{1};
+    ran_dry = false;
+    if (world.rank() == Rank{0}) allocations_left = allowed;
+    const bool done = fresh.allreduce(std::span{values}, Reduction::sum).has_value();
+    allocations_left = plenty;
+    require(!done || values[0] == world.size(), "the sum is right");
+    std::array again{ran_dry};
+    require(world.broadcast(Rank{0}, std::span{again}).has_value(), "the world is whole");
+    if (!again[0]) return require(done, "allreduce");
+  }
+}
+
+/// The last rank dies while the others have no memory at all. They hear of it, and leave.
+void starve_events(Job& job) {
+  const Group world = job.world();
+  const Rank victim{world.size() - 1};
+  const Request waiting = world.receive(victim, Tag{3}, {});
+  if (world.rank() == victim) {
+    for (int other = 0; other < victim.value; ++other)
+      require(world.receive(any_source, Tag{4}, {}).wait().has_value(), "the last word");
+    std::_Exit(0);
+  }
+  // It is never received, and leaves the library what it needs to make another.
+  require(world.send_buffered(victim, Tag{5}, {}).has_value() && job.flush(), "the first copy");
+  allocations_left = 0;
+  std::ignore = world.send(victim, Tag{4}, {}).wait();
+  const auto event = job.next_event(forever);
+  require(event && event->rank == victim, "the event");
+  std::ignore = world.send_buffered(victim, Tag{4}, {});
+  std::ignore = job.flush();
+  require(!world.barrier(), "the broken barrier");
+  std::ignore = job.leave();
+  allocations_left = plenty;
+}
+
+}  // namespace
+
+void* operator new(std::size_t length) {
+  return allocate_or_throw(length, alignof(std::max_align_t));
+}
+void* operator new(std::size_t length, std::align_val_t alignment) {
+  return allocate_or_throw(length, static_cast<std::size_t>(alignment));
+}
+void* operator new(std::size_t length, const std::nothrow_t&) noexcept {
+  return allocate(length, alignof(std::max_align_t));
+}
+void* operator new(std::size_t length, std::align_val_t alignment, const std::nothrow_t&) noexcept {
+  return allocate(length, static_cast<std::size_t>(alignment));
+}
+void operator delete(void* memory) noexcept {
+  std::free(memory);
+}
+void operator delete(void* memory, std::size_t) noexcept {
+  std::free(memory);
+}
+void operator delete(void* memory, std::align_val_t) noexcept {
+  std::free(memory);
+}
+void operator delete(void* memory, std::size_t, std::align_val_t) noexcept {
+  std::free(memory);
+}
+
+int main() {
+  Job job = Job::join().value();
+  starve_local_calls(job);
+  starve_collectives(job.world());
+  starve_events(job);
+}
