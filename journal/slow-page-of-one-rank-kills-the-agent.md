@@ -23,6 +23,8 @@ room in its window and a rank that is looking. These are single runs on a busy h
 | 16 B one way, with a rank on every core | 51 us | 71 us |
 | 256 B read, median, with a spare core | 18.7 us | 27.6 us |
 | 256 B read, with a rank on every core: median, 99th percentile | 79 us, 120 us | 129 us, 854 us |
+| Larkspur's median step ratio, two ranks on two cores each, in two runs of 12 steps | 1.25, 1.24 | 1.34, 1.37 |
+| `orrery bench deadline` in that layout: the worst time over its bound | 0.41 | 0.37 |
 | `ManyOperations`, with 100,000 messages, reads or writes each way | 1.9, 1.3 and 1.6 s | 5.4, 4.7 and 4.5 s |
 
 So a burst of thousands of small operations on ordinary memory passes its bound sooner than it did. What was refused in a holdup may wait a tick longer than that lasts.
