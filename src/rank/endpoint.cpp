@@ -74,7 +74,9 @@ Endpoint::~Endpoint() {
 }
 
 Address Endpoint::address() const {
-  return std::bit_cast<Address>(session_->identity().address);
+  wire::EndpointAddress own = session_->identity().address;
+  own.further = session_->world().self.load() == no_rank ? 1 : 0;
+  return std::bit_cast<Address>(own);
 }
 
 Incarnation Endpoint::incarnation() const {

@@ -277,9 +277,7 @@ std::vector<Whereabouts> GroupState::whereabouts_of_members() {
   for (Rank rank{0}; rank.value < size(); ++rank.value) {
     if (members_.by_address()) {
       const auto address = std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]);
-      members.push_back({address.agent.job,
-                         {address.agent.machine, address.slot},
-                         wire::first_of_tenure(address.generation)});
+      members.push_back(whereabouts_of(address));
     } else {
       members.push_back({own_job, members_.table.peer_of(rank)});
     }

@@ -11,9 +11,13 @@ namespace orrery::rank {
 /// It names no incarnation, so it is the same before and after a restart.
 struct Whereabouts {
   std::uint64_t job = 0;
-  wire::PeerId place;        ///< In that job.
-  std::uint16_t tenure = 0;  ///< Tells apart the endpoints that have that slot one after another.
+  wire::PeerId place;  ///< In that job.
+  // These tell apart the further endpoints that have that place one after another.
+  std::uint16_t tenure = 0;
+  Duration seated_at{};
 };
+
+Whereabouts whereabouts_of(const wire::EndpointAddress& address);
 
 /// A name for each member's machine. Only which of them are equal means anything.
 std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members);

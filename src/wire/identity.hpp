@@ -85,7 +85,8 @@ struct EndpointAddress {
   std::uint16_t generation = 0;  ///< How many processes had the slot before, under this agent.
   std::uint32_t wire_version = version;
   SharedSettings settings;  ///< The agent's.
-  std::array<std::byte, 4> unused{};
+  std::uint32_t further =
+      0;  ///< Whether it is no rank. The library sets this in those that it gives out.
 };
 static_assert(Plain<EndpointAddress> && sizeof(EndpointAddress) == sizeof(Address));
 
