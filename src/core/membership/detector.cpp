@@ -198,6 +198,10 @@ void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat
   if (!environment_.clock.has_skipped_since(challenged_at))
     machine.clock.compare(environment_.clock, challenged_at, echo.uptime_ms);
   if (echo.unhurried == 0) machine.lease.note_round_trip(challenged_at, environment_.now);
+  // A prompt echo after an unanswered ping shows a cut that has ended, and not a slow host.
+  const bool prompt = environment_.now - challenged_at < Lease::retry_interval;
+  if (prompt && machine.lease.ignored() && machine.link.connection == ConnectionState::dialling)
+    machine.link.stall.note_silence();
   const Duration silence = echo.silence_ms * 1ms;
   machine.lease.confirm(challenged_at, silence);
   machine.has_silent_member = silence >= notable_silence || has_overdue_member(machine);

@@ -55,6 +55,29 @@ TEST(Links, ADialThatIsLostOnWakingIsRepeatedWithinTheLull) {
   }
 }
 
+/// Seed 101974 of `--flaps` found this. One machine has waited for the link through a whole cut.
+/// The other, which dials, comes to want it just before the lull, and never suspects a silence.
+TEST(Links, ADialFromTheEndOfACutIsRepeatedWithinTheLull) {
+  for (const Site early : {0, 1}) {
+    for (const Duration lead : {50ms, 200ms, 400ms, 600ms}) {
+      Simulated world({.machines = 1, .strangers = 1, .network = {.latency = 5ms}});
+      Process& first = world.rank(0);
+      Process& second = *world.agent(1).processes().front();
+      const auto [one, other] =
+          early == 0 ? std::pair{&first, &second} : std::pair{&second, &first};
+      world.run_for(1s);
+      Outage& cut = world.cut({0}, {1});
+      const Operation& send = one->send(one->resolve(*other).report->peer, {});
+      world.run_for(2s - lead);
+      other->send(other->resolve(*one).report->peer, {});
+      world.run_for(lead);
+      world.heal(cut);
+      world.run_for(least_gap);
+      EXPECT_TRUE(send.succeeded()) << early << ", " << lead / 1ms;
+    }
+  }
+}
+
 TEST(Links, ARedialThatABriefCutSwallowsIsRepeatedWithinTheLull) {
   for (Duration gap = 0ms; gap < 500ms; gap += 10ms) {
     for (const auto& [site, brief] : {std::pair{0U, 170ms}, {1, 170ms}, {0, 400ms}, {1, 400ms}}) {
