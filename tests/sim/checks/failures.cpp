@@ -261,12 +261,21 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
 }
 
 void FailureCheck::check_reunited() {
+  check_reunited_before(Instant::max());
+}
+
+bool FailureCheck::check_reunited_before(Instant since) {
+  bool all = true;
   for (Process& process : world_.processes) {
     if (!process.present() || world_.superseded(process.agent())) continue;
     for (const auto& [peer, standing] : process.standings) {
       Agent& there = world_.agent_named(process.agent(), peer);
       const Process* other = there.occupant(peer.slot);
       if (other == nullptr || !other->present() || world_.superseded(there)) continue;
+      if (standing.state == Standing::State::lost && standing.lost_at > since) {
+        all = false;
+        continue;
+      }
       world_.timeline.require(standing.state != Standing::State::lost,
                               "promise 4: {} was never told that {} is back", process, peer);
       // A machine of another job is owed news of restarts only once something has been posted
@@ -283,6 +292,7 @@ void FailureCheck::check_reunited() {
                               peer);
     }
   }
+  return all;
 }
 
 /// It may have had its message before the loss, and only be waiting for the bytes.
@@ -450,7 +460,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
              (process.survivor() && process.attached_at - here.started_at() > harmless_silence);
     case Cause::peer_stopped:
       return any_occupant(process, report.peer, was_stopped) ||
-             came_back_late(there, report.peer.slot, world_.now());
+             came_back_late(addressee(here, report.peer.machine), report.peer.slot, world_.now());
     case Cause::peer_died:
       return replaced || any_occupant(process, report.peer, [](const Process& other) {
                return other.state == State::dead;

@@ -20,6 +20,8 @@ class FailureCheck final : public Observer {
   void rejoining(Agent& agent) override;
   /// Every peer that is there must have been reported back by now.
   void check_reunited();
+  /// The same, except for losses that were reported after `since`. False if there are such.
+  bool check_reunited_before(Instant since);
 
   /// The deadline, less the least time that any operation's error had to spare.
   [[nodiscard]] Duration slowest_error() const { return slowest_error_; }

@@ -95,6 +95,7 @@ struct Standing {
   std::uint32_t lost_serial = 0;
   std::uint32_t returned_serial = 0;
   std::optional<Incarnation> known;  ///< The one that it is dealing with, once it has been named.
+  Instant lost_at;
   Incarnation returned_as;
   Instant returned_at = Instant::min();
   std::map<std::uint64_t, Step> returns;  ///< When each incarnation was last said to be back.

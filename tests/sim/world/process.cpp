@@ -249,6 +249,7 @@ void Process::on_report(const wire::PeerReport& report) {
   if (lost) {
     standing.state = Standing::State::lost;
     standing.lost_serial = report.serial;
+    standing.lost_at = world_.now();
     standing.loss_acknowledged = false;
   } else {
     // The successor of a peer that left comes with no loss to acknowledge.
