@@ -152,6 +152,8 @@ void Sessions::tick(Instant now) {
     if (session.reporter.overflows() || session.memory.was_found_gone() || session.has_died())
       end(session);
     if (session.ended || session.endpoint == nullptr) continue;
+    session.channel.dropped_sends.store(engine_.dropped_sends(*session.endpoint),
+                                        std::memory_order_relaxed);
 
     if (settings_.allow_stopped) continue;
     engine_.rank_watched(*session.endpoint, session.pulse.feel(session.channel.rank_pulse, now));

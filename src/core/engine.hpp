@@ -60,6 +60,10 @@ class Engine final : LinkObserver {
   [[nodiscard]] Turn turn_for(Endpoint& endpoint) const { return {endpoint, puller_}; }
   /// A host that shows it the coming commands has them matched sooner in deep queues.
   Lookahead& lookahead() { return lookahead_; }
+  /// These have no request any more, so the host must tell the library, which limits them.
+  [[nodiscard]] std::uint32_t dropped_sends(const Endpoint& endpoint) const {
+    return outbox_.abandoned_by(endpoint.id.slot);
+  }
   /// At each tick, with what the host has seen of the rank's pulse.
   void rank_watched(Endpoint& endpoint, const Silence& silence);
 

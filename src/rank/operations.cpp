@@ -42,6 +42,8 @@ Refusal check_source(const GroupState& group, Rank rank) {
 
 Refusal check_send(const GroupState& group, Rank to, ByteView data, SendOptions options) {
   if (options.protocol > Protocol::pipeline) return {Cause::bad_argument, "no such protocol"};
+  if (group.session().has_dropped_too_many())
+    return {Cause::try_again, "too many dropped sends still wait for their receivers to have room"};
   const Refusal refusal = check_rank(group, to);
   return refusal ? refusal : check_data(group.session(), data);
 }

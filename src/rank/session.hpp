@@ -94,6 +94,12 @@ class Session {
     if (phase() == Phase::attached && epoch == this->epoch()) write(command);
   }
   RequestState& refuse(const Intent& intent, Refusal refusal);
+  /// Whether the agent keeps as many envelopes of dropped sends as there can be requests.
+  [[nodiscard]] bool has_dropped_too_many() const {
+    const transport::Channel& channel = *polled_channel_.load(std::memory_order_acquire);
+    return phase() == Phase::attached &&
+           channel.dropped_sends.load(std::memory_order_relaxed) >= wire::request_limit;
+  }
   Result<> send_buffered(Intent intent, wire::SendCommand command, ByteView data);
   /// The claim lasts until it is dropped, so a receive that fails can be made again.
   RequestState& receive_claimed(const RequestState& claim, ByteSpan buffer, Refusal refusal);

@@ -48,6 +48,10 @@ class Outbox {
   bool is_clear(wire::PeerId peer);
   /// Stops a send from waiting for its receive.
   void abandon(PoolIndex index);
+  /// How many such sends of that endpoint have yet to arrive.
+  [[nodiscard]] std::uint32_t abandoned_by(wire::Slot slot) const {
+    return slot.value < abandoned_.size() ? abandoned_[slot.value] : 0;
+  }
 
   /// Each is false if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::AcknowledgementFrame& frame);
@@ -207,6 +211,7 @@ class Outbox {
   PoolIndex take_oldest_sent(Machine& machine, Route& route);
   void park(Route& route, PoolIndex index);
   void end_request(Outgoing& operation, Cause cause);
+  void set_abandoned(Outgoing& operation, bool abandoned);
   void abort_one(PoolIndex index, Cause cause);
   void forsake_one(PoolIndex index, Cause cause);
   void abort_if(const std::function<bool(const Outgoing&)>& affected, Cause cause);
@@ -223,6 +228,7 @@ class Outbox {
   std::set<wire::MachineId>
       held_up_;  ///< Those with lines that are stalled, or have accesses put off.
   std::size_t shown_here_ = 0;
+  std::vector<std::uint32_t> abandoned_;  ///< By the sender's slot.
 };
 
 }  // namespace orrery::core

@@ -123,7 +123,7 @@ void Outbox::abandon(PoolIndex index) {
   if (!std::holds_alternative<wire::EnvelopeFrame>(operation.frame)) return;
   if (operation.doom != Cause::none) return;
   if (operation.stage > Stage::sent) return abort_one(index, Cause::cancelled);
-  operation.abandoned = true;
+  set_abandoned(operation, true);
   operation.doom = Cause::cancelled;
   if (operation.stage == Stage::queued) end_request(operation, operation.doom);
 }
@@ -239,9 +239,16 @@ void Outbox::end_request(Outgoing& operation, Cause cause) {
     endpoints_.fail(*endpoint, operation.report.request, cause, operation.report.peer);
 }
 
+void Outbox::set_abandoned(Outgoing& operation, bool abandoned) {
+  if (std::exchange(operation.abandoned, abandoned) == abandoned) return;
+  const std::size_t slot = std::get<wire::EnvelopeFrame>(operation.frame).source.value;
+  if (slot >= abandoned_.size()) abandoned_.resize(slot + 1);
+  abandoned ? ++abandoned_[slot] : --abandoned_[slot];
+}
+
 void Outbox::abort_one(PoolIndex index, Cause cause) {
   Outgoing& operation = operations_[index];
-  operation.abandoned = false;
+  set_abandoned(operation, false);
   const bool awaits_answer = operation.stage == Stage::parked && operation.lent &&
                              directory_[operation.report.peer.machine].link.wanted();
   switch (awaits_answer ? Stage::sent : operation.stage) {
@@ -278,6 +285,7 @@ void Outbox::abort_if(const std::function<bool(const Outgoing&)>& affected, Caus
 
 void Outbox::finish(PoolIndex index, Cause cause, ByteView payload) {
   Outgoing& operation = operations_[index];
+  set_abandoned(operation, false);
   operation.report.cause = cause;
   operation.stage = operation.loans > 0 ? Stage::draining : Stage::ended;
   if (operation.stage == Stage::draining) return;

@@ -58,6 +58,8 @@ struct Channel {
   Word<std::uint64_t> rank_pulse;
   /// For the DeathMark of the rank's keeper.
   Word<std::uint32_t> rank_death;
+  /// The sends that the rank has dropped, and whose envelopes still wait. Written at each tick.
+  Word<std::uint32_t> dropped_sends;
 
   std::array<Errand, courier_limit> errands;
 

@@ -49,6 +49,24 @@ TEST_P(Abandoning, InALineThatIsHeld) {
   expect_both_in_order();
 }
 
+TEST_P(Abandoning, IsCountedUntilItHasArrivedOrItsReceiverIsGone) {
+  const auto count = [&] {
+    return sender.agent().engine().dropped_sends(core::Endpoint(sender.id(), 0));
+  };
+  flood();
+  world.run_for(200ms);
+  drop_one_and_send_another();
+  EXPECT_EQ(count(), 1);
+  expect_both_in_order();
+  EXPECT_EQ(count(), 0);
+  world.run_for(200ms);
+  drop_one_and_send_another();
+  EXPECT_EQ(count(), 1);
+  world.kill(receiver);
+  world.run_for(200ms);
+  EXPECT_EQ(count(), 0);
+}
+
 TEST_P(Abandoning, NothingOfItOutlivesItsSender) {
   flood();
   world.run_for(200ms);
