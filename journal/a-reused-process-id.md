@@ -7,7 +7,7 @@ rank's guard page was. A process with a huge sparse mapping, as a rank's arena i
 
 **Fix.** The agent looks at the rank's death mark before each such call, and after a read too. The kernel sets that word when the rank dies or replaces its program, before the id
 is free. That settles reads. For a write, the guard is still what covers an agent that is stopped in the few instructions between its look and its call, for as long as it takes to reuse the id.
-No call of Linux writes to a process by its handle. `ORRERY_CROSS_MEMORY=off` has no such gap, as its descriptor is tied to the memory.
+That is [an open case](write-reaches-a-process-with-a-reused-id.md). No call of Linux writes to a process by its handle. `ORRERY_CROSS_MEMORY=off` has no such gap, as its descriptor is tied to the memory.
 
 **Cost.** One or two loads for each copy.
 

@@ -1,0 +1,13 @@
+# A cut hides a leaver's successor
+
+**How it showed.** A rank left, and its machine was cut off. Its process then exited with a failure, and was restarted. A wildcard beyond the cut waited for the successor until the cut healed.
+
+**Cause.** The peers know only that the rank has left. Its launcher announces the restart behind the cut.
+
+**Fix.** None is possible while both promises stand. Take a second job whose rank leaves, ends well, and has its machine switched off at the moment of the cut. The peers get exactly the same
+bytes in both. Promise 1 forbids their wildcards to fail in the second, and promise 4 demands it in the first. The gap could be shortened only by holding the news of a leave
+until the process has exited, and then a leave that has returned would not survive the machine's being switched off.
+
+**Cost.** The successor's own operations fail in time, so it knows. The simulation's checks excuse the peers.
+
+**Test.** `tests/cases/cut-hides-a-leavers-successor`, which is marked as open.

@@ -1,0 +1,13 @@
+# A leave holds back a loss
+
+**How it showed.** A rank left with buffer-only sends to two peers, and one died. The leave failed only when the other posted its receive, 7 s after the death.
+
+**Cause.** The flush inside a leave waits for live receivers, unlike [one that is called by itself](flush-holds-back-a-loss.md).
+
+**Fix.** None, as each way breaks something worse. The live peer's bytes stay with the sender until its receive is posted, since that peer's budget is fixed. Once `leave` has returned, the process may exit
+and its machine may be switched off. So ending the leave at 5 s loses a message between two live ranks because a third has died, against "Leaving cleanly flushes them first" and "Peers that were not
+involved carry on throughout". Handing the bytes to the agent only moves the wait to the launcher, and loses them when the machine goes. A late error was preferred to lost data.
+
+**Cost.** If the live peer waits for the leaver's recovery before it receives, both wait for ever. A `flush` before the leave avoids that.
+
+**Test.** `tests/cases/leave-holds-back-a-loss`, which is marked as open.
