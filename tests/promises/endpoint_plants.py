@@ -163,14 +163,20 @@ def plant_in_mpi(plant, pick, before):
 
 
 def plant_in_endpoints(plant, pick, added, before):
+    unchained = None  # A swap that found this value would break another rule first.
     with plant("an old key"):
-        change(pick(SWAP), theirs=1)
+        change(op := pick(SWAP), theirs=1)
+        unchained = op.id
     with plant("a swap found a value that nobody"):
         change(pick(SWAP), length=1)
     with plant("two swaps found"):
         change(
             op := pick(SWAP),
-            length=pick(SWAP, lambda x: x.aux == op.aux and x.done < op.post, quiet=False).length,
+            length=pick(
+                SWAP,
+                lambda x: x.aux == op.aux and x.done < op.post and x.length != unchained,
+                quiet=False,
+            ).length,
         )
     with plant("a swap found a value that had been replaced"):
         first = pick(SWAP, lambda x: x.length == 0)
