@@ -59,6 +59,11 @@ Agent::Agent(Inheritance inheritance)
 }
 
 int Agent::run() {
+  // Later the ranks may have taken all the threads that the user is allowed.
+  if (!movers_.workers().start()) {
+    std::fputs("orrery-agent: cannot start a thread; see `ulimit -u`\n", stderr);
+    return 2;
+  }
   placement_.begin();
   if (ledger_) engine_.inherit(ledger_->take_lines());
   // Ranks that ended before this agent began must be known before any roster is written.

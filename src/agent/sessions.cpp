@@ -219,7 +219,11 @@ std::size_t Sessions::couriers_per_rank() const {
   // They only save a copy, so they leave half of the descriptors to ranks and connections.
   const std::size_t ranks =
       std::max<std::size_t>(engine_.directory().ranks_on(plan_.machine), active_.size());
-  return std::min(useful, open_file_limit() / 2 / transport::CourierLine::descriptors / ranks);
+  const std::size_t allowed = open_file_limit() / 2 / transport::CourierLine::descriptors;
+  std::size_t left = allowed;
+  for (const core::SessionId id : active_)
+    left -= std::min(left, by_id_[id.value]->couriers.size());
+  return std::min({useful, allowed / ranks, left});
 }
 
 void Sessions::hear_applicant(Applicant applicant) {
@@ -263,6 +267,15 @@ void Sessions::hear_applicant(Applicant applicant) {
   if (!transport::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
 }
 
+/// The mapping only saves system calls. So arenas get at most half of the address space, and one
+/// that doesn't fit is reached like any other memory.
+Outcome<Mapping> Sessions::map_arena(const Descriptor& file) const {
+  std::uint64_t wanted = length_of(file).value_or(0);
+  for (const core::SessionId id : active_) wanted += by_id_[id.value]->memory.arena_bytes();
+  if (wanted > address_space_limit() / 2) return Mapping{};
+  return Mapping::of_shared_memory(file);
+}
+
 tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
     Applicant& applicant, const wire::AttachRequest& request, std::vector<Descriptor> files) {
   using wire::AttachDescriptor;
@@ -276,7 +289,7 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
     return tl::unexpected(AttachRefusal::other_settings);
 
   auto channel = Mapping::of_shared_memory(take_file(files, AttachDescriptor::channel));
-  auto arena = Mapping::of_shared_memory(take_file(files, AttachDescriptor::arena));
+  auto arena = map_arena(take_file(files, AttachDescriptor::arena));
   auto process = open_process(applicant.process);
   if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
     return tl::unexpected(AttachRefusal::bad_memory);

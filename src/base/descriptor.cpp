@@ -11,13 +11,25 @@
 namespace orrery {
 namespace {
 
+std::uint64_t limit_on(int resource) {
+  rlimit limit{};
+  return ::getrlimit(resource, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
+}
+
+/// The limit holds for files in memory too, and the kernel kills a process that passes it.
+Outcome<> check_file_size(std::uint64_t length) {
+  if (length <= limit_on(RLIMIT_FSIZE)) return {};
+  return failure("cannot create {} bytes of shared memory, since `ulimit -f` allows only {}",
+                 length, limit_on(RLIMIT_FSIZE));
+}
+
+}  // namespace
+
 Outcome<std::size_t> length_of(const Descriptor& file) {
   struct stat status {};
   if (::fstat(file.get(), &status) != 0) return system_failure("measure a memory file");
   return static_cast<std::size_t>(status.st_size);
 }
-
-}  // namespace
 
 Outcome<Mapping> Mapping::of_shared_memory(const Descriptor& file) {
   const int seals = ::fcntl(file.get(), F_GET_SEALS);
@@ -55,11 +67,15 @@ void make_room_for_descriptors(const Descriptor& any, std::uint64_t count) {
 }
 
 std::uint64_t open_file_limit() {
-  rlimit limit{};
-  return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
+  return limit_on(RLIMIT_NOFILE);
+}
+
+std::uint64_t address_space_limit() {
+  return limit_on(RLIMIT_AS);
 }
 
 Outcome<Descriptor> create_shared_memory(const char* label, std::uint64_t length) {
+  if (const auto fits = check_file_size(length); !fits) return tl::unexpected(fits.error());
   Descriptor file(::memfd_create(label, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ::ftruncate(file.get(), static_cast<off_t>(length)) != 0 ||
       ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
@@ -69,6 +85,7 @@ Outcome<Descriptor> create_shared_memory(const char* label, std::uint64_t length
 }
 
 Outcome<Descriptor> create_memory_file(const char* label, ByteView content) {
+  if (const auto fits = check_file_size(content.size()); !fits) return tl::unexpected(fits.error());
   Descriptor file(::memfd_create(label, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ::pwrite(file.get(), content.data(), content.size(), 0) != std::ssize(content) ||
       ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE) != 0) {

@@ -61,9 +61,13 @@ struct PipeEnds {
 /// `flags` are for pipe2. Both ends close on exec.
 Outcome<PipeEnds> create_pipe(int flags = 0);
 
+Outcome<std::size_t> length_of(const Descriptor& file);
+
 /// To the hard limit, as an agent or a launcher may need thousands.
 void raise_open_file_limit();
 std::uint64_t open_file_limit();
+/// As `ulimit -v` sets it, in bytes.
+std::uint64_t address_space_limit();
 /// Grows the kernel's table of descriptors now. Once the process has threads, each doubling of it
 /// would stop the one that opens a socket for tens of milliseconds.
 void make_room_for_descriptors(const Descriptor& any, std::uint64_t count);

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <csignal>
 
 #include "base/spelling.hpp"
 #include "cli/commands.hpp"
@@ -7,6 +8,11 @@
 #include "launch/output.hpp"
 
 namespace {
+
+/// A write past `ulimit -f` then fails like any other. Ranks don't inherit a handler.
+void survive_file_size_limit() {
+  if (std::signal(SIGXFSZ, [](int) {}) == SIG_IGN) std::signal(SIGXFSZ, SIG_IGN);
+}
 
 /// A complaint about the first word that resembles a command or an option, but isn't one.
 std::optional<std::string> find_slip(const CLI::App& orrery, std::span<char*> words) {
@@ -53,6 +59,7 @@ std::optional<int> parse(CLI::App& orrery, std::span<char*> words) {
 
 int main(int argument_count, char** arguments) try {
   using namespace orrery;
+  survive_file_size_limit();
   CLI::App parser("Orrery: message passing that makes progress while you compute", "orrery");
   parser.set_version_flag("--version", ORRERY_VERSION);
   parser.require_subcommand(1);

@@ -31,9 +31,10 @@ bool punch_hole(const Descriptor& file, std::uint64_t start, std::uint64_t end) 
   return true;
 }
 
-/// Settles for less than `length` where address space is limited.
+/// Settles for less than `length` where address space or the size of a file is limited, and leaves
+/// half of the address space to the program.
 Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
-  for (;; length /= 2) {
+  for (length = std::min(length, address_space_limit() / 2);; length /= 2) {
     auto file = create_shared_memory("orrery-arena", round_up(length, page_bytes));
     auto mapping = file.and_then(Mapping::of_shared_memory);
     if (mapping) return std::make_unique<Arena>(std::move(*file), std::move(*mapping));

@@ -1,17 +1,36 @@
 #include "rank/quiet_thread.hpp"
 
+#include <link.h>
+
 #include <csignal>
 #include <utility>
 
 #include "base/bytes.hpp"
 
 namespace orrery::rank {
+namespace {
+
+/// The C library takes the program's thread-local variables out of every stack.
+std::size_t thread_local_bytes() {
+  const auto add = [](dl_phdr_info* module, std::size_t, void* sum) {
+    for (const auto& segment : std::span{module->dlpi_phdr, module->dlpi_phnum}) {
+      if (segment.p_type == PT_TLS)
+        *static_cast<std::size_t*>(sum) += segment.p_memsz + 2 * segment.p_align;
+    }
+    return 0;
+  };
+  std::size_t sum = 0;
+  ::dl_iterate_phdr(add, &sum);
+  return sum;
+}
+
+}  // namespace
 
 Outcome<> QuietThread::start(const char* name, std::function<void()> body) {
   name_ = name;
   body_ = std::move(body);
-  int error = create(256 * kibibyte);
-  // A program's thread-local variables are taken out of every stack, and may not fit.
+  int error = create(256 * kibibyte + round_up(thread_local_bytes(), page_bytes));
+  // The C library may have been told to keep more room than that for libraries yet to be loaded.
   if (error == EINVAL) error = create(0);
   if (error != 0) return system_failure("start a thread", error);
   return {};

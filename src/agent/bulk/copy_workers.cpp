@@ -26,14 +26,27 @@ CopyWorkers::~CopyWorkers() {
   for (Worker& worker : workers_) worker.thread.join();
 }
 
-void CopyWorkers::dispatch() {
-  while (workers_.size() < cores_.size()) {
-    std::unique_lock lock(mutex_);
-    Worker& worker = workers_.emplace_back();
-    worker.core = workers_.size() - 1;
-    lock.unlock();
+bool CopyWorkers::start() {
+  while (workers_.size() < cores_.size() && start_another()) continue;
+  return !workers_.empty();
+}
+
+/// No turn may be handed to the worker before it is known to have a thread.
+bool CopyWorkers::start_another() {
+  const std::lock_guard lock(mutex_);
+  Worker& worker = workers_.emplace_back();
+  worker.core = workers_.size() - 1;
+  try {
     worker.thread = std::jthread([this, &worker] { run(worker); });
+    return true;
+  } catch (const std::system_error&) {
+    workers_.pop_back();
+    return false;
   }
+}
+
+void CopyWorkers::dispatch() {
+  start();
   hand_out(nullptr, std::nullopt);
 }
 

@@ -27,7 +27,9 @@ class CopyWorkers {
       : cores_(cores), board_(board), work_(std::move(work)) {}
   ~CopyWorkers();
 
-  /// Hands the lanes that are ready to the workers that are free. The first call starts those.
+  /// Starts those that are missing, as far as the system allows. False if there is none at all.
+  bool start();
+  /// Hands the lanes that are ready to the workers that are free, after a `start`.
   void dispatch();
 
   /// Whether a lane is ready that no worker was free for.
@@ -50,6 +52,7 @@ class CopyWorkers {
     std::jthread thread;
   };
 
+  bool start_another();
   void run(Worker& worker);
   void hand_out(Worker* finished, std::optional<std::uint64_t> still_ready);
   Worker* cheapest_free(const Worker* awake);
@@ -59,7 +62,7 @@ class CopyWorkers {
   const Work work_;
   std::atomic<bool> has_backlog_ = false;
 
-  std::mutex mutex_;                 ///< Never held during a system call.
+  std::mutex mutex_;                 ///< Held in no system call but a thread's start.
   std::deque<std::uint64_t> ready_;  ///< Holds each lane at most once.
   std::deque<Worker> workers_;
   bool stopping_ = false;

@@ -24,7 +24,9 @@ Movers::Movers(Cores& cores, wire::MachineId self, bool checked)
     : cores_(cores),
       self_(self),
       checked_(checked),
-      workers_(cores, board_, std::bind_front(&Movers::take_turn, this)) {}
+      workers_(cores, board_, std::bind_front(&Movers::take_turn, this)) {
+  std::generate_n(std::back_inserter(spare_doorbells_), least_lanes, make_doorbell);
+}
 
 Movers::~Movers() {
   board_.licensed_until = Instant::max();
@@ -54,6 +56,9 @@ std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const cor
   const std::size_t useful =
       fast ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
   if (lanes.size() >= useful) return std::nullopt;
+  // An idle eventfd is always writable, which lets a copy take its turns like any socket.
+  Descriptor doorbell = machine == self_ ? take_doorbell() : Descriptor{};
+  if (machine == self_ && !doorbell) return std::nullopt;
   const std::uint64_t number = ++lanes_opened_;
   if (machine == self_) {
     lanes.push_back(std::make_shared<CopyingLane>(board_, machine, number));
@@ -64,9 +69,15 @@ std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const cor
   }
   if (outward_ && machine != self_) lanes.back()->throttle(*outward_);
   add(lanes.back());
-  // An idle eventfd is always writable, which lets a copy take its turns like any socket.
-  if (machine == self_) open(by_machine_[machine], number, make_doorbell());
+  if (machine == self_) open(by_machine_[machine], number, std::move(doorbell));
   return number;
+}
+
+Descriptor Movers::take_doorbell() {
+  if (spare_doorbells_.empty()) return make_doorbell();
+  Descriptor doorbell = std::move(spare_doorbells_.back());
+  spare_doorbells_.pop_back();
+  return doorbell;
 }
 
 void Movers::dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket) {

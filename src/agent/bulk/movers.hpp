@@ -54,6 +54,7 @@ class Movers {
   };
 
   static void open(LaneSet& lanes, std::uint64_t number, Descriptor file);
+  Descriptor take_doorbell();
   void add(const std::shared_ptr<Lane>& lane);
   std::shared_ptr<Lane> find(std::uint64_t number);
   Lane::Turn take_turn(std::uint64_t number, ByteSpan scratch, int pieces);
@@ -66,6 +67,8 @@ class Movers {
   LaneBoard board_;
   std::map<wire::MachineId, LaneSet> by_machine_;
   std::uint64_t lanes_opened_ = 0;
+  /// For the first local lanes, which must not depend on a descriptor being free.
+  std::vector<Descriptor> spare_doorbells_;
 
   std::mutex mutex_;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<Lane>> by_number_;

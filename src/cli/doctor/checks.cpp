@@ -130,8 +130,7 @@ Diagnosis check_pipes(const HostFacts& host, const JobShape& job) {
 Diagnosis check_shared_memory(const HostFacts& host, const JobShape& job) {
   const char* subject = "shared memory";
   if (!host.shared_memory) {
-    return {subject, broken, host.shared_memory.error(),
-            "Lift `ulimit -v` and `ulimit -f`, or lower the setting allocator_bytes."};
+    return {subject, broken, host.shared_memory.error(), "Lift `ulimit -v` and `ulimit -f`."};
   }
   const std::uint64_t wanted = shm_bytes_per_rank * ranks_here(job);
   const std::string finding = fmt::format("queues and arenas can be made; /dev/shm has {} free",

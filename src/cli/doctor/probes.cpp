@@ -12,6 +12,7 @@
 #include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "cli/doctor/checks.hpp"
+#include "transport/local/channel.hpp"
 #include "transport/tcp/socket.hpp"
 
 namespace orrery::cli {
@@ -123,7 +124,8 @@ HostFacts HostFacts::probe(const Settings& settings) {
   host.couriers = settings.couriers;
   read_pipe_limits(host);
 
-  host.shared_memory = create_shared_memory("orrery-doctor", settings.allocator_bytes)
+  // A rank settles for a smaller arena, but not for a smaller channel.
+  host.shared_memory = create_shared_memory("orrery-doctor", sizeof(transport::Channel))
                            .and_then(Mapping::of_shared_memory)
                            .map([](const Mapping&) {});
   std::error_code error;

@@ -48,6 +48,8 @@ class Couriers {
     for (const auto& line : lines_) line->trim();
   }
 
+  [[nodiscard]] std::size_t size() const { return lines_.size(); }
+
  private:
   /// Each core starts at a line of its own, so that couriers seldom have to move.
   template <typename Call>

@@ -48,6 +48,8 @@ class RankMemory {
     return arena.holds(offset, memory.length) ? parts_.arena.bytes().data() + offset : nullptr;
   }
 
+  [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }
+
   [[nodiscard]] bool read(std::uint64_t address, ByteSpan into) const;
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes) const;
   void write_all(std::span<Piece> pieces) const;

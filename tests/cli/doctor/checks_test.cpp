@@ -85,11 +85,13 @@ TEST(Doctor, NoticesRealRestrictions) {
   EXPECT_THAT(test::said_by({"doctor"}, 1, {{"ORRERY_LISTEN", "127.0.0.1:none"}}),
               ContainsRegex("BROKEN +interfaces"));
 
-  if (SANITIZED) return;  // They can't live in a small address space.
-  Command confined(test::shell("ulimit -v 1000000; ulimit -n 50; exec " ORRERY_COMMAND " doctor"));
+  Command confined(test::shell("ulimit -f 100; ulimit -n 50; exec " ORRERY_COMMAND " doctor"));
   EXPECT_EQ(confined.wait(), 1);
   EXPECT_THAT(confined.output(), AllOf(ContainsRegex("BROKEN +shared memory"),
                                        ContainsRegex("warning +open files +the hard limit is 50")));
+
+  if (SANITIZED) return;  // They can't live in a small address space.
+  EXPECT_EQ(Command(test::shell("ulimit -v 1000000; exec " ORRERY_COMMAND " doctor")).wait(), 0);
 }
 
 }  // namespace
