@@ -122,6 +122,9 @@ class Agent final : core::Host {
     network_.expect_slice(machine, end_of(job));
   }
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
+  bool discard_slice(wire::MachineId machine, wire::SliceId slice) override {
+    return network_.discard_slice(machine, slice);
+  }
   std::uint64_t take_stored_bytes(wire::SliceId slice) override {
     return network_.take_stored_bytes(slice);
   }

@@ -132,6 +132,12 @@ void Network::expect_slice(wire::MachineId machine, const SliceEnd& target) {
   movers_.board().expect(machine, target);
 }
 
+bool Network::discard_slice(wire::MachineId machine, wire::SliceId slice) {
+  if (!movers_.board().claim(machine, slice)) return false;
+  if (card_) card_->forget_target(machine, slice);
+  return true;
+}
+
 void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   if (card_) card_->forget_target(machine, slice);
   if (movers_.board().claim(machine, slice)) return;

@@ -47,6 +47,7 @@ class Network {
   void send_slice(wire::MachineId machine, const SliceEnd& source);
   void expect_slice(wire::MachineId machine, const SliceEnd& target);
   void forget_slice(wire::MachineId machine, wire::SliceId slice);
+  bool discard_slice(wire::MachineId machine, wire::SliceId slice);
   std::uint64_t take_stored_bytes(wire::SliceId slice) {
     return movers_.board().take_stored_bytes(slice);
   }

@@ -149,7 +149,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   const std::uint64_t length = command.buffer.length;
   const bool moves_bytes = command.mode <= wire::AccessMode::write && length > 0;
   const Protocol proposal =
-      moves_bytes ? propose(environment_.settings, Protocol::automatic, length) : Protocol::eager;
+      moves_bytes ? outbox_.propose_access(command.peer, length) : Protocol::eager;
   Cause cause = endpoints_.obstacle(endpoint, command.peer);
   if (!is_possible(command.buffer)) cause = Cause::bad_buffer;
   if (command.offset >= address_limit) cause = Cause::out_of_bounds;
@@ -186,7 +186,11 @@ bool Engine::execute(Endpoint& endpoint, const wire::ExposeCommand& command) {
   } else if (!is_possible(command.memory)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
   } else {
+    const bool had_lanes = regions_.may_be_read_on_lanes();
     regions_.expose(endpoint, command);
+    if (!had_lanes && regions_.may_be_read_on_lanes()) {
+      for (const Machine* machine : directory_.met()) outbox_.prepare_lanes(*machine);
+    }
   }
   return true;
 }

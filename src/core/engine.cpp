@@ -23,6 +23,8 @@ void Engine::flush(bool bare_acknowledgements) {
   do {
     outbox_.flush();
     puller_.flush();
+    collector_.flush();
+    server_.flush();
   } while (read_own_stream());
   outlet_.flush();
   regions_.flush();
@@ -119,6 +121,7 @@ void Engine::tick() {
   puller_.tick(elapsed);
   outbox_.try_again();
   inbox_.tick();
+  collector_.tick();
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.
@@ -141,6 +144,11 @@ void Engine::link_opening(Machine& machine) {
   if (machine.lease.round_trip() == 0ns) detector_.challenge(machine);
 }
 
+void Engine::link_connected(Machine& machine) {
+  if (regions_.may_be_read_on_lanes()) return outbox_.prepare_lanes(machine);
+  outbox_.reopen_lanes(machine);
+}
+
 void Engine::link_interrupted(Machine& machine) {
   server_.interrupt(machine.id);
   puller_.interrupt(machine);
@@ -149,6 +157,8 @@ void Engine::link_interrupted(Machine& machine) {
 void Engine::link_lost(Machine& machine, Cause cause) {
   server_.interrupt(machine.id);
   server_.forget_late_answers(machine);
+  server_.abort(machine);
+  collector_.abort(machine);
   losses_.lose(machine, cause);
   tenancy_.note_loss(machine, cause);
 }

@@ -170,8 +170,9 @@ class Engine final : LinkObserver {
   void link_opening(Machine& machine) override;
   void link_greeted(Machine& machine, std::uint64_t acknowledged) override {
     losses_.fence(machine, acknowledged);
+    machine.collections = {};
   }
-  void link_connected(Machine& machine) override { outbox_.reopen_lanes(machine); }
+  void link_connected(Machine& machine) override;
   void member_forsaken(wire::PeerId member, Cause cause) override {
     losses_.forsake(member, cause);
   }
@@ -195,7 +196,8 @@ class Engine final : LinkObserver {
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
 
   Admission admission_{environment_, directory_, links_, endpoints_};
-  Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_};
+  Collector collector_{environment_, directory_, links_, endpoints_};
+  Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_, collector_};
   Server server_{environment_, links_,  endpoints_, pins_, regions_,
                  outbox_,      outlet_, puller_,    inbox_};
   Losses losses_{environment_, directory_, endpoints_, admission_,

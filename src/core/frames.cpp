@@ -101,7 +101,12 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::receipt: return read<ReceiptFrame>(machine, bytes, Urgency::idle, to(outlet_));
-    case FrameKind::data: return read<DataFrame>(machine, bytes, Urgency::idle, to(puller_));
+    case FrameKind::data:
+      return read<DataFrame>(
+          machine, bytes, Urgency::idle, [&](const DataFrame& frame, ByteView payload) {
+            return Collector::is_own(frame.slice) ? to(collector_)(frame, payload)
+                                                  : to(puller_)(frame, payload);
+          });
     case FrameKind::finish: return read<FinishFrame>(machine, bytes, Urgency::idle, to(outbox_));
     case FrameKind::member: return read<MemberFrame>(machine, bytes, Urgency::awaited, to(losses_));
     case FrameKind::roster:

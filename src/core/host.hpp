@@ -95,6 +95,9 @@ class Host {
   virtual void expect_slice(wire::MachineId machine, const SliceJob& job) = 0;
   /// The source has refused an expected slice.
   virtual void forget_slice(wire::MachineId machine, wire::SliceId slice) = 0;
+  /// Has an expected slice thrown away if it comes. False, with nothing done, if it has begun to
+  /// land.
+  virtual bool discard_slice(wire::MachineId /*machine*/, wire::SliceId /*slice*/) { return false; }
 
   /// How many bytes of a guarded slice from another machine have been stored, from its start. The
   /// core asks when the slice has landed or been dropped, and the host then forgets it. If the

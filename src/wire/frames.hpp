@@ -36,7 +36,8 @@ enum class FrameKind : std::uint8_t {
 /// Everything up to `position` has taken effect, except what a verdict has said otherwise of.
 struct AcknowledgementFrame {
   FrameKind kind = FrameKind::acknowledgement;
-  std::array<std::uint8_t, 7> unused{};
+  std::uint8_t unawaited = 0;  ///< Whether a message has found no receive since the last one.
+  std::array<std::uint8_t, 6> unused{};
   std::uint64_t position = 0;
 };
 
@@ -49,7 +50,9 @@ struct EnvelopeFrame {
   Slot source;
   Slot target;
   Life life;
-  std::uint16_t unused = 0;
+  /// The payload has stayed behind only to let others pass, so it needs no receive to be fetched.
+  std::uint8_t collectable = 0;
+  std::uint8_t unused = 0;
   Context context;
   Tag tag;
   std::uint64_t immediate = 0;
@@ -57,10 +60,11 @@ struct EnvelopeFrame {
 };
 
 enum class Verdict : std::uint8_t {
-  deferred,  ///< The envelope is kept, and the payload will be fetched after the match.
-  declined,  ///< The same, for lack of room: send this target no more payloads until invited.
-  held,      ///< Nothing is kept: send this target no more envelopes until invited.
-  passed,    ///< Nothing is kept, but a receive waits: show this target the later envelopes.
+  deferred,     ///< The envelope is kept, and the payload will be fetched after the match.
+  declined,     ///< The same, for lack of room: send this target no more payloads until invited.
+  held,         ///< Nothing is kept: send this target no more envelopes until invited.
+  passed,       ///< Nothing is kept, but a receive waits: show this target the later envelopes.
+  uncollected,  ///< Not for an envelope, but for a collected payload: it has not been kept.
 };
 
 /// The receiver's answer to an envelope that it didn't take as proposed.
@@ -100,6 +104,9 @@ struct AccessFrame {
   std::uint64_t operand = 0;
   std::uint64_t expected = 0;
 };
+
+/// In place of `transfers`: no receive waits, and a verdict or a finish will answer the payload.
+inline constexpr std::uint32_t collecting = 0;
 
 /// Asks for one slice of a send, or of a region if `owner` is set. If `protocol` is eager the
 /// answer is a DataFrame, as is any refusal. Otherwise the slice comes on a bulk lane.
@@ -143,7 +150,8 @@ struct FinishFrame {
   FrameKind kind = FrameKind::finish;
   Cause cause{};
   Protocol protocol{};
-  std::uint8_t unused = 0;
+  /// The payload has been collected. This acknowledges the stream up to its end, which is `value`.
+  std::uint8_t collected = 0;
   std::uint32_t length = 0;
   Ticket ticket;
   std::uint64_t value = 0;  ///< What an atomic found.

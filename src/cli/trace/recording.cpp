@@ -160,10 +160,10 @@ std::string proposal_reason(const Transfer& origin) {
       return is_short ? "short enough that asking first would cost more than the bytes"
                       : "the control stream was idle, and quick enough to carry it at once";
     case Protocol::pull:
-      return is_short ? "the control stream was backed up, and it would have delayed others"
+      return is_short ? "in the control stream, its bytes could have delayed others"
                       : "too long for the control stream, and worth registering";
     default:
-      return is_short ? "more small messages were queued than the receiver would keep"
+      return is_short ? "it waited in a backlog, where its bytes would have delayed others"
                       : "too long for the control stream, and copied rather than registered for a "
                         "first use";
   }

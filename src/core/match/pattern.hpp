@@ -49,13 +49,14 @@ inline Pattern Shape::pattern_for(wire::PeerId source, Tag tag) const {
 
 /// A message that has arrived, whether or not its payload has.
 struct Envelope {
-  static constexpr int length_bits = 59;
+  static constexpr int length_bits = 58;
 
   Tag tag;
   std::uint64_t immediate = 0;
   std::uint64_t length : length_bits = 0;
   Protocol proposal : 3 {};
-  bool at_sender : 1 = false;  ///< Whether the payload has yet to be fetched.
+  bool at_sender : 1 = false;    ///< Whether the payload has yet to be fetched.
+  bool collectable : 1 = false;  ///< Whether that is done without waiting for a receive.
   /// Whether its sender has left cleanly and `source` now names a successor. No loss affects such a
   /// message. Nobody would answer to its ticket, so that field holds the sender's incarnation.
   bool orphaned : 1 = false;

@@ -11,7 +11,7 @@ constexpr std::size_t envelopes_kept = 16384;
 
 }  // namespace
 
-void UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
+PoolIndex UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   const PoolIndex index = allocate();
   envelopes_[index] = envelope;
   arrivals_.append(index);
@@ -19,6 +19,7 @@ void UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   for (View& view : views()) index_in(view, index);
   // Or a flood would outrun the steps.
   if (undrafted_ != no_index) extend_draft(1);
+  return index;
 }
 
 PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
@@ -47,6 +48,7 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
   arrivals_.remove(index);
   for (View& view : views())
     view.lists.remove(index, view.shape.hash(envelope.source, envelope.tag));
+  envelopes_[index].at_sender = false;
   envelopes_[index].payload = std::exchange(vacant_, index);
   if (--size_ == 0) start_over();
   return envelope;

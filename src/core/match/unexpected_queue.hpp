@@ -23,7 +23,7 @@ class UnexpectedQueue {
   static constexpr std::size_t view_limit = 8;
   static constexpr std::size_t indexing_step = 2048;
 
-  void push(const Envelope& envelope, Stamp arrived = {});
+  PoolIndex push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
   Envelope take(PoolIndex index);
@@ -62,6 +62,10 @@ class UnexpectedQueue {
   }
 
   const Envelope& operator[](PoolIndex index) const { return envelopes_[index]; }
+  /// Null unless an envelope has that index now, and its payload is with the sender.
+  Envelope* lacking_payload_at(PoolIndex index) {
+    return index < envelopes_.size() && envelopes_[index].at_sender ? &envelopes_[index] : nullptr;
+  }
   [[nodiscard]] bool empty() const { return size_ == 0; }
 
  private:

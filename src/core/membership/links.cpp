@@ -107,7 +107,9 @@ void Links::flush(bool bare_acknowledgements) {
 void Links::write_acknowledgement(Link& link) {
   if (std::exchange(link.acknowledgement, Urgency::none) == Urgency::none) return;
   link.reported = link.received;
-  link.stream.append(wire::AcknowledgementFrame{.position = link.received});
+  link.stream.append(wire::AcknowledgementFrame{
+      .unawaited = static_cast<std::uint8_t>(std::exchange(link.unawaited, false)),
+      .position = link.received});
 }
 
 wire::Greeting Links::greeting_for(const Machine& machine, wire::Purpose purpose) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/membership/black_hole_watch.hpp"
+#include "core/membership/collections.hpp"
 #include "core/membership/departures.hpp"
 #include "core/membership/evictions.hpp"
 #include "core/membership/failure_list.hpp"
@@ -87,9 +88,10 @@ struct Stall {
 struct Link {
   LinkState state = LinkState::dormant;
   ConnectionState connection = ConnectionState::none;
-  bool greeted = false;   ///< In this epoch.
-  bool listed = false;    ///< As having something to send.
-  bool deferred = false;  ///< All that it has to send is waiting for a turn.
+  bool greeted = false;    ///< In this epoch.
+  bool listed = false;     ///< As having something to send.
+  bool deferred = false;   ///< All that it has to send is waiting for a turn.
+  bool unawaited = false;  ///< For the next acknowledgement.
   Urgency acknowledgement = Urgency::none;
   std::uint32_t epoch = 0;
   std::uint32_t connection_number = 0;
@@ -154,6 +156,7 @@ struct Machine {
   Gossip gossip;
   FailureList failures;
   Departures departures;
+  Collections collections;
   PeerClock clock;
   bool neighbour = false;          ///< Watched even without business.
   bool has_silent_member = false;  ///< By its last echo.

@@ -47,6 +47,7 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
   ++environment_.statistics.waiting_envelopes;
   environment_.tracer.reached(wire::Milestone::arrived, endpoint.id, {.peer = envelope.source},
                               envelope.proposal, envelope.ticket);
+  machine.link.unawaited |= !envelope.at_sender || envelope.collectable;
   if (envelope.at_sender) return;
   if (!synchronous && endpoint.payloads.fits(payload.size())) {
     envelope.payload = endpoint.payloads.store(payload);

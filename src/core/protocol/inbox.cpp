@@ -1,5 +1,6 @@
 #include "core/protocol/inbox.hpp"
 
+#include "core/protocol/selector.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
@@ -22,13 +23,14 @@ bool is_neglected(const Estrangement& estrangement) {
 }  // namespace
 
 Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-             Admission& admission, Puller& puller)
+             Admission& admission, Puller& puller, Collector& collector)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
       admission_(admission),
-      puller_(puller) {}
+      puller_(puller),
+      collector_(collector) {}
 
 void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   const Pattern pattern{command.source, command.tag, command.ignore};
@@ -107,13 +109,15 @@ void Inbox::cancel(Endpoint& endpoint, const RequestRecord& record) {
 }
 
 bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload) {
-  Envelope envelope{.tag = frame.tag,
-                    .immediate = frame.immediate,
-                    .length = frame.length,
-                    .proposal = frame.proposal,
-                    .at_sender = frame.proposal != Protocol::eager,
-                    .ticket = {machine.link.received},
-                    .source = {machine.id, frame.source}};
+  Envelope envelope{
+      .tag = frame.tag,
+      .immediate = frame.immediate,
+      .length = frame.length,
+      .proposal = frame.proposal,
+      .at_sender = frame.proposal != Protocol::eager,
+      .collectable = frame.collectable != 0 && frame.length > 0 && frame.length <= eager_limit,
+      .ticket = {machine.link.received},
+      .source = {machine.id, frame.source}};
   if (envelope.length != frame.length || envelope.proposal != frame.proposal) return false;
   const Member* source = directory_.find(envelope.source);
   if (source == nullptr) return false;
@@ -167,16 +171,21 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
   const Envelope& envelope = message.envelope;
   Estrangement* estrangement = endpoint.estrangement(envelope.source);
   if (estrangement != nullptr && !envelope.orphaned) {
-    return estrangement->set_aside.push_back(message);
+    const auto index = static_cast<PoolIndex>(estrangement->set_aside.size());
+    estrangement->set_aside.push_back(message);
+    return collector_.note(endpoint, message, index);
   }
   if (message.claim) {
     endpoint.claims.at(*message.claim) = {.message = {envelope, message.context}};
-    return;
+    return collector_.note(endpoint, message, no_index);
   }
   ContextQueues& queues = endpoint.queues(message.context);
   while (true) {
     const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
-    if (found == no_index) return queues.unexpected.push(envelope, Stamp(environment_.now));
+    if (found == no_index) {
+      return collector_.note(endpoint, message,
+                             queues.unexpected.push(envelope, Stamp(environment_.now)));
+    }
     const PostedReceive receive = queues.posted.take(found);
     if (receive.mode == wire::ReceiveMode::peek) {
       endpoints_.complete(endpoint, describe(receive, envelope));
@@ -404,6 +413,7 @@ bool Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Ke
   const Envelope& envelope = message.envelope;
   if (receive.mode == wire::ReceiveMode::claim) {
     endpoint.claims.emplace(receive.request, Claimed{message});
+    collector_.note(endpoint, {envelope, message.context, receive.request}, no_index);
     endpoints_.complete(endpoint, describe(receive, envelope));
     endpoint.requests[receive.request.value].place = RequestRecord::Place::claimed;
     return true;
@@ -480,6 +490,7 @@ void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* ho
         break;
       case wire::ReceiveMode::claim:
         // The payload stays with the sender, like that of all messages past the cap.
+        envelope.collectable = false;
         admission_.keep(endpoint, machine, envelope, true, payload);
         hand_over(endpoint, receive, message);
         return;

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "core/protocol/admission.hpp"
+#include "core/protocol/collector.hpp"
 #include "core/protocol/puller.hpp"
 
 namespace orrery::core {
@@ -15,7 +16,7 @@ namespace orrery::core {
 class Inbox {
  public:
   Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-        Admission& admission, Puller& puller);
+        Admission& admission, Puller& puller, Collector& collector);
 
   void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
   void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
@@ -79,6 +80,7 @@ class Inbox {
   Endpoints& endpoints_;
   Admission& admission_;
   Puller& puller_;
+  Collector& collector_;
   ByteQueue gathered_;
 };
 

@@ -10,6 +10,9 @@ namespace orrery::core {
 
 class Intake {
  public:
+  /// Hundreds of these together make no long queue.
+  static constexpr std::uint64_t probe_bytes = kibibyte;
+
   /// What is kept for each source. It must not move once it has been asked for something.
   class Source {
    public:
@@ -37,6 +40,11 @@ class Intake {
   /// For a transfer of one short slice. The window may be full of slices that the source is holding
   /// back, so these have half as much again to themselves.
   [[nodiscard]] bool may_overdraw(const Source& source, std::uint64_t short_bytes_under_way) const;
+  /// The port's window may be held by sources that have been cut off. So one that has to wait is
+  /// asked for `probe_bytes`, and may pass them if those come first.
+  [[nodiscard]] bool may_probe(const Source& source) const {
+    return !source.local_ && port_.is_untried(source.user_);
+  }
   /// Of those that may be asked, the source with the lowest is next.
   [[nodiscard]] static std::uint64_t place_in_line(const Source& source) {
     return source.user_.place_in_line();

@@ -16,7 +16,7 @@ void collect(const Machine& machine, std::vector<wire::PeerId>& peers, Wanted wa
 auto sent_past(const Machine& machine, std::uint64_t position) {
   return [&machine, position](const Envelope& envelope) {
     return envelope.source.machine == machine.id && !envelope.orphaned &&
-           envelope.ticket.value > position &&
+           machine.collections.end_of(envelope.ticket) > position &&
            machine.members[envelope.source.slot.value].state != MemberState::left;
   };
 }

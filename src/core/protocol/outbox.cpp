@@ -16,10 +16,13 @@ constexpr Duration clogged_after = 3ms;
 constexpr int clogged_after_round_trips = 8;
 /// Of a window, what longer payloads leave for envelopes and halos to get past them with.
 constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
-/// Leaving a shorter payload behind would save little of the stream.
-constexpr std::uint64_t least_flood_length = 256;
 /// Of the accesses to one peer that were put off, so many go again at each tick and each answer.
 constexpr std::size_t trial_accesses = 16;
+/// Of envelopes and halos, what may follow a payload that has filled a narrow window by itself.
+constexpr std::uint64_t trailing_bytes = kibibyte;
+constexpr std::int64_t turn_bytes = 8 * kibibyte;
+/// How long the word lasts that messages find no receives.
+constexpr Duration unawaited_for = 50ms;
 
 }  // namespace
 
@@ -52,6 +55,13 @@ void Outbox::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView
          .automatic = command.protocol == Protocol::automatic &&
                       environment_.settings.protocol == Protocol::automatic},
         copy);
+}
+
+Protocol Outbox::propose_access(wire::PeerId peer, std::uint64_t length) const {
+  const bool too_long = environment_.settings.protocol == Protocol::automatic &&
+                        peer.machine != directory_.self().id &&
+                        length > unasked_share(directory_.job_size());
+  return propose(environment_.settings, too_long ? Protocol::pull : Protocol::automatic, length);
 }
 
 void Outbox::access(Endpoint& endpoint, const wire::AccessCommand& command, Protocol proposal) {
@@ -117,10 +127,16 @@ const Outbox::Route* Outbox::find_route(const Machine& machine) const {
   return machine.id.value < routes_.size() ? routes_[machine.id.value].get() : nullptr;
 }
 
+Outbox::Route Outbox::fresh_route(wire::MachineId machine) const {
+  const std::size_t sharers = machine == directory_.self().id ? 1 : directory_.job_size();
+  // A halo may wait for its own window to come back, and then behind the others' next ones.
+  return Route(std::min(Route::least_window_bytes, unasked_share(sharers) / 2));
+}
+
 Outbox::Route& Outbox::route_to(wire::MachineId machine) {
   if (machine.value >= routes_.size()) routes_.resize(machine.value + 1);
   std::unique_ptr<Route>& route = routes_[machine.value];
-  if (!route) route = std::make_unique<Route>();
+  if (!route) route = std::make_unique<Route>(fresh_route(machine));
   return *route;
 }
 
@@ -138,10 +154,17 @@ Outbox::Line& Outbox::line_of(Route& route, const Outgoing& operation) {
 bool Outbox::has_room(const Machine& machine, const Route& route, const Outgoing& operation) const {
   if (machine.link.state != LinkState::open) return false;
   const std::uint64_t length = operation.buffer.length;
-  const bool middling = length > always_eager_limit && length <= eager_limit;
-  if (!middling || (operation.automatic && route.is_backed_up(environment_.now))) {
-    return route.window.has_room();
+  if (route.narrow && operation.automatic && !route.window.has_room()) {
+    const bool bare = length < LengthTally::step || is_one_too_many(route, length);
+    return bare && route.window.used_bytes() <
+                       operations_[route.sent.front()].window_share + trailing_bytes;
   }
+  const bool middling = length > always_eager_limit && length <= eager_limit;
+  const auto stays_behind = [&] {
+    return operation.automatic &&
+           (route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size()));
+  };
+  if (!middling || stays_behind()) return route.window.has_room();
   return route.window.has_room_for(length + reserved_bytes);
 }
 
@@ -161,31 +184,49 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
       transmit(machine, route, line, index, copy)) {
     return;
   }
-  enqueue(line, line.waiting, index);
+  if (&line == &route.lines.front()) {
+    route.accesses.push(index, operation.buffer.length);
+    bring_up_access(route);
+  } else {
+    enqueue(line, line.waiting, index);
+  }
   give_turn(machine, route, line);
   links_.want(machine);
 }
 
-/// A flood of small payloads delays a halo behind it like any other. But programs count on those
-/// being buffered, so they stay behind only once more is waiting than the receiver would keep.
 void Outbox::enqueue(Line& line, PoolQueue& queue, PoolIndex index) {
   queue.push(operations_, index);
-  if (!operations_[index].is_small_message()) return;
-  ++line.small_count;
-  line.small_bytes += operations_[index].buffer.length;
-  if (line.small_bytes > environment_.settings.unexpected_bytes) {
-    line.flood_length = std::max(line.small_bytes / line.small_count * 3 / 4, least_flood_length);
-  }
+  const Outgoing& operation = operations_[index];
+  Route& route = route_to(operation.report.peer.machine);
+  if (&line != &route.lines.front()) route.lengths.add(operation.buffer.length);
 }
 
 PoolIndex Outbox::dequeue(Line& line) {
   const PoolIndex index = line.waiting.pop(operations_);
-  if (operations_[index].is_small_message()) {
-    --line.small_count;
-    line.small_bytes -= operations_[index].buffer.length;
-  }
-  if (line.waiting.empty()) line.flood_length = UINT64_MAX;
+  const Outgoing& operation = operations_[index];
+  Route& route = route_to(operation.report.peer.machine);
+  if (&line != &route.lines.front()) route.lengths.remove(operation.buffer.length);
   return index;
+}
+
+/// One-sided operations are unordered, so a short one need not wait for long ones.
+void Outbox::bring_up_access(Route& route) {
+  PoolQueue& next = route.lines.front().waiting;
+  if (next.empty() && !route.accesses.empty()) next.push(operations_, route.accesses.pop());
+}
+
+/// With hundreds of machines, one such payload from each is all the queue that a port can afford.
+bool Outbox::is_one_too_many(const Route& route, std::uint64_t length) const {
+  return route.narrow && length > unasked_share(directory_.job_size()) / 2 &&
+         !route.window.has_room_for(length);
+}
+
+/// Whether a small payload would make others late. Their bound allows for no more of its bytes than
+/// they have themselves, and for none if no receive awaits it.
+bool Outbox::is_in_the_way(const Route& route, std::uint64_t length) const {
+  return length >= LengthTally::step && route.is_backed_up(environment_.now) &&
+         (environment_.now - route.unawaited_at < unawaited_for ||
+          route.lengths.has_shorter_than(length));
 }
 
 /// Called whenever a line may have become able to send. So one without a turn can't, or is empty.
@@ -199,6 +240,12 @@ void Outbox::give_turn(Machine& machine, Route& route, Line& line) {
 void Outbox::take_turns(Machine& machine, Route& route) {
   while (!route.turns.empty()) {
     Line& line = *route.turns.front();
+    if (line.credit < 0) {
+      line.credit += turn_bytes;
+      route.turns.pop_front();
+      route.turns.push_back(&line);
+      continue;
+    }
     if (line.is_ready()) {
       if (!line.gate.is_showing()) line.waiting.prepend(operations_, line.returned);
       if (!has_room(machine, route, operations_[line.waiting.front()])) break;
@@ -208,6 +255,7 @@ void Outbox::take_turns(Machine& machine, Route& route) {
     route.turns.pop_front();
     line.has_turn = false;
     if (!line.is_ready()) continue;
+    const std::uint64_t used_before = route.window.used_bytes();
     const PoolIndex index = dequeue(line);
     if (operations_[index].stage == Stage::ended) {
       operations_.remove(index);
@@ -218,7 +266,9 @@ void Outbox::take_turns(Machine& machine, Route& route) {
       continue;
     }
     line.gate.left(index, environment_.now);
-    give_turn(machine, route, line);
+    bring_up_access(route);
+    line.credit -= static_cast<std::int64_t>(route.window.used_bytes() - used_before);
+    if (line.is_ready() && !std::exchange(line.has_turn, true)) route.turns.push_front(&line);
   }
   const bool backed_up = !route.turns.empty() && route.window.used_bytes() > 0;
   route.backed_up_since =
@@ -233,7 +283,7 @@ Choice Outbox::choose(const Machine& machine, const Route& route, const Outgoing
   if (clogged || route.is_backed_up(environment_.now)) load = StreamLoad::backed_up;
   return selector_.choose(*operation.endpoint->session, operation.buffer,
                           {directory_.is_self(machine), machine.lease.round_trip(),
-                           route.rate.bytes_per_second(environment_.now)},
+                           route.rate.bytes_per_second(environment_.now), directory_.job_size()},
                           load);
 }
 
@@ -288,18 +338,24 @@ bool Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
 bool Outbox::append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
                              ByteView copy) {
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
+  bool collectable = false;
   if (operation.abandoned) {
     envelope.proposal = Protocol::pipeline;
   } else if (operation.automatic && envelope.length > always_eager_limit) {
     const Choice choice = choose(machine, route, operation);
     envelope.proposal = choice.protocol;
     operation.timed = choice.timed;
-  } else if (operation.automatic && envelope.length >= line.flood_length &&
-             route.is_backed_up(environment_.now)) {
+    collectable = choice.collectable;
+  } else if (operation.automatic && is_one_too_many(route, envelope.length)) {
+    envelope.proposal = Protocol::pull;
+    collectable = true;
+  } else if (operation.automatic && is_in_the_way(route, envelope.length)) {
     envelope.proposal = Protocol::pipeline;
+    collectable = true;
   }
   operation.chosen = envelope.proposal;
   const bool unwanted = line.declined || line.gate.is_showing();
+  envelope.collectable = collectable && !unwanted && envelope.synchronous == 0 ? 1 : 0;
   if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
   }

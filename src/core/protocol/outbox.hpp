@@ -23,7 +23,9 @@
 
 #include "core/membership/links.hpp"
 #include "core/protocol/endpoints.hpp"
+#include "core/protocol/fair_queue.hpp"
 #include "core/protocol/gate.hpp"
+#include "core/protocol/length_tally.hpp"
 #include "core/protocol/pacer.hpp"
 #include "core/protocol/selector.hpp"
 
@@ -43,6 +45,8 @@ class Outbox {
 
   /// `copy` is the payload, if the rank has supplied it.
   void send(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy);
+  /// For a read or write of at least one byte.
+  [[nodiscard]] Protocol propose_access(wire::PeerId peer, std::uint64_t length) const;
   void access(Endpoint& endpoint, const wire::AccessCommand& command, Protocol proposal);
   /// Whether every message sent to the peer so far has been through its matching.
   bool is_clear(wire::PeerId peer);
@@ -63,6 +67,9 @@ class Outbox {
   /// after `give_back`, so from then on only the peer's answer or the link's loss ends the
   /// operation.
   std::optional<Loan> lend(Machine& machine, wire::Ticket ticket, bool until_finished);
+  /// For a loan whose bytes have gone to be kept without a receive. As for an eager payload, only
+  /// the peer's answer or the link's loss then ends the operation.
+  void await_collection(PoolIndex operation);
   void give_back(PoolIndex operation);
 
   /// Sends what the windows now have room for.
@@ -74,6 +81,8 @@ class Outbox {
   void begin_round() { shown_here_ = 0; }
   [[nodiscard]] bool waits_for_next_round() const { return shown_here_ > shown_here_limit; }
 
+  /// Dials lanes ahead of the fetches, if the link is long.
+  void prepare_lanes(const Machine& machine);
   /// For a new connection: dials lanes ahead of the fetches, if an operation waits that needs them.
   void reopen_lanes(const Machine& machine);
 
@@ -117,6 +126,8 @@ class Outbox {
     PoolIndex next = no_index;
     std::uint32_t window_share = 0;
     std::uint32_t loans = 0;
+    /// That have had no answer. A message is collected again if it moves to a claim meanwhile.
+    std::uint32_t collections = 0;
     Stage stage = Stage::queued;
     bool carried = false;  ///< Whether the payload went with the envelope.
     bool unreadable = false;
@@ -142,12 +153,8 @@ class Outbox {
     PoolQueue returned;
     PoolQueue put_off;  ///< Accesses to this line's endpoint, until they are tried again.
     std::uint32_t sent = 0;
-    /// Of the waiting messages that would go eagerly on any link, how many and how long.
-    std::uint32_t small_count = 0;
-    std::uint64_t small_bytes = 0;
-    /// Until the line is empty, payloads of this length or more stay behind.
-    std::uint64_t flood_length = UINT64_MAX;
-    bool has_turn = false;  ///< Whether it is in the route's `turns`.
+    std::int64_t credit = 0;  ///< The bytes that are left of its turn, or that it has overdrawn.
+    bool has_turn = false;    ///< Whether it is in the route's `turns`.
     bool declined = false;
     bool stalled = false;  ///< The payload at its front is held up.
     Gate gate;
@@ -158,21 +165,34 @@ class Outbox {
     }
   };
 
-  /// Lines take turns, so a flood towards one rank delays neither its neighbours nor any read.
+  /// Lines take turns of equal bytes, so a flood towards one rank delays neither its neighbours nor
+  /// any read.
   struct Route {
+    static constexpr std::uint64_t least_window_bytes = 80 * kibibyte;
+
+    explicit Route(std::uint64_t first_bytes)
+        : narrow(first_bytes < always_eager_limit),
+          window({.least_bytes = first_bytes,
+                  .first_bytes = first_bytes,
+                  .most_bytes = 2 * mebibyte,
+                  .queueing = 15ms,
+                  .least_bytes_if_overloaded = least_window_bytes}) {}
+
+    bool narrow;  ///< Whether the job is so large that one small payload may overfill the first
+                  ///< window.
     std::deque<Line> lines{1};  ///< One-sided operations first, then messages by slot.
+    FairQueue accesses;         ///< Those behind the one that waits in the first line.
+    LengthTally lengths;        ///< Of the messages in the lines.
     std::deque<Line*> turns;
     PoolQueue sent;
     absl::flat_hash_map<std::uint64_t, PoolIndex> parked;
     /// Of unacknowledged requests and the replies that they ask for. Past it, operations wait in
     /// their lines, with the bytes still in the rank. It puts up with a longer queue than slices
     /// do, so that they are the ones to give way.
-    Pacer window{{.least_bytes = 80 * kibibyte,
-                  .first_bytes = 80 * kibibyte,
-                  .most_bytes = 2 * mebibyte,
-                  .queueing = 15ms}};
+    Pacer window;
     RateGauge rate;
     Instant backed_up_since = Instant::max();
+    Instant unawaited_at{-1h};  ///< When the machine last said that a message had found no receive.
     bool listed = false;
 
     /// A window that is still growing has lines wait for a round trip, which is no backlog yet.
@@ -181,6 +201,7 @@ class Outbox {
     }
   };
 
+  [[nodiscard]] Route fresh_route(wire::MachineId machine) const;
   Route& route_to(wire::MachineId machine);
   [[nodiscard]] const Route* find_route(const Machine& machine) const;
   [[nodiscard]] Duration queueing_in(const Route& route) const;
@@ -192,6 +213,9 @@ class Outbox {
   void start(const Outgoing& operation, ByteView copy);
   void enqueue(Line& line, PoolQueue& queue, PoolIndex index);
   PoolIndex dequeue(Line& line);
+  void bring_up_access(Route& route);
+  [[nodiscard]] bool is_one_too_many(const Route& route, std::uint64_t length) const;
+  [[nodiscard]] bool is_in_the_way(const Route& route, std::uint64_t length) const;
   void give_turn(Machine& machine, Route& route, Line& line);
   void take_turns(Machine& machine, Route& route);
   Choice choose(const Machine& machine, const Route& route, const Outgoing& operation);
@@ -202,11 +226,11 @@ class Outbox {
   bool append(Machine& machine, const Outgoing& operation, Frame frame, ByteView copy);
   void put_off(Route& route, PoolIndex index);
   void take_up(Machine& machine, Route& route, Line& line);
-  void prepare_lanes(const Machine& machine);
   void trace(wire::Milestone milestone, const Outgoing& operation) const;
 
   // In outbox_answers.cpp.
   bool acknowledge(Machine& machine, Route& route, std::uint64_t position);
+  void take_back(Route& route, wire::Ticket ticket);
   PoolIndex take_answered(Machine& machine, Route& route, wire::Ticket ticket);
   PoolIndex take_oldest_sent(Machine& machine, Route& route);
   void park(Route& route, PoolIndex index);

@@ -4,11 +4,17 @@
 namespace orrery::core {
 
 bool Outbox::receive(Machine& machine, const wire::AcknowledgementFrame& frame) {
-  return acknowledge(machine, route_to(machine.id), frame.position);
+  Route& route = route_to(machine.id);
+  if (frame.unawaited != 0) route.unawaited_at = environment_.now;
+  return acknowledge(machine, route, frame.position);
 }
 
 bool Outbox::receive(Machine& machine, const wire::VerdictFrame& frame) {
   Route& route = route_to(machine.id);
+  if (frame.verdict == wire::Verdict::uncollected) {
+    take_back(route, frame.ticket);
+    return true;
+  }
   const PoolIndex index = take_answered(machine, route, frame.ticket);
   if (index == no_index) return false;
   Outgoing& operation = operations_[index];
@@ -48,6 +54,7 @@ bool Outbox::receive(Machine& machine, const wire::InvitationFrame& frame) {
 
 bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView payload) {
   Route& route = route_to(machine.id);
+  if (frame.collected != 0 && !acknowledge(machine, route, frame.value)) return false;
   PoolIndex index = take_answered(machine, route, frame.ticket);
   if (index == no_index) {
     const auto parked = route.parked.extract(frame.ticket.value);
@@ -83,6 +90,8 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
   if (brings_bytes) environment_.count_received(Protocol::eager, payload.size(), false);
   if (access != nullptr || frame.cause == Cause::group_broken) operation.report.value = frame.value;
   operation.report.protocol = frame.protocol;
+  if (frame.collected != 0 && operation.endpoint != nullptr)
+    operation.endpoint->message_holders.insert(machine.id);
   if (operation.fetched_at != Instant{} && frame.cause == Cause::none &&
       frame.protocol == operation.chosen) {
     selector_.note_time(operation.buffer.length, frame.protocol,
@@ -110,6 +119,11 @@ std::optional<Outbox::Loan> Outbox::lend(Machine& machine, wire::Ticket ticket,
   ++operation.loans;
   if (operation.loans == 1) trace(wire::Milestone::moving, operation);
   return Loan{parked->second, *operation.endpoint->session, operation.buffer};
+}
+
+void Outbox::await_collection(PoolIndex operation) {
+  operations_[operation].lent = true;
+  ++operations_[operation].collections;
 }
 
 void Outbox::give_back(PoolIndex operation) {
@@ -180,7 +194,10 @@ void Outbox::abort(Machine& machine, Cause cause) {
     line.waiting.prepend(operations_, line.put_off);
     while (!line.waiting.empty()) operations_.remove(line.waiting.pop(operations_));
   }
-  route = {.listed = route.listed};
+  while (!route.accesses.empty()) operations_.remove(route.accesses.pop());
+  const bool listed = route.listed;
+  route = fresh_route(machine.id);
+  route.listed = listed;
 }
 
 bool Outbox::acknowledge(Machine& machine, Route& route, std::uint64_t position) {
@@ -196,6 +213,16 @@ bool Outbox::acknowledge(Machine& machine, Route& route, std::uint64_t position)
     }
   }
   return true;
+}
+
+/// The payload was collected in vain, so an abort need not wait any longer.
+void Outbox::take_back(Route& route, wire::Ticket ticket) {
+  const auto parked = route.parked.find(ticket.value);
+  if (parked == route.parked.end()) return;
+  Outgoing& operation = operations_[parked->second];
+  if (operation.collections == 0 || --operation.collections > 0) return;
+  operation.lent = false;
+  if (operation.doom != Cause::none) abort_one(parked->second, operation.doom);
 }
 
 /// Answers come in the order of the stream, so all that was sent earlier went as proposed.
@@ -216,6 +243,7 @@ PoolIndex Outbox::take_oldest_sent(Machine& machine, Route& route) {
     route.rate.sample(operation.window_share, turnaround, route.window.round_trip(),
                       environment_.now);
   }
+  route.window.note_overload(environment_.host_load.overloaded());
   route.window.returned(operation.window_share, turnaround);
   route.window.give_back(operation.window_share);
   Line& line = line_of(route, operation);

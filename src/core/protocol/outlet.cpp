@@ -14,7 +14,7 @@ void Outlet::offer(Machine& machine, const SliceJob& job, const wire::FetchFrame
   if (directory_.is_self(machine)) return environment_.host.send_slice(machine.id, job);
   Route& route = routes_.try_emplace(machine.id, &machine).first->second;
   if (!route.has_slices()) listed_.push_back(&route);
-  const bool left_behind = fetch.offset == 0 && fetch.reach <= eager_limit;
+  const bool left_behind = fetch.offset + fetch.reach <= eager_limit;
   (left_behind ? route.left_behind : route.waiting).push_back(job);
   route.transfers = std::max(fetch.transfers, 1U);
 }

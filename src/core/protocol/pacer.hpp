@@ -24,9 +24,10 @@ class Pacer {
     /// How much more for each halving of the window below the most. Of windows that share a queue,
     /// the smaller so grows while the larger shrinks. Otherwise a latecomer would never catch up.
     Duration leeway{};
+    std::uint64_t least_bytes_if_overloaded = 0;  ///< If that is more.
   };
 
-  explicit constexpr Pacer(const Limits& limits) : limits_(limits) {}
+  explicit constexpr Pacer(Limits limits) : limits_(limits) {}
 
   [[nodiscard]] bool has_room() const { return used_bytes_ < window_bytes_; }
   [[nodiscard]] bool has_room_for(std::uint64_t bytes) const {
@@ -68,16 +69,13 @@ class Pacer {
     if (measured < round_trip_ || round_trip_ == 0ns || window_bytes_ == limits_.least_bytes) {
       round_trip_ = measured;
     }
-    if (measured < 2 * round_trip_) probes_doubted_ = false;
   }
 
   /// For bytes that have come back, before they are given back.
   void returned(std::uint64_t bytes, Duration turnaround) {
     // What was granted on the word of a round trip goes, if that turns out to be false.
-    if (turnaround < round_trip_ / 2) {
+    if (turnaround < round_trip_ / 2)
       window_bytes_ = std::min(window_bytes_, fresh_window(turnaround));
-      probes_doubted_ = true;
-    }
     round_trip_ = std::min(round_trip_, turnaround);
     resize(bytes, turnaround, round_trip_);
   }
@@ -86,7 +84,7 @@ class Pacer {
     return turnaround > target(round_trip);
   }
 
-  /// Over a window's worth of bytes, the window at most halves, or on a short link doubles.
+  /// Over a window's worth of bytes, the window at most halves, or doubles.
   void resize(std::uint64_t bytes, Duration turnaround, Duration round_trip) {
     const Duration aim = target(round_trip);
     const Duration queued = turnaround - round_trip;
@@ -95,15 +93,14 @@ class Pacer {
       const std::uint64_t excess = bytes * (turnaround - aim) / turnaround;
       window_bytes_ = std::max(window_bytes_ - std::min(excess, window_bytes_) / 2, floor_bytes());
     } else if (2 * used_bytes_ >= window_bytes_ && usual_queue_ <= aim - round_trip) {
-      window_bytes_ = std::min(window_bytes_ + growth(bytes, std::max(queued, usual_queue_),
-                                                      aim - round_trip, round_trip),
-                               limits_.most_bytes + on_the_wire(round_trip));
+      window_bytes_ =
+          std::min(window_bytes_ + growth(bytes, std::max(queued, usual_queue_), aim - round_trip),
+                   limits_.most_bytes + on_the_wire(round_trip));
     }
   }
 
  private:
   static constexpr Duration rest = 100ms;
-  static constexpr Duration no_queue = 2ms;
   /// A long round trip may be a slow start of the job, and not a long link.
   static constexpr std::uint64_t most_on_trust = 2 * mebibyte;
   /// A window never shrinks below what has been seen to pass in this time. If it is late all the
@@ -119,7 +116,9 @@ class Pacer {
 
   [[nodiscard]] std::uint64_t floor_bytes() const {
     const Duration time = host_overloaded_ ? blameless_if_overloaded : blameless;
-    return std::clamp(rate_.bytes_per_second() / (1s / time), limits_.least_bytes,
+    const std::uint64_t least =
+        std::max(limits_.least_bytes, host_overloaded_ ? limits_.least_bytes_if_overloaded : 0);
+    return std::clamp(rate_.bytes_per_second() / (1s / time), least,
                       host_overloaded_ ? most_blameless_if_overloaded : most_blameless);
   }
   [[nodiscard]] bool has_rested(Instant now) const {
@@ -140,12 +139,8 @@ class Pacer {
     return limits_.first_bytes + std::min(on_the_wire(round_trip) / 12, most_on_trust);
   }
   /// It tails off as the queue nears what is allowed, or the window would keep overshooting.
-  [[nodiscard]] std::uint64_t growth(std::uint64_t bytes, Duration queued, Duration allowed,
-                                     Duration round_trip) const {
-    // On a long link each doubling costs a round trip. Once the link is full, few bytes come back
-    // without having met a queue, so hurrying on their word can't overshoot by much.
-    if (round_trip > long_round_trip && queued < no_queue + round_trip / 4 && !probes_doubted_)
-      return 3 * bytes;
+  [[nodiscard]] static std::uint64_t growth(std::uint64_t bytes, Duration queued,
+                                            Duration allowed) {
     return 2 * queued <= allowed ? bytes : 2 * bytes * (allowed - queued) / allowed;
   }
   [[nodiscard]] Duration target(Duration round_trip) const {
@@ -164,7 +159,6 @@ class Pacer {
   RateMeter rate_;
   Instant woken_at_{-1h};
   bool has_run_ = false;
-  bool probes_doubted_ = false;
   bool host_overloaded_ = false;
 };
 

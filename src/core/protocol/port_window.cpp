@@ -19,8 +19,11 @@ void PortWindow::expire(Instant now) {
     user.silent_ = true;
     let_go(user, user.held_bytes_);
   }
+  now_ = now;
   neediest_ = nullptr;
+  overtaken_bytes_ = 0;
   for (const User* user : holders_) {
+    if (user->heard_at_ <= overtaken_until_) overtaken_bytes_ += user->held_bytes_;
     if (user->late_ &&
         (neediest_ == nullptr || user->bytes_per_transfer() < neediest_->bytes_per_transfer()))
       neediest_ = user;
@@ -35,7 +38,17 @@ bool PortWindow::is_alone(const User& user) const {
 
 bool PortWindow::has_room(const User& user) const {
   // One slow user can fill the window by itself, and must not keep a second from starting.
-  return pacer_.has_room() || is_alone(user) || (user.is_idle() && holders_.size() < 2);
+  if (pacer_.has_room() || is_alone(user) || (user.is_idle() && holders_.size() < 2)) return true;
+  return user.landed_on_time_ && has_just_landed(user) && user.heard_at_ > overtaken_until_ &&
+         pacer_.used_bytes() < pacer_.window_bytes() + overtaken_bytes_;
+}
+
+bool PortWindow::is_untried(const User& user) const {
+  return user.is_idle() && !has_just_landed(user);
+}
+
+bool PortWindow::has_just_landed(const User& user) const {
+  return now_ - user.landed_at_ < silence_allowed + 4 * user.round_trip_;
 }
 
 bool PortWindow::is_ahead(const User& user) const {
@@ -75,10 +88,13 @@ void PortWindow::landed(User& user, std::uint64_t bytes, Instant taken_at, Insta
   user.silent_ = false;
   user.round_trip_ = std::min(user.round_trip_, turnaround);
   user.late_ = pacer_.is_late(turnaround, user.round_trip_);
+  user.landed_at_ = now;
+  user.landed_on_time_ = !user.late_;
 
   // A queue at this machine's port delays every slice. If any got through, the delay is elsewhere.
   if (!user.late_) {
     on_time_at_ = now;
+    overtaken_until_ = std::max(overtaken_until_, taken_at);
   } else if (on_time_at_ > taken_at + turnaround / 2 || is_alone(user)) {
     return;
   }

@@ -36,6 +36,8 @@ class PortWindow {
     std::uint64_t served_ = 0;      ///< Bytes per transfer, on the port's scale.
     Duration round_trip_{};
     Instant heard_at_;
+    Instant landed_at_{-1h};
+    bool landed_on_time_ = false;
   };
 
   /// Before each round of turns. Takes back what silent users hold, so that a dead or paused peer
@@ -44,6 +46,8 @@ class PortWindow {
 
   [[nodiscard]] bool is_alone(const User& user) const;
   [[nodiscard]] bool has_room(const User& user) const;
+  /// Whether it has nothing under way, and has had nothing of late.
+  [[nodiscard]] bool is_untried(const User& user) const;
   /// Whether it has more under way for each transfer than a user whose slices are late.
   [[nodiscard]] bool is_ahead(const User& user) const;
   /// Whether it is that late user, and others share the port.
@@ -60,6 +64,7 @@ class PortWindow {
   void give_back(User& user, std::uint64_t bytes);
 
  private:
+  [[nodiscard]] bool has_just_landed(const User& user) const;
   void let_go(User& user, std::uint64_t bytes);
 
   Pacer pacer_{{.least_bytes = 256 * kibibyte,
@@ -70,7 +75,12 @@ class PortWindow {
   std::vector<User*> holders_;
   const User* neediest_ = nullptr;  ///< A holder.
   std::uint64_t served_ = 0;
+  Instant now_;  ///< Of this round of turns.
   Instant on_time_at_;
+  /// A slice that was taken then has landed on time. So what holders have that have been quiet
+  /// since is not in this port's queue, and a user whose slices do land need not wait for it.
+  Instant overtaken_until_{-1h};
+  std::uint64_t overtaken_bytes_ = 0;
   Instant shared_at_{-1h};
   bool shared_ = false;
 };

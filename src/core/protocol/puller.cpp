@@ -3,6 +3,8 @@
 
 #include <ranges>
 
+#include "core/protocol/selector.hpp"
+
 namespace orrery::core {
 namespace {
 
@@ -29,6 +31,9 @@ void Puller::start(const Pull& pull) {
       transfers_.add({.pull = pull, .all_registered = pull.proposal == Protocol::pull});
   if (pull.purpose == Pull::Purpose::write) regions_.hold(pull.key);
   Machine& source = directory_[pull.report.peer.machine];
+  const std::size_t sharers = directory_.is_self(source) ? 1 : directory_.job_size();
+  transfers_[index].small = pull.proposal != Protocol::pull &&
+                            pull.target.length <= std::min(eager_limit, unasked_share(sharers));
   if (pull.purpose == Pull::Purpose::receive && pull.proposal == Protocol::pull &&
       pull.target.length >= least_confirmed_bytes && !directory_.is_self(source) &&
       source.lease.round_trip() <= longest_confirmation) {
@@ -43,6 +48,11 @@ bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView pa
   const auto found = route.slices.find(frame.slice);
   if (found == route.slices.end()) return true;  // It was interrupted, and asked for again.
   const Slice& slice = found->second;
+  if (slice.in_stream) {
+    route.small_window.note_overload(environment_.host_load.overloaded());
+    route.small_window.returned(sizeof(wire::FetchFrame) + slice.range.length,
+                                environment_.now - slice.asked_at);
+  }
   if (frame.cause == Cause::none) {
     if (!slice.in_stream || payload.size() != slice.range.length) return false;
     place(machine, route, frame.slice, payload);
@@ -66,7 +76,7 @@ void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView pa
   if (!host.is_held_up(session)) return settle(route, id, Cause::bad_buffer);
   late_slices_[session] = {machine.id, id};
   // It has left the stream, so others may have its share of the window.
-  route.small_bytes -= std::exchange(route.slices.at(id).range.length, 0);
+  route.small_window.give_back(std::exchange(route.slices.at(id).range.length, 0));
 }
 
 void Puller::holdup_ended(SessionId session, bool succeeded) {
@@ -163,8 +173,8 @@ void Puller::abort_if(const std::function<bool(const Pull&)>& affected, Cause ca
   if (aborted.empty()) return;
   const auto lost_turn = [&](PoolIndex index) { return !transfers_[index].has_turn; };
   for (auto& [id, route] : routes_) {
-    std::erase_if(route.large, lost_turn);
-    std::erase_if(route.small, lost_turn);
+    route.large.erase_if(lost_turn);
+    route.small.erase_if(lost_turn);
   }
   for (const PoolIndex index : aborted) review(index);
 }
@@ -206,15 +216,19 @@ void Puller::fence_writes(wire::PeerId returned) {
            transfer.failure != Cause::none &&
            (pull.report.peer == returned || pull.endpoint->id == returned);
   };
-  const auto fence = [&](wire::MachineId source, const Route& route) {
+  const auto fence = [&](wire::MachineId source, Route& route) {
     // Within this machine, a write doesn't end before its slices have.
-    if (source != directory_.self().id &&
-        std::ranges::any_of(route.slices | std::views::values, is_stray)) {
-      links_.reconnect(directory_[source]);
+    if (source == directory_.self().id) return;
+    for (auto next = route.slices.begin(); next != route.slices.end();) {
+      const auto& [id, slice] = *next++;
+      if (!is_stray(slice)) continue;
+      if (!environment_.host.discard_slice(source, id)) return links_.reconnect(directory_[source]);
+      links_.reply(directory_[source], wire::ReceiptFrame{.slice = id});
+      settle(route, id, Cause::none);
     }
   };
   if (returned.machine == directory_.self().id) {
-    for (const auto& [source, route] : routes_) fence(source, route);
+    for (auto& [source, route] : routes_) fence(source, route);
   } else if (const auto found = routes_.find(returned.machine); found != routes_.end()) {
     fence(found->first, found->second);
   }
@@ -247,7 +261,7 @@ std::uint64_t Puller::retire(Route& route, wire::SliceId id, const Slice& slice)
   Transfer& transfer = transfers_[slice.transfer];
   --transfer.outstanding;
   if (slice.in_stream) {
-    route.small_bytes -= sizeof(wire::FetchFrame) + slice.range.length;
+    route.small_window.give_back(sizeof(wire::FetchFrame) + slice.range.length);
     return 0;
   }
   intake_.settled(route.source, slice.range.length);
@@ -270,7 +284,8 @@ void Puller::settle(Route& route, wire::SliceId id, Cause cause) {
     const bool has_left = source != nullptr && source->state == wire::MemberState::left;
     transfer.failure = cause == Cause::peer_died && has_left ? Cause::peer_left : cause;
     transfer.awaits_obituary = transfer.failure == Cause::peer_died;
-    if (std::exchange(transfer.has_turn, false)) std::erase(route.large, slice.transfer);
+    if (std::exchange(transfer.has_turn, false))
+      route.large.erase_if([&](PoolIndex index) { return index == slice.transfer; });
   }
   review(slice.transfer);
 }

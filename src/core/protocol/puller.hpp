@@ -11,10 +11,10 @@
 // A transfer rests while the memory at either end is held up, and so takes up no lane or window.
 #pragma once
 
-#include <deque>
 #include <functional>
 
 #include "core/membership/links.hpp"
+#include "core/protocol/fair_queue.hpp"
 #include "core/protocol/intake.hpp"
 #include "core/protocol/regions.hpp"
 
@@ -62,7 +62,8 @@ class Puller {
   /// Adds the machines whose lanes have a slice for the endpoint.
   void collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// The endpoint is back. If a failed write to or from it still has a slice on a lane, which may
-  /// be far behind the control stream, the connection is replaced so that the slice never lands.
+  /// be far behind the control stream, that is discarded. If it has begun to land, the connection
+  /// is replaced.
   void fence_writes(wire::PeerId returned);
   /// No answer will come from this machine.
   void abort(Machine& machine, Cause cause);
@@ -93,6 +94,7 @@ class Puller {
     std::uint32_t outstanding = 0;
     bool has_turn = false;
     bool rests = false;  ///< Until the next tick, or the end of a holdup.
+    bool small = false;  ///< Whether it comes in the control stream.
     bool all_registered = true;
     bool awaits_obituary = false;  ///< The source is exiting, and the rank must hear that first.
     Confirmation confirmation = Confirmation::needless;
@@ -116,15 +118,19 @@ class Puller {
     bool pinned = false;
   };
 
-  /// Transfers take turns slice by slice, which shares the link max-min fairly. Small ones have
-  /// their own queue and window, and come back in the control stream, so no block delays them.
+  /// Transfers take turns slice by slice, short ones sooner, which shares the link max-min fairly.
+  /// Small ones have their own queue and window, and come back in the control stream, so no block
+  /// delays them.
   struct Route {
     explicit Route(bool local) : source(local) {}
 
-    std::deque<PoolIndex> large;
-    std::deque<PoolIndex> small;
+    FairQueue large;
+    FairQueue small;
     Intake::Source source;
-    std::uint64_t small_bytes = 0;
+    Pacer small_window{{.least_bytes = 128 * kibibyte,
+                        .first_bytes = 256 * kibibyte,
+                        .most_bytes = 2 * mebibyte,
+                        .queueing = 5ms}};
     std::uint64_t short_bytes = 0;
     std::map<wire::SliceId, Slice> slices;
     std::size_t on_lanes = 0;
@@ -140,7 +146,8 @@ class Puller {
   void take_small_turns(Machine& machine, Route& route);
   bool may_take_large_turn(Route& route);
   bool take_large_turn();
-  void serve(Machine& machine, Route& route, std::deque<PoolIndex>& turns, std::uint64_t most);
+  void probe(Machine& machine, Route& route);
+  void serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most);
   void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
   void shrink_gaps(Transfer& transfer);
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);

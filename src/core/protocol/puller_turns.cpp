@@ -24,8 +24,7 @@ constexpr std::uint64_t spread_over_lanes(std::uint64_t length, std::uint64_t as
 }  // namespace
 
 bool Puller::Transfer::comes_in_stream() const {
-  return confirmation == Confirmation::asked ||
-         (pull.proposal != Protocol::pull && pull.target.length <= eager_limit);
+  return confirmation == Confirmation::asked || small;
 }
 
 bool Puller::Transfer::takes_one_turn() const {
@@ -38,8 +37,8 @@ Puller::Range Puller::Transfer::take_range(std::uint64_t most) {
     gaps.pop_back();
     return gap;
   }
-  const Range next{asked,
-                   std::min(takes_one_turn() ? eager_limit : most, pull.target.length - asked)};
+  const bool whole = takes_one_turn() && most > Intake::probe_bytes;
+  const Range next{asked, std::min(whole ? eager_limit : most, pull.target.length - asked)};
   asked += next.length;
   return next;
 }
@@ -51,6 +50,7 @@ void Puller::flush() {
   }
   intake_.expire(environment_.now);
   while (take_large_turn()) continue;
+  for (Machine* machine : listed_) probe(*machine, route_from(machine->id));
   std::erase_if(listed_, [&](const Machine* machine) {
     Route& route = route_from(machine->id);
     route.listed = !route.large.empty() || !route.small.empty();
@@ -63,7 +63,11 @@ void Puller::give_turn(PoolIndex index) {
   if (std::exchange(transfer.has_turn, true)) return;
   Machine& machine = directory_[transfer.pull.report.peer.machine];
   Route& route = route_from(machine.id);
-  (transfer.comes_in_stream() ? route.small : route.large).push_back(index);
+  // All that take several turns count as equally long, since their slices are.
+  const std::uint64_t length = transfer.confirmation == Confirmation::asked
+                                   ? 0
+                                   : std::min(transfer.pull.target.length, eager_limit);
+  (transfer.comes_in_stream() ? route.small : route.large).push(index, length);
   if (!std::exchange(route.listed, true)) listed_.push_back(&machine);
 }
 
@@ -76,7 +80,10 @@ void Puller::take_small_turns(Machine& machine, Route& route) {
   if (route.small.empty() || !can_ask(machine)) return;
   const std::uint64_t on_the_wire = machine.lease.round_trip() / 1us * small_bytes_per_microsecond;
   const std::uint64_t share = (small_window_bytes + on_the_wire) / listed_.size();
-  while (!route.small.empty() && route.small_bytes <= share) {
+  while (!route.small.empty() && route.small_window.used_bytes() <= share &&
+         route.small_window.has_room()) {
+    route.small_window.note_round_trip(environment_.now, machine.lease.round_trip());
+    route.small_window.wake(environment_.now, route.small_window.round_trip());
     serve(machine, route, route.small, eager_limit);
   }
 }
@@ -85,11 +92,7 @@ void Puller::take_small_turns(Machine& machine, Route& route) {
 bool Puller::may_take_large_turn(Route& route) {
   if (intake_.may_ask(route.source)) return true;
   if (!intake_.may_overdraw(route.source, route.short_bytes)) return false;
-  const auto found = std::ranges::find_if(
-      route.large, [&](PoolIndex index) { return transfers_[index].takes_one_turn(); });
-  if (found == route.large.end()) return false;
-  std::rotate(route.large.begin(), found, found + 1);
-  return true;
+  return route.large.promote([&](PoolIndex index) { return transfers_[index].takes_one_turn(); });
 }
 
 /// False if no source may be asked.
@@ -115,10 +118,15 @@ bool Puller::take_large_turn() {
   return true;
 }
 
-void Puller::serve(Machine& machine, Route& route, std::deque<PoolIndex>& turns,
-                   std::uint64_t most) {
-  const PoolIndex index = turns.front();
-  turns.pop_front();
+void Puller::probe(Machine& machine, Route& route) {
+  if (route.large.empty() || !can_ask(machine) || !intake_.may_probe(route.source)) return;
+  if (!transfers_[route.large.front()].gaps.empty()) return;
+  intake_.wake(route.source, environment_.now, machine.lease.round_trip());
+  serve(machine, route, route.large, Intake::probe_bytes);
+}
+
+void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most) {
+  const PoolIndex index = turns.pop();
   Transfer& transfer = transfers_[index];
   transfer.has_turn = false;
   if (transfer.pull.purpose == Pull::Purpose::write && !regions_.is_open(transfer.pull.key)) {
@@ -166,7 +174,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   }
 
   if (slice.in_stream) {
-    route.small_bytes += sizeof(fetch) + slice.range.length;
+    route.small_window.take(sizeof(fetch) + slice.range.length);
   } else {
     expect_on_lane(machine, route, slice, fetch);
   }

@@ -3,6 +3,12 @@
 namespace orrery::core {
 namespace {
 
+/// A shorter read has time to wait for its lanes, as it needs no round trips to grow a window.
+constexpr std::uint64_t least_needing_lanes_ahead = 64 * kibibyte;
+
+}  // namespace
+namespace {
+
 std::uint64_t pinned_length(wire::Extent memory) {
   return memory.length == 0 ? 0 : round_up(memory.address % page_bytes + memory.length, page_bytes);
 }
@@ -10,6 +16,7 @@ std::uint64_t pinned_length(wire::Extent memory) {
 }  // namespace
 
 void Regions::expose(Endpoint& owner, const wire::ExposeCommand& command) {
+  may_be_read_on_lanes_ |= command.memory.length > least_needing_lanes_ahead;
   if (regions_.size() >= region_limit || !pins_.reserve(pinned_length(command.memory))) {
     return endpoints_.fail(owner, command.request, Cause::pin_limit);
   }

@@ -34,6 +34,9 @@ class Regions {
   void release(Key key) { --regions_.at(key.value).holds; }
   [[nodiscard]] bool is_open(Key key) const { return regions_.at(key.value).stage == Stage::open; }
 
+  /// Whether one has ever been exposed that a read could need the lanes for.
+  [[nodiscard]] bool may_be_read_on_lanes() const { return may_be_read_on_lanes_; }
+
   /// Moves on the regions that wait.
   void flush() {
     if (!waiting_.empty()) std::erase_if(waiting_, [&](Key key) { return advance(key); });
@@ -61,6 +64,7 @@ class Regions {
   PinCache& pins_;
   absl::flat_hash_map<std::uint64_t, Region> regions_;
   std::vector<Key> waiting_;
+  bool may_be_read_on_lanes_ = false;
 };
 
 }  // namespace orrery::core

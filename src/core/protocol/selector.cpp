@@ -51,12 +51,15 @@ void RateGauge::sample(std::uint64_t bytes, Duration turnaround, Duration round_
 Choice Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts& link,
                         StreamLoad load) {
   if (buffer.length <= always_eager_limit) return {Protocol::eager};
+  const bool fits_stream = link.local || buffer.length <= unasked_share(link.machines);
   if (buffer.length <= eager_limit) {
     // A proposal of pipeline would have these fetched through the control stream after all.
-    return {load == StreamLoad::backed_up ? Protocol::pull : Protocol::eager};
+    if (load == StreamLoad::backed_up) return {Protocol::pull};
+    if (fits_stream) return {Protocol::eager};
+    return {.protocol = Protocol::pull, .collectable = true};
   }
   const Thresholds thresholds = Thresholds::on(link, card_);
-  if (load == StreamLoad::idle && buffer.length <= thresholds.idle_eager_limit)
+  if (load == StreamLoad::idle && fits_stream && buffer.length <= thresholds.idle_eager_limit)
     return {Protocol::eager};
   if (buffer.length >= thresholds.register_from || pins_.is_registered(session, buffer.address) ||
       was_sent_before(session, buffer)) {

@@ -10,13 +10,19 @@
 
 namespace orrery::core {
 
-/// Messages up to here are proposed as eager whatever the link, and however busy it is.
+/// Messages up to here need no receive to be sent, whatever the link, and however busy it is.
 inline constexpr std::uint64_t always_eager_limit = 8 * kibibyte;
 /// Up to here, sending the bytes at once costs less than asking first, on any link.
 inline constexpr std::uint64_t eager_limit = 64 * kibibyte;
 /// Envelopes keep their order, so every payload in a line delays the halos behind it. Once lines
 /// have waited this long, all but the smallest payloads stay behind, and take turns on the lanes.
 inline constexpr Duration backlog_allowed = 8ms;
+
+/// What each machine of a job may send another at once, outside the ports' windows.
+/// All of them together then fill a port of 1 Gbit/s for 20 ms.
+constexpr std::uint64_t unasked_share(std::size_t machines) {
+  return std::max<std::uint64_t>(2560 * kibibyte / machines, always_eager_limit);
+}
 
 /// The choice by size alone. A wish for eager is granted only as far as one frame can carry.
 constexpr Protocol propose(const Settings& settings, Protocol wish, std::uint64_t length) {
@@ -35,6 +41,7 @@ struct LinkFacts {
   bool local = false;
   Duration round_trip{};
   double bytes_per_second = 0;
+  std::size_t machines = 1;  ///< In the job.
 };
 
 /// The sizes at which the choice changes on one link.
@@ -74,7 +81,8 @@ enum class StreamLoad : std::uint8_t { idle, busy, backed_up };
 
 struct Choice {
   Protocol protocol;
-  bool timed = false;  ///< Whether the selector wants to hear how long it took.
+  bool timed = false;        ///< Whether the selector wants to hear how long it took.
+  bool collectable = false;  ///< As in the envelope.
 };
 
 class Selector {

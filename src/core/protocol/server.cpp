@@ -37,6 +37,20 @@ bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
       frame.length > frame.reach || (!in_stream && on_lanes_[machine.id].size() >= slice_limit)) {
     return false;
   }
+  if (in_stream && frame.transfers == wire::collecting)
+    return collections_.offer({&machine, frame});
+  serve(machine, frame);
+  return true;
+}
+
+void Server::flush() {
+  collections_.flush(environment_.now, [&](Machine& machine, const wire::FetchFrame& frame) {
+    serve(machine, frame);
+  });
+}
+
+void Server::serve(Machine& machine, const wire::FetchFrame& frame) {
+  const bool in_stream = frame.protocol == Protocol::eager;
   const auto source = borrow(machine, frame);
   if (!source) {
     links_.reply(machine, wire::DataFrame{.cause = source.error(), .slice = frame.slice});
@@ -48,6 +62,8 @@ bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
     const bool read = links_.stream_to(machine).try_append(data, [&](ByteSpan payload) {
       return environment_.host.read(source->session, source->memory.address, payload);
     });
+    if (read && frame.transfers == wire::collecting && source->operation != no_index)
+      outbox_.await_collection(source->operation);
     if (!read) {
       const Cause cause = environment_.host.is_held_up(source->session)
                               ? Cause::try_again
@@ -58,7 +74,6 @@ bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
   } else {
     send_on_lane(machine, frame, *source);
   }
-  return true;
 }
 
 bool Server::receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload) {

@@ -4,6 +4,7 @@
 // agent asks again. Only the access whose copy began the holdup is answered late.
 #pragma once
 
+#include "core/protocol/collection_window.hpp"
 #include "core/protocol/inbox.hpp"
 #include "core/protocol/outlet.hpp"
 #include "core/protocol/puller.hpp"
@@ -22,6 +23,11 @@ class Server {
   /// Each is false if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::FetchFrame& frame);
   bool receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
+
+  /// Answers the collectors that there is now room for.
+  void flush();
+  /// The link to this machine is lost.
+  void abort(const Machine& machine) { collections_.abort(machine); }
 
   void sent(wire::MachineId machine, std::uint64_t receipt);
   /// The session's holdup has ended.
@@ -50,6 +56,7 @@ class Server {
     std::optional<std::uint64_t> atomic_address;
   };
 
+  void serve(Machine& machine, const wire::FetchFrame& frame);
   tl::expected<Source, Cause> borrow(Machine& machine, const wire::FetchFrame& frame);
   void give_back(const Source& source);
   void send_on_lane(Machine& machine, const wire::FetchFrame& frame, Source source);
@@ -76,6 +83,7 @@ class Server {
   Inbox& inbox_;
   std::map<wire::MachineId, std::map<std::uint64_t, Source>> on_lanes_;  ///< By receipt.
   std::map<SessionId, LateAnswer> late_answers_;
+  CollectionWindow collections_;
   std::uint64_t last_receipt_ = 0;
 };
 

@@ -148,6 +148,7 @@ class Agent final : core::Host, Station {
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
+  bool discard_slice(wire::MachineId machine, wire::SliceId slice) override;
   std::uint64_t take_stored_bytes(wire::SliceId slice) override;
   void on_segment(const SocketHandle& socket, const Segment& segment) override;
   void on_room(const SocketHandle& socket) override;

@@ -158,6 +158,10 @@ void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   world_.timeline.require(unclaimed, "contract: a slice for site {} was sent and refused", site_);
 }
 
+bool Agent::discard_slice(wire::MachineId machine, wire::SliceId slice) {
+  return wires_[machine].expected.erase(slice) == 1;
+}
+
 std::uint64_t Agent::take_stored_bytes(wire::SliceId slice) {
   const auto stored = stored_bytes_.extract(slice);
   return stored ? stored.mapped() : 0;

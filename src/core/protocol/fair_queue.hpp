@@ -1,0 +1,98 @@
+// Serves things in the order in which they would end, if all shared the link equally.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+#include <vector>
+
+#include "base/pool.hpp"
+
+namespace orrery::core {
+
+/// So none waits for more of another's bytes than it has itself, and none starves. Those of equal
+/// length keep their order.
+class FairQueue {
+ public:
+  [[nodiscard]] bool empty() const { return waiting_.empty(); }
+  [[nodiscard]] std::size_t size() const { return waiting_.size(); }
+  [[nodiscard]] PoolIndex front() const { return waiting_.begin()->index; }
+
+  void push(PoolIndex index, std::uint64_t length) {
+    if (empty()) start_over();
+    const auto cost = static_cast<double>(length + handling_bytes);
+    waiting_.insert({share_ + cost, ++pushed_, cost, index});
+    sharers_.push_back(share_ + cost);
+    std::ranges::push_heap(sharers_, std::greater{});
+  }
+
+  PoolIndex pop() {
+    const Entry entry = *waiting_.begin();
+    waiting_.erase(waiting_.begin());
+    share_out(entry.cost);
+    return entry.index;
+  }
+
+  /// Brings the first that is `wanted` to the front. False if there is none.
+  template <typename Wanted>
+  bool promote(Wanted wanted) {
+    const auto found =
+        std::ranges::find_if(waiting_, [&](const Entry& entry) { return wanted(entry.index); });
+    if (found == waiting_.end()) return false;
+    Entry entry = *found;
+    entry.end = waiting_.begin()->end - 1;
+    waiting_.erase(found);
+    waiting_.insert(entry);
+    return true;
+  }
+
+  template <typename Unwanted>
+  void erase_if(Unwanted unwanted) {
+    absl::erase_if(waiting_, [&](const Entry& entry) { return unwanted(entry.index); });
+  }
+
+ private:
+  /// What any transfer costs beside its payload.
+  static constexpr std::uint64_t handling_bytes = 128;
+
+  struct Entry {
+    double end;  ///< What `share_` will be then.
+    std::uint64_t serial;
+    double cost;
+    PoolIndex index;
+
+    bool operator<(const Entry& other) const {
+      return std::tie(end, serial) < std::tie(other.end, other.serial);
+    }
+  };
+
+  void start_over() {
+    sharers_.clear();
+    share_ = 0;
+  }
+
+  /// One that has been served early goes on sharing until its ideal end.
+  void share_out(double bytes) {
+    while (!sharers_.empty()) {
+      const auto count = static_cast<double>(sharers_.size());
+      const double to_next_end = (sharers_.front() - share_) * count;
+      if (to_next_end > bytes) {
+        share_ += bytes / count;
+        return;
+      }
+      bytes -= to_next_end;
+      share_ = sharers_.front();
+      std::ranges::pop_heap(sharers_, std::greater{});
+      sharers_.pop_back();
+    }
+  }
+
+  absl::btree_set<Entry> waiting_;
+  std::vector<double> sharers_;  ///< A heap of the ends of those that are ideally under way.
+  double share_ = 0;             ///< The bytes that one would have had, had it always been there.
+  std::uint64_t pushed_ = 0;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,175 @@
+// A short transfer doesn't wait for others' bytes. The simulation's checks hold each to its bound.
+#include <gtest/gtest.h>
+
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+constexpr std::uint64_t gigabit = 125;  // In bytes per microsecond.
+constexpr Tag late{1};
+constexpr Tag halo{2};
+
+/// Machine 0 has met all the others, behind ports with deep queues.
+class Ports : public Simulated {
+ public:
+  explicit Ports(std::size_t machines, std::uint16_t ranks = 1, std::uint64_t rate = gigabit,
+                 Duration latency = 50us)
+      : Simulated({.machines = machines,
+                   .ranks_per_machine = ranks,
+                   .network = {.latency = latency,
+                               .bytes_per_microsecond = rate,
+                               .inward_bytes_per_microsecond = rate,
+                               .socket_bytes = 128 * mebibyte}}) {
+    run_for(1s);
+    for (std::size_t machine = 1; machine < machines; ++machine)
+      talk(rank(0), rank(machine * ranks));
+    run_for(200ms);
+  }
+
+  Operation& transfer(std::size_t from, std::size_t to, std::uint64_t length, Tag tag = {}) {
+    receive(from, to, length, tag);
+    return send(from, to, length, tag);
+  }
+  Operation& send(std::size_t from, std::size_t to, std::uint64_t length, Tag tag = late) {
+    return rank(from).send(rank(to).id(), {.length = length, .tag = tag});
+  }
+  Operation& receive(std::size_t from, std::size_t to, std::uint64_t length, Tag tag = late) {
+    return rank(to).receive(rank(from).id(), {.length = length, .tag = tag});
+  }
+  void send_halos(std::size_t from, std::size_t to, std::uint64_t length = 16) {
+    for (int count = 0; count < 20; ++count, run_for(5ms)) transfer(from, to, length, halo);
+  }
+  Region* expose(std::size_t owner, std::uint64_t length) {
+    const Operation& exposed = rank(owner).expose(length);
+    EXPECT_EQ(outcome(exposed), Cause::none);
+    return exposed.region;
+  }
+  void expect_all_to_end() {
+    run_for(1500ms);
+    EXPECT_TRUE(std::ranges::all_of(history, &Operation::succeeded));
+  }
+};
+
+TEST(Fairness, ShortAccessesPassLongOnesThroughoutABurst) {
+  for (const auto mode : {wire::AccessMode::read, wire::AccessMode::write}) {
+    Ports world(2, 2);
+    constexpr std::uint64_t length = 64 * kibibyte;
+    Region* large = world.expose(2, 300 * length);
+    Region* small = world.expose(3, 256);
+    for (std::uint64_t index = 0; index < 300; ++index) {
+      world.rank(0).access(world.rank(2).id(), large,
+                           {.mode = mode, .offset = index * length, .length = length});
+    }
+    for (int count = 0; count < 30; ++count, world.run_for(5ms))
+      world.rank(1).access(world.rank(3).id(), small, {.length = 256});
+    world.expect_all_to_end();
+  }
+}
+
+TEST(Fairness, ManyHalosDoNotEachWaitForAnAccess) {
+  Ports world(2);
+  Region* region = world.expose(0, 64 * kibibyte);
+  for (int count = 0; count < 300; ++count) {
+    world.rank(1).access(world.rank(0).id(), region,
+                         {.mode = wire::AccessMode::write, .length = 64 * kibibyte});
+  }
+  for (int count = 0; count < 300; ++count) world.transfer(1, 0, 16);
+  world.expect_all_to_end();
+}
+
+TEST(Fairness, AShortFetchPassesLongOnes) {
+  for (const std::uint64_t length : {16, 9000}) {
+    Ports world(2);
+    for (int count = 0; count < 400; ++count) {
+      world.send(0, 1, 64 * kibibyte);
+      world.run_for(length == 16 ? 1ms : 0ms);
+    }
+    world.send(0, 1, length, halo);
+    world.run_for(1s);
+    for (int count = 0; count < 400; ++count) world.receive(0, 1, 64 * kibibyte);
+    world.receive(0, 1, length, halo);
+    world.expect_all_to_end();
+  }
+}
+
+TEST(Fairness, HalosPassSmallMessagesToManyRanks) {
+  for (const std::uint64_t length : {740, 4096}) {
+    Ports world(2, 4);
+    for (std::uint64_t count = 0; count < 3 * mebibyte / length; ++count) {
+      for (std::size_t rank = 0; rank < 4; ++rank) world.transfer(rank, rank + 4, length);
+    }
+    world.send_halos(0, 4);
+    world.expect_all_to_end();
+  }
+}
+
+TEST(Fairness, SmallMessagesWithoutReceivesDelayNoOtherAndAreStillSent) {
+  for (const std::uint64_t length : {16, 4096}) {
+    Ports world(2, 4);
+    for (int count = 0; count < 1000; ++count) {
+      for (std::size_t rank = 0; rank < 4; ++rank) world.send(rank, rank + 4, 4096);
+    }
+    world.send_halos(0, 4, length);
+    world.expect_all_to_end();
+  }
+}
+
+void exchange_with_many(std::size_t others, bool inward, bool awaited, int count,
+                        std::uint64_t length) {
+  SCOPED_TRACE(fmt::format("inward {}, awaited {}, {} of {} B", inward, awaited, count, length));
+  Ports world(others + 1);
+  for (std::size_t other = 1; other <= others; ++other) {
+    const std::size_t from = inward ? other : 0;
+    for (int index = 0; index < count; ++index) {
+      world.send(from, other - from, length);
+      if (awaited) world.receive(from, other - from, length);
+    }
+  }
+  world.send_halos(inward ? 1 : 0, inward ? 0 : 1);
+  world.expect_all_to_end();
+}
+
+TEST(Fairness, HalosPassOneMessageOfEachOfManyMachines) {
+  for (const bool inward : {false, true}) {
+    for (const bool awaited : {false, true})
+      exchange_with_many(120, inward, awaited, 1, 64 * kibibyte);
+  }
+}
+
+TEST(Fairness, HalosPassSeveralSmallMessagesOfEachOfManyMachines) {
+  for (const bool inward : {false, true}) {
+    for (const bool awaited : {false, true})
+      exchange_with_many(120, inward, awaited, 8, 8 * kibibyte);
+    exchange_with_many(200, inward, true, 8, 8 * kibibyte);
+  }
+}
+
+TEST(Fairness, HalosPassTheWritesOfManyMachines) {
+  Ports world(121);
+  Region* region = world.expose(0, 120 * 64 * kibibyte);
+  for (std::size_t other = 1; other <= 120; ++other) {
+    world.rank(other).access(world.rank(0).id(), region,
+                             {.mode = wire::AccessMode::write,
+                              .offset = (other - 1) * 64 * kibibyte,
+                              .length = 64 * kibibyte});
+  }
+  world.send_halos(1, 0);
+  world.expect_all_to_end();
+}
+
+TEST(Fairness, LiveSendersPassThoseThatAreCutOff) {
+  Ports world(53, 1, 25 * gigabit);
+  std::vector<Site> rack;
+  for (Site site = 3; site < world.sites(); ++site) rack.push_back(site);
+  for (Site site = 1; site < world.sites(); ++site) world.send(site, 0, 300'000);
+  world.run_for(200ms);
+  world.cut(rack);
+  for (const Site site : rack) world.receive(site, 0, 300'000);
+  world.receive(1, 0, 300'000);
+  EXPECT_EQ(world.outcome(world.receive(2, 0, 300'000), 20ms), Cause::none);
+  world.run_for(5s);
+}
+
+}  // namespace
+}  // namespace orrery::sim
