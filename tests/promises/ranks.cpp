@@ -176,7 +176,6 @@ class Player {
       Record* record;
       Claim claim;
       int last_tries = 3;
-      short cause = 0;
     };
     std::list<Held> held;
     std::vector<u64> buffer(MB / 8);
@@ -211,11 +210,8 @@ class Player {
         one.until = now() + 100 * ms,
         one.last_tries -= draining() && !(troubled >> record.from & 1);
         if (cause > short(Cause::peer_died) && cause < short(Cause::agent_lost) && one.last_tries)
-          return one.cause = cause, false;
-        const bool spent =
-            one.cause &&
-            cause == short(Cause::bad_argument);  // The failure before took the message.
-        record.cause = spent ? one.cause : cause, record.done = now();
+          return false;
+        record.cause = cause, record.done = now();
         return true;
       });
       const bool all = draining(), claims = chance(.5), waits = all || chance(.5);

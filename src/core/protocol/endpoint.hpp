@@ -46,6 +46,7 @@ struct Kept {
 struct Claimed {
   Kept message;
   Cause voided = Cause::none;  ///< If so, the message has been set aside, dropped or received.
+  std::optional<wire::RequestId> fetch;  ///< The receive that is fetching it.
 };
 
 /// A peer that this endpoint has been told is lost. While there is one, nothing from the peer
@@ -104,6 +105,15 @@ struct Endpoint {
     return found != estranged.end() ? &found->second : nullptr;
   }
 
+  /// If the fetch has ended with the sender's loss, so does each further receive of that claim.
+  void end_fetch_of_claim(wire::RequestId receive, Cause cause) {
+    const auto fetch = fetched_claims.extract(receive);
+    if (!fetch) return;
+    Claimed& claimed = claims.at(fetch.mapped());
+    claimed.fetch.reset();
+    if (cause >= Cause::peer_left && cause <= Cause::self_stopped) claimed.voided = cause;
+  }
+
   wire::PeerId id;
   std::optional<SessionId> session;  ///< A rank's endpoint exists before its process attaches.
   wire::Owner owner;
@@ -124,6 +134,8 @@ struct Endpoint {
   Context recent_context;
   std::uint64_t next_order = 0;  ///< For receives, in all contexts.
   std::map<wire::RequestId, Claimed> claims;
+  /// The claim of each receive that is fetching a claimed message.
+  std::map<wire::RequestId, wire::RequestId> fetched_claims;
   wire::ClosedContexts closed;
   /// Apart from the queues, which are walked, so that a group that is idle costs no time.
   std::map<Context, ContextMembers> members;
@@ -136,6 +148,8 @@ struct Endpoint {
   wire::MachineId last_offered;          ///< Of those.
 
   std::map<wire::PeerId, Estrangement> estranged;
+  /// The starts under which it has been given peers' addresses, before those were met.
+  std::map<wire::PeerId, wire::Card> later_starts;
   std::size_t unacknowledged_losses = 0;
   bool may_neglect_successor = false;  ///< False unless a peer that left has one among `estranged`.
   std::uint32_t last_serial = 0;

@@ -125,6 +125,7 @@ class Endpoints {
                      record.place != RequestRecord::Place::claimed);
     record.place = RequestRecord::Place::none;
     --endpoint.unfinished;
+    if (!endpoint.fetched_claims.empty()) endpoint.end_fetch_of_claim(report.request, report.cause);
     // What ends with its own rank's death is unfinished in a trace, and blames no peer.
     if (!endpoint.alive) return;
     environment_.tracer.reached(wire::Milestone::completed, endpoint.id, report, report.protocol);

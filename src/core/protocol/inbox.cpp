@@ -79,7 +79,11 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command)
   const PostedReceive receive{.buffer = command.buffer, .request = command.request};
   // Once a receive has had the message, another is the caller's mistake.
   if (claimed.voided == Cause::none) {
-    if (hand_over(endpoint, receive, claimed.message)) claimed.voided = Cause::bad_argument;
+    if (!hand_over(endpoint, receive, claimed.message)) return;
+    claimed.voided = Cause::bad_argument;
+    if (endpoint.requests[command.request.value].place == RequestRecord::Place::none) return;
+    claimed.fetch = command.request;
+    endpoint.fetched_claims[command.request] = command.claim;
   } else if (claimed.voided == Cause::message_withdrawn) {
     wire::CompletionReport report = describe(receive, claimed.message.envelope);
     report.cause = std::exchange(claimed.voided, Cause::bad_argument);
@@ -91,6 +95,7 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command)
 
 void Inbox::end_claim(Endpoint& endpoint, wire::RequestId claim) {
   const Claimed claimed = endpoint.claims.extract(claim).mapped();
+  if (claimed.fetch) endpoint.fetched_claims.erase(*claimed.fetch);
   const Envelope& envelope = claimed.message.envelope;
   if (claimed.voided == Cause::none) return admission_.drop(endpoint, envelope, Cause::cancelled);
   Estrangement* estrangement = endpoint.estrangement(envelope.source);

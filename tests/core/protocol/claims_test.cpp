@@ -70,5 +70,17 @@ TEST_F(ClaimAcrossACut, LosesItsMessageIfTheSenderHasASuccessor) {
   EXPECT_EQ(envelopes(), 0);
 }
 
+TEST(Claim, WhoseFetchMeetsALossRepeatsThatAndBlamesNoArgument) {
+  Simulated world({.machines = 2});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  sender.send(receiver.id(), {.protocol = Protocol::pipeline});
+  Operation& claim = receiver.receive(sender.id(), {.mode = wire::ReceiveMode::claim});
+  ASSERT_EQ(world.outcome(claim), Cause::none);
+  world.crash(1, false);
+  EXPECT_EQ(world.outcome(receiver.try_claimed(claim, 8)), Cause::peer_unreachable);
+  EXPECT_EQ(world.outcome(receiver.try_claimed(claim, 8)), Cause::peer_unreachable);
+}
+
 }  // namespace
 }  // namespace orrery::sim
