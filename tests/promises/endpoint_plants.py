@@ -212,8 +212,14 @@ def plant_in_endpoints(plant, pick, added, before):
         change(pick(SEND), flags=UNSEEN)
     with plant("an error lacks"):
         change(pick(RECEIVE, lambda r: r.cause, ok=False), flags=CORRUPT | CANCELLED)
-    with plant("a group did not grow"):
+    with plant("a group did not grow by its"):
         change(pick(GROWN), flags=CORRUPT)
+    with plant("a group did not grow by a live"):
+        lives = lambda op: before.last.get(op.theirs, 0) > op.done + 5 * S
+        current = lambda op: lives(op) and not before.is_history(op.theirs, op.done)
+        change(pick(GROWN, current), cause=CAUSE.index("peer_died"))
+    with plant("a group waited"):
+        change(op := pick(GROWN), done=op.post + 1600 * MS)
     leaver = lambda op: before.leaves.get(op.peer - FIRST_FURTHER_SEAT)
     saw_leave = lambda op: CAUSE[op.cause] == "peer_left" and leaver(op) and leaver(op).ok
     with plant("an endpoint that left was taken"):

@@ -54,6 +54,25 @@ class EndpointRules(Timeline):
     def around(self, op, seat, begin, end):
         return self.unsettled(op.rank, self.rank_at.get(seat, op.rank), begin, end)
 
+    def is_history(self, incarnation, time):
+        """Whether a process that still runs had been superseded: it had lost its agent, or its machine had been started again."""
+        born = self.born.get(incarnation)
+        if not born:
+            return False
+        reborn = min(
+            [op.post for op in self.of[BORN] if op.life == born.life and op.post > born.post],
+            default=None,
+        )
+        if reborn and any(
+            f["hard"] and f["begin"] < time
+            for f in self.unsettled(born.rank, born.rank, reborn, reborn)
+        ):
+            return True
+        return not self.run["separate_jobs"] and any(
+            machine == self.machine(born.rank) and start > born.aux and launched < time
+            for machine, start, launched in self.run["starts"]
+        )
+
     def gone(self, seat):
         """When a further endpoint began to leave, or else was last seen alive."""
         life = seat - FIRST_FURTHER_SEAT
@@ -257,12 +276,18 @@ class EndpointRules(Timeline):
             if op.cause and op.flags & CORRUPT:
                 self.flag("failure", "an error lacks its cause or message", op)
         for op in self.of[GROWN]:
+            settled = not self.unsettled(op.rank, op.rank, op.post, op.done)
             refused = (
                 op.cause
-                and not self.unsettled(op.rank, op.rank, op.post, op.done)
+                and settled
                 and self.last.get(op.theirs, 0) > op.done
+                and not (CAUSE[op.cause] == "peer_died" and self.is_history(op.theirs, op.done))
             )
-            if op.flags & CORRUPT or refused:
+            if settled and op.done - op.post > 1500 * MS:
+                self.flag("limits", "a group waited to grow", op)
+            if refused:
+                self.flag("limits", "a group did not grow by a live address", op)
+            if op.flags & CORRUPT:
                 self.flag("limits", "a group did not grow by its new member", op)
 
     def causes(self):

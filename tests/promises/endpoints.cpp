@@ -176,6 +176,7 @@ class Party {
       return;
     Record& record = note(Born, process.rank);
     record.mine = incarnation = current, record.tag = seat;
+    record.aux = std::atoi(std::getenv("FAULTS_START"));
     Directory::Entry& entry = directory.entries[directory.count++];
     entry.address = address, entry.incarnation = current, entry.key = orrery_region_key(region),
     entry.seat = seat, entry.rank = process.rank, entry.ready = true;

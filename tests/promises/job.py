@@ -76,7 +76,7 @@ class Job:
         self.machines, self.per = range(options.machines), options.ranks_per_machine
         self.prefix, self.tables = f"fck{os.getpid()}", itertools.count()
         self.launchers, self.ports, self.secret = {}, {}, os.urandom(16).hex()
-        self.drains, self.trap, self.moved = [], threading.Lock(), set()
+        self.drains, self.starts, self.trap, self.moved = [], [], threading.Lock(), set()
         with open(f"{folder}/board", "w+b") as file:
             file.truncate(4 << 20)
             self.board = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
@@ -176,6 +176,7 @@ class Job:
         start = self.board[self.word(256, m * self.per)] + 1
         for rank in self.ranks(m):
             self.board[self.word(256, rank)] = start
+        self.starts.append((m, start, now()))
         self.ports[m] = port or 7100 + dice.randrange(2)
         entry = (
             f"--machines {o.machines} --ranks-per-machine {self.per} --meet {self.address(0)}:7000"
