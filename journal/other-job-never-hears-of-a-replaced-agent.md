@@ -4,7 +4,7 @@
 
 **Cause.** A machine of another job was known by its agent's incarnation, so the successor was one more stranger. Nor did the successor know whom to tell.
 
-**Fix.** Such a machine is known by its job, place and launcher, so a successor replaces it like any other. The new agent finds those machines in [the ledger](the-ledger.md) and links to them at once. It also answers beats meant for its predecessors, in case both sides have new agents. An address from a later agent [waits for that agent's answer](live-address-is-refused-as-dead.md).
+**Fix.** Such a machine is known by its job, place and launcher, so a successor replaces it like any other. The new agent finds those machines in [the ledger](the-ledger.md) and links to them at once. It also answers beats meant for its predecessors, in case both sides have new agents. What is posted for an address from a later agent [waits for that agent's answer](making-a-group-waits-behind-a-cut.md).
 
 **Cost.** None beyond the ledger's.
 

@@ -62,9 +62,16 @@ bool Engine::decode(Endpoint& endpoint, ByteView record) {
   return true;
 }
 
+void Engine::start_held_operations() {
+  for (const Resolver::Held& held : resolver_.settle())
+    std::visit([&](const auto& command) { execute(*held.endpoint, command); }, held.command);
+}
+
 bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy) {
-  if (command.protocol > Protocol::pipeline || !Endpoints::begin(endpoint, command.request))
-    return false;
+  if (command.protocol > Protocol::pipeline) return false;
+  if (resolver_.holds_operations(endpoint, command.peer))
+    return resolver_.hold(command.peer, command.request, {&endpoint, command});
+  if (!Endpoints::begin(endpoint, command.request)) return false;
   if (!is_possible(command.buffer)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
   } else if (!take_shortcut(endpoint, command, copy)) {
@@ -142,10 +149,10 @@ bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
-  if (command.mode > wire::AccessMode::try_context ||
-      !Endpoints::begin(endpoint, command.request)) {
-    return false;
-  }
+  if (command.mode > wire::AccessMode::try_context) return false;
+  if (resolver_.holds_operations(endpoint, command.peer))
+    return resolver_.hold(command.peer, command.request, {&endpoint, command});
+  if (!Endpoints::begin(endpoint, command.request)) return false;
   const std::uint64_t length = command.buffer.length;
   const bool moves_bytes = command.mode <= wire::AccessMode::write && length > 0;
   const Protocol proposal =

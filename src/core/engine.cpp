@@ -117,6 +117,7 @@ void Engine::tick() {
   tenancy_.tick(gap);
   detector_.tick();
   resolver_.tick();
+  start_held_operations();
   links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
   outbox_.try_again();

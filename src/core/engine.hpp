@@ -79,7 +79,10 @@ class Engine final : LinkObserver {
 
   // The network. Whatever comes from it has been proved to come from a holder of the secret.
   /// A beat that is `unhurried` may be kept until just after the next tick.
-  void datagram(ByteView bytes) { detector_.receive(bytes); }
+  void datagram(ByteView bytes) {
+    detector_.receive(bytes);
+    start_held_operations();
+  }
   std::optional<Accepted> accept(const wire::Greeting& greeting);
   void answered(wire::MachineId machine, const wire::Hello& hello) {
     links_.answered(directory_[machine], hello);
@@ -144,7 +147,8 @@ class Engine final : LinkObserver {
   // commands.cpp
   template <typename Command>
   bool decode(Endpoint& endpoint, ByteView record);
-  bool execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy);
+  void start_held_operations();
+  bool execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy = {});
   bool take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy);
   bool execute(Endpoint& endpoint, const wire::ReceiveCommand& command);
   bool execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);

@@ -29,7 +29,8 @@ struct LedgerLine {
   MachineId under;               ///< For a member, the machine in its name, which may be an alias.
   std::uint16_t generation = 0;  ///< The first of its tenure.
   Duration seated_at{};          ///< Of an alias's tenure.
-  std::array<std::byte, 48> unused{};
+  std::uint8_t successor_due = 0;  ///< As in a MemberFrame.
+  std::array<std::byte, 47> unused{};
 
   friend bool operator==(const LedgerLine&, const LedgerLine&) = default;
 };

@@ -3,17 +3,17 @@
 
 namespace orrery::core {
 
-std::optional<wire::MachineId> Directory::alias_for(const Machine& machine, wire::Slot slot,
-                                                    std::uint16_t generation) {
+std::optional<wire::MachineId> Directory::alias_for(const Machine& machine, const wire::Card& card,
+                                                    wire::Slot slot, std::uint16_t generation) {
   // Each launcher of another job's machine has a record of its own.
   const bool may_have_rejoined = in_job(machine.id) && !is_self(machine);
-  const Tenure tenure{may_have_rejoined ? machine.card.seated_at : 0ns,
-                      wire::first_of_tenure(generation)};
+  const Tenure tenure{may_have_rejoined ? card.seated_at : 0ns, wire::first_of_tenure(generation)};
   if (is_rank({machine.id, slot}) || tenure == Tenure{}) return machine.id;
   for (const Alias alias : {Alias{machine.id, {}}, Alias{machine.id, tenure}}) {
     if (aliases_.contains(alias)) continue;
     if (machines_.size() == wire::machine_limit) return std::nullopt;
-    restore_alias({static_cast<std::uint16_t>(machines_.size())}, alias, machine.card);
+    restore_alias({static_cast<std::uint16_t>(machines_.size())}, alias,
+                  alias.tenure == Tenure{} ? machine.card : card);
   }
   return aliases_.at({machine.id, tenure});
 }

@@ -56,7 +56,12 @@ class Directory {
   /// The machine in the name of that start under the machine's present card. Nothing if
   /// `machine_limit` is reached.
   std::optional<wire::MachineId> alias_for(const Machine& machine, wire::Slot slot,
-                                           std::uint16_t generation);
+                                           std::uint16_t generation) {
+    return alias_for(machine, machine.card, slot, generation);
+  }
+  /// The same under another card.
+  std::optional<wire::MachineId> alias_for(const Machine& machine, const wire::Card& card,
+                                           wire::Slot slot, std::uint16_t generation);
   void restore_alias(wire::MachineId id, const Alias& alias, const wire::Card& card);
   /// The record of those that are gone from the first tenures. It exists if any other alias does.
   [[nodiscard]] wire::MachineId first_alias_of(wire::MachineId machine) const {

@@ -36,12 +36,15 @@ void Ledger::restore_member(const LedgerLine& line) {
   const bool left = line.state == MemberState::left;
   if (outlived && !left && directory_.is_rank(line.peer)) return;
   const bool dead = line.state == MemberState::dead;
+  Cause lost = dead || (outlived && !left) ? Cause::peer_died : Cause::none;
+  // It was foretold, and its start has not been met.
+  if (machine.alias && !left && !dead) lost = Cause::peer_unreachable;
   if (line.under != machine.id) machine.aliases[line.peer.slot] = line.under;
-  machine.make_member(line.peer.slot) = {
-      .incarnation = line.incarnation,
-      .life = line.life,
-      .state = left || dead ? line.state : MemberState::present,
-      .lost = dead || (outlived && !left) ? Cause::peer_died : Cause::none};
+  machine.make_member(line.peer.slot) = {.incarnation = line.incarnation,
+                                         .life = line.life,
+                                         .state = left || dead ? line.state : MemberState::present,
+                                         .lost = lost,
+                                         .successor_due = line.successor_due != 0};
 }
 
 void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& member) {
@@ -55,7 +58,8 @@ void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& 
            .life = member.life,
            .peer = peer,
            .incarnation = member.incarnation,
-           .under = machine.alias_in(slot)});
+           .under = machine.alias_in(slot),
+           .successor_due = member.successor_due});
   }
 }
 

@@ -30,9 +30,12 @@ struct Member {
   bool successor_due = false;
   /// The stream still speaks of a predecessor, which has ended, so its messages are refused.
   bool stream_is_behind = false;
+  /// An address has named it under a start that has yet to be met, so it shares no earlier one's
+  /// loss.
+  bool foretold = false;
 
   [[nodiscard]] bool can_be_lost() const {
-    return state == wire::MemberState::present && lost == Cause::none;
+    return state == wire::MemberState::present && lost == Cause::none && !foretold;
   }
 };
 
@@ -208,7 +211,8 @@ struct Machine {
   [[nodiscard]] bool has_live_members() const { return live_member().has_value(); }
   [[nodiscard]] bool all_have_left() const {
     return std::ranges::all_of(members, [](const Member& member) {
-      return member.state == wire::MemberState::left || member.state == wire::MemberState::unknown;
+      return (member.state == wire::MemberState::left && !member.successor_due) ||
+             member.state == wire::MemberState::unknown;
     });
   }
 };

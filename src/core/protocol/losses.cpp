@@ -73,7 +73,9 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
 void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
   const wire::PeerId peer{machine.id, slot};
   Member& member = machine.make_member(slot);
-  if (member.state == MemberState::unknown)
+  // The start on record speaks of a predecessor of the endpoint that was foretold.
+  if (member.foretold) miss_foretold(peer);
+  if (member.state == MemberState::unknown || member.foretold)
     member = {now.incarnation, now.life, MemberState::present};
   // Each roster repeats the leave of a predecessor, which may be old news. And an address can be
   // newer than all that the stream has told so far.
@@ -155,6 +157,7 @@ bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
 void Losses::expect_successor(wire::PeerId peer, bool due) {
   Member& member = *directory_.find(peer);
   member.successor_due = due;
+  ledger_.note_member(directory_[peer.machine], peer.slot, member);
   note_departure(peer, due);
   if (due || std::exchange(member.lost, Cause::none) == Cause::none) return;
   // The successor that was lost has left too, or has ended without joining.
@@ -344,7 +347,8 @@ void Losses::reconcile(Endpoint& endpoint) {
 bool Losses::awaits_word_of(wire::PeerId peer) {
   const Machine& machine = directory_[peer.machine];
   if (directory_.is_self(machine)) return endpoints_.seats()[peer.slot.value].awaited;
-  return !machine.members[peer.slot.value].vouched && machine.link.wanted();
+  const Member& member = machine.members[peer.slot.value];
+  return member.foretold || (!member.vouched && machine.link.wanted());
 }
 
 /// A survivor knew this machine's endpoints by the incarnations that they had before.
@@ -465,6 +469,10 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
   const Incarnation incarnation = directory_.find(peer)->incarnation;
   // An address can be newer than the roster that follows it. The stream will catch up.
   if (wire::is_later(estrangement.incarnation, incarnation)) return;
+  if (const auto later = endpoint.later_starts.find(peer); later != endpoint.later_starts.end()) {
+    if (later->second.succeeds(directory_[peer.machine].card)) return;
+    endpoint.later_starts.erase(later);
+  }
   estrangement.returned_serial = ++endpoint.last_serial;
   estrangement.returned_at =
       std::min(estrangement.returned_at, {directory_[peer.machine].link.received});

@@ -32,6 +32,20 @@ class Losses {
   /// If that start is of a later tenure than the slot's, the last tenant makes way for it. False if
   /// there is no name left (losses_tenures.cpp).
   bool begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t generation);
+
+  // For an address of a start that has not been met (losses_tenures.cpp).
+
+  /// What the core knows its endpoint as for now. Nothing if there is no name left.
+  std::optional<wire::PeerId> make_way_for(Machine& machine, const wire::EndpointAddress& address);
+  void foretell(wire::PeerId peer, const wire::EndpointAddress& address);
+  /// Only the endpoints that have its address lose it, as no other knows of it.
+  void miss_foretold(wire::PeerId peer);
+  /// The peer is lost unless `loss` is none.
+  void end_foretelling(wire::PeerId peer, Cause loss);
+  /// The endpoint loses any earlier incarnation of the peer, and none returns to it.
+  void accept_none_before(Endpoint& endpoint, wire::PeerId peer,
+                          const wire::EndpointAddress& address);
+
   void lose(Machine& machine, Cause cause);
   /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.
   void forsake(wire::PeerId peer, Cause cause);
@@ -61,6 +75,7 @@ class Losses {
   bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
   /// A launcher gives a slot away only if its tenant `has_left`.
   void end_tenure(Machine& machine, wire::Slot slot, bool has_left);
+  void move_in(Machine& machine, wire::PeerId foretold);
   void drop_all_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause);
   void update(Machine& machine, wire::Slot slot, const Member& now);
   Incarnation lost_incarnation(wire::PeerId peer, Cause cause);

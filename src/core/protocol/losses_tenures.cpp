@@ -6,6 +6,20 @@ namespace {
 
 using wire::MemberState;
 
+/// Receives keep their order, so all are posted anew.
+void rename(Endpoint& endpoint, PostedQueue& posted, wire::PeerId from, wire::PeerId to) {
+  if (!posted.may_await(from.machine)) return;
+  const std::vector<PoolIndex> all = posted.all();
+  const auto names_peer = [&](PoolIndex index) { return posted[index].pattern.source == from; };
+  if (std::ranges::none_of(all, names_peer)) return;
+  std::vector<PostedReceive> receives;
+  for (const PoolIndex index : all) receives.push_back(posted.take(index));
+  for (PostedReceive& receive : receives) {
+    if (receive.pattern.source == from) receive.pattern.source = to;
+    endpoint.requests[receive.request.value].index = posted.push(receive);
+  }
+}
+
 /// Gives all that the endpoint has of a peer to another name.
 void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
   const auto is_from_peer = [&](const Envelope& envelope) { return envelope.source == from; };
@@ -14,11 +28,13 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
       envelope.source = to;
       queues.unexpected.push(envelope, now);
     }
+    rename(endpoint, queues.posted, from, to);
   }
   for (auto& [context, members] : endpoint.members) members.rename(from, to);
   for (auto& [request, claimed] : endpoint.claims) {
     if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
   }
+  endpoint.later_starts.erase(from);
   if (auto entry = endpoint.estranged.extract(from)) {
     for (Kept& message : entry.mapped().set_aside) message.envelope.source = to;
     entry.key() = to;
@@ -38,7 +54,68 @@ bool Losses::begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t gener
   if (machine.make_member(slot).state != MemberState::unknown)
     end_tenure(machine, slot, next.seated_at == last.seated_at);
   machine.aliases[slot] = *alias;
+  const Member* foretold = directory_.find({*alias, slot});
+  if (foretold != nullptr && foretold->state == MemberState::present)
+    move_in(machine, {*alias, slot});
   return true;
+}
+
+/// Until its tenure began, it has been a member of its alias's record.
+void Losses::move_in(Machine& machine, wire::PeerId foretold) {
+  const wire::Slot slot = foretold.slot;
+  Machine& record = directory_[foretold.machine];
+  machine.members[slot.value] = std::exchange(record.members[slot.value], {});
+  ledger_.note_member(machine, slot, machine.members[slot.value]);
+  // That is what the lack of a line would say, once the tenure is over.
+  ledger_.note_member(record, slot, {.state = MemberState::left});
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    rename(endpoint, foretold, {machine.id, slot}, Stamp(environment_.now));
+  });
+}
+
+std::optional<wire::PeerId> Losses::make_way_for(Machine& machine,
+                                                 const wire::EndpointAddress& address) {
+  const auto alias = directory_.alias_for(machine, address.agent, address.slot, address.generation);
+  if (!alias) return std::nullopt;
+  const wire::PeerId name{*alias, address.slot};
+  if (directory_.tenure_under(*alias) <= directory_.tenure_under(machine.alias_in(address.slot)))
+    return directory_.peer_named(name);
+  ledger_.note_alias(machine, *alias);
+  return name;
+}
+
+void Losses::foretell(wire::PeerId peer, const wire::EndpointAddress& address) {
+  Machine& record = directory_[peer.machine];
+  Member& member = record.make_member(peer.slot);
+  member = {.incarnation = wire::incarnation_of(address.agent, peer.slot, address.generation),
+            .life = {address.generation},
+            .state = MemberState::present,
+            .foretold = true};
+  ledger_.note_member(record, peer.slot, member);
+}
+
+void Losses::miss_foretold(wire::PeerId peer) {
+  if (!directory_.find(peer)->foretold) return;
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (endpoint.later_starts.contains(peer))
+      estrange(endpoint, {&peer, 1}, Cause::peer_unreachable);
+  });
+}
+
+void Losses::end_foretelling(wire::PeerId peer, Cause loss) {
+  if (std::exchange(directory_.find(peer)->foretold, false) && loss != Cause::none)
+    lose(peer, loss);
+}
+
+void Losses::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
+                                const wire::EndpointAddress& address) {
+  wire::Card& latest = endpoint.later_starts.try_emplace(peer, address.agent).first->second;
+  if (address.agent.succeeds(latest)) latest = address.agent;
+  const Member& member = *directory_.find(peer);
+  if (member.state != MemberState::left && member.state != MemberState::dead &&
+      !wire::is_start_under(address.agent, member.incarnation)) {
+    estrange(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : Cause::peer_died);
+  }
 }
 
 void Losses::end_tenure(Machine& machine, wire::Slot slot, bool has_left) {

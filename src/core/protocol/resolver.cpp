@@ -5,6 +5,12 @@ namespace {
 
 /// It outlasts a harmless outage, and leaves time to report before the deadline.
 constexpr Duration patience = 4s;
+/// After that, a start is still challenged, since one of another job may not know this machine.
+constexpr std::size_t ticks_between_late_challenges = 1s / tick_interval;
+
+wire::RequestId request_of(const Resolver::Held& held) {
+  return std::visit([](const auto& command) { return command.request; }, held.command);
+}
 
 }  // namespace
 
@@ -12,20 +18,45 @@ void Resolver::resolve(Endpoint& endpoint, const wire::ResolveCommand& command) 
   Machine* machine = machine_at(command.address);
   if (machine == nullptr) return endpoints_.fail(endpoint, command.request, Cause::bad_argument);
   const wire::Card& card = command.address.agent;
-  if (!directory_.is_self(*machine) && card.succeeds(machine->card)) {
-    if (waiting_.empty()) detector_.challenge_claimant(card);
-    return waiting_.push_back({&endpoint, machine, command, environment_.inputs_since()});
-  }
-  answer(endpoint, *machine, command);
+  if (directory_.is_self(*machine) || !card.succeeds(machine->card))
+    return answer(endpoint, *machine, command);
+  if (unmet_.insert_or_assign(card.incarnation, Start{machine, card, environment_.now}).second)
+    detector_.challenge_claimant(card);
+  answer_ahead(endpoint, *machine, command);
 }
 
 void Resolver::tick() {
-  std::erase_if(waiting_, [&](const Waiting& waiting) { return settle(waiting); });
-  std::set<Incarnation> challenged;
-  for (const Waiting& waiting : waiting_) {
-    const wire::Card& card = waiting.command.address.agent;
-    if (challenged.insert(card.incarnation).second) detector_.challenge_claimant(card);
+  ++ticks_;
+  std::erase_if(unmet_, [](const auto& entry) {
+    return !entry.second.card.succeeds(entry.second.machine->card);
+  });
+  for (const auto& [incarnation, start] : unmet_) {
+    if (environment_.now - start.named_at < patience || ticks_ % ticks_between_late_challenges == 0)
+      detector_.challenge_claimant(start.card);
   }
+  for (auto& [name, foretold] : foretold_) fail_for_departed(foretold);
+}
+
+bool Resolver::hold(wire::PeerId peer, wire::RequestId request, const Held& operation) {
+  if (!Endpoints::begin(*operation.endpoint, request)) return false;
+  Foretold& foretold = foretold_.at(directory_.name_of(peer));
+  if (!foretold.since) foretold.since = environment_.inputs_since();
+  foretold.held.push_back(operation);
+  return true;
+}
+
+std::vector<Resolver::Held> Resolver::settle() {
+  std::vector<Held> released;
+  for (auto entry = foretold_.begin(); entry != foretold_.end();) {
+    auto& [name, foretold] = *entry;
+    const bool unmet = foretold.address.agent.succeeds(foretold.machine->card);
+    if (!unmet || (foretold.since && environment_.now - *foretold.since >= patience)) {
+      end_wait(name, foretold);
+      release(name, foretold, released);
+    }
+    entry = unmet ? std::next(entry) : foretold_.erase(entry);
+  }
+  return released;
 }
 
 /// Null if the address is impossible.
@@ -49,26 +80,69 @@ void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveC
   const Member* member = directory_.find(peer);
   const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
   // Until a new agent's roster comes, the member is its predecessor's, whose numbers are unrelated.
-  const bool superseded = machine.card != address.agent ||
-                          (member != nullptr && wire::is_later(member->incarnation, named));
+  const bool superseded =
+      machine.card != address.agent ||
+      (member != nullptr && (member->foretold || wire::is_later(member->incarnation, named)));
   const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
   endpoints_.complete(
       endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
 }
 
-bool Resolver::settle(const Waiting& waiting) {
-  const auto& [endpoint, machine, command, since] = waiting;
-  const wire::PeerId peer{machine->id, command.address.slot};
-  if (!command.address.agent.succeeds(machine->card)) {
-    answer(*endpoint, *machine, command);
-  } else if (!endpoint->alive || endpoint->leave_request) {
-    endpoints_.fail(*endpoint, command.request, Cause::closed, peer);
-  } else if (environment_.now - since >= patience) {
-    endpoints_.fail(*endpoint, command.request, Cause::peer_unreachable, peer);
-  } else {
-    return false;
+/// For an address of a start that has not been met.
+void Resolver::answer_ahead(Endpoint& endpoint, Machine& machine,
+                            const wire::ResolveCommand& command) {
+  const wire::EndpointAddress& address = command.address;
+  const auto peer = losses_.make_way_for(machine, address);
+  if (!peer) return endpoints_.fail(endpoint, command.request, Cause::try_again);
+  const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
+  endpoints_.complete(endpoint, {.request = command.request, .peer = *peer, .incarnation = named});
+  if (directory_.find(*peer) == nullptr) losses_.foretell(*peer, address);
+  if (directory_.find(*peer)->foretold) {
+    Foretold& foretold =
+        foretold_.try_emplace(directory_.name_of(*peer), &machine, address).first->second;
+    if (!foretold.since) foretold.since = environment_.inputs_since();
   }
-  return true;
+  losses_.accept_none_before(endpoint, *peer, address);
+}
+
+void Resolver::end_wait(wire::PeerId name, Foretold& foretold) {
+  foretold.since.reset();
+  Machine& machine = *foretold.machine;
+  const wire::EndpointAddress& address = foretold.address;
+  if (address.agent.succeeds(machine.card)) {
+    const wire::PeerId peer = directory_.peer_named(name);
+    // An endpoint can post for a name that it was never given.
+    for (const Held& held : foretold.held)
+      held.endpoint->later_starts.try_emplace(peer, address.agent);
+    return losses_.miss_foretold(peer);
+  }
+  const bool met = machine.card == address.agent;
+  if (met) losses_.begin_tenure(machine, address.slot, address.generation);
+  const wire::PeerId peer = directory_.peer_named(name);
+  const bool reachable = directory_[peer.machine].link.wanted();
+  losses_.end_foretelling(peer, !met        ? Cause::peer_died
+                                : reachable ? Cause::none
+                                            : Cause::peer_unreachable);
+}
+
+void Resolver::release(wire::PeerId name, Foretold& foretold, std::vector<Held>& released) {
+  fail_for_departed(foretold);
+  const wire::PeerId peer = directory_.peer_named(name);
+  for (Held& held : std::exchange(foretold.held, {})) {
+    held.endpoint->requests[request_of(held).value] = {};
+    --held.endpoint->unfinished;
+    std::visit([&](auto& command) { command.peer = peer; }, held.command);
+    released.push_back(held);
+  }
+}
+
+void Resolver::fail_for_departed(Foretold& foretold) {
+  std::erase_if(foretold.held, [&](const Held& held) {
+    if (held.endpoint->alive && !held.endpoint->leave_request) return false;
+    const auto peer = std::visit([](const auto& command) { return command.peer; }, held.command);
+    endpoints_.fail(*held.endpoint, request_of(held), Cause::closed, peer);
+    return true;
+  });
 }
 
 }  // namespace orrery::core

@@ -65,21 +65,6 @@ TEST(Aliases, AnEndpointOfAMachineThatRejoinedIsNobodysSuccessor) {
   }
 }
 
-TEST(Aliases, AnAddressOfAStartThatHasNotBeenMetWaitsForItsAnswer) {
-  for (const bool heals : {true, false}) {
-    Simulated world({.machines = 3});
-    world.crash(2, false);
-    Outage& cut = world.cut({0});
-    Process& newcomer = *world.rejoin(2, 1).attach(wire::no_slot);
-    const Operation& resolved = world.rank(0).resolve(newcomer);
-    world.run_for(2s);
-    if (heals) world.heal(cut);
-    ASSERT_EQ(world.outcome(resolved, 3s), heals ? Cause::none : Cause::peer_unreachable);
-    if (!heals) continue;
-    EXPECT_EQ(world.outcome(world.rank(0).send(resolved.report->peer, {})), Cause::none);
-  }
-}
-
 TEST(Aliases, AnAddressOfThisMachinesLastStartIsHistoryAndNoMistake) {
   Simulated world({.machines = 2});
   const Process& further = *world.agent(1).attach(wire::no_slot);

@@ -102,6 +102,19 @@ TEST(Ledger, ALeaverMayGetItsSuccessorUnderTheNextAgent) {
   world.talk(successor, receiver);
 }
 
+TEST(Ledger, AnAnnouncedSuccessorIsLostWithItsMachineUnderANewAgentHere) {
+  Simulated world({.machines = 2});
+  Process& leaver = world.rank(1);
+  world.talk(leaver, world.rank(0));
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  world.fail_after_leaving(leaver);
+  world.run_for(1s);
+  world.crash(1, false);
+  const Process& survivor = *replace(world, 0).attach({0}, true);
+  world.run_for(5s);
+  EXPECT_THAT(changes_of(leaver.id(), survivor), ElementsAre(lost));
+}
+
 TEST(Ledger, AnExitWithoutALeaveBetweenTwoAgentsIsADeath) {
   Simulated world({.machines = 2});
   replace(world, 1).notice_exit({.slot = {0}, .clean = 1});

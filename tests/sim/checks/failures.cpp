@@ -104,8 +104,17 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
   }
 }
 
-/// Until it has met a successor, an agent addresses the predecessor, be that dead or a zombie.
-Agent& FailureCheck::addressee(Agent& here, wire::MachineId machine) {
+/// Until it has met a successor, an agent addresses the predecessor, be that dead or a zombie. But
+/// what names a foretold endpoint waits for that endpoint's own agent.
+Agent& FailureCheck::addressee(Agent& here, wire::PeerId peer) {
+  core::Directory& directory = here.engine().directory();
+  const core::Member* member = directory.find(directory.peer_named(peer));
+  if (member != nullptr && member->foretold) {
+    return *std::ranges::find_if(world_.agents, [&](const Agent& agent) {
+      return wire::is_start_under(agent.card(), member->incarnation);
+    });
+  }
+  const wire::MachineId machine = peer.machine;
   Agent& latest = world_.agent_named(here, machine);
   return latest.card().original() ? latest : world_.agent_believed(here, machine);
 }
@@ -115,7 +124,7 @@ void FailureCheck::time_operation(const Operation& operation) {
   if (!here.alive()) return void(waits_.erase(&operation));
   const auto [entry, first] = waits_.try_emplace(&operation);
   Wait& wait = entry->second;
-  if (first) wait.there = &addressee(here, operation.peer.machine);
+  if (first) wait.there = &addressee(here, operation.peer);
   update(wait, operation);
   if (!wait.for_machine && !wait.for_rank) return void(waits_.erase(entry));
 
@@ -227,7 +236,7 @@ void FailureCheck::check_pair_told(Agent& one, Agent& other) {
 /// This stands for a wildcard that each of the listener's processes posts as early as it can.
 void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const Process* only) {
   if (listener.state() != Agent::State::running || listener.card().job != lost.card().job) return;
-  if (&addressee(listener, lost.card().machine) != &lost) return;
+  if (&addressee(listener, {lost.card().machine, wire::no_slot}) != &lost) return;
   const bool succeeded = only != nullptr && lost.occupant(only->id().slot) != only;
   const auto has_left = [](const Process& other) { return other.leave_operation != nullptr; };
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
@@ -317,7 +326,7 @@ bool FailureCheck::is_explained(const Operation& operation) {
     const Process& named = world_.processes[operation.operand];
     return cause == Cause::none || !named.present() || world_.superseded(named.agent()) ||
            world_.superseded(process.agent()) ||
-           process.agent().engine().directory()[peer.machine].card != named.agent().card();
+           process.agent().engine().directory()[peer.machine].card.succeeds(named.agent().card());
   }
   if (operation.kind == Kind::leave) {
     return cause == Cause::none || (cause == Cause::peer_unreachable &&
@@ -371,7 +380,8 @@ bool FailureCheck::met_bad_buffer(const Operation& send) {
 /// Whether an earlier receive has had the claim's message, or is still fetching it.
 bool FailureCheck::was_received(const Operation& claim) {
   return std::ranges::any_of(world_.history, [&](const Operation& receive) {
-    return receive.claim == &claim && (!receive.done() || receive.report->matched != 0);
+    return receive.claim == &claim &&
+           (!receive.done() || (receive.report->matched != 0 && !is_loss(receive.report->cause)));
   });
 }
 
@@ -385,6 +395,11 @@ bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step 
 /// it. So a zombie may rejoin only if its own idea of the job's age was behind, and its successor
 /// has failed a challenge, by a silence of its own that isn't harmless.
 void FailureCheck::rejoining(Agent& agent) {
+  // The operator's help must not hide a start that is doubted for no reason.
+  world_.timeline.require(
+      !agent.engine().is_doubted() ||
+          std::ranges::any_of(world_.agents, &Agent::clock_has_stood_still),
+      "promise 4: the start at site {} is doubted, though no clock has stood still", agent.site());
   if (!world_.superseded(agent)) return;
   const Agent& successor = world_.agent(agent.site());
   const auto silences_it = [&](const Outage& outage) {

@@ -35,7 +35,7 @@ class FailureCheck final : public Observer {
     bool rank_died = false;  ///< A successor does not end the wait.
   };
 
-  Agent& addressee(Agent& here, wire::MachineId machine);
+  Agent& addressee(Agent& here, wire::PeerId peer);
   void time_operation(const Operation& operation);
   void update(Wait& wait, const Operation& operation);
   Instant due_for(const Wait& wait, const Operation& operation);

@@ -91,8 +91,11 @@ Agent& World::agent_believed(Agent& namer, wire::MachineId machine) {
 bool World::names(const Process& namer, wire::PeerId name, const Process& other) {
   Agent& here = namer.agent();
   if (name.slot != other.id().slot) return false;
-  if (!here.alive() && !here.in_job(name.machine))
-    return here.card().job != other.agent().card().job || !here.is_rank(other.id());
+  if (!here.alive() && !here.in_job(name.machine)) {
+    const auto line = std::ranges::find(here.ledger(), wire::PeerId{name.machine, wire::no_slot},
+                                        &wire::LedgerLine::peer);
+    return line != here.ledger().end() && line->card.shares_ledger_with(other.agent().card());
+  }
   return agent_named(here, name.machine).site() == other.agent().site();
 }
 

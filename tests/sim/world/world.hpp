@@ -44,8 +44,8 @@ class World {
   Agent& agent_named(Agent& namer, wire::PeerId peer);
   /// The agent that the namer takes for that machine, which may have a successor by now.
   Agent& agent_believed(Agent& namer, wire::MachineId machine);
-  /// Whether the name stands for the place of `other`. An agent that has ended has taken its
-  /// numbers for strangers with it, so of those only the slot is compared.
+  /// Whether the name stands for the place of `other`. For an agent that has ended, its ledger
+  /// tells.
   bool names(const Process& namer, wire::PeerId name, const Process& other);
   /// Whether a successor has started in its place.
   bool superseded(const Agent& other) { return &agent(other.site()) != &other; }

@@ -1,0 +1,137 @@
+// Addresses that are the first news of a later start of their machine.
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+enum class Start : std::uint8_t { rejoined, replaced };
+
+/// Machine 2 has a new start, which a cut hides from machine 0.
+struct Unmet {
+  explicit Unmet(Start start) {
+    world.talk(world.rank(0), world.rank(2));
+    cut = &world.cut({0});
+    world.crash(2, false);
+    if (start == Start::replaced) world.replace_agent(2).attach({0}, true);
+    if (start == Start::rejoined) world.rejoin(2, 1);
+    newcomer = world.agent(2).attach(wire::no_slot);
+  }
+
+  /// It must come without waiting for any other machine.
+  wire::PeerId name_of(const Process& other) {
+    const Operation& resolved = world.rank(0).resolve(other);
+    EXPECT_EQ(world.outcome(resolved, 1ms), Cause::none);
+    return resolved.done() ? resolved.report->peer : wire::any_peer;
+  }
+
+  Simulated world{{.machines = 3}};
+  Outage* cut = nullptr;
+  Process* newcomer = nullptr;
+};
+
+class UnmetStart : public testing::TestWithParam<Start> {};
+INSTANTIATE_TEST_SUITE_P(Resolver, UnmetStart, testing::Values(Start::rejoined, Start::replaced));
+
+TEST_P(UnmetStart, ItsAddressIsNamedAtOnceAndAHarmlessCutFailsNothing) {
+  Unmet scene(GetParam());
+  auto& [world, cut, newcomer] = scene;
+  Process& rank = world.rank(0);
+  const wire::PeerId name = scene.name_of(*newcomer);
+  ASSERT_NE(name, wire::any_peer);
+  rank.enroll(name, Context{1});
+  const Operation& named = rank.receive(name, {.context = Context{1}});
+  const Operation& wildcard = rank.receive(wire::any_peer, {.context = Context{1}});
+  const Operation& first = rank.send(name, {.length = 1});
+  const Operation& second = rank.send(name, {.length = 2});
+  EXPECT_EQ(world.outcome(rank.receive(name, {.waits = false}), 1ms), Cause::no_message);
+  world.run_for(1900ms);
+  world.heal(*cut);
+  EXPECT_EQ(world.outcome(first), Cause::none);
+  ASSERT_EQ(world.outcome(second), Cause::none);
+  EXPECT_EQ(second.report->incarnation, newcomer->incarnation());
+  for (const Operation* receive : {&named, &wildcard}) {
+    EXPECT_FALSE(receive->done());
+    newcomer->send(rank.id(), {.context = Context{1}});
+    ASSERT_EQ(world.outcome(*receive), Cause::none);
+    EXPECT_EQ(receive->report->peer, name);
+  }
+  EXPECT_EQ(std::ranges::count(rank.reports, name, &wire::PeerReport::peer), 0);
+}
+
+TEST_P(UnmetStart, BehindALastingCutItsEndpointIsLostAndThenResumes) {
+  for (const bool agent_is_replaced : {false, true}) {
+    Unmet scene(GetParam());
+    auto& [world, cut, newcomer] = scene;
+    const wire::PeerId name = scene.name_of(*newcomer);
+    ASSERT_NE(name, wire::any_peer);
+    if (agent_is_replaced) {
+      world.crash(0, true);
+      world.replace_agent(0).attach({0}, true);
+    }
+    Process& rank = world.rank(0);
+    rank.enroll(name, Context{1});
+    for (const Operation* operation : {&rank.send(name, {}), &rank.receive(name, {}),
+                                       &rank.receive(wire::any_peer, {.context = Context{1}})}) {
+      EXPECT_NE(world.outcome(*operation), Cause::none);
+      EXPECT_TRUE(operation->done());
+    }
+    world.run_for(5s);
+    world.heal(*cut);
+    world.run_for(3s);
+    catch_up(rank);
+    EXPECT_EQ(world.outcome(rank.send(name, {})), Cause::none);
+    EXPECT_EQ(scene.name_of(*newcomer), name);
+  }
+}
+
+TEST_P(UnmetStart, ALeaveEndsWhatWaitsForIt) {
+  Unmet scene(GetParam());
+  Process& rank = scene.world.rank(0);
+  const Operation& sent = rank.send(scene.name_of(*scene.newcomer), {});
+  rank.leave();
+  EXPECT_EQ(scene.world.outcome(sent, 100ms), Cause::closed);
+}
+
+TEST(Resolver, TheLastStartsWordOfAForetoldEndpointIsNoReturn) {
+  Simulated world({.machines = 2, .ranks_per_machine = 2});
+  world.talk(world.rank(0), world.rank(2));
+  world.pause(0);
+  const wire::Slot slot = world.agent(1).attach(wire::no_slot)->id().slot;
+  world.run_for(10ms);
+  world.crash(1, false);
+  Agent& successor = world.replace_agent(1);
+  const Process& survivor = *successor.attach(slot, true);
+  const Operation& resolved = world.rank(0).resolve(survivor);
+  world.wake(world.agent(0));
+  world.run_for(1s);
+  ASSERT_TRUE(resolved.succeeded());
+  catch_up(world.rank(0));
+  const Operation& sent = world.rank(0).send(resolved.report->peer, {});
+  ASSERT_EQ(world.outcome(sent), Cause::none);
+  EXPECT_EQ(sent.report->incarnation, survivor.incarnation());
+}
+
+TEST(Resolver, NothingForALaterStartReachesTheZombieThatIsStillInTouch) {
+  Simulated world({.machines = 3});
+  Process& rank = world.rank(0);
+  Process& zombie = world.rank(2);
+  world.talk(rank, zombie);
+  // The later start is heard by nobody.
+  world.pause(2);
+  const Process& successor = *world.rejoin(2, 1).occupant({0});
+  world.crash(2, false);
+  world.wake(zombie.agent());
+  ASSERT_EQ(world.outcome(rank.resolve(successor), 1ms), Cause::none);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_EQ(world.outcome(rank.send(zombie.id(), {})),
+              attempt == 0 ? Cause::peer_died : Cause::peer_unreachable);
+    Outage& cut = world.cut({0});
+    world.run_for(5s);
+    world.heal(cut);
+    world.run_for(2s);
+    catch_up(rank);
+  }
+}
+
+}  // namespace
+}  // namespace orrery::sim
