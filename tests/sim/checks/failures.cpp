@@ -475,7 +475,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
              (process.survivor() && process.attached_at - here.started_at() > harmless_silence);
     case Cause::peer_stopped:
       return any_occupant(process, report.peer, was_stopped) ||
-             came_back_late(addressee(here, report.peer.machine), report.peer.slot, world_.now());
+             came_back_late(addressee(here, report.peer), report.peer.slot, world_.now());
     case Cause::peer_died:
       return replaced || any_occupant(process, report.peer, [](const Process& other) {
                return other.state == State::dead;
