@@ -9,5 +9,8 @@ build=$tree/build/release work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work" && gcc "$here/case.c" -o case -I"$tree/include" -L"$build/lib" -lorrery -Wl,-rpath,"$build/lib" || { echo "cannot run: it does not compile"; exit 2; }
 outcome=$(timeout 90 "$build/bin/orrery" run --machines 2 --bind none -- ./case < /dev/null)
-echo "${outcome:-cannot run: the job failed}"
-case $outcome in held) exit 0 ;; "the message is gone"*) exit 1 ;; *) exit 2 ;; esac
+case $outcome in
+  held) echo "held: the claimed message was received after the loss" ;;
+  "the message is gone"*) echo "BROKEN: $outcome"; exit 1 ;;
+  *) echo "cannot run: ${outcome:-the job failed}"; exit 2 ;;
+esac

@@ -34,6 +34,6 @@ sleep 1.5
 nft delete table inet cut
 await outcome
 disown -a
-[ "$(cat outcome)" = made ] && echo held && exit 0
-echo "the address of a live rank was refused: $(cat outcome)"
+[ "$(cat outcome)" = made ] && echo "held: the group was made" && exit 0
+echo "BROKEN: the address of a live rank was refused: $(cat outcome)"
 exit 1

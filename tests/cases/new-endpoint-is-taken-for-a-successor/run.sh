@@ -25,6 +25,6 @@ $run --machine-index 1 --rejoin 127.0.0.1:7100 --listen 127.0.0.1:7102 -- ./case
 await outcome
 disown -a
 [ "$(cat first)" = sent ] && [ "$(cat outcome)" != "cannot run" ] || cannot "$(cat first outcome)"
-[ "$(cat outcome)" = sent ] && echo held && exit 0
-echo "the first send to a new endpoint: $(cat outcome)"
+[ "$(cat outcome)" = sent ] && echo "held: the first send to a new endpoint succeeded" && exit 0
+echo "BROKEN: the first send to a new endpoint: $(cat outcome)"
 exit 1
