@@ -111,6 +111,18 @@ class Agent final : core::Host {
   bool large_packets_are_stuck(wire::MachineId machine) override {
     return network_.large_packets_are_stuck(machine);
   }
+  bool dial_is_unheard(wire::MachineId machine) override {
+    return network_.dial_is_unheard(machine);
+  }
+  core::Carried carried_in_stream(wire::MachineId machine) override {
+    return network_.carried_in_stream(machine);
+  }
+  std::uint64_t received_on_lanes(wire::MachineId machine) override {
+    return movers_.received_on_lanes(machine);
+  }
+  Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override {
+    return movers_.time_stuck_lanes(machine, elapsed);
+  }
   Instant register_region(std::uint64_t bytes) override {
     return network_.register_region(bytes) - suspended_;
   }

@@ -1,9 +1,20 @@
 #include "agent/greeters.hpp"
 
+#include <poll.h>
+
+#include <algorithm>
+
+#include "transport/tcp/send_progress.hpp"
+
 namespace orrery::agent {
 namespace {
 
 constexpr int callers_per_round = 16;
+
+bool has_caller(const Descriptor& listener) {
+  pollfd asked{.fd = listener.get(), .events = POLLIN};
+  return ::poll(&asked, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -27,12 +38,25 @@ void Greeters::cancel_dials(wire::MachineId machine) {
   std::erase_if(dials_, [&](const auto& entry) { return entry.second.errand->machine == machine; });
 }
 
+bool Greeters::dial_is_unheard(wire::MachineId machine) const {
+  return std::ranges::any_of(dials_, [&](const auto& entry) {
+    const Greeter& greeter = entry.second;
+    return greeter.errand->machine == machine && !greeter.errand->lane &&
+           transport::Flow::of(greeter.socket).is_unheard;
+  });
+}
+
 void Greeters::take_callers(Instant now) {
   for (int count = 0; count < callers_per_round; ++count) {
     Descriptor socket = transport::accept_from(listener_);
-    const bool out_of_descriptors = !socket && errno == EMFILE;
+    // The kernel gives this error even if nobody is calling.
+    const bool out_of_descriptors = !socket && errno == EMFILE && has_caller(listener_);
     if (!socket && !out_of_descriptors) return;
-    if (callers_.size() == caller_limit || (out_of_descriptors && !callers_.empty())) {
+    if (out_of_descriptors && callers_.empty()) {
+      lacks_descriptor_ = true;
+      return poller_.ignore(listener_);
+    }
+    if (callers_.size() == caller_limit || out_of_descriptors) {
       callers_.erase(callers_.begin());
     }
     if (!socket) return;
@@ -61,6 +85,8 @@ std::optional<Greeters::Ended> Greeters::advance(std::uint64_t number) {
 }
 
 void Greeters::tick(Instant now) {
+  if (std::exchange(lacks_descriptor_, false))
+    poller_.watch(listener_, EPOLLIN, {Source::stream_listener});
   while (!callers_.empty() && now - callers_.begin()->second.started_at > caller_patience) {
     callers_.erase(callers_.begin());
   }

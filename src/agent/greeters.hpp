@@ -32,6 +32,10 @@ class Greeters {
   /// False if it failed on the spot.
   bool dial(const wire::NetworkAddress& address, const wire::Greeting& greeting, Errand errand);
   void cancel_dials(wire::MachineId machine);
+  /// Of the control connection, as in core::Host.
+  [[nodiscard]] bool dial_is_unheard(wire::MachineId machine) const;
+  /// Whether a caller waits for want of a descriptor. It is tried again at the next tick.
+  [[nodiscard]] bool lacks_descriptor() const { return lacks_descriptor_; }
 
   void take_callers(Instant now);
   /// Something, if that ended the handshake. The socket is no longer watched then.
@@ -55,6 +59,7 @@ class Greeters {
   std::map<std::uint64_t, Greeter> dials_;
   std::map<std::uint64_t, Greeter> callers_;  ///< Oldest first.
   std::uint64_t last_number_ = 0;
+  bool lacks_descriptor_ = false;
 };
 
 }  // namespace orrery::agent

@@ -1,5 +1,7 @@
 #include "agent/network.hpp"
 
+#include <sys/eventfd.h>
+
 #include "agent/warnings.hpp"
 
 namespace orrery::agent {
@@ -26,7 +28,8 @@ Network::Network(const Secret& secret, transport::AgentSockets sockets, const Po
       discovery_(engine.directory().self().card, secret),
       greeters_(secret, engine.directory().self().card.incarnation, std::move(sockets.streams),
                 poller),
-      replies_(poller) {
+      replies_(poller),
+      spare_(::eventfd(0, EFD_CLOEXEC)) {
   poller_.watch(datagrams_.socket(), EPOLLIN, {Source::datagrams});
   if (card_) movers_.throttle({card_, &card_->outward}, {card_, &card_->inward});
 }
@@ -50,7 +53,22 @@ void Network::tick(Instant now) {
   take_datagrams(datagrams_);
   take_datagrams(unhurried_datagrams_);
   discovery_.receive([this](ByteView bytes) { on_datagram(bytes); });
+  if (std::exchange(dial_lacked_descriptor_, false) || greeters_.lacks_descriptor()) {
+    free_descriptors(now);
+  } else if (!spare_) {
+    spare_ = Descriptor(::eventfd(0, EFD_CLOEXEC));
+  }
   greeters_.tick(now);
+}
+
+/// Idle lanes end with their control connection, which is then replaced at no harm.
+void Network::free_descriptors(Instant now) {
+  if (const auto idle = movers_.find_idle_machine(now)) return broken_.push_back(*idle);
+  if (std::exchange(spare_, {})) return;
+  if (std::exchange(warned_of_descriptors_, true)) return;
+  warn(
+      "the agent has no descriptor left for a connection to another machine, so transfers may "
+      "be slow or fail; raise the limit on open files (ulimit -n)");
 }
 
 bool Network::take_results() {
@@ -117,9 +135,17 @@ bool Network::large_packets_are_stuck(wire::MachineId machine) {
          movers_.send_progress(machine).large_packets_are_stuck();
 }
 
+core::Carried Network::carried_in_stream(wire::MachineId machine) {
+  const transport::Flow flow = transport::Flow::of(control_of(machine).socket);
+  return {flow.delivered, flow.received, flow.has_undelivered};
+}
+
 void Network::open_lanes(wire::MachineId machine) {
   const core::SliceJob largest{.memory = {.length = wire::slice_limit}};
-  while (const auto lane = movers_.add_lane(machine, largest)) dial_lane(machine, *lane);
+  std::vector<std::uint64_t> lanes;
+  // A lane that can't be dialled is forgotten at once, and would be added again without end.
+  while (const auto lane = movers_.add_lane(machine, largest)) lanes.push_back(*lane);
+  for (const std::uint64_t lane : lanes) dial_lane(machine, lane);
 }
 
 void Network::send_slice(wire::MachineId machine, const SliceEnd& source) {
@@ -129,6 +155,7 @@ void Network::send_slice(wire::MachineId machine, const SliceEnd& source) {
 
 void Network::expect_slice(wire::MachineId machine, const SliceEnd& target) {
   if (card_) card_->register_target(machine, target.job);
+  movers_.note_use(machine);
   movers_.board().expect(machine, target);
 }
 
@@ -171,6 +198,7 @@ void Network::on_landed(const LaneEvent& event) {
 
 void Network::queue_slice(wire::MachineId machine, const SliceEnd& source) {
   queued_slice_ = true;
+  movers_.note_use(machine);
   if (const auto lane = movers_.send(machine, source)) dial_lane(machine, *lane);
 }
 
@@ -183,10 +211,19 @@ void Network::start_dial(const wire::NetworkAddress& address, wire::Greeting gre
                          Greeters::Errand errand) {
   greeting.settings = settings_;
   const auto start = [=, this] {
-    if (!greeters_.dial(address, greeting, errand)) broken_.push_back(errand.machine);
+    if (greeters_.dial(address, greeting, errand)) return;
+    const bool lacks_descriptor = errno == EMFILE || errno == ENFILE;
+    if (can_do_without(errand)) return;
+    dial_lacked_descriptor_ |= lacks_descriptor;
+    broken_.push_back(errand.machine);
   };
   if (!card_) return start();
   card_->after_handshake(errand.machine, start);
+}
+
+/// For a dial that has failed. A further lane only adds speed.
+bool Network::can_do_without(const Greeters::Errand& errand) {
+  return errand.lane && movers_.do_without(errand.machine, *errand.lane);
 }
 
 Network::Control& Network::control_of(wire::MachineId machine) {
@@ -206,7 +243,7 @@ void Network::on_greeted(Greeters::Ended ended) {
   if (!ended.errand) {
     if (ended.socket) on_caller(std::move(ended.socket), ended.greeting);
   } else if (!ended.socket) {
-    engine_.connection_broke(ended.errand->machine);
+    if (!can_do_without(*ended.errand)) engine_.connection_broke(ended.errand->machine);
   } else if (ended.errand->lane) {
     movers_.dialled(ended.errand->machine, *ended.errand->lane, std::move(ended.socket));
   } else {

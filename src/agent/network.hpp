@@ -40,6 +40,10 @@ class Network {
   std::size_t transmit(wire::MachineId machine, ByteView bytes);
   void disconnect(wire::MachineId machine);
   bool large_packets_are_stuck(wire::MachineId machine);
+  [[nodiscard]] bool dial_is_unheard(wire::MachineId machine) const {
+    return greeters_.dial_is_unheard(machine);
+  }
+  core::Carried carried_in_stream(wire::MachineId machine);
   Instant register_region(std::uint64_t bytes) {
     return card_ ? card_->register_region(bytes) : Instant{};
   }
@@ -83,6 +87,8 @@ class Network {
   void dial_lane(wire::MachineId machine, std::uint64_t lane);
   void start_dial(const wire::NetworkAddress& address, wire::Greeting greeting,
                   Greeters::Errand errand);
+  bool can_do_without(const Greeters::Errand& errand);
+  void free_descriptors(Instant now);
   Control& control_of(wire::MachineId machine);
   void install(wire::MachineId machine, Descriptor socket, bool awaits_hello);
   void on_greeted(Greeters::Ended ended);
@@ -105,10 +111,13 @@ class Network {
   Discovery discovery_;  ///< Read at each tick, too.
   Greeters greeters_;
   Replies replies_;
+  Descriptor spare_;  ///< Given up for a connection that would otherwise find no descriptor.
   std::vector<Control> controls_;  ///< By machine.
   std::uint64_t last_serial_ = 0;
   bool warned_of_version_ = false;
   bool warned_of_settings_ = false;
+  bool warned_of_descriptors_ = false;
+  bool dial_lacked_descriptor_ = false;  ///< Since the last tick.
   bool queued_slice_ = false;
   bool read_to_limit_ = false;
   std::vector<wire::MachineId> broken_;

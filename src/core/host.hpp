@@ -33,6 +33,13 @@ struct SliceJob {
   bool guarded = false;
 };
 
+/// What TCP has carried on the present control connection to a machine.
+struct Carried {
+  std::uint64_t delivered = 0;
+  std::uint64_t received = 0;
+  bool has_undelivered = false;
+};
+
 /// No method may call back into the core.
 class Host {
  public:
@@ -85,6 +92,17 @@ class Host {
   /// Whether the present connection to this machine, or its bulk lanes, have yet to deliver a large
   /// packet, and are trying in vain to do so.
   virtual bool large_packets_are_stuck(wire::MachineId /*machine*/) { return false; }
+
+  /// Whether the present dial has sent something that the other host's TCP has yet to answer.
+  virtual bool dial_is_unheard(wire::MachineId /*machine*/) { return false; }
+  virtual Carried carried_in_stream(wire::MachineId /*machine*/) { return {}; }
+  /// How many bytes the present lanes from this machine have brought, whole slices or not.
+  virtual std::uint64_t received_on_lanes(wire::MachineId /*machine*/) { return 0; }
+  /// Asked at each tick: the longest that one of the present lanes to this machine has tried in
+  /// vain to deliver a byte. Waiting for the receiver to make room doesn't count.
+  virtual Duration time_stuck_lanes(wire::MachineId /*machine*/, Duration /*elapsed*/) {
+    return {};
+  }
 
   /// A hint that slices for this machine, which is connected, will soon follow.
   virtual void open_lanes(wire::MachineId /*machine*/) {}

@@ -17,6 +17,7 @@ constexpr std::size_t most_lanes = 8;
 /// Ports may be shared by connection, so a machine with many transfers needs more than one to get
 /// ahead of those that are held to a slice at a time.
 constexpr std::size_t least_lanes = 2;
+constexpr Duration idle_time = 500ms;
 
 }  // namespace
 
@@ -45,6 +46,7 @@ std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEn
     const auto shortest = std::ranges::min_element(ready, {}, &SourceLane::backlog_bytes);
     std::rotate(shortest, shortest + 1, ready.end());
     ready.back()->push(source);
+    lanes.timers.try_emplace(ready.back()->number());
   }
   return machine != self_ ? added : std::nullopt;
 }
@@ -90,8 +92,17 @@ void Movers::open(LaneSet& lanes, std::uint64_t number, Descriptor file) {
   const auto found = std::ranges::find(lanes.outgoing, number, &SourceLane::number);
   if (found == lanes.outgoing.end()) return;
   for (const SliceEnd& source : std::exchange(lanes.early, {})) (*found)->push(source);
+  lanes.timers.try_emplace(number);
   (*found)->start(std::move(file));
   std::swap(*found, lanes.outgoing[lanes.open_count++]);
+}
+
+bool Movers::do_without(wire::MachineId machine, std::uint64_t lane) {
+  std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
+  std::erase_if(lanes, [&](const auto& other) { return other->number() == lane; });
+  const std::lock_guard lock(mutex_);
+  by_number_.erase(lane);
+  return !lanes.empty();
 }
 
 void Movers::accepted(wire::MachineId machine, Descriptor socket) {
@@ -132,6 +143,46 @@ transport::SendProgress Movers::send_progress(wire::MachineId machine) {
     for (const auto& lane : lanes->second.opened()) progress.add(lane->file());
   }
   return progress;
+}
+
+std::uint64_t Movers::received_on_lanes(wire::MachineId machine) {
+  std::uint64_t most = 0;
+  std::uint64_t sum = 0;
+  for (const auto& lane : by_machine_[machine].incoming) {
+    const std::uint64_t received = transport::Flow::of(lane->file()).received;
+    most = std::max(most, received);
+    sum += received;
+  }
+  // The handshakes of many lanes must not add up to what looks like data.
+  return most > kibibyte ? sum : 0;
+}
+
+Duration Movers::time_stuck_lanes(wire::MachineId machine, Duration elapsed) {
+  const auto found = by_machine_.find(machine);
+  if (found == by_machine_.end()) return {};
+  LaneSet& lanes = found->second;
+  Duration longest{};
+  for (const auto& lane : lanes.opened()) {
+    const auto timer = lanes.timers.find(lane->number());
+    if (timer == lanes.timers.end()) continue;
+    // In this order, no byte can pass from the backlog to the socket unseen.
+    const bool has_backlog = lane->backlog_bytes() > 0;
+    const transport::Flow flow = transport::Flow::of(lane->file());
+    longest = std::max(longest, timer->second.sample(flow, elapsed));
+    if (!has_backlog && !flow.has_undelivered) lanes.timers.erase(timer);
+  }
+  return longest;
+}
+
+std::optional<wire::MachineId> Movers::find_idle_machine(Instant now) const {
+  for (const auto& [machine, lanes] : by_machine_) {
+    const bool holds_descriptors = lanes.open_count > 0 || !lanes.incoming.empty();
+    if (machine != self_ && holds_descriptors && lanes.timers.empty() &&
+        now - lanes.used_at >= idle_time) {
+      return machine;
+    }
+  }
+  return std::nullopt;
 }
 
 void Movers::add(const std::shared_ptr<Lane>& lane) {

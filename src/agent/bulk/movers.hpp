@@ -32,12 +32,20 @@ class Movers {
   /// Adds an idle lane, to be dialled. Nothing if there are as many as are of use for such slices.
   std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job);
   void dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket);
+  /// Forgets a lane that could not be dialled. False if no other is open or opening.
+  bool do_without(wire::MachineId machine, std::uint64_t lane);
   void accepted(wire::MachineId machine, Descriptor socket);
   /// On return, no lane of that machine touches memory any more, unless its session is held up.
   void disconnect(wire::MachineId machine);
   [[nodiscard]] bool is_open(std::uint64_t lane) { return find(lane) != nullptr; }
   /// Of the open lanes to another machine.
   transport::SendProgress send_progress(wire::MachineId machine);
+  /// As in core::Host.
+  std::uint64_t received_on_lanes(wire::MachineId machine);
+  Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed);
+  /// Another machine whose lanes hold descriptors, and have carried nothing for a while.
+  [[nodiscard]] std::optional<wire::MachineId> find_idle_machine(Instant now) const;
+  void note_use(wire::MachineId machine) { by_machine_[machine].used_at = Clock::now(); }
 
   CopyWorkers& workers() { return workers_; }
 
@@ -51,6 +59,9 @@ class Movers {
     std::size_t open_count = 0;
     std::vector<SliceEnd> early;  ///< For the first lane that opens. The core's windows bound it.
     std::vector<std::shared_ptr<Lane>> incoming;
+    /// By number, for the outgoing lanes that may have bytes to deliver.
+    std::map<std::uint64_t, transport::StuckTimer> timers;
+    Instant used_at = Clock::now();
   };
 
   static void open(LaneSet& lanes, std::uint64_t number, Descriptor file);

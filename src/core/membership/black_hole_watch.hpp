@@ -3,10 +3,13 @@
 // Heartbeats and handshakes get through such a path, so no lease ends. Whichever end waits for data
 // replaces the connection after a second, and the sender then finds the new one stuck as well.
 //
-//   idle --(connected)--> new connection --(stuck)--> stuck --(for `limit` in all)--> black hole
+//   idle --(connected)--> new connection --(stuck)--> stuck --(for long enough)--> black hole
 //     ^                     |        ^                 | |
 //     +--(not stuck in 1 s)-+        +---(connected)---+ |
-//     +--------------(no longer stuck, or heartbeats are lost too)
+//     +--------------------(no longer stuck)-------------+
+//
+// A cut leaves a connection stuck too, and TCP's back-off keeps it so for a while afterwards. So a
+// connection is evidence only for as long as echoes have come without a gap since it got stuck.
 #pragma once
 
 #include <algorithm>
@@ -17,27 +20,63 @@ namespace orrery::core {
 
 class BlackHoleWatch {
  public:
-  /// This outlasts a harmless fault of 2 s. With a second for the first redial, and the time that
-  /// each new connection takes to get stuck, the verdict still comes within about 4 s.
+  /// This much evidence outlasts a harmless fault of 2 s.
   static constexpr Duration limit = 2600ms;
+  /// Where heartbeats are lost too, less has to do, once large packets have been stuck for so long.
+  static constexpr Duration least_evidence = 500ms;
+  static constexpr Duration longest_wait = 3s;
+  static constexpr Duration longest_gap = 300ms;
 
-  void connected() { time_to_get_stuck_ = 1s; }
-  /// Asking the host costs system calls, so it is asked only while this is true.
-  [[nodiscard]] bool is_watching() const { return time_to_get_stuck_ > 0ns || stuck_for_ > 0ns; }
-
-  void sample(bool stuck, Duration elapsed) {
-    time_to_get_stuck_ = stuck ? 0ns : std::max(time_to_get_stuck_ - elapsed, Duration{});
-    if (stuck) {
-      stuck_for_ += elapsed;
-    } else if (time_to_get_stuck_ == 0ns) {
-      stuck_for_ = {};
-    }
+  /// For how long the present connections, which need not be new, have delivered nothing.
+  void note_stall(Duration length) { stall_ = std::min(length, longest_head_start); }
+  void connected() {
+    time_to_get_stuck_ = 1s;
+    head_start_ = stall_;
+    witness_ = {};
   }
-  [[nodiscard]] bool has_found_one() const { return stuck_for_ >= limit; }
+  /// Asking the host costs system calls, so it is asked only while this is true.
+  [[nodiscard]] bool is_watching() const { return time_to_get_stuck_ > 0ns || waited_ > 0ns; }
+
+  /// `echoed` says whether a challenge has been answered since the last sample.
+  void sample(bool stuck, Duration elapsed, bool echoed = true, Duration round_trip = {}) {
+    time_to_get_stuck_ = stuck ? 0ns : std::max(time_to_get_stuck_ - elapsed, Duration{});
+    if (stuck || waited_ > 0ns) waited_ = std::max(waited_, head_start_) + elapsed;
+    if (stuck) {
+      if (witness_.testifies(elapsed, echoed, longest_gap + round_trip)) evidence_ += elapsed;
+    } else if (time_to_get_stuck_ == 0ns) {
+      evidence_ = waited_ = {};
+    }
+    stuck_ = stuck;
+  }
+  [[nodiscard]] bool wants_echoes() const { return stuck_; }
+  [[nodiscard]] bool has_found_one() const {
+    return stuck_ &&
+           (evidence_ >= limit || (evidence_ >= least_evidence && waited_ >= longest_wait));
+  }
 
  private:
+  static constexpr Duration longest_head_start = 2s;
+
+  /// The echoes since the present connection got stuck.
+  struct Witness {
+    bool testifies(Duration elapsed, bool echoed, Duration allowed_gap) {
+      if (gap > allowed_gap) return false;
+      gap = echoed ? 0ns : gap + elapsed;
+      has_heard |= echoed;
+      return has_heard;
+    }
+
+    Duration gap{};
+    bool has_heard = false;
+  };
+
   Duration time_to_get_stuck_{};
-  Duration stuck_for_{};
+  Duration stall_{};
+  Duration head_start_{};  ///< The stall of the connection before this one.
+  Duration waited_{};
+  Duration evidence_{};
+  Witness witness_;
+  bool stuck_ = false;
 };
 
 }  // namespace orrery::core

@@ -68,6 +68,10 @@ class Lease {
   [[nodiscard]] bool wants_challenge(Instant now, Duration retry) const {
     return due(now) && now - challenged_at_ >= retry;
   }
+  /// For one who needs to know of every lull, however new the lease is.
+  [[nodiscard]] bool allows_extra_challenge(Instant now) const {
+    return now - challenged_at_ >= retry_interval;
+  }
   /// Whether a challenge is worth sending along with an echo.
   [[nodiscard]] bool ageing(Instant now) const { return age(now) > 0ns && unanswered_ == 0; }
   /// A machine that is only slow has to answer every challenge, so they come quickly just where

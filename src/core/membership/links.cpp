@@ -7,6 +7,8 @@ namespace {
 constexpr Duration stall_limit = 4400ms;
 /// Where this machine's own pause makes up the rest of that, the stream still gets this long.
 constexpr Duration least_stall = 300ms;
+/// TCP answers a dial within a round trip, however busy the agent there is.
+constexpr Duration dial_patience = 100ms;
 constexpr std::uint32_t ticks_before_trim = 40;
 /// So few can all be told at once.
 constexpr std::size_t few_machines = 64;
@@ -46,6 +48,13 @@ void Links::reconnect(Machine& machine) {
   if (was_up) connect(machine);
 }
 
+void Links::replace_stuck_lanes(Machine& machine) {
+  Stall& stall = machine.link.stall;
+  stall.length = std::max(stall.length, Stall::first_redial);
+  stall.next_redial = 2 * stall.length;
+  reconnect(machine);
+}
+
 void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   Link& link = machine.link;
   link.state = LinkState::lost;
@@ -53,6 +62,8 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   link.epoch = next_epoch;
   link.greeted = false;
   link.black_hole = {};
+  link.outward = link.inward = {};
+  link.unacknowledged_for = {};
   link.evictions = {};
   machine.failures.clear();
   link.acknowledgement = Urgency::none;
@@ -167,7 +178,8 @@ void Links::tick(Duration elapsed, Duration missed) {
     if (++link.quiet_ticks == ticks_before_trim) link.stream.trim();
     if (link.connection == ConnectionState::none) connect(machine);
     watch_progress(machine, elapsed, missed);
-    if (link.black_hole.is_watching()) watch_for_black_hole(machine, elapsed);
+    if (link.connection == ConnectionState::up) watch_for_black_hole(machine, elapsed);
+    if (link.connection == ConnectionState::up) watch_lanes(machine, elapsed);
   }
 }
 
@@ -197,9 +209,10 @@ void Links::give_turns() {
 }
 
 void Links::connect(Machine& machine) {
-  if (!dials(machine)) return observer_.link_needs_dial(machine);
+  if (!dials(machine)) return observer_.link_needs_challenge(machine);
   machine.link.connection = ConnectionState::dialling;
   machine.link.stall.dialled_at = machine.link.stall.length;
+  machine.link.dialled_at = environment_.now;
   ++machine.link.connection_number;
   environment_.host.dial(machine.id, machine.card.address,
                          greeting_for(machine, wire::Purpose::control));
@@ -233,6 +246,8 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   link.evictions.connected(hello);
   link.connection = ConnectionState::up;
   link.black_hole.connected();
+  link.outward.start_over();
+  link.inward.start_over();
   ++environment_.statistics.connected_machines;
   list(machine);
   observer_.link_connected(machine);
@@ -241,14 +256,49 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
 
 void Links::watch_for_black_hole(Machine& machine, Duration elapsed) {
   Link& link = machine.link;
-  if (machine.lease.suspect(environment_.now)) link.black_hole = {};
-  if (link.connection != ConnectionState::up || !machine.lease.fresh(environment_.now)) return;
-  link.black_hole.sample(environment_.host.large_packets_are_stuck(machine.id), elapsed);
-  if (link.black_hole.has_found_one()) give_up_in_black_hole(machine, link.epoch + 1);
+  if (!link.black_hole.is_watching()) return;
+  const Instant answered_for = machine.gossip.answered_for;
+  const bool is_new = std::exchange(link.answered_at_tick, answered_for) != answered_for;
+  link.black_hole.sample(environment_.host.large_packets_are_stuck(machine.id), elapsed,
+                         is_new && link.black_hole.wants_echoes(), machine.lease.round_trip());
+  if (link.black_hole.has_found_one()) return give_up_in_black_hole(machine, link.epoch + 1);
+  if (link.black_hole.wants_echoes()) ask_for_echo(machine);
 }
 
-/// After a cut, TCP backs off for longer than a lease. A fresh connection doesn't.
-void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) {
+/// Only the sender can tell that one lane is dead while the others go on.
+void Links::watch_lanes(Machine& machine, Duration elapsed) {
+  const Duration stuck_for = environment_.host.time_stuck_lanes(machine.id, elapsed);
+  machine.link.black_hole.note_stall(std::max(stuck_for, machine.link.stall.length));
+  if (stuck_for >= Stall::first_redial && machine.lease.fresh(environment_.now))
+    replace_stuck_lanes(machine);
+}
+
+void Links::ask_for_echo(Machine& machine) {
+  if (machine.lease.allows_extra_challenge(environment_.now))
+    observer_.link_needs_challenge(machine);
+}
+
+/// True once an echo shows that the path has been open since a dial went unheard. Tries at fixed
+/// times, TCP's own among them, could all fall into cuts.
+bool Links::dial_was_swallowed(Machine& machine) {
+  const Instant overdue_at =
+      machine.link.dialled_at + dial_patience + 2 * machine.lease.round_trip();
+  if (environment_.now < overdue_at || !environment_.host.dial_is_unheard(machine.id)) return false;
+  if (machine.gossip.answered_for >= overdue_at) return true;
+  ask_for_echo(machine);
+  return false;
+}
+
+/// Whether part of a frame has been delivered, or of one that the acknowledgement may be behind.
+bool Links::stream_crawls(Machine& machine) {
+  Link& link = machine.link;
+  if (link.connection != ConnectionState::up) return false;
+  const Carried carried = environment_.host.carried_in_stream(machine.id);
+  const bool has_received = link.inward.rises_to(carried.received);
+  return link.outward.rises_to(carried.delivered) || (has_received && !carried.has_undelivered);
+}
+
+void Links::time_stall(Machine& machine, Duration elapsed, Duration missed) {
   Link& link = machine.link;
   const std::uint64_t acknowledged = link.stream.acknowledged();
   const bool advanced = std::exchange(link.acknowledged_at_tick, acknowledged) != acknowledged;
@@ -257,10 +307,22 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
                        (link.stream.awaits_acknowledgement() && !link.deferred);
   if (advanced || !waiting) {
     link.stall = {};
-  } else {
-    link.stall.length += elapsed;
-    link.stall.missed += missed;
+    link.unacknowledged_for = {};
+    link.outward.note_success();
+    link.inward.note_success();
+    return;
   }
+  // The first look compares with an old count, which must not shorten a stall that is carried over.
+  if (stream_crawls(machine) && link.unacknowledged_for > 0ns) link.stall = {};
+  link.unacknowledged_for += elapsed;
+  link.stall.length += elapsed;
+  link.stall.missed += missed;
+}
+
+/// After a cut, TCP backs off for longer than a lease. A fresh connection doesn't.
+void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) {
+  Link& link = machine.link;
+  time_stall(machine, elapsed, missed);
   // The next cut may follow in half a second, so each lull has to be used. A dial that was made in
   // the silence has backed off, and the other side may have waited for much longer than this one.
   const bool dialling = link.connection == ConnectionState::dialling;
@@ -271,8 +333,9 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
   const Duration limit = std::max(stall_limit - link.stall.missed, least_stall);
   if (link.stall.length >= limit || link.stream.overflows()) {
     give_up(machine);
-  } else if (machine.lease.fresh(environment_.now) &&
-             (link.stall.calls_for_redial() || (dialling && link.stall.calls_for_quick_try()))) {
+  } else if ((machine.lease.fresh(environment_.now) &&
+              (link.stall.calls_for_redial() || (dialling && link.stall.calls_for_quick_try()))) ||
+             (dialling && dial_was_swallowed(machine))) {
     disconnect(machine);
     connect(machine);
   }

@@ -31,8 +31,8 @@ class LinkObserver {
   /// The host has dropped the machine's slice jobs. The epoch goes on.
   virtual void link_interrupted(Machine& machine) = 0;
   virtual void link_lost(Machine& machine, Cause cause) = 0;
-  /// The machine is the one to dial, and should be asked to.
-  virtual void link_needs_dial(Machine& machine) = 0;
+  /// The machine should be challenged: to ask it to dial, or to see whether the path is open.
+  virtual void link_needs_challenge(Machine& machine) = 0;
 };
 
 class Links {
@@ -48,6 +48,8 @@ class Links {
   void open(Machine& machine, Instant since = Instant::max());
   /// Replaces a connection that has broken or seems stuck.
   void reconnect(Machine& machine);
+  /// The same for lanes that have been stuck, which counts against the time for a new connection.
+  void replace_stuck_lanes(Machine& machine);
   /// Ends the epoch, and goes on to `next_epoch`.
   void give_up(Machine& machine, std::uint32_t next_epoch, Cause cause = Cause::peer_unreachable);
   void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }
@@ -115,6 +117,11 @@ class Links {
   bool exchange_evictions(Machine& machine);
   bool resume(Machine& machine, const wire::Hello& hello);
   void watch_for_black_hole(Machine& machine, Duration elapsed);
+  void ask_for_echo(Machine& machine);
+  bool dial_was_swallowed(Machine& machine);
+  bool stream_crawls(Machine& machine);
+  void time_stall(Machine& machine, Duration elapsed, Duration missed);
+  void watch_lanes(Machine& machine, Duration elapsed);
   void watch_progress(Machine& machine, Duration elapsed, Duration missed);
 
   Environment& environment_;

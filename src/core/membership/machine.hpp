@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/membership/black_hole_watch.hpp"
+#include "core/membership/byte_progress.hpp"
 #include "core/membership/collections.hpp"
 #include "core/membership/departures.hpp"
 #include "core/membership/evictions.hpp"
@@ -104,6 +105,11 @@ struct Link {
   Evictions evictions;
 
   Stall stall;
+  Duration unacknowledged_for{};  ///< Unlike the stall, this goes on while a long frame crawls.
+  ByteProgress outward;
+  ByteProgress inward;
+  Instant dialled_at;
+  Instant answered_at_tick;  ///< The machine's `Gossip::answered_for`, as the last tick saw it.
   BlackHoleWatch black_hole;
   std::optional<std::uint32_t> epoch_after_black_hole;
   std::uint64_t acknowledged_at_tick = 0;
@@ -183,7 +189,7 @@ struct Machine {
   }
   [[nodiscard]] bool answers_are_held_up() const {
     constexpr Duration long_stall = 300ms;
-    return link.wanted() && (lease.ignored() || link.stall.length >= long_stall);
+    return link.wanted() && (lease.ignored() || link.unacknowledged_for >= long_stall);
   }
   /// The Detector has nothing to do about it, as is true of most machines at most ticks.
   [[nodiscard]] bool is_calm(Instant now) const {

@@ -59,6 +59,7 @@ bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView pa
     return true;
   }
   if (!slice.in_stream) environment_.host.forget_slice(machine.id, frame.slice);
+  if (route.awaited == slice.transfer) route.end_stall();
   frame.cause == Cause::try_again ? put_off(route, frame.slice)
                                   : settle(route, frame.slice, frame.cause);
   return true;
@@ -114,7 +115,7 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
   intake_.note_overload(route.source, environment_.host_load.overloaded());
   intake_.landed(route.source, found->second.range.length, found->second.asked_at,
                  environment_.now);
-  route.stall = {};
+  route.end_stall();
   if (!directory_.is_self(machine)) links_.reply(machine, wire::ReceiptFrame{.slice = slice});
   if (!source_registered) transfers_[found->second.transfer].all_registered = false;
   settle(route, slice, cause);
@@ -125,16 +126,32 @@ void Puller::tick(Duration elapsed) {
   for (auto& [id, route] : routes_) {
     Machine& machine = directory_[id];
     if (directory_.is_self(machine)) continue;
-    if (route.on_lanes == 0) {
-      if (route.large.empty()) route.stall = {};
-      continue;
+    if (route.on_lanes > 0) {
+      watch_lanes(machine, route, elapsed);
+    } else if (route.large.empty()) {
+      route.end_stall();
     }
-    route.stall.length += elapsed;
-    if (route.stall.length >= stall_limit) {
-      links_.give_up(machine);
-    } else if (machine.lease.fresh(environment_.now) && route.stall.calls_for_redial()) {
-      links_.reconnect(machine);
-    }
+  }
+}
+
+/// This finds lanes that all bring nothing. The sender watches each one by itself.
+void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
+  const auto oldest =
+      std::ranges::find_if(route.slices, [](const auto& entry) { return !entry.second.in_stream; });
+  if (oldest == route.slices.end()) return;
+  // Until the fetch has arrived, it is the control stream that is slow or stuck.
+  // Lanes that break at once leave no fetch the time for that.
+  if (machine.link.stream.acknowledged() <= oldest->second.fetch_position &&
+      environment_.now - oldest->second.asked_at > tick_interval) {
+    return;
+  }
+  if (!route.awaited) route.awaited = oldest->second.transfer;
+  if (route.progress.rises_to(environment_.host.received_on_lanes(machine.id))) route.stall = {};
+  route.stall.length += elapsed;
+  if (route.stall.length >= stall_limit) {
+    links_.give_up(machine);
+  } else if (machine.lease.fresh(environment_.now) && route.stall.calls_for_redial()) {
+    links_.replace_stuck_lanes(machine);
   }
 }
 
@@ -142,6 +159,7 @@ void Puller::interrupt(Machine& machine) {
   const auto found = routes_.find(machine.id);
   if (found == routes_.end()) return;
   Route& route = found->second;
+  route.progress.start_over();
   std::erase_if(route.slices, [&](const auto& entry) {
     const auto& [id, slice] = entry;
     if (slice.in_stream) return false;
@@ -240,7 +258,7 @@ void Puller::abort(Machine& machine, Cause cause) {
   abort_if([&](const Pull& pull) { return pull.report.peer.machine == machine.id; }, cause);
   Route& route = found->second;
   while (!route.slices.empty()) settle(route, route.slices.begin()->first, cause);
-  route.stall = {};
+  route.end_stall();
 }
 
 void Puller::note_left(wire::PeerId source) {
@@ -333,6 +351,7 @@ void Puller::finish(PoolIndex index) {
     pull.report.protocol = protocol;
     endpoints_.complete(*pull.endpoint, pull.report);
   }
+  if (Route& route = route_from(machine.id); route.awaited == index) route.end_stall();
   pull.endpoint = nullptr;
   transfer.rests = false;
   transfers_.remove(index);

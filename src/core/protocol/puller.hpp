@@ -114,6 +114,7 @@ class Puller {
     PoolIndex transfer;
     Range range;
     Instant asked_at;
+    std::uint64_t fetch_position = 0;  ///< Where its fetch begins in the stream.
     bool in_stream = false;
     bool pinned = false;
   };
@@ -123,6 +124,12 @@ class Puller {
   /// delays them.
   struct Route {
     explicit Route(bool local) : source(local) {}
+
+    void end_stall() {
+      stall = {};
+      awaited.reset();
+      progress.note_success();
+    }
 
     FairQueue large;
     FairQueue small;
@@ -135,10 +142,14 @@ class Puller {
     std::map<wire::SliceId, Slice> slices;
     std::size_t on_lanes = 0;
     Stall stall;
+    /// The oldest transfer on the lanes when the stall began. Its end or refusal ends the stall.
+    std::optional<PoolIndex> awaited;
+    ByteProgress progress;
     bool listed = false;
   };
 
   Route& route_from(wire::MachineId machine);
+  void watch_lanes(Machine& machine, Route& route, Duration elapsed);
 
   // In puller_turns.cpp.
   void give_turn(PoolIndex index);

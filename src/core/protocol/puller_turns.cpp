@@ -183,6 +183,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
                                 pull.proposal);
   }
   ++transfer.outstanding;
+  slice.fetch_position = machine.link.stream.end();
   route.slices.emplace(fetch.slice, slice);
   links_.stream_to(machine).append(fetch);
 }

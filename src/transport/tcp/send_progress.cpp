@@ -6,13 +6,37 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace orrery::transport {
 namespace {
 
 /// Heartbeats can be this long, so a path that drops less is simply broken.
 constexpr int small_packet_bytes = 1200;
+/// TCP_SYN_SENT, which only the C library's header names.
+constexpr int dialling_state = 2;
 
 }  // namespace
+
+Flow Flow::of(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return {};
+  return {.delivered = info.tcpi_bytes_acked,
+          .received = info.tcpi_bytes_received,
+          .has_undelivered = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+          .waits_for_room = info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < 2 &&
+                            (info.tcpi_unacked == 0 || info.tcpi_snd_wnd == 0),
+          .is_unheard = info.tcpi_state == dialling_state || info.tcpi_retransmits > 0,
+          .round_trip = info.tcpi_rtt * 1us};
+}
+
+Duration StuckTimer::sample(const Flow& flow, Duration elapsed) {
+  const bool moved = std::exchange(delivered_, flow.delivered) != flow.delivered;
+  stuck_for_ = moved || !flow.has_undelivered || flow.waits_for_room ? 0ns : stuck_for_ + elapsed;
+  return std::max(stuck_for_ - std::min<Duration>(4 * flow.round_trip, 2s), Duration{});
+}
 
 void SendProgress::add(const Descriptor& socket) {
   tcp_info info{};

@@ -2,8 +2,34 @@
 #pragma once
 
 #include "base/descriptor.hpp"
+#include "base/time.hpp"
 
 namespace orrery::transport {
+
+/// One connection's state. All is zero if the kernel doesn't say.
+struct Flow {
+  static Flow of(const Descriptor& socket);
+
+  std::uint64_t delivered = 0;
+  std::uint64_t received = 0;
+  bool has_undelivered = false;
+  /// The other end has no room, and still answers TCP's questions about that.
+  bool waits_for_room = false;
+  /// The dial, or a packet that has had to be repeated, is unanswered.
+  bool is_unheard = false;
+  Duration round_trip{};
+};
+
+/// Times for how long one connection has tried in vain to deliver a byte.
+class StuckTimer {
+ public:
+  /// The result leaves out what it takes TCP to repair a loss behind a long queue.
+  Duration sample(const Flow& flow, Duration elapsed);
+
+ private:
+  std::uint64_t delivered_ = 0;
+  Duration stuck_for_{};
+};
 
 /// Adds up the state of connections that carry the same kind of traffic to one machine.
 class SendProgress {

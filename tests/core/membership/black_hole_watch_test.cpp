@@ -9,8 +9,8 @@ class BlackHoleWatchTest : public testing::Test {
  protected:
   BlackHoleWatchTest() { watch.connected(); }
 
-  void spend(Duration time, bool stuck) {
-    for (; time > 0ns && watch.is_watching(); time -= 50ms) watch.sample(stuck, 50ms);
+  void spend(Duration time, bool stuck, bool echoed = true) {
+    for (; time > 0ns && watch.is_watching(); time -= 50ms) watch.sample(stuck, 50ms, echoed);
   }
 
   BlackHoleWatch watch;
@@ -35,6 +35,21 @@ TEST_F(BlackHoleWatchTest, AConnectionThatRecoversClearsTheRecord) {
   spend(50ms, false);
   watch.connected();
   spend(2s, true);
+  EXPECT_FALSE(watch.has_found_one());
+}
+
+TEST_F(BlackHoleWatchTest, LostHeartbeatsDoNotPutTheVerdictOff) {
+  spend(1600ms, true, false);
+  watch.connected();
+  spend(800ms, true);
+  EXPECT_FALSE(watch.has_found_one());
+  spend(600ms, true, false);
+  EXPECT_TRUE(watch.has_found_one());
+}
+
+TEST_F(BlackHoleWatchTest, AConnectionThatACutHasLeftStuckIsNoEvidence) {
+  spend(2s, true, false);
+  spend(3s, true);
   EXPECT_FALSE(watch.has_found_one());
 }
 

@@ -88,6 +88,7 @@ class Agent final : core::Host, Station {
     SocketHandle socket;  ///< Null for the lane within this machine.
     std::deque<core::SliceJob> jobs;
     std::uint64_t done = 0;
+    Duration stuck_for{};
   };
   /// All that the host has with one machine.
   struct Wires {
@@ -144,6 +145,11 @@ class Agent final : core::Host, Station {
             const wire::Greeting& greeting) override;
   std::size_t transmit(wire::MachineId machine, ByteView bytes) override;
   void disconnect(wire::MachineId machine) override;
+  bool large_packets_are_stuck(wire::MachineId machine) override;
+  bool dial_is_unheard(wire::MachineId machine) override;
+  core::Carried carried_in_stream(wire::MachineId machine) override;
+  std::uint64_t received_on_lanes(wire::MachineId machine) override;
+  Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override;
   void open_lanes(wire::MachineId machine) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;

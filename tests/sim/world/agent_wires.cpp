@@ -7,6 +7,7 @@ namespace {
 constexpr std::size_t lanes_per_machine = 2;
 /// Even the slowest lane moves a slice in few enough pieces to be quick to simulate.
 constexpr std::uint64_t smallest_piece = 16 * kibibyte;
+constexpr std::uint64_t small_packet_bytes = 1200;
 
 template <Plain Value>
 Value decode(ByteView bytes) {
@@ -63,6 +64,47 @@ void Agent::disconnect(wire::MachineId machine) {
     if (connection->machine == machine) world_.network.close(connection->socket);
     return connection->machine == machine;
   });
+}
+
+bool Agent::large_packets_are_stuck(wire::MachineId machine) {
+  const auto is_stuck = [](const SocketHandle& socket) {
+    return socket->back_off > 0ns && socket->outgoing_bytes > small_packet_bytes &&
+           socket->delivered_bytes > 0 && socket->delivered_bytes <= small_packet_bytes;
+  };
+  const Wires& wires = wires_[machine];
+  bool stuck = false;
+  for (const auto& lane : wires.sending) {
+    if (lane->socket->delivered_bytes > small_packet_bytes) return is_stuck(wires.control);
+    stuck |= is_stuck(lane->socket);
+  }
+  return stuck || is_stuck(wires.control);
+}
+
+bool Agent::dial_is_unheard(wire::MachineId machine) {
+  return wires_[machine].control->back_off > 0ns;
+}
+
+core::Carried Agent::carried_in_stream(wire::MachineId machine) {
+  const Socket& socket = *wires_[machine].control;
+  return {socket.delivered_bytes, socket.other->delivered_bytes, !socket.outgoing.empty()};
+}
+
+std::uint64_t Agent::received_on_lanes(wire::MachineId machine) {
+  std::uint64_t received = 0;
+  for (const auto& connection : connections_) {
+    if (connection->machine == machine && connection->socket != wires_[machine].control)
+      received += connection->socket->other->delivered_bytes;
+  }
+  return received;
+}
+
+Duration Agent::time_stuck_lanes(wire::MachineId machine, Duration elapsed) {
+  Duration longest{};
+  for (const auto& lane : wires_[machine].sending) {
+    lane->stuck_for = lane->socket->back_off > 0ns ? lane->stuck_for + elapsed : 0ns;
+    longest = std::max(longest, lane->stuck_for);
+  }
+  return longest;
 }
 
 std::optional<Site> Agent::reset_a_connection() {

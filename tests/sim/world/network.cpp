@@ -132,7 +132,8 @@ void Network::attempt(const SocketHandle& socket) {
   // With only the way back cut, some data still arrives before the sender's window closes.
   const bool acknowledged = outages_.passes(far.site, socket->site) ||
                             (!dialling && socket->back_off == 0s && !timeline_.random.one_in(3));
-  if (!outages_.passes(socket->site, far.site) || !acknowledged || !ports_[far.port].powered) {
+  if (!outages_.passes(socket->site, far.site) || !acknowledged || !ports_[far.port].powered ||
+      (drops && drops(*socket, socket->outgoing.front()))) {
     if (!socket->open && (dialling || socket->back_off > 10s)) return;
     socket->back_off =
         std::max(2 * socket->back_off, dialling ? first_dial_back_off : first_back_off);
@@ -150,6 +151,7 @@ void Network::deliver(const SocketHandle& socket) {
   if (segment.read_again) segment.read_again(segment.bytes);
   socket->outgoing.pop_front();
   socket->outgoing_bytes -= segment.bytes.size();
+  socket->delivered_bytes += segment.bytes.size();
   if (!socket->outgoing.empty()) schedule(socket, socket->outgoing.front().due);
   if (socket->open && std::exchange(socket->awaits_room, false)) {
     timeline_.after(0s, [socket] {

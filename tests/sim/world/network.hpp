@@ -51,6 +51,7 @@ struct Socket {
   std::deque<Segment> outgoing;
   std::size_t outgoing_bytes = 0;
   Duration back_off{};
+  std::uint64_t delivered_bytes = 0;
 };
 /// Keeps both ends alive.
 using SocketHandle = std::shared_ptr<Socket>;
@@ -105,6 +106,9 @@ class Network {
   [[nodiscard]] const Traffic& traffic(Site site) const { return sites_[site].traffic; }
 
   NetworkShape shape;
+  /// If set, says which segments the path drops, while datagrams pass. The checks know nothing of
+  /// it.
+  std::function<bool(const Socket&, const Segment&)> drops;
 
  private:
   struct Port {

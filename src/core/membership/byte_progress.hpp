@@ -1,0 +1,34 @@
+// Tells a frame or slice that is slow from one that is stuck, by the bytes that TCP has carried.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+namespace orrery::core {
+
+class ByteProgress {
+ public:
+  /// A new connection counts from zero, and has to carry again the part that had arrived.
+  void start_over() {
+    if (std::exchange(seen_, 0) > handshake_bytes) ++wasted_attempts_;
+  }
+  /// Something has arrived whole.
+  void note_success() { wasted_attempts_ = 0; }
+
+  /// Whether the count has risen since it was last given.
+  bool rises_to(std::uint64_t count) {
+    return std::exchange(seen_, count) < count && count > handshake_bytes &&
+           wasted_attempts_ < most_wasted_attempts;
+  }
+
+ private:
+  /// So much passes even a path that drops every large packet.
+  static constexpr std::uint64_t handshake_bytes = 2400;
+  /// A path that ends each connection before anything is whole must not be tried for ever.
+  static constexpr std::uint32_t most_wasted_attempts = 8;
+
+  std::uint64_t seen_ = 0;
+  std::uint32_t wasted_attempts_ = 0;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,121 @@
+// Connections that are slow, dead or hard to make, while heartbeats pass.
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+bool is_piece(const Segment& segment) {
+  return segment.kind == Segment::Kind::piece;
+}
+
+/// The checks know nothing of a path that drops only some of TCP's segments.
+class Path : public CheckedWorld {
+ public:
+  explicit Path(std::uint64_t seed, const NetworkShape& shape = {})
+      : CheckedWorld({.machines = 2, .network = shape, .seed = seed}) {
+    observers.clear();
+    run_for(1s);
+  }
+
+  const Operation& transfer(std::uint64_t length) {
+    rank(1).receive(rank(0).id(), {.length = length});
+    return rank(0).send(rank(1).id(), {.length = length});
+  }
+  bool ends_within(const Operation& operation, Duration limit) {
+    return run_until([&] { return operation.done(); }, limit);
+  }
+};
+
+TEST(ConnectionProgress, ADeadLaneIsReplacedThoughTheOthersGoOn) {
+  Path world(1);
+  ASSERT_TRUE(world.ends_within(world.transfer(4 * mebibyte), 1s));
+  const Socket* dead = nullptr;
+  std::uint64_t dials = 0;
+  world.network.drops = [&](const Socket& socket, const Segment& segment) {
+    if (dead == nullptr && is_piece(segment)) {
+      dead = &socket;
+      dials = world.network.traffic(0).dials;
+    }
+    return &socket == dead && world.network.traffic(0).dials == dials;
+  };
+  const Operation& block = world.transfer(512 * kibibyte);
+  for (int count = 0; count < 20 && !block.done(); ++count) {
+    world.run_for(100ms);
+    world.transfer(300 * kibibyte);
+  }
+  EXPECT_TRUE(block.succeeded());
+}
+
+TEST(ConnectionProgress, RefusedReadsAreNoStall) {
+  Simulated world({.machines = 2, .network = {.latency = 5ms}});
+  world.talk(world.rank(0), world.rank(1));
+  world.run_for(1s);
+  const auto dials = [&] {
+    return world.network.traffic(0).dials + world.network.traffic(1).dials;
+  };
+  std::uint64_t dials_at_first = 0;
+  for (int count = 0; count < 500; ++count) {
+    if (count == 50) dials_at_first = dials();
+    world.rank(0).access(world.rank(1).id(), nullptr, {.length = 300 * kibibyte});
+    world.run_for(5ms);
+  }
+  EXPECT_EQ(dials(), dials_at_first);
+}
+
+TEST(ConnectionProgress, ACutOfTcpAloneFailsABlockInTime) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Path world(seed);
+    const Operation& send = world.transfer(8 * mebibyte);
+    // The fetches get through and are acknowledged, so only the lanes have anything to wait for.
+    world.network.drops = [](const Socket&, const Segment& segment) { return is_piece(segment); };
+    world.run_for(120ms);
+    world.network.drops = [](const Socket&, const Segment&) { return true; };
+    ASSERT_TRUE(world.ends_within(send, 4880ms)) << seed;
+    EXPECT_EQ(send.report->cause, Cause::peer_unreachable);
+  }
+}
+
+TEST(ConnectionProgress, AFirstMessageFindsTheLullsBetweenCuts) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    for (const Duration length : {100ms, 400ms}) {
+      Simulated world({.machines = 2, .seed = seed});
+      world.run_for(1s + seed * 10ms);
+      const Operation* send = nullptr;
+      for (int count = 0; count < 2; ++count) {
+        Outage& cut = world.cut({0});
+        world.run_for(20ms);
+        if (send == nullptr) send = &world.rank(0).send(world.rank(1).id(), {});
+        world.run_for(length - 20ms);
+        world.heal(cut);
+        world.run_for(1s - length);
+      }
+      EXPECT_TRUE(send->succeeded()) << seed;
+    }
+  }
+}
+
+TEST(ConnectionProgress, AFrameOrSliceThatTakesSecondsIsNoStall) {
+  for (const std::uint64_t length : {8 * kibibyte, 200 * kibibyte, 600 * kibibyte}) {
+    Path world(1, {.segment_bytes = kibibyte});
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 1s));
+    // Each connection gets a 25th of its transfer through in 200 ms.
+    const Instant start = world.timeline.now();
+    world.network.drops = [&](const Socket& socket, const Segment&) {
+      return socket.delivered_bytes > 3000 + length * ((world.timeline.now() - start) / 1ms) / 5000;
+    };
+    const Operation& send = world.transfer(length);
+    EXPECT_TRUE(world.ends_within(send, 8s) && send.succeeded()) << length;
+  }
+}
+
+TEST(ConnectionProgress, LanesThatAllDieHalfWayEndInAnError) {
+  Path world(1, {.segment_bytes = kibibyte});
+  world.network.drops = [](const Socket& socket, const Segment& segment) {
+    return is_piece(segment) && socket.delivered_bytes > 10 * kibibyte;
+  };
+  const Operation& send = world.transfer(mebibyte);
+  EXPECT_TRUE(world.ends_within(send, 40s) && !send.succeeded());
+}
+
+}  // namespace
+}  // namespace orrery::sim
