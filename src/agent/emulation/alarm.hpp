@@ -17,6 +17,8 @@ class Alarm {
     ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
   }
 
+  /// False if the system had no descriptor to give.
+  [[nodiscard]] bool works() const { return static_cast<bool>(timer_); }
   [[nodiscard]] const Descriptor& descriptor() const { return timer_; }
 
  private:

@@ -35,11 +35,13 @@ class Throttle {
   }
 
   /// After a turn. If so, the next comes from `alarm`. A lane counts as held back until a step
-  /// finds nothing to move, so that idle time is never caught up on.
+  /// finds nothing to move, so that idle time is never caught up on. Without an alarm, the lane
+  /// stays ready, and spends its rest on turns that move nothing.
   bool keeps_turn(bool moved_last) {
     held_back_ = held_back_ && moved_last;
-    if (held_back_) alarm_.set(carried_at_);
-    return held_back_;
+    if (!held_back_ || !alarm_.works()) return false;
+    alarm_.set(carried_at_);
+    return true;
   }
 
   [[nodiscard]] const Descriptor& alarm() const { return alarm_.descriptor(); }
