@@ -24,7 +24,9 @@ void Datagrams::send(const wire::NetworkAddress& address, ByteView datagram) con
                        .msg_namelen = target.length(),
                        .msg_iov = parts.data(),
                        .msg_iovlen = parts.size()};
-  ::sendmsg(socket_.get(), &message, MSG_DONTWAIT);
+  if (::sendmsg(socket_.get(), &message, MSG_DONTWAIT) >= 0 || errno != EAGAIN) return;
+  // Datagrams for dead hosts take up the socket's room for as long as they wait for ARP.
+  if (const Descriptor spare = open_beside(socket_)) ::sendmsg(spare.get(), &message, MSG_DONTWAIT);
 }
 
 std::optional<std::uint32_t> Datagrams::receive(const std::function<void(ByteView)>& accept) const {

@@ -18,7 +18,7 @@ class Datagrams {
   Datagrams(Descriptor socket, const Secret& secret, std::uint32_t version = wire::version)
       : socket_(std::move(socket)), secret_(secret), version_(version) {}
 
-  /// A datagram that the socket has no room for is lost, as any may be.
+  /// A datagram that the socket has no room for leaves from another port.
   void send(const wire::NetworkAddress& address, ByteView datagram) const;
   /// Passes on those of this version with a valid proof, and returns the version of one that had a
   /// valid proof and was refused. It reads all that wait: a busy agent comes by seldom, and beats

@@ -222,6 +222,14 @@ Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark) {
   return steered ? std::move(siding) : Descriptor{};
 }
 
+Descriptor open_beside(const Descriptor& datagrams) {
+  auto address = local_address(datagrams);
+  if (!address) return {};
+  address->port = 0;
+  auto socket = bind_at(*address, SOCK_DGRAM);
+  return socket ? std::move(*socket) : Descriptor{};
+}
+
 Outcome<Descriptor> dial(const wire::NetworkAddress& address) {
   const SocketAddress kernel(address);
   Descriptor socket(::socket(kernel.family(), SOCK_STREAM | socket_flags, 0));

@@ -46,6 +46,8 @@ Outcome<AgentSockets> open_agent_sockets(const wire::NetworkAddress& address);
 /// is not 0. All go to the first again once it is closed, or if the kernel refuses, which leaves it
 /// empty.
 Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark);
+/// A datagram socket at any free port of the same host. Empty if the system refuses.
+Descriptor open_beside(const Descriptor& datagrams);
 
 /// The connection may still be under way. Its failure then shows in the first read or write.
 Outcome<Descriptor> dial(const wire::NetworkAddress& address);
