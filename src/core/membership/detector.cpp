@@ -182,8 +182,9 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
 }
 
 /// A restarted agent has missed the news of all earlier failures, and echoes no longer list them.
-/// So a roster that it first hears of has been due since its start.
+/// So a roster of its own job that it first hears of has been due since its start.
 Instant Detector::roster_wanted_since(const Machine& machine) const {
+  if (!directory_.in_job(machine.id)) return environment_.now;
   const bool first_word =
       machine.gossip.answered_for < started_at_ && environment_.now - started_at_ < lease_duration;
   return first_word && !directory_.self().card.original() ? started_at_ : environment_.now;
