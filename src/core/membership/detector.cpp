@@ -80,7 +80,9 @@ void Detector::receive(ByteView datagram) {
   if (!known && machine->neighbour) flood(*machine, 0, hop_limit);
   check_own_clock(*machine, *beat);
   hear(*machine, *beat, failures);
-  while (const auto notice = take<wire::Notice>(datagram)) hear(*machine, *notice, beat->echo != 0);
+  const Instant sent_at = herald_.sending_time(*beat);
+  while (const auto notice = take<wire::Notice>(datagram))
+    hear(*machine, *notice, sent_at, beat->echo != 0);
   ending_.count_finished();
 }
 
@@ -218,15 +220,16 @@ void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat
   if (machine.leased_at_leisure()) machine.lease.prolong(challenged_at);
 }
 
-void Detector::hear(Machine& sender, const wire::Notice& notice, bool reminder) {
+void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at, bool reminder) {
   if (notice.subject.job != directory_.self().card.job) return;
   Machine* subject = directory_.place_of(notice.subject);
   if (subject == nullptr || directory_.is_self(*subject)) return;
   switch (notice.kind) {
     case wire::NoticeKind::look: {
       const Gossip& gossip = subject->gossip;
+      // By the time of its arrival, a late copy would pass for a repeat, and start a new flood.
       if (notice.hops_left > 0 && notice.version <= gossip.forwarded_version &&
-          environment_.now - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
+          sent_at - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
         return;
       }
       if (notice.subject.succeeds(subject->card)) succession_.challenge_claimant(notice.subject, 0);

@@ -60,7 +60,7 @@ class Detector {
   void hear(Machine& machine, const wire::Beat& beat, ByteView failures);
   [[nodiscard]] Instant roster_wanted_since(const Machine& machine) const;
   void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo, ByteView failures);
-  void hear(Machine& sender, const wire::Notice& notice, bool reminder);
+  void hear(Machine& sender, const wire::Notice& notice, Instant sent_at, bool reminder);
 
   [[nodiscard]] bool may_miss_news(std::size_t unheard) const;
   void look_at(Machine& machine, bool overdue, Instant since = Instant::max());

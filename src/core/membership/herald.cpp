@@ -36,6 +36,11 @@ std::optional<Instant> Herald::challenge_time(std::uint64_t echo) const {
   return started_at_ + Duration(echo - 1);
 }
 
+Instant Herald::sending_time(const wire::Beat& beat) const {
+  if (beat.sender.job != directory_.self().card.job) return environment_.now;
+  return environment_.now - std::max(job_age() - std::max(beat.job_age, 0ns), 0ns);
+}
+
 wire::Beat Herald::beat_for(const Machine& machine) const {
   const Link& link = machine.link;
   return {.sender = directory_.self().card,

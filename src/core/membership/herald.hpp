@@ -37,6 +37,8 @@ class Herald {
   [[nodiscard]] std::uint64_t stamp() const;
   /// When the stamp that `echo` returns was made. Nothing if it can't be one of this agent's.
   [[nodiscard]] std::optional<Instant> challenge_time(std::uint64_t echo) const;
+  /// When the beat was sent, by the age of the job. One of another job counts as sent just now.
+  [[nodiscard]] Instant sending_time(const wire::Beat& beat) const;
 
   [[nodiscard]] wire::Beat beat_for(const Machine& machine) const;
   void send(const wire::NetworkAddress& address, const wire::Beat& beat,
