@@ -1,7 +1,6 @@
 #include "core/membership/detector.hpp"
 
 #include <algorithm>
-#include <bit>
 
 namespace orrery::core {
 namespace {
@@ -23,9 +22,6 @@ constexpr std::size_t introducers = 3;
 /// In a larger job, floods for the leaves of all ranks at its end would drown the beats.
 constexpr std::size_t machines_told_of_each_departure = 64;
 constexpr Duration lost_retry_interval = 250ms;
-/// For a lost machine that is no neighbour: from 0.4 to 3.2 s.
-constexpr std::size_t least_ticks_between_turns = 8;
-constexpr std::size_t most_ticks_between_turns = 64;
 constexpr Duration restart_retry_interval = 1s;
 constexpr std::size_t ticks_in_a_second = 1s / tick_interval;
 /// On an idle link.
@@ -102,7 +98,7 @@ void Detector::tick() {
     stand_in_for(machine);
     if (machine.lease.ignored()) ++unheard;
   }
-  lost_machines_ = lost;
+  reunion_turns_.advance(lost);
 
   const bool isolated = may_miss_news(unheard);
   if (isolated && !isolated_) look_at_everyone();
@@ -203,8 +199,7 @@ void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat
   if (echo.unhurried == 0) machine.lease.note_round_trip(challenged_at, environment_.now);
   // A prompt echo after an unanswered ping shows a cut that has ended, and not a slow host.
   const bool prompt = environment_.now - challenged_at < Lease::retry_interval;
-  if (prompt && machine.lease.ignored() && machine.link.connection == ConnectionState::dialling)
-    machine.link.stall.note_silence();
+  if (prompt && machine.lease.ignored()) note_lull(machine.link);
   const Duration silence = echo.silence_ms * 1ms;
   machine.lease.confirm(challenged_at, silence);
   machine.has_silent_member = silence >= notable_silence || has_overdue_member(machine);
@@ -218,6 +213,11 @@ void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat
     if (environment_.now - machine.gossip.raised_at >= news_lifetime) machine.lease.stop();
   }
   if (machine.leased_at_leisure()) machine.lease.prolong(challenged_at);
+}
+
+void Detector::note_lull(Link& link) {
+  if (link.connection == ConnectionState::dialling) link.stall.note_silence();
+  if (link.state != LinkState::lost) reunion_turns_.note_lull();
 }
 
 void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at, bool reminder) {
@@ -357,24 +357,16 @@ void Detector::watch(Machine& machine) {
   }
   const bool watcher = machine.neighbour || machine.link.wanted();
   const Duration retry = lost ? lost_retry_interval : machine.lease.retry_after(now, watcher);
-  if (machine.lease.wants_challenge(now, retry) && (!lost || has_turn_while_lost(machine)))
-    herald_.challenge(machine);
+  const bool has_turn = lost && !machine.neighbour
+                            ? machine.lease.due(now) && reunion_turns_.has_turn(machine.id)
+                            : machine.lease.wants_challenge(now, retry);
+  if (has_turn) herald_.challenge(machine);
   // One who was only told to look has little to add, and there are many of those.
   const bool concerned = watcher || lost || machine.lease.age(now) >= overdue_age;
   if (concerned && machine.lease.suspect(now) && directory_.in_job(machine.id) &&
       now - machine.gossip.raised_at >= news_interval) {
     raise_suspicion(machine);
   }
-}
-
-/// An answer brings a connection, and a report to each rank here of each rank there. So the more
-/// are lost, the longer their reunions are spread out, and other traffic gets its turns in between.
-bool Detector::has_turn_while_lost(const Machine& machine) const {
-  // A power of two, so that no turn is skipped when the period shrinks.
-  const std::size_t period = std::clamp(std::bit_floor(lost_machines_ * 3 / 2),
-                                        least_ticks_between_turns, most_ticks_between_turns);
-  return machine.neighbour ||
-         (ticks_ + machine.id.value + directory_.self().id.value) % period == 0;
 }
 
 /// For a lost machine of another job. Only it can tell that a dead rank of its has a successor, and

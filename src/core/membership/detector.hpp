@@ -9,6 +9,7 @@
 #include "core/membership/ending.hpp"
 #include "core/membership/neighbourhood.hpp"
 #include "core/membership/recent_news.hpp"
+#include "core/membership/reunion_turns.hpp"
 #include "core/membership/succession.hpp"
 
 namespace orrery::core {
@@ -60,6 +61,7 @@ class Detector {
   void hear(Machine& machine, const wire::Beat& beat, ByteView failures);
   [[nodiscard]] Instant roster_wanted_since(const Machine& machine) const;
   void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo, ByteView failures);
+  void note_lull(Link& link);
   void hear(Machine& sender, const wire::Notice& notice, Instant sent_at, bool reminder);
 
   [[nodiscard]] bool may_miss_news(std::size_t unheard) const;
@@ -71,7 +73,6 @@ class Detector {
   void stand_in_for(Machine& machine);
   [[nodiscard]] bool wants_early_renewal(const Machine& machine) const;
   void watch(Machine& machine);
-  [[nodiscard]] bool has_turn_while_lost(const Machine& machine) const;
   void await_restarts(Machine& machine);
   void raise_suspicion(Machine& machine);
   void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue = false);
@@ -89,10 +90,10 @@ class Detector {
   Succession succession_{environment_, directory_, links_, herald_};
   Ending ending_{environment_, directory_, herald_, neighbours_};
   RecentNews recent_news_;
+  ReunionTurns reunion_turns_{directory_.self().id};
   Instant started_at_ = environment_.now;
   std::size_t next_neighbour_ = 0;
   std::size_t ticks_ = 0;
-  std::size_t lost_machines_ = 0;  ///< At the last tick.
   bool isolated_ = false;
   std::uint32_t news_version_ = 0;  ///< Rises with the roster's version, and with each warning.
   Instant roster_changed_at_{-1h};
