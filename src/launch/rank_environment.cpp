@@ -24,6 +24,7 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
     environment.remove_prefixed(prefix);
   }
   configure_open_mpi(plan, machine, seat.table.machines[machine.id.value].address, environment);
+  if (!plan.folder.empty()) tell_place_as_mpirun_does(seat.table, rank, environment);
   return environment;
 }
 

@@ -34,6 +34,16 @@ TEST(OpenMpi, TheLauncherSaysOnceWhatCarriesTheMessages) {
   EXPECT_THAT(other.errors(), HasSubstr("orrery: MPI runs over Orrery\n"));
 }
 
+TEST(OpenMpi, AScriptFindsItsPlaceAsUnderMpirun) {
+  Command job(orrery_run("--machines 2 --ranks-per-machine 2",
+                         shell("echo $OMPI_COMM_WORLD_RANK/$OMPI_COMM_WORLD_SIZE "
+                               "$OMPI_COMM_WORLD_LOCAL_RANK/$OMPI_COMM_WORLD_LOCAL_SIZE "
+                               "$OMPI_COMM_WORLD_NODE_RANK")));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(lines_of(job.output()),
+              testing::UnorderedElementsAre("0/4 0/2 0", "1/4 1/2 1", "2/4 0/2 0", "3/4 1/2 1"));
+}
+
 TEST(OpenMpi, TheUsersVariablesWin) {
   const auto selected = [](const std::string& transport, const Variables& variables) {
     const Words print =

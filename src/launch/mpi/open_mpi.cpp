@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <fstream>
 #include <sstream>
@@ -110,6 +111,17 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   if (plan.mpi_components) add_components(*plan.mpi_components, environment);
   runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
   if (plan.options.machines == 1) do_without_tcp(environment);
+}
+
+void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank, Environment& environment) {
+  const wire::PeerId place = table.ranks[rank.value];
+  const auto neighbours = std::ranges::count(table.ranks, place.machine, &wire::PeerId::machine);
+  environment.set("OMPI_COMM_WORLD_RANK", std::to_string(rank.value));
+  environment.set("OMPI_COMM_WORLD_SIZE", std::to_string(table.ranks.size()));
+  environment.set("OMPI_UNIVERSE_SIZE", std::to_string(table.ranks.size()));
+  environment.set("OMPI_COMM_WORLD_LOCAL_RANK", std::to_string(place.slot.value));
+  environment.set("OMPI_COMM_WORLD_NODE_RANK", std::to_string(place.slot.value));
+  environment.set("OMPI_COMM_WORLD_LOCAL_SIZE", std::to_string(neighbours));
 }
 
 void wait_for_stopped_mpi_ranks(const JobPlan& plan) {

@@ -11,6 +11,10 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
                         const wire::NetworkAddress& agent_address,
                         bootstrap::Environment& environment);
 
+/// Sets the variables that Open MPI documents for programs and their scripts.
+void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank,
+                               bootstrap::Environment& environment);
+
 /// On its own transports, Open MPI waits for a rank that is stopped, as by a debugger. This has the
 /// agents do the same for its windows, unless the user has chosen, or the program may count on
 /// Orrery's promises. It changes this process's environment, so it must come before any thread.
