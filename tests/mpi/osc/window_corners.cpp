@@ -264,6 +264,17 @@ void long_stop() {
   require(rank != 1 || window.values[0] == size);
 }
 
+/// The rank has had no window yet.
+void cleared_environment() {
+  ::clearenv();
+  Window<long> window(1);
+  MPI_Win_fence(0, window);
+  const long one = 1;
+  MPI_Accumulate(&one, 1, MPI_LONG, 0, 0, 1, MPI_LONG, MPI_SUM, window);
+  MPI_Win_fence(0, window);
+  require((rank != 0 || window.values[0] == size) && std::getenv("ORRERY_RANK") == nullptr);
+}
+
 #ifdef JOINS
 void own_join() {
   Window<long> window(1);
@@ -278,10 +289,17 @@ void own_join() {
 #endif
 
 const std::map<std::string, void (*)()> corners{
-    {"audits", audits},       {"signs", signs},       {"overtaking", overtaking},
-    {"no_calls", no_calls},   {"threads", threads},   {"pairs", pairs},
-    {"shared", shared},       {"mistakes", mistakes}, {"leftovers", leftovers},
+    {"audits", audits},
+    {"signs", signs},
+    {"overtaking", overtaking},
+    {"no_calls", no_calls},
+    {"threads", threads},
+    {"pairs", pairs},
+    {"shared", shared},
+    {"mistakes", mistakes},
+    {"leftovers", leftovers},
     {"long_stop", long_stop},
+    {"cleared_environment", cleared_environment},
 #ifdef JOINS
     {"own_join", own_join},
 #endif

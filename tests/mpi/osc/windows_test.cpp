@@ -66,6 +66,10 @@ TEST_P(MpiWindows, AProgramMayJoinByItself) {
   expect_done(two_by_two, 4, {WINDOW_JOINS, "own_join"});
 }
 
+TEST_P(MpiWindows, AProgramMayClearItsEnvironment) {
+  expect_done(two_by_two, 4, {WINDOW_CORNERS, "cleared_environment"});
+}
+
 TEST_P(MpiWindows, AKilledRankFailsEveryCallThatNeedsIt) {
   expect_survival("--ranks-per-machine 6", "kill", "shared");
 }
