@@ -19,7 +19,7 @@ The launcher loads it only into the Open MPI that it was built for. Hardening a 
 **Cost.** [mpi.md](../docs/mpi.md#windows) has the figures. With bound ranks, latency is about as before, and small and large puts run at 40 to 65% of their rate. With
 `--bind none` a get and a flush take 112 us instead of 36 between machines, and 34 instead of 4 on one. A Fortran program of small gets, on four unbound ranks,
 takes 4.6 s for 10,000 and 18.6 s for 40,000, instead of 1.0 and 2.9 s: slow, but no hang. Calls on allocated and shared windows within a machine are no longer loads and stores.
-Reductions lose their vector instructions, which was not measured. On the default path, a cut of 3.5 s now fails a window instead of stalling it.
+Reductions lose their vector instructions, which was not measured. On the default path, a cut of 3.5 s failed a window instead of stalling it, [which was mended later](mpi-windows-fail-behind-a-healed-cut.md).
 
 **Test.** The case, and `tests/mpi/osc`: random programs of nested types in every kind of window and epoch, the corners, killed and stopped ranks, Fortran, and another
 version of Open MPI. By hand, 100 seeds of the random programs ran on up to 18 ranks, and MPICH's one-sided tests ran on both paths.

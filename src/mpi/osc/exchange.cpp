@@ -10,6 +10,13 @@ namespace {
 constexpr Peer self{0};
 /// In place of a parcel's number: the sender has given the receiver up.
 constexpr Tag farewell{~std::uint64_t{0}};
+/// Likewise: this has only its immediate, which always says how many parcels its sender has taken.
+constexpr Tag receipt{farewell.value - 1};
+/// Likewise: once this has come through, both ends send again all that they have kept.
+constexpr Tag plea{farewell.value - 2};
+constexpr auto pause_between_pleas = std::chrono::milliseconds(50);
+/// A receipt is sent for this many bytes, unless a parcel has gone the other way meanwhile.
+constexpr std::size_t most_untold = 32 << 10;
 /// A receive that has failed may fail again at once, for ever.
 constexpr auto pause_after_failure = std::chrono::milliseconds(5);
 /// Sends mostly finish in order, so a look at the rest can wait.
@@ -20,20 +27,28 @@ bool is_own_loss(Cause cause) {
   return cause == Cause::self_stopped || cause == Cause::agent_lost || cause == Cause::closed;
 }
 
+/// After these, the same process may be heard from again.
+bool may_pass(Cause cause) {
+  return cause == Cause::peer_stopped || cause == Cause::peer_unreachable ||
+         cause == Cause::peer_returned || cause == Cause::self_stopped ||
+         cause == Cause::message_withdrawn;
+}
+
 }  // namespace
 
-Result<Exchange> Exchange::open() {
-  return Endpoint::open().and_then([](Endpoint endpoint) {
+Result<Exchange> Exchange::open(bool patient) {
+  return Endpoint::open().and_then([&](Endpoint endpoint) {
     const Address own = endpoint.address();
     return endpoint.group(wire::fabric_notice_context, {&own, 1}).map([&](Group group) {
-      return Exchange(std::move(endpoint), std::move(group));
+      return Exchange(std::move(endpoint), std::move(group), patient);
     });
   });
 }
 
-Exchange::Exchange(Endpoint endpoint, Group group)
+Exchange::Exchange(Endpoint endpoint, Group group, bool patient)
     : endpoint_(std::move(endpoint)),
       group_(std::move(group)),
+      patient_(patient),
       address_(endpoint_.address()),
       peers_{{address_.bytes, self}},
       channels_(1) {}
@@ -76,9 +91,22 @@ void Exchange::send(Peer to) {
   Parcel parcel = std::exchange(channel.open, {});
   if (channel.loss != Cause::none) return;
   if (to == self) return own_parcels_.push_back(std::move(parcel));
-  departures_.push_back({to, Tag{channel.sent++}, std::move(parcel)});
-  Departure& departure = departures_.back();
-  departure.request = group_.send(to, departure.number, std::span(departure.parcel));
+  auto shared = std::make_shared<Parcel>(std::move(parcel));
+  if (patient_) channel.kept.push_back(shared);
+  depart(to, Tag{channel.sent++}, std::move(shared));
+}
+
+void Exchange::depart(Peer to, Tag number, std::shared_ptr<Parcel> parcel) {
+  departures_.push_back({to, number, std::move(parcel)});
+  post(departures_.back());
+}
+
+void Exchange::post(Departure& departure) {
+  Channel& channel = channels_[departure.to.value];
+  channel.untold = 0;
+  const auto bytes = departure.parcel ? std::span(*departure.parcel) : std::span<char>{};
+  departure.request =
+      group_.send(departure.to, departure.number, bytes, {.immediate = channel.taken});
 }
 
 bool Exchange::advance(Listener& listener) {
@@ -87,6 +115,7 @@ bool Exchange::advance(Listener& listener) {
   worked |= take_arrivals(listener);
   worked |= take_events(listener);
   settle_departures(listener);
+  plead();
   dispatch();
   // These are the answers to what this process has asked of itself.
   if (take_own_parcels(listener)) dispatch();
@@ -103,7 +132,13 @@ bool Exchange::take_events(Listener& listener) {
   while (const auto event = endpoint_.next_event()) {
     any = true;
     const Peer peer = group_.rank_of(*event);
-    lose(peer, event->cause == Cause::none ? Cause::peer_returned : event->cause, listener);
+    Cause cause = event->cause == Cause::none ? Cause::peer_returned : event->cause;
+    if (patient_ && event->change == PeerChange::restarted) cause = Cause::peer_died;
+    if (bear_with(peer, cause)) {
+      endpoint_.acknowledge(*event);
+      continue;
+    }
+    give_up(peer, cause, listener);
     if (event->change == PeerChange::lost) {
       endpoint_.give_up(*event);
     } else {
@@ -141,12 +176,23 @@ bool Exchange::take_arrivals(Listener& listener) {
 void Exchange::take_arrival(const Completion& message, const Parcel& buffer, Listener& listener) {
   const Peer from = message.peer;
   if (from.value < 0) return;
-  if (message.tag == farewell) return lose(from, Cause::peer_returned, listener);
+  if (message.tag == farewell) return give_up(from, Cause::peer_returned, listener);
   Channel& channel = channels_[from.value];
   if (channel.loss != Cause::none) return bid_farewell(from);
-  const auto parcel = std::span(buffer).first(message.length);
-  if (message.tag.value != channel.taken) {
-    channel.early[message.tag.value].assign(parcel.begin(), parcel.end());
+  while (channel.kept.size() > channel.sent - message.immediate) channel.kept.pop_front();
+  if (message.tag == plea) return send_again(from);
+  if (message.tag == receipt) return;
+  channel.untold += message.length;
+  take_parcel(from, message.tag, std::span(buffer).first(message.length), listener);
+  if (patient_ && channel.untold >= most_untold) depart(from, receipt, nullptr);
+}
+
+void Exchange::take_parcel(Peer from, Tag number, std::span<const char> parcel,
+                           Listener& listener) {
+  Channel& channel = channels_[from.value];
+  if (number.value < channel.taken) return;
+  if (number.value > channel.taken) {
+    channel.early[number.value].assign(parcel.begin(), parcel.end());
     return;
   }
   listener.take(from, parcel);
@@ -177,19 +223,47 @@ void Exchange::settle_departures(Listener& listener) {
     }
     const auto outcome = departure->request.wait();
     if (!outcome && outcome.error().cause == Cause::try_again) {
-      departure->request =
-          group_.send(departure->to, departure->number, std::span(departure->parcel));
+      post(*departure);
       return;
     }
     if (!outcome) lose(departure->to, outcome.error().cause, listener);
+    if (outcome && departure->number == plea) send_again(departure->to);
     departure = departures_.erase(departure);
   }
 }
 
+bool Exchange::bear_with(Peer peer, Cause cause) {
+  if (!patient_ || !may_pass(cause)) return false;
+  if (peer.value <= self.value) return true;
+  if (loss_of(peer) != Cause::none) return false;
+  disturbed_.insert(peer);
+  return true;
+}
+
+/// A plea that fails disturbs its channel again, at whichever end learns of that.
+void Exchange::plead() {
+  if (disturbed_.empty() || Clock::now() < pleads_from_) return;
+  pleads_from_ = Clock::now() + pause_between_pleas;
+  for (const Peer peer : std::exchange(disturbed_, {})) depart(peer, plea, nullptr);
+}
+
+void Exchange::send_again(Peer to) {
+  const Channel& channel = channels_[to.value];
+  for (std::uint64_t number = channel.sent - channel.kept.size();
+       const auto& parcel : channel.kept) {
+    depart(to, Tag{number++}, parcel);
+  }
+}
+
 void Exchange::lose(Peer peer, Cause cause, Listener& listener) {
+  if (!bear_with(peer, cause)) give_up(peer, cause, listener);
+}
+
+void Exchange::give_up(Peer peer, Cause cause, Listener& listener) {
   if (peer.value <= self.value || loss_of(peer) != Cause::none) return;
   channels_[peer.value].loss = cause;
   channels_[peer.value].early.clear();
+  channels_[peer.value].kept.clear();
   bid_farewell(peer);
   listener.lose(peer, cause);
 }

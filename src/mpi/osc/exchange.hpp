@@ -3,6 +3,9 @@
 // It has an endpoint of its own, so it works beside any messaging component, and beside a program
 // that joins the job by itself. A parcel's tag is its number, since messages may finish in any
 // order. A peer that has been lost stays lost, and is told so if it returns.
+//
+// A patient exchange loses only a peer that has died. It keeps each parcel until that is known to
+// have been taken, and sends it again after a cut or a stop.
 #pragma once
 
 #include <array>
@@ -10,6 +13,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <memory>
 #include <set>
 #include <span>
 #include <vector>
@@ -37,7 +41,7 @@ class Exchange {
     ~Listener() = default;
   };
 
-  static Result<Exchange> open();
+  static Result<Exchange> open(bool patient);
 
   [[nodiscard]] const Address& address() const { return address_; }
   Result<std::vector<Peer>> meet(std::span<const Address> addresses);
@@ -63,13 +67,15 @@ class Exchange {
     std::uint64_t taken = 0;
     std::map<std::uint64_t, Parcel> early;  ///< Each origin's budget bounds these.
     Cause loss = Cause::none;
+    std::deque<std::shared_ptr<Parcel>> kept;  ///< The latest that were sent.
+    std::size_t untold = 0;  ///< The bytes taken since the peer last heard of `taken`.
   };
 
   /// Requests come after their buffers, so that they are dropped first.
   struct Departure {
     Peer to;
     Tag number;
-    Parcel parcel;
+    std::shared_ptr<Parcel> parcel;
     Request request;
   };
 
@@ -78,20 +84,30 @@ class Exchange {
     Request request;
   };
 
-  Exchange(Endpoint endpoint, Group group);
+  Exchange(Endpoint endpoint, Group group, bool patient);
 
   void send(Peer to);
+  void depart(Peer to, Tag number, std::shared_ptr<Parcel> parcel);
+  void post(Departure& departure);
   bool take_events(Listener& listener);
   bool take_own_parcels(Listener& listener);
   bool take_arrivals(Listener& listener);
   void take_arrival(const Completion& message, const Parcel& buffer, Listener& listener);
+  void take_parcel(Peer from, Tag number, std::span<const char> parcel, Listener& listener);
   void take_failure(const Error& error, Listener& listener);
   void settle_departures(Listener& listener);
+  /// Returns whether the peer is to be waited for, and if so notes that parcels may be missing.
+  bool bear_with(Peer peer, Cause cause);
+  void plead();
+  void send_again(Peer to);
+  /// Gives the peer up, unless it can bear with it.
   void lose(Peer peer, Cause cause, Listener& listener);
+  void give_up(Peer peer, Cause cause, Listener& listener);
   void bid_farewell(Peer peer) const;
 
   Endpoint endpoint_;
   Group group_;
+  bool patient_;
   Address address_;
   std::map<decltype(Address::bytes), Peer> peers_;
   std::deque<Channel> channels_;  ///< By peer.
@@ -100,6 +116,8 @@ class Exchange {
   std::list<Departure> departures_;
   std::array<Berth, 8> berths_;
   Clock::time_point listens_from_;
+  std::set<Peer> disturbed_;  ///< A parcel to or from these may have gone missing.
+  Clock::time_point pleads_from_;
 };
 
 }  // namespace orrery::mpi::osc

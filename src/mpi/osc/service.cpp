@@ -26,8 +26,8 @@ bool has_one_core() {
 
 }  // namespace
 
-Result<std::unique_ptr<Service>> Service::start() {
-  auto exchange = Exchange::open();
+Result<std::unique_ptr<Service>> Service::start(bool patient) {
+  auto exchange = Exchange::open(patient);
   if (!exchange) return tl::unexpected(exchange.error());
   std::unique_ptr<Service> service(new Service(std::move(*exchange)));
   if (const int error = service->start_thread()) {

@@ -23,7 +23,8 @@ class Service final : private Exchange::Listener {
  public:
   using Lock = std::unique_lock<std::mutex>;
 
-  static Result<std::unique_ptr<Service>> start();
+  /// `patient` is as for the exchange.
+  static Result<std::unique_ptr<Service>> start(bool patient);
   /// Leaves, once everything has been sent.
   ~Service();
 

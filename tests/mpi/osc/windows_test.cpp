@@ -93,6 +93,12 @@ TEST(MpiWindowsByDefault, WaitForAStoppedRankAsOpenMpiDoes) {
   EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(4));
 }
 
+TEST(MpiWindowsByDefault, DoSoBehindAScriptToo) {
+  Command job(orrery_run(two_by_two, shell(WINDOW_CORNERS " long_stop; exit $?")));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(4));
+}
+
 #ifdef OTHER_VERSION
 /// The launcher takes any library whose name begins like Open MPI's for the program's MPI.
 TEST(AnotherOpenMpi, RunsWithoutTheComponentsAndTheLauncherSaysSo) {
