@@ -3,6 +3,7 @@
 #include <span>
 #include <utility>
 
+#include "mpi/pml/await_success.hpp"
 #include "mpi/pml/transfer.hpp"
 
 namespace orrery::mpi::pml {
@@ -14,25 +15,17 @@ bool is_pending(MPI_Request request) {
   return request->req_state != OMPI_REQUEST_INACTIVE && !has_ended(request);
 }
 
-/// Waits until all have ended, or one has failed. Returns whether none has.
-bool await_success(std::span<MPI_Request> requests) {
-  for (bool pending = true; pending;) {
-    pending = false;
-    for (MPI_Request request : requests) {
-      if (is_pending(request)) {
-        pending = true;
-      } else if (request->req_state != OMPI_REQUEST_INACTIVE &&
-                 request->req_status.MPI_ERROR != MPI_SUCCESS) {
-        return false;
-      }
-    }
-    if (pending) opal_progress();
-  }
-  return true;
+Standing standing_of(MPI_Request request) {
+  if (is_pending(request)) return Standing::pending;
+  const bool failed =
+      request->req_state != OMPI_REQUEST_INACTIVE && request->req_status.MPI_ERROR != MPI_SUCCESS;
+  return failed ? Standing::failed : Standing::succeeded;
 }
 
 int wait_all(std::size_t count, MPI_Request* requests, MPI_Status* statuses) {
-  if (await_success({requests, count})) return own_wait_all(count, requests, statuses);
+  if (await_success(std::span(requests, count), standing_of, opal_progress)) {
+    return own_wait_all(count, requests, statuses);
+  }
   for (std::size_t index = 0; index < count; ++index) {
     MPI_Status* status = statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[index];
     const int error =
