@@ -9,7 +9,7 @@ Open MPI needs more help than that:
 
 - `MPI_Allgatherv` ignores the failure of its broadcast, and reported success with wrong data. Each blocking collective now has a check around it (`src/mpi/coll/checks.cpp`).
 - The search for a new communicator's number ignores failures, and went on for ever. Its collectives now refuse to start. In `MPI_Comm_create_group`, which has none,
-  the lost member's vote is cast for it, and the call fails at its last step.
+  the lost member's vote was cast for it, until [that call was replaced](mpi-create-group-hangs-after-a-loss.md).
 - A failed search leaves the parent in Open MPI's table twice, and `MPI_Finalize` freed it twice.
 - An intercommunicator's collectives wait on a hidden communicator of the local group, which now breaks with it.
 - With threads, `MPI_Waitall` spins for ever on a request that has failed already.

@@ -1,6 +1,5 @@
 #include "mpi/coll/checks.hpp"
 
-#include <cstring>
 #include <tuple>
 
 #include "mpi/pml/messenger.hpp"
@@ -34,16 +33,6 @@ void check(Table& table) {
   (replace<entries>(table.*entries), ...);
 }
 
-/// MPI_Comm_create_group uses no collective, and ignores the failure of its messages. Open MPI's
-/// last step there is to see that the new communicator has every collective.
-void fail_creation_from_broken_group(MPI_Comm comm) {
-  if (pml::Communicator::of(comm)->broken() &&
-      std::strstr(comm->c_name, " GROUP FROM ") != nullptr) {
-    pml::Messenger::instance->note_report(comm);
-    comm->c_coll->coll_barrier = nullptr;
-  }
-}
-
 }  // namespace
 
 /// Other nonblocking collectives than these, with which communicators are made, miss no failure.
@@ -58,7 +47,6 @@ void check_collectives(MPI_Comm comm) {
         &Table::coll_neighbor_alltoall, &Table::coll_neighbor_alltoallv,
         &Table::coll_neighbor_alltoallw>(*comm->c_coll);
   check<&Table::coll_iallreduce, &Table::coll_ibcast, &Table::coll_ireduce>(*comm->c_coll);
-  fail_creation_from_broken_group(comm);
 }
 
 }  // namespace orrery::mpi

@@ -47,14 +47,6 @@ int begin(const Call& call, MPI_Request* request) {
   return error_of_loss;
 }
 
-int finish(MPI_Request request, MPI_Status* status) {
-  while (!has_ended(request)) ompi_request_wait_completion(request);
-  if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, request->req_status, false);
-  const int error = request->req_status.MPI_ERROR;
-  release(&request);
-  return error;
-}
-
 void free_message(MPI_Message message) {
   if (message->m_f_to_c_index != MPI_UNDEFINED) {
     opal_pointer_array_set_item(&ompi_message_f_to_c_table, message->m_f_to_c_index, nullptr);
@@ -70,6 +62,14 @@ int run(const Call& call, MPI_Status* status) {
 
 }  // namespace
 
+int finish(MPI_Request request, MPI_Status* status) {
+  while (!has_ended(request)) ompi_request_wait_completion(request);
+  if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, request->req_status, false);
+  const int error = request->req_status.MPI_ERROR;
+  release(&request);
+  return error;
+}
+
 int send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int tag, SendMode mode,
          MPI_Comm comm) {
   const int error = run({kind_of(mode), buffer, count, type, to, tag, comm}, MPI_STATUS_IGNORE);
@@ -82,7 +82,6 @@ int send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int t
 
 int begin_send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int tag,
                SendMode mode, MPI_Comm comm, MPI_Request* request) {
-  repairs.before_nonblocking_send(buffer);
   return begin({kind_of(mode), buffer, count, type, to, tag, comm}, request);
 }
 
@@ -100,10 +99,8 @@ int receive(void* buffer, std::size_t count, MPI_Datatype type, int from, int ta
 int begin_receive(void* buffer, std::size_t count, MPI_Datatype type, int from, int tag,
                   MPI_Comm comm, MPI_Request* request) {
   const int error = begin({Kind::receive, buffer, count, type, from, tag, comm}, request);
-  if (error == OMPI_SUCCESS) {
-    repairs.after_nonblocking_receive(*static_cast<Transfer*>(*request),
-                                      __builtin_return_address(0));
-  }
+  if (error == OMPI_SUCCESS)
+    repairs.after_nonblocking_receive(*request, __builtin_return_address(0));
   return error;
 }
 

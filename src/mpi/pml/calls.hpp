@@ -26,6 +26,8 @@ int receive_claimed(void* buffer, std::size_t count, MPI_Datatype type, MPI_Mess
 int begin_claimed(void* buffer, std::size_t count, MPI_Datatype type, MPI_Message* message,
                   MPI_Request* request);
 int start(std::size_t count, MPI_Request* requests);
+/// Waits for a transfer, and frees it whatever its outcome.
+int finish(MPI_Request request, MPI_Status* status);
 
 // Probes (probes.cpp). A message's `req_ptr` is its Claim.
 

@@ -7,7 +7,14 @@
 namespace orrery::mpi::pml {
 namespace {
 
-/// A process of another job is `no_rank`.
+/// If two sets get the same context, a wildcard in one may fail for a loss in the other.
+Context context_for(std::span<const Rank> members) {
+  return {wire::first_mpi_context +
+          static_cast<std::uint32_t>(hash_of(members, 0) % wire::mpi_context_count)};
+}
+
+}  // namespace
+
 std::vector<Rank> ranks_in_world(ompi_group_t* group) {
   std::vector<Rank> ranks;
   for (int rank = 0; rank < ompi_group_size(group); ++rank) {
@@ -18,17 +25,15 @@ std::vector<Rank> ranks_in_world(ompi_group_t* group) {
   return ranks;
 }
 
-/// If two sets get the same context, a wildcard in one may fail for a loss in the other.
-Context context_for(std::span<const Rank> members) {
-  std::uint64_t hash = 0;
-  for (const Rank rank : members) {
-    hash = (hash + static_cast<std::uint64_t>(rank.value) + 1) * 0x9e3779b97f4a7c15;
-    hash ^= hash >> 32;
-  }
-  return {wire::first_mpi_context + static_cast<std::uint32_t>(hash % wire::mpi_context_count)};
+std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed) {
+  const auto mix = [](std::uint64_t value) {
+    value *= 0x9e3779b97f4a7c15;
+    return value ^ value >> 32;
+  };
+  std::uint64_t hash = mix(seed);
+  for (const Rank rank : ranks) hash = mix(hash + static_cast<std::uint64_t>(rank.value) + 1);
+  return hash;
 }
-
-}  // namespace
 
 std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& peers) {
   std::unique_ptr<Communicator> made(new Communicator);

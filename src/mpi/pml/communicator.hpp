@@ -21,6 +21,10 @@ constexpr bool is_collective(int tag) {
 /// None of Open MPI's has this one.
 inline constexpr int some_collective_tag = -3;
 
+/// A process of another job is `no_rank`.
+std::vector<Rank> ranks_in_world(ompi_group_t* group);
+std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed);
+
 class Communicator {
  public:
   /// Null if the agent refuses, or if a member is of another job.

@@ -4,6 +4,7 @@
 
 #include "mpi/modex.hpp"
 #include "mpi/pml/calls.hpp"
+#include "mpi/pml/creation.hpp"
 #include "mpi/pml/farewell.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/wait_all.hpp"
@@ -34,6 +35,11 @@ int enable(bool /*enabled*/) {
   }
   if (const auto met = Messenger::instance->meet(addresses); !met) {
     return complain(met.error().message());
+  }
+  if (!take_over_creation()) {
+    return complain(
+        "MPI over Orrery must redirect two of Open MPI's functions. That needs its component "
+        "'patcher', and a system that lets a process change its own code");
   }
   take_over_farewell();
   take_over_wait_all();
@@ -104,6 +110,7 @@ mca_pml_base_module_t* initialize(int* priority, bool /*progress_threads*/, bool
 
 /// The endpoint leaves here, after the small sends that it still holds have been delivered.
 int finalize() {
+  give_back_creation();
   give_back_wait_all();
   const bool complete = end_farewell();
   delete std::exchange(Messenger::instance, nullptr);

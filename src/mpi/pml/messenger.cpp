@@ -155,6 +155,17 @@ Result<Claim> Messenger::claim(MPI_Comm comm, int rank, int tag) {
   return home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
 }
 
+bool Messenger::divided(std::span<const Rank> ranks) {
+  const Visit visit(*this);
+  take_news();
+  return peers_->divided(ranks);
+}
+
+Request Messenger::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
+  const Visit visit(*this);
+  return peers_->trade(to, from, tag, value);
+}
+
 bool Messenger::wind_down() {
   const Visit visit(*this);
   take_news();

@@ -41,6 +41,10 @@ class Messenger {
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
   Result<Claim> claim(MPI_Comm comm, int rank, int tag);
 
+  // As in `Peers`.
+  bool divided(std::span<const Rank> ranks);
+  Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
+
   /// For MPI_Finalize: cancels the receives, and drops what has arrived. Returns whether
   /// anything is still under way.
   bool wind_down();

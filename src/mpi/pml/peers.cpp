@@ -8,6 +8,8 @@ namespace {
 
 /// The answer to a recall has the message's serial as its tag, and serials start at 1.
 constexpr Tag notice_tag{0};
+/// The tags of assemblies have this bit, which no serial reaches.
+constexpr std::uint64_t assembly_bit = std::uint64_t{1} << 63;
 /// The immediate of a notice. One of a cut lists the ranks that its sender has lost.
 constexpr std::uint64_t notice_of_cut = 0;
 constexpr std::uint64_t notice_of_recall = 1;
@@ -54,6 +56,12 @@ Request Peers::recall(Rank receiver, const Recall& recall) {
 
 void Peers::answer(const Recall& recall, bool granted) {
   notify(recall.sender_in_world, Tag{recall.serial}, {}, granted ? 1 : 0);
+}
+
+Request Peers::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
+  tag.value |= assembly_bit;
+  notify(to, tag, {}, value);
+  return world_.receive(from, tag, {});
 }
 
 void Peers::take_notice(News& news) {

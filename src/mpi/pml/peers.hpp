@@ -44,6 +44,8 @@ class Peers {
   /// The request ends with the answer, whose immediate is 1 if the message was taken back.
   Request recall(Rank receiver, const Recall& recall);
   void answer(const Recall& recall, bool granted);
+  /// For an `Assembly`. The request ends with the other's value as its immediate.
+  Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
   /// Whether something that this rank had to tell another is still on its way.
   [[nodiscard]] bool notifying() const { return !outgoing_.empty(); }
 

@@ -1,4 +1,4 @@
-// Makes up for two places where Open MPI mishandles the failure of a message, in one thread.
+// Makes up for a place where Open MPI mishandles the failure of a message, in one thread.
 //
 // Its interface doesn't tell a component who calls, so after a failure this looks up the caller's
 // address. That is one reason why the components are tied to one version.
@@ -14,17 +14,12 @@ class Repairs {
   /// would later take a message and write to the program's buffer. This returns that receive.
   MPI_Request after_send(int error);
 
-  /// In MPI_Comm_create_group, the members vote along a tree on the new communicator's number. A
-  /// lost member's vote would count as a no, on each of 65,000 numbers. This casts a yes for it.
-  void after_nonblocking_receive(Transfer& receive, const void* caller);
-
-  void before_nonblocking_send(const void* buffer) { latest_sent_ = buffer; }
+  void after_nonblocking_receive(MPI_Request receive, const void* caller);
   void forget(MPI_Request request);
 
  private:
   MPI_Request latest_receive_ = nullptr;  ///< Until the next blocking send.
   const void* its_caller_ = nullptr;
-  const void* latest_sent_ = nullptr;
 };
 
 }  // namespace orrery::mpi::pml

@@ -4,7 +4,7 @@
 # Promise: docs/contract.md 4: "Any operation involving a crashed or cut-off peer completes with an error within 5 seconds. It never hangs".
 # Cause: Open MPI's leader returns at its first error, and skips the broadcast in which its group waits. That group has lost no member, and
 #   nothing tells a component which communicator it is.
-# Fix: Replace MPI_Intercomm_create itself, which a component can't. journal/mpi-intercomm-create-hangs-after-a-loss.md has the attempts.
+# Fix: The call is redirected to one of our own, in src/mpi/pml/creation.cpp.
 . "$(dirname "$0")/../lib.sh"
 mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
 hosts 1

@@ -27,8 +27,16 @@ INSTANTIATE_TEST_SUITE_P(, MpiCorner,
                          Values("persistent_buffered_sends", "synchronous_sends_wait",
                                 "cancelled_receives", "cancelled_sends", "truncation",
                                 "reused_numbers", "freed_requests", "leftovers", "joined_before",
-                                "joined_after"),
+                                "joined_after", "made_communicators"),
                          [](const auto& test) { return test.param; });
+
+TEST(MpiMessages, InitSaysSoIfItMayNotRedirectOpenMpi) {
+  Command job(orrery_run_over_provider("", {MPI_CORNERS, "sealed_code"}));
+  const int status = job.wait();
+  if (status == 77) GTEST_SKIP() << "this kernel can't forbid a process to change its code";
+  EXPECT_NE(status, 0);
+  EXPECT_THAT(job.errors(), testing::HasSubstr("lets a process change its own code"));
+}
 
 /// It takes over 4 GB of memory.
 TEST(MpiMessages, DISABLED_CountsBeyond32Bits) {
@@ -73,7 +81,9 @@ INSTANTIATE_TEST_SUITE_P(, MpiSurvivors,
                                 Words{"finalize", "stopped"}, Words{"small0", "stopped"},
                                 Words{"large0", "killed"}, Words{"large3", "killed", "threads"},
                                 Words{"large4", "killed"}, Words{"small6", "killed"},
-                                Words{"small8", "killed"}, Words{"inter0", "killed"}),
+                                Words{"small8", "killed"}, Words{"inter0", "killed"},
+                                Words{"absent", "killed"}, Words{"leader0", "killed"},
+                                Words{"leader1", "killed"}, Words{"absent_leader0", "killed"}),
                          [](const auto& test) {
                            return fmt::to_string(fmt::join(test.param, "_"));
                          });

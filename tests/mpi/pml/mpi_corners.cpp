@@ -1,6 +1,7 @@
 // The corners of MPI's point-to-point calls. Each rank has a partner in the other half of the
 // world.
 #include <orrery/orrery.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <map>
@@ -195,6 +196,40 @@ void huge_counts() {
   std::free(words);
 }
 
+/// The ranks have used different numbers, the groups are uneven and out of order, and a wildcard
+/// waits on the parent. What is made last is left to MPI_Finalize.
+void made_communicators() {
+  MPI_Comm made[3];
+  for (int index = 0; index < 3; ++index) MPI_Comm_dup(MPI_COMM_SELF, &made[index]);
+  MPI_Comm_free(&made[rank % 3]);
+  MPI_Request wildcard;
+  MPI_Irecv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, MPI_ANY_TAG, world, &wildcard);
+  MPI_Group all;
+  MPI_Group part;
+  MPI_Comm_group(world, &all);
+  const Ints members = rank == 1 ? Ints{1} : Ints{3, 0, 2};
+  MPI_Group_incl(all, static_cast<int>(members.size()), members.data(), &part);
+  MPI_Comm local;
+  MPI_Comm_create_group(world, part, 0, &local);
+  MPI_Cancel(&wildcard);
+  CHECK(was_cancelled(wildcard));
+  MPI_Barrier(world);
+
+  MPI_Comm both;
+  MPI_Comm merged;
+  MPI_Intercomm_create(local, rank == 1 ? 0 : 2, world, rank == 1 ? 2 : 1, 7, &both);
+  MPI_Intercomm_merge(both, rank == 1 ? 1 : 0, &merged);
+  Ints order(size);
+  MPI_Allgather(&rank, 1, MPI_INT, order.data(), 1, MPI_INT, merged);
+  CHECK((order == Ints{3, 0, 2, 1}));
+}
+
+/// Linux 6.3 has this, which its older headers don't name: no memory may be both written and run.
+bool seal_code() {
+  constexpr int set_memory_deny_write_execute = 65;
+  return ::prctl(set_memory_deny_write_execute, 1L, 0L, 0L, 0L) == 0;
+}
+
 orrery_endpoint* job = nullptr;
 
 /// Neither library sees the other's messages, and MPI goes on after the program has left.
@@ -219,6 +254,7 @@ void joined_too() {
 int main(int /*count*/, char** arguments) {
   const std::string name = arguments[1];
   if (name == "joined_before") CHECK(orrery_join(&job, nullptr) == ORRERY_OK);
+  if (name == "sealed_code" && !seal_code()) return 77;
   begin(false);
   const std::map<std::string, void (*)()> cases{
       {"persistent_buffered_sends", persistent_buffered_sends},
@@ -229,6 +265,7 @@ int main(int /*count*/, char** arguments) {
       {"reused_numbers", reused_numbers},
       {"freed_requests", freed_requests},
       {"leftovers", leftovers},
+      {"made_communicators", made_communicators},
       {"huge_counts", huge_counts},
       {"joined_before", joined_too},
       {"joined_after", joined_too}};

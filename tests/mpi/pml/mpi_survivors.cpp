@@ -87,7 +87,7 @@ std::vector<std::function<int()>> collectives(MPI_Comm comm, int count) {
 }
 
 /// A barrier among the survivors, on a communicator that they make after the loss.
-void recover() {
+MPI_Comm recover() {
   MPI_Group all;
   MPI_Group rest;
   MPI_Comm survivors;
@@ -97,6 +97,7 @@ void recover() {
   int count = 1;
   CHECK(MPI_Allreduce(MPI_IN_PLACE, &count, 1, MPI_INT, MPI_SUM, survivors) == MPI_SUCCESS);
   CHECK(count == size - 1);
+  return survivors;
 }
 
 /// One of them is under way when the loss is found, and all are tried afterwards. Nobody leaves
@@ -151,6 +152,38 @@ void messages() {
   CHECK(MPI_Wait(&unharmed, MPI_STATUS_IGNORE) == MPI_SUCCESS && in == size);
 }
 
+/// Rank 0 has heard of the loss and doesn't come, so the others must not wait for it.
+void make_without_one() {
+  MPI_Group all;
+  MPI_Comm made;
+  MPI_Comm_group(world, &all);
+  lose_victim();
+  CHECK((rank == 0 ? MPI_Barrier(world) : MPI_Comm_create_group(world, all, 0, &made)) !=
+        MPI_SUCCESS);
+  recover();
+}
+
+/// The victim is in the upper half, and leads it or not. The rest of that half may have heard of
+/// the loss, and not come. The survivors then make an intercommunicator of their own.
+void make_intercommunicators(int leader, bool all_come) {
+  const bool lower = rank < size / 2;
+  MPI_Comm half;
+  MPI_Comm rest;
+  MPI_Comm both;
+  MPI_Comm_split(world, lower ? 0 : 1, 0, &half);
+  MPI_Comm_split(world, rank == victim ? 2 : lower ? 0 : 1, 0, &rest);
+  lose_victim();
+  const int other_half = lower ? size / 2 : 0;
+  CHECK((lower || all_come
+             ? MPI_Intercomm_create(half, leader, world, other_half + leader, 0, &both)
+             : MPI_Barrier(half)) != MPI_SUCCESS);
+  CHECK(MPI_Intercomm_create(rest, 0, recover(), other_half, 0, &both) == MPI_SUCCESS);
+  const int one = 1;
+  int others = 0;
+  CHECK(MPI_Allreduce(&one, &others, 1, MPI_INT, MPI_SUM, both) == MPI_SUCCESS);
+  CHECK(others == (lower ? victim - size / 2 : size / 2));
+}
+
 /// Each survivor gives up with a buffered send that the next will never receive.
 void strand_buffered_sends() {
   static std::vector<char> space(large * sizeof(int) + MPI_BSEND_OVERHEAD);
@@ -172,6 +205,10 @@ int main(int count, char** arguments) {
     messages();
   } else if (name == "stranded") {
     strand_buffered_sends();
+  } else if (name == "absent") {
+    make_without_one();
+  } else if (name.starts_with("leader") || name == "absent_leader0") {
+    make_intercommunicators(name.back() - '0', name.starts_with("leader"));
   } else if (name == "finalize") {
     lose_victim();
   } else {

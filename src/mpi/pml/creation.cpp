@@ -1,0 +1,235 @@
+#include "mpi/pml/creation.hpp"
+
+#include "mpi/pml/calls.hpp"
+
+// These need the configuration that the header above has brought in.
+#include <ompi/errhandler/errhandler.h>
+#include <ompi/mca/coll/base/base.h>
+#include <opal/mca/patcher/base/base.h>
+
+#include <dlfcn.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "mpi/pml/assembly.hpp"
+#include "mpi/pml/messenger.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+using Outcome = tl::expected<MPI_Comm, int>;
+
+bool has_patcher = false;
+
+/// Each call's tag and communicator keep it apart from those of other threads.
+std::uint64_t purpose_of(MPI_Comm comm, int tag) {
+  return std::uint64_t{comm->c_contextid} << 32 | static_cast<std::uint32_t>(tag);
+}
+
+tl::unexpected<int> report_loss(MPI_Comm parent) {
+  Messenger::instance->note_report(parent);
+  return tl::unexpected(error_of_loss);
+}
+
+/// As in Open MPI, the parent holds the place. The limit is returned if there is none.
+std::uint32_t reserve_number(MPI_Comm parent, std::uint32_t number) {
+  while (number < mca_pml.pml_max_contextid &&
+         !opal_pointer_array_test_and_set_item(&ompi_mpi_communicators, static_cast<int>(number),
+                                               parent)) {
+    ++number;
+  }
+  return number;
+}
+
+/// Returns a number that every member has reserved.
+tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_Comm parent) {
+  for (std::uint32_t least = ompi_mpi_communicators.lowest_free;;) {
+    const std::uint32_t own = reserve_number(parent, least);
+    const bool reserved = own < mca_pml.pml_max_contextid;
+    const std::optional<Assembly::Range> all = assembly.compare(own);
+    if (reserved && all && all->lowest == all->highest) return own;
+    if (reserved) {
+      opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(own), nullptr);
+    }
+    if (!all) return report_loss(parent);
+    if (all->highest >= mca_pml.pml_max_contextid) return tl::unexpected(MPI_ERR_INTERN);
+    least = all->highest;
+  }
+}
+
+/// As in Open MPI, one that fails here is never freed by the call.
+Outcome establish(MPI_Comm made, MPI_Comm parent, const Assembly& assembly) {
+  const auto number = agree_on_number(assembly, parent);
+  if (!number) return tl::unexpected(number.error());
+  made->c_contextid = *number;
+  opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(*number), made);
+  const bool added = Messenger::instance->add(made);
+  if (added) OMPI_COMM_SET_PML_ADDED(made);
+  const std::optional<Assembly::Range> all_added = assembly.compare(added ? 1 : 0);
+  if (!all_added) return report_loss(parent);
+  if (all_added->lowest == 0 || mca_coll_base_comm_select(made) != OMPI_SUCCESS) {
+    return tl::unexpected(MPI_ERR_INTERN);
+  }
+  return made;
+}
+
+/// Open MPI has checked the arguments, and that this rank is a member.
+int create_from_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* result) {
+  *result = MPI_COMM_NULL;
+  MPI_Comm made = nullptr;
+  const int error = ompi_comm_set(&made, parent, 0, nullptr, 0, nullptr, parent->c_keyhash,
+                                  parent->error_handler, true, group, nullptr);
+  if (error != OMPI_SUCCESS) return error;
+  const Outcome outcome = establish(made, parent, {ranks_in_world(group), purpose_of(parent, tag)});
+  if (!outcome) return outcome.error();
+  std::snprintf(made->c_name, sizeof(made->c_name), "MPI COMMUNICATOR %u GROUP FROM %u",
+                made->c_contextid, parent->c_contextid);
+  *result = made;
+  return OMPI_SUCCESS;
+}
+
+/// What a leader knows, and its group must.
+struct Introduction {
+  std::uint64_t purpose = 0;
+  std::vector<Rank> members;    ///< Of the other group. Empty if the leaders could not meet.
+  std::vector<Rank> on_bridge;  ///< If one of these is lost, the other leader may have given up.
+};
+
+/// With such a tag the leaders' messages fail like a collective's, so neither waits for one that
+/// has heard of a loss and doesn't come. Open MPI's own collectives use the upper half of these
+/// tags.
+int collective_tag_for(int tag) {
+  return INT32_MIN + (tag & (INT32_MAX >> 2));
+}
+
+Introduction meet_leader(MPI_Comm local, MPI_Comm bridge, int leader, int tag) {
+  const std::vector<Rank> own = ranks_in_world(local->c_local_group);
+  std::vector<Rank> others(ompi_comm_size(MPI_COMM_WORLD));
+  MPI_Request sending = nullptr;
+  if (begin_send(own.data(), own.size(), MPI_INT32_T, leader, collective_tag_for(tag),
+                 MCA_PML_BASE_SEND_STANDARD, bridge, &sending) != OMPI_SUCCESS) {
+    return {};
+  }
+  MPI_Status status{};
+  const int error = receive(others.data(), others.size(), MPI_INT32_T, leader,
+                            collective_tag_for(tag), bridge, &status);
+  if (finish(sending, MPI_STATUS_IGNORE) != MPI_SUCCESS || error != MPI_SUCCESS) return {};
+  others.resize(status._ucount / sizeof(Rank));
+  const auto [first, second] = std::minmax(bridge->c_my_rank, leader);
+  return {hash_of(std::array{Rank{first}, Rank{second}}, purpose_of(bridge, tag)), others,
+          ranks_in_world(bridge->c_local_group)};
+}
+
+/// Returns whether there is another group, and this rank has heard of it.
+bool spread(Introduction& news, MPI_Comm local, int leader) {
+  const auto broadcast = [&](auto& values) {
+    const auto bytes = std::as_writable_bytes(std::span(values));
+    return local->c_coll->coll_bcast(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, leader,
+                                     local, local->c_coll->coll_bcast_module) == MPI_SUCCESS;
+  };
+  std::array<std::uint64_t, 3> head{news.purpose, news.members.size(), news.on_bridge.size()};
+  if (!broadcast(head) || head[1] == 0) return false;
+  news.purpose = head[0];
+  news.members.resize(head[1]);
+  news.on_bridge.resize(head[2]);
+  return broadcast(news.members) && broadcast(news.on_bridge);
+}
+
+Outcome join_groups(MPI_Comm local, const Introduction& news) {
+  std::vector<Rank> both = ranks_in_world(local->c_local_group);
+  std::ranges::copy(news.members, std::back_inserter(both));
+  std::ranges::sort(both);
+  if (std::ranges::adjacent_find(both) != both.end()) return tl::unexpected(MPI_ERR_COMM);
+
+  std::vector<int> ranks(news.members.size());
+  std::ranges::transform(news.members, ranks.begin(), &Rank::value);
+  MPI_Group remote = nullptr;
+  MPI_Comm made = nullptr;
+  int error = ompi_group_incl(ompi_mpi_comm_world.comm.c_local_group,
+                              static_cast<int>(ranks.size()), ranks.data(), &remote);
+  if (error != OMPI_SUCCESS) return tl::unexpected(error);
+  // This duplicates the local communicator, and hides a failure to do so.
+  error = ompi_comm_set(&made, local, 0, nullptr, 0, nullptr, nullptr, local->error_handler, false,
+                        local->c_local_group, remote);
+  OBJ_RELEASE(remote);
+  if (error != OMPI_SUCCESS) return tl::unexpected(error);
+  if (Messenger::instance->divided(both)) return report_loss(local);
+  return establish(made, local, {std::move(both), news.purpose, news.on_bridge});
+}
+
+/// The leaders always tell their groups how their meeting went. From then on every member
+/// knows all the others, and sees a loss for itself.
+Outcome make_intercommunicator(MPI_Comm local, int leader, MPI_Comm bridge, int other_leader,
+                               int tag) {
+  if (leader < 0 || leader >= ompi_comm_size(local)) return tl::unexpected(MPI_ERR_ARG);
+  Introduction news;
+  if (ompi_comm_rank(local) == leader) {
+    if (ompi_comm_invalid(bridge) || OMPI_COMM_IS_INTER(bridge)) {
+      return tl::unexpected(MPI_ERR_COMM);
+    }
+    if (ompi_comm_peer_invalid(bridge, other_leader)) return tl::unexpected(MPI_ERR_ARG);
+    news = meet_leader(local, bridge, other_leader, tag);
+  }
+  if (!spread(news, local, leader)) return report_loss(local);
+  return join_groups(local, news);
+}
+
+int create_intercommunicator(MPI_Comm local, int leader, MPI_Comm bridge, int other_leader, int tag,
+                             MPI_Comm* result) {
+  constexpr const char* name = "MPI_Intercomm_create";
+  if (ompi_comm_invalid(local) || OMPI_COMM_IS_INTER(local)) {
+    MPI_Comm world = MPI_COMM_WORLD;
+    return OMPI_ERRHANDLER_INVOKE(world, MPI_ERR_COMM, name);
+  }
+  if (result == nullptr) return OMPI_ERRHANDLER_INVOKE(local, MPI_ERR_ARG, name);
+  const Outcome made = make_intercommunicator(local, leader, bridge, other_leader, tag);
+  *result = made.value_or(MPI_COMM_NULL);
+  if (!made) return OMPI_ERRHANDLER_INVOKE(local, made.error(), name);
+  // MPI_Finalize frees what is left by number, and Open MPI makes up for that in this way.
+  if (OMPI_COMM_CID_IS_LOWER(*result, local)) {
+    OMPI_COMM_SET_EXTRA_RETAIN(*result);
+    OBJ_RETAIN(*result);
+  }
+  return MPI_SUCCESS;
+}
+
+/// Open MPI would crash where the system refuses this. It makes the page read-only again itself.
+bool make_writable(const void* code) {
+  const auto page = static_cast<std::uintptr_t>(::getpagesize());
+  const auto start = reinterpret_cast<std::uintptr_t>(code) / page * page;
+  return ::mprotect(reinterpret_cast<void*>(start), page, PROT_READ | PROT_WRITE | PROT_EXEC) == 0;
+}
+
+/// The function is Open MPI's own, even if a profiling library has one of that name.
+bool redirect(const char* name, const void* replacement) {
+  Dl_info open_mpi{};
+  if (::dladdr(OBJ_CLASS(ompi_communicator_t)->cls_name, &open_mpi) == 0) return false;
+  void* library = ::dlopen(open_mpi.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
+  if (library == nullptr) return false;
+  const void* function = ::dlsym(library, name);
+  ::dlclose(library);
+  return function != nullptr && opal_patcher->patch_address != nullptr && make_writable(function) &&
+         opal_patcher->patch_address(reinterpret_cast<std::uintptr_t>(function),
+                                     reinterpret_cast<std::uintptr_t>(replacement)) == OPAL_SUCCESS;
+}
+
+}  // namespace
+
+bool take_over_creation() {
+  has_patcher =
+      mca_base_framework_open(&opal_patcher_base_framework, MCA_BASE_OPEN_DEFAULT) == OPAL_SUCCESS;
+  if (has_patcher && opal_patcher->patch_address == nullptr) opal_patcher_base_select();
+  return has_patcher &&
+         redirect("ompi_comm_create_group", reinterpret_cast<void*>(create_from_group)) &&
+         redirect("PMPI_Intercomm_create", reinterpret_cast<void*>(create_intercommunicator));
+}
+
+/// Open MPI undoes all redirections once their last user has finished.
+void give_back_creation() {
+  if (std::exchange(has_patcher, false)) mca_base_framework_close(&opal_patcher_base_framework);
+}
+
+}  // namespace orrery::mpi::pml
