@@ -45,8 +45,8 @@ struct MpiWindows : testing::TestWithParam<bool> {
 };
 
 TEST_P(MpiWindows, RandomProgramsMatchTheirModel) {
-  expect_done(two_by_two, 4, {WINDOW_RANDOM, "1", "8"});
-  expect_done("--ranks-per-machine 3", 3, {WINDOW_RANDOM, "2", "8"});
+  expect_done(two_by_two, 4, {WINDOW_RANDOM, "1", "12"});
+  expect_done("--ranks-per-machine 3", 3, {WINDOW_RANDOM, "2", "12"});
 }
 
 TEST_P(MpiWindows, LocksExcludeAndNeverDeadlock) {

@@ -84,8 +84,9 @@ Variables selection(const Scratch& home) {
   return {{"OMPI_MCA_opal_mca_base_component_path", COMPONENT_FOLDER ":SYSTEM_DEFAULT"},
           {"OMPI_MCA_pml", "orrery"},
           {"OMPI_MCA_btl", "self"},
-          {"OMPI_MCA_osc", "orrery"},
+          {"OMPI_MCA_osc", "^sm,rdma,pt2pt,ucx"},
           {"OMPI_MCA_topo", "basic"},
+          {"OMPI_MCA_op", "^avx"},
           {"HOME", home / ""}};
 }
 
