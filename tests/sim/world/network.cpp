@@ -152,6 +152,8 @@ void Network::deliver(const SocketHandle& socket) {
   socket->outgoing.pop_front();
   socket->outgoing_bytes -= segment.bytes.size();
   socket->delivered_bytes += segment.bytes.size();
+  if (outages_.passes(socket->other->site, socket->site))
+    socket->acknowledged_bytes = socket->delivered_bytes;
   if (!socket->outgoing.empty()) schedule(socket, socket->outgoing.front().due);
   if (socket->open && std::exchange(socket->awaits_room, false)) {
     timeline_.after(0s, [socket] {

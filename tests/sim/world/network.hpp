@@ -52,6 +52,7 @@ struct Socket {
   std::size_t outgoing_bytes = 0;
   Duration back_off{};
   std::uint64_t delivered_bytes = 0;
+  std::uint64_t acknowledged_bytes = 0;  ///< All that a sender's kernel can know of those.
 };
 /// Keeps both ends alive.
 using SocketHandle = std::shared_ptr<Socket>;
