@@ -27,23 +27,25 @@ class Path : public CheckedWorld {
 };
 
 TEST(ConnectionProgress, ADeadLaneIsReplacedThoughTheOthersGoOn) {
-  Path world(1);
-  ASSERT_TRUE(world.ends_within(world.transfer(4 * mebibyte), 1s));
-  const Socket* dead = nullptr;
-  std::uint64_t dials = 0;
-  world.network.drops = [&](const Socket& socket, const Segment& segment) {
-    if (dead == nullptr && is_piece(segment)) {
-      dead = &socket;
-      dials = world.network.traffic(0).dials;
-    }
-    return &socket == dead && world.network.traffic(0).dials == dials;
-  };
-  const Operation& block = world.transfer(512 * kibibyte);
-  for (int count = 0; count < 20 && !block.done(); ++count) {
-    world.run_for(100ms);
-    world.transfer(300 * kibibyte);
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Path world(seed);
+    const auto dials = [&] {
+      return world.network.traffic(0).dials + world.network.traffic(1).dials;
+    };
+    const Operation& block = world.transfer(16 * mebibyte);
+    world.run_for(5ms);
+    // The other lane brings its slices late, which must not put the replacement off.
+    const Instant late = world.timeline.now() + 500ms;
+    const std::uint64_t dials_at_first = dials();
+    const Socket* dead = nullptr;
+    world.network.drops = [&](const Socket& socket, const Segment& segment) {
+      if (!is_piece(segment) || dials() != dials_at_first) return false;
+      if (dead == nullptr) dead = &socket;
+      return &socket == dead || world.timeline.now() < late;
+    };
+    EXPECT_FALSE(world.ends_within(block, 900ms)) << seed;
+    EXPECT_TRUE(world.ends_within(block, 400ms) && block.succeeded()) << seed;
   }
-  EXPECT_TRUE(block.succeeded());
 }
 
 TEST(ConnectionProgress, RefusedReadsAreNoStall) {
