@@ -130,6 +130,8 @@ void FailureCheck::time_operation(const Operation& operation) {
 
   const Instant due = due_for(wait, operation);
   if (due == Instant::max()) return;
+  if (operation.owner->was_held_up(due, due) && world_.now() <= operation.owner->hears_by(due))
+    return;
   slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
   world_.timeline.require(world_.now() <= due, "promise 4: {} is {:.2f} s late for a lost peer",
                           operation, seconds(world_.now() - due));
@@ -251,7 +253,8 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
       if (succeeded && std::max(standing.returned_at, process->attached_at) >= since) continue;
       // A peer that was reported lost and then back has failed that wildcard. The next is timed.
       const Instant posted = std::max({since, process->attached_at, standing.returned_at});
-      const Instant due = error_due(world_, listener, posted, only != nullptr ? &lost : nullptr);
+      const Instant due =
+          process->hears_by(error_due(world_, listener, posted, only != nullptr ? &lost : nullptr));
       if (due > world_.now()) {
         check_everybody_told_at(due);
         continue;
@@ -311,7 +314,7 @@ void FailureCheck::check_wildcard(const Operation& receive) {
   const Moment doom = entry.mapped();
   const bool obeyed = receive.report->matched != 0
                           ? world_.history[receive.report->value].posted.step < doom.step
-                          : world_.now() - doom.time <= deadline;
+                          : world_.now() <= receive.owner->hears_by(doom.time + deadline);
   world_.timeline.require(obeyed, "promise 4: {} ignored the loss of a member", receive);
 }
 

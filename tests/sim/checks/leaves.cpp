@@ -42,7 +42,7 @@ void LeaveCheck::conclude(bool /*drained*/) {
 
 void LeaveCheck::check(const Leave& leave, Instant pending_until) {
   if (pending_until <= leave.operation->called_at + error_deadline) return;
-  const Instant due = std::min(due_for(leave), pending_until);
+  const Instant due = std::min(leave.operation->owner->hears_by(due_for(leave)), pending_until);
   world_.timeline.require(pending_until == due, "promise 4: {} is {:.2f} s late", *leave.operation,
                           seconds(pending_until - due));
 }

@@ -13,6 +13,9 @@ constexpr Duration aftermath = 2s;
 /// flight.
 constexpr Duration aftermath_of_loss = 100ms;
 
+/// What a holdup has put off is tried again at each tick, a little of it at first.
+constexpr Duration aftermath_of_holdup = 2 * core::tick_interval;
+
 bool has_bytes(const Operation& operation) {
   return operation.succeeded() || operation.ended_with(Cause::truncated);
 }
@@ -151,7 +154,8 @@ void ProgressCheck::judge(const Transfer& transfer) {
   // No bound is below the allowance, so a quick transfer's wire time need not be worked out.
   const Duration bound = took <= allowance / 2 ? allowance : bound_of(transfer);
   const bool late = took > bound;
-  if (is_disturbed(transfer, transfer.start + std::min(took, bound))) {
+  const Instant until = transfer.start + std::min(took, bound);
+  if (is_disturbed(transfer, until) || is_held_up(transfer, until)) {
     ++timings_.apart;
     timings_.slow_apart += late ? 1 : 0;
     return;
@@ -172,6 +176,16 @@ Duration ProgressCheck::bound_of(const Transfer& transfer) const {
     wire_time += (transfer.first_contact ? 3 : 1) * 2 * (shape.latency + shape.jitter);
   }
   return 2 * wire_time + allowance;
+}
+
+/// Only the memory of its own two processes counts.
+bool ProgressCheck::is_held_up(const Transfer& transfer, Instant until) const {
+  const Operation& operation = *transfer.operation;
+  const Process* other = operation.kind == Kind::access
+                             ? operation.region->owner
+                             : world_.history[operation.report->value].owner;
+  const Instant from = transfer.start - aftermath_of_holdup;
+  return operation.owner->was_held_up(from, until) || other->was_held_up(from, until);
 }
 
 bool ProgressCheck::is_disturbed(const Transfer& transfer, Instant until) const {

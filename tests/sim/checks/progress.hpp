@@ -43,6 +43,7 @@ class ProgressCheck final : public Observer {
   void judge(const Transfer& transfer);
   [[nodiscard]] Duration bound_of(const Transfer& transfer) const;
   /// Whether the contract reports it apart, for something that began by `until`.
+  [[nodiscard]] bool is_held_up(const Transfer& transfer, Instant until) const;
   [[nodiscard]] bool is_disturbed(const Transfer& transfer, Instant until) const;
 
   World& world_;

@@ -58,6 +58,7 @@ void Mischief::strike(Site site) {
   if (temper_ == Temper::stops && !random_.one_in(4)) return stop_and_cut(site);
   if (temper_ == Temper::flaps && !random_.one_in(8)) return flap(site);
   if (temper_ == Temper::leavers && random_.one_in(2)) return make_rank_leave(site);
+  if (temper_ == Temper::holdups && random_.one_in(2)) return hold_up(site);
   if (choice < 3) return world_.reset_a_connection(site);
   if (choice < 7) return cut(site);
   if (choice < 8) return cut_a_tenth(site);
@@ -183,6 +184,21 @@ void Mischief::stop_and_cut(Site site) {
   world_.timeline.after(cut_at, [=, this] {
     if (!relented_) cut(site, cut_length);
   });
+}
+
+/// The rank has work to do, and its stuck copy may outlast a whole fault and the return after it.
+void Mischief::hold_up(Site site) {
+  Process* process = running_process(site);
+  if (process == nullptr) return;
+  const Duration length = random_.one_in(2) ? random_.up_to(1s) : random_.between(0s, 12s);
+  process->agent().hold_up(*process, length, random_.below(4),
+                           random_.one_in(4) ? Agent::Slow::lane : Agent::Slow::porter);
+  remedies_.emplace_back([process] { process->agent().end_holdup(*process); });
+  workload_.burst(process);
+  world_.timeline.after(random_.between(0s, length), [=, this] {
+    if (!relented_) workload_.burst(process);
+  });
+  if (random_.one_in(2)) world_.timeline.after(random_.up_to(1s), [=, this] { strike(site); });
 }
 
 void Mischief::kill_rank(Site site) {

@@ -11,6 +11,7 @@ enum class Temper : std::uint8_t {
   stops,     ///< Mostly stops that are overdue when their machine is cut off.
   flaps,     ///< Mostly harmless outages in quick succession, with a lasting fault among them.
   leavers,   ///< Anything, and many ranks that leave, fail and are restarted.
+  holdups,   ///< Anything, and many ranks whose memory is slow, often across another fault.
 };
 
 class Mischief {
@@ -40,6 +41,7 @@ class Mischief {
   void flap(Site site);
   void stop_rank(Site site);
   void stop_and_cut(Site site);
+  void hold_up(Site site);
   void kill_rank(Site site);
   void make_rank_leave(Site site);
   void kill_in_mid_leave(Process& process);

@@ -23,9 +23,9 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}\n", plan.seed,
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}\n", plan.seed,
                            plan.machines, plan.stops ? " --stops" : "",
-                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "");
+                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -81,6 +81,7 @@ Temper some_temper(const TrialPlan& plan, Random& random) {
   if (plan.stops) return Temper::stops;
   if (plan.flaps) return Temper::flaps;
   if (plan.leavers) return Temper::leavers;
+  if (plan.holdups) return Temper::holdups;
   return random.one_in(5) ? Temper::harmless : Temper::anything;
 }
 

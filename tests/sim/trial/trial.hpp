@@ -16,6 +16,7 @@ struct TrialPlan {
   bool stops = false;        ///< Whether most faults are a long stop with a cut near its end.
   bool flaps = false;        ///< Whether to favour harmless outages in quick succession.
   bool leavers = false;      ///< Favours ranks that leave, fail and are restarted.
+  bool holdups = false;      ///< Favours copies that the agent has to leave behind.
   bool verbose = false;
 };
 

@@ -176,6 +176,7 @@ Process& Agent::process_of(core::SessionId session) {
 void Agent::complete(core::SessionId session, const wire::CompletionReport& report,
                      ByteView payload) {
   Process& process = process_of(session);
+  if (!payload.empty() && is_slow(process)) begin_holdup(session, [](ByteQueue&) { return true; });
   if (!is_held_up(session)) return process.on_completion(report, payload);
   holdups_.at(&process).reports.emplace_back(
       [&process, report, kept = std::vector(payload.begin(), payload.end())] {
@@ -193,8 +194,8 @@ bool Agent::read(core::SessionId session, std::uint64_t address, ByteSpan into) 
   Process& process = process_of(session);
   if (into.empty() || !holdups_.contains(&process)) return process.read(address, into);
   if (is_held_up(session)) return false;
-  if (!begins_holdup(session)) return process.read(address, into);
-  end_holdup_later(session, [&process, address, length = into.size()](ByteQueue& read) {
+  if (!is_slow(process)) return process.read(address, into);
+  begin_holdup(session, [&process, address, length = into.size()](ByteQueue& read) {
     return process.read(address, read.extend(length));
   });
   return false;
@@ -204,38 +205,63 @@ bool Agent::write(core::SessionId session, std::uint64_t address, ByteView bytes
   Process& process = process_of(session);
   if (bytes.empty() || !holdups_.contains(&process)) return process.write(address, bytes);
   if (is_held_up(session)) return false;
-  if (!begins_holdup(session)) return process.write(address, bytes);
-  end_holdup_later(session, [&process, address, kept = std::vector(bytes.begin(), bytes.end())](
-                                ByteQueue&) { return process.write(address, kept); });
+  if (!is_slow(process)) return process.write(address, bytes);
+  begin_holdup(session, [&process, address, kept = std::vector(bytes.begin(), bytes.end())](
+                            ByteQueue&) { return process.write(address, kept); });
   return false;
 }
 
-void Agent::hold_up(Process& process, Duration time, std::size_t spared) {
-  holdups_.emplace(&process, Holdup{time, spared});
+void Agent::hold_up(Process& process, Duration time, std::size_t spared, Slow slow) {
+  holdups_.emplace(&process, Holdup{time, spared, slow});
+}
+
+void Agent::end_holdup(Process& process) {
+  const auto found = holdups_.find(&process);
+  if (found == holdups_.end()) return;
+  if (!found->second.copy) return void(holdups_.erase(found));
+  end_holdup(process, process.holdups.size());
 }
 
 bool Agent::is_held_up(core::SessionId session) {
   if (holdups_.empty()) return false;
   const auto found = holdups_.find(sessions_.at(session.value));
-  return found != holdups_.end() && found->second.is_on;
+  return found != holdups_.end() && found->second.copy;
 }
 
-bool Agent::begins_holdup(core::SessionId session) {
-  Holdup& holdup = holdups_.at(sessions_.at(session.value));
-  holdup.is_on = holdup.spared-- == 0;
-  return holdup.is_on;
+/// Counts a copy of that kind. True if it is the one that takes long.
+bool Agent::is_slow(const Process& process, Slow kind) {
+  const auto found = holdups_.find(&process);
+  if (found == holdups_.end()) return false;
+  Holdup& holdup = found->second;
+  return !holdup.copy && holdup.slow == kind && holdup.spared-- == 0;
 }
 
-void Agent::end_holdup_later(core::SessionId session, std::function<bool(ByteQueue& read)> copy) {
-  const Process* process = sessions_.at(session.value);
-  const Action end = [this, session, process, copy = std::move(copy)] {
+void Agent::begin_holdup(core::SessionId session, std::function<bool(ByteQueue& read)> copy) {
+  Process& process = *sessions_.at(session.value);
+  Holdup& holdup = holdups_.at(&process);
+  world_.timeline.trace("{} is held up", process);
+  holdup.copy = std::move(copy);
+  process.holdups.emplace_back(world_.now(), Instant::max());
+  world_.timeline.after(holdup.time, [this, &process, number = process.holdups.size()] {
+    end_holdup(process, number);
+  });
+}
+
+/// Unless the process's holdup of that number is over.
+void Agent::end_holdup(Process& process, std::size_t number) {
+  handle_soon([this, &process, number] {
+    Instant& end = process.holdups.at(number - 1).second;
+    if (end != Instant::max()) return;
+    end = world_.now();
+    world_.timeline.trace("{} is no longer held up", process);
     ByteQueue read;
-    const bool succeeded = copy(read);
-    const auto ended = holdups_.extract(process);
+    const bool succeeded = holdups_.at(&process).copy(read);
+    const auto ended = holdups_.extract(&process);
     for (const Action& report : ended.mapped().reports) report();
-    engine_->holdup_ended(session, succeeded, read.bytes());
-  };
-  world_.timeline.after(holdups_.at(process).time, [this, end] { handle_soon(end); });
+    const auto session = std::ranges::find(sessions_, &process) - sessions_.begin();
+    engine_->holdup_ended({static_cast<std::uint32_t>(session)}, succeeded, read.bytes());
+    if (world_.after_fault) world_.after_fault();
+  });
 }
 
 bool Agent::is_exiting(core::SessionId session) {

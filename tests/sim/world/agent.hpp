@@ -11,6 +11,8 @@ namespace orrery::sim {
 class Agent final : core::Host, Station {
  public:
   enum class State : std::uint8_t { running, paused, crashed, exited };
+  /// Whose copy takes long: the control thread's, or that of a lane from another machine.
+  enum class Slow : std::uint8_t { porter, lane };
   struct Pause {
     Instant start;
     Instant end = Instant::max();
@@ -37,8 +39,10 @@ class Agent final : core::Host, Station {
   void execute(Process& process, ByteView record);
   void notice_death(Process& process);
   void notice_exit(const wire::RankExit& exit);
-  /// After `spared` more reads and writes of the process's memory, the next takes so long.
-  void hold_up(Process& process, Duration time, std::size_t spared = 0);
+  /// After `spared` more such copies to or from the process's memory, the next takes so long.
+  void hold_up(Process& process, Duration time, std::size_t spared = 0, Slow slow = Slow::porter);
+  /// Ends it ahead of its time, or calls it off.
+  void end_holdup(Process& process);
   /// No process will attach any more. The agent exits once the rest of its job has finished too.
   void finish();
 
@@ -109,7 +113,8 @@ class Agent final : core::Host, Station {
   struct Holdup {
     Duration time;
     std::size_t spared = 0;
-    bool is_on = false;
+    Slow slow{};
+    std::function<bool(ByteQueue& read)> copy;  ///< Null until it has begun.
     std::vector<Action> reports;
   };
 
@@ -129,8 +134,9 @@ class Agent final : core::Host, Station {
   void on_datagram(ByteView bytes) override;
 
   Process& process_of(core::SessionId session);
-  bool begins_holdup(core::SessionId session);
-  void end_holdup_later(core::SessionId session, std::function<bool(ByteQueue& read)> copy);
+  bool is_slow(const Process& process, Slow kind = Slow::porter);
+  void begin_holdup(core::SessionId session, std::function<bool(ByteQueue& read)> copy);
+  void end_holdup(Process& process, std::size_t number);
   void advance();
   void watch_ranks();
   void keep_ticking();
@@ -164,6 +170,8 @@ class Agent final : core::Host, Station {
   void on_frames(wire::MachineId machine, ByteView bytes);
   std::size_t read_frames(wire::MachineId machine, ByteView bytes);
   void on_piece(Connection& connection, const Segment& piece);
+  void get_stuck(wire::MachineId machine, const core::SliceJob& job, std::uint64_t offset,
+                 std::vector<std::byte> bytes);
   void add_lane(wire::MachineId machine);
   void pump_soon(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);
   void pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);

@@ -290,12 +290,17 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
   if (piece.source == wire::SourceState::unreadable) connection.outcome = Cause::message_withdrawn;
   if (piece.source == wire::SourceState::exiting) connection.outcome = Cause::peer_died;
   const bool last = piece.offset + piece.bytes.size() == piece.slice.length;
+  const auto sticks = [&] {
+    return machine != self_ && is_slow(process_of(job.session), Slow::lane);
+  };
   bool written = true;
   if (!job.guarded) {
+    if (sticks()) return get_stuck(machine, job, piece.offset, piece.bytes);
     written = process_of(job.session).write(job.memory.address + piece.offset, piece.bytes);
   } else {
     connection.held.insert(connection.held.end(), piece.bytes.begin(), piece.bytes.end());
     if (last && connection.outcome == Cause::none) {
+      if (sticks()) return get_stuck(machine, job, 0, connection.held);
       written = process_of(job.session).write(job.memory.address, connection.held);
       if (written) stored_bytes_[job.slice] = connection.held.size();
     }
@@ -305,6 +310,19 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
   handle_soon([this, machine, header = piece.slice, outcome = connection.outcome] {
     engine_->slice_landed(machine, header.slice, outcome, header.registered != 0);
   });
+}
+
+/// A lane that is stuck goes with its connection, and its last store lands when the holdup ends.
+void Agent::get_stuck(wire::MachineId machine, const core::SliceJob& job, std::uint64_t offset,
+                      std::vector<std::byte> bytes) {
+  begin_holdup(job.session, [this, job, offset, bytes = std::move(bytes)](ByteQueue&) {
+    const bool written = sessions_[job.session.value]->write(job.memory.address + offset, bytes);
+    if (written && job.guarded) stored_bytes_[job.slice] = bytes.size();
+    return false;
+  });
+  const Site other = world_.agent_believed(*this, machine).site();
+  world_.note_reset(site_, other);
+  engine_->connection_broke(machine);
 }
 
 }  // namespace orrery::sim

@@ -302,6 +302,19 @@ bool Process::is_member(wire::PeerId peer, Context context) const {
   return enrolled != members_.end() ? enrolled->second.contains(peer) : agent_.is_rank(peer);
 }
 
+Instant Process::hears_by(Instant made) const {
+  for (const auto& [start, end] : holdups) {
+    if (start <= made && made < end) return end;
+  }
+  return made;
+}
+
+bool Process::was_held_up(Instant from, Instant until) const {
+  return std::ranges::any_of(holdups, [&](const std::pair<Instant, Instant>& holdup) {
+    return holdup.first <= until && holdup.second >= from;
+  });
+}
+
 void Process::become(State next) {
   if (state == State::stopped) stops.emplace_back(changed_at, world_.now());
   if (!halted()) {

@@ -86,6 +86,9 @@ class Process {
   }
   [[nodiscard]] bool halted() const { return state == State::stopped || state == State::dead; }
   [[nodiscard]] bool is_member(wire::PeerId peer, Context context) const;
+  /// When a report that is made by then reaches the process: at the end of any holdup.
+  [[nodiscard]] Instant hears_by(Instant made) const;
+  [[nodiscard]] bool was_held_up(Instant from, Instant until) const;
   void become(State next);
 
   State state = State::running;
@@ -95,6 +98,8 @@ class Process {
       halted_at;  ///< When it last stopped running. A stop that ends in death counts from the stop.
   std::vector<std::pair<Instant, Instant>> stops;  ///< The start and end of those that are over.
   bool has_run = false;                            ///< Since its agent last looked for a pulse.
+  /// The start and end of each holdup. One that lasts ends at Instant::max().
+  std::vector<std::pair<Instant, Instant>> holdups;
   bool receiving = true;
   bool released = false;
   bool flushed_before_leaving = false;

@@ -224,9 +224,12 @@ void World::heal(Outage& cut) {
 
 void World::reset_a_connection(Site site) {
   const auto other = agent(site).reset_a_connection();
-  if (!other) return;
-  timeline.trace("FAULT a connection between sites {} and {} is reset", site, *other);
-  outages.end(outages.begin({Outage::Kind::reset, mask({site}), mask({*other})}));
+  if (other) note_reset(site, *other);
+}
+
+void World::note_reset(Site site, Site other) {
+  timeline.trace("FAULT a connection between sites {} and {} is reset", site, other);
+  outages.end(outages.begin({Outage::Kind::reset, mask({site}), mask({other})}));
 }
 
 std::vector<bool> World::mask(const std::vector<Site>& members) const {

@@ -83,6 +83,7 @@ class World {
               bool inward = true);
   void heal(Outage& cut);
   void reset_a_connection(Site site);
+  void note_reset(Site site, Site other);
 
   Timeline timeline;
   Outages outages{timeline};
