@@ -79,15 +79,14 @@ std::size_t Sessions::take_commands() {
   std::size_t count = 0;
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];
-    if (session.commands.ready() && !session.ended) count += take_commands(session);
+    if (session.has_commands()) count += take_commands(session);
   }
   return count;
 }
 
 bool Sessions::has_commands() const {
-  return std::ranges::any_of(active_, [&](core::SessionId id) {
-    return !by_id_[id.value]->ended && by_id_[id.value]->commands.ready();
-  });
+  return std::ranges::any_of(active_,
+                             [&](core::SessionId id) { return by_id_[id.value]->has_commands(); });
 }
 
 std::size_t Sessions::take_commands(Session& session) {
@@ -105,7 +104,8 @@ std::size_t Sessions::take_commands(Session& session) {
                                                    [reader]() mutable { return reader.read(); });
     }
     const ByteView record = reader.read();
-    if (record.empty() || !turn.admits(record)) break;
+    if (record.empty() || !engine_.takes_command_of(*session.endpoint) || !turn.admits(record))
+      break;
     session.commands = reader;
     ++count;
     if (!engine_.command(*session.endpoint, record)) end(session);

@@ -20,6 +20,10 @@ struct Session {
           transport::RankMemory rank_memory, Porters& porters);
 
   [[nodiscard]] bool has_died() const { return transport::DeathMark::is_on(channel.rank_death); }
+  /// Those of a rank that is held up wait in its ring.
+  [[nodiscard]] bool has_commands() const {
+    return commands.ready() && !ended && !copier.is_held_up();
+  }
 
   Descriptor socket;
   Descriptor process;

@@ -16,11 +16,16 @@ bool is_possible(wire::Extent memory) {
 
 }  // namespace
 
+/// A command is a sign of life.
+bool Engine::takes_command_of(Endpoint& endpoint) {
+  if (endpoints_.seat_of(endpoint).member.state == wire::MemberState::stopped)
+    rank_watched(endpoint, Silence(tick_interval));
+  return !environment_.host.is_held_up(*endpoint.session);
+}
+
 bool Engine::command(Endpoint& endpoint, ByteView record) {
   using namespace wire;
   if (record.empty() || endpoint.leave_request) return false;
-  if (endpoints_.seat_of(endpoint).member.state == MemberState::stopped)
-    rank_watched(endpoint, Silence(tick_interval));
   switch (static_cast<CommandKind>(record.front())) {
     case CommandKind::send: return decode<SendCommand>(endpoint, record);
     case CommandKind::receive: return decode<ReceiveCommand>(endpoint, record);

@@ -54,6 +54,9 @@ class Engine final : LinkObserver {
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
                                                      bool survivor, wire::Owner owner = {});
+  /// Asked before each command. If false, the rank is held up, and its commands must wait for the
+  /// end of that.
+  [[nodiscard]] bool takes_command_of(Endpoint& endpoint);
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that takes only what this admits in each round serves all its ranks promptly.

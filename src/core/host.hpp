@@ -62,7 +62,8 @@ class Host {
   /// Whether a copy that the host no longer waits for may still touch the session's memory. That
   /// begins in a `read` or `write` which fails while its copy goes on, or in any other call that
   /// names the session, or in `disconnect`. It lasts until just before `Engine::holdup_ended`.
-  /// Meanwhile no report reaches the session, and a `read` or `write` that fails has done nothing.
+  /// Meanwhile no report reaches the session, no command is taken from it, and a `read` or `write`
+  /// that fails has done nothing.
   virtual bool is_held_up(SessionId /*session*/) { return false; }
   /// Asked after an access has failed. If true, `Engine::rank_died` is sure to follow.
   virtual bool is_exiting(SessionId /*session*/) { return false; }

@@ -126,6 +126,11 @@ struct Endpoint {
   std::optional<wire::PeerId> untold_peer;
   MachineSet message_holders;  ///< The machines that may keep messages of this endpoint unmatched.
 
+  /// In a holdup: the machines from which a write or atomic may yet land. None is told that this
+  /// endpoint is back before then, as its origin may have seen that operation fail.
+  std::set<wire::MachineId> late_writers;
+  std::set<wire::MachineId> untold_of_return;  ///< Those whose rosters have left it out.
+
   std::vector<RequestRecord> requests;
   std::size_t unfinished = 0;  ///< Requests and regions: what may still touch its memory.
 

@@ -76,8 +76,25 @@ void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView pa
     return settle(route, id, Cause::none);
   if (!host.is_held_up(session)) return settle(route, id, Cause::bad_buffer);
   late_slices_[session] = {machine.id, id};
+  note_late_write(transfer.pull);
   // It has left the stream, so others may have its share of the window.
   route.small_window.give_back(std::exchange(route.slices.at(id).range.length, 0));
+}
+
+/// For a slice that may not have been stored in full. True if it is of a write, and may yet be.
+bool Puller::note_late_write(const Pull& pull) const {
+  if (pull.purpose != Pull::Purpose::write || !environment_.host.is_held_up(*pull.endpoint->session))
+    return false;
+  pull.endpoint->late_writers.insert(pull.report.peer.machine);
+  return true;
+}
+
+/// Its origin must not hear of its end before that, unless the link has been lost.
+bool Puller::may_yet_store(const Transfer& transfer) {
+  const Pull& pull = transfer.pull;
+  return std::ranges::any_of(transfer.gaps, [](const Range& gap) { return gap.still_landing.has_value(); }) &&
+         environment_.host.is_held_up(*pull.endpoint->session) &&
+         directory_[pull.report.peer.machine].link.wanted();
 }
 
 void Puller::holdup_ended(SessionId session, bool succeeded) {
@@ -168,10 +185,7 @@ void Puller::interrupt(Machine& machine) {
     if (stored < slice.range.length) {
       Transfer& transfer = transfers_[slice.transfer];
       transfer.gaps.push_back({slice.range.offset + stored, slice.range.length - stored});
-      if (transfer.pull.purpose == Pull::Purpose::write &&
-          environment_.host.is_held_up(*transfer.pull.endpoint->session)) {
-        transfer.gaps.back().still_landing = id;
-      }
+      if (note_late_write(transfer.pull)) transfer.gaps.back().still_landing = id;
     }
     review(slice.transfer);
     return true;
@@ -257,7 +271,11 @@ void Puller::abort(Machine& machine, Cause cause) {
   if (found == routes_.end()) return;
   abort_if([&](const Pull& pull) { return pull.report.peer.machine == machine.id; }, cause);
   Route& route = found->second;
-  while (!route.slices.empty()) settle(route, route.slices.begin()->first, cause);
+  while (!route.slices.empty()) {
+    const auto& [id, slice] = *route.slices.begin();
+    if (!slice.in_stream) note_late_write(transfers_[slice.transfer].pull);
+    settle(route, id, cause);
+  }
   route.end_stall();
 }
 
@@ -319,7 +337,7 @@ void Puller::review(PoolIndex index) {
   if (transfer.wants_more()) {
     if (!transfer.rests) give_turn(index);
   } else if (transfer.outstanding == 0 && !transfer.awaits_obituary) {
-    finish(index);
+    may_yet_store(transfer) ? rest(index) : finish(index);
   }
 }
 

@@ -166,6 +166,8 @@ class Puller {
   /// Frees what the slice holds. For a write on a lane, returns how much of it has been stored.
   std::uint64_t retire(Route& route, wire::SliceId id, const Slice& slice);
   void place(Machine& machine, Route& route, wire::SliceId id, ByteView payload);
+  bool note_late_write(const Pull& pull) const;
+  bool may_yet_store(const Transfer& transfer);
   void put_off(Route& route, wire::SliceId id);
   void rest(PoolIndex index);
   void wake_resting();

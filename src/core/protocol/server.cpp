@@ -222,7 +222,7 @@ std::optional<Cause> Server::touch(Machine& machine, Endpoint& owner, wire::Exte
     environment_.count_received(Protocol::eager, payload.size(), false);
     return environment_.host.write(session, memory.address, payload)
                ? Cause::none
-               : fail_or_await(session, {&machine, answer, frame.key});
+               : fail_or_await_store(owner, {&machine, answer, frame.key});
   }
   if (frame.mode == wire::AccessMode::write) {
     puller_.start({.purpose = Pull::Purpose::write,
@@ -234,14 +234,15 @@ std::optional<Cause> Server::touch(Machine& machine, Endpoint& owner, wire::Exte
                    .key = frame.key});
     return std::nullopt;
   }
-  return apply_atomic(machine, session, memory, frame, answer);
+  return apply_atomic(machine, owner, memory, frame, answer);
 }
 
 /// Every atomic on this machine's memory, local or remote, passes through here on one thread.
-std::optional<Cause> Server::apply_atomic(Machine& machine, SessionId session, wire::Extent memory,
+std::optional<Cause> Server::apply_atomic(Machine& machine, Endpoint& owner, wire::Extent memory,
                                           const wire::AccessFrame& frame,
                                           wire::FinishFrame answer) {
   Host& host = environment_.host;
+  const SessionId session = *owner.session;
   const std::uint64_t width = memory.length;
   if ((width != 4 && width != 8) || memory.address % width != 0) return Cause::bad_argument;
   if (may_overlap_late_atomic(memory.address)) return Cause::try_again;
@@ -254,7 +255,7 @@ std::optional<Cause> Server::apply_atomic(Machine& machine, SessionId session, w
   const std::uint64_t next =
       frame.operand + (frame.mode == wire::AccessMode::fetch_add ? found : 0);
   if (changes && !host.write(session, memory.address, bytes_of(next).first(width)))
-    return fail_or_await(session, {&machine, answer, frame.key, memory.address});
+    return fail_or_await_store(owner, {&machine, answer, frame.key, memory.address});
   links_.reply(machine, answer);
   return std::nullopt;
 }
@@ -264,6 +265,12 @@ std::optional<Cause> Server::fail_or_await(SessionId session, const LateAnswer& 
   regions_.hold(late.key);
   late_answers_.emplace(session, late);
   return std::nullopt;
+}
+
+std::optional<Cause> Server::fail_or_await_store(Endpoint& owner, const LateAnswer& late) {
+  const auto failure = fail_or_await(*owner.session, late);
+  if (!failure) owner.late_writers.insert(late.machine->id);
+  return failure;
 }
 
 /// Another endpoint may expose the same word, at any address that has the same place in its page.

@@ -66,10 +66,11 @@ class Server {
                                      const wire::AccessFrame& frame);
   std::optional<Cause> touch(Machine& machine, Endpoint& owner, wire::Extent memory,
                              const wire::AccessFrame& frame, ByteView payload);
-  std::optional<Cause> apply_atomic(Machine& machine, SessionId session, wire::Extent memory,
+  std::optional<Cause> apply_atomic(Machine& machine, Endpoint& owner, wire::Extent memory,
                                     const wire::AccessFrame& frame, wire::FinishFrame answer);
   /// For a copy that has not succeeded.
   std::optional<Cause> fail_or_await(SessionId session, const LateAnswer& late);
+  std::optional<Cause> fail_or_await_store(Endpoint& owner, const LateAnswer& late);
   [[nodiscard]] bool may_overlap_late_atomic(std::uint64_t address) const;
 
   Environment& environment_;

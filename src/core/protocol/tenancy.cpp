@@ -137,6 +137,9 @@ bool Tenancy::watch(Endpoint& endpoint, const Silence& silence) {
   liveness_changed_ = true;
   if (seat.member.state == MemberState::stopped) {
     if (!liveness.runs(environment_.now)) return false;
+    // The writes that have failed for this stop must have landed, or be sure not to.
+    holders_.puller.fence_writes(endpoint.id);
+    if (!endpoint.late_writers.empty()) return false;
     liveness.begin_new_life();
     change(seat, MemberState::present);
     holders_.losses.reconcile(endpoint);
@@ -233,9 +236,24 @@ void Tenancy::write_roster(Machine& machine) {
     const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
     // A machine that had no link when a rank left would take its successor for news of a death.
     std::ranges::for_each(seat.earlier_leavers, tell);
-    tell(seat.member);
+    if (seat.member.state == MemberState::present &&
+        seat.endpoint->late_writers.contains(machine.id)) {
+      seat.endpoint->untold_of_return.insert(machine.id);
+    } else {
+      tell(seat.member);
+    }
   }
   stream.append(wire::RosterFrame{});
+}
+
+void Tenancy::holdup_ended(SessionId session) {
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (endpoint.session != session) return;
+    const Seat& seat = endpoints_.seat_of(endpoint);
+    endpoint.late_writers.clear();
+    for (const wire::MachineId machine : std::exchange(endpoint.untold_of_return, {}))
+      links_.reply(directory_[machine], as_told(seat, seat.member));
+  });
 }
 
 Seat& Tenancy::add_seat() {

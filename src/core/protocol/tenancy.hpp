@@ -9,6 +9,9 @@
 // A successor of the agent takes the seats over from the ledger. A process that had attached is
 // awaited: nobody hears of it until it has attached again, or has stayed away for a lease, which
 // counts as a stop.
+//
+// An endpoint with a write that is held up stays stopped, or lost to that write's machine, until
+// the write has landed.
 #pragma once
 
 #include "core/membership/detector.hpp"
@@ -62,6 +65,7 @@ class Tenancy {
   /// `gap` is the time since the last tick.
   void tick(Duration gap);
   void write_roster(Machine& machine);
+  void holdup_ended(SessionId session);
   /// Lets go of the departed endpoints that nothing refers to any more.
   void flush() {
     if (std::exchange(liveness_changed_, false)) tell_of_endpoints();

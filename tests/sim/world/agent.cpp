@@ -59,7 +59,10 @@ void Agent::take_command(Process& process, Action take) {
   if (state_ == State::paused) {
     waiting_commands_.push_back([this, &process, take] { take_command(process, take); });
   } else if (alive() && !mourned_.contains(&process)) {
-    handle(take);
+    handle([&] {
+      if (process.released || engine_->takes_command_of(process.endpoint())) return take();
+      holdups_.at(&process).commands.push_back(take);
+    });
   }
 }
 
@@ -260,6 +263,7 @@ void Agent::end_holdup(Process& process, std::size_t number) {
     for (const Action& report : ended.mapped().reports) report();
     const auto session = std::ranges::find(sessions_, &process) - sessions_.begin();
     engine_->holdup_ended({static_cast<std::uint32_t>(session)}, succeeded, read.bytes());
+    for (const Action& take : ended.mapped().commands) take_command(process, take);
     if (world_.after_fault) world_.after_fault();
   });
 }

@@ -116,6 +116,7 @@ class Agent final : core::Host, Station {
     Slow slow{};
     std::function<bool(ByteQueue& read)> copy;  ///< Null until it has begun.
     std::vector<Action> reports;
+    std::vector<Action> commands;
   };
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
