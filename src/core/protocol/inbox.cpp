@@ -120,7 +120,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
       .length = frame.length,
       .proposal = frame.proposal,
       .at_sender = frame.proposal != Protocol::eager,
-      .collectable = frame.collectable != 0 && frame.length > 0 && frame.length <= eager_limit,
+      .collectable = frame.collectable != 0 && frame.length > 0 && frame.length <= wire::payload_limit,
       .ticket = {machine.link.received},
       .source = {machine.id, frame.source}};
   if (envelope.length != frame.length || envelope.proposal != frame.proposal) return false;

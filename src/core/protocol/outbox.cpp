@@ -180,10 +180,8 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
   Machine& machine = directory_[peer.machine];
   Route& route = route_to(peer.machine);
   Line& line = line_of(route, operation);
-  if (route.turns.empty() && line.may_send() && has_room(machine, route, operation) &&
-      transmit(machine, route, line, index, copy)) {
-    return;
-  }
+  if (route.turns.empty() && line.may_send() && has_room(machine, route, operation))
+    return transmit(machine, route, line, index, copy);
   if (&line == &route.lines.front()) {
     route.accesses.push(index, operation.buffer.length);
     bring_up_access(route);
@@ -259,11 +257,8 @@ void Outbox::take_turns(Machine& machine, Route& route) {
     const PoolIndex index = dequeue(line);
     if (operations_[index].stage == Stage::ended) {
       operations_.remove(index);
-    } else if (!transmit(machine, route, line, index, {})) {
-      PoolQueue front;
-      enqueue(line, front, index);
-      line.waiting.prepend(operations_, front);
-      continue;
+    } else {
+      transmit(machine, route, line, index, {});
     }
     line.gate.left(index, environment_.now);
     bring_up_access(route);
@@ -300,8 +295,7 @@ bool Outbox::append(Machine& machine, const Outgoing& operation, Frame frame, By
   });
 }
 
-/// False if it has stalled the line, and is still queued.
-bool Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy) {
+void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy) {
   Outgoing& operation = operations_[index];
   operation.stage = Stage::sent;
   const Stream& stream = links_.stream_to(machine);
@@ -309,17 +303,13 @@ bool Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   std::uint64_t reply_bytes = 0;
   if (const auto* access = std::get_if<wire::AccessFrame>(&operation.frame)) {
     if (!append(machine, operation, *access, copy)) {
-      environment_.host.is_held_up(*operation.endpoint->session) ? put_off(route, index)
-                                                                 : finish(index, Cause::bad_buffer);
-      return true;
+      const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
+      return held_up ? put_off(route, index) : finish(index, Cause::bad_buffer);
     }
     if (access->mode == wire::AccessMode::read) reply_bytes = access->length;
     if (takes_lanes(access->proposal, access->length)) prepare_lanes(machine);
-  } else if (!append_envelope(machine, route, line, operation, copy)) {
-    operation.stage = Stage::queued;
-    line.stalled = true;
-    held_up_.insert(machine.id);
-    return false;
+  } else {
+    append_envelope(machine, route, line, operation, copy);
   }
   operation.report.incarnation = machine.members[operation.report.peer.slot.value].incarnation;
   operation.ticket = {stream.end()};
@@ -331,11 +321,9 @@ bool Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   route.sent.push(operations_, index);
   ++line.sent;
   trace(wire::Milestone::sent, operation);
-  return true;
 }
 
-/// False, with nothing changed, if the payload must go with it and is held up.
-bool Outbox::append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
+void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
                              ByteView copy) {
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
   bool collectable = false;
@@ -360,23 +348,18 @@ bool Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
     envelope.proposal = Protocol::pipeline;
   }
   const std::uint64_t payload_bytes = envelope.proposal == Protocol::eager ? envelope.length : 0;
-  const Gate gate_before = line.gate;
   envelope.resumes = line.gate.count_envelope(payload_bytes, line.waiting.empty()) ? 1 : 0;
   if (!append(machine, operation, envelope, copy)) {
     const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
-    if (held_up && (!operation.automatic || operation.is_small_message())) {
-      line.gate = gate_before;
-      return false;
-    }
     // Its process may just have died, so it keeps its place, or later messages would hide the
     // loss. The receive that matches it finds it withdrawn, unless it is only held up.
     envelope.proposal = Protocol::pipeline;
+    envelope.collectable = held_up && envelope.synchronous == 0 ? 1 : 0;
     operation.unreadable = !held_up;
     append(machine, operation, envelope, copy);
   }
   if (takes_lanes(envelope.proposal, envelope.length)) prepare_lanes(machine);
   operation.carried = envelope.proposal == Protocol::eager;
-  return true;
 }
 
 void Outbox::put_off(Route& route, PoolIndex index) {
@@ -389,11 +372,7 @@ void Outbox::put_off(Route& route, PoolIndex index) {
 void Outbox::try_again() {
   std::erase_if(held_up_, [&](wire::MachineId id) {
     Route& route = route_to(id);
-    for (Line& line : route.lines) {
-      line.stalled = false;
-      give_turn(directory_[id], route, line);
-      take_up(directory_[id], route, line);
-    }
+    for (Line& line : route.lines) take_up(directory_[id], route, line);
     return std::ranges::all_of(route.lines, [](const Line& line) { return line.put_off.empty(); });
   });
 }

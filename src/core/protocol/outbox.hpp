@@ -10,7 +10,7 @@
 // answer, or the loss of the link, is on its way, and decides whether the bytes arrived.
 //
 // An access that meets a holdup at either end is queued again, but aside, so that others pass it. A
-// message that must go eagerly stalls its line instead, as its order matters.
+// message keeps its place: it goes without its payload, which is collected later.
 //
 // Nobody is told of a send that is abandoned, so its envelope must arrive all the same, or its
 // receive would take the next message. If it is queued, or comes back, it goes on as a stand-in:
@@ -74,7 +74,7 @@ class Outbox {
 
   /// Sends what the windows now have room for.
   void flush();
-  /// At each tick, and when a holdup ends: for the operations that have met one.
+  /// At each tick, and when a holdup ends: for the accesses that have met one.
   void try_again();
   /// No window holds up a line that is showing to a rank of this machine, as the answers come at
   /// once. So it stops after `shown_here_limit` envelopes, until the next round.
@@ -138,9 +138,6 @@ class Outbox {
     Protocol chosen{};       ///< For a message that has been sent, before the receiver had its say.
     Cause doom = Cause::none;
 
-    [[nodiscard]] bool is_small_message() const {
-      return automatic && buffer.length <= always_eager_limit;
-    }
     [[nodiscard]] Protocol proposal() const {
       if (chosen != Protocol::automatic) return chosen;
       return std::visit([](const auto& request) { return request.proposal; }, frame);
@@ -156,10 +153,9 @@ class Outbox {
     std::int64_t credit = 0;  ///< The bytes that are left of its turn, or that it has overdrawn.
     bool has_turn = false;    ///< Whether it is in the route's `turns`.
     bool declined = false;
-    bool stalled = false;  ///< The payload at its front is held up.
     Gate gate;
 
-    [[nodiscard]] bool may_send() const { return !stalled && gate.may_send(sent); }
+    [[nodiscard]] bool may_send() const { return gate.may_send(sent); }
     [[nodiscard]] bool is_ready() const {
       return may_send() && (!waiting.empty() || (!returned.empty() && !gate.is_showing()));
     }
@@ -219,8 +215,8 @@ class Outbox {
   void give_turn(Machine& machine, Route& route, Line& line);
   void take_turns(Machine& machine, Route& route);
   Choice choose(const Machine& machine, const Route& route, const Outgoing& operation);
-  bool transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy);
-  bool append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
+  void transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy);
+  void append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
                        ByteView copy);
   template <typename Frame>
   bool append(Machine& machine, const Outgoing& operation, Frame frame, ByteView copy);
@@ -249,8 +245,7 @@ class Outbox {
   Pool<Outgoing> operations_;
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<Machine*> listed_;  ///< Those with lines that wait for their turn.
-  std::set<wire::MachineId>
-      held_up_;  ///< Those with lines that are stalled, or have accesses put off.
+  std::set<wire::MachineId> held_up_;  ///< Those with accesses put off.
   std::size_t shown_here_ = 0;
   std::vector<std::uint32_t> abandoned_;  ///< By the sender's slot.
 };
