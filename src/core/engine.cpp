@@ -81,6 +81,7 @@ void Engine::holdup_ended(SessionId session, bool succeeded, ByteView bytes_read
   tenancy_.holdup_ended(session);
   server_.answer_late(session, succeeded, bytes_read);
   puller_.holdup_ended(session, succeeded);
+  inbox_.holdup_ended(session, succeeded);
   outbox_.try_again();
 }
 

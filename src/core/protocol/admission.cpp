@@ -60,6 +60,11 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
   ++environment_.statistics.declined_messages;
 }
 
+void Admission::defer(Machine& machine, Envelope& envelope) {
+  envelope.at_sender = true;
+  pronounce(machine, wire::Verdict::deferred);
+}
+
 void Admission::release(Endpoint& endpoint, const Envelope& envelope) {
   if (--endpoint.envelopes < reserve_) --in_reserves_;
   --environment_.statistics.waiting_envelopes;

@@ -28,6 +28,8 @@ class Admission {
   /// Counts the envelope, and stores the payload or leaves it with the sender.
   void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
             ByteView payload);
+  /// Leaves the payload just read with its sender, to be fetched for the receive that it has met.
+  void defer(Machine& machine, Envelope& envelope);
   /// Frees what `keep` took.
   void release(Endpoint& endpoint, const Envelope& envelope);
   /// Releases a message that will never be received, and tells a sender that still waits.

@@ -32,7 +32,7 @@ Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpo
       puller_(puller),
       collector_(collector) {}
 
-void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
+void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command, const Trial* trial) {
   const Pattern pattern{command.source, command.tag, command.ignore};
   const PostedReceive receive{pattern, command.buffer, command.request, command.mode,
                               endpoint.next_order++};
@@ -48,12 +48,16 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   }
 
   // A lost source's messages are set aside, so only those of a predecessor that left are found.
-  if (const PoolIndex found = queues.unexpected.find(pattern); found != no_index) {
-    if (receive.mode == wire::ReceiveMode::peek) {
-      return endpoints_.complete(endpoint, describe(receive, queues.unexpected[found]));
-    }
-    if (hand_over(endpoint, receive, {queues.unexpected[found], command.context}))
-      queues.unexpected.take(found);
+  const PoolIndex found = queues.unexpected.find(pattern);
+  if (trial != nullptr && (found == no_index || queues.unexpected[found].length < trial->length))
+    return fail_after(*trial, command.request);
+  if (found != no_index) {
+    const Kept message{queues.unexpected[found], command.context};
+    if (receive.mode == wire::ReceiveMode::peek)
+      return endpoints_.complete(endpoint, describe(receive, message.envelope));
+    const Placing placing = hand_over(endpoint, receive, message, trial == nullptr);
+    if (placing == Placing::done) queues.unexpected.take(found);
+    if (placing == Placing::held_up) postpone(endpoint, command, message.envelope);
     return;
   }
 
@@ -74,12 +78,15 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   if (!endpoint.held.empty()) admission_.look_for(endpoint, command.context, receive);
 }
 
-void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
+void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command, const Trial* trial) {
   Claimed& claimed = endpoint.claims.at(command.claim);
   const PostedReceive receive{.buffer = command.buffer, .request = command.request};
   // Once a receive has had the message, another is the caller's mistake.
   if (claimed.voided == Cause::none) {
-    if (!hand_over(endpoint, receive, claimed.message)) return;
+    const bool may_wait = trial == nullptr && command.request != command.claim;
+    const Placing placing = hand_over(endpoint, receive, claimed.message, may_wait);
+    if (placing == Placing::held_up) postpone(endpoint, command, claimed.message.envelope);
+    if (placing != Placing::done) return;
     claimed.voided = Cause::bad_argument;
     if (endpoint.requests[command.request.value].place == RequestRecord::Place::none) return;
     claimed.fetch = command.request;
@@ -91,6 +98,31 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command)
   } else {
     endpoints_.fail(endpoint, command.request, claimed.voided, claimed.message.envelope.source);
   }
+}
+
+/// No later receive can take the message meanwhile, as the rank's commands wait.
+template <typename Command>
+void Inbox::postpone(Endpoint& endpoint, const Command& command, const Envelope& envelope) {
+  trials_.emplace(*endpoint.session, Trial{&endpoint, command, envelope.source,
+                                           std::min(envelope.length, command.buffer.length)});
+}
+
+void Inbox::holdup_ended(SessionId session, bool succeeded) {
+  const auto found = trials_.extract(session);
+  if (!found) return;
+  const Trial& trial = found.mapped();
+  const auto conclude = [&](const auto& command) {
+    if (succeeded) return post(*trial.endpoint, command, &trial);
+    endpoints_.fail(*trial.endpoint, command.request, Cause::bad_buffer, trial.source);
+  };
+  std::visit(conclude, trial.command);
+}
+
+/// The message has gone meanwhile, and no other would cover what it has left in the buffer.
+void Inbox::fail_after(const Trial& trial, wire::RequestId request) {
+  const Cause cause = endpoints_.obstacle(*trial.endpoint, trial.source);
+  endpoints_.fail(*trial.endpoint, request, cause != Cause::none ? cause : Cause::message_withdrawn,
+                  trial.source);
 }
 
 void Inbox::end_claim(Endpoint& endpoint, wire::RequestId claim) {
@@ -146,13 +178,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     return true;
   }
 
-  PostedQueue& posted = endpoint.queues(frame.context).posted;
-  const bool estranged = endpoint.estrangement(envelope.source) != nullptr;
-  const PoolIndex found = estranged ? no_index : posted.find(envelope.source, envelope.tag);
-  if (found != no_index && posted[found].mode == wire::ReceiveMode::take &&
-      deliver(endpoint, posted.take(found), envelope, payload)) {
-    return true;
-  }
+  if (meets_receive(endpoint, machine, {envelope, frame.context}, payload)) return true;
   if (admission_.has_room(endpoint)) {
     admission_.keep(endpoint, machine, envelope, frame.synchronous != 0, payload);
     present(endpoint, {envelope, frame.context});
@@ -162,6 +188,24 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   return true;
 }
 
+/// For a message that has just arrived. False if none has taken it, or a claim is next.
+bool Inbox::meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message,
+                          ByteView payload) {
+  const Envelope& envelope = message.envelope;
+  if (endpoint.estrangement(envelope.source) != nullptr) return false;
+  PostedQueue& posted = endpoint.queues(message.context).posted;
+  while (true) {
+    const PoolIndex found = posted.find(envelope.source, envelope.tag);
+    if (found == no_index || posted[found].mode == wire::ReceiveMode::claim) return false;
+    const PostedReceive receive = posted.take(found);
+    if (receive.mode == wire::ReceiveMode::peek) {
+      endpoints_.complete(endpoint, describe(receive, envelope));
+    } else if (deliver_arrival(endpoint, machine, receive, envelope, payload)) {
+      return true;
+    }
+  }
+}
+
 bool Inbox::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelope& envelope,
                                ByteView payload) {
   // No receive waits in a context that is closed, nor at an endpoint that has stopped receiving.
@@ -169,7 +213,8 @@ bool Inbox::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelo
   PostedQueue& posted = endpoint.queues(context).posted;
   const PoolIndex found = posted.find(envelope.source, envelope.tag);
   if (found == no_index || posted[found].mode != wire::ReceiveMode::take) return false;
-  return deliver(endpoint, posted.take(found), envelope, payload);
+  deliver(endpoint, posted.take(found), envelope, payload);
+  return true;
 }
 
 void Inbox::present(Endpoint& endpoint, const Kept& message) {
@@ -194,7 +239,7 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
     const PostedReceive receive = queues.posted.take(found);
     if (receive.mode == wire::ReceiveMode::peek) {
       endpoints_.complete(endpoint, describe(receive, envelope));
-    } else if (hand_over(endpoint, receive, message)) {
+    } else if (hand_over(endpoint, receive, message, false) == Placing::done) {
       return;
     }
   }
@@ -413,38 +458,57 @@ wire::CompletionReport Inbox::describe(const PostedReceive& receive, const Envel
           .value = envelope.immediate};
 }
 
-/// Gives a kept message to a receive or a claim. False as for `deliver`.
-bool Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message) {
+/// Gives a kept message to a receive or a claim. Unless it `may_wait`, a payload that is held up is
+/// left to the host, and counts as placed.
+Inbox::Placing Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message, bool may_wait) {
   const Envelope& envelope = message.envelope;
   if (receive.mode == wire::ReceiveMode::claim) {
     endpoint.claims.emplace(receive.request, Claimed{message});
     collector_.note(endpoint, {envelope, message.context, receive.request}, no_index);
     endpoints_.complete(endpoint, describe(receive, envelope));
     endpoint.requests[receive.request.value].place = RequestRecord::Place::claimed;
-    return true;
+    return Placing::done;
   }
   gathered_.clear();
-  const ByteSpan payload = gathered_.extend(envelope.at_sender ? 0 : envelope.length);
-  endpoint.payloads.copy(envelope.payload, payload);
-  if (!deliver(endpoint, receive, envelope, payload)) return false;
+  const ByteSpan gathered = gathered_.extend(envelope.at_sender ? 0 : envelope.length);
+  endpoint.payloads.copy(envelope.payload, gathered);
+  ByteView payload = gathered;
+  const Placing placing = place(endpoint, receive, envelope, payload);
+  if (placing == Placing::refused || (placing == Placing::held_up && may_wait)) return placing;
+  deliver(endpoint, receive, envelope, payload);
   admission_.release(endpoint, envelope);
+  return Placing::done;
+}
+
+/// False if the receive has failed for its buffer, which leaves the message to another. While that
+/// is not known, the send must not succeed, so the payload is fetched after the holdup.
+bool Inbox::deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
+                            Envelope envelope, ByteView payload) {
+  const Placing placing = place(endpoint, receive, envelope, payload);
+  if (placing == Placing::refused) return false;
+  if (placing == Placing::held_up) admission_.defer(machine, envelope);
+  deliver(endpoint, receive, envelope, payload);
   return true;
 }
 
-/// False if the receive has failed for its buffer, which leaves the message to another. The host
-/// places a shorter payload later, into pages that the library has tried, and any that is held up.
-bool Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+/// Leaves in `payload` what the host has yet to place. It does that later for a short one, into
+/// pages that the library has tried. A receive whose buffer is refused has failed.
+Inbox::Placing Inbox::place(Endpoint& endpoint, const PostedReceive& receive,
+                            const Envelope& envelope, ByteView& payload) {
+  const ByteView part = payload.first(std::min<std::uint64_t>(payload.size(), receive.buffer.length));
+  if (part.size() <= wire::inline_limit) return Placing::done;
+  if (environment_.host.write(*endpoint.session, receive.buffer.address, part)) {
+    payload = {};
+    return Placing::done;
+  }
+  if (environment_.host.is_held_up(*endpoint.session)) return Placing::held_up;
+  endpoints_.fail(endpoint, receive.request, Cause::bad_buffer, envelope.source);
+  return Placing::refused;
+}
+
+void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                     ByteView payload) {
   const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
-  payload = payload.first(envelope.at_sender ? 0 : length);
-  if (payload.size() > wire::inline_limit) {
-    if (environment_.host.write(*endpoint.session, receive.buffer.address, payload)) {
-      payload = {};
-    } else if (!environment_.host.is_held_up(*endpoint.session)) {
-      endpoints_.fail(endpoint, receive.request, Cause::bad_buffer, envelope.source);
-      return false;
-    }
-  }
   wire::CompletionReport report = describe(receive, envelope);
   environment_.tracer.reached(wire::Milestone::matched, endpoint.id, report, envelope.proposal,
                               envelope.ticket);
@@ -452,14 +516,12 @@ bool Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
   if (!envelope.at_sender) {
     report.protocol = Protocol::eager;
     environment_.count_received(Protocol::eager, length, true);
-    endpoints_.complete(endpoint, report, payload);
-    return true;
+    return endpoints_.complete(endpoint, report, payload.first(payload.empty() ? 0 : length));
   }
   // Only a sender that has left can have an envelope here, and no link to fetch the payload over.
   if (admission_.sender_has_left(envelope)) {
     report.cause = Cause::message_withdrawn;
-    endpoints_.complete(endpoint, report);
-    return true;
+    return endpoints_.complete(endpoint, report);
   }
   endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
   puller_.start({.purpose = Pull::Purpose::receive,
@@ -468,7 +530,6 @@ bool Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .target = receive.buffer.part(0, length),
                  .report = report,
                  .ticket = envelope.ticket});
-  return true;
 }
 
 /// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even
@@ -488,7 +549,7 @@ void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* ho
     const PostedReceive receive = posted.take(found);
     switch (receive.mode) {
       case wire::ReceiveMode::take:
-        if (deliver(endpoint, receive, envelope, payload)) return;
+        if (deliver_arrival(endpoint, machine, receive, envelope, payload)) return;
         break;
       case wire::ReceiveMode::peek:
         endpoints_.complete(endpoint, describe(receive, envelope));
@@ -497,7 +558,7 @@ void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* ho
         // The payload stays with the sender, like that of all messages past the cap.
         envelope.collectable = false;
         admission_.keep(endpoint, machine, envelope, true, payload);
-        hand_over(endpoint, receive, message);
+        hand_over(endpoint, receive, message, false);
         return;
     }
   }

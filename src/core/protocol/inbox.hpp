@@ -7,6 +7,8 @@
 //          unexpected, or set aside while its sender is estranged
 #pragma once
 
+#include <variant>
+
 #include "core/protocol/admission.hpp"
 #include "core/protocol/collector.hpp"
 #include "core/protocol/puller.hpp"
@@ -18,8 +20,12 @@ class Inbox {
   Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
         Admission& admission, Puller& puller, Collector& collector);
 
-  void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
-  void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
+  void post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
+    post(endpoint, command, nullptr);
+  }
+  void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
+    post(endpoint, command, nullptr);
+  }
   /// Drops the claim's message, if that is still here.
   void end_claim(Endpoint& endpoint, wire::RequestId claim);
   void cancel(Endpoint& endpoint, const RequestRecord& record);
@@ -46,14 +52,31 @@ class Inbox {
   /// Ends every receive and drops every message.
   void close(Endpoint& endpoint, Cause cause);
 
+  void holdup_ended(SessionId session, bool succeeded);
   void tick();
 
  private:
+  enum class Placing : std::uint8_t { done, refused, held_up };
+
+  /// A receive whose copy of a kept message has begun a holdup. That copy only tries the buffer:
+  /// the message stays where it is, and the receive is posted again if the buffer proves good.
+  struct Trial {
+    Endpoint* endpoint;
+    std::variant<wire::ReceiveCommand, wire::ReceiveClaimedCommand> command;
+    wire::PeerId source;
+    std::uint64_t length;  ///< Of the copy.
+  };
+
   struct Obstacle {
     Cause cause;
     wire::PeerId peer;
   };
 
+  void post(Endpoint& endpoint, const wire::ReceiveCommand& command, const Trial* trial);
+  void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command, const Trial* trial);
+  template <typename Command>
+  void postpone(Endpoint& endpoint, const Command& command, const Envelope& envelope);
+  void fail_after(const Trial& trial, wire::RequestId request);
   std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, Context context,
                                          std::uint64_t order);
   /// For the receive with that order.
@@ -65,8 +88,13 @@ class Inbox {
   void fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer, const Estrangement& successor);
   void watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
-  bool hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
-  bool deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+  bool meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message, ByteView payload);
+  Placing hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message, bool may_wait);
+  bool deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
+                       Envelope envelope, ByteView payload);
+  Placing place(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+                ByteView& payload);
+  void deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                ByteView payload);
   template <typename ObstacleTo>
   void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
@@ -82,6 +110,7 @@ class Inbox {
   Puller& puller_;
   Collector& collector_;
   ByteQueue gathered_;
+  std::map<SessionId, Trial> trials_;
 };
 
 }  // namespace orrery::core
