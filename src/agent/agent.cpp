@@ -190,7 +190,9 @@ std::span<const epoll_event> Agent::sleep() {
   movers_.board().control_asleep = true;
   const bool may_sleep =
       !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
-  const Instant until = sessions_.next_visit(now_, engine_.next_tick() + suspended_);
+  Instant until = sessions_.next_visit(now_, engine_.next_tick() + suspended_);
+  if (movers_.workers().are_at_work() || movers_.watch().has_turns())
+    until = std::min(until, movers_.watch().next_look());
   const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);
   movers_.board().control_asleep = false;
   sessions_.wake();
@@ -233,6 +235,7 @@ void Agent::advance_clock() {
   // meanwhile, such as one of another job, its heartbeats show that.
   if (gap >= least_suspension) suspended_ += std::min(gap, take_suspension());
   if (engine_.advance(engine_time())) tick();
+  network_.watch_lanes(now_);
 }
 
 void Agent::tick() {

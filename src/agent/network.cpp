@@ -71,6 +71,19 @@ void Network::free_descriptors(Instant now) {
       "be slow or fail; raise the limit on open files (ulimit -n)");
 }
 
+/// Only a new connection gets past a slice in a socket, so that waits until it has paid.
+void Network::watch_lanes(Instant now) {
+  constexpr int round_trips_to_reconnect = 8;
+  for (const auto& [lane, time] : movers_.watch().look(now)) {
+    const core::Machine& machine = engine_.directory()[lane->machine()];
+    if (engine_.directory().is_self(machine)) {
+      if (const auto slice = movers_.pass_by(*lane)) engine_.slice_is_stuck(*slice);
+    } else if (time >= round_trips_to_reconnect * machine.lease.round_trip()) {
+      broken_.push_back(machine.id);
+    }
+  }
+}
+
 bool Network::take_results() {
   const bool delayed = card_ && card_->run_due();
   if (!has_results()) return delayed;

@@ -24,6 +24,8 @@ class Network {
   /// False if there are results to take first.
   [[nodiscard]] bool prepare_to_sleep() const;
   void tick(Instant now);
+  /// Gets other slices past the lanes that are stuck in a rank's memory.
+  void watch_lanes(Instant now);
   /// Whether a slice has been given to a lane since the last call.
   bool take_news_of_slices() { return std::exchange(queued_slice_, false); }
   /// Whether a read has stopped at its limit since the last call, and so may have left bytes

@@ -1,13 +1,11 @@
 #include "agent/porters.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <linux/futex.h>
 #include <pthread.h>
 
 #include <system_error>
 
-#include "base/descriptor.hpp"
+#include "agent/sleepers.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
@@ -84,13 +82,7 @@ bool Porters::Porter::await(Duration patience) {
 
 /// As opposed to running, or ready to. If that can't be found out, it counts as asleep.
 bool Porters::Porter::is_asleep() const {
-  if (id_ == 0) return false;
-  const std::string path = fmt::format("/proc/self/task/{}/stat", id_.load());
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 64> start{};
-  const ssize_t length = ::read(file.get(), start.data(), start.size());
-  return length <= 0 ||
-         std::string_view(start.data(), length).find(") R ") == std::string_view::npos;
+  return id_ != 0 && agent::is_asleep(id_).value_or(true);
 }
 
 void Porters::Porter::run() {

@@ -103,6 +103,9 @@ class Engine final : LinkObserver {
   void slice_sent(wire::MachineId machine, std::uint64_t receipt) {
     server_.sent(machine, receipt);
   }
+  /// A copy within this machine waits for memory. It will still land.
+  void slice_is_stuck(wire::SliceId slice) { puller_.note_stuck(slice); }
+  /// With `try_again`, nothing of the slice has been copied.
   void slice_landed(wire::MachineId machine, wire::SliceId slice, Cause cause,
                     bool source_registered) {
     puller_.landed(directory_[machine], slice, cause, source_registered);

@@ -50,6 +50,11 @@ void CopyWorkers::dispatch() {
   hand_out(nullptr, std::nullopt);
 }
 
+bool CopyWorkers::are_at_work() const {
+  return std::ranges::any_of(
+      workers_, [](const Worker& worker) { return worker.state == Worker::State::assigned; });
+}
+
 bool CopyWorkers::is_stalled() const {
   return has_backlog() && std::ranges::all_of(workers_, [](const Worker& worker) {
            return worker.state == Worker::State::free ||

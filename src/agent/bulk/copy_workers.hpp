@@ -34,6 +34,7 @@ class CopyWorkers {
 
   /// Whether a lane is ready that no worker was free for.
   [[nodiscard]] bool has_backlog() const { return has_backlog_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool are_at_work() const;
   /// Whether there is a backlog, and no worker is at work that would soon come to it.
   [[nodiscard]] bool is_stalled() const;
   /// Moves one piece of at most that size from the backlog, on the calling thread. After a long

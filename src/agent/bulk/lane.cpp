@@ -74,6 +74,7 @@ Lane::Turn Lane::move(ByteSpan scratch, int pieces) {
   for (std::size_t used = 0; last == Step::moved && !closed_ && used < pieces * scratch.size() &&
                              !(throttle_ && throttle_->rests());) {
     booked_bytes_ = 0;
+    steps_.fetch_add(1, std::memory_order_relaxed);
     last = step(scratch);
     used += std::clamp(booked_bytes_, scratch.size() / most_steps_per_piece, scratch.size());
   }
@@ -139,11 +140,24 @@ void SourceLane::push(const SliceEnd& source) {
   if (!std::exchange(has_turn_, true)) request_turn(EPOLLOUT);
 }
 
+std::optional<wire::SliceId> SourceLane::mark_stuck() {
+  const std::uint64_t slice = slice_;
+  if (slice == 0 || std::exchange(stuck_slice_, slice) == slice) return std::nullopt;
+  return wire::SliceId{slice};
+}
+
+std::deque<SliceEnd> SourceLane::take_waiting() {
+  const std::lock_guard lock(mutex_);
+  for (const SliceEnd& source : waiting_) backlog_bytes_ -= source.job.memory.length;
+  return std::exchange(waiting_, {});
+}
+
 const SliceEnd* SourceLane::current() {
   if (!current_) {
     const std::lock_guard lock(mutex_);
     if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;
     current_ = waiting_.front();
+    slice_ = current_->job.slice.value;
     waiting_.pop_front();
   }
   return &*current_;
@@ -151,6 +165,7 @@ const SliceEnd* SourceLane::current() {
 
 void SourceLane::finish_current() {
   end_use();
+  slice_ = 0;
   backlog_bytes_ -= current_->job.memory.length;
   board_.post({LaneEvent::Kind::sent, machine_, current_->job.receipt});
   current_.reset();

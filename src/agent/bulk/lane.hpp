@@ -110,6 +110,10 @@ class Lane {
   void close();
 
   [[nodiscard]] std::uint64_t number() const { return number_; }
+  [[nodiscard]] wire::MachineId machine() const { return machine_; }
+  /// How many it has begun.
+  [[nodiscard]] std::uint64_t steps() const { return steps_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_closed() const { return closed_; }
   /// For the control thread, while the lane is open.
   [[nodiscard]] const Descriptor& file() const { return file_; }
 
@@ -140,7 +144,6 @@ class Lane {
   std::optional<SliceEnd> claim(wire::SliceId slice);
   /// Comes before the end of a slice is reported.
   void end_use();
-  [[nodiscard]] bool is_closed() const { return closed_; }
 
   LaneBoard& board_;
   const wire::MachineId machine_;
@@ -152,6 +155,7 @@ class Lane {
   const std::uint64_t number_;
   std::optional<Throttle> throttle_;
   std::mutex turn_;
+  std::atomic<std::uint64_t> steps_ = 0;
   std::size_t booked_bytes_ = 0;  ///< In this step.
   Duration rank_cpu_time_{};      ///< In this turn.
 
@@ -173,6 +177,13 @@ class SourceLane : public Lane {
     return backlog_bytes_.load(std::memory_order_relaxed);
   }
 
+  /// Marks the lane as stuck until the slice under way has ended, and returns that slice. Nothing
+  /// if there is none, or it was marked already.
+  std::optional<wire::SliceId> mark_stuck();
+  [[nodiscard]] bool is_stuck() const { return stuck_slice_ != 0 && stuck_slice_ == slice_; }
+  /// Gives up the slices that it has not begun.
+  std::deque<SliceEnd> take_waiting();
+
  protected:
   /// The slice under way, or else the next. Null if there is none.
   const SliceEnd* current();
@@ -181,6 +192,8 @@ class SourceLane : public Lane {
 
  private:
   std::optional<SliceEnd> current_;
+  std::atomic<std::uint64_t> slice_ = 0;  ///< The number of that one, or 0.
+  std::uint64_t stuck_slice_ = 0;         ///< For the control thread alone.
   std::mutex mutex_;
   std::deque<SliceEnd> waiting_;
   bool has_turn_ = true;  ///< Or can't take one yet.

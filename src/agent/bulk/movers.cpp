@@ -43,7 +43,7 @@ std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEn
   } else {
     // Lent pages leave a lane's backlog at once, long before the other end has copied them. So
     // among equals, the lane that has rested longest is next, or one thread there would do it all.
-    const auto shortest = std::ranges::min_element(ready, {}, &SourceLane::backlog_bytes);
+    const auto shortest = std::ranges::min_element(ready, {}, [](const auto& lane) { return std::pair{lane->is_stuck(), lane->backlog_bytes()}; });
     std::rotate(shortest, shortest + 1, ready.end());
     ready.back()->push(source);
     lanes.timers.try_emplace(ready.back()->number());
@@ -57,7 +57,7 @@ std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const cor
       cores_.layout() != wire::CoreLayout::unknown && job.memory.length >= fast_slice_bytes;
   const std::size_t useful =
       fast ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
-  if (lanes.size() >= useful) return std::nullopt;
+  if (lanes.size() >= useful + std::ranges::count_if(lanes, &SourceLane::is_stuck)) return std::nullopt;
   // An idle eventfd is always writable, which lets a copy take its turns like any socket.
   Descriptor doorbell = machine == self_ ? take_doorbell() : Descriptor{};
   if (machine == self_ && !doorbell) return std::nullopt;
@@ -73,6 +73,21 @@ std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const cor
   add(lanes.back());
   if (machine == self_) open(by_machine_[machine], number, std::move(doorbell));
   return number;
+}
+
+std::optional<wire::SliceId> Movers::pass_by(const Lane& stuck) {
+  const std::span lanes = by_machine_[self_].opened();
+  const auto found = std::ranges::find(lanes, stuck.number(), &SourceLane::number);
+  const auto slice = found != lanes.end() ? (*found)->mark_stuck() : std::nullopt;
+  if (!slice) return std::nullopt;
+  for (const auto& lane : lanes) {
+    for (const SliceEnd& source : lane->take_waiting()) {
+      board_.claim(self_, source.job.slice);
+      board_.post({LaneEvent::Kind::sent, self_, source.job.receipt});
+      board_.post({LaneEvent::Kind::landed, self_, source.job.slice.value, Cause::try_again});
+    }
+  }
+  return slice;
 }
 
 Descriptor Movers::take_doorbell() {
@@ -198,7 +213,11 @@ std::shared_ptr<Lane> Movers::find(std::uint64_t number) {
 
 Lane::Turn Movers::take_turn(std::uint64_t number, ByteSpan scratch, int pieces) {
   const auto lane = find(number);
-  return lane ? lane->take_turn(scratch, pieces) : Lane::Turn{};
+  if (!lane) return {};
+  watch_.enter(lane);
+  const Lane::Turn turn = lane->take_turn(scratch, pieces);
+  watch_.leave();
+  return turn;
 }
 
 }  // namespace orrery::agent

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "agent/bulk/copy_workers.hpp"
+#include "agent/bulk/lane_watch.hpp"
 #include "transport/tcp/send_progress.hpp"
 
 namespace orrery::agent {
@@ -49,6 +50,11 @@ class Movers {
 
   CopyWorkers& workers() { return workers_; }
 
+  LaneWatch& watch() { return watch_; }
+  /// Leaves a stuck lane within this machine to its slice, and returns that, unless it is no news.
+  /// Every slice that waits for such a lane then ends with `try_again`, as it may get stuck too.
+  std::optional<wire::SliceId> pass_by(const Lane& stuck);
+
  private:
   struct LaneSet {
     std::span<std::shared_ptr<SourceLane>> opened() {
@@ -83,6 +89,7 @@ class Movers {
 
   std::mutex mutex_;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<Lane>> by_number_;
+  LaneWatch watch_;
   CopyWorkers workers_;  ///< Last, so that its threads stop before the lanes go.
 };
 

@@ -106,12 +106,23 @@ void Puller::holdup_ended(SessionId session, bool succeeded) {
   wake_resting();
 }
 
-/// Nothing of the slice has been stored, and it will be asked for again.
+void Puller::note_stuck(wire::SliceId id) {
+  Route& route = route_from(directory_.self().id);
+  const auto found = route.slices.find(id);
+  if (found != route.slices.end() && route.stuck.insert(id).second)
+    intake_.settled(route.source, found->second.range.length);
+}
+
 void Puller::put_off(Route& route, wire::SliceId id) {
+  rest(route.slices.at(id).transfer);
+  ask_again(route, id);
+}
+
+/// Nothing of the slice has been stored.
+void Puller::ask_again(Route& route, wire::SliceId id) {
   const Slice slice = route.slices.extract(id).mapped();
   retire(route, id, slice);
   transfers_[slice.transfer].gaps.push_back(slice.range);
-  rest(slice.transfer);
   review(slice.transfer);
 }
 
@@ -129,9 +140,14 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
   Route& route = route_from(machine.id);
   const auto found = route.slices.find(slice);
   if (found == route.slices.end()) return;
-  intake_.note_overload(route.source, environment_.host_load.overloaded());
-  intake_.landed(route.source, found->second.range.length, found->second.asked_at,
-                 environment_.now);
+  if (cause == Cause::try_again) return ask_again(route, slice);
+  if (route.stuck.contains(slice)) {
+    wake_resting();
+  } else {
+    intake_.note_overload(route.source, environment_.host_load.overloaded());
+    intake_.landed(route.source, found->second.range.length, found->second.asked_at,
+                   environment_.now);
+  }
   route.end_stall();
   if (!directory_.is_self(machine)) links_.reply(machine, wire::ReceiptFrame{.slice = slice});
   if (!source_registered) transfers_[found->second.transfer].all_registered = false;
@@ -300,7 +316,7 @@ std::uint64_t Puller::retire(Route& route, wire::SliceId id, const Slice& slice)
     route.small_window.give_back(sizeof(wire::FetchFrame) + slice.range.length);
     return 0;
   }
-  intake_.settled(route.source, slice.range.length);
+  if (route.stuck.erase(id) == 0) intake_.settled(route.source, slice.range.length);
   --route.on_lanes;
   if (transfer.takes_one_turn()) route.short_bytes -= slice.range.length;
   if (slice.pinned) {

@@ -45,6 +45,9 @@ class Puller {
   bool receive(Machine& machine, const wire::DataFrame& frame, ByteView payload);
   void landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered);
 
+  /// The slice, from this machine, gives up its share of the window. Until it has landed, no other
+  /// between its two endpoints is asked for.
+  void note_stuck(wire::SliceId id);
   void holdup_ended(SessionId session, bool succeeded);
 
   /// Asks for what the windows now have room for.
@@ -140,6 +143,7 @@ class Puller {
                         .queueing = 5ms}};
     std::uint64_t short_bytes = 0;
     std::map<wire::SliceId, Slice> slices;
+    std::set<wire::SliceId> stuck;
     std::size_t on_lanes = 0;
     Stall stall;
     /// The oldest transfer on the lanes when the stall began. Its end or refusal ends the stall.
@@ -160,6 +164,7 @@ class Puller {
   void probe(Machine& machine, Route& route);
   void serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most);
   void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
+  bool would_get_stuck(const Route& route, const Transfer& transfer) const;
   void shrink_gaps(Transfer& transfer);
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
 
@@ -169,6 +174,7 @@ class Puller {
   bool note_late_write(const Pull& pull) const;
   bool may_yet_store(const Transfer& transfer);
   void put_off(Route& route, wire::SliceId id);
+  void ask_again(Route& route, wire::SliceId id);
   void rest(PoolIndex index);
   void wake_resting();
   void settle(Route& route, wire::SliceId id, Cause cause);

@@ -131,13 +131,21 @@ void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64
   transfer.has_turn = false;
   if (transfer.pull.purpose == Pull::Purpose::write && !regions_.is_open(transfer.pull.key)) {
     transfer.failure = Cause::bad_key;
-  } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session)) {
+  } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session) || would_get_stuck(route, transfer)) {
     rest(index);
   } else {
     shrink_gaps(transfer);
     if (transfer.wants_more()) ask(machine, route, index, most);
   }
   review(index);
+}
+
+bool Puller::would_get_stuck(const Route& route, const Transfer& transfer) const {
+  return !transfer.comes_in_stream() && std::ranges::any_of(route.stuck, [&](wire::SliceId id) {
+    const Pull& stuck = transfers_[route.slices.at(id).transfer].pull;
+    return stuck.endpoint == transfer.pull.endpoint &&
+           stuck.report.peer == transfer.pull.report.peer;
+  });
 }
 
 /// Once no holdup is left, it is known how much of each interrupted slice was stored.
