@@ -130,8 +130,8 @@ void FailureCheck::time_operation(const Operation& operation) {
 
   const Instant due = due_for(wait, operation);
   if (due == Instant::max()) return;
-  if (operation.owner->was_held_up(due, due) && world_.now() <= operation.owner->hears_by(due))
-    return;
+  const Instant heard_by = operation.owner->hears_by(due);
+  if (heard_by != due && world_.now() <= heard_by) return;
   slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
   world_.timeline.require(world_.now() <= due, "promise 4: {} is {:.2f} s late for a lost peer",
                           operation, seconds(world_.now() - due));
@@ -165,16 +165,24 @@ void FailureCheck::update(Wait& wait, const Operation& operation) {
       wait.for_rank && other->state == State::dead && other->leave_operation == nullptr;
 }
 
+/// A leave that is called in a holdup waits in its ring.
+Instant FailureCheck::leave_taken_at(const Process& leaver) const {
+  const Operation& leave = *leaver.leave_operation;
+  const bool waits = leave.posted.step == 0 && leaver.state == State::leaving &&
+                     leaver.was_held_up(world_.now(), world_.now());
+  return waits ? world_.now() : leave.called_at;
+}
+
 Instant FailureCheck::due_for(const Wait& wait, const Operation& operation) {
   const Agent& here = operation.owner->agent();
   const Instant due =
       wait.for_machine ? error_due(world_, here, *wait.for_machine) : Instant::max();
   if (!wait.for_rank) return due;
   // The contract sets no deadline for the news of a clean leave. It is given 5 s of calm.
-  const bool left =
-      !wait.rank_died && wait.there->occupant(operation.peer.slot)->leave_operation != nullptr;
+  const Process* other = wait.there->occupant(operation.peer.slot);
+  const bool left = !wait.rank_died && other->leave_operation != nullptr;
   const Instant calm = world_.outages.last_change(here.site(), wait.there->site());
-  const Instant since = left ? std::max(*wait.for_rank, calm) : *wait.for_rank;
+  const Instant since = left ? std::max({*wait.for_rank, calm, leave_taken_at(*other)}) : *wait.for_rank;
   return std::min(due, error_due(world_, here, since, wait.there));
 }
 
@@ -370,12 +378,14 @@ bool FailureCheck::is_explained(const Operation& operation) {
   }
 }
 
-/// Whether a receive with a bad buffer has taken the message. Its process may have died untold.
+/// Whether a receive with a bad buffer has taken the message. Its process may be held up, or have died untold.
 bool FailureCheck::met_bad_buffer(const Operation& send) {
   return std::ranges::any_of(world_.history, [&](const Operation& receive) {
     if (receive.kind == Kind::send || !receive.unmapped) return false;
     if (receive.done()) return receive.report->matched != 0 && receive.report->value == send.number;
-    return receive.owner->state == State::dead && receive.owner->id().slot == send.peer.slot &&
+    const bool untold = receive.owner->state == State::dead ||
+                        receive.owner->was_held_up(world_.now(), world_.now());
+    return untold && receive.owner->id().slot == send.peer.slot &&
            receive.owner->incarnation() == send.report->incarnation;
   });
 }
@@ -471,6 +481,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
   const Process* occupant = there.occupant(report.peer.slot);
   const bool knows_occupant =
       occupant != nullptr && process.standings[report.peer].known == occupant->incarnation();
+  const Instant made_at = process.late_report_made ? process.late_report_made->time : world_.now();
   switch (report.cause) {
     case Cause::agent_lost: return process.survivor();
     case Cause::self_stopped:
@@ -486,7 +497,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
     case Cause::peer_unreachable:
       return world_.superseded(here) || world_.superseded(there) ||
              (replaced && !here.is_rank(report.peer) && !knows_occupant) ||
-             had_long_silence(here.site(), there.site(), world_.now() - deadline);
+             had_long_silence(here.site(), there.site(), made_at - deadline);
     default: return false;
   }
 }

@@ -38,6 +38,7 @@ class FailureCheck final : public Observer {
   Agent& addressee(Agent& here, wire::PeerId peer);
   void time_operation(const Operation& operation);
   void update(Wait& wait, const Operation& operation);
+  [[nodiscard]] Instant leave_taken_at(const Process& leaver) const;
   Instant due_for(const Wait& wait, const Operation& operation);
   void time_pending();
   void sweep();

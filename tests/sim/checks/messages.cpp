@@ -120,9 +120,13 @@ void MessageCheck::check_match(Operation& receive) {
   const bool orphaned = outlives_its_slot(message, receiver);
   timeline.require(orphaned || receiver.standings[report.peer].state == Standing::State::good,
                    "promise 1: {} got {} after being told of the sender's loss", receive, message);
-  const bool fenced = message.lost_its_peer() &&
-                      sender.standings.at(message.peer)
-                          .returned_after(receiver.incarnation(), message.completed.step);
+  const auto returned_after = [&](Step step) {
+    return sender.standings.at(message.peer).returned_after(receiver.incarnation(), step);
+  };
+  // A report that was held up comes before the receiver's own news of the loss.
+  const bool fenced =
+      message.lost_its_peer() && returned_after(message.completed.step) &&
+      !(receiver.late_report_made && returned_after(receiver.late_report_made->step));
   const bool fenced_at_receiver =
       fate.sender_stopped &&
       receiver.standings[report.peer].returned_after(sender.incarnation(), *fate.sender_stopped);

@@ -181,16 +181,24 @@ void Agent::complete(core::SessionId session, const wire::CompletionReport& repo
   Process& process = process_of(session);
   if (!payload.empty() && is_slow(process)) begin_holdup(session, [](ByteQueue&) { return true; });
   if (!is_held_up(session)) return process.on_completion(report, payload);
-  holdups_.at(&process).reports.emplace_back(
-      [&process, report, kept = std::vector(payload.begin(), payload.end())] {
-        process.on_completion(report, kept);
-      });
+  hold_back(process, [&process, report, kept = std::vector(payload.begin(), payload.end())] {
+    process.on_completion(report, kept);
+  });
 }
 
 void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
   Process& process = process_of(session);
   if (!is_held_up(session)) return process.on_report(report);
-  holdups_.at(&process).reports.emplace_back([&process, report] { process.on_report(report); });
+  hold_back(process, [&process, report] { process.on_report(report); });
+}
+
+void Agent::hold_back(Process& process, Action report) {
+  holdups_.at(&process).reports.emplace_back(
+      [&process, report = std::move(report), made = world_.moment()] {
+        process.late_report_made = made;
+        report();
+        process.late_report_made.reset();
+      });
 }
 
 bool Agent::read(core::SessionId session, std::uint64_t address, ByteSpan into) {
@@ -209,8 +217,15 @@ bool Agent::write(core::SessionId session, std::uint64_t address, ByteView bytes
   if (bytes.empty() || !holdups_.contains(&process)) return process.write(address, bytes);
   if (is_held_up(session)) return false;
   if (!is_slow(process)) return process.write(address, bytes);
-  begin_holdup(session, [&process, address, kept = std::vector(bytes.begin(), bytes.end())](
-                            ByteQueue&) { return process.write(address, kept); });
+  std::vector<std::byte> found(bytes.size());
+  process.read(address, found);
+  begin_holdup(session, [&process, address, found,
+                         kept = std::vector(bytes.begin(), bytes.end())](ByteQueue&) {
+    process.found_by_late_store = found;
+    const bool written = process.write(address, kept);
+    process.found_by_late_store = {};
+    return written;
+  });
   return false;
 }
 

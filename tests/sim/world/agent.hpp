@@ -135,6 +135,7 @@ class Agent final : core::Host, Station {
   void on_datagram(ByteView bytes) override;
 
   Process& process_of(core::SessionId session);
+  void hold_back(Process& process, Action report);
   bool is_slow(const Process& process, Slow kind = Slow::porter);
   void begin_holdup(core::SessionId session, std::function<bool(ByteQueue& read)> copy);
   void end_holdup(Process& process, std::size_t number);

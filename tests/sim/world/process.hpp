@@ -100,6 +100,10 @@ class Process {
   bool has_run = false;                            ///< Since its agent last looked for a pulse.
   /// The start and end of each holdup. One that lasts ends at Instant::max().
   std::vector<std::pair<Instant, Instant>> holdups;
+  /// While it is given a report that a holdup has kept back.
+  std::optional<Moment> late_report_made;
+  /// While a store lands that was held up: what its place held when it began.
+  ByteView found_by_late_store;
   bool receiving = true;
   bool released = false;
   bool flushed_before_leaving = false;
