@@ -346,6 +346,13 @@ void Agent::finish() {
   engine_.finish();
 }
 
+bool Agent::may_be_same_word(core::SessionId session, std::uint64_t address, core::SessionId other,
+                             std::uint64_t other_address) {
+  const bool same_process = sessions_[session].memory.process() == sessions_[other].memory.process();
+  return (same_process && address == other_address) ||
+         sessions_[session].copier.may_be_shared(address);
+}
+
 void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   network_.forget_slice(machine, slice);
 }

@@ -93,6 +93,8 @@ class Agent final : core::Host {
   bool is_held_up(core::SessionId session) override {
     return sessions_[session].copier.is_held_up();
   }
+  bool may_be_same_word(core::SessionId session, std::uint64_t address, core::SessionId other,
+                        std::uint64_t other_address) override;
   bool is_exiting(core::SessionId session) override { return sessions_[session].copier.is_gone(); }
   bool has_died(core::SessionId session) override { return sessions_[session].has_died(); }
   void release(core::SessionId session) override { sessions_[session].endpoint = nullptr; }

@@ -58,6 +58,10 @@ bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {
   return true;
 }
 
+bool Copier::may_be_shared(std::uint64_t address) {
+  return is_held_up() || !run([this, address] { return memory_.may_be_shared(address); }) || succeeded_;
+}
+
 bool Copier::find_way_in() {
   return is_held_up() || !run([this] { return memory_.find_way_in(); }) || succeeded_;
 }

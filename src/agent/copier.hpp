@@ -31,6 +31,8 @@ class Copier {
   [[nodiscard]] bool write_all(std::span<const transport::RankMemory::Piece> pieces);
   /// Of the last `write_all`, once that has ended.
   [[nodiscard]] bool was_written(std::size_t piece) const { return pieces_[piece].written; }
+  /// As RankMemory's, and true in a holdup.
+  [[nodiscard]] bool may_be_shared(std::uint64_t address);
   /// In a holdup, these two assume the best of a rank that has not died.
   [[nodiscard]] bool find_way_in();
   [[nodiscard]] bool is_gone();

@@ -65,6 +65,11 @@ class Host {
   /// Meanwhile no report reaches the session, no command is taken from it, and a `read` or `write`
   /// that fails has done nothing.
   virtual bool is_held_up(SessionId /*session*/) { return false; }
+  /// Whether the session's word may be the very memory of another's. Only the first is looked at.
+  virtual bool may_be_same_word(SessionId /*session*/, std::uint64_t /*address*/,
+                                SessionId /*other*/, std::uint64_t /*other_address*/) {
+    return false;
+  }
   /// Asked after an access has failed. If true, `Engine::rank_died` is sure to follow.
   virtual bool is_exiting(SessionId /*session*/) { return false; }
   /// The same, but cheap enough to ask before anything is accepted for the session.

@@ -245,7 +245,7 @@ std::optional<Cause> Server::apply_atomic(Machine& machine, Endpoint& owner, wir
   const SessionId session = *owner.session;
   const std::uint64_t width = memory.length;
   if ((width != 4 && width != 8) || memory.address % width != 0) return Cause::bad_argument;
-  if (may_overlap_late_atomic(memory.address)) return Cause::try_again;
+  if (may_overlap_late_atomic(session, memory.address)) return Cause::try_again;
   std::uint64_t found = 0;
   if (!host.read(session, memory.address, writable_bytes_of(found).first(width)))
     return host.is_held_up(session) ? Cause::try_again : environment_.fault_in(session);
@@ -274,11 +274,12 @@ std::optional<Cause> Server::fail_or_await_store(Endpoint& owner, const LateAnsw
 }
 
 /// Another endpoint may expose the same word, at any address that has the same place in its page.
-bool Server::may_overlap_late_atomic(std::uint64_t address) const {
-  const auto word_in_page = [](std::uint64_t at) { return at % page_bytes / sizeof(at); };
+bool Server::may_overlap_late_atomic(SessionId session, std::uint64_t address) const {
+  const auto word_of = [](std::uint64_t at) { return at / sizeof(at) * sizeof(at); };
   return std::ranges::any_of(late_answers_, [&](const auto& entry) {
     const std::optional<std::uint64_t> late = entry.second.atomic_address;
-    return late && word_in_page(*late) == word_in_page(address);
+    return late && word_of(*late) % page_bytes == word_of(address) % page_bytes &&
+           environment_.host.may_be_same_word(session, word_of(address), entry.first, word_of(*late));
   });
 }
 

@@ -71,7 +71,7 @@ class Server {
   /// For a copy that has not succeeded.
   std::optional<Cause> fail_or_await(SessionId session, const LateAnswer& late);
   std::optional<Cause> fail_or_await_store(Endpoint& owner, const LateAnswer& late);
-  [[nodiscard]] bool may_overlap_late_atomic(std::uint64_t address) const;
+  [[nodiscard]] bool may_overlap_late_atomic(SessionId session, std::uint64_t address) const;
 
   Environment& environment_;
   Links& links_;

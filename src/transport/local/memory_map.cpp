@@ -21,8 +21,18 @@ struct Query {
   std::array<std::uint64_t, 8> unused{};
 };
 constexpr unsigned long query_request = _IOWR('f', 17, Query);
-constexpr std::uint64_t readable = 1;
-constexpr std::uint64_t writable = 2;
+
+/// By `Use`: its bit in a query, and its letter in the text, with that letter's place.
+struct Right {
+  std::uint64_t bit;
+  char letter;
+  std::size_t place;
+};
+constexpr std::array<Right, 3> rights{{{1, 'r', 0}, {2, 'w', 1}, {8, 's', 3}}};
+
+const Right& right_to(Use use) {
+  return rights.at(static_cast<std::size_t>(use));
+}
 
 struct Listed {
   std::uint64_t start = 0;
@@ -35,10 +45,10 @@ std::optional<Listed> parse(std::string_view line, Use use) {
   Listed listed;
   for (std::uint64_t* number : {&listed.start, &listed.end}) {
     const auto [next, failure] = std::from_chars(line.begin(), line.end(), *number, 16);
-    if (failure != std::errc{} || line.end() - next < 3) return std::nullopt;
+    if (failure != std::errc{} || line.end() - next < 5) return std::nullopt;
     line = {next + 1, line.end()};
   }
-  listed.allowed = use == Use::read ? line[0] == 'r' : line[1] == 'w';
+  listed.allowed = line[right_to(use).place] == right_to(use).letter;
   return listed;
 }
 
@@ -61,7 +71,7 @@ MemoryMap MemoryMap::of_this_process() {
 
 std::optional<bool> MemoryMap::ask(wire::Extent memory, Use use) const {
   for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
-    Query query{.wanted_rights = use == Use::read ? readable : writable, .address = next};
+    Query query{.wanted_rights = right_to(use).bit, .address = next};
     if (::ioctl(file_.get(), query_request, &query) != 0)
       return errno == ENOENT ? std::optional{false} : std::nullopt;
     next = query.end;

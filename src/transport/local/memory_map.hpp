@@ -10,7 +10,7 @@
 
 namespace orrery::transport {
 
-enum class Use : std::uint8_t { read, write };
+enum class Use : std::uint8_t { read, write, share };
 
 /// A look touches no page, so it is as cheap for a gigabyte as for a byte. Any thread may call.
 class MemoryMap {
