@@ -106,7 +106,143 @@ TEST_P(HeldUp, ItsDeathIsNotHeldUp) {
   EXPECT_TRUE(rank.released);
 }
 
+TEST_P(HeldUp, ItStaysStoppedUntilAFailedAtomicHasLanded) {
+  Region& region = expose(rank);
+  hold_up(1);
+  const Operation& atomic = peer.access(rank.id(), &region, {AccessMode::fetch_add});
+  world.run_for(10ms);
+  world.stop(rank);
+  EXPECT_EQ(world.outcome(atomic), Cause::peer_stopped);
+  world.resume(rank);
+  world.run_for(1s);
+  EXPECT_EQ(peer.reports.back().change, PeerChange::lost);
+  world.run_for(slow);
+  EXPECT_EQ(peer.reports.back().change, PeerChange::resumed);
+}
+
+TEST_P(HeldUp, ItsMessageStallsNoOtherToTheSameReceiver) {
+  hold_up();
+  const Operation& send =
+      rank.send(peer.id(), {.length = 200 * kibibyte, .protocol = Protocol::eager});
+  world.run_for(10ms);
+  EXPECT_EQ(world.outcome(bystander.send(peer.id(), {}), 10ms), Cause::none);
+  expect_late_success({&send});
+}
+
+TEST_P(HeldUp, ItsAtomicDelaysNoneOnOtherMemory) {
+  Region& region = expose(rank);
+  Region& other = expose(bystander);
+  ASSERT_EQ(region.memory.address % page_bytes, other.memory.address % page_bytes);
+  hold_up(1);
+  peer.access(rank.id(), &region, {AccessMode::swap});
+  world.run_for(10ms);
+  EXPECT_EQ(world.outcome(peer.access(bystander.id(), &other, {AccessMode::swap}), 10ms),
+            Cause::none);
+}
+
+constexpr Message long_message{.length = 12 * kibibyte, .protocol = Protocol::eager};
+constexpr Wanted good_buffer{.length = long_message.length};
+constexpr Wanted bad_buffer{.length = long_message.length, .unmapped = true};
+
+TEST_P(HeldUp, ABadBufferLeavesAKeptMessageToTheNextReceive) {
+  ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
+  hold_up();
+  const std::array bad{&rank.receive(peer.id(), bad_buffer), &rank.receive(peer.id(), bad_buffer)};
+  expect_late_success({&rank.receive(peer.id(), good_buffer)});
+  for (const Operation* receive : bad) EXPECT_EQ(world.outcome(*receive), Cause::bad_buffer);
+}
+
+TEST_P(HeldUp, ABadBufferLeavesAClaimItsMessage) {
+  ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
+  Operation& claim = rank.receive(peer.id(), {.mode = wire::ReceiveMode::claim});
+  ASSERT_EQ(world.outcome(claim), Cause::none);
+  hold_up();
+  EXPECT_EQ(world.outcome(rank.try_claimed(claim, long_message.length, true), 2 * slow),
+            Cause::bad_buffer);
+  hold_up();
+  expect_late_success({&rank.try_claimed(claim, long_message.length)});
+}
+
+TEST_P(HeldUp, NoSendSucceedsIntoABadBuffer) {
+  rank.receive(peer.id(), {.mode = wire::ReceiveMode::peek});
+  const Operation& receive = rank.receive(peer.id(), bad_buffer);
+  hold_up();
+  EXPECT_EQ(world.outcome(peer.send(rank.id(), long_message), 2 * slow), Cause::cancelled);
+  EXPECT_EQ(world.outcome(receive), Cause::bad_buffer);
+}
+
+TEST_P(HeldUp, AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage) {
+  rank.enroll(bystander.id(), {});
+  ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
+  ASSERT_EQ(world.outcome(bystander.send(rank.id(), {})), Cause::none);
+  hold_up();
+  const Operation& wildcard = rank.receive(wire::any_peer, good_buffer);
+  world.kill(peer);
+  EXPECT_EQ(world.outcome(wildcard, 2 * slow), Cause::peer_died);
+  EXPECT_EQ(world.outcome(rank.receive(bystander.id(), {})), Cause::none);
+}
+
 INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
+
+struct Store {
+  OneSided request;
+  std::size_t spared = 0;
+  Agent::Slow slow = Agent::Slow::porter;
+};
+
+/// A write or atomic from the other machine that gets stuck for longer than a whole fault.
+class StuckStore : public testing::TestWithParam<Store> {
+ protected:
+  StuckStore() {
+    Operation& exposing = target.expose(mebibyte);
+    EXPECT_EQ(world.outcome(exposing), Cause::none);
+    region = exposing.region;
+    target.agent().hold_up(target, 2 * slow, GetParam().spared, GetParam().slow);
+    store = &origin.access(target.id(), region, GetParam().request);
+    world.run_for(10ms);
+    EXPECT_EQ(target.holdups.size(), 1U);
+  }
+
+  Standing::State standing_of(const Process& other) { return origin.standings[other.id()].state; }
+
+  Simulated world{{.machines = 2, .ranks_per_machine = 2}};
+  Process& target = world.rank(0);
+  Process& origin = world.rank(2);
+  Region* region = nullptr;
+  const Operation* store = nullptr;
+};
+
+TEST_P(StuckStore, LandsBeforeItsTargetIsBackFromACut) {
+  Outage& cut = world.cut({0});
+  EXPECT_EQ(world.outcome(*store), Cause::peer_unreachable);
+  world.heal(cut);
+  world.run_for(2s);
+  EXPECT_EQ(standing_of(world.rank(1)), Standing::State::returned);
+  EXPECT_EQ(standing_of(target), Standing::State::lost);
+  world.run_for(2 * slow);
+  EXPECT_EQ(standing_of(target), Standing::State::returned);
+}
+
+TEST_P(StuckStore, LandsBeforeItsTargetIsBackFromAStop) {
+  world.stop(target);
+  EXPECT_EQ(world.outcome(*store), Cause::peer_stopped);
+  world.resume(target);
+  world.run_for(2s);
+  EXPECT_EQ(standing_of(target), Standing::State::lost);
+  world.run_for(2 * slow);
+  EXPECT_EQ(standing_of(target), Standing::State::returned);
+}
+
+TEST_P(StuckStore, LandsBeforeItEnds) {
+  world.run_for(slow);
+  EXPECT_FALSE(store->done());
+  EXPECT_EQ(world.outcome(*store, 2 * slow), Cause::none);
+}
+
+INSTANTIATE_TEST_SUITE_P(Holdups, StuckStore,
+                         testing::Values(Store{{AccessMode::fetch_add}, 1},
+                                         Store{{AccessMode::write}},
+                                         Store{{AccessMode::write, 0, mebibyte}, 1, Agent::Slow::lane}));
 
 }  // namespace
 }  // namespace orrery::sim

@@ -132,7 +132,8 @@ void FailureCheck::time_operation(const Operation& operation) {
   if (due == Instant::max()) return;
   const Instant heard_by = operation.owner->hears_by(due);
   if (heard_by != due && world_.now() <= heard_by) return;
-  slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
+  if (!operation.owner->was_held_up(due - deadline, due))
+    slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
   world_.timeline.require(world_.now() <= due, "promise 4: {} is {:.2f} s late for a lost peer",
                           operation, seconds(world_.now() - due));
 }
@@ -181,7 +182,10 @@ Instant FailureCheck::due_for(const Wait& wait, const Operation& operation) {
   // The contract sets no deadline for the news of a clean leave. It is given 5 s of calm.
   const Process* other = wait.there->occupant(operation.peer.slot);
   const bool left = !wait.rank_died && other->leave_operation != nullptr;
-  const Instant calm = world_.outages.last_change(here.site(), wait.there->site());
+  Instant calm = world_.outages.last_change(here.site(), wait.there->site());
+  // A transfer that rests is refused only when it asks again.
+  if (const auto& holdups = operation.owner->holdups; !holdups.empty())
+    calm = std::max(calm, std::min(holdups.back().second, world_.now()));
   const Instant since = left ? std::max({*wait.for_rank, calm, leave_taken_at(*other)}) : *wait.for_rank;
   return std::min(due, error_due(world_, here, since, wait.there));
 }
