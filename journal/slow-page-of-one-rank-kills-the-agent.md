@@ -8,9 +8,9 @@
 or that it has found asleep eight times, counted for all ranks in a tick, or that has taken 100 ms. That begins a *holdup* of the one session, which lasts until the call returns:
 
 - No report reaches the rank. So no copy lands after a completion, a withdrawal or a leave, or after the rank has heard of a loss.
-- The access, slice or payloads whose copy is under way end with its result, so a write or atomic applies once. Meanwhile no atomic is made on a word that has the same place in its page, since another endpoint might expose the same memory.
+- The access, slice or payloads whose copy is under way end with its result, so a write or atomic applies once. Meanwhile no atomic is made on a word that [may be the same memory](bystanders-wait-for-a-held-up-rank.md).
 - Other accesses and fetches are refused with `try_again`. The asking agent puts them aside, outside its windows, and tries again at each tick. They are not kept at the target, where nothing would bound them.
-- The rank's own writes are put aside too. A message whose protocol is Orrery's to choose is announced without its payload. One that must go eagerly stalls its line.
+- The rank's own writes are put aside too. A message is announced without its payload, which is collected later. The rank's further commands wait.
 
 Making every copy asynchronous would have saved the switches of threads, but would have changed every path of the core, where this changes only what follows a holdup.
 

@@ -9,6 +9,6 @@ With spare cores, the control thread also took lanes' turns itself.
 Their transfers rest, so that no second lane gets stuck on the same page. What the late step has stored of a write is counted afterwards, and not fetched again.
 Porters take the turns that the control thread took, and also step in when every copy worker has been in its turn for 40 ms. The bystanders' worst round trip took 5 ms.
 
-**Cost.** A transfer whose lane was in mid-turn at a reset may wait for one more tick. [Others' blocks](blocks-wait-behind-a-slow-page.md) are still held up.
+**Cost.** A transfer whose lane was in mid-turn at a reset may wait for one more tick. [Others' blocks](blocks-wait-behind-a-slow-page.md) needed a further fix.
 
 **Test.** `tests/cases/stuck-courier-hangs-every-rank-of-its-machine`.

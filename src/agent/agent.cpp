@@ -348,7 +348,8 @@ void Agent::finish() {
 
 bool Agent::may_be_same_word(core::SessionId session, std::uint64_t address, core::SessionId other,
                              std::uint64_t other_address) {
-  const bool same_process = sessions_[session].memory.process() == sessions_[other].memory.process();
+  const bool same_process =
+      sessions_[session].memory.process() == sessions_[other].memory.process();
   return (same_process && address == other_address) ||
          sessions_[session].copier.may_be_shared(address);
 }

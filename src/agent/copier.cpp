@@ -59,7 +59,8 @@ bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {
 }
 
 bool Copier::may_be_shared(std::uint64_t address) {
-  return is_held_up() || !run([this, address] { return memory_.may_be_shared(address); }) || succeeded_;
+  return is_held_up() || !run([this, address] { return memory_.may_be_shared(address); }) ||
+         succeeded_;
 }
 
 bool Copier::find_way_in() {

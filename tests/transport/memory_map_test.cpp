@@ -30,6 +30,17 @@ TEST(MemoryMap, GivesTheSameAnswersInEitherWay) {
   }
 }
 
+TEST(MemoryMap, TellsSharedFromPrivate) {
+  const MemoryMap map = MemoryMap::of_this_process();
+  const Mapping own = map_pages(1);
+  const Mapping shared =
+      create_shared_memory("test", page_bytes).and_then(Mapping::of_shared_memory).value();
+  for (const auto way : {&MemoryMap::allows, &MemoryMap::look_up}) {
+    EXPECT_EQ((map.*way)({address_of(own.bytes().data()), 1}, Use::share), false);
+    EXPECT_EQ((map.*way)({address_of(shared.bytes().data()), 1}, Use::share), true);
+  }
+}
+
 TEST(MemoryMap, KnowsNothingWithoutItsFile) {
   EXPECT_EQ(MemoryMap().allows({page_bytes, 1}, Use::read), std::nullopt);
 }

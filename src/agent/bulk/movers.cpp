@@ -43,7 +43,9 @@ std::optional<std::uint64_t> Movers::send(wire::MachineId machine, const SliceEn
   } else {
     // Lent pages leave a lane's backlog at once, long before the other end has copied them. So
     // among equals, the lane that has rested longest is next, or one thread there would do it all.
-    const auto shortest = std::ranges::min_element(ready, {}, [](const auto& lane) { return std::pair{lane->is_stuck(), lane->backlog_bytes()}; });
+    const auto shortest = std::ranges::min_element(ready, {}, [](const auto& lane) {
+      return std::pair{lane->is_stuck(), lane->backlog_bytes()};
+    });
     std::rotate(shortest, shortest + 1, ready.end());
     ready.back()->push(source);
     lanes.timers.try_emplace(ready.back()->number());
@@ -57,7 +59,8 @@ std::optional<std::uint64_t> Movers::add_lane(wire::MachineId machine, const cor
       cores_.layout() != wire::CoreLayout::unknown && job.memory.length >= fast_slice_bytes;
   const std::size_t useful =
       fast ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
-  if (lanes.size() >= useful + std::ranges::count_if(lanes, &SourceLane::is_stuck)) return std::nullopt;
+  if (lanes.size() >= useful + std::ranges::count_if(lanes, &SourceLane::is_stuck))
+    return std::nullopt;
   // An idle eventfd is always writable, which lets a copy take its turns like any socket.
   Descriptor doorbell = machine == self_ ? take_doorbell() : Descriptor{};
   if (machine == self_ && !doorbell) return std::nullopt;

@@ -78,7 +78,8 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command, const 
   if (!endpoint.held.empty()) admission_.look_for(endpoint, command.context, receive);
 }
 
-void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command, const Trial* trial) {
+void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command,
+                 const Trial* trial) {
   Claimed& claimed = endpoint.claims.at(command.claim);
   const PostedReceive receive{.buffer = command.buffer, .request = command.request};
   // Once a receive has had the message, another is the caller's mistake.
@@ -146,15 +147,15 @@ void Inbox::cancel(Endpoint& endpoint, const RequestRecord& record) {
 }
 
 bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload) {
-  Envelope envelope{
-      .tag = frame.tag,
-      .immediate = frame.immediate,
-      .length = frame.length,
-      .proposal = frame.proposal,
-      .at_sender = frame.proposal != Protocol::eager,
-      .collectable = frame.collectable != 0 && frame.length > 0 && frame.length <= wire::payload_limit,
-      .ticket = {machine.link.received},
-      .source = {machine.id, frame.source}};
+  Envelope envelope{.tag = frame.tag,
+                    .immediate = frame.immediate,
+                    .length = frame.length,
+                    .proposal = frame.proposal,
+                    .at_sender = frame.proposal != Protocol::eager,
+                    .collectable = frame.collectable != 0 && frame.length > 0 &&
+                                   frame.length <= wire::payload_limit,
+                    .ticket = {machine.link.received},
+                    .source = {machine.id, frame.source}};
   if (envelope.length != frame.length || envelope.proposal != frame.proposal) return false;
   const Member* source = directory_.find(envelope.source);
   if (source == nullptr) return false;
@@ -460,7 +461,8 @@ wire::CompletionReport Inbox::describe(const PostedReceive& receive, const Envel
 
 /// Gives a kept message to a receive or a claim. Unless it `may_wait`, a payload that is held up is
 /// left to the host, and counts as placed.
-Inbox::Placing Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message, bool may_wait) {
+Inbox::Placing Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive,
+                                const Kept& message, bool may_wait) {
   const Envelope& envelope = message.envelope;
   if (receive.mode == wire::ReceiveMode::claim) {
     endpoint.claims.emplace(receive.request, Claimed{message});
@@ -495,7 +497,8 @@ bool Inbox::deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedRe
 /// pages that the library has tried. A receive whose buffer is refused has failed.
 Inbox::Placing Inbox::place(Endpoint& endpoint, const PostedReceive& receive,
                             const Envelope& envelope, ByteView& payload) {
-  const ByteView part = payload.first(std::min<std::uint64_t>(payload.size(), receive.buffer.length));
+  const ByteView part =
+      payload.first(std::min<std::uint64_t>(payload.size(), receive.buffer.length));
   if (part.size() <= wire::inline_limit) return Placing::done;
   if (environment_.host.write(*endpoint.session, receive.buffer.address, part)) {
     payload = {};

@@ -89,7 +89,8 @@ class Inbox {
   void watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   bool meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message, ByteView payload);
-  Placing hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message, bool may_wait);
+  Placing hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message,
+                    bool may_wait);
   bool deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
                        Envelope envelope, ByteView payload);
   Placing place(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,

@@ -244,7 +244,7 @@ class Outbox {
   Selector selector_;
   Pool<Outgoing> operations_;
   std::vector<std::unique_ptr<Route>> routes_;
-  std::vector<Machine*> listed_;  ///< Those with lines that wait for their turn.
+  std::vector<Machine*> listed_;       ///< Those with lines that wait for their turn.
   std::set<wire::MachineId> held_up_;  ///< Those with accesses put off.
   std::size_t shown_here_ = 0;
   std::vector<std::uint32_t> abandoned_;  ///< By the sender's slot.

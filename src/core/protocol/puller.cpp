@@ -83,7 +83,8 @@ void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView pa
 
 /// For a slice that may not have been stored in full. True if it is of a write, and may yet be.
 bool Puller::note_late_write(const Pull& pull) const {
-  if (pull.purpose != Pull::Purpose::write || !environment_.host.is_held_up(*pull.endpoint->session))
+  if (pull.purpose != Pull::Purpose::write ||
+      !environment_.host.is_held_up(*pull.endpoint->session))
     return false;
   pull.endpoint->late_writers.insert(pull.report.peer.machine);
   return true;
@@ -92,7 +93,8 @@ bool Puller::note_late_write(const Pull& pull) const {
 /// Its origin must not hear of its end before that, unless the link has been lost.
 bool Puller::may_yet_store(const Transfer& transfer) {
   const Pull& pull = transfer.pull;
-  return std::ranges::any_of(transfer.gaps, [](const Range& gap) { return gap.still_landing.has_value(); }) &&
+  return std::ranges::any_of(transfer.gaps,
+                             [](const Range& gap) { return gap.still_landing.has_value(); }) &&
          environment_.host.is_held_up(*pull.endpoint->session) &&
          directory_[pull.report.peer.machine].link.wanted();
 }

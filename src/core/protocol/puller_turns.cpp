@@ -131,7 +131,8 @@ void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64
   transfer.has_turn = false;
   if (transfer.pull.purpose == Pull::Purpose::write && !regions_.is_open(transfer.pull.key)) {
     transfer.failure = Cause::bad_key;
-  } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session) || would_get_stuck(route, transfer)) {
+  } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session) ||
+             would_get_stuck(route, transfer)) {
     rest(index);
   } else {
     shrink_gaps(transfer);

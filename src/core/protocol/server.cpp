@@ -279,7 +279,8 @@ bool Server::may_overlap_late_atomic(SessionId session, std::uint64_t address) c
   return std::ranges::any_of(late_answers_, [&](const auto& entry) {
     const std::optional<std::uint64_t> late = entry.second.atomic_address;
     return late && word_of(*late) % page_bytes == word_of(address) % page_bytes &&
-           environment_.host.may_be_same_word(session, word_of(address), entry.first, word_of(*late));
+           environment_.host.may_be_same_word(session, word_of(address), entry.first,
+                                              word_of(*late));
   });
 }
 

@@ -1,5 +1,5 @@
-// Ranks 1 and 3 are bystanders, which bounce 4 MB to and fro. Rank 0 receives 8 MB from rank 2,
-// into memory of which one page takes some seconds to come in. userfaultfd stages that.
+// Ranks 1 and 3 are bystanders, which bounce 4 MB to and fro. Rank 0 receives 8 MB from rank 2.
+// At one of the two, a page takes some seconds to come in. userfaultfd stages that.
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <orrery/orrery.hpp>
@@ -41,10 +42,16 @@ bool make_slow(char* page, std::chrono::seconds delay) {
   return true;
 }
 
-void receive_block(const Group& world, std::chrono::seconds delay) {
+void move_block(const Group& world, std::chrono::seconds delay, int slow_rank) {
+  const int rank = world.rank().value;
   char* buffer = map(block_bytes);
-  if (!make_slow(buffer + block_bytes / 2, delay)) std::puts("there is no userfaultfd");
-  std::ignore = world.receive(Rank{2}, Tag{1}, {buffer, block_bytes}).wait();
+  char* slow_page = buffer + block_bytes / 2;
+  if (rank == 2) std::fill(buffer, slow_page, 1);
+  if (rank == slow_rank && !make_slow(slow_page, delay)) std::puts("there is no userfaultfd");
+  const auto done = rank == 0 ? world.receive(Rank{2}, Tag{1}, {buffer, block_bytes}).wait()
+                              : world.send(Rank{0}, Tag{1}, {buffer, block_bytes}).wait();
+  if (!done || std::count(buffer, buffer + block_bytes, 1) != block_bytes / 2)
+    std::printf("the slow block FAILED at rank %d\n", rank);
 }
 
 void stand_by(const Group& world, Clock::duration time) {
@@ -80,11 +87,9 @@ int main(int, char** arguments) {
   auto job = Job::join();
   if (!job || !job->world().barrier()) return 2;
   const Group world = job->world();
-  switch (world.rank().value) {
-    case 0: receive_block(world, delay); break;
-    case 2:
-      std::ignore = world.send(Rank{0}, Tag{1}, {map(block_bytes), block_bytes}).wait();
-      break;
-    default: stand_by(world, delay + 1s);
+  if (world.rank().value % 2 == 0) {
+    move_block(world, delay, std::atoi(arguments[2]));
+  } else {
+    stand_by(world, delay + 1s);
   }
 }

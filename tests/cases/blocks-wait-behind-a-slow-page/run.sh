@@ -1,5 +1,5 @@
 #!/bin/bash
-# Bug: A rank receives a block into memory of which one page takes 3 s to come in. Blocks between other ranks of the same machines wait too: for a
+# Bug: A rank receives or sends a block in memory of which one page takes 3 s to come in. Blocks between other ranks of the same machines wait too: for a
 #   second between two machines, and until the page has come within one. No operation fails. It needs root, for userfaultfd.
 # Promise: contract.md 5: a transfer between live peers finishes within twice its wire time plus 50 ms.
 # Cause: Ranks share the lanes and their windows, and a slice waits for those in front of it.
@@ -7,8 +7,9 @@
 . "$(dirname "$0")/../lib.sh"
 native case.cpp
 delay=$([ -n "${CONTROL:-}" ] && echo 0 || echo 3)
-for machines in 2 1; do
-  timeout -k 2 60 "$orrery" run --bind none --machines $machines --ranks-per-machine $((4 / machines)) --on-failure continue -- "$work/case" $delay > "$work/out" 2>&1
+for layout in "2 0" "1 0" "2 2" "1 2"; do
+  read -r machines slow_rank <<< "$layout"
+  timeout -k 2 60 "$orrery" run --bind none --machines $machines --ranks-per-machine $((4 / machines)) --on-failure continue -- "$work/case" $delay $slow_rank > "$work/out" 2>&1
   cat "$work/out"
   grep -q 'no userfaultfd' "$work/out" && cannot "there is no userfaultfd"
   grep -q FAILED "$work/out" && broken "beside another rank's slow page, $(grep FAILED "$work/out" | head -1)"

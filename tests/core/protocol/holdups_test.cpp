@@ -132,12 +132,13 @@ TEST_P(HeldUp, ItsMessageStallsNoOtherToTheSameReceiver) {
 TEST_P(HeldUp, ItsAtomicDelaysNoneOnOtherMemory) {
   Region& region = expose(rank);
   Region& other = expose(bystander);
-  ASSERT_EQ(region.memory.address % page_bytes, other.memory.address % page_bytes);
+  const std::uint64_t same_place = (region.memory.address - other.memory.address) % page_bytes;
   hold_up(1);
   peer.access(rank.id(), &region, {AccessMode::swap});
   world.run_for(10ms);
-  EXPECT_EQ(world.outcome(peer.access(bystander.id(), &other, {AccessMode::swap}), 10ms),
-            Cause::none);
+  EXPECT_EQ(
+      world.outcome(peer.access(bystander.id(), &other, {AccessMode::swap, same_place}), 10ms),
+      Cause::none);
 }
 
 constexpr Message long_message{.length = 12 * kibibyte, .protocol = Protocol::eager};
@@ -239,10 +240,10 @@ TEST_P(StuckStore, LandsBeforeItEnds) {
   EXPECT_EQ(world.outcome(*store, 2 * slow), Cause::none);
 }
 
-INSTANTIATE_TEST_SUITE_P(Holdups, StuckStore,
-                         testing::Values(Store{{AccessMode::fetch_add}, 1},
-                                         Store{{AccessMode::write}},
-                                         Store{{AccessMode::write, 0, mebibyte}, 1, Agent::Slow::lane}));
+INSTANTIATE_TEST_SUITE_P(
+    Holdups, StuckStore,
+    testing::Values(Store{{AccessMode::fetch_add}, 1}, Store{{AccessMode::write}},
+                    Store{{AccessMode::write, 0, mebibyte}, 1, Agent::Slow::lane}));
 
 }  // namespace
 }  // namespace orrery::sim

@@ -104,7 +104,8 @@ bool AccessCheck::explain(Effect& effect, Region& region, std::uint64_t offset, 
   // Only the owner's stores and writes on lanes can come between, and no atomic excludes those.
   const ByteView earlier = region.owner->found_by_late_store;
   const std::uint64_t found = number_in(
-      earlier.empty() ? region.owner->memory.bytes(region.memory.part(offset, bytes.size())) : earlier);
+      earlier.empty() ? region.owner->memory.bytes(region.memory.part(offset, bytes.size()))
+                      : earlier);
   const std::uint64_t next =
       operation.operand + (operation.access_mode == AccessMode::fetch_add ? found : 0);
   if (narrowed(next, operation) != number_in(bytes)) return false;

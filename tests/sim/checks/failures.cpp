@@ -186,7 +186,8 @@ Instant FailureCheck::due_for(const Wait& wait, const Operation& operation) {
   // A transfer that rests is refused only when it asks again.
   if (const auto& holdups = operation.owner->holdups; !holdups.empty())
     calm = std::max(calm, std::min(holdups.back().second, world_.now()));
-  const Instant since = left ? std::max({*wait.for_rank, calm, leave_taken_at(*other)}) : *wait.for_rank;
+  const Instant since =
+      left ? std::max({*wait.for_rank, calm, leave_taken_at(*other)}) : *wait.for_rank;
   return std::min(due, error_due(world_, here, since, wait.there));
 }
 
@@ -382,7 +383,8 @@ bool FailureCheck::is_explained(const Operation& operation) {
   }
 }
 
-/// Whether a receive with a bad buffer has taken the message. Its process may be held up, or have died untold.
+/// Whether a receive with a bad buffer has taken the message. Its process may be held up, or have
+/// died untold.
 bool FailureCheck::met_bad_buffer(const Operation& send) {
   return std::ranges::any_of(world_.history, [&](const Operation& receive) {
     if (receive.kind == Kind::send || !receive.unmapped) return false;

@@ -23,9 +23,10 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}\n", plan.seed,
-                           plan.machines, plan.stops ? " --stops" : "",
-                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "");
+  crash_note =
+      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}\n", plan.seed,
+                  plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
+                  plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();

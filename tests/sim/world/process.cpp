@@ -305,7 +305,7 @@ bool Process::is_member(wire::PeerId peer, Context context) const {
 
 Instant Process::hears_by(Instant made) const {
   for (const auto& [start, end] : holdups) {
-    if (start <= made && made < end) return end;
+    if (start <= made && made < end) return end == Instant::max() ? end : end + 1ms;
   }
   return made;
 }

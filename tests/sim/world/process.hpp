@@ -86,7 +86,7 @@ class Process {
   }
   [[nodiscard]] bool halted() const { return state == State::stopped || state == State::dead; }
   [[nodiscard]] bool is_member(wire::PeerId peer, Context context) const;
-  /// When a report that is made by then reaches the process: at the end of any holdup.
+  /// When a report that is made by then reaches the process: in the round after any holdup.
   [[nodiscard]] Instant hears_by(Instant made) const;
   [[nodiscard]] bool was_held_up(Instant from, Instant until) const;
   void become(State next);
