@@ -185,6 +185,24 @@ TEST_P(HeldUp, AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage) {
 
 INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
 
+TEST(Holdups, ASourceThatRefusesForLongCostsNoLongLink) {
+  for (const Duration latency : {20ms, 30ms, 60ms}) {
+    Simulated world({.machines = 2, .network = {.latency = latency}});
+    Process& source = world.rank(0);
+    Process& target = world.rank(1);
+    world.talk(source, target);
+    source.agent().hold_up(source, 60s);
+    std::vector<const Operation*> receives;
+    for (int count = 0; count < 3; ++count) source.send(target.id(), {.length = mebibyte});
+    source.send(target.id(), long_message);
+    for (int count = 0; count < 3; ++count) {
+      receives.push_back(&target.receive(source.id(), {.length = mebibyte}));
+      world.run_for(70ms);
+    }
+    for (const Operation* receive : receives) EXPECT_EQ(world.outcome(*receive, 70s), Cause::none);
+  }
+}
+
 struct Store {
   OneSided request;
   std::size_t spared = 0;
