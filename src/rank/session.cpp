@@ -168,10 +168,11 @@ void Session::fail_unfinished(Cause cause) {
 Result<> Session::leave() {
   const std::lock_guard only_one(leave_mutex_);
   if (phase() == Phase::closed) return leave_result_;
+  takes_copies_ = false;
   notify(epoch(), wire::StopReceivingCommand{});
   const Instant called_at = Clock::now();
   // The farewell cancels what is unfinished, so no loss may cut the other sends short.
-  Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
+  Result<> flushed = flush(Deadline(forever), forever);
   Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   keeper_.stop();
 

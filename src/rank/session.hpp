@@ -142,8 +142,7 @@ class Session {
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
 
   /// After a loss, it waits for the other sends for at most `patience`.
-  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss,
-                 FlushLedger::Thread thread = FlushLedger::this_thread());
+  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss);
   void announce(RequestState& request, std::uint64_t cookie);
   std::size_t take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline);
   std::optional<PeerEvent> next_event(const Deadline& deadline);
@@ -218,6 +217,9 @@ class Session {
   }
   Refusal admit_unusual(const Intent& intent);
   void make_spare_requests();
+  Refusal admit_buffered(const Intent& intent) {
+    return takes_copies_ ? admit(intent) : Refusal{Cause::closed};
+  }
   Refusal admit_copy(const Intent& intent, std::size_t length);
   RequestState& create_refused(const Intent& intent, Refusal refusal);
   RequestState& begin(const Intent& intent);
@@ -298,6 +300,8 @@ class Session {
   alignas(cache_line_bytes) RequestList finished_;  ///< Announced, and not yet taken.
   RequestList buffered_;                            ///< Unfinished, oldest first.
   std::uint64_t buffered_count_ = 0;
+  /// Until a leave begins. Its flush would not cover a later send, and its farewell would cancel it.
+  std::atomic<bool> takes_copies_ = true;
   FlushLedger flushes_;
   std::vector<FlushLedger::Thread> senders_;  ///< Of buffer-only sends, by request number.
   CopyBudget copy_budget_;

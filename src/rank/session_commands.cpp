@@ -63,7 +63,7 @@ void Session::make_spare_requests() {
 
 /// A caller that only ever sends must still get its blocks back, so this takes in reports.
 Refusal Session::admit_copy(const Intent& intent, std::size_t length) {
-  if (const Refusal refusal = admit(intent)) return refusal;
+  if (const Refusal refusal = admit_buffered(intent)) return refusal;
   if (!copy_budget_.could_ever_admit(length)) return beyond_budget;
   const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
   if (copies_.has_spare(length) && copy_budget_.admits(peer, length)) return {};
@@ -150,7 +150,7 @@ Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteVi
     held.unlock();
     copy_bytes(block, data);
     held = lock_with_room(sizeof(command));
-    if (const Refusal refusal = admit(intent)) {
+    if (const Refusal refusal = admit_buffered(intent)) {
       copies_.give_back(copy);
       copy_budget_.give_back(peer, copy.size());
       return refused(refusal);

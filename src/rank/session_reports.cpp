@@ -217,9 +217,9 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   if (!holds()) transport::sleep_on(word, ticket, nap);
 }
 
-Result<> Session::flush(const Deadline& deadline, Timeout patience, FlushLedger::Thread thread) {
+Result<> Session::flush(const Deadline& deadline, Timeout patience) {
   Lock held(lock_);
-  FlushLedger::Flush flush{.count = buffered_count_, .thread = thread};
+  FlushLedger::Flush flush{.count = buffered_count_, .thread = FlushLedger::this_thread()};
   flushes_.begin(flush);
   held.unlock();
   const auto settled = [&] {

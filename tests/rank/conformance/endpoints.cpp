@@ -158,6 +158,32 @@ TEST_F(Endpoints, AThreadsFlushReportsItsLossThoughAnotherThreadsDidFirst) {
   must(own.flush());
 }
 
+TEST_F(Endpoints, AThreadsLeaveReportsItsLossThoughAnotherThreadsFlushDidFirst) {
+  Endpoint own = must(Endpoint::open());
+  Endpoint gone = must(Endpoint::open());
+  const Group pair = must(own.group(fresh_context(), std::array{own.address(), gone.address()}));
+  must(gone.leave());
+  must(pair.send_buffered(Rank{1}, Tag{1}, {}));
+  std::jthread([&] { EXPECT_EQ(cause_of(own.flush()), Cause::peer_left); }).join();
+  EXPECT_EQ(cause_of(own.leave()), Cause::peer_left);
+}
+
+TEST_F(Endpoints, ABufferOnlySendIsRefusedOnceAnotherThreadHasBegunToLeave) {
+  Endpoint own = must(Endpoint::open());
+  const Endpoint other = must(Endpoint::open());
+  const std::array both{own.address(), other.address()};
+  const Context context = fresh_context();
+  const Group from = must(own.group(context, both));
+  const Group to = must(other.group(context, both));
+  Buffer data(16 * mebibyte);
+  must(from.send_buffered(Rank{1}, Tag{1}, std::span{data}));
+  Request sign = from.receive(Rank{1}, Tag{1}, {});
+  const std::jthread leaver([&] { must(own.leave()); });
+  EXPECT_EQ(cause_of(sign.wait()), Cause::closed);
+  EXPECT_EQ(cause_of(from.send_buffered(Rank{1}, Tag{2}, std::span{data})), Cause::closed);
+  must(to.receive(Rank{0}, Tag{1}, std::span{data}).wait());
+}
+
 TEST_F(Endpoints, HandlesOutliveTheirEndpoint) {
   std::optional<Endpoint> second = must(Endpoint::open());
   const Group seconds = group_of(*second);
