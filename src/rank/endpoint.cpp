@@ -70,7 +70,10 @@ Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
 }
 
 Endpoint::~Endpoint() {
-  static_cast<void>(leave());
+  if (session_ == nullptr || session_->inherited()) return;
+  rank::found_memory_for(
+      [&] { static_cast<void>(session_->leave(Session::Lingering::forbidden)); });
+  session_->await_farewell();
 }
 
 Address Endpoint::address() const {
@@ -129,7 +132,8 @@ Result<Statistics> Endpoint::statistics() const {
 
 Result<> Endpoint::leave() {
   if (session_ == nullptr || session_->inherited()) return {};
-  return rank::within_memory(Operation::leave, [&] { return session_->leave(); });
+  return rank::within_memory(Operation::leave,
+                             [&] { return session_->leave(Session::Lingering::allowed); });
 }
 
 Result<Job> Job::join() {

@@ -35,7 +35,7 @@ bool Session::try_progress() {
 }
 
 bool Session::drain() {
-  if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return true;
+  if (!has_agent() || !reports_.ready()) return true;
   if (!channel_->try_lock_reports()) return false;
   const std::uint64_t start = reports_.position();
   read_reports();
@@ -99,10 +99,19 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
     request.detail = black_hole_detail;
   if (report.cause == Cause::none) {
     has_sent_ |= request.operation == Operation::send;
+    note_region(request.operation, Key{report.value});
     if (request.operation == Operation::group && !is_rank(report.peer))
       peers_.acquaint(report.peer, report.incarnation);
   }
-  finish(request, report.cause);
+  const bool ended_by_leave = report.cause == Cause::cancelled && phase() == Phase::leaving &&
+                              request.owner != Owner::flush;
+  finish(request, ended_by_leave ? Cause::closed : report.cause);
+}
+
+void Session::note_region(Operation operation, Key key) {
+  if (operation == Operation::withdraw) regions_.erase(key);
+  if (operation == Operation::expose)
+    knows_all_regions_ &= found_memory_for([&] { regions_.insert(key); });
 }
 
 void Session::take_peer_report(const wire::PeerReport& report) {
@@ -217,7 +226,7 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   if (!holds()) transport::sleep_on(word, ticket, nap);
 }
 
-Result<> Session::flush(const Deadline& deadline, Timeout patience) {
+Result<> Session::flush(const Deadline& deadline) {
   Lock held(lock_);
   FlushLedger::Flush flush{.count = buffered_count_, .thread = FlushLedger::this_thread()};
   flushes_.begin(flush);
@@ -227,7 +236,7 @@ Result<> Session::flush(const Deadline& deadline, Timeout patience) {
   };
   const auto decided = [&] { return settled() || flush.failed.load(std::memory_order_acquire); };
   if (wait_until(decided, deadline) && !settled())
-    wait_until(settled, Deadline(std::min<Timeout>(patience, deadline.left())));
+    wait_until(settled, Deadline(std::min<Timeout>(patience_after_loss, deadline.left())));
 
   held.lock();
   flushes_.end(flush);
@@ -247,7 +256,7 @@ void Session::announce(RequestState& request, std::uint64_t cookie) {
 
 std::size_t Session::take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline) {
   const auto worth_a_look = [&] {
-    return has_finished_.load(std::memory_order_relaxed) || phase() == Phase::closed;
+    return has_finished_.load(std::memory_order_relaxed) || phase() >= Phase::lingering;
   };
   // A short answer is taken for all there is, so those that an earlier call has noticed won't do.
   if (worth_a_look()) progress();
@@ -259,18 +268,18 @@ std::size_t Session::take_finished(std::span<std::uint64_t> cookies, const Deadl
       finished_.remove(*finished_.front());
     }
     has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
-    if (phase() == Phase::closed) break;
+    if (phase() >= Phase::lingering) break;
   }
   return count;
 }
 
 std::optional<PeerEvent> Session::next_event(const Deadline& deadline) {
   progress();
-  while (wait_until([&] { return has_events_.load() || phase() == Phase::closed; }, deadline)) {
+  while (wait_until([&] { return has_events_.load() || phase() >= Phase::lingering; }, deadline)) {
     const Lock held(lock_);
     const auto event = peers_.take_event();
     has_events_ = peers_.has_events();
-    if (event || phase() == Phase::closed) return event;
+    if (event || phase() >= Phase::lingering) return event;
   }
   return std::nullopt;
 }

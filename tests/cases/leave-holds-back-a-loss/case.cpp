@@ -18,7 +18,8 @@ int main(int count, char**) {
     raise(SIGKILL);
   } else if (world.rank() == Rank{1}) {
     sleep(count > 1 ? 0 : 8);
-    world.receive(Rank{0}, Tag{1}, std::span{block}).wait().value();
+    if (!world.receive(Rank{0}, Tag{1}, std::span{block}).wait())
+      std::puts("broken: the live peer's message was lost");
   } else {
     for (const int peer : {1, 2}) {
       if (!world.send_buffered(Rank{peer}, Tag{1}, std::span{block})) return 1;
