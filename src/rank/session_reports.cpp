@@ -1,4 +1,5 @@
 // The way from the agent to the application.
+#include "rank/page_check.hpp"
 #include "rank/session.hpp"
 #include "rank/wait_policy.hpp"
 
@@ -8,6 +9,14 @@ namespace {
 constexpr std::size_t reports_ahead = 32;
 constexpr const char* black_hole_detail =
     "small packets pass but large ones are lost, so check the MTU along the path";
+
+/// False if the buffer has gone bad since its post.
+bool place(std::uint64_t address, ByteView payload) {
+  auto* buffer = reinterpret_cast<std::byte*>(address);
+  if (!is_usable({buffer, payload.size()}, Use::write)) return false;
+  copy_bytes(buffer, payload);
+  return true;
+}
 
 /// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
 class CoreOffer {
@@ -84,7 +93,7 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
   ORRERY_INVARIANT(report.request.value < requests_.capacity());
   RequestState& request = requests_[report.request];
   ORRERY_INVARIANT(!request.finished());
-  copy_bytes(reinterpret_cast<std::byte*>(report.address), payload);
+  const Cause cause = place(report.address, payload) ? report.cause : Cause::bad_buffer;
 
   request.matched = report.matched != 0;
   request.completion = {
@@ -95,17 +104,19 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
       .length = report.length,
       .immediate = request.operation == Operation::group ? report.peer.packed() : report.value,
       .protocol = report.protocol};
-  if (report.cause == Cause::peer_unreachable && peers_.is_behind_black_hole(report.peer))
+  if (cause == Cause::peer_unreachable && peers_.is_behind_black_hole(report.peer))
     request.detail = black_hole_detail;
-  if (report.cause == Cause::none) {
+  if (cause == Cause::bad_buffer && request.operation == Operation::receive && request.matched)
+    request.detail = "the message that it had matched is lost";
+  if (cause == Cause::none) {
     has_sent_ |= request.operation == Operation::send;
     note_region(request.operation, Key{report.value});
     if (request.operation == Operation::group && !is_rank(report.peer))
       peers_.acquaint(report.peer, report.incarnation);
   }
-  const bool ended_by_leave = report.cause == Cause::cancelled && phase() == Phase::leaving &&
-                              request.owner != Owner::flush;
-  finish(request, ended_by_leave ? Cause::closed : report.cause);
+  const bool ended_by_leave =
+      cause == Cause::cancelled && phase() == Phase::leaving && request.owner != Owner::flush;
+  finish(request, ended_by_leave ? Cause::closed : cause);
 }
 
 void Session::note_region(Operation operation, Key key) {

@@ -173,6 +173,31 @@ TEST_F(BadInput, ALargeSendWithAHoleNeverPassesForAMessage) {
       });
 }
 
+/// The library copies the payload if its thread is waiting, and the agent does if not.
+TEST_F(BadInput, ASmallReceiveWhoseBufferHasGoneBadSaysWhichMessageIsLost) {
+  for (const auto absence : {0ms, 50ms}) {
+    play(
+        [&] {
+          const Buffer data(64);
+          meet();
+          // Under some settings even this payload is fetched, and then its send fails too.
+          EXPECT_THAT(cause_of(group.send(receiver, Tag{1}, std::span{data}).wait()),
+                      testing::AnyOf(Cause::none, Cause::cancelled));
+        },
+        [&] {
+          const std::span<std::byte> page = good_pages(4 * kibibyte);
+          Request receive = group.receive(sender, Tag{1}, page);
+          ASSERT_EQ(::mprotect(page.data(), page.size(), PROT_READ), 0);
+          meet();
+          std::this_thread::sleep_for(absence);
+          const auto outcome = receive.wait();
+          ASSERT_EQ(cause_of(outcome), Cause::bad_buffer);
+          EXPECT_EQ(outcome.error().matched.length, 64);
+          EXPECT_THAT(outcome.error().message(), testing::HasSubstr("is lost"));
+        });
+  }
+}
+
 TEST_F(BadInput, ALargeReceiveWithAHoleFails) {
   play(
       [&] {
