@@ -20,14 +20,16 @@ bool is_loss(Cause cause) {
   return cause >= Cause::peer_died && cause <= Cause::agent_lost;
 }
 
-/// Whether the slot's process took longer than is harmless to attach to a replacement agent.
-bool came_back_late(const Agent& agent, wire::Slot slot, Instant now) {
-  const auto was_there_in_time = [&](const Process* process) {
-    return process->id().slot == slot &&
-           process->attached_at - agent.started_at() <= harmless_silence;
-  };
+/// Whether it took longer than is harmless to attach to a replacement agent.
+bool came_back_late(const Process& process) {
+  return process.survivor() &&
+         process.attached_at - process.agent().started_at() > harmless_silence;
+}
+
+/// Whether a replacement agent has waited for longer than that for a survivor, and still does.
+bool is_overdue(Agent& agent, wire::Slot slot, Instant now) {
   return agent.card().replacements > 0 && now - agent.started_at() > harmless_silence &&
-         std::ranges::none_of(agent.processes(), was_there_in_time);
+         agent.occupant(slot) == nullptr && !agent.has_inherited_empty(slot);
 }
 
 std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other) {
@@ -297,7 +299,9 @@ bool FailureCheck::check_reunited_before(Instant since) {
       Agent& there = world_.agent_named(process.agent(), peer);
       const Process* other = there.occupant(peer.slot);
       if (other == nullptr || !other->present() || world_.superseded(there)) continue;
-      if (standing.state == Standing::State::lost && standing.lost_at > since) {
+      const Agent& here = process.agent();
+      const bool is_stranger = here.card().job != there.card().job;
+      if (is_stranger && standing.state == Standing::State::lost && standing.lost_at > since) {
         all = false;
         continue;
       }
@@ -305,8 +309,7 @@ bool FailureCheck::check_reunited_before(Instant since) {
                               "promise 4: {} was never told that {} is back", process, peer);
       // A machine of another job is owed news of restarts only once something has been posted
       // between the two.
-      const Agent& here = process.agent();
-      if (here.card().job != there.card().job && !first_posts_.contains(pair_of(here, there)) &&
+      if (is_stranger && !first_posts_.contains(pair_of(here, there)) &&
           !first_posts_.contains(pair_of(there, here)))
         continue;
       // The successor of a leaver comes without a loss, so the standing may be good all along.
@@ -387,7 +390,8 @@ bool FailureCheck::is_explained(const Operation& operation) {
 /// died untold.
 bool FailureCheck::met_bad_buffer(const Operation& send) {
   return std::ranges::any_of(world_.history, [&](const Operation& receive) {
-    if (receive.kind == Kind::send || !receive.unmapped) return false;
+    const bool receives = receive.kind == Kind::receive || receive.kind == Kind::receive_claimed;
+    if (!receives || !receive.unmapped) return false;
     if (receive.done()) return receive.report->matched != 0 && receive.report->value == send.number;
     const bool untold = receive.owner->state == State::dead ||
                         receive.owner->was_held_up(world_.now(), world_.now());
@@ -481,7 +485,9 @@ bool FailureCheck::was_stopped_for_long(const Process& process) {
 bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report) {
   Agent& here = process.agent();
   Agent& there = world_.agent_named(here, report.peer.machine);
-  const auto was_stopped = [&](const Process& other) { return was_stopped_for_long(other); };
+  const auto was_stopped = [&](const Process& other) {
+    return was_stopped_for_long(other) || came_back_late(other);
+  };
   const bool replaced = !there.card().original() || world_.superseded(there);
   // An endpoint that is not a rank ends with its agent, unless it is the successor's own.
   const Process* occupant = there.occupant(report.peer.slot);
@@ -490,12 +496,10 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
   const Instant made_at = process.late_report_made ? process.late_report_made->time : world_.now();
   switch (report.cause) {
     case Cause::agent_lost: return process.survivor();
-    case Cause::self_stopped:
-      return was_stopped(process) ||
-             (process.survivor() && process.attached_at - here.started_at() > harmless_silence);
+    case Cause::self_stopped: return was_stopped(process);
     case Cause::peer_stopped:
       return any_occupant(process, report.peer, was_stopped) ||
-             came_back_late(addressee(here, report.peer), report.peer.slot, world_.now());
+             is_overdue(addressee(here, report.peer), report.peer.slot, world_.now());
     case Cause::peer_died:
       return replaced || any_occupant(process, report.peer, [](const Process& other) {
                return other.state == State::dead;

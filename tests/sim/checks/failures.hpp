@@ -20,7 +20,7 @@ class FailureCheck final : public Observer {
   void rejoining(Agent& agent) override;
   /// Every peer that is there must have been reported back by now.
   void check_reunited();
-  /// The same, except for losses that were reported after `since`. False if there are such.
+  /// The same, except for losses in other jobs, reported after `since`. False if there are such.
   bool check_reunited_before(Instant since);
 
   /// The deadline, less the least time that any operation's error had to spare.

@@ -72,6 +72,10 @@ void MessageCheck::check_return(Process& process, const wire::PeerReport& report
     });
     // A slot that was inherited empty is filled by its second generation.
     const bool inherited_empty = agent.has_inherited_empty(report.peer.slot);
+    world_.timeline.require(
+        report.change == PeerChange::resumed || !agent.has_inherited_leave(report.peer.slot) ||
+            report.incarnation != wire::incarnation_of(agent.card(), report.peer.slot, 0),
+        "promise 1: {} was told that {} has restarted, which has only left", process, report.peer);
     for (std::uint16_t generation = 0; generation <= deaths + inherited_empty; ++generation)
       starts.push_back(wire::incarnation_of(agent.card(), report.peer.slot, generation));
   }

@@ -41,8 +41,7 @@ Instant receivable_from(const Operation& receive, const Process& sender) {
   wait_for(standing->second.resumptions);
   if (sender.leave_operation != nullptr) wait_for(standing->second.loss_acknowledgements);
   // A successor may itself have left and been succeeded before its arrival is acknowledged.
-  if (sender.leave_operation != nullptr &&
-      standing->second.returns.contains(sender.incarnation().value))
+  if (sender.failed_after_leaving && standing->second.returns.contains(sender.incarnation().value))
     wait_for(standing->second.overtaken_resumptions);
   return since;
 }

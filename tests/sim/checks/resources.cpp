@@ -15,12 +15,14 @@ void ResourceCheck::posted(Operation& operation) {
   if (operation.receive_mode == wire::ReceiveMode::claim) ++claims_[&operation.owner->agent()];
 }
 
-/// A claim holds its message until it is ended, at the longest.
+/// A claim holds its message until that is received, or the claim is ended.
 void ResourceCheck::completed(Operation& operation) {
   const bool found_nothing =
       operation.receive_mode == wire::ReceiveMode::claim && !operation.succeeded();
-  if (found_nothing || (operation.kind == Kind::receive_claimed && !operation.keeps_claim))
-    --claims_[&operation.owner->agent()];
+  const bool lets_go = operation.kind == Kind::receive_claimed &&
+                       (!operation.keeps_claim || operation.succeeded()) &&
+                       spent_claims_.insert(operation.claim).second;
+  if (found_nothing || lets_go) --claims_[&operation.owner->agent()];
 }
 
 void ResourceCheck::exiting(Agent& agent) {

@@ -1,6 +1,8 @@
 // The limits: budgets are kept and come back.
 #pragma once
 
+#include <unordered_set>
+
 #include "sim/world/world.hpp"
 
 namespace orrery::sim {
@@ -19,6 +21,7 @@ class ResourceCheck final : public Observer {
 
   World& world_;
   std::unordered_map<const Agent*, std::uint64_t> claims_;  ///< Posted, and not yet received.
+  std::unordered_set<const Operation*> spent_claims_;
 };
 
 }  // namespace orrery::sim

@@ -32,6 +32,7 @@ void Agent::inherit(std::vector<wire::LedgerLine> ledger) {
   engine_->inherit(ledger);
   for (const core::Seat& seat : engine_->endpoints().seats()) {
     if (!seat.endpoint) inherited_empty_.insert(seat.member.slot);
+    if (seat.left_under_predecessor) inherited_leaves_.insert(seat.member.slot);
   }
 }
 

@@ -31,6 +31,9 @@ class Agent final : core::Host, Station {
   [[nodiscard]] bool has_inherited_empty(wire::Slot slot) const {
     return inherited_empty_.contains(slot);
   }
+  [[nodiscard]] bool has_inherited_leave(wire::Slot slot) const {
+    return inherited_leaves_.contains(slot);
+  }
 
   /// Null if it is refused. The agent must be running.
   Process* attach(wire::Slot slot, bool survivor = false);
@@ -192,6 +195,7 @@ class Agent final : core::Host, Station {
   bool finished_ = false;
   std::unique_ptr<core::Engine> engine_;
   std::vector<wire::LedgerLine> ledger_;
+  std::set<wire::Slot> inherited_leaves_;
   std::set<wire::Slot> inherited_empty_;
 
   std::vector<Process*> sessions_;
