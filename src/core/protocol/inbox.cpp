@@ -97,7 +97,13 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command,
     report.cause = std::exchange(claimed.voided, Cause::bad_argument);
     endpoints_.complete(endpoint, report);
   } else {
-    endpoints_.fail(endpoint, command.request, claimed.voided, claimed.message.envelope.source);
+    const wire::PeerId source = claimed.message.envelope.source;
+    // No loss was reported of a sender that had left, so no return would ever follow this one.
+    if (claimed.voided == Cause::peer_unreachable && endpoint.estrangement(source) == nullptr &&
+        admission_.sender_has_left(claimed.message.envelope)) {
+      claimed.voided = Cause::peer_left;
+    }
+    endpoints_.fail(endpoint, command.request, claimed.voided, source);
   }
 }
 

@@ -82,5 +82,24 @@ TEST(Claim, WhoseFetchMeetsALossRepeatsThatAndBlamesNoArgument) {
   EXPECT_EQ(world.outcome(receiver.try_claimed(claim, 8)), Cause::peer_unreachable);
 }
 
+/// The leave is heard, but the answer to the fetch is cut off.
+TEST(Claim, WhoseFetchMeetsTheLossOfALeaversMachineSaysThatThePeerHasLeft) {
+  Simulated world({.machines = 2});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  sender.send(receiver.id(), {.protocol = Protocol::pipeline});
+  Operation& claim = receiver.receive(sender.id(), {.mode = wire::ReceiveMode::claim});
+  ASSERT_EQ(world.outcome(claim), Cause::none);
+  world.network.shape.latency = 10ms;
+  sender.leave();
+  world.run_for(8ms);
+  const Operation& fetch = receiver.try_claimed(claim, 8);
+  world.run_for(8ms);
+  world.cut({1});
+  ASSERT_EQ(world.outcome(fetch), Cause::peer_unreachable);
+  ASSERT_TRUE(receiver.reports.empty());
+  EXPECT_EQ(world.outcome(receiver.try_claimed(claim, 8)), Cause::peer_left);
+}
+
 }  // namespace
 }  // namespace orrery::sim
