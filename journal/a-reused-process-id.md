@@ -6,8 +6,7 @@ rank's guard page was. A process with a huge sparse mapping, as a rank's arena i
 **Cause.** `process_vm_writev` names a process by its id. An agent that is paused, or busy, hears of a death after the id may have been reused. Only the guard stood in the way.
 
 **Fix.** The agent looks at the rank's death mark before each such call, and after a read too. The kernel sets that word when the rank dies or replaces its program, before the id
-is free. That settles reads. For a write, the guard is still what covers an agent that is stopped in the few instructions between its look and its call, for as long as it takes to reuse the id.
-That is [an open case](write-reaches-a-process-with-a-reused-id.md). No call of Linux writes to a process by its handle. `ORRERY_CROSS_MEMORY=off` has no such gap, as its descriptor is tied to the memory.
+is free. That settles reads. A write needs [more](write-reaches-a-process-with-a-reused-id.md), as the agent may be stopped between its look and its call.
 
 **Cost.** One or two loads for each copy.
 

@@ -30,7 +30,7 @@ struct OwnMemory {
                                        cross_memory);
   }
 
-  std::atomic<std::uint32_t> death_mark = 0;
+  mutable transport::Fuses death_mark{};
   Mapping guard = map_pages(1);
   Descriptor arena_file = create_shared_memory("arena", 16 * mebibyte).value();
   Mapping arena = Mapping::of_shared_memory(arena_file).value();

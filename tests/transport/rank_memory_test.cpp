@@ -1,6 +1,10 @@
 #include <gtest/gtest.h>
 #include <linux/futex.h>
 
+#include <algorithm>
+#include <thread>
+
+#include "transport/local/death_mark.hpp"
 #include "transport/own_memory.hpp"
 
 namespace orrery::test {
@@ -94,7 +98,7 @@ TEST(RankMemory, AfterTheRanksDeathNothingIsTouchedThoughAGuardIsThere) {
   if (!RankMemory::open({.process = ::getpid(), .guard_address = address_of(&other)}, true)) {
     GTEST_SKIP() << "process_vm_readv is denied here, and an open file can't reach a stranger";
   }
-  own.death_mark = FUTEX_OWNER_DIED;
+  own.death_mark.front().word = FUTEX_OWNER_DIED;
   std::array pieces{RankMemory::Piece{address_of(&word), bytes_of(other)}};
   memory.write_all(pieces);
   EXPECT_FALSE(memory.write(address_of(&word), bytes_of(other)));
@@ -102,6 +106,26 @@ TEST(RankMemory, AfterTheRanksDeathNothingIsTouchedThoughAGuardIsThere) {
   EXPECT_TRUE(memory.is_gone());
   EXPECT_EQ(word, 1);
   EXPECT_EQ(other, 2);
+}
+
+/// No look at the mark comes before these calls, as for an agent that was stopped after its look.
+TEST(Fuse, LetsAWriteThroughOnlyWhileTheMarksThreadLives) {
+  transport::Fuses fuses{};
+  std::uint64_t source = 0;
+  std::uint64_t target = 0;
+  const auto passes = [&](transport::Fuse& fuse) {
+    const iovec here{&++source, sizeof(source)};
+    const std::array there{iovec{&target, sizeof(target)}};
+    ::process_vm_writev(::getpid(), &here, 1, fuse.put_before(there), 2, 0);
+    return target == source;
+  };
+  if (!passes(fuses.front())) GTEST_SKIP() << "process_vm_writev is denied here";
+  alignas(transport::DeathMark) std::array<std::byte, sizeof(transport::DeathMark)> place{};
+  std::jthread([&] {
+    new (place.data()) transport::DeathMark(fuses);
+    EXPECT_TRUE(std::ranges::all_of(fuses, passes));
+  }).join();
+  EXPECT_TRUE(std::ranges::none_of(fuses, passes));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "base/silence.hpp"
 #include "transport/local/core_set.hpp"
+#include "transport/local/fuse.hpp"
 #include "transport/local/ring.hpp"
 
 namespace orrery::transport {
@@ -56,12 +57,12 @@ struct Channel {
 
   Word<std::uint64_t> agent_pulse;
   Word<std::uint64_t> rank_pulse;
-  /// For the DeathMark of the rank's keeper.
-  Word<std::uint32_t> rank_death;
   /// The sends that the rank has dropped, and whose envelopes still wait. Written at each tick.
   Word<std::uint32_t> dropped_sends;
 
   std::array<Errand, courier_limit> errands;
+
+  Fuses rank_death;  ///< For the DeathMark of the rank's keeper.
 
   Ring commands;
   Ring reports;

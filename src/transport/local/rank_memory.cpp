@@ -2,13 +2,14 @@
 
 #include <array>
 #include <cerrno>
+#include <thread>
 
 #include "transport/local/death_mark.hpp"
 
 namespace orrery::transport {
 namespace {
 
-constexpr std::size_t pieces_per_call = 255;
+constexpr std::size_t pieces_per_call = Fuse::piece_limit - 1;
 
 iovec remote(std::uint64_t address, std::size_t length) {
   return {reinterpret_cast<void*>(address), length};  // NOLINT(performance-no-int-to-ptr)
@@ -26,6 +27,9 @@ std::optional<RankMemory> RankMemory::open(Parts parts, bool try_cross_memory) {
 }
 
 bool RankMemory::find_way_in() const {
+  // A kernel that won't skip the first piece of a fuse must show that now, before the rank sets it.
+  if (std::uint32_t unset = 0; parts_.death_mark != nullptr)
+    parts_.death_mark->front().word.compare_exchange_strong(unset, parts_.process);
   std::array<std::byte, 1> probe{};
   const auto works = [&] {
     return read(parts_.guard_address, probe) && write(parts_.guard_address, probe);
@@ -41,7 +45,7 @@ bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
   }
   if (goes_across()) {
     if (has_died()) return false;
-    if (copy_across(::process_vm_readv, address, into)) return !has_died();
+    if (copy_across(&RankMemory::read_by_id, address, into)) return !has_died();
     if (goes_across()) return false;
   }
   return has_right({address, into.size()}, Use::read) &&
@@ -57,7 +61,7 @@ bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
   }
   if (goes_across()) {
     if (has_died()) return false;
-    if (copy_across(::process_vm_writev, address, bytes)) return true;
+    if (copy_across(&RankMemory::write_by_id, address, bytes)) return true;
     if (goes_across()) return false;
   }
   return has_right({address, bytes.size()}, Use::write) &&
@@ -78,19 +82,45 @@ bool RankMemory::has_died() const {
   return parts_.death_mark != nullptr && DeathMark::is_on(*parts_.death_mark);
 }
 
-/// The kernel stops at the first piece that fails. So the guard goes first, in case this agent was
-/// paused between its look at the death mark and the call.
+/// The kernel stops at the first piece that fails. So the guard goes first, for what the death mark
+/// can't cover: a thread that loses its core within the call, or a rank whose mark is not set up.
 template <typename Call>
 bool RankMemory::copy_across(Call call, std::uint64_t address, ByteView bytes) const {
   std::array<std::byte, 1> guard{};
   const std::array here{local(guard), local(bytes)};
   const std::array there{remote(parts_.guard_address, 1), remote(address, bytes.size())};
-  const ssize_t count = call(parts_.process, here.data(), 2, there.data(), 2, 0);
+  const ssize_t count = (this->*call)(here, there);
   // The main thread may have ended, or the rank may have made itself undumpable. The file still
   // works then, and can lead to no other process.
   if (count < 0 && (errno == ESRCH || errno == EPERM) && parts_.memory_file)
     std::atomic_ref(cross_memory_).store(false);
   return count == 1 + std::ssize(bytes);
+}
+
+ssize_t RankMemory::read_by_id(Pieces here, Pieces there) const {
+  return ::process_vm_readv(parts_.process, here.data(), here.size(), there.data(), there.size(),
+                            0);
+}
+
+ssize_t RankMemory::write_by_id(Pieces here, Pieces there) const {
+  const auto call = [&](const iovec* list, std::size_t length) {
+    return ::process_vm_writev(parts_.process, here.data(), here.size(), list, length, 0);
+  };
+  if (parts_.death_mark == nullptr) return call(there.data(), there.size());
+  const std::size_t fuse = take_fuse();
+  const ssize_t count = call((*parts_.death_mark)[fuse].put_before(there), there.size() + 1);
+  std::atomic_ref(fuse_taken_[fuse]).store(false, std::memory_order_release);
+  return count;
+}
+
+/// Only other writes to this very rank can keep it waiting.
+std::size_t RankMemory::take_fuse() const {
+  for (;; std::this_thread::sleep_for(std::chrono::microseconds(50))) {
+    for (std::size_t fuse = 0; fuse < fuse_taken_.size(); ++fuse) {
+      if (!std::atomic_ref(fuse_taken_[fuse]).exchange(true, std::memory_order_acquire))
+        return fuse;
+    }
+  }
 }
 
 /// How many pieces from the front were written whole.
@@ -115,8 +145,7 @@ std::size_t RankMemory::write_some(std::span<Piece> pieces) const {
     end = piece.address + piece.bytes.size();
   }
   if (has_died()) return 0;
-  ssize_t left =
-      ::process_vm_writev(parts_.process, here.data(), locals, there.data(), remotes, 0) - 1;
+  ssize_t left = write_by_id({here.data(), locals}, {there.data(), remotes}) - 1;
   std::size_t written = 0;
   for (; written < pieces.size() && left >= std::ssize(pieces[written].bytes); ++written) {
     left -= std::ssize(pieces[written].bytes);

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "base/descriptor.hpp"
+#include "transport/local/fuse.hpp"
 #include "transport/local/memory_map.hpp"
 
 namespace orrery::transport {
@@ -24,7 +25,7 @@ class RankMemory {
     std::uint64_t arena_address = 0;
     Descriptor memory_file;
     MemoryMap map;  ///< That file ignores the pages' rights, so they are looked up here.
-    const std::atomic<std::uint32_t>* death_mark = nullptr;
+    Fuses* death_mark = nullptr;
   };
 
   /// One of several writes that share a system call.
@@ -76,17 +77,23 @@ class RankMemory {
   Mapping take_arena() { return std::move(parts_.arena); }
 
  private:
+  using Pieces = std::span<const iovec>;
+
   [[nodiscard]] bool goes_across() const { return std::atomic_ref(cross_memory_).load(); }
   [[nodiscard]] bool has_right(wire::Extent memory, Use use) const {
     return parts_.map.allows(memory, use).value_or(true);
   }
   template <typename Call>
   bool copy_across(Call call, std::uint64_t address, ByteView local) const;
+  ssize_t read_by_id(Pieces here, Pieces there) const;
+  ssize_t write_by_id(Pieces here, Pieces there) const;
+  [[nodiscard]] std::size_t take_fuse() const;
   std::size_t write_some(std::span<Piece> pieces) const;
 
   Parts parts_;
   mutable bool cross_memory_;
   mutable bool found_gone_ = false;
+  mutable std::array<bool, std::tuple_size_v<Fuses>> fuse_taken_{};
 };
 
 }  // namespace orrery::transport

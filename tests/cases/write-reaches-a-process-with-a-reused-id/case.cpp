@@ -1,8 +1,8 @@
 // This process is the agent. Its children have the same layout, so the second has the first's
 // guard.
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <linux/sched.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <string>
 
+#include "transport/local/death_mark.hpp"
 #include "transport/local/rank_memory.hpp"
 
 using namespace orrery;
@@ -19,16 +20,22 @@ namespace {
 
 std::uint64_t guard = 0;
 std::uint64_t word = 0;
-std::atomic<std::uint32_t> death_mark = 0;
+auto* const death_mark = static_cast<transport::Fuses*>(mmap(
+    nullptr, sizeof(transport::Fuses), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
 pid_t rank = 0;
 bool armed = false;
 
-pid_t start(pid_t id) {
+pid_t start(pid_t id, bool is_rank) {
   clone_args arguments{
       .exit_signal = SIGCHLD, .set_tid = reinterpret_cast<std::uintptr_t>(&id), .set_tid_size = 1};
   const long child = syscall(SYS_clone3, &arguments, sizeof(arguments));
+  if (child == 0 && is_rank) new transport::DeathMark(*death_mark);
   while (child == 0) pause();
   if (child < 0) _exit(2);
+  long head = 0;
+  std::size_t length = 0;
+  while (is_rank && (syscall(SYS_get_robust_list, id, &head, &length) != 0 || head == 0))
+    usleep(100);
   return id;
 }
 
@@ -40,8 +47,7 @@ void pause_the_agent() {
   if (!std::exchange(armed, false)) return;
   kill(rank, SIGKILL);
   waitpid(rank, nullptr, 0);
-  death_mark = FUTEX_OWNER_DIED;
-  start(rank);
+  start(rank, false);
 }
 
 }  // namespace
@@ -62,13 +68,13 @@ ssize_t __wrap_pwrite(int file, const void* data, size_t length, off_t offset) {
 }
 
 int main(int count, char**) {
-  rank = start(100);
+  rank = start(100, true);
   const auto address = reinterpret_cast<std::uintptr_t>(&word);
   const auto memory =
       transport::RankMemory::open({.process = rank,
                                    .guard_address = reinterpret_cast<std::uintptr_t>(&guard),
                                    .memory_file = memory_of(rank),
-                                   .death_mark = &death_mark},
+                                   .death_mark = death_mark},
                                   count == 1);
   if (!memory) return 2;
   armed = true;
