@@ -12,11 +12,11 @@
 #include "base/invariant.hpp"
 #include "rank/allocation_holds.hpp"
 #include "rank/attachment.hpp"
+#include "rank/awaited_thread.hpp"
 #include "rank/bounce_buffers.hpp"
 #include "rank/copy_budget.hpp"
 #include "rank/copy_pool.hpp"
 #include "rank/deadline.hpp"
-#include "rank/exit_hold.hpp"
 #include "rank/flush_ledger.hpp"
 #include "rank/keeper.hpp"
 #include "rank/key_words.hpp"
@@ -359,8 +359,7 @@ class Session {
   Result<> leave_result_;  ///< Under that mutex.
   Instant leave_called_at_;
   bool said_farewell_ = false;  ///< The agent takes no command after that.
-  QuietThread lingerer_;
-  std::optional<ExitHold> exit_hold_;  ///< While that thread works.
+  AwaitedThread lingerer_;
   std::list<Attachment> attachments_;  ///< The last one is current.
   Keeper keeper_;
 };

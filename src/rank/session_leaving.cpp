@@ -42,17 +42,10 @@ bool Session::linger() {
   held.unlock();
   if (!cancel_the_rest() || !withdraw_all()) return false;
 
-  exit_hold_.emplace();
   const auto finish = [this] {
     found_memory_for([&] { static_cast<void>(finish_leaving(true)); });
-    exit_hold_.reset();
   };
-  bool started = false;
-  found_memory_for([&] { started = lingerer_.start("orrery-leaver", finish).has_value(); });
-  if (!started) {
-    exit_hold_.reset();
-    return false;
-  }
+  if (!lingerer_.start("orrery-leaver", finish)) return false;
   held.lock();
   if (phase() == Phase::leaving) phase_ = Phase::lingering;
   wake_sleepers();
