@@ -2,6 +2,9 @@ cmake_minimum_required(VERSION 3.25)
 project(Orrery VERSION 0.1.0 LANGUAGES C CXX)
 
 option(ORRERY_BUILD_TESTS "Build the tests" ON)
+# Sanitizers find misuse of memory, and races. They are off since they slow every call, by how much
+# was not measured. The presets `address` and `thread` turn them on, for testing a change.
+# journal/what-fuzzing-found.md says what they can't see.
 set(ORRERY_SANITIZERS "" CACHE STRING "Comma-separated -fsanitize= list, empty for none")
 
 # The parts find each other by bin/ and lib/ under one prefix, wherever that has been moved to.

@@ -15,8 +15,15 @@ struct Variations {
   int chains = 8;
   int threads = 1;
   std::size_t backlog = 0;
+  // These are off since the brief's step has none of them. They make nothing in Orrery faster.
+  /// Shows what uneven load costs: 7.8 ms a step, against about 6. Turn it on after a change to
+  /// fairness. See journal/varying-the-step.md and journal/after-the-speed-work.md.
   bool hot_ranks = false;
+  /// Takes out the time that no library could hide. Turn it on to see what is left on a slow link.
+  /// On loopback no gain showed. See journal/measuring-a-step.md and journal/baseline.md.
   bool late_blocks_with_slack = false;
+  /// Shows what registering costs: 7.4 ms a step, against about 6. Turn it on after a change to
+  /// pinning. See journal/varying-the-step.md and journal/after-the-speed-work.md.
   bool fresh_buffers = false;
 };
 
@@ -29,14 +36,24 @@ struct Options {
   double work_rate = 0;
   double link_gbit = 0;
   std::uint64_t seed = 1;
+  /// The allocator's memory costs 0.42 CPU seconds for each GB instead of 0.65. It is off since
+  /// most programs bring their own memory. Turn it on to measure those that don't. See
+  /// journal/after-the-speed-work.md.
   Memory memory = Memory::malloc;
+  /// Gives MPI a chance to advance during compute, which took Open MPI's step ratio from 1.584 to
+  /// 1.574. It is off since plain programs make no such calls. Turn it on to give the peers their
+  /// best. See journal/measuring-a-step.md and journal/baseline.md.
   bool testsome = false;
+  // These two change only what is printed, so they have no figure and no journal entry. They are
+  // off since a table suits a person. Turn on the first for scripts, and both for plots.
   bool json = false;
   bool each_step = false;
   Variations variations;
   std::string only;
   std::string tcp_host = "127.0.0.1";
 
+  /// Off since the benchmark usually starts its own job. Turn it on under mpirun or srun. It is no
+  /// gain to measure, and has no journal entry.
   bool in_job = false;
   double unlimited_rate = 0;  ///< What `pinning` reached with no budget, in GB/s.
   std::int64_t launched_at = Clock::now().time_since_epoch().count();

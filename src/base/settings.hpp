@@ -21,14 +21,33 @@ struct Settings {
   std::uint64_t pinned_bytes = 2 * gibibyte;
   std::uint64_t allocator_bytes = 64 * gibibyte;
   Protocol protocol = Protocol::automatic;
+  /// Any other network is emulated, which shows how a program would fare on that link. It gains no
+  /// speed, and is off since it only adds delays. Choose one to try a program or a protocol choice
+  /// for a network that isn't at hand. See journal/emulating-a-network.md.
   NetworkName network = NetworkName::native;
   bool cross_memory = true;
   bool couriers = true;
   bool give_way = true;
+  /// Leaves TCP to the site's congestion control. No gain was measured, though a lossy path may
+  /// have one. It is off since BBR's timers cost the copy workers 97 ms a step instead of 40. Turn
+  /// it on where the site demands its own, or to compare with programs that use it. See
+  /// journal/sharing-cores-with-ranks.md.
   bool host_congestion_control = false;
+  /// Lets a rank stand at a breakpoint without being lost, which is no gain to measure. It is off
+  /// since peers then wait for a frozen rank without limit, against promise 4. Turn it on under a
+  /// debugger. journal/checking-the-promises-from-outside.md shows which rules it breaks.
   bool allow_stopped = false;
-  std::string metrics;       ///< Empty for none.
-  std::string trace_folder;  ///< The same.
+  /// Where Prometheus can read traffic, budgets and lost peers. It adds nothing to a message's
+  /// path, and its gain was not measured. It is empty, and so off, since it opens a port that asks
+  /// for no secret. Set it for a long job that a dashboard watches. See journal/seeing-inside.md.
+  std::string metrics;
+  /// Where agents record every transfer, which shows why one was slow. That gain was not measured.
+  /// It is empty, and so off, since a small message then costs 589 ns instead of 212, and the files
+  /// grow. Set it to explain a slow or hanging run. See journal/seeing-inside.md.
+  std::string trace_folder;
+  /// Catches and repairs the damage that TCP's 16 bits let through. How often a real network does
+  /// such damage was not measured. It is off since it lengthens Larkspur's median step by about
+  /// 17%. Turn it on for cards or links that you don't trust. See journal/checksums.md.
   bool checksum = false;
 
   /// The defaults, overridden by whatever ORRERY_* variables are set. Refuses a variable that

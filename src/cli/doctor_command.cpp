@@ -37,6 +37,9 @@ Command add_doctor_command(CLI::App& orrery) {
   parser->add_option("--ranks-per-machine", job->ranks_per_machine, "The same")
       ->check(count)
       ->capture_default_str();
+  // With this, the host's limits need to suffice for one machine only. It is off since `orrery run`
+  // simulates all machines here unless told otherwise. Give it on a cluster. It changes only the
+  // advice, so it has no figure and no journal entry.
   parser->add_flag_callback(
       "--real", [job] { job->on_one_host = false; }, "This host is just one of the machines");
   return {parser, with_settings(*parser, [job](const auto&) { return print_diagnoses(*job); })};

@@ -99,6 +99,7 @@ Command add_run_command(CLI::App& orrery, std::span<char*> verbatim) {
   CLI::App* parser = orrery.add_subcommand("run", "Run a program as the ranks of a job");
   auto options = std::make_shared<launch::Options>();
   add_launch_options(*parser, *options);
+  // Off by default. This sets Settings::trace_folder, which says why, and merges the agents' files.
   auto trace = std::make_shared<std::string>();
   parser->add_option("--trace", *trace, "Write a timeline of every transfer, for Perfetto")
       ->type_name("FILE");

@@ -18,9 +18,11 @@ struct StatusOptions {
   std::string job;
   std::string agent;
   std::optional<int> rank;
-  bool all = false;
-  bool json = false;
-  bool watch = false;
+  // These three change only what is printed, so no gain was measured. They are off since one short
+  // look suits a person. See journal/seeing-inside.md.
+  bool all = false;    ///< For when the summary of a long list hides the entry that matters.
+  bool json = false;   ///< For a script that reads the answer.
+  bool watch = false;  ///< For seeing whether a job moves. Each look costs its agents a census.
   double interval_seconds = 1;
   double timeout_seconds = 3;
 

@@ -33,6 +33,9 @@ struct Options {
   int machines = 1;
   int ranks_per_machine = 1;
 
+  /// The other policies let a job outlive a rank or an agent, which is no gain to measure. They are
+  /// off since the survivors of a program that ignores losses would run on to no purpose. Choose
+  /// one if the program handles its peers' errors. See journal/the-ledger.md for their cost.
   FailurePolicy on_failure = FailurePolicy::stop;
   int restarts_per_minute = 20;  ///< For each rank and agent. One more failure stops the job.
   double grace_seconds = 3;      ///< From asking ranks to end until killing them.
@@ -40,10 +43,21 @@ struct Options {
   Binding binding = Binding::core;
   int cores_per_machine = 0;  ///< 0 gives each machine an equal share.
   int cores_per_rank = 1;
-  bool poll = false;  ///< Poll even where the agent has no cores of its own.
+  /// Makes the agent poll even where it has no cores of its own, which spares a message its
+  /// wake-up. That gain was not measured by itself. It is off since, among computing ranks, it adds
+  /// 239 ms to a step instead of 99. Turn it on only if the agent has an idle core that the
+  /// launcher doesn't know of. See journal/polling-and-sleeping.md.
+  bool poll = false;
 
   PmixChoice pmix = PmixChoice::automatic;
+  /// Over Orrery, MPI's messages advance during compute, and a loss gives an error within 5 s. An
+  /// earlier path added 13 ms to a step where Open MPI added 140, and this one's step has not been
+  /// measured. It is off since that path gave wrong answers, this one is new, and small messages
+  /// within a machine are slower. Turn it on for overlap, or to survive a loss. See
+  /// journal/mpi-on-its-own-transports.md and journal/mpi-provider-path-gives-wrong-answers.md.
   MpiTransport mpi_transport = MpiTransport::open_mpi;
+  /// Prints the process ids and addresses that a debugger or `--rejoin` needs. It is off to leave
+  /// the output to the program. It changes nothing else, so it has no figure and no journal entry.
   bool verbose = false;
 
   /// Set on a real machine, along with either `meet` or `rejoin`.
