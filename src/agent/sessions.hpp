@@ -38,7 +38,7 @@ struct Session {
 
   core::Endpoint* endpoint = nullptr;  ///< Null once the core has released the session.
   bool ended = false;                  ///< The process is gone, or has been thrown out.
-  transport::PulseWatch pulse{core::tick_interval};
+  transport::PulseWatch pulse{core::tick_interval, memory.process()};
 };
 
 class Sessions {

@@ -13,11 +13,15 @@ namespace orrery::transport {
 const Silence& PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant now) {
   const Duration elapsed = std::max(now - std::exchange(felt_at_, now), Duration{});
   const std::uint64_t time = pulse.load(std::memory_order_relaxed);
-  if (time == std::exchange(last_pulse_, time)) {
-    silence_.continues(elapsed);
-  } else {
+  if (time != std::exchange(last_pulse_, time)) {
+    changed_at_ = now;
+    user_time_.forget();
     const std::uint64_t age = static_cast<std::uint64_t>(now.time_since_epoch().count()) - time;
     silence_.begins(elapsed, Duration(static_cast<Duration::rep>(age)));
+  } else if (now - changed_at_ > pulse_interval && user_time_.has_grown()) {
+    silence_.begins(elapsed, elapsed);
+  } else {
+    silence_.continues(elapsed);
   }
   return silence_;
 }

@@ -8,6 +8,7 @@
 #include "transport/local/core_set.hpp"
 #include "transport/local/fuse.hpp"
 #include "transport/local/ring.hpp"
+#include "transport/local/user_time.hpp"
 
 namespace orrery::transport {
 
@@ -79,14 +80,19 @@ inline void beat(std::atomic<std::uint64_t>& pulse, Instant now) {
 /// Feels the other side's pulse, which it trusts only to change.
 class PulseWatch {
  public:
-  explicit PulseWatch(Duration interval) : silence_(interval) {}
+  /// The thread that beats may wait for a core behind thousands of its own process. So if that
+  /// `process` is given, and the pulse is late, its computing is a sign of life too.
+  explicit PulseWatch(Duration interval, pid_t process = 0)
+      : silence_(interval), user_time_(process) {}
 
   const Silence& feel(const std::atomic<std::uint64_t>& pulse, Instant now);
 
  private:
   Silence silence_;
+  UserTime user_time_;
   std::uint64_t last_pulse_ = 0;
   Instant felt_at_ = Clock::now();
+  Instant changed_at_ = felt_at_;
 };
 
 /// Sleeps while `word` holds `value`, until woken or for `timeout`. Works across processes.

@@ -49,6 +49,7 @@ class RankMemory {
     return arena.holds(offset, memory.length) ? parts_.arena.bytes().data() + offset : nullptr;
   }
 
+  [[nodiscard]] pid_t process() const { return parts_.process; }
   [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }
 
   [[nodiscard]] pid_t process() const { return parts_.process; }
