@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/membership/rank_liveness.hpp"
 #include "wire/beats.hpp"
 
 namespace orrery::core {
@@ -35,6 +36,7 @@ class FailureList {
       arriving_.push_back({*failure, pinged_at - failure->age_ms * 1ms});
     }
     if (reply.more_parts != 0) return false;
+    if (reply.silence_ms * 1ms >= RankLiveness::overdue_silence) keep_overdue();
     if (!was_overtaken(now)) entries_ = std::move(arriving_);
     arriving_ = {};
     return true;
@@ -62,6 +64,18 @@ class FailureList {
     };
     return last != entries_.rend() &&
            std::ranges::find(arriving_, identity(*last), identity) == arriving_.end();
+  }
+
+  /// A machine that has just woken knows of a long silence, but lists nobody until it has watched
+  /// for a moment. So that reply says nothing of the ranks that another has listed as overdue.
+  void keep_overdue() {
+    std::vector<bool> listed(std::size_t{UINT16_MAX} + 1);
+    for (const Entry& entry : arriving_) listed[entry.failure.slot.value] = true;
+    for (const Entry& entry : entries_) {
+      const bool overdue = entry.failure.state == wire::MemberState::present;
+      if (overdue && !listed[entry.failure.slot.value] && arriving_.size() < entry_limit)
+        arriving_.push_back(entry);
+    }
   }
 
   std::vector<Entry> entries_;

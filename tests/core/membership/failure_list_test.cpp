@@ -45,5 +45,20 @@ TEST(FailureList, AReplyFromBeforeADeathDoesNotEraseIt) {
   EXPECT_TRUE(list.entries().empty());
 }
 
+TEST(FailureList, AReplyFromBeforeARankWasFoundOverdueDoesNotEraseIt) {
+  constexpr wire::Failure overdue{.slot = {1}, .age_ms = 2500, .state = wire::MemberState::present};
+  constexpr wire::Failure death{.slot = {2}, .state = wire::MemberState::dead};
+  FailureList list;
+  ASSERT_TRUE(list.add_part(ping, ping, {}, bytes_of(overdue)));
+  EXPECT_TRUE(list.add_part(ping + 1s, ping + 100ms, {.silence_ms = 2400}, {}));
+  ASSERT_EQ(list.entries().size(), 1);
+  EXPECT_EQ(list.entries()[0].silent_since, ping - 2500ms);
+  EXPECT_TRUE(list.add_part(ping + 1s, ping + 200ms, {.silence_ms = 2400}, bytes_of(death)));
+  EXPECT_EQ(list.entries().size(), 2);
+  // The rank has run again.
+  EXPECT_TRUE(list.add_part(ping + 1s, ping + 300ms, {.silence_ms = 100}, bytes_of(death)));
+  EXPECT_EQ(list.entries().size(), 1);
+}
+
 }  // namespace
 }  // namespace orrery::core
