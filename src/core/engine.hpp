@@ -193,6 +193,7 @@ class Engine final : LinkObserver {
 
   Environment environment_;
   Instant last_tick_;
+  Duration skipped_at_tick_{};
   Directory directory_;
   Links links_{environment_, directory_, *this};
   Detector detector_{environment_, directory_, links_};

@@ -34,7 +34,7 @@ void Links::open(Machine& machine, Instant since) {
   // A silence that is being timed already must not be forgiven, or wildcards would fail late.
   if (lost || !machine.lease.held()) machine.lease.start(environment_.now, wanted_at);
   machine.link.state = LinkState::opening;
-  machine.link.stall = {.missed = environment_.now - wanted_at};
+  machine.link.stall = {.missed = environment_.now - wanted_at, .began_at = environment_.now};
   if (machine.link.stall.missed >= Lease::suspicion_age) machine.link.stall.note_silence();
   observer_.link_opening(machine);
   connect(machine);
@@ -315,8 +315,7 @@ void Links::time_stall(Machine& machine, Duration elapsed, Duration missed) {
   // The first look compares with an old count, which must not shorten a stall that is carried over.
   if (stream_crawls(machine) && link.unacknowledged_for > 0ns) link.stall = {};
   link.unacknowledged_for += elapsed;
-  link.stall.length += elapsed;
-  link.stall.missed += missed;
+  link.stall.lengthen(environment_.now, elapsed, missed);
 }
 
 /// After a cut, TCP backs off for longer than a lease. A fresh connection doesn't.

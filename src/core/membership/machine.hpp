@@ -66,11 +66,18 @@ struct Stall {
   static constexpr int quick_tries = 2;
 
   Duration length{};
-  Duration missed{};  ///< What those pauses add to it.
+  Duration missed{};                 ///< What those pauses add to it.
+  Instant began_at{Instant::min()};  ///< If between two ticks. `missed` has all that came before.
   Duration next_redial = first_redial;
   Duration dialled_at{};  ///< What `length` was at the latest dial.
   int quick_tries_left = 0;
 
+  /// For a tick, whose gap has `elapsed` in which the agent ran and `paused` in which it didn't.
+  void lengthen(Instant now, Duration elapsed, Duration paused) {
+    const Duration gap = now - std::max(began_at, now - elapsed - paused);
+    length += std::min(elapsed, gap);
+    missed += gap - std::min(elapsed, gap);
+  }
   /// True each time that the stall has grown long enough to try a fresh connection.
   bool calls_for_redial() {
     if (length < next_redial) return false;

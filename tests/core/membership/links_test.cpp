@@ -55,6 +55,25 @@ TEST(Links, ADialThatIsLostOnWakingIsRepeatedWithinTheLull) {
   }
 }
 
+/// One waiting beat both shows the pause and opens the link, and each of the others shows more.
+TEST(Links, APauseWithTheClockCountsOnceAgainstAFirstContact) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    for (const Duration latency : {1ms, 5ms, 20ms, 60ms}) {
+      for (Duration lead = 0ms; lead < 2s; lead += 250ms) {
+        Simulated world({.machines = 2, .network = {.latency = latency}, .seed = seed});
+        world.run_for(2s + seed * 70ms);
+        world.pause(0, false);
+        world.run_for(lead);
+        const Operation& send = world.rank(1).send(world.rank(0).id(), {});
+        world.run_for(2s - lead);
+        world.wake(world.agent(0));
+        EXPECT_EQ(world.outcome(send), Cause::none)
+            << seed << ", " << latency / 1ms << ", " << lead / 1ms;
+      }
+    }
+  }
+}
+
 /// Seed 101974 of `--flaps` found this. One machine has waited for the link through a whole cut.
 /// The other, which dials, comes to want it just before the lull, and never suspects a silence.
 TEST(Links, ADialFromTheEndOfACutIsRepeatedWithinTheLull) {
