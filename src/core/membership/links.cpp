@@ -333,7 +333,8 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
   if (link.stall.length >= limit || link.stream.overflows()) {
     give_up(machine);
   } else if ((machine.lease.fresh(environment_.now) &&
-              (link.stall.calls_for_redial() || (dialling && link.stall.calls_for_quick_try()))) ||
+              (link.stall.calls_for_redial() ||
+               (dialling && link.stall.calls_for_quick_try(machine.lease.round_trip())))) ||
              (dialling && dial_was_swallowed(machine))) {
     disconnect(machine);
     connect(machine);

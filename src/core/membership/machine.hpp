@@ -87,9 +87,10 @@ struct Stall {
   /// Either machine has been silent, so the usual redial might come too late.
   void note_silence() { quick_tries_left = quick_tries; }
   /// For an unanswered dial, which a cut too brief to be noticed may have swallowed. These tries
-  /// are few, so that a host that is only slow still gets its time.
-  bool calls_for_quick_try() {
-    if (quick_tries_left == 0 || length - dialled_at < quick_try_after) return false;
+  /// are few, so that a host that is only slow still gets its time. A sound dial takes three trips.
+  bool calls_for_quick_try(Duration round_trip) {
+    const Duration patience = std::max(quick_try_after, 4 * round_trip);
+    if (quick_tries_left == 0 || length - dialled_at < patience) return false;
     --quick_tries_left;
     return true;
   }
