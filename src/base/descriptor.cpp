@@ -54,6 +54,14 @@ Outcome<PipeEnds> create_pipe(int flags) {
   return PipeEnds{Descriptor(ends[0]), Descriptor(ends[1])};
 }
 
+void occupy_closed_streams() {
+  for (;;) {
+    Descriptor plug(::open("/", O_PATH | O_CLOEXEC));
+    if (!plug || plug.get() > STDERR_FILENO) return;
+    plug.release();
+  }
+}
+
 void raise_open_file_limit() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

@@ -63,6 +63,11 @@ Outcome<PipeEnds> create_pipe(int flags = 0);
 
 Outcome<std::size_t> length_of(const Descriptor& file);
 
+/// Takes the number of each standard stream that is closed, or what the program prints would go
+/// into the next file that is opened. Reads and writes still fail there, and children find it
+/// closed.
+void occupy_closed_streams();
+
 /// To the hard limit, as an agent or a launcher may need thousands.
 void raise_open_file_limit();
 std::uint64_t open_file_limit();

@@ -47,6 +47,7 @@ Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
 Result<Arena*> Arena::of_this_process(Operation operation) {
   Arena* known = current_arena.load();
   if (known != nullptr && !known->lineage_.inherited()) return known;
+  occupy_closed_streams();
   const auto settings = Settings::from_environment();
   if (!settings) return error(operation, Cause::bad_setting, settings.error());
   auto made = create_arena(settings->allocator_bytes);

@@ -206,6 +206,7 @@ void Attachment::retire() {
 
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
                                                const Arena& arena, AttachOptions options) {
+  occupy_closed_streams();
   return Attempt(placement, arena, options).run();
 }
 

@@ -35,6 +35,7 @@ ByteSpan memory_for_bouncing(Arena& arena) {
 }  // namespace
 
 Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
+  occupy_closed_streams();
   const auto settings = Settings::from_environment();
   if (!settings) return error(Operation::join, Cause::bad_setting, settings.error());
   const auto arena = Arena::of_this_process(Operation::join);
