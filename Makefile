@@ -43,7 +43,7 @@ demo: product
 	@tools/demo.sh build/release/bin/orrery
 
 install: product
-	cmake --install build/release --prefix $(PREFIX)
+	cmake --install build/release --prefix "$(patsubst ~/%,$(HOME)/%,$(PREFIX))"
 
 deb: product
 	cd build/release && cpack
