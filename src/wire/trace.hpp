@@ -39,7 +39,8 @@ struct TraceEvent {
   Protocol protocol{};
   Cause cause{};
   Slot slot;
-  std::uint16_t synchronous = 0;
+  std::uint8_t synchronous = 0;
+  std::uint8_t claimed = 0;  ///< Not 0 for the receive of a claim's message.
   RequestId request;
   PeerId peer;
   Context context;
@@ -47,6 +48,7 @@ struct TraceEvent {
   Incarnation incarnation;  ///< The peer's.
   Tag tag;
   std::uint64_t length = 0;
+  /// For a receive that is posted: the tag's bits that it ignores, or its claim's request.
   std::uint64_t ticket = 0;
 };
 static_assert(Plain<TraceHeader> && Plain<TraceEvent>);

@@ -148,7 +148,7 @@ class TimelineWriter {
     std::string text = fmt::format(R"("bytes":{},"outcome":"{}")", posted.length,
                                    transfer.completed ? outcome : "unfinished");
     if (has_tag(posted.activity)) {
-      const Label label = Label::of(posted.context, posted.tag);
+      const Label label = Label::of(posted.context, posted.tag, transfer.ignore);
       text += fmt::format(R"(,"tag":"{}","context":"{}")", label.tag, label.context);
     }
     if (const std::string reason = protocol_reason(recording_, transfer); !reason.empty()) {

@@ -63,9 +63,24 @@ class FileReader {
 
   void post(const wire::TraceEvent& event) {
     if (!owners_.contains(event.slot) || event.context == wire::fabric_notice_context) return;
+    // The library ends each claim with a receive under the claim's own number.
+    if (event.claimed != 0 && event.ticket == event.request.value) return;
     open_[{event.slot, event.request}] = recording_.transfers.size();
+    if (event.activity == Activity::probe)
+      probes_[{event.slot, event.request.value}] = recording_.transfers.size();
     recording_.transfers.push_back(
         {.posted = event, .owner = owners_[event.slot], .setting = header_.protocol_setting});
+    Transfer& transfer = recording_.transfers.back();
+    if (event.claimed != 0) return follow_claim(transfer);
+    transfer.ignore = event.ticket;
+  }
+
+  void follow_claim(Transfer& receive) {
+    const auto probe = probes_.find({receive.posted.slot, receive.posted.ticket});
+    if (probe == probes_.end()) return;
+    const wire::TraceEvent& claim = recording_.transfers[probe->second].posted;
+    receive.posted.context = claim.context;
+    meet_message(receive, claim);
   }
 
   /// A request may be sent again, or a slice asked for again. The phase began the first time.
@@ -98,6 +113,7 @@ class FileReader {
     transfer.posted.peer = event.peer;
     transfer.posted.incarnation = event.incarnation;
     transfer.posted.tag = event.tag;
+    transfer.ignore = 0;
     transfer.posted.length = event.length;
   }
 
@@ -106,6 +122,7 @@ class FileReader {
   Ranks& ranks_;
   std::map<wire::Slot, Incarnation> owners_;
   std::map<std::pair<wire::Slot, wire::RequestId>, std::size_t> open_;
+  std::map<std::pair<wire::Slot, std::uint64_t>, std::size_t> probes_;  ///< By request.
   std::map<std::pair<wire::PeerId, std::uint64_t>, std::int64_t> arrivals_;
 };
 

@@ -19,6 +19,7 @@ struct Transfer {
   Rank peer_rank = no_rank;  ///< Unless the peer is of another table, or has no rank.
   Time sent, parked, arrived, matched, moving, completed;
   std::uint64_t ticket = 0;
+  std::uint64_t ignore = 0;  ///< The tag's bits that are still open.
   Protocol setting{};
   Protocol proposal{};
   Protocol carrier{};

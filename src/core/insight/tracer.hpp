@@ -67,7 +67,7 @@ class Tracer {
   static wire::TraceEvent event_of(const wire::SendCommand& command) {
     return {.activity = wire::Activity::send,
             .protocol = command.protocol,
-            .synchronous = command.synchronous,
+            .synchronous = command.synchronous != 0,
             .peer = command.peer,
             .context = command.context,
             .tag = command.tag};
@@ -76,10 +76,14 @@ class Tracer {
     return {.activity = wire::activity_of(command.mode),
             .peer = command.source,
             .context = command.context,
-            .tag = command.tag};
+            .tag = command.tag,
+            .ticket = command.ignore};
   }
-  static wire::TraceEvent event_of(const wire::ReceiveClaimedCommand&) {
-    return {.activity = wire::Activity::receive, .peer = wire::any_peer};
+  static wire::TraceEvent event_of(const wire::ReceiveClaimedCommand& command) {
+    return {.activity = wire::Activity::receive,
+            .claimed = 1,
+            .peer = wire::any_peer,
+            .ticket = command.claim.value};
   }
   static wire::TraceEvent event_of(const wire::AccessCommand& command) {
     return {.activity = wire::activity_of(command.mode), .peer = command.peer};
