@@ -20,6 +20,19 @@ bool write_all(const Descriptor& file, ByteView bytes) {
   return true;
 }
 
+/// If they don't fit, the last event that did makes way for a mark that says so.
+bool append(const Descriptor& file, std::span<const wire::TraceEvent> events) {
+  constexpr off_t event_bytes = sizeof(wire::TraceEvent);
+  const off_t start = ::lseek(file.get(), 0, SEEK_CUR);
+  if (write_all(file, std::as_bytes(events))) return true;
+  std::perror("orrery-agent: the trace ends here");
+  const off_t written = (::lseek(file.get(), 0, SEEK_CUR) - start) / event_bytes;
+  const wire::TraceEvent mark{.time = events[written].time,
+                              .milestone = wire::Milestone::cut_short};
+  std::ignore = ::pwrite(file.get(), &mark, event_bytes, start + (written - 1) * event_bytes);
+  return false;
+}
+
 }  // namespace
 
 Outcome<std::unique_ptr<TraceFile>> TraceFile::create(const Settings& settings,
@@ -39,7 +52,10 @@ Outcome<std::unique_ptr<TraceFile>> TraceFile::create(const Settings& settings,
                                  .card = card,
                                  .started_at = (Clock::now().time_since_epoch() + offset) / 1ns,
                                  .table_bytes = encoded.size()};
-  if (!file || !write_all(file, bytes_of(header)) || !write_all(file, encoded)) {
+  // The first event keeps a place for the mark of a full disk.
+  const wire::TraceEvent first{.time = header.started_at, .milestone = wire::Milestone::quiet};
+  if (!file || !write_all(file, bytes_of(header)) || !write_all(file, encoded) ||
+      !write_all(file, bytes_of(first))) {
     const int error = errno;
     return system_failure("write " + path, error);
   }
@@ -88,10 +104,7 @@ void TraceFile::write_until_closed() {
     if (handed_.empty()) return;
     for (const Batch& batch : std::exchange(handed_, {})) {
       lock.unlock();
-      if (!write_all(file_, std::as_bytes(std::span{batch}))) {
-        std::perror("orrery-agent: the trace ends here");
-        return;
-      }
+      if (!append(file_, batch)) return;
       lock.lock();
       unwritten_ -= batch.size();
     }

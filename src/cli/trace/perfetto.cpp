@@ -145,8 +145,9 @@ class TimelineWriter {
   [[nodiscard]] std::string details(const Transfer& transfer) const {
     const wire::TraceEvent& posted = transfer.posted;
     const char* outcome = transfer.cause == Cause::none ? "success" : name(transfer.cause);
+    const char* open = transfer.cut_short ? "not recorded" : "unfinished";
     std::string text = fmt::format(R"("bytes":{},"outcome":"{}")", posted.length,
-                                   transfer.completed ? outcome : "unfinished");
+                                   transfer.completed ? outcome : open);
     if (has_tag(posted.activity)) {
       const Label label = Label::of(posted.context, posted.tag, transfer.ignore);
       text += fmt::format(R"(,"tag":"{}","context":"{}")", label.tag, label.context);
@@ -166,7 +167,8 @@ class TimelineWriter {
     const Transfer& transfer = recording_.transfers[index];
     const Activity activity = transfer.posted.activity;
     // A phase that began at the very end would be shown beside its transfer, not beneath it.
-    const std::int64_t end = transfer.completed.value_or(recording_.end + 1);
+    const std::int64_t end =
+        transfer.completed.value_or(transfer.cut_short.value_or(recording_.end) + 1);
     const std::string row = place(*process_of_.at(transfer.owner), transfer.posted.time, end);
     const bool sends = transfer.partner && activity == Activity::send;
     event(R"({},{},"cat":"transfer","name":"{} {} {}","args":{{{}}}{})", row,

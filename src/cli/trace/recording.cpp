@@ -40,9 +40,7 @@ class FileReader {
       case Milestone::attached: return attach(event);
       case Milestone::posted: return post(event);
       case Milestone::arrived: arrivals_[{event.peer, event.ticket}] = event.time; return;
-      case Milestone::cut_short:
-        recording_.cuts.emplace_back(header_.card.machine, event.time);
-        return;
+      case Milestone::cut_short: return cut_short(event);
       case Milestone::quiet: return;
       default: break;
     }
@@ -59,6 +57,11 @@ class FileReader {
         ranks_.try_emplace({card.job, {card.machine, event.slot}}, event.rank).first->second;
     owners_[event.slot] = event.incarnation;
     recording_.endpoints[event.incarnation] = {rank, card.job, {card.machine, event.slot}};
+  }
+
+  void cut_short(const wire::TraceEvent& event) {
+    recording_.cuts.emplace_back(header_.card.machine, event.time);
+    for (const auto& [request, index] : open_) recording_.transfers[index].cut_short = event.time;
   }
 
   void post(const wire::TraceEvent& event) {
