@@ -9,8 +9,9 @@ namespace orrery::cli {
 namespace {
 
 /// False if it failed, which has then been reported.
-bool merge(const std::filesystem::path& folder, Recording::Scope scope, const std::string& file) {
-  const auto saved = Recording::read(folder, scope).and_then([&](const Recording& recording) {
+bool merge(const std::filesystem::path& folder, const std::string& file,
+           const std::optional<Recording::Files>& before = {}) {
+  const auto saved = Recording::read(folder, before).and_then([&](const Recording& recording) {
     return save_timeline(recording, file).map([&] {
       launch::report(fmt::format("{} has {}{}; open it at ui.perfetto.dev", file,
                                  count_of(recording.transfers.size(), "operation"),
@@ -33,9 +34,10 @@ int run_traced(const launch::Options& options, const std::string& file) {
     return launch::exit_status::bad_usage;
   }
   ::setenv("ORRERY_TRACE_FOLDER", folder.c_str(), 1);
+  const Recording::Files before = Recording::files_in(folder);
   const int status = launch::run(options);
-  const bool never_ran = status != 0 && std::filesystem::is_empty(folder, error);
-  const bool merged = never_ran || merge(folder, Recording::Scope::latest_job, file);
+  const bool never_ran = status != 0 && Recording::files_in(folder) == before;
+  const bool merged = never_ran || merge(folder, file, before);
   if (merged && is_new && !options.machine_index) std::filesystem::remove_all(folder, error);
   return status == 0 && !merged ? launch::exit_status::failed : status;
 }
@@ -48,7 +50,7 @@ Command add_trace_command(CLI::App& orrery) {
       ->required();
   parser->add_option("file", names->second, "The timeline to write")->required();
   return {parser, [names] {
-            const bool merged = merge(names->first, Recording::Scope::everything, names->second);
+            const bool merged = merge(names->first, names->second);
             return merged ? 0 : launch::exit_status::failed;
           }};
 }

@@ -191,9 +191,18 @@ std::string proposal_reason(const Transfer& origin) {
 
 }  // namespace
 
-Outcome<Recording> Recording::read(const std::filesystem::path& folder, Scope scope) {
+Recording::Files Recording::files_in(const std::filesystem::path& folder) {
+  Files files;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, ignored))
+    files.insert(entry.path());
+  return files;
+}
+
+Outcome<Recording> Recording::read(const std::filesystem::path& folder,
+                                   const std::optional<Files>& before) {
   std::map<std::filesystem::path, wire::TraceHeader> files;
-  wire::TraceHeader latest;
+  std::optional<wire::TraceHeader> latest;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
     if (entry.path().extension() != wire::trace_suffix) continue;
@@ -201,15 +210,16 @@ Outcome<Recording> Recording::read(const std::filesystem::path& folder, Scope sc
     const auto header = read_header(file);
     if (!header) continue;
     files[entry.path()] = *header;
-    if (header->started_at > latest.started_at) latest = *header;
+    if (before && before->contains(entry.path())) continue;
+    if (!latest || header->started_at > latest->started_at) latest = header;
   }
   if (error) return system_failure("read " + folder.string(), error.value());
-  if (files.empty()) return failure("no agent has left a trace in {}", folder.string());
+  if (!latest) return failure("no agent has left a trace in {}", folder.string());
 
   Recording recording;
   Ranks ranks;
   for (const auto& [path, header] : files) {
-    if (scope == Scope::latest_job && header.card.job != latest.card.job) continue;
+    if (before && header.card.job != latest->card.job) continue;
     if (const auto read = read_file(path, recording, ranks); !read)
       return tl::unexpected(read.error());
   }

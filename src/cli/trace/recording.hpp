@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "wire/job_table.hpp"
 #include "wire/trace.hpp"
@@ -36,9 +37,13 @@ struct TracedEndpoint {
 };
 
 struct Recording {
-  /// Reads every trace file in the folder, or only those of the job that started last.
-  enum class Scope : std::uint8_t { everything, latest_job };
-  static Outcome<Recording> read(const std::filesystem::path& folder, Scope scope);
+  using Files = std::set<std::filesystem::path>;
+
+  /// Reads every trace file in the folder. Given those that were there `before` a job, it reads
+  /// only that job's, which is the last to have started a new one.
+  static Outcome<Recording> read(const std::filesystem::path& folder,
+                                 const std::optional<Files>& before = {});
+  static Files files_in(const std::filesystem::path& folder);
 
   std::vector<Transfer> transfers;  ///< Each endpoint's are in the order posted.
   std::map<Incarnation, TracedEndpoint> endpoints;
