@@ -11,7 +11,7 @@ std::string reason_to_pipeline(std::uint64_t length) {
 }
 
 TEST(ProtocolReason, ASmallMessageIsPipelinedOnlyForAFlood) {
-  EXPECT_THAT(reason_to_pipeline(4 * kibibyte), testing::HasSubstr("more small messages"));
+  EXPECT_THAT(reason_to_pipeline(4 * kibibyte), testing::HasSubstr("waited in a backlog"));
   EXPECT_THAT(reason_to_pipeline(mebibyte), testing::HasSubstr("for a first use"));
 }
 
