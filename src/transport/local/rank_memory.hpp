@@ -52,7 +52,6 @@ class RankMemory {
   [[nodiscard]] pid_t process() const { return parts_.process; }
   [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }
 
-  [[nodiscard]] pid_t process() const { return parts_.process; }
   /// False only if no other address, of any process, leads to that byte.
   [[nodiscard]] bool may_be_shared(std::uint64_t address) const {
     return has_right({address, 1}, Use::share);
