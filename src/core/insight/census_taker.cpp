@@ -47,7 +47,7 @@ wire::Census CensusTaker::take() && {
     Endpoint& endpoint = *seat.endpoint;
     entry.holds_senders = endpoint.held.empty() ? 0 : 1;
     entry.owner = endpoint.owner;
-    entry.messages = endpoint.envelopes;
+    entry.messages = endpoint.envelopes + endpoint.claims_past_cap;
     entry.losses = endpoint.estranged.size();
     entry.unexpected_bytes = endpoint.payloads.used_bytes();
     list_requests(endpoint);

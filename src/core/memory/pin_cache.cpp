@@ -3,6 +3,8 @@
 namespace orrery::core {
 
 std::optional<std::uint64_t> PinCache::pin(SessionId session, wire::Extent memory) {
+  // While a region waits for room, pins that overlap in time would keep their chunks for ever.
+  if (!make_room(0, reserved_bytes_)) return std::nullopt;
   std::uint64_t registered_now = 0;
   for (std::uint64_t done = 0; done < memory.length;) {
     const std::uint64_t address = memory.address + done;

@@ -43,8 +43,7 @@ void Admission::send_back(Endpoint& endpoint, Machine& machine, Context context,
 
 void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
                      ByteView payload) {
-  if (endpoint.envelopes++ < reserve_) ++in_reserves_;
-  ++environment_.statistics.waiting_envelopes;
+  count(endpoint);
   environment_.tracer.reached(wire::Milestone::arrived, endpoint.id, {.peer = envelope.source},
                               envelope.proposal, envelope.ticket);
   machine.link.unawaited |= !envelope.at_sender || envelope.collectable;
@@ -54,10 +53,33 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
     return;
   }
   envelope.at_sender = true;
-  pronounce(machine, synchronous ? wire::Verdict::deferred : wire::Verdict::declined);
-  if (synchronous) return;
-  endpoint.declined.insert(machine.id);
-  ++environment_.statistics.declined_messages;
+  // Only a release sends the invitation that ends a refusal, and with so much free none may come.
+  const bool declines = !synchronous && !endpoint.payloads.half_free();
+  pronounce(machine, declines ? wire::Verdict::declined : wire::Verdict::deferred);
+  if (declines) endpoint.declined.insert(machine.id);
+  if (!synchronous) ++environment_.statistics.declined_messages;
+}
+
+void Admission::count(Endpoint& endpoint) {
+  if (!has_room(endpoint)) {
+    ++endpoint.claims_past_cap;
+    return;
+  }
+  if (endpoint.envelopes++ < reserve_) ++in_reserves_of_its_kind(endpoint);
+  ++environment_.statistics.waiting_envelopes;
+}
+
+void Admission::uncount(Endpoint& endpoint) {
+  if (endpoint.claims_past_cap > 0) {
+    --endpoint.claims_past_cap;
+    return;
+  }
+  if (--endpoint.envelopes < reserve_) --in_reserves_of_its_kind(endpoint);
+  --environment_.statistics.waiting_envelopes;
+}
+
+std::uint64_t& Admission::in_reserves_of_its_kind(const Endpoint& endpoint) {
+  return directory_.is_rank(endpoint.id) ? in_ranks_reserves_ : in_other_reserves_;
 }
 
 void Admission::defer(Machine& machine, Envelope& envelope) {
@@ -66,8 +88,7 @@ void Admission::defer(Machine& machine, Envelope& envelope) {
 }
 
 void Admission::release(Endpoint& endpoint, const Envelope& envelope) {
-  if (--endpoint.envelopes < reserve_) --in_reserves_;
-  --environment_.statistics.waiting_envelopes;
+  uncount(endpoint);
   endpoint.payloads.take(envelope.payload, {});
 
   if (!endpoint.declined.empty() && endpoint.payloads.half_free()) {
@@ -144,10 +165,15 @@ std::uint64_t Admission::room_for(const Endpoint& endpoint) const {
   const std::uint64_t total = environment_.statistics.waiting_envelopes;
   const std::uint64_t reserves =
       std::min<std::uint64_t>(endpoints_.seats().size(), 2 * reserve_count(directory_));
-  const std::uint64_t taken = total - in_reserves_ + reserves * reserve_;
+  const std::uint64_t taken = total - in_ranks_reserves_ - in_other_reserves_ + reserves * reserve_;
   const std::uint64_t shared = limit - std::min(limit, taken);
   const std::uint64_t own = reserve_ - std::min(reserve_, endpoint.envelopes);
-  return std::min(shared + own, limit - std::min(limit, total));
+  // An endpoint that came after the shared part was full has had nothing set aside for it.
+  const std::uint64_t owed_to_ranks =
+      directory_.is_rank(endpoint.id)
+          ? 0
+          : directory_.ranks_on(endpoint.id.machine) * reserve_ - in_ranks_reserves_;
+  return std::min(shared + own, limit - std::min(limit, total + owed_to_ranks));
 }
 
 /// A verdict is always on the frame just read.

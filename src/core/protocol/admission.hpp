@@ -25,7 +25,8 @@ class Admission {
   /// Leaves the envelope just read with its sender.
   void send_back(Endpoint& endpoint, Machine& machine, Context context, Tag tag);
 
-  /// Counts the envelope, and stores the payload or leaves it with the sender.
+  /// Counts the envelope, and stores the payload or leaves it with the sender. Only one that a
+  /// claim takes may be kept without room.
   void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
             ByteView payload);
   /// Leaves the payload just read with its sender, to be fetched for the receive that it has met.
@@ -52,6 +53,9 @@ class Admission {
   void look_again(Endpoint& endpoint, wire::PeerId source);
 
  private:
+  void count(Endpoint& endpoint);
+  void uncount(Endpoint& endpoint);
+  std::uint64_t& in_reserves_of_its_kind(const Endpoint& endpoint);
   void send(const Endpoint& endpoint, wire::MachineId machine, wire::Invitation invitation);
   [[nodiscard]] bool has_ample_room(const Endpoint& endpoint) const {
     return room_for(endpoint) > endpoint.envelopes / 8;
@@ -63,8 +67,9 @@ class Admission {
   Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
-  std::uint64_t reserve_;  ///< Envelopes that each endpoint may have, whatever the others do.
-  std::uint64_t in_reserves_ = 0;
+  std::uint64_t reserve_;  ///< Envelopes that each rank may have, whatever the others do.
+  std::uint64_t in_ranks_reserves_ = 0;
+  std::uint64_t in_other_reserves_ = 0;
 };
 
 }  // namespace orrery::core

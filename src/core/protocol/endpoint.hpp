@@ -147,7 +147,9 @@ struct Endpoint {
   std::set<Context> outlived_groups;  ///< Where receives were waiting when a group was dropped.
 
   PayloadStore payloads;
-  std::uint64_t envelopes = 0;
+  std::uint64_t envelopes = 0;  ///< Those that count towards the machine's cap.
+  /// The others. The limit on requests bounds them, and they take nobody's room.
+  std::uint64_t claims_past_cap = 0;
   std::set<wire::MachineId> declined;    ///< Machines that were told to send no payloads.
   std::map<wire::MachineId, Hold> held;  ///< The same for envelopes.
   wire::MachineId last_offered;          ///< Of those.

@@ -81,5 +81,13 @@ TEST_F(Pins, ARegionWaitsForSlicesAndThenComesBeforeThem) {
   EXPECT_EQ(statistics_.pinned_peak_bytes, 4 * chunk);
 }
 
+TEST_F(Pins, SlicesThatOverlapInTimeDoNotKeepARegionWaiting) {
+  ASSERT_TRUE(cache_.pin(session, chunks(0)));
+  ASSERT_TRUE(cache_.reserve(4 * chunk));
+  EXPECT_FALSE(cache_.pin(session, chunks(0)));
+  cache_.unpin(session, chunks(0));
+  EXPECT_TRUE(cache_.try_claim(4 * chunk));
+}
+
 }  // namespace
 }  // namespace orrery::core

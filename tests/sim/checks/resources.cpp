@@ -40,14 +40,19 @@ void ResourceCheck::check_budgets(Agent& agent) {
   const Settings& settings = world_.settings;
   world_.timeline.require(statistics.pinned_peak_bytes <= settings.pinned_bytes,
                           "limits: site {} passed its pin budget", agent.site());
-  // A message that a claim has matched is no longer unexpected, though its envelope is still kept.
-  world_.timeline.require(statistics.waiting_envelopes <= settings.envelope_limit + claims_[&agent],
+  world_.timeline.require(statistics.waiting_envelopes <= settings.envelope_limit,
                           "limits: site {} passed its cap on envelopes", agent.site());
+  std::uint64_t past_cap = 0;
   for (const Process* process : agent.processes()) {
     if (process->released) continue;
     world_.timeline.require(process->endpoint().payloads.peak_bytes() <= settings.unexpected_bytes,
                             "limits: {} passed its budget of unexpected bytes", *process);
+    past_cap += process->endpoint().claims_past_cap;
   }
+  // A message that a claim has matched is no longer unexpected, though its envelope is still kept.
+  world_.timeline.require(past_cap <= claims_[&agent],
+                          "limits: site {} keeps more envelopes past its cap than it has claims",
+                          agent.site());
 }
 
 }  // namespace orrery::sim
