@@ -96,6 +96,7 @@ bool Agent::poll() {
     cores_.set_waiting(sessions_.waiting_cores());
     commanded = true;
   }
+  commanded |= resume_reading();
   commanded |= engine_.has_more_to_flush();
   if (commanded) flush(false);
   if (now_ - traffic_at_ > quiet_after && now_ - polled_at_ < quiet_poll_interval) return commanded;
@@ -147,6 +148,7 @@ void Agent::run_among_ranks() {
 
 /// True if work is left for another round.
 bool Agent::serve_round(std::span<const epoll_event> events) {
+  resume_reading();
   handle(events);
   const std::size_t commands = sessions_.take_commands();
   operations_ += commands;
@@ -158,8 +160,8 @@ bool Agent::serve_round(std::span<const epoll_event> events) {
   if (movers_.workers().is_stalled()) copy_a_piece();
   // Commands that have only just come can wait for the next batch, but not those past a turn's end.
   const bool turn_was_cut = commands >= core::Turn::most_pulls && sessions_.has_commands();
-  return network_.take_news_of_full_read() || turn_was_cut || engine_.has_more_to_flush() ||
-         movers_.workers().is_stalled();
+  return network_.take_news_of_full_read() || network_.unread_streams() > 0 || turn_was_cut ||
+         engine_.has_more_to_flush() || movers_.workers().is_stalled();
 }
 
 /// Lets work gather until the next round is due. False if the load is too light for that, or a rank
@@ -226,6 +228,17 @@ bool Agent::handle(std::span<const epoll_event> events) {
   }
   if (traffic) traffic_at_ = now_;
   return traffic;
+}
+
+/// Gives another stint to each stream whose last one left frames unread. False if there is none.
+bool Agent::resume_reading() {
+  const std::size_t streams = network_.unread_streams();
+  for (std::size_t count = 0; count < streams; ++count) {
+    advance_clock();
+    network_.resume_reading();
+    traffic_at_ = now_;
+  }
+  return streams > 0;
 }
 
 void Agent::advance_clock() {

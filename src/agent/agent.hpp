@@ -45,6 +45,7 @@ class Agent final : core::Host {
   void dispatch_lanes();
   std::span<const epoll_event> sleep();
   bool handle(std::span<const epoll_event> events);
+  bool resume_reading();
   void advance_clock();
   void tick();
   bool may_exit();
@@ -142,6 +143,7 @@ class Agent final : core::Host {
   std::uint64_t take_stored_bytes(wire::SliceId slice) override {
     return network_.take_stored_bytes(slice);
   }
+  Instant work_clock() override { return Clock::now(); }
   std::uint64_t random() override { return random_value<std::uint64_t>(); }
 
   const Settings settings_;

@@ -107,7 +107,7 @@ bool Network::take_results() {
 
 bool Network::prepare_to_sleep() const {
   if (card_) card_->set_alarm();
-  return !has_results();
+  return !has_results() && unread_.empty();
 }
 
 void Network::dial(wire::MachineId machine, const wire::NetworkAddress& address,
@@ -305,7 +305,7 @@ void Network::on_control(wire::MachineId machine, std::uint32_t events) {
     poller_.watch(control.socket, EPOLLIN, {Source::control, machine.value});
     engine_.writable(machine);
   }
-  if (events == EPOLLOUT) return;
+  if (events == EPOLLOUT || control.has_unread_frames) return;
   if (card_) return read_control_through_card(machine);
   read_control(machine);
 }
@@ -373,6 +373,18 @@ void Network::take_frames(wire::MachineId machine) {
   partial.clear();
   partial.append(bytes);
   partial.trim(32 * kibibyte);
+  if (engine_.left_frames_unread() && !std::exchange(control_of(machine).has_unread_frames, true))
+    unread_.push_back(machine);
+}
+
+void Network::resume_reading() {
+  const wire::MachineId machine = unread_.front();
+  unread_.pop_front();
+  Control& control = control_of(machine);
+  if (!std::exchange(control.has_unread_frames, false)) return;
+  reading_.clear();
+  reading_.append(control.partial.bytes());
+  take_frames(machine);
 }
 
 }  // namespace orrery::agent

@@ -1,6 +1,8 @@
 // Every socket that leads to another machine, between the kernel and the engine.
 #pragma once
 
+#include <deque>
+
 #include "agent/bulk/movers.hpp"
 #include "agent/checked_stream.hpp"
 #include "agent/discovery.hpp"
@@ -21,7 +23,11 @@ class Network {
   bool on_event(Token token, std::uint32_t events, Instant now);
   /// Passes on what the lanes have done, and what broke while the engine was calling.
   bool take_results();
-  /// False if there are results to take first.
+  /// How many control streams have frames here that the engine had no time for.
+  [[nodiscard]] std::size_t unread_streams() const { return unread_.size(); }
+  /// Offers it those of the next in turn.
+  void resume_reading();
+  /// False if there are results or frames to take first.
   [[nodiscard]] bool prepare_to_sleep() const;
   void tick(Instant now);
   /// Gets other slices past the lanes that are stuck in a rank's memory.
@@ -73,7 +79,8 @@ class Network {
 
     Descriptor socket;
     std::unique_ptr<Checks> checks;  ///< Null unless the connection has checksums.
-    ByteQueue partial;               ///< The start of a frame, so at most one frame long.
+    ByteQueue partial;               ///< The start of a frame, or what is unread.
+    bool has_unread_frames = false;  ///< If so, the socket is left alone.
     bool awaits_hello = false;
     bool awaits_room = false;
     std::uint64_t serial = 0;  ///< Tells whether the engine replaced it during a call.
@@ -123,6 +130,7 @@ class Network {
   bool queued_slice_ = false;
   bool read_to_limit_ = false;
   std::vector<wire::MachineId> broken_;
+  std::deque<wire::MachineId> unread_;  ///< Some may have been disconnected since.
   std::vector<LaneEvent> lane_events_;
   ByteQueue reading_;
 };

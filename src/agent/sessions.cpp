@@ -77,9 +77,16 @@ void Sessions::on_event(Token token) {
 
 std::size_t Sessions::take_commands() {
   std::size_t count = 0;
-  for (const core::SessionId id : active_) {
-    Session& session = (*this)[id];
-    if (session.has_commands()) count += take_commands(session);
+  core::Stint stint = engine_.stint();
+  for (auto next = active_.begin(); next != active_.end(); ++next) {
+    Session& session = (*this)[*next];
+    if (!session.has_commands()) continue;
+    if (count > 0 && !stint.admits_long_item()) {
+      // Those that have had no turn come first in the next round.
+      std::rotate(active_.begin(), next, active_.end());
+      break;
+    }
+    count += take_commands(session);
   }
   return count;
 }

@@ -44,6 +44,8 @@ class IndexLists {
     return links_[index].next == head ? no_index : links_[index].next;
   }
 
+  [[nodiscard]] PoolIndex newest(PoolIndex head) const { return links_[head].previous; }
+
   /// Oldest first. `visit` must not change the list.
   template <typename Visit>
   void for_each(PoolIndex head, Visit visit) const {

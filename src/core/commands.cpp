@@ -96,7 +96,8 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
   }
   // A trace pairs a send with its receive by their place in the stream.
   if (environment_.tracer.recording() || !self.link.stream.unsent().empty() ||
-      endpoints_.obstacle(sender, command.peer) != Cause::none || !outbox_.is_clear(command.peer)) {
+      !own_frames_.empty() || endpoints_.obstacle(sender, command.peer) != Cause::none ||
+      !outbox_.is_clear(command.peer)) {
     return false;
   }
   const Member& member = self.members[command.peer.slot.value];

@@ -20,12 +20,13 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
 
 void Engine::flush(bool bare_acknowledgements) {
   outbox_.begin_round();
+  Stint stint(environment_.host);
   do {
     outbox_.flush();
     puller_.flush();
     collector_.flush();
     server_.flush();
-  } while (read_own_stream());
+  } while (read_own_stream(stint));
   outlet_.flush();
   regions_.flush();
   tenancy_.flush();
@@ -41,10 +42,10 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                                                                    wire::Slot slot, bool survivor,
                                                                    wire::Owner owner) {
   // The predecessor's death and the arrival itself are no news to the newcomer.
-  while (read_own_stream()) continue;
+  read_all_of_own_stream();
   const auto seated = tenancy_.seat(slot, survivor, owner);
   if (!seated) return tl::unexpected(seated.error());
-  while (read_own_stream()) continue;
+  read_all_of_own_stream();
 
   Endpoint& endpoint = **seated;
   endpoint.session = session;
@@ -74,7 +75,7 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
 
 void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
   if (!tenancy_.watch(endpoint, silence)) return;
-  while (read_own_stream()) continue;
+  read_all_of_own_stream();
 }
 
 void Engine::holdup_ended(SessionId session, bool succeeded, ByteView bytes_read) {
@@ -130,17 +131,26 @@ void Engine::tick() {
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.
-/// False if there was nothing to read.
-bool Engine::read_own_stream() {
+/// False if there was nothing to read, or no time.
+bool Engine::read_own_stream(Stint& stint) {
   Machine& self = directory_.self();
   Links::write_acknowledgement(self.link);
-  if (self.link.stream.unsent().empty()) return false;
-  self.link.stream.move_unsent_into(own_frames_);
-  for (ByteView bytes = own_frames_.bytes(); !bytes.empty();) {
+  if (own_frames_.empty()) {
+    if (self.link.stream.unsent().empty()) return false;
+    self.link.stream.move_unsent_into(own_frames_);
+  }
+  ByteView bytes = own_frames_.bytes();
+  while (!bytes.empty() && admits_frame(stint, bytes)) {
     ORRERY_INVARIANT(read_frame(self, bytes) == Reading::taken);
   }
-  own_frames_.clear();
-  return true;
+  const std::size_t taken = own_frames_.size() - bytes.size();
+  own_frames_.drop_front(taken);
+  return taken > 0;
+}
+
+void Engine::read_all_of_own_stream() {
+  Stint endless;
+  while (read_own_stream(endless)) continue;
 }
 
 void Engine::link_opening(Machine& machine) {

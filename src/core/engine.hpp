@@ -49,7 +49,9 @@ class Engine final : LinkObserver {
   void flush(bool bare_acknowledgements = true);
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
   /// If so, the host must `flush` again soon, with or without an event.
-  [[nodiscard]] bool has_more_to_flush() const { return outbox_.waits_for_next_round(); }
+  [[nodiscard]] bool has_more_to_flush() const {
+    return !own_frames_.empty() || outbox_.waits_for_next_round();
+  }
 
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
@@ -60,7 +62,10 @@ class Engine final : LinkObserver {
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that takes only what this admits in each round serves all its ranks promptly.
-  [[nodiscard]] Turn turn_for(Endpoint& endpoint) const { return {endpoint, puller_}; }
+  [[nodiscard]] Turn turn_for(Endpoint& endpoint) {
+    return {endpoint, directory_, puller_, stint()};
+  }
+  [[nodiscard]] Stint stint() const { return Stint(environment_.host); }
   /// A host that shows it the coming commands has them matched sooner in deep queues.
   Lookahead& lookahead() { return lookahead_; }
   /// These have no request any more, so the host must tell the library, which limits them.
@@ -93,6 +98,9 @@ class Engine final : LinkObserver {
   /// Takes whole frames, and returns how many bytes they were. The host offers the rest again with
   /// what follows it, unless it was told to disconnect meanwhile.
   std::size_t receive(wire::MachineId machine, ByteView bytes);
+  /// Whether the last `receive` ended with its stint. If so, the host must offer the rest again
+  /// soon, even if nothing follows it.
+  [[nodiscard]] bool left_frames_unread() const { return left_frames_unread_; }
   void writable(wire::MachineId machine) { links_.list(directory_[machine]); }
   /// The control connection, its dial, or a bulk lane.
   void connection_broke(wire::MachineId machine) { links_.reconnect(directory_[machine]); }
@@ -148,7 +156,8 @@ class Engine final : LinkObserver {
 
  private:
   void tick();
-  bool read_own_stream();
+  bool read_own_stream(Stint& stint);
+  void read_all_of_own_stream();
 
   // commands.cpp
   template <typename Command>
@@ -173,6 +182,7 @@ class Engine final : LinkObserver {
   // frames.cpp
   enum class Reading : std::uint8_t { taken, incomplete, malformed };
   bool read_evictions(Machine& machine, ByteView& bytes);
+  static bool admits_frame(Stint& stint, ByteView bytes);
   Reading read_frame(Machine& machine, ByteView& bytes);
   template <typename Frame, typename Handle>
   Reading read(Machine& machine, ByteView& bytes, Urgency urgency, Handle handle);
@@ -221,7 +231,8 @@ class Engine final : LinkObserver {
                    endpoints_,
                    ledger_,
                    {inbox_, outbox_, puller_, server_, regions_, pins_, losses_}};
-  ByteQueue own_frames_;
+  ByteQueue own_frames_;  ///< Taken from this machine's own stream, and yet to be read.
+  bool left_frames_unread_ = false;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.
 };
 

@@ -24,6 +24,7 @@ bool has_known_outcome(const Frame& frame) {
 }  // namespace
 
 std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
+  left_frames_unread_ = false;
   Machine& sender = directory_[machine];
   if (sender.link.connection != ConnectionState::up) return 0;
   const std::size_t offered = bytes.size();
@@ -31,15 +32,24 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
     return offered - bytes.size();
   if (!bytes.empty()) sender.link.evictions.note_heard();
   Reading reading = Reading::taken;
+  Stint stint(environment_.host);
   // A lone frame has nothing to overlap with, so the first is never looked at ahead.
   for (std::size_t until_look = 1; reading == Reading::taken && !bytes.empty(); --until_look) {
+    if (!admits_frame(stint, bytes)) break;
     if (until_look == 0) until_look = lookahead_.at_frames(machine, bytes);
     reading = read_frame(sender, bytes);
     // The frame has cost it its connection. The next hello asks for the rest again.
     if (sender.link.connection != ConnectionState::up) break;
   }
   if (reading == Reading::malformed) links_.give_up(sender);
+  left_frames_unread_ = stint.is_over();
   return offered - bytes.size();
+}
+
+/// News of a member has every endpoint and operation here looked at.
+bool Engine::admits_frame(Stint& stint, ByteView bytes) {
+  const bool is_news = static_cast<wire::FrameKind>(bytes.front()) == wire::FrameKind::member;
+  return is_news ? stint.admits_long_item() : stint.admits();
 }
 
 /// Reads which endpoints here the machine has evicted. True if that list is complete.

@@ -131,6 +131,9 @@ class Host {
   /// When a card would have registered a region of this length. The engine is flushed by then.
   virtual Instant register_region(std::uint64_t /*bytes*/) { return {}; }
 
+  /// A clock that runs while the core works. It decides only where a `Stint` ends.
+  virtual Instant work_clock() { return {}; }
+
   /// Unpredictable.
   virtual std::uint64_t random() = 0;
 };

@@ -18,6 +18,7 @@ int main(int count, char** arguments) {
   app.add_flag("--flaps", plan.flaps, "favour harmless outages in quick succession");
   app.add_flag("--leavers", plan.leavers, "favour ranks that leave, fail and are restarted");
   app.add_flag("--holdups", plan.holdups, "favour copies of ranks' memory that take long");
+  app.add_flag("--stints", plan.stints, "have agents read only a few frames at a time");
   app.add_flag("--verbose", plan.verbose, "print every event");
   CLI11_PARSE(app, count, arguments);
 

@@ -48,10 +48,17 @@ class KeyedLists {
     if (next == no_index) close_gap(at);
   }
 
-  /// `visit` must not change the lists.
+  /// Visits the oldest and the newest entry of each key.
   template <typename Visit>
-  void for_each(Visit visit) const {
-    for (std::size_t at = 0; at < places_.size(); ++at) lists_.for_each(places_[at].head, visit);
+  void for_each_key(Visit visit) const {
+    for (std::size_t at = 0; at < places_.size(); ++at) {
+      if (const PoolIndex head = places_[at].head; head != no_index)
+        visit(head, lists_.newest(head));
+    }
+  }
+  template <typename Visit>
+  void for_each_among(PoolIndex head, Visit visit) const {
+    lists_.for_each(head, visit);
   }
 
   /// What `find` is all but sure to give, without a look at any entry.

@@ -40,6 +40,7 @@ struct Pattern {
   [[nodiscard]] bool accepts(wire::PeerId sender, Tag offered) const {
     return ((offered.value ^ tag.value) & ~ignore) == 0 && (any_source() || source == sender);
   }
+  friend bool operator==(const Pattern&, const Pattern&) = default;
 };
 
 /// The one pattern of this shape that accepts such a message, give or take ignored bits.

@@ -3,24 +3,40 @@
 #include <algorithm>
 
 namespace orrery::core {
+namespace {
+
+constexpr std::size_t shapes_prefetched = 8;
+
+std::uint32_t hash_of_source(const Pattern& pattern) {
+  return Shape{}.hash(pattern.source, {});
+}
+
+}  // namespace
 
 PoolIndex PostedQueue::push(const PostedReceive& receive) {
   ++count_for(receive.pattern);
   const PoolIndex index = receives_.add(receive);
   lists_.append(index, receive.pattern.hash(),
                 [&](PoolIndex entry) { return is_alike(entry, receive.pattern); });
-  ++use_of(receive.pattern.shape()).receives;
+  sources_.append(index, hash_of_source(receive.pattern), [&](PoolIndex entry) {
+    return receives_[entry].pattern.source == receive.pattern.source;
+  });
+  shapes_.add(receive.pattern, receive.order);
   return index;
 }
 
 PoolIndex PostedQueue::find(wire::PeerId source, Tag tag) const {
   PoolIndex oldest = no_index;
-  for (const ShapeInUse& use : shapes_) {
+  std::uint64_t oldest_order = UINT64_MAX;
+  for (const PostedShapes::Use& use : shapes_.in_order()) {
+    if (use.first_order > oldest_order) break;
+    if (!use.may_accept(tag)) continue;
     const Pattern key = use.shape.pattern_for(source, tag);
     const PoolIndex found =
         lists_.find(key.hash(), [&](PoolIndex entry) { return is_alike(entry, key); });
-    if (found == no_index) continue;
-    if (oldest == no_index || receives_[found].order < receives_[oldest].order) oldest = found;
+    if (found == no_index || receives_[found].order >= oldest_order) continue;
+    oldest = found;
+    oldest_order = receives_[found].order;
   }
   return oldest;
 }
@@ -28,18 +44,17 @@ PoolIndex PostedQueue::find(wire::PeerId source, Tag tag) const {
 PostedReceive PostedQueue::take(PoolIndex index) {
   const PostedReceive receive = receives_[index];
   lists_.remove(index, receive.pattern.hash());
+  sources_.remove(index, hash_of_source(receive.pattern));
   receives_.remove(index);
   --count_for(receive.pattern);
-  ShapeInUse& use = use_of(receive.pattern.shape());
-  if (--use.receives == 0) {
-    use = shapes_.back();
-    shapes_.pop_back();
-  }
+  shapes_.remove(receive.pattern.shape());
   return receive;
 }
 
 const PostedReceive* PostedQueue::prefetch(wire::PeerId source, Tag tag, Reach reach) const {
-  for (const ShapeInUse& use : shapes_) {
+  const std::span uses = shapes_.in_order();
+  for (const PostedShapes::Use& use : uses.first(std::min(uses.size(), shapes_prefetched))) {
+    if (!use.may_accept(tag)) continue;
     const std::uint32_t hash = use.shape.hash(source, tag);
     if (reach == Reach::place) {
       lists_.prefetch_place(hash);
@@ -47,27 +62,25 @@ const PostedReceive* PostedQueue::prefetch(wire::PeerId source, Tag tag, Reach r
       if (reach == Reach::dependants) return &receives_[index];
       orrery::prefetch(receives_[index]);
       lists_.prefetch_entry(index);
+      sources_.prefetch_entry(index);
     }
   }
   return nullptr;
 }
 
 std::vector<PoolIndex> PostedQueue::all() const {
-  std::vector<PoolIndex> indexes;
-  if (!empty()) lists_.for_each([&](PoolIndex index) { indexes.push_back(index); });
-  std::ranges::sort(indexes, {}, [&](PoolIndex index) { return receives_[index].order; });
-  return indexes;
+  return all_of_sources([](const PostedReceive&) { return true; });
+}
+
+void PostedQueue::sort_by_age(std::vector<PoolIndex>& indexes) const {
+  const auto order = [&](PoolIndex index) { return receives_[index].order; };
+  if (!std::ranges::is_sorted(indexes, {}, order)) std::ranges::sort(indexes, {}, order);
 }
 
 bool PostedQueue::is_alike(PoolIndex index, const Pattern& pattern) const {
   lists_.prefetch_entry(index);
   const Pattern& own = receives_[index].pattern;
   return own.shape() == pattern.shape() && own.accepts(pattern.source, pattern.tag);
-}
-
-PostedQueue::ShapeInUse& PostedQueue::use_of(const Shape& shape) {
-  const auto found = std::ranges::find(shapes_, shape, &ShapeInUse::shape);
-  return found != shapes_.end() ? *found : shapes_.emplace_back(ShapeInUse{shape});
 }
 
 std::uint32_t& PostedQueue::count_for(const Pattern& pattern) {

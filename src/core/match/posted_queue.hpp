@@ -3,6 +3,7 @@
 
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
+#include "core/match/posted_shapes.hpp"
 #include "core/match/reach.hpp"
 
 namespace orrery::core {
@@ -15,7 +16,8 @@ struct PostedReceive {
   std::uint64_t order = 0;  ///< Greater for each that is pushed.
 };
 
-/// An arrival costs one hash lookup for each shape in use, whatever the number of receives.
+/// An arrival costs at most one hash lookup for each shape that came into use before its match was
+/// posted, whatever the number of receives.
 class PostedQueue {
  public:
   PoolIndex push(const PostedReceive& receive);
@@ -28,6 +30,19 @@ class PostedQueue {
 
   /// The indexes of all receives, oldest first.
   [[nodiscard]] std::vector<PoolIndex> all() const;
+  /// The same for some sources, of which `any_peer` is one: those whose oldest or newest receive is
+  /// `wanted`. The receives of other sources cost nothing.
+  template <typename Wanted>
+  [[nodiscard]] std::vector<PoolIndex> all_of_sources(Wanted wanted) const {
+    std::vector<PoolIndex> indexes;
+    if (empty()) return indexes;
+    sources_.for_each_key([&](PoolIndex oldest, PoolIndex newest) {
+      if (wanted(receives_[oldest]) || wanted(receives_[newest]))
+        sources_.for_each_among(oldest, [&](PoolIndex index) { indexes.push_back(index); });
+    });
+    sort_by_age(indexes);
+    return indexes;
+  }
 
   const PostedReceive& operator[](PoolIndex index) const { return receives_[index]; }
   [[nodiscard]] bool empty() const { return receives_.empty(); }
@@ -39,18 +54,14 @@ class PostedQueue {
  private:
   static constexpr std::size_t machine_classes = 64;
 
-  struct ShapeInUse {
-    Shape shape;
-    std::size_t receives = 0;
-  };
-
-  ShapeInUse& use_of(const Shape& shape);
+  void sort_by_age(std::vector<PoolIndex>& indexes) const;
   std::uint32_t& count_for(const Pattern& pattern);
   [[nodiscard]] bool is_alike(PoolIndex index, const Pattern& pattern) const;
 
   Pool<PostedReceive> receives_;
   KeyedLists lists_;
-  std::vector<ShapeInUse> shapes_;
+  KeyedLists sources_;
+  PostedShapes shapes_;
   std::array<std::uint32_t, machine_classes + 1> by_source_{};  ///< Wildcards are last.
 };
 

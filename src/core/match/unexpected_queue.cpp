@@ -8,6 +8,7 @@ namespace {
 /// A queue this short is cheaper to walk than to index.
 constexpr std::size_t walk_limit = 8;
 constexpr std::size_t envelopes_kept = 16384;
+constexpr Shape by_source{~0ULL, false};
 
 }  // namespace
 
@@ -17,37 +18,77 @@ PoolIndex UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   arrivals_.append(index);
   stamps_[index] = arrived;
   for (View& view : views()) index_in(view, index);
-  // Or a flood would outrun the steps.
-  if (undrafted_ != no_index) extend_draft(1);
+  if (walk_ && walk_->next == no_index) walk_->next = index;
+  if (size_ == deep && views_used_ == 0 && !is_drafting()) start_draft(last_shape_);
+  // More than one, so that a flood can't outrun the draft.
+  if (is_drafting()) extend_draft(2);
   return index;
 }
 
 PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
-  if (empty()) return no_index;
-  if (undrafted_ != no_index) extend_draft();
-  if (const auto found = find_as_is(pattern)) return *found;
-  if (!start_draft(pattern.shape()))
-    return arrivals_.find([&](PoolIndex index) { return accepts(pattern, index); });
-  extend_draft();
-  return search(views().back(), pattern).value_or(no_index);
+  while (true) {
+    if (const auto found = step_towards(pattern)) return *found;
+  }
 }
 
 bool UnexpectedQueue::prepare_for(const Pattern& pattern) {
-  if (undrafted_ == no_index) {
-    const View* view = view_of(pattern.shape());
-    const bool has_own_view = view != nullptr && view->shape == pattern.shape();
-    if (has_own_view || empty() || find_as_is(pattern) || !start_draft(pattern.shape()))
-      return true;
+  return step_towards(pattern).has_value();
+}
+
+std::optional<PoolIndex> UnexpectedQueue::step_towards(const Pattern& pattern) {
+  last_shape_ = pattern.shape();
+  if (empty()) return no_index;
+  if (const auto found = find_as_is(pattern)) return found;
+  if (!walk_ || walk_->pattern != pattern) {
+    walk_ = {pattern, arrivals_.oldest()};
+    if (walked_ >= size_ && !is_drafting()) {
+      drop_views_if([](const View& view) { return view.last_use == 0; });
+      start_draft(pattern.shape());
+      views_[views_used_].last_use = ++searches_;
+    }
   }
-  return extend_draft(indexing_step);
+  return walk(pattern);
+}
+
+std::optional<PoolIndex> UnexpectedQueue::walk(const Pattern& pattern) {
+  PoolIndex next = walk_.value().next;
+  std::size_t passed = 0;
+  for (; passed < walking_step && next != no_index && !accepts(pattern, next); ++passed)
+    next = arrivals_.after(next);
+  walk_ = {pattern, next};
+  walked_ += passed;
+  if (passed > 0) extend_draft(indexing_step);
+  return passed < walking_step ? std::optional{next} : std::nullopt;
+}
+
+std::vector<PoolIndex> UnexpectedQueue::all_from(wire::PeerId source) {
+  const Pattern pattern = by_source.pattern_for(source, {});
+  const auto is_from_source = [&](PoolIndex index) { return accepts(pattern, index); };
+  std::vector<PoolIndex> indexes;
+  if (size_ <= walk_limit) {
+    arrivals_.for_each([&](PoolIndex index) {
+      if (is_from_source(index)) indexes.push_back(index);
+    });
+    return indexes;
+  }
+  if (std::ranges::count(views(), by_source, &View::shape) == 0) {
+    start_draft(by_source);
+    extend_draft(size_);
+  }
+  View& view = *std::ranges::find(views(), by_source, &View::shape);
+  view.last_use = ++searches_;
+  view.lists.for_each_among(view.lists.find(pattern.hash(), is_from_source),
+                            [&](PoolIndex index) { indexes.push_back(index); });
+  return indexes;
 }
 
 Envelope UnexpectedQueue::take(PoolIndex index) {
-  if (undrafted_ != no_index) extend_draft();
   const Envelope envelope = envelopes_[index];
-  arrivals_.remove(index);
+  if (walk_ && walk_->next == index) walk_->next = arrivals_.after(index);
   for (View& view : views())
     view.lists.remove(index, view.shape.hash(envelope.source, envelope.tag));
+  if (is_drafting()) remove_from_draft(index);
+  arrivals_.remove(index);
   envelopes_[index].at_sender = false;
   envelopes_[index].payload = std::exchange(vacant_, index);
   if (--size_ == 0) start_over();
@@ -55,8 +96,9 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
 }
 
 const Envelope* UnexpectedQueue::prefetch(const Pattern& pattern, Reach reach) const {
-  const View* view = view_of(pattern.shape());
-  if (view == nullptr) return nullptr;
+  const auto place = view_of(pattern.shape());
+  if (!place) return nullptr;
+  const View* view = &views_[*place];
   const std::uint32_t hash = view->shape.hash(pattern.source, pattern.tag);
   if (reach == Reach::place) {
     view->lists.prefetch_place(hash);
@@ -97,51 +139,84 @@ PoolIndex UnexpectedQueue::allocate() {
 void UnexpectedQueue::start_over() {
   vacant_ = no_index;
   views_used_ = 0;
-  if (envelopes_.size() > envelopes_kept) *this = {};
+  walk_.reset();
+  walked_ = 0;
+  if (envelopes_.size() <= envelopes_kept) return;
+  const Shape last_shape = last_shape_;
+  *this = {};
+  last_shape_ = last_shape;
 }
 
-/// The shape's own view, or else the one that may serve it too.
-const UnexpectedQueue::View* UnexpectedQueue::view_of(const Shape& shape) const {
-  const View* wider = nullptr;
-  for (const View& view : views()) {
-    if (view.shape == shape) return &view;
-    if (view.shape == shape.without_source()) wider = &view;
+std::optional<std::size_t> UnexpectedQueue::view_of(const Shape& shape) const {
+  std::optional<std::size_t> wider;
+  for (std::size_t place = 0; place < views_used_; ++place) {
+    if (views_[place].shape == shape) return place;
+    if (views_[place].shape == shape.without_source()) wider = place;
   }
   return wider;
 }
 
-std::optional<PoolIndex> UnexpectedQueue::find_as_is(const Pattern& pattern) const {
+std::optional<PoolIndex> UnexpectedQueue::find_as_is(const Pattern& pattern) {
   // Receives that come in the order of arrival need no view at all.
   const PoolIndex oldest = arrivals_.oldest();
   if (accepts(pattern, oldest)) return oldest;
   if (size_ <= walk_limit)
     return arrivals_.find([&](PoolIndex index) { return accepts(pattern, index); });
-  const View* view = view_of(pattern.shape());
-  return view != nullptr ? search(*view, pattern) : std::nullopt;
+  const auto place = view_of(pattern.shape());
+  if (!place) return std::nullopt;
+  views_[*place].last_use = ++searches_;
+  return search(views_[*place], pattern);
 }
 
-bool UnexpectedQueue::start_draft(const Shape& shape) {
-  // It takes the place of the one with sources, until that proves to be needed after all.
-  const auto replaced = std::ranges::find(views(), shape.with_source(), &View::shape);
-  if (replaced != views().end()) {
-    std::swap(*replaced, views().back());
+/// A draft would lose its place.
+template <typename Unwanted>
+void UnexpectedQueue::drop_views_if(Unwanted unwanted) {
+  for (std::size_t place = views_used_; place-- > 0;) {
+    if (!unwanted(views_[place])) continue;
+    std::swap(views_[place], views().back());
     views_[--views_used_] = {};
   }
-  if (views_used_ == view_limit) return false;
-  if (views_used_ == views_.size()) views_.emplace_back();
-  views_[views_used_].shape = shape;
-  undrafted_ = arrivals_.oldest();
-  return true;
 }
 
-bool UnexpectedQueue::extend_draft(std::size_t envelopes) {
-  for (; envelopes > 0 && undrafted_ != no_index; --envelopes) {
-    index_in(views_[views_used_], undrafted_);
-    undrafted_ = arrivals_.after(undrafted_);
+void UnexpectedQueue::start_draft(const Shape& shape) {
+  if (is_drafting()) views_[views_used_] = {};
+  // It takes the place of the one with sources, until that proves to be needed after all.
+  drop_views_if([&](const View& view) { return view.shape == shape.with_source(); });
+  if (views_used_ == view_limit) {
+    const Shape stalest = std::ranges::min_element(views(), {}, &View::last_use)->shape;
+    drop_views_if([&](const View& view) { return view.shape == stalest; });
   }
-  if (undrafted_ != no_index) return false;
+  if (views_used_ == views_.size()) views_.emplace_back();
+  views_[views_used_].shape = shape;
+  views_[views_used_].last_use = 0;
+  undrafted_ = arrivals_.oldest();
+  drafted_.clear();
+  walked_ = 0;
+}
+
+void UnexpectedQueue::extend_draft(std::size_t envelopes) {
+  if (is_drafting() && drafted_.size() < envelopes_.size()) drafted_.resize(envelopes_.size());
+  for (; envelopes > 0 && is_drafting(); --envelopes) {
+    index_in(views_[views_used_], undrafted_);
+    drafted_[undrafted_] = true;
+    pass_undrafted();
+  }
+}
+
+void UnexpectedQueue::remove_from_draft(PoolIndex index) {
+  if (index == undrafted_) return pass_undrafted();
+  if (index >= drafted_.size() || !drafted_[index]) return;
+  View& draft = views_[views_used_];
+  draft.lists.remove(index, draft.shape.hash(envelopes_[index].source, envelopes_[index].tag));
+  drafted_[index] = false;
+}
+
+/// Past the newest envelope, the draft becomes a view.
+void UnexpectedQueue::pass_undrafted() {
+  undrafted_ = arrivals_.after(undrafted_);
+  if (is_drafting()) return;
   ++views_used_;
-  return true;
+  walked_ = 0;
 }
 
 std::optional<PoolIndex> UnexpectedQueue::search(const View& view, const Pattern& pattern) const {

@@ -12,22 +12,29 @@
 
 namespace orrery::core {
 
-/// The first receive of each shape builds a view: an index by just what that shape looks at. A
-/// search then costs the same at any depth. Views last until the queue is empty.
+/// A view is an index by just what one shape of receive looks at, so a search in it costs the same
+/// at any depth. A receive without a view walks the queue, which is many times quicker than
+/// building one. Once walks have added up to the queue's length, each also drafts a part of a view.
+/// Views last until the queue is empty, or a new one takes the place of the least recently used.
 ///
 /// A view that ignores sources also serves the receives that name one, for as long as few envelopes
 /// share a tag. That is just when a second view would take the most memory.
 class UnexpectedQueue {
  public:
-  /// Four masks, with and without a source. Receives of further shapes walk the queue.
+  /// Four masks, with and without a source.
   static constexpr std::size_t view_limit = 8;
+  /// In envelopes. The two take about as long.
   static constexpr std::size_t indexing_step = 2048;
+  static constexpr std::size_t walking_step = 16 * indexing_step;
+  /// A queue that gets this deep without a view starts one, for the shape that was last asked for.
+  static constexpr std::size_t deep = 2 * indexing_step;
 
   PoolIndex push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
   Envelope take(PoolIndex index);
-  /// Whether `find` has the view that it needs. If not, indexes a step's worth of envelopes more.
+  /// Does a step of what `find` would have to do. True if no more are needed. Envelopes may come
+  /// and go between the steps.
   bool prepare_for(const Pattern& pattern);
   /// Prepares for a `find` and `take`. At the last reach, gives the envelope that they may come to.
   const Envelope* prefetch(const Pattern& pattern, Reach reach) const;
@@ -46,10 +53,24 @@ class UnexpectedQueue {
     return taken;
   }
 
-  /// Visits every envelope. The visitor may change anything but the source and the tag.
+  /// The same if only envelopes of these sources are `wanted`, but each source's alone keep their
+  /// order. The first call indexes the queue by source, and from then on the others cost nothing.
+  template <typename Wanted>
+  std::vector<Envelope> take_from(std::span<const wire::PeerId> sources, Wanted wanted) {
+    if (size_ <= sources.size()) return take_if(wanted);
+    std::vector<Envelope> taken;
+    for (const wire::PeerId source : sources) {
+      for (const PoolIndex index : all_from(source)) {
+        if (wanted(envelopes_[index])) taken.push_back(take(index));
+      }
+    }
+    return taken;
+  }
+
+  /// At the same cost. The visitor may change anything but the source and the tag.
   template <typename Visit>
-  void for_each(Visit visit) {
-    arrivals_.for_each([&](PoolIndex index) { visit(envelopes_[index]); });
+  void for_each_from(wire::PeerId source, Visit visit) {
+    for (const PoolIndex index : all_from(source)) visit(envelopes_[index]);
   }
 
   /// Visits envelopes with their stamps, oldest first, and no more than `most`, which is not 0.
@@ -71,7 +92,13 @@ class UnexpectedQueue {
  private:
   struct View {
     Shape shape;
-    KeyedLists lists{66};  ///< Any emptier, and three views would pass an envelope's budget.
+    KeyedLists lists{66};        ///< Any emptier, and three views would pass an envelope's budget.
+    std::uint64_t last_use = 0;  ///< 0 if no search has used it.
+  };
+  /// The pattern accepts no envelope before `next`, which is `no_index` past the newest.
+  struct Walk {
+    Pattern pattern;
+    PoolIndex next = no_index;
   };
 
   std::span<View> views() { return std::span{views_}.first(views_used_); }
@@ -80,16 +107,25 @@ class UnexpectedQueue {
   const Envelope& prefetch_dependants(PoolIndex index) const;
   PoolIndex allocate();
   void start_over();
-  [[nodiscard]] const View* view_of(const Shape& shape) const;
+  /// The place of the shape's own view, or else of the one that may serve it too.
+  [[nodiscard]] std::optional<std::size_t> view_of(const Shape& shape) const;
+  std::vector<PoolIndex> all_from(wire::PeerId source);
+  /// As `find`. Nothing if it takes more steps.
+  std::optional<PoolIndex> step_towards(const Pattern& pattern);
+  std::optional<PoolIndex> walk(const Pattern& pattern);
   /// As `find`. Nothing if that needs a view of the pattern's own shape first.
-  [[nodiscard]] std::optional<PoolIndex> find_as_is(const Pattern& pattern) const;
+  std::optional<PoolIndex> find_as_is(const Pattern& pattern);
   [[nodiscard]] bool accepts(const Pattern& pattern, PoolIndex index) const {
     return pattern.accepts(envelopes_[index].source, envelopes_[index].tag);
   }
-  /// False if there are too many views.
-  bool start_draft(const Shape& shape);
-  /// True once it has become a view.
-  bool extend_draft(std::size_t envelopes = SIZE_MAX);
+  [[nodiscard]] bool is_drafting() const { return undrafted_ != no_index; }
+  template <typename Unwanted>
+  void drop_views_if(Unwanted unwanted);
+  /// Gives up any other draft.
+  void start_draft(const Shape& shape);
+  void extend_draft(std::size_t envelopes);
+  void remove_from_draft(PoolIndex index);
+  void pass_undrafted();
   /// As `find`. Nothing if too many envelopes of other sources are in the way.
   [[nodiscard]] std::optional<PoolIndex> search(const View& view, const Pattern& pattern) const;
   void index_in(View& view, PoolIndex index);
@@ -105,6 +141,11 @@ class UnexpectedQueue {
   std::size_t views_used_ = 0;
   /// While the view after those in use is being built, the oldest envelope that it lacks.
   PoolIndex undrafted_ = no_index;
+  std::vector<bool> drafted_;  ///< By index, meanwhile.
+  std::optional<Walk> walk_;   ///< The last one.
+  std::size_t walked_ = 0;     ///< Envelopes, since a draft last began or ended.
+  std::uint64_t searches_ = 0;
+  Shape last_shape_;
 };
 
 }  // namespace orrery::core

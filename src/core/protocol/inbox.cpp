@@ -252,10 +252,14 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
   }
 }
 
+/// What is an obstacle to any receive of one source must be one to its oldest or its newest.
 template <typename ObstacleTo>
 void Inbox::fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to) {
   for (auto& [context, queues] : endpoint.contexts) {
-    for (const PoolIndex index : queues.posted.all()) {
+    const auto is_affected = [&, in = context](const PostedReceive& receive) {
+      return std::optional<Obstacle>(obstacle_to(in, receive)).has_value();
+    };
+    for (const PoolIndex index : queues.posted.all_of_sources(is_affected)) {
       const std::optional<Obstacle> obstacle = obstacle_to(context, queues.posted[index]);
       if (!obstacle) continue;
       endpoints_.fail(endpoint, queues.posted.take(index).request, obstacle->cause, obstacle->peer);
@@ -296,9 +300,8 @@ void Inbox::break_collectives_of(Endpoint& endpoint, wire::PeerId leaver) {
   std::set<Context> broken;
   for (auto& entry : std::ranges::subrange(endpoint.contexts.lower_bound({wire::private_contexts}),
                                            endpoint.contexts.end())) {
-    entry.second.unexpected.for_each([&](const Envelope& envelope) {
-      if (envelope.source == leaver) broken.insert(entry.first);
-    });
+    entry.second.unexpected.for_each_from(leaver,
+                                          [&](const Envelope&) { broken.insert(entry.first); });
   }
   if (const Estrangement* estrangement = endpoint.estrangement(leaver)) {
     for (const Kept& message : estrangement->set_aside) {

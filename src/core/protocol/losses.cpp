@@ -73,10 +73,10 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
 void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
   const wire::PeerId peer{machine.id, slot};
   Member& member = machine.make_member(slot);
+  const bool was_known = member.state != MemberState::unknown;
   // The start on record speaks of a predecessor of the endpoint that was foretold.
   if (member.foretold) miss_foretold(peer);
-  if (member.state == MemberState::unknown || member.foretold)
-    member = {now.incarnation, now.life, MemberState::present};
+  if (!was_known || member.foretold) member = {now.incarnation, now.life, MemberState::present};
   // Each roster repeats the leave of a predecessor, which may be old news. And an address can be
   // newer than all that the stream has told so far.
   member.stream_is_behind = wire::is_later(member.incarnation, now.incarnation);
@@ -104,8 +104,11 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
 
   if (now.state == MemberState::present) puller_.fence_writes(peer);
   if (now.state == MemberState::left) {
-    outbox_.abort(peer, Cause::peer_left);
-    puller_.note_left(peer);
+    // A roster can tell of thousands that nothing here has ever had to do with.
+    if (was_known) {
+      outbox_.abort(peer, Cause::peer_left);
+      puller_.note_left(peer);
+    }
     expect_successor(peer, now.successor_due);
   }
   endpoints_.for_each([&](Endpoint& endpoint) {
@@ -215,7 +218,7 @@ void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
   const auto orphan = [&](Envelope& envelope) {
     if (envelope.source == leaver && !envelope.orphaned) admission_.orphan(envelope);
   };
-  for (auto& [context, queues] : endpoint.contexts) queues.unexpected.for_each(orphan);
+  for (auto& [context, queues] : endpoint.contexts) queues.unexpected.for_each_from(leaver, orphan);
   for (auto& [request, claimed] : endpoint.claims) {
     if (claimed.voided == Cause::none) orphan(claimed.message.envelope);
   }
@@ -406,7 +409,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
     announce_loss(endpoint, peer, estrangement);
     changed = true;
   }
-  if (changed) set_messages_aside(endpoint, cause);
+  if (changed) set_messages_aside(endpoint, peers, cause);
   // Even if the loss is no news: a peer that was forsaken may have gone on sending since.
   // A survivor's first messages from its new agent were sent to its new incarnation, and stand.
   if (cause != Cause::agent_lost) {
@@ -445,14 +448,14 @@ void Losses::fence_set_aside(Endpoint& endpoint, const Machine& machine,
   }
 }
 
-void Losses::set_messages_aside(Endpoint& endpoint, Cause cause) {
+void Losses::set_messages_aside(Endpoint& endpoint, std::span<const wire::PeerId> peers,
+                                Cause cause) {
   const auto estranged = [&](const Envelope& envelope) {
     return !envelope.orphaned && endpoint.estrangement(envelope.source) != nullptr;
   };
   for (auto& [context, queues] : endpoint.contexts) {
-    for (const Envelope& envelope : queues.unexpected.take_if(estranged)) {
+    for (const Envelope& envelope : queues.unexpected.take_from(peers, estranged))
       inbox_.present(endpoint, {envelope, context});
-    }
   }
   for (auto& [request, claimed] : endpoint.claims) {
     if (claimed.voided != Cause::none || !estranged(claimed.message.envelope)) continue;

@@ -88,7 +88,7 @@ class Losses {
   void estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
   void announce_loss(Endpoint& endpoint, wire::PeerId peer, const Estrangement& estrangement);
   void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
-  void set_messages_aside(Endpoint& endpoint, Cause cause);
+  void set_messages_aside(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
   template <typename Dropped>
   void drop_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause, Dropped dropped);
   void report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& estrangement,

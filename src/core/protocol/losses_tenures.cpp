@@ -24,7 +24,7 @@ void rename(Endpoint& endpoint, PostedQueue& posted, wire::PeerId from, wire::Pe
 void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
   const auto is_from_peer = [&](const Envelope& envelope) { return envelope.source == from; };
   for (auto& [context, queues] : endpoint.contexts) {
-    for (Envelope& envelope : queues.unexpected.take_if(is_from_peer)) {
+    for (Envelope& envelope : queues.unexpected.take_from({&from, 1}, is_from_peer)) {
       envelope.source = to;
       queues.unexpected.push(envelope, now);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/protocol/puller.hpp"
+#include "core/stint.hpp"
 
 namespace orrery::core {
 
@@ -12,27 +13,45 @@ class Turn {
   /// A command that starts a fetch brings over ten times the work, though in later rounds.
   static constexpr std::size_t most_pulls = 16;
 
-  Turn(Endpoint& endpoint, const Puller& puller)
-      : endpoint_(endpoint), puller_(puller), pull_limit_(puller.size() + most_pulls) {}
+  Turn(Endpoint& endpoint, Directory& directory, const Puller& puller, Stint stint)
+      : endpoint_(endpoint),
+        directory_(directory),
+        puller_(puller),
+        pull_limit_(puller.size() + most_pulls),
+        stint_(stint) {}
 
   /// If so, the command must be given to the engine next. If not, the turn is over.
   bool admits(ByteView record) {
-    return ++commands_ <= most_commands && puller_.size() < pull_limit_ &&
+    return ++commands_ <= most_commands && puller_.size() < pull_limit_ && has_time_for(record) &&
            (endpoint_.envelopes <= UnexpectedQueue::indexing_step || is_prepared_for(record));
   }
 
  private:
-  /// A receive that needs a new view of a deep queue waits for it, over as many turns as it takes.
+  /// One acknowledgement, say, may put a million messages through matching.
+  bool has_time_for(ByteView record) {
+    using enum wire::CommandKind;
+    const auto kind = static_cast<wire::CommandKind>(record.front());
+    const bool is_transfer = kind == send || kind == receive || kind == access;
+    return is_transfer ? stint_.admits() : stint_.admits_long_item();
+  }
+
+  /// A receive that has to walk a deep queue does so over as many turns as it takes.
   bool is_prepared_for(ByteView record) {
     const auto receive = take<wire::ReceiveCommand>(record);
     if (!receive || receive->kind != wire::CommandKind::receive) return true;
-    const Pattern pattern{receive->source, receive->tag, receive->ignore};
-    return endpoint_.queues(receive->context).unexpected.prepare_for(pattern);
+    const Pattern pattern{directory_.peer_named(receive->source), receive->tag, receive->ignore};
+    UnexpectedQueue& queue = endpoint_.queues(receive->context).unexpected;
+    while (!queue.prepare_for(pattern)) {
+      if (!stint_.admits_long_item()) return false;
+    }
+    return true;
   }
 
   Endpoint& endpoint_;
+  Directory& directory_;
   const Puller& puller_;
   const std::size_t pull_limit_;
+  Stint stint_;
   std::size_t commands_ = 0;
 };
 

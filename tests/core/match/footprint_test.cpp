@@ -54,7 +54,11 @@ double bytes_per_envelope(Envelope (*traffic)(std::uint32_t), const std::vector<
     queue.push(traffic(number));
     if (number != depth / 2 + 1 && number != depth - 1) continue;
     for (const Shape& shape : shapes) {
-      EXPECT_NE(find(shape, number), no_index);
+      // A view is built once walks have added up.
+      for (std::uint32_t back = 0; back < 40; ++back) {
+        EXPECT_NE(find(shape, number - back), no_index);
+        queue.find(shape.pattern_for(wire::PeerId::unpack(senders + back), Tag{depth + back}));
+      }
       growth.sample();
     }
   }

@@ -34,7 +34,7 @@ class Matching : public testing::TestWithParam<std::size_t> {
   sim::Random random_{GetParam()};
   std::vector<std::uint64_t> masks_{0, ~0ULL};
 };
-INSTANTIATE_TEST_SUITE_P(Masks, Matching, testing::Values(2, 4, 5, 30));
+INSTANTIATE_TEST_SUITE_P(Masks, Matching, testing::Values(2, 4, 5, 30, 500));
 
 TEST_P(Matching, AReceiveFindsTheOldestMessageThatItAccepts) {
   UnexpectedQueue queue;
@@ -57,28 +57,113 @@ TEST_P(Matching, AReceiveFindsTheOldestMessageThatItAccepts) {
   }
 }
 
-TEST(DeepQueue, IsIndexedInStepsWhileMessagesComeAndGo) {
-  static constexpr std::uint64_t depth = 10 * UnexpectedQueue::indexing_step;
-  const wire::PeerId source{};  // Its messages come twice as fast as the steps.
-  for (const bool interrupted : {false, true}) {
-    UnexpectedQueue queue;
-    std::uint64_t count = 0;
-    while (count < depth) queue.push(Envelope{.tag = {count++}, .source = source});
-    std::uint64_t steps = 1;
-    for (; steps < 20 && !queue.prepare_for({source, {depth - 1}}); ++steps) {
-      while (count < depth + steps * depth / 5)
-        queue.push(Envelope{.tag = {count++}, .source = source});
-      if (interrupted && steps == 3)
-        queue.take_if([](const Envelope& envelope) { return envelope.tag.value % 2 == 1; });
-    }
-    EXPECT_EQ(steps, interrupted ? 4 : 10);
-    for (std::uint64_t tag = count; tag-- > 0;) {
-      const PoolIndex found = queue.find({source, {tag}});
-      ASSERT_EQ(found == no_index, interrupted && tag % 2 == 1);
-      ASSERT_TRUE(found == no_index || queue.take(found).tag.value == tag);
-    }
-    EXPECT_TRUE(queue.empty());
+/// Walks and drafts take many steps here, and all else happens between those.
+TEST_P(Matching, ADeepQueueFindsTheSameWhateverHappensBetweenItsSteps) {
+  UnexpectedQueue queue;
+  std::vector<Envelope> model;
+  std::uint64_t pushed = 0;
+  const auto push = [&](Tag tag, wire::PeerId source) {
+    queue.push(model.emplace_back(Envelope{.tag = tag, .immediate = pushed++, .source = source}));
+  };
+  const auto receive = [&](const Pattern& pattern) {
+    const auto expected = std::ranges::find_if(model, [&](const Envelope& envelope) {
+      return pattern.accepts(envelope.source, envelope.tag);
+    });
+    const PoolIndex found = queue.find(pattern);
+    ASSERT_EQ(found == no_index, expected == model.end());
+    if (found == no_index) return;
+    ASSERT_EQ(queue.take(found).immediate, expected->immediate);
+    model.erase(expected);
+  };
+  const auto lose = [&](wire::PeerId source) {
+    const auto is_lost = [&](const Envelope& envelope) {
+      return envelope.source == source && envelope.immediate % 3 == 0;
+    };
+    std::vector<Envelope> expected;
+    std::ranges::copy_if(model, std::back_inserter(expected), is_lost);
+    std::erase_if(model, is_lost);
+    ASSERT_TRUE(std::ranges::equal(queue.take_from({&source, 1}, is_lost), expected, {},
+                                   &Envelope::immediate, &Envelope::immediate));
+  };
+  while (pushed < UnexpectedQueue::walking_step * 9 / 8) {
+    const bool is_wanted = random_.one_in(2000);
+    push(is_wanted ? some_tag() : Tag{pushed << 44 | 1 << 20},
+         is_wanted ? some_source() : wire::PeerId{{9}});
   }
+  Pattern awaited = some_pattern();
+  for (std::uint32_t round = 0; round < 2000 && !HasFatalFailure(); ++round) {
+    const std::uint64_t choice = random_.below(100);
+    if (choice < 35) {
+      push(some_tag(), some_source());
+    } else if (choice < 65) {
+      queue.prepare_for(awaited);
+    } else if (choice < 85) {
+      receive(std::exchange(awaited, some_pattern()));
+    } else if (choice < 99) {
+      const Envelope other = random_.pick(model);
+      receive({other.source, other.tag});
+    } else {
+      lose(some_source());
+    }
+  }
+}
+
+/// How many steps it takes to prepare for the pattern.
+std::size_t steps_for(UnexpectedQueue& queue, const Pattern& pattern) {
+  std::size_t steps = 1;
+  while (!queue.prepare_for(pattern)) ++steps;
+  return steps;
+}
+
+class DeepQueue : public testing::Test {
+ protected:
+  static constexpr std::uint64_t depth = 3 * UnexpectedQueue::walking_step / 2;
+  static constexpr wire::PeerId source{};
+
+  DeepQueue() {
+    for (std::uint64_t number = 0; number < depth; ++number)
+      queue.push(Envelope{.tag = tag_of(number)});
+  }
+  static Tag tag_of(std::uint64_t number) { return {number << 16}; }
+
+  UnexpectedQueue queue;
+};
+
+TEST_F(DeepQueue, HasAViewForItsFirstReceive) {
+  EXPECT_EQ(steps_for(queue, {source, tag_of(depth - 1)}), 1);
+}
+
+TEST_F(DeepQueue, WalksInStepsForEachNewShapeAndSoonHasItsView) {
+  constexpr std::uint64_t walks = depth / UnexpectedQueue::indexing_step;
+  for (std::uint64_t mask = 1; mask <= UnexpectedQueue::view_limit + 2; ++mask) {
+    EXPECT_EQ(steps_for(queue, {source, tag_of(depth), mask}), 2);
+    for (std::uint64_t walk = 1; walk < walks; ++walk)
+      EXPECT_LE(steps_for(queue, {source, tag_of(depth + walk), mask}), 2);
+    EXPECT_EQ(steps_for(queue, {source, tag_of(depth - 1), mask}), 1);
+  }
+}
+
+TEST_F(DeepQueue, ShowsALostPeerOnlyItsOwnMessages) {
+  const wire::PeerId lost{{1}};
+  queue.push(Envelope{.source = lost});
+  std::size_t looks = 0;
+  EXPECT_EQ(queue.take_from({&lost, 1}, [&](const Envelope&) { return ++looks > 0; }).size(), 1);
+  EXPECT_EQ(looks, 1);
+}
+
+TEST(ManyReceives, CostNewsOfAnotherPeerTwoLooks) {
+  const wire::PeerId lost{{1}};
+  PostedQueue queue;
+  for (std::uint64_t order = 0; order < 1000; ++order)
+    queue.push({.pattern = {order == 500 ? lost : wire::PeerId{}, {order}}, .order = order});
+  std::size_t looks = 0;
+  const std::vector<PoolIndex> found = queue.all_of_sources([&](const PostedReceive& receive) {
+    ++looks;
+    return receive.pattern.source == lost;
+  });
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(queue[found.front()].order, 500);
+  EXPECT_EQ(looks, 1 + 2);
 }
 
 TEST_P(Matching, AMessageFindsTheOldestReceiveThatAcceptsIt) {

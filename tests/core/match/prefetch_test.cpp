@@ -39,6 +39,8 @@ TEST(Prefetch, LeadsToTheMessageThatAReceiveWillTake) {
   EXPECT_EQ(foreseen(queue, pattern_for(0)), nullptr);
   for (std::uint64_t tag = 0; tag < depth; ++tag)
     queue.push(Envelope{.tag = {tag}, .source = sender});
+  // The second of these builds the view.
+  for (const std::uint64_t absent : {depth, 2 * depth}) queue.find(pattern_for(absent));
   for (std::uint64_t tag = depth; tag-- > 0;) {
     const PoolIndex index = queue.find(pattern_for(tag));
     ASSERT_EQ(foreseen(queue, pattern_for(tag)), &queue[index]);

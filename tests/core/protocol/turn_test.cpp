@@ -37,14 +37,64 @@ TEST_F(Turns, TakeFewWhoseBytesMustBeFetched) {
   EXPECT_EQ(receives_in_a_turn(), core::Turn::most_pulls);
 }
 
-TEST_F(Turns, EndWhileADeepQueueIsBeingIndexed) {
-  constexpr std::uint64_t depth = 5 * core::UnexpectedQueue::indexing_step;
-  send(depth, Protocol::eager);
-  for (int count = 1; count <= 5; ++count) {
-    core::Turn turn = next_turn();
-    EXPECT_EQ(admits(turn, {depth - 1}), count == 5);
+TEST_F(Turns, EndWhenTheirCommandsTakeLong) {
+  send(1000, Protocol::eager);
+  world.work_between_looks = core::Stint::length;
+  EXPECT_LT(receives_in_a_turn(), 2 * core::Stint::items_between_looks);
+}
+
+TEST_F(Turns, EndAfterOneLongCommandThatIsNoTransfer) {
+  world.work_between_looks = core::Stint::length;
+  const wire::AcknowledgeCommand command{.peer = sender.id()};
+  core::Turn turn = next_turn();
+  EXPECT_TRUE(turn.admits(bytes_of(command)));
+  EXPECT_FALSE(turn.admits(bytes_of(command)));
+}
+
+TEST_F(Turns, EndWhileADeepQueueIsBeingWalked) {
+  constexpr std::uint64_t depth = 5 * core::UnexpectedQueue::walking_step - 1;
+  core::UnexpectedQueue& queue = receiver.endpoint().queues({}).unexpected;
+  for (Tag tag; tag.value < depth; ++tag.value)
+    queue.push(core::Envelope{.tag = tag, .source = sender.id()});
+  receiver.endpoint().envelopes = depth;
+  world.work_between_looks = core::Stint::length;
+  const wire::ReceiveCommand masked{.source = sender.id(), .tag = {depth - 1}, .ignore = 1};
+  for (int count = 1; count <= 3; ++count)
+    EXPECT_EQ(next_turn().admits(bytes_of(masked)), count == 3);
+  queue = {};
+  receiver.endpoint().envelopes = 0;
+}
+
+/// The parameter is the sender: a rank of the receiver's machine, or of another.
+class SlowFrames : public testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(From, SlowFrames, testing::Values(1, 2));
+
+TEST_P(SlowFrames, AreReadAFewAtATimeAndInOrder) {
+  constexpr std::uint64_t count = 200;
+  Simulated world({.machines = 2, .ranks_per_machine = 2});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(GetParam());
+  world.talk(sender, receiver);
+  world.work_between_looks = core::Stint::length;
+  std::uint64_t kept = 0;
+  std::uint64_t most_at_once = 0;
+  const auto note = [&](Agent&) {
+    const std::uint64_t now = receiver.endpoint().envelopes;
+    most_at_once = std::max(most_at_once, now - std::exchange(kept, now));
+  };
+  const auto after_step = std::exchange(world.after_step, note);
+  const auto after_flush = std::exchange(world.after_flush, note);
+  for (Tag tag; tag.value < count; ++tag.value) sender.send(receiver.id(), {.tag = tag});
+  world.run_for(10ms);
+  world.after_step = after_step;
+  world.after_flush = after_flush;
+  EXPECT_EQ(kept, count);
+  EXPECT_LT(most_at_once, 2 * core::Stint::items_between_looks);
+  for (Tag tag; tag.value < count; ++tag.value) {
+    const Operation& receive = receiver.receive(sender.id(), {.ignore = ~0ULL});
+    ASSERT_EQ(world.outcome(receive), Cause::none);
+    EXPECT_EQ(receive.report->tag, tag);
   }
-  EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.tag = {depth - 1}})), Cause::none);
 }
 
 }  // namespace

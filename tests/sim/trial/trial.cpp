@@ -23,10 +23,10 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note =
-      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}\n", plan.seed,
-                  plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
-                  plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "");
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}\n", plan.seed,
+                           plan.machines, plan.stops ? " --stops" : "",
+                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
+                           plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -91,6 +91,7 @@ class Trial {
   explicit Trial(const TrialPlan& plan)
       : world_(some_layout(plan)), mischief_(world_, workload_, some_temper(plan, random_)) {
     world_.observers.push_back(&workload_);
+    if (plan.stints) world_.work_between_looks = core::Stint::length;
   }
 
   TrialResult run() {

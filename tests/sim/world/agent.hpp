@@ -134,6 +134,7 @@ class Agent final : core::Host, Station {
   void record(std::size_t number, const wire::LedgerLine& line) override;
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override;
   void multicast(ByteView datagram) override;
+  Instant work_clock() override;
   std::uint64_t random() override;
   void on_datagram(ByteView bytes) override;
 
@@ -189,6 +190,7 @@ class Agent final : core::Host, Station {
   Instant halted_at_;
   std::vector<Pause> pauses_;
   Duration clock_offset_;
+  Instant work_clock_;
   Instant job_began_at_;  ///< As its launcher has it, on the machine's clock.
   State state_ = State::running;
   bool flush_scheduled_ = false;

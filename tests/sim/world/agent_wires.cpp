@@ -164,6 +164,14 @@ void Agent::on_frames(wire::MachineId machine, ByteView bytes) {
   reading.append(bytes);
   reading.drop_front(read_frames(machine, reading.bytes()));
   if (socket->open && !reading.empty()) wires_[machine].partial = std::move(reading);
+  if (!engine_->left_frames_unread()) return;
+  handle_soon([this, machine, socket] {
+    if (socket->open) on_frames(machine, {});
+  });
+}
+
+Instant Agent::work_clock() {
+  return work_clock_ += world_.work_between_looks;
 }
 
 /// The engine forgets a leave when it hears of a successor. So where that may happen, it is given

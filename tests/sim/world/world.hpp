@@ -90,6 +90,8 @@ class World {
   Network network;
   const Settings settings;
   const Duration loop_time;
+  /// How far an agent's work clock moves at each look. With none, no stint ever ends.
+  Duration work_between_looks{};
   const std::uint16_t ranks_per_machine;
 
   std::deque<Agent> agents;
