@@ -169,13 +169,15 @@ void Engine::link_interrupted(Machine& machine) {
   puller_.interrupt(machine);
 }
 
-void Engine::link_lost(Machine& machine, Cause cause) {
-  server_.interrupt(machine.id);
-  server_.forget_late_answers(machine);
-  server_.abort(machine);
-  collector_.abort(machine);
-  losses_.lose(machine, cause);
-  tenancy_.note_loss(machine, cause);
+void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
+  for (const Machine* machine : machines) {
+    server_.interrupt(machine->id);
+    server_.forget_late_answers(*machine);
+    server_.abort(*machine);
+    collector_.abort(*machine);
+  }
+  losses_.lose(machines, cause);
+  for (const Machine* machine : machines) tenancy_.note_loss(*machine, cause);
 }
 
 }  // namespace orrery::core

@@ -198,7 +198,7 @@ class Engine final : LinkObserver {
   }
   void predecessors_forsaken(wire::PeerId member) override { losses_.forsake_predecessors(member); }
   void link_interrupted(Machine& machine) override;
-  void link_lost(Machine& machine, Cause cause) override;
+  void links_lost(std::span<Machine* const> machines, Cause cause) override;
   void link_needs_challenge(Machine& machine) override { detector_.challenge(machine); }
 
   Environment environment_;

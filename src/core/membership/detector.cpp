@@ -85,6 +85,7 @@ void Detector::receive(ByteView datagram) {
 void Detector::tick() {
   ++ticks_;
   make_up_for_pause();
+  give_up_expired();
   std::size_t lost = 0;
   std::size_t unheard = 0;
   for (std::size_t index = 0; index < directory_.met().size(); ++index) {
@@ -344,13 +345,22 @@ bool Detector::wants_early_renewal(const Machine& machine) const {
   return idle && leads && !measures;
 }
 
+/// One cut may end hundreds of leases in a tick.
+void Detector::give_up_expired() {
+  const Instant now = environment_.now;
+  if (environment_.clock.has_just_skipped(now)) return;
+  std::vector<Machine*> expired;
+  for (Machine* machine : directory_.met()) {
+    const Lease& lease = machine->lease;
+    if (!lease.held() || !lease.expired(now) || machine->link.state == LinkState::lost) continue;
+    machine->gossip.expired_at = now;
+    expired.push_back(machine);
+  }
+  if (!expired.empty()) links_.give_up(expired);
+}
+
 void Detector::watch(Machine& machine) {
   const Instant now = environment_.now;
-  if (machine.link.state != LinkState::lost && machine.lease.expired(now) &&
-      !environment_.clock.has_just_skipped(now)) {
-    machine.gossip.expired_at = now;
-    links_.give_up(machine);
-  }
   const bool lost = machine.link.state == LinkState::lost;
   if (lost && !directory_.in_job(machine.id) && !machine.has_live_members()) {
     return await_restarts(machine);

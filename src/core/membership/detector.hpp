@@ -72,6 +72,7 @@ class Detector {
   void stop_waiting_for_answers(Machine& machine, wire::Slot slot);
   void stand_in_for(Machine& machine);
   [[nodiscard]] bool wants_early_renewal(const Machine& machine) const;
+  void give_up_expired();
   void watch(Machine& machine);
   void await_restarts(Machine& machine);
   void raise_suspicion(Machine& machine);

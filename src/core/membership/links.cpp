@@ -56,6 +56,16 @@ void Links::replace_stuck_lanes(Machine& machine) {
 }
 
 void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
+  end_epoch(machine, next_epoch);
+  observer_.links_lost(std::array{&machine}, cause);
+}
+
+void Links::give_up(std::span<Machine* const> machines) {
+  for (Machine* machine : machines) end_epoch(*machine, machine->link.epoch + 1);
+  observer_.links_lost(machines, Cause::peer_unreachable);
+}
+
+void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   Link& link = machine.link;
   link.state = LinkState::lost;
   disconnect(machine);
@@ -69,7 +79,6 @@ void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
   link.acknowledgement = Urgency::none;
   link.stream.start_epoch();
   machine.lease.start(environment_.now);
-  observer_.link_lost(machine, cause);
 }
 
 void Links::give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch) {

@@ -30,7 +30,7 @@ class LinkObserver {
   virtual void predecessors_forsaken(wire::PeerId member) = 0;
   /// The host has dropped the machine's slice jobs. The epoch goes on.
   virtual void link_interrupted(Machine& machine) = 0;
-  virtual void link_lost(Machine& machine, Cause cause) = 0;
+  virtual void links_lost(std::span<Machine* const> machines, Cause cause) = 0;
   /// The machine should be challenged: to ask it to dial, or to see whether the path is open.
   virtual void link_needs_challenge(Machine& machine) = 0;
 };
@@ -53,6 +53,8 @@ class Links {
   /// Ends the epoch, and goes on to `next_epoch`.
   void give_up(Machine& machine, std::uint32_t next_epoch, Cause cause = Cause::peer_unreachable);
   void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }
+  /// The same for many, which costs the endpoints here little more than one does.
+  void give_up(std::span<Machine* const> machines);
   /// The same, where either end has found that the path drops large packets.
   void give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch);
   /// Gives up one member alone. The next connection says so, before any frame can pass.
@@ -110,6 +112,7 @@ class Links {
 
  private:
   [[nodiscard]] bool dials(const Machine& machine) const;
+  void end_epoch(Machine& machine, std::uint32_t next_epoch);
   void list_or_defer(Machine& machine);
   void give_turns();
   void connect(Machine& machine);

@@ -185,7 +185,7 @@ void Losses::believe_departures(Machine& machine) {
     if (member.incarnation != wire::incarnation_of(machine.card, slot, 0)) continue;
     receive(machine, {.state = MemberState::left, .slot = slot});
     const wire::PeerId peer{machine.id, slot};
-    puller_.abort_if([&](const Pull& pull) { return pull.report.peer == peer; }, Cause::peer_left);
+    puller_.abort(peer, Cause::peer_left);
   }
 }
 
@@ -206,7 +206,7 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
   });
   // A slice that is refused from now on would wait for news of a death for ever. And only a write
   // that has failed is fenced.
-  puller_.abort_if([&](const Pull& pull) { return pull.report.peer == peer; }, Cause::peer_left);
+  puller_.abort(peer, Cause::peer_left);
   member = {successor.incarnation, successor.life, MemberState::present};
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Estrangement* estrangement = endpoint.estrangement(peer))
@@ -245,7 +245,25 @@ bool Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation
   return true;
 }
 
-void Losses::lose(Machine& machine, Cause cause) {
+void Losses::lose(std::span<Machine* const> machines, Cause cause) {
+  std::vector<wire::PeerId> peers;
+  for (Machine* machine : machines)
+    std::ranges::copy(mark_as_lost(*machine, cause), std::back_inserter(peers));
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    for (const Machine* machine : machines) {
+      endpoint.declined.erase(machine->id);
+      endpoint.held.erase(machine->id);
+    }
+    estrange(endpoint, peers, cause);
+  });
+  for (Machine* machine : machines) {
+    outbox_.abort(*machine, cause);
+    puller_.abort(*machine, cause);
+  }
+}
+
+/// Returns the members that are lost with the machine.
+std::vector<wire::PeerId> Losses::mark_as_lost(Machine& machine, Cause cause) {
   believe_departures(machine);
   std::vector<wire::PeerId> peers;
   collect(machine, peers,
@@ -254,13 +272,7 @@ void Losses::lose(Machine& machine, Cause cause) {
     endpoints_.for_each([&](Endpoint& endpoint) { orphan_messages(endpoint, leaver); });
   collect(machine, peers, &Member::can_be_lost);
   for (const wire::PeerId peer : peers) machine.members[peer.slot.value].lost = cause;
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    endpoint.declined.erase(machine.id);
-    endpoint.held.erase(machine.id);
-    estrange(endpoint, peers, cause);
-  });
-  outbox_.abort(machine, cause);
-  puller_.abort(machine, cause);
+  return peers;
 }
 
 void Losses::forsake(wire::PeerId peer, Cause cause) {
@@ -385,7 +397,7 @@ void Losses::lose(wire::PeerId peer, Cause cause) {
   directory_.find(peer)->lost = cause;
   endpoints_.for_each([&](Endpoint& endpoint) { estrange(endpoint, {&peer, 1}, cause); });
   outbox_.abort(peer, cause);
-  puller_.abort_if([&](const Pull& pull) { return pull.report.peer == peer; }, cause);
+  puller_.abort(peer, cause);
 }
 
 void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause) {

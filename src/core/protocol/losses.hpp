@@ -46,7 +46,8 @@ class Losses {
   void accept_none_before(Endpoint& endpoint, wire::PeerId peer,
                           const wire::EndpointAddress& address);
 
-  void lose(Machine& machine, Cause cause);
+  /// Each endpoint's contexts and claims are walked once for all of them.
+  void lose(std::span<Machine* const> machines, Cause cause);
   /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.
   void forsake(wire::PeerId peer, Cause cause);
   /// Ends the operations that still await answers about the peer's dead incarnations. The
@@ -70,6 +71,7 @@ class Losses {
   void acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
 
  private:
+  std::vector<wire::PeerId> mark_as_lost(Machine& machine, Cause cause);
   void lose(wire::PeerId peer, Cause cause);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);

@@ -130,8 +130,7 @@ void Losses::end_tenure(Machine& machine, wire::Slot slot, bool has_left) {
     member.state = MemberState::dead;
     member.lost = Cause::peer_died;
   }
-  puller_.abort_if([&](const Pull& pull) { return pull.report.peer == peer; },
-                   cause_of(member.state));
+  puller_.abort(peer, cause_of(member.state));
 
   const wire::PeerId gone = directory_.resting_place_of(peer);
   endpoints_.for_each([&](Endpoint& endpoint) {

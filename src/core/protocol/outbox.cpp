@@ -175,6 +175,7 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
     return endpoints_.fail(endpoint, operation.report.request, cause, peer);
   }
   const PoolIndex index = operations_.add(operation);
+  by_machine_.add(peer.machine, index);
   endpoint.requests[operation.report.request.value] = {RequestRecord::Place::outbox, index};
 
   Machine& machine = directory_[peer.machine];
@@ -256,7 +257,7 @@ void Outbox::take_turns(Machine& machine, Route& route) {
     const std::uint64_t used_before = route.window.used_bytes();
     const PoolIndex index = dequeue(line);
     if (operations_[index].stage == Stage::ended) {
-      operations_.remove(index);
+      remove(index);
     } else {
       transmit(machine, route, line, index, {});
     }

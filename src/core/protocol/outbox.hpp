@@ -18,7 +18,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <variant>
 
 #include "core/membership/links.hpp"
@@ -26,6 +25,7 @@
 #include "core/protocol/fair_queue.hpp"
 #include "core/protocol/gate.hpp"
 #include "core/protocol/length_tally.hpp"
+#include "core/protocol/machine_lists.hpp"
 #include "core/protocol/pacer.hpp"
 #include "core/protocol/selector.hpp"
 
@@ -234,8 +234,9 @@ class Outbox {
   void set_abandoned(Outgoing& operation, bool abandoned);
   void abort_one(PoolIndex index, Cause cause);
   void forsake_one(PoolIndex index, Cause cause);
-  void abort_if(const std::function<bool(const Outgoing&)>& affected, Cause cause);
+  [[nodiscard]] std::vector<PoolIndex> operations_with(wire::PeerId peer) const;
   void finish(PoolIndex index, Cause cause, ByteView payload = {});
+  void remove(PoolIndex index);
 
   Environment& environment_;
   Directory& directory_;
@@ -243,6 +244,7 @@ class Outbox {
   Endpoints& endpoints_;
   Selector selector_;
   Pool<Outgoing> operations_;
+  MachineLists by_machine_;
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<Machine*> listed_;       ///< Those with lines that wait for their turn.
   std::set<wire::MachineId> held_up_;  ///< Those with accesses put off.

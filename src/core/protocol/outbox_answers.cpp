@@ -148,11 +148,13 @@ void Outbox::abort(const Endpoint& endpoint, Cause cause) {
            (operation.abandoned &&
             std::get<wire::EnvelopeFrame>(operation.frame).source == endpoint.id.slot);
   };
-  abort_if(is_its_own, cause);
+  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+    if (is_its_own(operations_[index])) abort_one(index, cause);
+  }
 }
 
 void Outbox::abort(wire::PeerId peer, Cause cause) {
-  abort_if([&](const Outgoing& operation) { return operation.report.peer == peer; }, cause);
+  for (const PoolIndex index : operations_with(peer)) abort_one(index, cause);
   Route& route = route_to(peer.machine);
   Line& line = line_to(route, peer.slot);
   line.declined = false;
@@ -161,10 +163,10 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
 }
 
 void Outbox::forsake(wire::PeerId peer, Cause cause, Incarnation spared) {
-  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+  for (const PoolIndex index : operations_with(peer)) {
     const Outgoing& operation = operations_[index];
-    if (operation.report.peer != peer || operation.endpoint == nullptr) continue;
-    if (operation.report.incarnation != spared) forsake_one(index, cause);
+    if (operation.endpoint != nullptr && operation.report.incarnation != spared)
+      forsake_one(index, cause);
   }
 }
 
@@ -186,15 +188,14 @@ void Outbox::collect_borrowers(const Endpoint& endpoint,
 void Outbox::abort(Machine& machine, Cause cause) {
   if (machine.id.value >= routes_.size() || !routes_[machine.id.value]) return;
   Route& route = route_to(machine.id);
-  abort_if([&](const Outgoing& operation) { return operation.report.peer.machine == machine.id; },
-           cause);
+  for (const PoolIndex index : by_machine_.of(machine.id)) abort_one(index, cause);
   while (!route.sent.empty()) finish(route.sent.pop(operations_), cause);
   for (Line& line : route.lines) {
     line.waiting.prepend(operations_, line.returned);
     line.waiting.prepend(operations_, line.put_off);
-    while (!line.waiting.empty()) operations_.remove(line.waiting.pop(operations_));
+    while (!line.waiting.empty()) remove(line.waiting.pop(operations_));
   }
-  while (!route.accesses.empty()) operations_.remove(route.accesses.pop());
+  while (!route.accesses.empty()) remove(route.accesses.pop());
   const bool listed = route.listed;
   route = fresh_route(machine.id);
   route.listed = listed;
@@ -305,10 +306,9 @@ void Outbox::forsake_one(PoolIndex index, Cause cause) {
   }
 }
 
-void Outbox::abort_if(const std::function<bool(const Outgoing&)>& affected, Cause cause) {
-  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
-    if (affected(operations_[index])) abort_one(index, cause);
-  }
+std::vector<PoolIndex> Outbox::operations_with(wire::PeerId peer) const {
+  return by_machine_.of(peer.machine,
+                        [&](PoolIndex index) { return operations_[index].report.peer == peer; });
 }
 
 void Outbox::finish(PoolIndex index, Cause cause, ByteView payload) {
@@ -319,6 +319,11 @@ void Outbox::finish(PoolIndex index, Cause cause, ByteView payload) {
   if (operation.stage == Stage::draining) return;
   if (operation.endpoint != nullptr)
     endpoints_.complete(*operation.endpoint, operation.report, payload);
+  remove(index);
+}
+
+void Outbox::remove(PoolIndex index) {
+  by_machine_.remove(operations_[index].report.peer.machine, index);
   operations_.remove(index);
 }
 

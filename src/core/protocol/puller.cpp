@@ -29,6 +29,7 @@ Puller::Puller(Environment& environment, Directory& directory, Links& links, End
 void Puller::start(const Pull& pull) {
   const PoolIndex index =
       transfers_.add({.pull = pull, .all_registered = pull.proposal == Protocol::pull});
+  by_machine_.add(pull.report.peer.machine, index);
   if (pull.purpose == Pull::Purpose::write) regions_.hold(pull.key);
   Machine& source = directory_[pull.report.peer.machine];
   const std::size_t sharers = directory_.is_self(source) ? 1 : directory_.job_size();
@@ -210,21 +211,27 @@ void Puller::interrupt(Machine& machine) {
   });
 }
 
-void Puller::abort_if(const std::function<bool(const Pull&)>& affected, Cause cause) {
+void Puller::abort(const Endpoint& endpoint, Cause cause) {
   std::vector<PoolIndex> aborted;
   for (PoolIndex index = 0; index < transfers_.extent(); ++index) {
+    if (transfers_[index].pull.endpoint == &endpoint) aborted.push_back(index);
+  }
+  abort(aborted, cause);
+}
+
+void Puller::abort(const std::vector<PoolIndex>& aborted, Cause cause) {
+  std::set<wire::MachineId> queued_for;
+  for (const PoolIndex index : aborted) {
     Transfer& transfer = transfers_[index];
-    if (transfer.pull.endpoint == nullptr || !affected(transfer.pull)) continue;
     if (transfer.failure == Cause::none) transfer.failure = cause;
     transfer.awaits_obituary = false;
-    transfer.has_turn = false;
-    aborted.push_back(index);
+    if (std::exchange(transfer.has_turn, false))
+      queued_for.insert(transfer.pull.report.peer.machine);
   }
-  if (aborted.empty()) return;
   const auto lost_turn = [&](PoolIndex index) { return !transfers_[index].has_turn; };
-  for (auto& [id, route] : routes_) {
-    route.large.erase_if(lost_turn);
-    route.small.erase_if(lost_turn);
+  for (const wire::MachineId machine : queued_for) {
+    route_from(machine).large.erase_if(lost_turn);
+    route_from(machine).small.erase_if(lost_turn);
   }
   for (const PoolIndex index : aborted) review(index);
 }
@@ -287,7 +294,7 @@ void Puller::fence_writes(wire::PeerId returned) {
 void Puller::abort(Machine& machine, Cause cause) {
   const auto found = routes_.find(machine.id);
   if (found == routes_.end()) return;
-  abort_if([&](const Pull& pull) { return pull.report.peer.machine == machine.id; }, cause);
+  abort(by_machine_.of(machine.id), cause);
   Route& route = found->second;
   while (!route.slices.empty()) {
     const auto& [id, slice] = *route.slices.begin();
@@ -298,9 +305,9 @@ void Puller::abort(Machine& machine, Cause cause) {
 }
 
 void Puller::note_left(wire::PeerId source) {
-  for (PoolIndex index = 0; index < transfers_.extent(); ++index) {
+  for (const PoolIndex index : transfers_from(source)) {
     Transfer& transfer = transfers_[index];
-    if (!transfer.awaits_obituary || transfer.pull.report.peer != source) continue;
+    if (!transfer.awaits_obituary) continue;
     transfer.awaits_obituary = false;
     transfer.failure = Cause::peer_left;
     review(index);
@@ -309,6 +316,12 @@ void Puller::note_left(wire::PeerId source) {
 
 Puller::Route& Puller::route_from(wire::MachineId machine) {
   return routes_.try_emplace(machine, machine == directory_.self().id).first->second;
+}
+
+std::vector<PoolIndex> Puller::transfers_from(wire::PeerId source) const {
+  return by_machine_.of(source.machine, [&](PoolIndex index) {
+    return transfers_[index].pull.report.peer == source;
+  });
 }
 
 std::uint64_t Puller::retire(Route& route, wire::SliceId id, const Slice& slice) {
@@ -390,6 +403,7 @@ void Puller::finish(PoolIndex index) {
   if (Route& route = route_from(machine.id); route.awaited == index) route.end_stall();
   pull.endpoint = nullptr;
   transfer.rests = false;
+  by_machine_.remove(pull.report.peer.machine, index);
   transfers_.remove(index);
 }
 

@@ -11,11 +11,10 @@
 // A transfer rests while the memory at either end is held up, and so takes up no lane or window.
 #pragma once
 
-#include <functional>
-
 #include "core/membership/links.hpp"
 #include "core/protocol/fair_queue.hpp"
 #include "core/protocol/intake.hpp"
+#include "core/protocol/machine_lists.hpp"
 #include "core/protocol/regions.hpp"
 
 namespace orrery::core {
@@ -56,9 +55,11 @@ class Puller {
 
   /// The bulk lanes are gone, so their slices will be asked for again.
   void interrupt(Machine& machine);
-  /// The affected pulls fail as soon as the source has answered what it was asked.
-  void abort_if(const std::function<bool(const Pull&)>& affected, Cause cause);
-  /// After `abort_if` and `interrupt`: its pulls end without the answers that are still due.
+  /// Its pulls fail as soon as the source has answered what it was asked.
+  void abort(wire::PeerId source, Cause cause) { abort(transfers_from(source), cause); }
+  /// The same for the pulls into an endpoint of this machine.
+  void abort(const Endpoint& endpoint, Cause cause);
+  /// After `abort` and `interrupt`: its pulls end without the answers that are still due.
   void forsake(wire::PeerId source, Cause cause);
   /// The same for the pulls into an endpoint of this machine.
   void forsake(const Endpoint& endpoint, Cause cause);
@@ -154,6 +155,8 @@ class Puller {
 
   Route& route_from(wire::MachineId machine);
   void watch_lanes(Machine& machine, Route& route, Duration elapsed);
+  [[nodiscard]] std::vector<PoolIndex> transfers_from(wire::PeerId source) const;
+  void abort(const std::vector<PoolIndex>& aborted, Cause cause);
 
   // In puller_turns.cpp.
   void give_turn(PoolIndex index);
@@ -189,6 +192,7 @@ class Puller {
   Regions& regions_;
   Intake intake_;
   Pool<Transfer> transfers_;
+  MachineLists by_machine_;
   std::map<wire::MachineId, Route> routes_;
   std::vector<Machine*> listed_;
   std::vector<PoolIndex> resting_;

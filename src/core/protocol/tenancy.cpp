@@ -348,7 +348,7 @@ void Tenancy::abort_transfers(Endpoint& endpoint, Cause cause) {
   endpoint.declined.clear();
   endpoint.held.clear();
   holders_.outbox.abort(endpoint, cause);
-  holders_.puller.abort_if([&](const Pull& pull) { return pull.endpoint == &endpoint; }, cause);
+  holders_.puller.abort(endpoint, cause);
 }
 
 void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
