@@ -1,6 +1,23 @@
 #include "core/protocol/collector.hpp"
 
+#include <algorithm>
+
 namespace orrery::core {
+namespace {
+
+/// A message moves up when one before it is dropped. Those that lack their payloads have come since
+/// the loss, so they follow all that have lower tickets.
+Envelope* find_set_aside(std::vector<Kept>& messages, std::size_t index, wire::Ticket ticket) {
+  const auto ticket_of = [](const Kept& message) {
+    return message.envelope.orphaned ? wire::Ticket{} : message.envelope.ticket;
+  };
+  if (index < messages.size() && ticket_of(messages[index]) == ticket)
+    return &messages[index].envelope;
+  const auto found = std::ranges::lower_bound(messages, ticket, {}, ticket_of);
+  return found != messages.end() ? &found->envelope : nullptr;
+}
+
+}  // namespace
 
 void Collector::note(const Endpoint& endpoint, const Kept& message, PoolIndex index) {
   const Envelope& envelope = message.envelope;
@@ -72,12 +89,12 @@ void Collector::add(const Note& note) {
 Collector::Found Collector::find(const Note& note) {
   Endpoint* endpoint = endpoints_.seats()[note.target.value].endpoint.get();
   // A sender that has left may have a new agent, to which the ticket would name another operation.
-  if (endpoint == nullptr || directory_.find(note.source)->state == wire::MemberState::left)
+  const Member* source = directory_.find(note.source);
+  if (endpoint == nullptr || source == nullptr || source->state == wire::MemberState::left)
     return {};
   Envelope* envelope = nullptr;
   if (Estrangement* estrangement = endpoint->estrangement(note.source)) {
-    if (note.index < estrangement->set_aside.size())
-      envelope = &estrangement->set_aside[note.index].envelope;
+    envelope = find_set_aside(estrangement->set_aside, note.index, note.ticket);
   } else if (note.claim) {
     const auto claim = endpoint->claims.find(*note.claim);
     if (claim != endpoint->claims.end() && claim->second.voided == Cause::none)

@@ -1,4 +1,5 @@
 #include "core/simulated.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -48,6 +49,28 @@ TEST(Collector, NorDoThoseThatHaveBeenClaimed) {
     world.rank(1).receive(world.rank(0).id(), {.mode = wire::ReceiveMode::claim});
   world.run_for(200ms);
   EXPECT_EQ(world.succeeded(), count);
+}
+
+TEST(Collector, NorDoThoseThatAreSetAsideBehindOneThatIsDropped) {
+  Simulated world({.machines = 3, .network = {.latency = 50us, .bytes_per_microsecond = 12}});
+  Process& sender = world.rank(0);
+  Process& receiver = world.rank(1);
+  world.talk(sender, receiver);
+  Outage& cut = world.cut({1});
+  world.run_for(6s);
+  world.heal(cut);
+  world.run_for(4s);
+  catch_up(sender);
+  const Context broken{wire::private_contexts};
+  ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.context = broken})), Cause::none);
+  std::vector<Operation*> sends(count);
+  for (Operation*& send : sends) send = &sender.send(receiver.id(), {.length = length});
+  ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.length = 0})), Cause::none);
+  ASSERT_FALSE(sends.back()->done());
+  receiver.agent().execute(receiver,
+                           bytes_of(wire::CloseContextsCommand{.first = broken, .last = broken}));
+  world.run_for(200ms);
+  EXPECT_EQ(std::ranges::count_if(sends, &Operation::succeeded), count);
 }
 
 TEST(Collector, ItKeepsWithinTheBudget) {
