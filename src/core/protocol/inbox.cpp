@@ -308,8 +308,25 @@ void Inbox::break_collectives_of(Endpoint& endpoint, wire::PeerId leaver) {
       if (message.context.value >= wire::private_contexts) broken.insert(message.context);
     }
   }
-  const std::uint64_t culprit = wire::culprit_is_a_peer | directory_.name_of(leaver).packed();
-  for (const Context context : broken) close_contexts(endpoint, {context, context, culprit});
+  break_collectives(endpoint, broken, leaver);
+}
+
+void Inbox::break_interrupted_collectives(Endpoint& endpoint, wire::PeerId peer,
+                                          const Estrangement& estrangement) {
+  std::set<Context> broken;
+  for (const Kept& message : estrangement.set_aside) {
+    const Envelope& envelope = message.envelope;
+    const bool is_old = !envelope.orphaned && envelope.ticket <= estrangement.returned_at;
+    if (is_old && message.context.value >= wire::private_contexts) broken.insert(message.context);
+  }
+  break_collectives(endpoint, broken,
+                    estrangement.cause == Cause::self_stopped ? endpoint.id : peer);
+}
+
+void Inbox::break_collectives(Endpoint& endpoint, const std::set<Context>& broken,
+                              wire::PeerId culprit) {
+  const std::uint64_t value = wire::culprit_is_a_peer | directory_.name_of(culprit).packed();
+  for (const Context context : broken) close_contexts(endpoint, {context, context, value});
 }
 
 bool Inbox::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {

@@ -46,6 +46,10 @@ class Inbox {
   /// Closes the private contexts that hold messages of a leaver who now has a successor. That one
   /// knows nothing of those collectives, and its own would be matched in the wrong places.
   void break_collectives_of(Endpoint& endpoint, wire::PeerId leaver);
+  /// The same for the messages that a peer who has returned sent before its loss. That has broken
+  /// its group, and its farewell may have been lost too.
+  void break_interrupted_collectives(Endpoint& endpoint, wire::PeerId peer,
+                                     const Estrangement& estrangement);
   /// As wire::Enrolment says. False for a peer or a number of them that no library would give.
   bool enroll(Endpoint& endpoint, Context context, wire::PeerId peer);
   void watch_members(Endpoint& endpoint, Context context);
@@ -99,6 +103,7 @@ class Inbox {
                ByteView payload);
   template <typename ObstacleTo>
   void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
+  void break_collectives(Endpoint& endpoint, const std::set<Context>& broken, wire::PeerId culprit);
   void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);
   void match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,
                              ByteView payload);

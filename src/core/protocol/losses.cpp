@@ -382,9 +382,10 @@ void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& com
       return envelope.ticket <= estrangement->returned_at;
     });
   }
-  std::vector<Kept> messages = std::exchange(estrangement->set_aside, {});
   const bool resumes =
       estrangement->returned_serial != 0 && command.serial >= estrangement->returned_serial;
+  if (resumes) inbox_.break_interrupted_collectives(endpoint, command.peer, *estrangement);
+  std::vector<Kept> messages = std::exchange(estrangement->set_aside, {});
   if (resumes) endpoint.estranged.erase(command.peer);
   // Unless the peer resumes, all but the orphans are set aside again.
   sort_into_send_order(messages);

@@ -1,4 +1,5 @@
 #include "core/simulated.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -48,6 +49,26 @@ TEST(Losses, GivingUpADeadPeerLateSparesItsSuccessorsMessages) {
   receiver.acknowledge(receiver.reports.front(), true);
   catch_up(receiver);
   EXPECT_EQ(world.outcome(receiver.receive(successor.id(), {})), Cause::none);
+}
+
+TEST(Losses, APeerThatResumesLeavesNoPartOfAnOldCollectiveBehind) {
+  Simulated world({.machines = 3});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  const Context old{wire::private_contexts};
+  const Context fresh{wire::private_contexts + 1};
+  for (const Context context : {old, Context{}})
+    ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.context = context})), Cause::none);
+  Outage& cut = world.cut({1});
+  world.run_for(6s);
+  world.heal(cut);
+  world.run_for(4s);
+  catch_up(sender);
+  ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.context = fresh})), Cause::none);
+  catch_up(receiver);
+  for (const Context context : {fresh, Context{}})
+    EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.context = context})), Cause::none);
+  EXPECT_EQ(world.agent(0).engine().statistics().waiting_envelopes, 0);
 }
 
 /// Each of two machines' last news of the other is that its only rank is dead. Returns the first
