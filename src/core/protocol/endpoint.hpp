@@ -137,7 +137,9 @@ struct Endpoint {
   std::map<Context, ContextQueues> contexts;
   ContextQueues* recent_queues = nullptr;
   Context recent_context;
-  std::uint64_t next_order = 0;  ///< For receives, in all contexts.
+  Context last_swept;              ///< In the search for those that are idle.
+  std::size_t contexts_swept = 0;  ///< How many there were after its last step.
+  std::uint64_t next_order = 0;    ///< For receives, in all contexts.
   std::map<wire::RequestId, Claimed> claims;
   /// The claim of each receive that is fetching a claimed message.
   std::map<wire::RequestId, wire::RequestId> fetched_claims;

@@ -8,6 +8,7 @@ namespace {
 
 /// An endpoint with more contexts than this has its unused ones forgotten.
 constexpr std::size_t idle_contexts_kept = 64;
+constexpr std::size_t contexts_in_a_sweep = 1024;
 /// Members of one context.
 constexpr std::size_t member_limit = std::size_t{1} << 22;
 
@@ -18,6 +19,22 @@ constexpr std::uint32_t ticks_between_searches = 5;
 
 bool is_neglected(const Estrangement& estrangement) {
   return estrangement.lost_serial == 0 && estrangement.ticks_unacknowledged >= ticks_to_acknowledge;
+}
+
+/// Looks at a few in turn, and at more while new ones come, so that those can't outrun it.
+void forget_idle_contexts(Endpoint& endpoint) {
+  auto& contexts = endpoint.contexts;
+  const std::size_t added = contexts.size() - std::min(contexts.size(), endpoint.contexts_swept);
+  endpoint.recent_queues = nullptr;
+  auto next = contexts.upper_bound(endpoint.last_swept);
+  for (auto left = std::min(contexts.size(), contexts_in_a_sweep + 2 * added); left > 0; --left) {
+    if (next == contexts.end()) next = contexts.begin();
+    const auto& [context, queues] = *next;
+    endpoint.last_swept = context;
+    const bool is_idle = queues.posted.empty() && queues.unexpected.empty();
+    next = is_idle ? contexts.erase(next) : std::next(next);
+  }
+  endpoint.contexts_swept = contexts.size();
 }
 
 }  // namespace
@@ -380,12 +397,7 @@ void Inbox::tick() {
     if (!endpoint.held.empty()) admission_.offer_room(endpoint);
     if (endpoint.may_neglect_successor) watch_successors(endpoint);
     endpoint.forget_dismissed();
-    if (endpoint.contexts.size() <= idle_contexts_kept) return;
-    endpoint.recent_queues = nullptr;
-    std::erase_if(endpoint.contexts, [](const auto& entry) {
-      const ContextQueues& queues = entry.second;
-      return queues.posted.empty() && queues.unexpected.empty();
-    });
+    if (endpoint.contexts.size() > idle_contexts_kept) forget_idle_contexts(endpoint);
   });
 }
 

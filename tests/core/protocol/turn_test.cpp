@@ -65,6 +65,19 @@ TEST_F(Turns, EndWhileADeepQueueIsBeingWalked) {
   receiver.endpoint().envelopes = 0;
 }
 
+TEST_F(Turns, ATickLooksAtFewOfManyContextsAndSoonForgetsAllThatAreIdle) {
+  constexpr std::uint32_t count = 8000;
+  std::vector<Operation*> receives;
+  for (Context context; context.value < count; ++context.value)
+    receives.push_back(&receiver.receive(sender.id(), {.context = context}));
+  world.run_for(1s);
+  for (Operation* receive : receives) receiver.cancel(*receive);
+  world.run_for(2 * core::tick_interval);
+  EXPECT_GT(receiver.endpoint().contexts.size(), count / 2);
+  world.run_for(1s);
+  EXPECT_LE(receiver.endpoint().contexts.size(), 64);
+}
+
 /// The parameter is the sender: a rank of the receiver's machine, or of another.
 class SlowFrames : public testing::TestWithParam<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(From, SlowFrames, testing::Values(1, 2));
