@@ -13,6 +13,7 @@ void rename(Endpoint& endpoint, PostedQueue& posted, wire::PeerId from, wire::Pe
   const auto names_peer = [&](PoolIndex index) { return posted[index].pattern.source == from; };
   if (std::ranges::none_of(all, names_peer)) return;
   std::vector<PostedReceive> receives;
+  receives.reserve(all.size());
   for (const PoolIndex index : all) receives.push_back(posted.take(index));
   for (PostedReceive& receive : receives) {
     if (receive.pattern.source == from) receive.pattern.source = to;
