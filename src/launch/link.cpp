@@ -158,6 +158,7 @@ void Link::read_some() {
   }
   has_spoken_ = true;
   silence_ = {};
+  heard_at_ = Clock::now();
   patience_.reset();
   incoming_.insert(incoming_.end(), buffer.begin(), buffer.begin() + arrival.count);
 

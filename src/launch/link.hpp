@@ -88,6 +88,7 @@ class Link {
   [[nodiscard]] const Descriptor& socket() const { return socket_; }
   [[nodiscard]] bool ended() const { return ended_; }
   [[nodiscard]] Duration silence() const { return silence_; }
+  [[nodiscard]] Instant heard_at() const { return heard_at_; }
   /// Whether all that was sent has arrived, or never will.
   [[nodiscard]] bool flushed() const { return unacknowledged_.empty(); }
 
@@ -109,6 +110,7 @@ class Link {
   std::uint64_t acknowledged_ = 0;  ///< Messages are numbered from 0 in each direction.
   std::uint64_t received_ = 0;
   Duration silence_{};
+  Instant heard_at_ = Clock::now();
   /// How long a lost connection may yet take to be replaced by one that speaks.
   std::optional<Duration> patience_;
   /// For the latest pulses, this clock at their arrival less the other at their departure.

@@ -5,8 +5,11 @@
 namespace orrery::launch {
 namespace {
 
-/// For one attempt, and for a connection that has fallen silent. A firewall may have forgotten it
-/// without a word, and after a cut a new one is quicker than TCP's next try.
+/// A connection that has missed two pulses is replaced. A firewall may have forgotten it without a
+/// word, and after a cut a new one is quicker than TCP's next try.
+constexpr Duration doubtful_silence = 2 * Link::pulse_interval + 100ms;
+/// TCP's own repeats can miss every lull between harmless cuts, so dials overlap.
+constexpr Duration dial_interval = 200ms;
 constexpr Duration dial_patience = 2s;
 
 }  // namespace
@@ -90,32 +93,45 @@ void Uplink::hear(std::optional<Message> message) {
 
 void Uplink::keep_connected() {
   loop_.after(redial_pause, [this] { keep_connected(); });
-  const bool had_its_time = Clock::now() - dialled_at_ >= dial_patience;
-  if (dial_ && had_its_time) end_dial();
-  if (dial_ || (link_.socket() && !(link_.silence() >= dial_patience && had_its_time))) return;
+  const Instant now = Clock::now();
+  if (link_.socket() && now - link_.heard_at() < doubtful_silence) return end_dials_begun_by(now);
+  end_dials_begun_by(now - dial_patience);
+  if (dials_.empty() || now - dials_.back().begun_at >= dial_interval) dial();
+}
+
+void Uplink::dial() {
   auto socket = transport::dial(*plan_.contact);
   // A socket can connect to itself, when the kernel picks the very port that it dials.
   if (!socket || transport::local_address(*socket) == *plan_.contact) return;
   ++greeting_->hello.connection;
-  dialled_at_ = Clock::now();
-  dial_.emplace(
-      Dial{std::move(*socket), transport::Handshake::as_dialler(plan_.secret, *greeting_)});
-  loop_.watch(dial_->socket, [this] { advance_dial(); });
-  advance_dial();
+  const auto added = dials_.insert(
+      dials_.end(),
+      {std::move(*socket), transport::Handshake::as_dialler(plan_.secret, *greeting_)});
+  loop_.watch(added->socket, [this, added] { advance(added); });
+  advance(added);
 }
 
-void Uplink::advance_dial() {
-  const auto done = dial_->handshake.advance(dial_->socket);
+void Uplink::advance(Dials::iterator dial) {
+  const auto done = dial->handshake.advance(dial->socket);
   if (done && !*done) {
-    return loop_.watch_writability(dial_->socket, dial_->handshake.wants_to_write());
+    return loop_.watch_writability(dial->socket, dial->handshake.wants_to_write());
   }
-  Descriptor socket = end_dial();
-  if (done) link_.connect(std::move(socket));
+  Descriptor socket = end(dial);
+  if (!done) return;
+  // The dialler has the last word in a handshake, so the hub takes up none of the others.
+  end_dials_begun_by(Instant::max());
+  link_.connect(std::move(socket));
 }
 
-Descriptor Uplink::end_dial() {
-  loop_.forget(dial_->socket);
-  return std::move(std::exchange(dial_, std::nullopt)->socket);
+Descriptor Uplink::end(Dials::iterator dial) {
+  loop_.forget(dial->socket);
+  Descriptor socket = std::move(dial->socket);
+  dials_.erase(dial);
+  return socket;
+}
+
+void Uplink::end_dials_begun_by(Instant limit) {
+  while (!dials_.empty() && dials_.front().begun_at <= limit) end(dials_.begin());
 }
 
 }  // namespace orrery::launch

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <list>
 #include <thread>
 
 #include "launch/link.hpp"
@@ -36,21 +37,24 @@ class Uplink {
   struct Dial {
     Descriptor socket;
     transport::Handshake handshake;
+    Instant begun_at = Clock::now();
   };
+  using Dials = std::list<Dial>;
 
   void run();
   void hear(std::optional<Message> message);
   void keep_connected();
-  void advance_dial();
-  Descriptor end_dial();
+  void dial();
+  void advance(Dials::iterator dial);
+  Descriptor end(Dials::iterator dial);
+  void end_dials_begun_by(Instant limit);
 
   // The thread's own.
   const JobPlan& plan_;
   std::optional<wire::Greeting> greeting_;
   EventLoop loop_;
   Link link_;
-  std::optional<Dial> dial_;
-  Instant dialled_at_;
+  Dials dials_;  ///< The oldest first.
   bool leaving_ = false;
   bool over_ = false;
 
