@@ -51,6 +51,10 @@ bool Hub::has_said_goodbye(wire::MachineId machine) const {
   return seats_[machine.value] != nullptr && seats_[machine.value]->said_goodbye;
 }
 
+bool Hub::has_been_replaced(wire::MachineId machine) const {
+  return seats_[machine.value] != nullptr && seats_[machine.value]->replaced;
+}
+
 Hub::Member& Hub::add_member(bool local) {
   Member& member = members_.emplace_back();
   member.local = local;
@@ -144,6 +148,7 @@ void Hub::stop(const Failure& failure) {
   note(failure);
   if (!cause_of_stop_ || failure.at < cause_of_stop_->at) cause_of_stop_ = failure;
   if (before == State::stopping) return;
+  if (reception_) reception_->end_meeting();
   owner_.on_stop();
   broadcast(Message::of(Message::Kind::stop, {first_failure_->status, failure.reason}));
   if (before == State::meeting) return blame();
@@ -223,6 +228,7 @@ void Hub::hand_out_table_if_all_are_here() {
   wire::NetworkAddress& first = table.machines[0].address;
   if (bootstrap::is_wildcard(first)) first.host = own_address().host;
   state_ = State::running;
+  if (reception_) reception_->end_meeting();
   broadcast({.kind = Message::Kind::table, .body = table.encode()});
 }
 

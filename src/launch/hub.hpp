@@ -36,6 +36,7 @@ class Hub {
   [[nodiscard]] bool flushed() const;
   [[nodiscard]] bool has_local_links() const;
   [[nodiscard]] bool has_said_goodbye(wire::MachineId machine) const;
+  [[nodiscard]] bool has_been_replaced(wire::MachineId machine) const;
 
  private:
   enum class State : std::uint8_t { meeting, running, stopping, stopped };

@@ -34,6 +34,7 @@ void Reception::accept() {
   const auto stranger = strangers_.emplace_hint(
       strangers_.end(), arrivals_++,
       Stranger{std::move(socket), transport::Handshake::as_acceptor(secret_)});
+  if (meeting_is_over_) stranger->second.handshake.refuse_newcomers();
   loop_.watch(stranger->second.socket, [this, stranger] { advance(stranger); });
 }
 

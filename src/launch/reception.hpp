@@ -25,6 +25,9 @@ class Reception {
   Reception(const Reception&) = delete;
   ~Reception();
 
+  /// From now on, a caller with another secret is told that it may have come for the next job.
+  void end_meeting() { meeting_is_over_ = true; }
+
  private:
   struct Stranger {
     Descriptor socket;
@@ -42,6 +45,7 @@ class Reception {
   Admit admit_;
   Strangers strangers_;  ///< In order of arrival.
   std::uint64_t arrivals_ = 0;
+  bool meeting_is_over_ = false;
 };
 
 }  // namespace orrery::launch

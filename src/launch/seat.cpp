@@ -21,9 +21,10 @@ tl::unexpected<Failure> failed(std::string reason) {
 }
 
 /// Keeps dialling while nobody answers, since machines start in any order. Gives up at once on
-/// somebody who answers wrongly.
+/// somebody who answers wrongly, unless that is an earlier job whose meeting is over.
 Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, Instant deadline) {
   const std::string address = transport::to_string(*plan.contact);
+  std::string reason = fmt::format("nobody answers at {}", address);
   for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
     auto socket = transport::dial(*plan.contact);
     // A socket can connect to itself, when the kernel picks the very port that it dials.
@@ -32,11 +33,11 @@ Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, I
     auto handshake = transport::Handshake::as_dialler(plan.secret, greeting);
     const auto greeted = handshake.complete(*socket, limit);
     if (greeted) return socket;
-    if (handshake.answered_wrongly()) {
-      return failure("cannot greet {}: {}", address, greeted.error());
-    }
+    if (!handshake.answered_wrongly()) continue;
+    reason = fmt::format("cannot greet {}: {}", address, greeted.error());
+    if (!handshake.newcomers_are_refused()) break;
   }
-  return failure("nobody answers at {}", address);
+  return tl::unexpected(reason);
 }
 
 /// The agent's sockets and card: at `--listen` if it names a host, and else at `reachable`.

@@ -24,6 +24,9 @@ class Handshake {
   /// Only an agent has an incarnation.
   static Handshake as_acceptor(const Secret& secret, Incarnation self = {});
 
+  /// For an acceptor, before it answers: tells the dialler that another job may soon listen here.
+  void refuse_newcomers() { answer_.opening.aim = Aim::no_newcomers; }
+
   /// Does what can be done without blocking. True once the handshake is complete.
   Outcome<bool> advance(const Descriptor& socket);
   /// Runs it to its end.
@@ -35,14 +38,19 @@ class Handshake {
   [[nodiscard]] bool answered_wrongly() const {
     return step_ == Step::answer && moved_ == sizeof(Answer);
   }
+  /// For a dialler that has had an answer. Nothing is proved of a wrong one, not even this.
+  [[nodiscard]] bool newcomers_are_refused() const {
+    return answer_.opening.aim == Aim::no_newcomers;
+  }
   /// For an acceptor, valid once complete.
   [[nodiscard]] const wire::Greeting& greeting() const { return closing_.greeting; }
 
  private:
   enum class Step : std::uint8_t { opening, answer, closing, done };
 
-  /// Whom the dialler wants: whoever is at the address, or one start of one agent.
-  enum class Aim : std::uint8_t { address, agent };
+  /// Whom the dialler wants: whoever is at the address, or one start of one agent. The last is
+  /// an acceptor's.
+  enum class Aim : std::uint8_t { address, agent, no_newcomers };
 
   /// Its size and first two fields are the same in every version, so that versions can refuse each
   /// other.
@@ -50,7 +58,7 @@ class Handshake {
     std::array<char, 4> magic{'O', 'R', 'R', 'Y'};
     std::uint32_t version = wire::version;
     std::array<std::byte, 15> nonce{};
-    Aim aim{};  ///< The acceptor's means nothing.
+    Aim aim{};
   };
   /// An agent holds its address for as long as it lives, so the two together leave no room for an
   /// impostor. A mere address may change hands during the handshake, so that takes both ends.
