@@ -262,6 +262,7 @@ void Agent::tick() {
   if (engine_.is_doubted() && !std::exchange(warned_of_doubt_, true)) warn_of_doubt();
   if (owner_) tell_owner_of_job_age();
   if (owner_ && !engine_.directory().self().card.rejoined()) tell_owner_of_rejoins();
+  if (owner_) tell_owner_of_stop();
   if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
@@ -320,6 +321,13 @@ void Agent::tell_owner_of_rejoins() {
   }
 }
 
+void Agent::tell_owner_of_stop() {
+  const wire::StopOrder order = engine_.stop_order();
+  if (order == told_stop_) return;
+  if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
+    told_stop_ = order;
+}
+
 void Agent::hear_owner(std::uint32_t events) {
   if ((events & (EPOLLHUP | EPOLLERR)) != 0) over_ = true;
   std::array<std::byte, sizeof(wire::RankExit)> buffer;
@@ -328,6 +336,9 @@ void Agent::hear_owner(std::uint32_t events) {
     ByteView packet = ByteView{buffer}.first(length);
     if (packet.size() == sizeof(wire::RankPause)) {
       engine_.rank_paused(take<wire::RankPause>(packet).value());
+    } else if (packet.size() == sizeof(wire::StopOrder)) {
+      // The ranks of a start that has been replaced are bound to fail.
+      if (!engine_.successor()) engine_.order_stop(take<wire::StopOrder>(packet)->status);
     } else if (const auto exit = take<wire::RankExit>(packet)) {
       engine_.rank_exited(*exit);
     }

@@ -54,6 +54,7 @@ class Agent final : core::Host {
   void warn_of_successor(const wire::Card& successor) const;
   void tell_owner_of_job_age();
   void tell_owner_of_rejoins();
+  void tell_owner_of_stop();
   void watch_ranks_without_owner();
   void hear_owner(std::uint32_t events);
   /// The engine's clock stands still while the whole job is suspended.
@@ -159,6 +160,7 @@ class Agent final : core::Host {
   core::Engine engine_;
   Instant job_began_at_ = now_ - engine_.job_age();  ///< As the owner has it.
   std::set<wire::MachineId> told_rejoins_;
+  wire::StopOrder told_stop_;
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;
   Movers movers_;  ///< After the sessions, so that it stops before their memory goes.

@@ -82,6 +82,8 @@ bool OwnedAgent::hear(AgentNews& news) const {
       news.ending = take<wire::JobEnding>(packet);
     } else if (length == sizeof(wire::Rejoin)) {
       news.rejoined.push_back(take<wire::Rejoin>(packet)->machine);
+    } else if (length == sizeof(wire::StopOrder)) {
+      news.stop = take<wire::StopOrder>(packet).value();
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "transport/local/public_socket.hpp"
 #include "transport/tcp/socket.hpp"
 #include "wire/job_table.hpp"
+#include "wire/stop_order.hpp"
 
 namespace orrery::bootstrap {
 
@@ -44,6 +45,7 @@ struct AgentNews {
   std::map<std::uint16_t, Instant> departures;  ///< By slot.
   std::optional<wire::JobEnding> ending;
   std::vector<wire::MachineId> rejoined;
+  wire::StopOrder stop;
 };
 
 struct OwnedAgent {

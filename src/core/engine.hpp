@@ -129,6 +129,9 @@ class Engine final : LinkObserver {
   bool exchange_farewells() { return detector_.exchange_farewells(); }
   /// Once it may: how the job has ended, as far as this machine has heard.
   [[nodiscard]] wire::JobEnding job_ending() const { return detector_.job_ending(); }
+  /// The engine only carries the order to stop. To obey it is the launcher's business.
+  void order_stop(std::uint8_t status) { detector_.order_stop(status); }
+  [[nodiscard]] wire::StopOrder stop_order() const { return detector_.stop_order(); }
 
   [[nodiscard]] Duration job_age() const { return detector_.job_age(); }
   /// What a machine that rejoins is given.

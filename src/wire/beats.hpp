@@ -40,7 +40,9 @@ struct Beat {
   std::uint8_t job_status = 0;
   /// Not 0 once the sender knows how the job has ended, and so needs no other machine.
   std::uint8_t farewell = 0;
-  std::array<std::uint8_t, 5> unused{};
+  /// Not 0 once the job must stop, with this exit status.
+  std::uint8_t stop_status = 0;
+  std::array<std::uint8_t, 4> unused{};
   Duration seated_over{};  ///< As in the sender's JobTable.
   /// How much the sender has had to move its job age forward. Its seat may be that much too early.
   Duration adopted_age{};

@@ -55,6 +55,8 @@ class Detector {
   bool exchange_farewells() { return ending_.exchange_farewells(); }
   void note_status(std::uint8_t status) { ending_.note_status(status); }
   [[nodiscard]] wire::JobEnding job_ending() const { return ending_.outcome(); }
+  void order_stop(std::uint8_t status) { ending_.order_stop(status); }
+  [[nodiscard]] wire::StopOrder stop_order() const { return ending_.stop_order(); }
 
  private:
   void check_own_clock(const Machine& machine, const wire::Beat& beat);

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace orrery::core {
+namespace {
+
+bool needs_order_to_stop(const Machine* machine) {
+  return !machine->knows_of_stop && machine->link.state != LinkState::lost;
+}
+
+}  // namespace
 
 void Ending::finish() {
   finished_ = std::max<std::size_t>(finished_, 1);
@@ -14,6 +21,8 @@ void Ending::hear(Machine& machine, const wire::Beat& beat) {
   machine.finished = std::max(machine.finished, beat.finished);
   if (!directory_.in_job(machine.id)) return;
   note_status(beat.job_status);
+  machine.knows_of_stop |= beat.stop_status != 0;
+  order_stop(beat.stop_status);
   machine.said_farewell |= beat.farewell != 0;
   end_heard_ |= beat.finished >= directory_.job_size();
   roll_call_ |= beat.roll_call != 0;
@@ -43,7 +52,26 @@ wire::JobEnding Ending::outcome() const {
   return ending;
 }
 
+void Ending::order_stop(std::uint8_t status) {
+  if (status == 0 || herald_.tidings.stop_status != 0) return;
+  herald_.tidings.stop_status = status;
+  note_status(status);
+  for (Machine* neighbour : neighbours_) herald_.challenge(*neighbour);
+}
+
+wire::StopOrder Ending::stop_order() const {
+  const std::uint8_t status = herald_.tidings.stop_status;
+  return {status, status != 0 && std::ranges::none_of(neighbours_, needs_order_to_stop)};
+}
+
+void Ending::pass_stop_on() {
+  for (Machine* neighbour : neighbours_) {
+    if (needs_order_to_stop(neighbour)) herald_.challenge(*neighbour);
+  }
+}
+
 void Ending::tick() {
+  if (herald_.tidings.stop_status != 0) pass_stop_on();
   count_finished();
   if (finished_ > 0 && !counted_all())
     herald_.challenge(directory_[directory_.after_self(finished_)]);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/membership/herald.hpp"
+#include "wire/stop_order.hpp"
 
 namespace orrery::core {
 
@@ -30,6 +31,10 @@ class Ending {
   }
   /// Once the job has finished.
   [[nodiscard]] wire::JobEnding outcome() const;
+  /// Every beat passes this on too. The first order stands, and a status of 0 is none.
+  void order_stop(std::uint8_t status);
+  /// It is passed on once each neighbour has it or is lost.
+  [[nodiscard]] wire::StopOrder stop_order() const;
 
   void hear(Machine& machine, const wire::Beat& beat);
   /// Each machine asks the first that it knows nothing of, and adds that one's count to its own.
@@ -40,6 +45,7 @@ class Ending {
  private:
   [[nodiscard]] bool counted_all() const { return finished_ >= directory_.job_size(); }
   void call_roll();
+  void pass_stop_on();
 
   Environment& environment_;
   Directory& directory_;

@@ -54,7 +54,8 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
           .roll_call = tidings.roll_call,
           .black_hole = link.ended_in_black_hole(),
           .job_status = tidings.job_status,
-          .farewell = tidings.farewell};
+          .farewell = tidings.farewell,
+          .stop_status = tidings.stop_status};
 }
 
 void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,

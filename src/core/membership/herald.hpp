@@ -24,6 +24,7 @@ class Herald {
     bool roll_call = false;
     std::uint8_t job_status = 0;
     bool farewell = false;
+    std::uint8_t stop_status = 0;
   };
 
   Herald(Environment& environment, Directory& directory);

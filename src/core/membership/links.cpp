@@ -103,7 +103,7 @@ void Links::replace(Machine& machine, const wire::Card& successor) {
 
   machine.card = successor;
   machine.finished = 0;
-  machine.said_farewell = false;
+  machine.said_farewell = machine.knows_of_stop = false;
   machine.clock = {};
   machine.departures = {};
   machine.link = {.state = LinkState::lost, .listed = machine.link.listed};

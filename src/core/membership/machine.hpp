@@ -179,6 +179,7 @@ struct Machine {
   bool has_silent_member = false;  ///< By its last echo.
   std::uint16_t finished = 0;
   bool said_farewell = false;
+  bool knows_of_stop = false;
 
   /// The machine in the name of the slot's present tenant.
   [[nodiscard]] wire::MachineId alias_in(wire::Slot slot) const {

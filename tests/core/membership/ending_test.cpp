@@ -93,6 +93,22 @@ TEST_F(Ending, EveryAgentKnowsOfAFailedRankAndOfAMachineThatNeverFinished) {
   }
 }
 
+TEST_F(Ending, AnOrderToStopReachesEveryMachineAndWaitsOutAHarmlessCut) {
+  Simulated world({.machines = 40});
+  world.crash(7, false);
+  Outage& cut = world.cut({23});
+  world.agent(23).engine().order_stop(42);
+  world.run_for(1500ms);
+  EXPECT_EQ(world.agent(23).engine().stop_order(), wire::StopOrder{42});
+  EXPECT_EQ(world.agent(0).engine().stop_order(), wire::StopOrder{});
+  world.heal(cut);
+  world.run_for(4s);
+  for (Agent& agent : world.agents) {
+    if (!agent.alive()) continue;
+    EXPECT_EQ(agent.engine().stop_order(), (wire::StopOrder{.status = 42, .passed_on = 1}));
+  }
+}
+
 TEST(EndingOfAnotherJob, FailsNoLeaveIfThatJobWasNeverReached) {
   Simulated world({.machines = 1, .strangers = 1});
   Process& leaver = world.rank(0);
