@@ -18,6 +18,7 @@ inline constexpr const char* rank = "ORRERY_RANK";
 inline constexpr const char* size = "ORRERY_SIZE";
 inline constexpr const char* machine = "ORRERY_MACHINE";
 inline constexpr const char* slot = "ORRERY_SLOT";
+inline constexpr const char* restarted = "ORRERY_RESTARTED";
 inline constexpr const char* agent_name = "ORRERY_AGENT_NAME";
 inline constexpr const char* rank_cores = "ORRERY_RANK_CORES";
 inline constexpr const char* spare_cores = "ORRERY_SPARE_CORES";

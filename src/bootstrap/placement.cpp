@@ -37,7 +37,10 @@ Outcome<Placement> place_under_launcher(std::string agent_name) {
     return failure("{} is set, but {} or {} is not as `orrery run` left it", variable::agent_name,
                    Secret::variable, variable::slot);
   }
-  return Placement{std::move(agent_name), Secret(*phrase), {static_cast<std::uint16_t>(*slot)}};
+  return Placement{std::move(agent_name),
+                   Secret(*phrase),
+                   {static_cast<std::uint16_t>(*slot)},
+                   read_variable(variable::restarted) == "1"};
 }
 
 /// Starts the agent of a job that has one machine, and a rank in `slot` if that is one.

@@ -14,6 +14,8 @@ struct Placement {
   std::string agent_name;  ///< For `connect_locally`.
   Secret secret;
   wire::Slot slot = wire::no_slot;
+  /// By the launcher's word. No agent may have heard of a process that failed before it joined.
+  bool restarted = false;
 };
 
 /// This process's place as a rank: from `orrery run`, from a PMIx launcher, or as a job of one.

@@ -63,14 +63,15 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   // It may also have been declared stopped before it attached.
   losses_.reconcile(endpoint);
   const wire::Card& card = directory_.self().card;
-  const std::uint16_t generation = endpoints_.seat_of(endpoint).member.generation;
+  const Seat& seat = endpoints_.seat_of(endpoint);
+  const std::uint16_t generation = seat.member.generation;
   return Attached{&endpoint,
                   directory_.name_of(endpoint.id),
                   {.agent = card,
                    .slot = endpoint.id.slot,
                    .generation = generation,
                    .settings = SharedSettings::of(environment_.settings)},
-                  generation > 0 || !card.original()};
+                  generation > 0 || seat.former || card.rejoined()};
 }
 
 void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {

@@ -90,8 +90,10 @@ GroupState::~GroupState() {
 
 Group GroupState::world(const std::shared_ptr<Session>& session) {
   auto state = std::make_shared<GroupState>(session, session->world(), Context{0});
-  // The others' collectives broke when this rank's predecessor was lost.
-  if (session->restarted()) state->history_.broken_by = state->self();
+  // The others' collectives broke when this rank's predecessor was lost, or its machine's last
+  // agent.
+  if (session->restarted() || !session->identity().address.agent.original())
+    state->history_.broken_by = state->self();
   const std::lock_guard only_one(session->membership_mutex());
   state->enroll_in_own_context();
   return Handles::group(std::move(state));

@@ -64,7 +64,7 @@ Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
       bounce_buffers_(memory_for_bouncing(arena)),
       arena_(arena),
       peers_(first.table.ranks.size()),
-      restarted_(first.reply.restarted != 0),
+      restarted_(first.reply.restarted != 0 || placement.restarted),
       job_(std::move(first.table)),
       world_(new Members(Members::Origin::world)),
       keeper_(*this, std::move(placement), arena) {
