@@ -42,11 +42,9 @@ Outcome<> AgentKeeper::replace(const std::vector<wire::RankExit>& over) {
   card.incarnation = random_value<Incarnation>();
   ++card.replacements;
   untold_ = over;
+  untold_.insert(untold_.begin(), wire::start_signal);
   untold_pauses_ = stopped_;
-  return start().map([this] {
-    flush();
-    release();
-  });
+  return start().map([this] { flush(); });
 }
 
 std::optional<wire::JobEnding> AgentKeeper::bury() {
@@ -86,12 +84,19 @@ void AgentKeeper::finish() {
   flush();
 }
 
+void AgentKeeper::order_stop(int status) {
+  untold_stop_ = {static_cast<std::uint8_t>(status)};
+  flush();
+}
+
 void AgentKeeper::signal(int number) const {
   if (process() != 0) ::kill(process(), number);
 }
 
 void AgentKeeper::flush() {
   if (!agent_.owner || retry_is_due_) return;
+  if (untold_stop_ && !send(bytes_of(*untold_stop_))) return;
+  untold_stop_.reset();
   for (; !untold_.empty(); untold_.pop_back()) {
     if (!send(bytes_of(untold_.back()))) return;
   }

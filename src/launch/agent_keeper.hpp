@@ -31,6 +31,9 @@ class AgentKeeper {
   void tell(const wire::RankPause& pause);
   /// No rank will run again. The agent exits once the other machines no longer need it.
   void finish();
+  /// Has the agent tell the other machines.
+  void order_stop(int status);
+  [[nodiscard]] const wire::StopOrder& stop_order() const { return news_.stop; }
   void signal(int number) const;
 
   /// 0 if there is none.
@@ -52,6 +55,7 @@ class AgentKeeper {
   std::vector<wire::RankExit> untold_;
   std::set<wire::Slot> stopped_;
   std::set<wire::Slot> untold_pauses_;  ///< They are of later processes than the untold exits.
+  std::optional<wire::StopOrder> untold_stop_;
   bool finished_ = false;
   bool retry_is_due_ = false;
 };

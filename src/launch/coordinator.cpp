@@ -52,7 +52,11 @@ int Coordinator::run() {
 int Coordinator::status() const {
   if (signal_status_ != 0) return signal_status_;
   if (hub_ && hub_->first_failure()) return hub_->first_failure()->status;
-  return machine_status_;
+  for (const auto& [machine, status] : machine_failures_) {
+    // The machine that has told of the successor answers for it. A real one answers for itself.
+    if (!plan_.on_one_host() || !hub_->has_been_replaced(machine)) return status;
+  }
+  return 0;
 }
 
 Outcome<> Coordinator::start_machines() {
@@ -126,7 +130,7 @@ void Coordinator::on_ending(const Ending& ending) {
     report(
         fmt::format("the process that ran machine {} {}", entry.mapped().value, ending.describe()));
   }
-  if (machine_status_ == 0) machine_status_ = ending.status();
+  if (ending.status() != 0) machine_failures_.emplace_back(entry.mapped(), ending.status());
 }
 
 /// A machine that has said goodbye only waits for the reader of its output, and may do so for long.

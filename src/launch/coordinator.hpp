@@ -39,8 +39,9 @@ class Coordinator {
   std::optional<Printer> printer_;
   std::optional<Hub> hub_;
   std::unordered_map<pid_t, wire::MachineId> machines_;
-  int machine_status_ = 0;  ///< The first that was not 0.
-  int signal_status_ = 0;   ///< Set if a signal came before any order to stop.
+  /// The statuses other than 0 that machines have exited with, in order.
+  std::vector<std::pair<wire::MachineId, int>> machine_failures_;
+  int signal_status_ = 0;  ///< Set if a signal came before any order to stop.
   bool stopping_ = false;
   bool interrupted_ = false;
   bool hub_is_late_ = false;

@@ -49,7 +49,7 @@ void Machine::run() {
   if (seat_.hub) seat_.hub->listen(loop_, [this](auto heard) { on_message(std::move(heard)); });
   start_agent();
   const auto ran = loop_.run_until([this] {
-    tell_hub_of_rejoins();
+    act_on_agents_news();
     wind_down();
     return done();
   });
@@ -108,6 +108,7 @@ void Machine::start_rank(RankProcess& rank) {
   const auto errors = rank.errors.open();
   if (!output || !errors) return fail({.reason = output ? errors.error() : output.error()});
   auto environment = rank_environment(plan_, place_, seat_, rank.rank);
+  environment.set(bootstrap::variable::restarted, rank.last_group != 0 ? "1" : "0");
   if (pmix_) {
     const auto introduced = pmix_->introduce(rank.rank, environment);
     if (!introduced) return fail({.reason = introduced.error()});
@@ -162,30 +163,30 @@ void Machine::suspend_or_resume(int number) {
 
 void Machine::on_message(std::optional<Message> message) {
   using enum Message::Kind;
-  if (over_) return;
-  const bool is_last = !message || message->kind == goodbye;
+  if (over_ || hub_is_replaced_) return;
+  if (!message || message->kind == goodbye) return lose_hub();
   const bool stopping = state_ == State::stopping;
-  hub_is_gone_ |= is_last && !stopping;
-  if (pmix_ && !stopping && (is_last || message->kind == fence_broken)) {
-    pmix_->finish_fence(std::nullopt);
-  }
-  if (is_last) {
-    verdict_.give_up_hub();
-    if (!stopping && stops_at_failure() && !verdict_.hub_has_decided()) {
-      fail({.reason = "machine 0 is gone"});
-    }
-    return;
-  }
   verdict_.hear_hub(*message);
   if (message->kind == ready && plan_.on_one_host()) {
     start_ranks();
   } else if (message->kind == fence && pmix_ && !stopping) {
     pmix_->finish_fence(std::move(message->body));
+  } else if (message->kind == fence_broken && pmix_ && !stopping) {
+    pmix_->finish_fence(std::nullopt);
   } else if (message->kind == stop) {
+    pass_stop_on(message->status);
     stop_for(message->as_failure());
   } else if (message->kind == verdict && stopping && message->status != 0) {
     cause_of_stop_ = message->as_failure().reason;
   }
+}
+
+void Machine::lose_hub() {
+  verdict_.give_up_hub();
+  if (state_ == State::stopping) return;
+  hub_is_gone_ = true;
+  if (pmix_) pmix_->finish_fence(std::nullopt);
+  if (stops_at_failure() && !verdict_.hub_has_decided()) fail({.reason = "machine 0 is gone"});
 }
 
 /// A program behind a wrapper script gets its grace like any other. The wrapper may die of a signal
@@ -262,12 +263,11 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
 }
 
 void Machine::on_agent_ending(const Ending& ending) {
-  if (const auto job_ending = agent_.bury(); job_ending && ending.clean()) {
-    verdict_.hear_agent(*job_ending);
-  }
-  if (state_ == State::lingering) await_verdict();
-  if (state_ == State::stopping || (state_ == State::lingering && ending.clean())) return;
   const bool rejoins = ending.code == wire::rejoin_status;
+  const auto job_ending = agent_.bury();
+  if (job_ending && !rejoins) verdict_.hear_agent(*job_ending);
+  if (state_ == State::lingering && (job_ending || rejoins || ending.clean())) await_verdict();
+  if (state_ == State::stopping || (state_ == State::lingering && ending.clean())) return;
   const Failure failure{
       ending.clean() ? exit_status::failed : ending.status(),
       fmt::format("the agent of machine {} {}", place_.id.value,
@@ -278,16 +278,24 @@ void Machine::on_agent_ending(const Ending& ending) {
     if (state_ == State::running)
       return fail({failure.status, failure.reason + "; start this machine again with --rejoin"});
   }
-  if (plan_.options.on_failure == FailurePolicy::stop && !rejoins) return fail(failure);
-  if (state_ == State::lingering) return report(failure.reason + " after its last rank");
+  if (stops_at_failure() && !rejoins) return fail(failure);
+  if (rejoins || job_ending) return report(failure.reason + " after its last rank");
   if (!agent_restarts_.spend(Clock::now())) {
+    // Nothing else could carry the order to stop.
+    if (hub_is_gone_ && !plan_.rejoins()) replace_agent();
     return fail({failure.status, failure.reason + ", and has used up its restarts"});
   }
   report(failure.reason + "; replacing it");
+  replace_agent();
+}
+
+/// Also after the last rank, as the agents may be all that tell the machines how the job has ended.
+void Machine::replace_agent() {
   std::vector<wire::RankExit> over;
   for (const RankProcess& rank : ranks_) {
     if (rank.over) over.push_back(*rank.over);
   }
+  if (output_is_lost_) over.push_back(lost_output);
   if (const auto replaced = agent_.replace(over); !replaced) fail({.reason = replaced.error()});
 }
 

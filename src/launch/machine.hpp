@@ -28,6 +28,9 @@ class Machine {
  private:
   enum class State : std::uint8_t { running, lingering, stopping };
 
+  /// How the agent is told of that failure.
+  static constexpr wire::RankExit lost_output{.slot = wire::no_slot, .status = exit_status::failed};
+
   struct RankProcess {
     RankProcess(Machine& machine, Rank its_rank, wire::Slot its_slot);
 
@@ -60,12 +63,14 @@ class Machine {
   void on_signal(int number);
   void suspend_or_resume(int number);
   void on_message(std::optional<Message> message);
+  void lose_hub();
   [[nodiscard]] bool spares_group(const Ending& ending) const;
   void on_ending(const Ending& ending);
   void settle(RankProcess& rank);
   void on_rank_ending(RankProcess& rank, const Ending& ending);
   [[nodiscard]] Failure failure_of(const RankProcess& rank, const Ending& ending);
   void on_agent_ending(const Ending& ending);
+  void replace_agent();
   void retire(RankProcess& rank, const wire::RankExit& exit);
   void on_mpi_beginning(Rank rank);
   /// Stops the job if a rank is in MPI_Init, and another has ended without ever getting there.
@@ -78,12 +83,16 @@ class Machine {
 
   // machine_stop.cpp
   void tell_hub(const Message& message) const;
-  void tell_hub_of_rejoins();
+  void act_on_agents_news();
+  void on_rejoin(wire::MachineId machine);
   void note(const Failure& failure, Message::Kind kind);
   void carry_on_after(const Failure& failure, std::string_view remark);
   void lose_output(Rank rank, int error);
   /// Stops the whole job, for a reason found here.
   void fail(const Failure& failure);
+  /// Has the agents carry the order to stop, where the hub may not reach every machine.
+  void pass_stop_on(int status);
+  [[nodiscard]] bool is_passing_stop_on() const;
   /// Stops this machine. A rank that has just left the job may be the cause, and gets time to exit.
   void stop_for(const Failure& failure);
   /// Stops this machine, and passes the signal on.
@@ -97,6 +106,7 @@ class Machine {
   void finish();
   void await_verdict();
   [[nodiscard]] bool awaits_hub() const;
+  [[nodiscard]] bool coordinator_sees_whole_job() const;
   [[nodiscard]] bool done() const;
   /// Returns the exit status, and gives its reason unless that has been done.
   int conclude();
@@ -110,6 +120,8 @@ class Machine {
   Printer printer_{loop_};
   Verdict verdict_{seat_.hub != nullptr};
   bool hub_is_gone_ = !seat_.hub;
+  bool hub_is_replaced_ = false;
+  bool knows_of_rejoin_ = false;
   std::optional<PmixServer> pmix_;
   AgentKeeper agent_;
   RestartBudget agent_restarts_;
@@ -122,6 +134,7 @@ class Machine {
   std::string cause_of_stop_;
   int interruption_ = 0;  ///< The status, if a signal came before any other cause to stop.
   bool interrupted_ = false;
+  bool passes_stop_on_ = false;
   bool last_words_are_out_ = false;
   bool told_hub_all_ = false;
   bool explained_ = false;

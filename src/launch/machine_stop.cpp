@@ -19,11 +19,22 @@ void Machine::tell_hub(const Message& message) const {
   if (seat_.hub) seat_.hub->send(message);
 }
 
-void Machine::tell_hub_of_rejoins() {
-  for (const wire::MachineId machine : agent_.take_rejoined()) {
-    const ByteView body = bytes_of(machine);
-    tell_hub({.kind = Message::Kind::rejoined, .body = {body.begin(), body.end()}});
-  }
+void Machine::act_on_agents_news() {
+  for (const wire::MachineId machine : agent_.take_rejoined()) on_rejoin(machine);
+  const int status = agent_.stop_order().status;
+  if (status == 0 || state_ == State::stopping) return;
+  passes_stop_on_ = true;
+  fail({status, fmt::format("another machine has failed with status {}", status)});
+}
+
+void Machine::on_rejoin(wire::MachineId machine) {
+  knows_of_rejoin_ = true;
+  const ByteView body = bytes_of(machine);
+  tell_hub({.kind = Message::Kind::rejoined, .body = {body.begin(), body.end()}});
+  if (machine.value != 0 || plan_.on_one_host() || stops_at_failure()) return;
+  // The hub belongs to the start that has been replaced, and may hear of its failures before this.
+  hub_is_replaced_ = true;
+  lose_hub();
 }
 
 void Machine::note(const Failure& failure, Message::Kind kind) {
@@ -34,7 +45,19 @@ void Machine::note(const Failure& failure, Message::Kind kind) {
 void Machine::fail(const Failure& failure) {
   if (interrupted_) return;
   note(failure, Message::Kind::stop);
+  pass_stop_on(failure.status);
   stop_for(failure);
+}
+
+void Machine::pass_stop_on(int status) {
+  if (state_ == State::stopping || stops_at_failure()) return;
+  if (plan_.rejoins() || coordinator_sees_whole_job()) return;
+  passes_stop_on_ = true;
+  agent_.order_stop(status);
+}
+
+bool Machine::is_passing_stop_on() const {
+  return passes_stop_on_ && !interrupted_ && agent_.stop_order().passed_on == 0;
 }
 
 void Machine::stop_for(const Failure& failure) {
@@ -51,7 +74,10 @@ void Machine::stop_for(const Failure& failure) {
   const auto printed = [this] { last_words_are_out_ = true; };
   printer_.queue({}, [printed](int /*error*/) { printed(); });
   loop_.after(exit_patience, printed);
-  loop_.after(verdict_patience, [this] { verdict_.give_up_hub(); });
+  loop_.after(verdict_patience, [this] {
+    verdict_.give_up_hub();
+    passes_stop_on_ = false;
+  });
 }
 
 void Machine::interrupt(int number) {
@@ -76,7 +102,8 @@ void Machine::ask_to_end(RankProcess& rank, int number) {
 
 void Machine::wind_down() {
   if (state_ != State::stopping) return;
-  if (std::ranges::none_of(ranks_, &RankProcess::runs)) agent_.signal(SIGKILL);
+  if (std::ranges::none_of(ranks_, &RankProcess::runs) && !is_passing_stop_on())
+    agent_.signal(SIGKILL);
   const bool all_told = std::ranges::all_of(
       ranks_, [](const RankProcess& rank) { return rank.asked || rank.process == 0; });
   if (all_told && last_words_are_out_ && !std::exchange(told_hub_all_, true)) {
@@ -119,8 +146,7 @@ void Machine::finish_once_printed() {
 void Machine::finish() {
   check_output();
   if (state_ != State::lingering) return;
-  if (output_is_lost_)
-    agent_.tell(wire::RankExit{.slot = wire::no_slot, .status = exit_status::failed});
+  if (output_is_lost_) agent_.tell(lost_output);
   agent_.finish();
   tell_hub({Message::Kind::finished});
 }
@@ -139,6 +165,11 @@ bool Machine::awaits_hub() const {
   return !plan_.on_one_host() && !interrupted_ && verdict_.awaits_hub();
 }
 
+/// Otherwise this machine must vouch for the others.
+bool Machine::coordinator_sees_whole_job() const {
+  return plan_.on_one_host() && !knows_of_rejoin_;
+}
+
 bool Machine::done() const {
   if (state_ == State::running || agent_.process() != 0 || awaits_hub()) return false;
   if (state_ == State::lingering) return true;
@@ -147,9 +178,10 @@ bool Machine::done() const {
 
 int Machine::conclude() {
   if (interruption_ != 0) return interruption_;
-  const auto failure = plan_.on_one_host() ? verdict_.failure() : verdict_.failure_or_doubt();
+  const bool vouches = !coordinator_sees_whole_job();
+  const auto failure = vouches ? verdict_.failure_or_doubt() : verdict_.failure();
   if (!failure) return 0;
-  if (state_ == State::lingering && !plan_.on_one_host() && !named_.contains(failure->reason)) {
+  if (state_ == State::lingering && vouches && !named_.contains(failure->reason)) {
     report(failure->reason);
   }
   return failure->status;

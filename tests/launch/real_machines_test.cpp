@@ -262,6 +262,57 @@ TEST_F(RealMachines, AFailureReachesEveryLauncherWithoutTheMeetingPoint) {
   }
 }
 
+TEST_F(RealMachines, ACrashLoopStopsEveryLauncherWithoutTheMeetingPoint) {
+  const std::string options = "--on-failure restart --restarts-per-minute 1 -v";
+  const Words sleeper = shell("echo ready; exec sleep 600");
+  for (const bool of_agent : {false, true}) {
+    launchers_.clear();
+    std::filesystem::remove(scratch_ / "go");
+    Command& first = meet(0, 3, options, sleeper);
+    Command& second = meet(1, 3, options, after_go("exit 7"));
+    Command& third = meet(2, 3, options, sleeper);
+    for (Command& launcher : launchers_) launcher.await("ready");
+    ::kill(first.process(), SIGKILL);
+    ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
+    const std::string agent = third.await(R"(agent of machine 2 is process \d+ at (.*)\n)")[0];
+    Command& rejoined = start(options + " --machine-index 0 --rejoin " + agent, sleeper);
+    rejoined.await("ready");
+    if (!of_agent) std::ofstream{scratch_ / "go"};
+    for (std::size_t count = 1; of_agent && count <= 2; ++count) {
+      const Words agents = second.await(R"(agent of machine 1 is process (\d+) )", count);
+      ::kill(std::stoi(agents.back()), SIGKILL);
+    }
+    for (Command* launcher : {&second, &third, &rejoined}) {
+      EXPECT_EQ(launcher->wait(), of_agent ? 128 + SIGKILL : 7) << launcher->errors();
+      EXPECT_THAT(launcher->errors(), HasSubstr("stopping the job"));
+    }
+  }
+}
+
+TEST_F(RealMachines, AJobOnOneHostFailsIfTheMachineThatRejoinedItFailsOrIsGone) {
+  for (const bool gone : {false, true}) {
+    launchers_.clear();
+    std::filesystem::remove(scratch_ / "go");
+    Command& job = start("--machines 2 --on-failure continue -v",
+                         after_go("[ $ORRERY_RANK = 0 ] || exec sleep 600"));
+    job.await("ready", 2);
+    const std::string agent = job.await(R"(agent of machine 0 is process \d+ at (.*)\n)")[0];
+    const std::string rank = job.await(R"(rank 1 is process (\d+)\n)")[0];
+    Command kill(shell(fmt::format("kill -KILL $(ps -o ppid= -p {})", rank)));
+    ASSERT_EQ(kill.wait(), 0);
+    Command& rejoined =
+        start("--on-failure continue --machine-index 1 --rejoin " + agent, after_go("exit 7"));
+    job.await("machine 1 has rejoined");
+    if (gone) {
+      ::kill(rejoined.process(), SIGKILL);
+      ASSERT_TRUE(eventually([&] { return rejoined.family().empty(); }));
+    }
+    std::ofstream{scratch_ / "go"};
+    EXPECT_EQ(job.wait(), gone ? 1 : 7);
+    EXPECT_THAT(job.errors(), HasSubstr(gone ? "machine 1 is gone" : "status 7"));
+  }
+}
+
 TEST_F(RealMachines, AMachineThatNeverComesBackIsNoSuccess) {
   for (const int index : {0, 1, 2}) meet(index, 3, "--on-failure restart", after_go("true"));
   for (Command& launcher : launchers_) launcher.await("ready");
