@@ -14,4 +14,4 @@ either end pleads until a plea comes through. Both then send again what they hav
 Over Orrery, and under the other policies, a loss fails a window as before.
 
 **Test.** The case, which checks every sum, and `MpiWindowsByDefault.DoSoBehindAScriptToo`. By hand, ten random programs, two of them under the sanitizers, matched their model
-through 35 cuts, one-way cuts and pauses of 3 to 6 s.
+through 34 cuts, one-way cuts and pauses of 3 to 6 s.
