@@ -178,7 +178,8 @@ struct MemberFrame {
   std::uint16_t predecessors = 0;
   /// Not 0 if the process failed after it left, and is being started again.
   std::uint8_t successor_due = 0;
-  std::uint8_t unused = 0;
+  /// Not 0 if it failed after it left, and is not.
+  std::uint8_t failed_for_good = 0;
 };
 
 /// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. The frame of

@@ -29,6 +29,7 @@ struct Member {
   bool follows_death = false;
   /// It has left, and its slot is being filled again. That successor is lost with the machine.
   bool successor_due = false;
+  bool failed_for_good = false;  ///< After it left. Only a rejoin of its machine fills the slot.
   /// The stream still speaks of a predecessor, which has ended, so its messages are refused.
   bool stream_is_behind = false;
   /// An address has named it under a start that has yet to be met, so it shares no earlier one's

@@ -61,7 +61,8 @@ struct Estrangement {
   std::vector<Kept> set_aside;
   /// Messages past this were sent after the return, so giving up on the loss leaves them alone.
   wire::Ticket returned_at{UINT64_MAX};
-  std::uint32_t ticks_unacknowledged = 0;  ///< Counted only for the successor of a peer that left.
+  bool follows_failure = false;  ///< It is the successor of a peer that left, and then failed.
+  std::uint32_t ticks_unacknowledged = 0;  ///< Counted only for such a one.
 };
 
 struct Endpoint {

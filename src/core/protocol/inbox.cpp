@@ -439,7 +439,7 @@ std::optional<wire::PeerId> Inbox::neglected_sender(Endpoint& endpoint, Context 
 void Inbox::watch_successors(Endpoint& endpoint) {
   endpoint.may_neglect_successor = false;
   for (auto& [peer, estrangement] : endpoint.estranged) {
-    if (estrangement.lost_serial != 0) continue;
+    if (estrangement.lost_serial != 0 || !estrangement.follows_failure) continue;
     endpoint.may_neglect_successor = true;
     // A rank that has yet to attach has not been told.
     if (endpoint.session) ++estrangement.ticks_unacknowledged;

@@ -67,6 +67,8 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
           .life = frame.life,
           .state = frame.state,
           .successor_due = frame.state == MemberState::left && frame.successor_due != 0});
+  if (Member& member = machine.members[frame.slot.value]; member.state == MemberState::left)
+    member.failed_for_good |= frame.failed_for_good != 0;
   return true;
 }
 
@@ -193,6 +195,10 @@ void Losses::believe_departures(Machine& machine) {
 void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
   Member& member = *directory_.find(peer);
   note_departure(peer, true);
+  // A launcher restarts only a rank that has failed, but a machine rejoins with all of its ranks.
+  const wire::Card& card = directory_[peer.machine].card;
+  const bool has_failed = member.successor_due || member.failed_for_good || !card.rejoined() ||
+                          wire::is_start_under(card, member.incarnation);
   endpoints_.for_each([&](Endpoint& endpoint) {
     orphan_messages(endpoint, peer);
     inbox_.break_collectives_of(endpoint, peer);
@@ -202,7 +208,8 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     Estrangement& estrangement = endpoint.estranged.try_emplace(peer, no_loss).first->second;
     estrangement.returned_serial = 0;
     estrangement.returned_at = {UINT64_MAX};
-    endpoint.may_neglect_successor = true;
+    estrangement.follows_failure |= has_failed;
+    endpoint.may_neglect_successor |= has_failed;
   });
   // A slice that is refused from now on would wait for news of a death for ever. And only a write
   // that has failed is fenced.

@@ -213,6 +213,10 @@ void Tenancy::miss(const wire::RankExit& exit) {
     seat.member.successor_due = seat.restart_expected ? 1 : 0;
     tell_of_change(seat);
   }
+  if (seat.member.state == MemberState::left && exit.status != 0) {
+    seat.member.failed_for_good = 1;
+    for (Machine* machine : directory_.met()) links_.reply(*machine, as_told(seat, seat.member));
+  }
   if (!seat.endpoint || seat.endpoint->session) return;
   const MemberState state =
       exit.clean != 0 && !seat.awaited ? MemberState::left : MemberState::dead;

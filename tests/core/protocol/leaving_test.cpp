@@ -76,6 +76,23 @@ TEST_F(Leaving, AWildcardFailsIfItsMessageWaitsForASuccessorThatIsNotAcknowledge
   EXPECT_FALSE(other.done());
 }
 
+TEST(RejoinedLeaver, ItsNeglectedSuccessorFailsAWildcardOnlyIfItHadFailed) {
+  for (const bool failed : {false, true}) {
+    Simulated world({.machines = 2});
+    Process& receiver = world.rank(0);
+    const Operation& wildcard = receiver.receive(wire::any_peer, {});
+    ASSERT_EQ(world.outcome(world.rank(1).leave()), Cause::none);
+    world.agent(1).notice_exit({.clean = !failed, .status = failed});
+    world.run_for(1s);
+    world.crash(1, false);
+    world.rejoin(1, 0).processes().front()->send(receiver.id(), {});
+    world.run_for(8s);
+    ASSERT_EQ(wildcard.done(), failed);
+    catch_up(receiver);
+    EXPECT_EQ(world.outcome(wildcard), failed ? Cause::peer_returned : Cause::none);
+  }
+}
+
 TEST_F(Leaving, ASuccessorIsLostWithItsMachineEvenBeforeItHasJoined) {
   const Operation& wildcard = receiver.receive(wire::any_peer, {.tag = {7}});
   const Operation& unlinked = world.rank(2).receive(wire::any_peer, {});
