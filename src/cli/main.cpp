@@ -36,6 +36,28 @@ std::optional<std::string> find_slip(const CLI::App& orrery, std::span<char*> wo
   return std::nullopt;
 }
 
+/// In the parser's order, which is backwards. It would take "[a,b]" for a list, so such a word gets
+/// a last character that no argument can have.
+std::vector<std::string> disguise(std::span<char*> words) {
+  std::vector<std::string> disguised(words.rbegin(), words.rend());
+  for (std::string& word : disguised) {
+    if (word.starts_with('[') && word.ends_with(']')) word += '\0';
+  }
+  return disguised;
+}
+
+/// Undoes that. And an index that is cut from a host's name may be "010", which is not octal.
+void read_words_as_meant(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([whole = option->get_type_name().starts_with("INT")](std::string word) {
+      if (word.ends_with('\0')) word.pop_back();
+      while (whole && word.size() > 1 && word[0] == '0' && std::isdigit(word[1]) != 0)
+        word.erase(0, 1);
+      return word;
+    });
+  }
+}
+
 /// The exit status, if the user asked for help or made a mistake.
 std::optional<int> parse(CLI::App& orrery, std::span<char*> words) {
   using orrery::launch::exit_status::bad_usage;
@@ -44,7 +66,7 @@ std::optional<int> parse(CLI::App& orrery, std::span<char*> words) {
     return words.size() == 1 ? bad_usage : 0;
   }
   try {
-    orrery.parse(static_cast<int>(words.size()), words.data());
+    orrery.parse(disguise(words.subspan(1)));
     return std::nullopt;
   } catch (const CLI::ParseError& error) {
     const auto slip =
@@ -76,6 +98,7 @@ int main(int argument_count, char** arguments) try {
       cli::add_settings_command(parser),
   };
 
+  for (const cli::Command& command : commands) read_words_as_meant(*command.parser);
   if (const auto status = parse(parser, {arguments, dashes})) return *status;
   for (const cli::Command& command : commands) {
     if (command.parser->parsed()) return command.run();
