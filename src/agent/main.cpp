@@ -5,6 +5,8 @@
 #include "base/suspension.hpp"
 
 int main() {
+  // A batch system sends its warnings to every process of a job. They are meant for the ranks.
+  for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, SIG_IGN);
   orrery::keep_news_of_suspensions();
   auto inheritance = orrery::agent::Inheritance::collect();
   if (!inheritance) {
