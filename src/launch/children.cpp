@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "base/settings.hpp"
@@ -30,6 +31,17 @@ pid_t parent_of(const std::filesystem::path& process) {
   pid_t parent = 0;
   fields >> state >> parent;
   return parent;
+}
+
+std::multimap<pid_t, pid_t> children_by_parent() {
+  std::multimap<pid_t, pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    if (const auto process = parse_count(entry->path().filename().native()))
+      children.emplace(parent_of(entry->path()), static_cast<pid_t>(*process));
+  }
+  return children;
 }
 
 }  // namespace
@@ -83,16 +95,23 @@ void adopt_orphans() {
 std::vector<pid_t> list_children() {
   std::vector<pid_t> children;
   if (!has_children()) return children;
-  const pid_t self = ::getpid();
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
-       entry.increment(error)) {
-    const auto process = parse_count(entry->path().filename().native());
-    if (process && parent_of(entry->path()) == self) {
-      children.push_back(static_cast<pid_t>(*process));
-    }
-  }
+  const auto all = children_by_parent();
+  for (auto [child, end] = all.equal_range(::getpid()); child != end; ++child)
+    children.push_back(child->second);
   return children;
+}
+
+void signal_descendants(int number) {
+  auto children = children_by_parent();
+  for (std::vector parents{::getpid()}; !parents.empty();) {
+    const auto child = children.extract(parents.back());
+    if (!child) {
+      parents.pop_back();
+      continue;
+    }
+    ::kill(child.mapped(), number);
+    parents.push_back(child.mapped());
+  }
 }
 
 void kill_descendants(const std::vector<pid_t>& spared) {

@@ -159,6 +159,7 @@ void Machine::suspend_or_resume(int number) {
   const int passed_on = number == SIGTSTP ? SIGSTOP : SIGCONT;
   agent_.signal(passed_on);
   signal_ranks(passed_on);
+  signal_descendants(passed_on);
 }
 
 void Machine::on_message(std::optional<Message> message) {

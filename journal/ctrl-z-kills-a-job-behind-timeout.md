@@ -1,0 +1,13 @@
+# Ctrl-Z killed a job whose program ran under timeout
+
+**How it showed.** A wrapper script started its program under `timeout`. Ctrl-Z stopped the script and the agent, but not the program, which then killed the agent as frozen.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** The launcher stopped each rank's process group, and `timeout` makes a group of its own.
+
+**Fix.** A machine suspends and resumes all of its descendants.
+
+**Cost.** Each machine reads the list of processes once for each suspension and resumption.
+
+**Test.** `tests/cases/ctrl-z-kills-a-job-behind-timeout`.
