@@ -85,6 +85,14 @@ bool is_still_here(const JobAccess& job) {
                              [&](const LocalJob& local) { return local.answers_to(job.name()); });
 }
 
+/// Agents that are silent may be frozen, or cut off from this host.
+bool has_ended(const JobAccess& job, Duration patience) {
+  const auto is_gone = [&](const wire::Card& card) {
+    return transport::is_refused(card.address, Clock::now() + patience);
+  };
+  return !is_still_here(job) && std::ranges::all_of(job.table.machines, is_gone);
+}
+
 int show_status(const StatusOptions& options) {
   const auto job = find_job(options);
   if (!job) {
@@ -92,7 +100,7 @@ int show_status(const StatusOptions& options) {
     return launch::exit_status::failed;
   }
   if (!options.watch) return show(*job, options) ? 0 : launch::exit_status::failed;
-  while (show(*job, options) || is_still_here(*job)) {
+  while (show(*job, options) || !has_ended(*job, options.patience())) {
     std::this_thread::sleep_for(from_seconds(options.interval_seconds));
   }
   launch::report("the job has ended");

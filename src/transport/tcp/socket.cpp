@@ -242,6 +242,15 @@ Outcome<Descriptor> dial(const wire::NetworkAddress& address) {
   return socket;
 }
 
+bool is_refused(const wire::NetworkAddress& address, Instant deadline) {
+  const auto socket = dial(address);
+  if (!socket || !await(*socket, POLLOUT, deadline)) return false;
+  int error = 0;
+  socklen_t length = sizeof(error);
+  return ::getsockopt(socket->get(), SOL_SOCKET, SO_ERROR, &error, &length) == 0 &&
+         error == ECONNREFUSED;
+}
+
 Descriptor accept_from(const Descriptor& listener) {
   return Descriptor(::accept4(listener.get(), nullptr, nullptr, socket_flags));
 }

@@ -51,6 +51,8 @@ Descriptor open_beside(const Descriptor& datagrams);
 
 /// The connection may still be under way. Its failure then shows in the first read or write.
 Outcome<Descriptor> dial(const wire::NetworkAddress& address);
+/// Whether the host says in time that nothing listens there. Silence proves nothing.
+bool is_refused(const wire::NetworkAddress& address, Instant deadline);
 /// Empty if nobody is waiting.
 Descriptor accept_from(const Descriptor& listener);
 
