@@ -10,6 +10,9 @@ using enum Diagnosis::Health;
 
 /// What an agent holds for each, rounded up, and what it starts with.
 constexpr std::uint64_t files_per_rank = 8;
+/// What it can't do without: a rank's socket, process, doorbell, memory and map, and its own.
+constexpr std::uint64_t least_files_per_rank = 5;
+constexpr std::uint64_t least_own_files = 19;
 constexpr std::uint64_t files_per_courier = 5;
 constexpr std::uint64_t files_per_machine = 17;  // A control stream, and eight lanes each way.
 constexpr std::uint64_t files_to_spare = 64;
@@ -86,7 +89,9 @@ Diagnosis check_open_files(const HostFacts& host, const JobShape& job) {
   const std::string finding =
       fmt::format("the hard limit is {}, and an agent may need {}", host.open_files, needed);
   if (host.open_files >= needed) return {"open files", good, finding};
-  return {"open files", warning, finding,
+  const std::uint64_t least =
+      least_files_per_rank * job.ranks_per_machine + job.machines + least_own_files;
+  return {"open files", host.open_files >= least ? warning : broken, finding,
           fmt::format("Raise `nofile` to {} in /etc/security/limits.conf, or with the container's "
                       "`--ulimit`.",
                       needed)};
