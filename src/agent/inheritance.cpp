@@ -26,6 +26,12 @@ Outcome<Inheritance> Inheritance::collect() {
   ByteView bytes = content ? ByteView{*content} : ByteView{};
   const auto plan = take<wire::AgentPlan>(bytes);
   if (!plan) return failure("this program is started by `orrery run` or the library, not by hand");
+  if (plan->wire_version != wire::version) {
+    return failure(
+        "this job is of another version of Orrery than this agent, whose wire version is {}; was "
+        "it installed while the job ran?",
+        wire::version);
+  }
   auto table = wire::JobTable::decode(bytes);
   if (!table) return tl::unexpected(table.error());
   if (plan->machine.value >= table->machines.size())

@@ -43,12 +43,16 @@ std::string list_jobs(const std::vector<LocalJob>& jobs) {
 
 Outcome<JobAccess> choose_local_job(const std::string& choice) {
   const std::vector<LocalJob> jobs = find_local_jobs();
-  if (jobs.empty()) return failure("you have no job on this host; for one elsewhere, use --agent");
   std::vector<LocalJob> chosen;
   std::ranges::copy_if(jobs, std::back_inserter(chosen), [&](const LocalJob& job) {
     return choice.empty() || job.answers_to(choice);
   });
   if (chosen.size() == 1) return chosen.front().access;
+  if (chosen.empty() && has_agent_of_another_version()) {
+    launch::report(
+        "a job of yours here is of another version of Orrery, and only that version can read it");
+  }
+  if (jobs.empty()) return failure("you have no job on this host; for one elsewhere, use --agent");
   if (chosen.empty())
     return failure("'{}' is none of your jobs here:\n{}", choice, list_jobs(jobs));
   return failure("you have {} jobs here; name one, as in `orrery status {}`:\n{}", chosen.size(),

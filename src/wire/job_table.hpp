@@ -69,7 +69,8 @@ struct AgentPlan {
   std::uint8_t owned = 0;
   CoreLayout cores{};
   std::uint8_t replaceable = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t wire_version =
+      version;  ///< Here in every version. Before 7 it meant something else.
 };
 static_assert(Plain<AgentPlan>);
 

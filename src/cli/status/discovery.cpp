@@ -44,20 +44,34 @@ std::string command_of(pid_t process) {
 }
 
 /// Root could open anybody's, but what another user has written is not to be trusted.
-std::optional<FoundAgent> read_plan(pid_t process) {
+std::vector<std::byte> read_plan_file(pid_t process) {
   const std::string path =
       fmt::format("/proc/{}/fd/{}", process, static_cast<int>(wire::AgentDescriptor::plan));
   std::error_code ignored;
   if (!std::filesystem::read_symlink(path, ignored).string().starts_with("/memfd:orrery-plan ")) {
-    return std::nullopt;
+    return {};
   }
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat status {};
-  if (::fstat(file.get(), &status) != 0 || status.st_uid != ::geteuid()) return std::nullopt;
+  if (::fstat(file.get(), &status) != 0 || status.st_uid != ::geteuid()) return {};
+  return read_memory_file(file).value_or(std::vector<std::byte>{});
+}
 
-  const auto content = read_memory_file(file).value_or(std::vector<std::byte>{});
+std::vector<pid_t> list_processes() {
+  std::vector<pid_t> processes;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    if (const auto process = parse_count(entry.path().filename().string()))
+      processes.push_back(static_cast<pid_t>(*process));
+  }
+  return processes;
+}
+
+std::optional<FoundAgent> read_plan(pid_t process) {
+  const std::vector<std::byte> content = read_plan_file(process);
   ByteView bytes = content;
   const auto plan = take<wire::AgentPlan>(bytes);
+  if (plan && plan->wire_version != wire::version) return std::nullopt;
   auto table = wire::JobTable::decode(bytes);
   if (!plan || !table || plan->machine.value >= table->machines.size()) return std::nullopt;
   return FoundAgent{*plan, std::move(*table)};
@@ -77,13 +91,19 @@ bool LocalJob::answers_to(const std::string& choice) const {
   });
 }
 
+bool has_agent_of_another_version() {
+  return std::ranges::any_of(list_processes(), [](pid_t process) {
+    const std::vector<std::byte> content = read_plan_file(process);
+    ByteView bytes = content;
+    const auto plan = take<wire::AgentPlan>(bytes);
+    return plan && plan->wire_version != wire::version;
+  });
+}
+
 std::vector<LocalJob> find_local_jobs() {
   std::map<std::uint64_t, LocalJob> by_name;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    const auto process =
-        static_cast<pid_t>(parse_count(entry.path().filename().string()).value_or(0));
-    const auto agent = process > 0 ? read_plan(process) : std::nullopt;
+  for (const pid_t process : list_processes()) {
+    const auto agent = read_plan(process);
     if (!agent) continue;
     const wire::Card& card = agent->table.machines[agent->plan.machine.value];
     LocalJob& job = by_name[card.job];

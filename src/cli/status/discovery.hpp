@@ -29,5 +29,7 @@ struct LocalJob {
 };
 
 std::vector<LocalJob> find_local_jobs();
+/// Such a job of this user is not among those, as it cannot be read.
+bool has_agent_of_another_version();
 
 }  // namespace orrery::cli
