@@ -68,11 +68,13 @@ Outcome<Placement> place_alone(wire::Slot slot) {
   const auto given = given_phrase();
   if (!given) return tl::unexpected(given.error());
   const std::optional<std::string>& phrase = *given;
+  // A process that opens an endpoint before it joins has two agents, and they must be able to talk.
+  static const std::string own_phrase = random_phrase();
   const int errors = ::fcntl(STDERR_FILENO, F_GETFD) == 0 ? STDERR_FILENO : null_device;
   return choose_listen_address(phrase ? Reach::network : Reach::this_host)
       .and_then(AgentPost::open)
       .and_then([&](const AgentPost& post) {
-        return start_sole_agent(post, Secret(phrase.value_or(random_phrase())), slot, {}, errors);
+        return start_sole_agent(post, Secret(phrase.value_or(own_phrase)), slot, {}, errors);
       });
 }
 

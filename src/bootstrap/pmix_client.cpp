@@ -7,6 +7,7 @@
 
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/listen_address.hpp"
+#include "bootstrap/outside_job.hpp"
 #include "bootstrap/phrase.hpp"
 #include "bootstrap/pmix_library.hpp"
 
@@ -103,7 +104,8 @@ struct Notice {
     std::array<char, 64> agent_name{};
     std::array<char, 256> failure{};  ///< Why it can't join. All else then means nothing.
     Proof given_secret{};             ///< See `fingerprint_of`.
-    Secret drawn_secret;              ///< Rank 0's is the job's, if the user has given none.
+    Proof shared_secret{};            ///< The same, of the one that its endpoints would take.
+    Secret drawn_secret;              ///< Rank 0's is the job's, if the machines share none.
     SharedSettings settings;
     std::uint32_t unused = 0;
   };
@@ -150,11 +152,17 @@ struct Part {
   std::optional<std::string> phrase;
   SharedSettings settings;
   std::optional<AgentPost> post;  ///< A machine's first rank has one.
+  /// That of the endpoints which were opened before the join. It is the user's, if one is given.
+  Outcome<Secret> shared_secret = find_shared_secret();
 };
 
 /// Tells secrets apart, and none from any, without sending the user's own through PMIx.
 Proof fingerprint_of(const std::optional<std::string>& phrase) {
   return phrase ? Secret(*phrase).prove("fingerprint", {}) : Proof{};
+}
+
+Proof fingerprint_of(const Outcome<Secret>& secret) {
+  return secret ? secret->prove("fingerprint", {}) : Proof{};
 }
 
 Outcome<> require_same_secret(const Proof& given, pmix_rank_t rank, const Proof& first) {
@@ -183,6 +191,7 @@ Notice write_notice(const Outcome<Part>& part, std::vector<pmix_rank_t> ranks) {
   head.card.job = random_value<std::uint64_t>();
   part->post->name.copy(head.agent_name.data(), head.agent_name.size() - 1);
   head.given_secret = fingerprint_of(part->phrase);
+  head.shared_secret = fingerprint_of(part->shared_secret);
   head.drawn_secret = Secret(random_phrase());
   head.settings = part->settings;
   return notice;
@@ -215,15 +224,32 @@ Outcome<wire::JobTable> gather_table(Session& session, const Notice::Head& of_ra
   return wire::JobTable::decode(table.encode());
 }
 
+/// The one that endpoints take by themselves, if every machine has the same, so that those which
+/// were opened before the join can talk to those opened after it.
+Outcome<Secret> choose_secret(Session& session, const wire::JobTable& table, const Part& part,
+                              const Notice::Head& of_rank_0) {
+  for (pmix_rank_t rank = 0; rank < table.ranks.size(); ++rank) {
+    if (table.ranks[rank].slot.value != 0) continue;
+    const auto notice = read_notice(session, rank);
+    if (!notice) return tl::unexpected(notice.error());
+    const Proof& shared = notice->head.shared_secret;
+    if (shared == Proof{} || shared != of_rank_0.shared_secret) return of_rank_0.drawn_secret;
+  }
+  if (fingerprint_of(part.shared_secret) == of_rank_0.shared_secret) return part.shared_secret;
+  return failure("this rank finds another secret than the first of its machine; set {} for the job",
+                 Secret::variable);
+}
+
 Outcome<Placement> read_placement(Session& session, const std::vector<pmix_rank_t>& local,
-                                  const Part& part, const Notice::Head& of_rank_0) {
+                                  const wire::JobTable& table, const Part& part,
+                                  const Notice::Head& of_rank_0) {
   const auto slot = std::ranges::find(local, session.rank()) - local.begin();
   return require_same_secret(fingerprint_of(part.phrase), session.rank(), of_rank_0.given_secret)
       .and_then([&] { return read_notice(session, local[0]); })
-      .map([&](const Notice& own) {
-        return Placement{own.head.agent_name.data(),
-                         part.phrase ? Secret(*part.phrase) : of_rank_0.drawn_secret,
-                         {static_cast<std::uint16_t>(slot)}};
+      .and_then([&](const Notice& own) {
+        return choose_secret(session, table, part, of_rank_0).map([&](const Secret& secret) {
+          return Placement{own.head.agent_name.data(), secret, {static_cast<std::uint16_t>(slot)}};
+        });
       });
 }
 
@@ -281,7 +307,7 @@ Outcome<Placement> settle(Session& session, const std::vector<pmix_rank_t>& loca
   if (!of_rank_0) return tl::unexpected(of_rank_0.error());
   const auto table = gather_table(session, of_rank_0->head);
   if (!table) return tl::unexpected(table.error());
-  auto placement = read_placement(session, local, part, of_rank_0->head);
+  auto placement = read_placement(session, local, *table, part, of_rank_0->head);
   if (!placement || !part.post) return placement;
   const wire::MachineId machine = table->ranks[session.rank()].machine;
   return start_detached_agent({.post = *part.post,
