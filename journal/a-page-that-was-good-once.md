@@ -2,6 +2,8 @@
 
 **How it showed.** A buffer was used in a call, protected or unmapped, and passed again. The library crashed in its copy, where a fresh bad page gave `bad_buffer`.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The library remembered which pages it had found good, to keep the kernel off the path of a small message. Nothing tells it when they go.
 
 **Fix.** It remembers nothing, and asks the kernel in each call. Catching the fault instead would take a signal handler, which is the application's to set.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two ranks of one machine acknowledged every event, and still failed with `peer_died` in a group made of their addresses.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The library resolved the old addresses again, and the new agent refused them as history.
 
 **Fix.** With [the ledger](the-ledger.md), a name means the same to every agent of a launcher, so nothing is resolved again.

@@ -2,6 +2,8 @@
 
 **How it showed.** The metrics port was taken, and standard error was a file on a full disk, or a pipe whose reader had gone. The job ended with 134.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** `fmt::print` throws when its write fails, and nothing caught that.
 
 **Fix.** `agent::warn` ignores errors, and [doesn't wait](stalled-stderr-freezes-a-warning-agent.md) either.

@@ -3,6 +3,8 @@
 **How it showed.** After 65,535 endpoints had been opened and closed on a machine, every further `Endpoint::open` there failed. The same cause showed in `tests/promises`: on a machine that had rejoined, a
 new endpoint was reported as the successor of whoever had had its slot, and operations with it failed with `peer_returned`.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A rank's name for a peer was its machine and slot. So no slot could go to a second endpoint without that being taken for the first.
 
 **Fix.** A slot has tenures, told apart by the launcher's seat and by the generation. From the second on, an agent names the tenant with an alias in place of the machine, and translates names where

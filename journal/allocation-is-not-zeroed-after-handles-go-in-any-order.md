@@ -3,6 +3,8 @@
 **How it showed.** An `Allocation` was destroyed just before the request that received into it. The message landed in the next allocation. A send in that order would carry
 zeroes or another owner's bytes, and a remote write could land likewise through a `Region` that went last.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The arena cleared a range when it was freed, and reused it at once.
 
 **Fix.** The arena counts the requests and regions that use each allocation, and holds a freed one back until the last has ended. It is cleared at the next drop of a

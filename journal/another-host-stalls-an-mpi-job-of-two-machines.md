@@ -2,6 +2,8 @@
 
 **How it showed.** A third host sent one byte to a rank's port, and a job of 3 s had not ended after 20 s.
 
+**Found by.** The developer, while fixing a related bug.
+
 **Cause.** Open MPI's TCP transport accepts any connection, and blocks on half a greeting. It has no setting for whom to admit.
 
 **Fix.** A component of ours finds those listeners in Open MPI's event loop before they are first served, and attaches a socket filter that drops everything. Each rank

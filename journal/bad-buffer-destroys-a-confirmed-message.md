@@ -3,6 +3,8 @@
 **How it showed.** A receive whose buffer went bad after 8 KB failed with `bad_buffer`, and the mended call got the sender's next message. A sender whose message was being
 fetched was told `bad_buffer` itself. `Claim::receive` lost its message to any bad buffer.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The library checked only the 8 KB that it may copy itself. The agent found the rest bad after it had taken the message out of matching.
 
 **Fix.** The library checks the whole buffer, before anything is posted, and so for every protocol. It asks the kernel's map of the process, which touches no page:

@@ -2,6 +2,8 @@
 
 **How it showed.** One rank failed in a million contexts. The others came to the first of them later, and waited for ever.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** An endpoint remembered its last 4,096 closed contexts.
 
 **Fix.** None is forgotten. Consecutive contexts that blame the same member share an entry. A bound that merged distant entries would break fresh contexts between them.

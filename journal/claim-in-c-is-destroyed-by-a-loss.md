@@ -3,6 +3,8 @@
 **How it showed.** In `tests/promises`, a claim was received while its sender was cut off. The receive failed, and the message, whose send had succeeded,
 never came after the sender had resumed. A C++ program can ask its claim again, and a C program can't. The case held at 99c9612.
 
+**Found by.** The promise check.
+
 **Cause.** A claimed message no longer goes back into matching, and `orrery_receive_claimed` frees the claim whatever the outcome.
 
 The libfabric provider and MPI's component let go of their claims in the same way. Neither ever resumes with a lost peer, but both did so for a call that was only refused: a bad buffer, or

@@ -3,6 +3,8 @@
 **How it showed.** A rank claimed a sender's first message and received its second. The sender was lost and resumed. An ordinary receive then got the first
 message, and `Claim::receive` failed with the old loss.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A loss voided the claim, and set its message aside among the unclaimed ones. The return put them all through matching. The simulation's check
 only asked that no message be *received* twice, so it passed.
 

@@ -3,6 +3,8 @@
 **How it showed.** The connections between two live machines were reset once. The agents mended theirs, and the launchers killed every rank. A reset
 during the meeting ended a launcher under any policy.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The link between launchers was one TCP connection, whose end was taken for the end of the other side.
 
 **Fix.** The link now numbers its messages, keeps them until they are acknowledged, and outlives its connections. A machine dials again after a reset

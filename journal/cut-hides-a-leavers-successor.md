@@ -2,6 +2,8 @@
 
 **How it showed.** A rank left, and its machine was cut off. Its process then exited with a failure, and was restarted. A wildcard beyond the cut waited for the successor until the cut healed.
 
+**Found by.** The developer, while fixing a related bug.
+
 **Cause.** The peers know only that the rank has left. Its launcher announces the restart behind the cut.
 
 **Fix.** None is possible while both promises stand. Take a second job whose rank leaves, ends well, and has its machine switched off at the moment of the cut. The peers get exactly the same

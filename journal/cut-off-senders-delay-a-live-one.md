@@ -2,6 +2,8 @@
 
 **How it showed.** Fifty machines announced blocks to one rank and were cut off. A message of 300 KB from a live machine then took 98 ms, with a bound of 60.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Each silent source took its turn at the port's window, and held its part for 25 ms and four round trips.
 
 **Fix.** A source that has to wait, and has not been heard lately, is asked for 1 KB outside the window. If that lands on time, then what was asked for earlier and has not come is not in this port's queue.

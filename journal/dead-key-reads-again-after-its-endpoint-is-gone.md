@@ -2,6 +2,8 @@
 
 **How it showed.** An endpoint withdrew a region and was destroyed, and its process stored the old key in new records. A neighbour's next read with that key succeeded.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A direct read trusts a word of the owner's memory that holds the key. The words were on the heap, and went back to it with the endpoint. Readers hear nothing of a clean
 leave, so they kept the address.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Each dropped group kept 670 B in the agent, and was walked in every tick and for each envelope that went back at the cap.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Nothing undid an enrolment, and members were kept with the queues.
 
 **Fix.** The library dismisses a group's members when it is dropped. Receives that were waiting keep them. Members are kept apart from the queues, so a group that lives and is idle is not walked either.

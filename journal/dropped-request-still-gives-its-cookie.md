@@ -2,6 +2,8 @@
 
 **How it showed.** One thread dropped announced receives that nothing could match, and another got their cookies from `take_finished`.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Dropping cancelled the request and waited for it while it was still announced. Its completion listed it, until the drop took it off again.
 
 **Fix.** A drop takes the cookie back first.

@@ -2,6 +2,8 @@
 
 **How it showed.** A rank dropped a large send at its first contact with a machine, and sent another with the same tag. The receive for the first got the second.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** An abandoned send that was still in its line was thrown away when its turn came. So was one that came back from a receiver at the cap on envelopes,
 within a machine too. The receiver heard nothing in either case. The simulation's check of order excused a hole that was the sender's own doing.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A wrapper script began with `exec > >(FILTER)`, and printed 200,000 lines. The job ended with 0, and as few as 35,301 arrived.
 
+**Found by.** A tester of the fixes to the launcher and to security.
+
 **Cause.** The launcher read what was in the pipe when the job ended, and killed the filter along with the ranks' daemons.
 
 **Fix.** After its last rank, a machine waits while a rank's output is open and the rank's process group lives. It waits for the grace at most, not counting the time for which its

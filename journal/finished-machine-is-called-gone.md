@@ -3,6 +3,8 @@
 **How it showed.** Machine 0 had rejoined, and its rank ended last, during a cut of 1 s. Its launcher exited with 0, and the others with 1 and "machine 0 is gone",
 in 3 jobs of 3. With 20% of datagrams lost and no cut, 1 job of 14 went the same way.
 
+**Found by.** A tester of the fixes to the launcher and to security.
+
 **Cause.** An agent said once that it had finished, and exited. Without the hub, that datagram was the only word of it.
 
 **Fix.** An agent that knows how the job has ended says farewell in its beats. Unless its death stops the job, it stays until each machine that may need it has said

@@ -2,6 +2,8 @@
 
 **How it showed.** Two threads each made a buffer-only send and flushed. The receiver died. One flush reported the loss, and the other reported success.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The endpoint kept one error, and the first flush to wake took it away. It could also take the error of a send that was made after it began.
 
 **Fix.** `FlushLedger` gives a loss to every flush under way that covers the send, and to each that begins before one of those has returned. A flush leaves the losses of later sends to the next.

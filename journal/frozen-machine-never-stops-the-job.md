@@ -2,6 +2,8 @@
 
 **How it showed.** All processes of one machine were stopped, while its kernel went on. Under `stop`, the others waited for ever.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The launchers relied on TCP's keep-alive, which the frozen machine's kernel answered.
 
 **Fix.** Both ends of a link pulse twice a second, and end it after 15 s of silence. The time is counted in the listener's own pulses, so its own

@@ -3,6 +3,8 @@
 **How it showed.** A program that saves on SIGTERM was killed at once if a wrapper script had started it, or if the signal went to every process of
 the job.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The wrapper's death had its whole group killed. And a machine took the copies of one signal for a second.
 
 **Fix.** A machine adopts orphans, and waits for a rank's whole process group until the grace is over. It does so too if the wrapper dies of such a

@@ -2,6 +2,8 @@
 
 **How it showed.** At 1 Gbit/s, 200 machines each sent one message of 64 KB to the same machine, or one sent such a message to each of 200. A halo then took 104 ms, with a bound of 51.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Each control stream had a window of at least 80 KB, and nothing limited their sum. No sender can know what the others are about to send.
 
 **Fix.** Each machine has a share of 2.5 MB divided by the job's size. A stream's window starts at half of that, if that is under 80 KB. A message, read, write or declined payload that is longer than the share, and than 8 KB,

@@ -2,6 +2,8 @@
 
 **How it showed.** At 1 Gbit/s, 499 machines each exchange eight messages of 8 KB with one machine. Halos that follow take up to 1.95 of their bound. With 320 machines it is 1.2, and with 200 they are on time.
 
+**Found by.** The developer, while fixing a related bug.
+
 **Cause.** A small message needs no handshake, so the first on each link goes eagerly. That is 4 MB, or 33 ms, which no port's window knows of. The slices of the other seven queue on top.
 They are then probably taken for silent after 25 ms, which opens the window further, but that was not traced.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Eight ranks each sent 1,900 messages of 4 KB and then a halo. At 1 Gbit/s the halo took 500 ms, with a bound of 86.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Envelopes keep their order, and payloads of up to 8 KB stayed with them until 8 MB waited for one rank. Leaving them behind sooner would have made their sends wait for receives.
 
 **Fix.** In a backlog, a payload of 256 B or more stays behind if it would make others late: if a much shorter message waits for the same link, or if the other machine's acknowledgements say that

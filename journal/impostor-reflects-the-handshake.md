@@ -3,6 +3,8 @@
 **How it showed.** A machine crashed, and another user took its agent's port. A live agent dialled that port and believed the user, who held no secret.
 A receive succeeded with forged bytes, the user read a message of the job, and a send to the dead rank succeeded.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The acceptor's proof covered only the two openings, and every acceptor gives one to any caller. The impostor sent the dialler's opening to a live
 member, even to the dialler's own listener, and passed the answer back. The same worked against lanes, the meeting, `--rejoin` and `orrery status`.
 

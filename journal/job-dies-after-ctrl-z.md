@@ -2,6 +2,8 @@
 
 **How it showed.** A job of several simulated machines was suspended for 6 s. On waking, every machine took the others for unreachable.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The agents' leases ran on through the suspension.
 
 **Fix.** On one host, the SIGCONT that wakes an agent carries the suspension's length (`src/base/suspension.hpp`), and the agent leaves that time out

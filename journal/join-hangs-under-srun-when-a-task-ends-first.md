@@ -2,6 +2,8 @@
 
 **How it showed.** One task of `srun --mpi=pmix` exited before it had called `Job::join`. The other's join had not returned 10 s later.
 
+**Found by.** The developer, while fixing a related bug.
+
 **Cause.** The ranks meet in a PMIx fence, which waits for every task. Slurm lets a step run on when a task fails, and its PMIx server knows nothing of a task
 that never connected. No agent exists yet, and on that task's node no code of Orrery's may ever have run.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The first rank of one node could not listen, and its join failed. Every other rank's `Job::join` hung until the step was cancelled.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The failing rank returned before the PMIx fence, which waits for all. A bad setting or a failed arena skipped it too.
 
 **Fix.** A rank that can't join enters the fence all the same. A machine's first rank publishes its reason, and every join fails with that. Any other rank is

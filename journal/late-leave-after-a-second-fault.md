@@ -3,6 +3,8 @@
 **How it showed.** A rank left while one machine was cut off, and a second was cut off while it waited. The call took about 6 s, though it had
 its error after 3.5 s. The simulation showed late leaves without a flush too.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A leave waited until every linked machine had acknowledged it or was lost, and until its aborted transfers had their answers. So each new fault started another
 lease, and so did a machine that answered one ping and fell silent again. The library's flush had a clock of its own before all that.
 

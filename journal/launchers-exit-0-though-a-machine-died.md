@@ -3,6 +3,8 @@
 **How it showed.** One of three real machines lost its power while the ranks computed. The others finished within 15 s, and their launchers exited
 with 0 in silence.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Each launcher judged its own ranks only. Its agent exited with 0 once the others had finished or were lost, and never said which.
 An agent whose launcher was killed could even tell the others that it had finished, as it took the closing of its owner's socket for that news.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A rank left, with success, and its machine was switched off. A wildcard on a machine that never had business with it failed, and named it as unreachable.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A leave was told only to machines with a link. The others presumed the rank present, and lost it with its machine.
 
 **Fix.** A rank's leave opens links to its machine's neighbours and waits for them too. Whoever passes on a call to look at a machine adds which of its ranks have left (`Departures`), and

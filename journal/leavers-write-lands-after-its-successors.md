@@ -2,6 +2,8 @@
 
 **How it showed.** A rank left with a large write unfinished and was restarted. Its successor wrote to the same place, with success. A slice that had waited in a lossy lane then overwrote that.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** When a slot passed from a leaver to its successor, the target aborted only its reads from the leaver. The fence on lanes looks for writes that have failed, and this one had not.
 
 **Fix.** `Losses::succeed_leaver` aborts every pull from the leaver, so the fence replaces the connection before the successor is heard.

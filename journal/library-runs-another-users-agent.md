@@ -3,6 +3,8 @@
 **How it showed.** A user kept the library in `/tmp/job/lib`, and another made `/tmp/bin/orrery-agent`. The first user's program ran that file, with the job's
 secret.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The search climbed two folders from any file, though only the provider lies that deep, and checked no owner.
 
 **Fix.** The prefix is one folder up, or two from `lib/libfabric`. That alone would leave a library that lies directly in `/tmp/job` exposed. So each step from

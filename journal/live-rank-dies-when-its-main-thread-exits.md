@@ -3,6 +3,8 @@
 **How it showed.** A program's main thread called `pthread_exit`, and its other threads went on. At their next transfer of ordinary memory the rank got `agent_lost`,
 and its peers `peer_died`.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** `process_vm_readv` names a process by its main thread's id, and answers `ESRCH` once that thread has ended. The guard page failed in the same way, which
 counted as a death. The descriptor for `/proc/self/mem` would still have worked, but had been closed.
 

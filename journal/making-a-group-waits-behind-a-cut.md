@@ -3,6 +3,8 @@
 **How it showed.** In `tests/promises`, with `--workload endpoints`, a machine rejoined behind a lasting cut. `orrery_group_add` then blocked for 4 s and failed with `peer_unreachable`
 for its new endpoints, though making a group is promised to be local.
 
+**Found by.** The promise check.
+
 **Cause.** The first fix for [a live address that was refused](live-address-is-refused-as-dead.md) held the answer back until the new start had answered a challenge.
 
 **Fix.** The name is given at once, and is the one that the endpoint will have once its start is met. What waits is the operations, as on any first contact.

@@ -17,5 +17,8 @@ with nine pages of journal, and a9bdfc4 removes it. Its figures are medians of t
 **Why it was not adopted.** It was work for speed, and Larkspur's step did not gain. It passed the limit on memory, 14 of its 1.48 million simulated seeds failed, and `make faults` had a false loss.
 Its last changes had no second reader. And the [known bugs](README.md) were all traced in the older design.
 
+Its last run of CI failed, and only the tail of the log was kept, so the test is not known. All of its tests passed when they were run again under load, plain and under both sanitizers.
+So it was one that fails only now and then. Those that 99c9612 was known to have are mended.
+
 **What was taken from it.** The fixes for bugs that both designs have: [late leaves](late-leave-after-a-second-fault.md), [a flush that held back a loss](flush-holds-back-a-loss.md),
 and [sends that succeeded to a dead rank](send-succeeds-to-a-rank-that-is-dead.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** A rank sent a message, and behind a cut it left and was restarted 70 times. After the heal the receiver was told of a death, and the message was dropped.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A roster listed only the last 64 leavers of a slot. The incarnation that the receiver knew was not among them, so it counted as dead.
 
 **Fix.** A slot remembers all its leavers. Those that followed one another share one frame, from which the receiver picks the incarnation that it knows. The event of a

@@ -2,6 +2,8 @@
 
 **How it showed.** A rank died before `MPI_Allreduce`. Its neighbours in the tree got an error, and another survivor waited for them for ever.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Open MPI's collectives are directed messages, and only those that named the lost rank failed.
 
 **Fix.** Once a communicator has lost a member, every message of its collectives fails, pending or new. Killing a random rank inside each of 37 calls showed that

@@ -4,6 +4,8 @@
 their order with status 0, `MPI_Win_wait` returned before the data was there, `MPI_Win_lock_all` hung, and threads were refused. Over the provider, puts landed
 at the wrong place or rank.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The launcher selected Open MPI's `sm` and `pt2pt`, or `sm` and `rdma`. Each of them has bugs, and so has `ucx`, so no choice among them is right.
 
 **Fix.** A one-sided component of our own, `src/mpi/osc`, on both paths. An access is a record that its target carries out in order, in an MPI call or in a thread.

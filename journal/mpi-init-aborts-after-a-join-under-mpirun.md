@@ -2,6 +2,8 @@
 
 **How it showed.** A program called `Job::join` and then `MPI_Init`, which aborted with "getting local rank failed".
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The join ends its PMIx session. A client of libpmix 4.2 that connects for a second time no longer finds its facts in the server's shared memory.
 
 **Fix.** Having ended its session, the join sets `PMIX_MCA_gds=hash`, with which a later client in the process is sent a copy of those facts. Keeping the

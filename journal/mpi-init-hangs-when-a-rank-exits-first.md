@@ -3,6 +3,8 @@
 **How it showed.** One rank exited with 0 before `MPI_Init`, as a wrapper script may. The others waited there for ever, and the launcher said nothing. A crash
 under `continue` did the same.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** libpmix passes a fence on only once every local rank has entered it, and was never told that one had gone. The launcher broke fences only when all of
 a machine's ranks were over.
 

@@ -3,6 +3,8 @@
 **How it showed.** With `--mpi-transport provider`, 14 of 14 short, correct programs got wrong values, crashed or hung. A persistent send of a shifted type, and
 `MPI_Mrecv` into a strided buffer, gave wrong data with status 0.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** That path needed Open MPI's `cm`, `ofi` and `rdma` components, and the bugs are theirs. `ob1` over `btl/ofi` corrupts struct types instead.
 
 **Fix.** A messaging component of our own, in `src/mpi/pml`, with the one-sided component for the windows. Three choices in it:

@@ -3,6 +3,8 @@
 **How it showed.** A user exported `ORRERY_SECRET` and ran mpirun over two hosts. mpirun passes that variable to the local ranks only. The other host's agent
 listened on the network with a key of 32 zero bytes, and admitted an outsider. Every join succeeded.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Rank 0 left the secret in its PMIx notice at its default if it had the variable, and a rank without the variable took that field for the secret.
 
 **Fix.** Each notice has a fingerprint of the secret that the user gave, or says that there is none. Every rank compares all of them, and its own, with rank

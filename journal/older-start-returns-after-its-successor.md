@@ -3,6 +3,8 @@
 **How it showed.** A machine was started twice, the second time through a machine whose clock had stood still. A peer received from the second start. Then the first woke, and the peer went back to it:
 it received from the older incarnation, and dropped a message of the newer whose send had succeeded.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Starts are ordered by the job's age at their seats, which was too low for the second. A machine went over to any higher card that answered.
 
 **Fix.** A beat now says which start its sender was seated over, and how far its job age has jumped. A machine goes over to a higher card if that was seated over the present one, which needs no clock, or

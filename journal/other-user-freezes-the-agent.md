@@ -3,6 +3,8 @@
 **How it showed.** A user without the secret connected to the agent's local socket, and sent it the last descriptor of a TCP socket with unsent bytes and
 `SO_LINGER`. The agent stood still for as long as that user chose, and its ranks were lost.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The control thread closed the refused connection. That closed the descriptor in its queue, and the kernel lingered in that thread. Closing a listener
 with such a connection in its backlog did the same, as did a rank's closing its connection to another user's listener.
 

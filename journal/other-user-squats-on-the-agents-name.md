@@ -3,6 +3,8 @@
 **How it showed.** Programs that are started by hand with one secret find their agent under a name that is the same at every run. Another user read it in
 `/proc/net/unix`, and took it afterwards. From then on `Endpoint::open` failed for that secret on that host.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Abstract names are public and have no owner, and the election knew only one. Its connection also waited for ever at a listener with a full backlog.
 
 **Fix.** A process that can neither take the name nor reach an agent of its user there within 2 s starts an agent of its own, under a random name. That covers a

@@ -2,6 +2,8 @@
 
 **How it showed.** A job printed its results to a full disk. The launcher said nothing, and exited with 0.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A failed write only closed the rank's pipe, which a rank that writes no more never notices.
 
 **Fix.** Any error but a reader's leaving is a failure with the status 1, and is named. Under `stop` it ends the job. At the end the launcher also

@@ -2,6 +2,8 @@
 
 **How it showed.** A rank got SIGSTOP between its start and `Job::join`. Operations with it waited for as long as it was stopped, with no error or event.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The agent felt only the pulses of attached ranks, and the launcher told it of exits alone.
 
 **Fix.** The launcher also waits for stops and continuations, and tells the agent, and any successor of it. For a rank that has not attached, that stands in for the pulse, so the usual

@@ -3,6 +3,8 @@
 **How it showed.** A rank ended after the fence of its join, but before it had attached. Slurm let the others run on, and their receives from it hung for 120 s.
 The agents stayed for as long.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** An agent that no launcher owns heard of no exit, and gave a rank that long to attach.
 
 **Fix.** Every rank publishes its process id before the fence, or that its join has failed already. The machine's first rank hands those to the agent, which

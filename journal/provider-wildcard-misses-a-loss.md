@@ -3,6 +3,8 @@
 **How it showed.** A libfabric endpoint for both messages and remote memory lost its peer while it had no receive posted. It polled its queue. A receive from
 any source that it posted afterwards waited for ever.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The provider keeps a receive of its own for the notices of `fi_writedata`. That failed for the loss, and the provider acknowledged it in order to
 post the next, although the application had been told nothing.
 

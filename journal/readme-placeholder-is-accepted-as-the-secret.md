@@ -3,6 +3,8 @@
 **How it showed.** The README's lines for real machines, pasted as they stood, ran a job with the secret `...`. An outsider looked into it, and replaced one of
 its machines.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** `export ORRERY_SECRET=...` is valid shell, and any text that was not empty was accepted.
 
 **Fix.** The README's lines now make a secret. `bootstrap::check_phrase` refuses fewer than 8 characters, fewer than 4 different ones, text in angle brackets, a

@@ -2,6 +2,8 @@
 
 **How it showed.** A sender was killed during its leave, with a large message under way, and was restarted. The matched receive never completed.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A slice that can't be read from an exiting process makes its transfer wait for the news of that death, unless the slot is known to have been left. A leaver's death is
 never announced, and once the successor was known the slot no longer showed the leave.
 

@@ -3,6 +3,8 @@
 **How it showed.** Where `process_vm_writev` is denied, a receive succeeded into read-only and inaccessible pages. So did remote writes and atomics, and sends and reads took
 bytes from inaccessible ones.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** `/proc/self/mem` ignores the rights of private pages, and the library checked only the start of a buffer and the ends of a region.
 
 **Fix.** The library [checks the whole buffer](bad-buffer-destroys-a-confirmed-message.md). A region may be protected after it was exposed, so the rank also hands its

@@ -4,6 +4,8 @@
 Under `restart` they used up their restarts, which stopped every machine. Under `continue` the first launchers exited with the old rank's status, and the
 one that had rejoined with 0.
 
+**Found by.** A tester of the fixes to the launcher and to security.
+
 **Cause.** The old launcher still had its link, and the hub knew nothing of rejoins.
 
 **Fix.** An agent tells its launcher of each machine that has rejoined, and the launcher tells the hub. The hub ends the old start's link. The news comes from

@@ -2,6 +2,8 @@
 
 **How it showed.** A leave failed because the agent was gone. The program tried again, and got success.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Leaving an endpoint that was closed always succeeded.
 
 **Fix.** The session keeps the first result and gives it again.

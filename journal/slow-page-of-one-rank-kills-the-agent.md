@@ -2,6 +2,8 @@
 
 **How it showed.** A peer read one byte of a page that took 5 s to come in. All other ranks of that machine stood still, killed their agent after 3.5 s, and lost what it held.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The control thread made small copies itself, and slept in the rank's page fault. Nothing interrupts such a call, and none tells beforehand whether it would sleep.
 
 **Fix.** A *porter* makes each such call, on the control thread's core and through a buffer of its own. The control thread looks at it every millisecond. It goes on without a porter whose rank has died,

@@ -2,6 +2,8 @@
 
 **How it showed.** One rank posted 1,000 reads or writes of 64 KB. A read of 256 B by another rank of its machine then took 550 ms at 1 Gbit/s, with a bound of 58.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** All eager accesses towards one machine shared one first-come line. And lines took turns by operation, so each of many halos waited for a whole access.
 
 **Fix.** A `FairQueue` orders accesses by when they would end if all shared the link equally. It follows that ideal schedule exactly. Ordering by bytes served plus length would not do, as

@@ -3,6 +3,8 @@
 **How it showed.** While the reader of standard output paused, a failed rank did not stop the job, SIGTERM did nothing, and processes outlived a
 SIGKILL to `orrery`.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Event loops wrote the output themselves, under one lock for both streams of all processes.
 
 **Fix.** A thread for each file does the writing (`src/launch/printer.hpp`), and each file has its own lock. A rank's pipe is left unread while the

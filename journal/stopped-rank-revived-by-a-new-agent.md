@@ -2,6 +2,8 @@
 
 **How it showed.** Peers were told that the stopped rank had restarted. Sends to it succeeded, and receives from it hung.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A new agent listed every rank as present, and timed only those that had attached.
 
 **Fix.** [The ledger](the-ledger.md) says who had attached. Those are awaited: left out of rosters until they attach again, and declared stopped after a lease.

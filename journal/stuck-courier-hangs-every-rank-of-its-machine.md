@@ -2,6 +2,8 @@
 
 **How it showed.** A rank received a block into memory of which one page took 12 s to come in. After a second its machine stopped. A bystander's 8 bytes hung for 11 s, and then failed with `agent_lost`.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A copy worker waited for the courier's pipe. After a second without progress the connection was replaced, and `Lane::close` made the control thread wait for that worker.
 With spare cores, the control thread also took lanes' turns itself.
 

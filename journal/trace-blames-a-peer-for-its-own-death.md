@@ -2,6 +2,8 @@
 
 **How it showed.** `Trace.AJobThatHangsAndIsInterruptedStillLeavesOne` failed 8 of 266 runs under load, with the outcome `peer_died` for a receive that should have been unfinished.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** There were two. The sender could die of the signal first, and the outcome was then right. But with a sender that outlives the receiver, 8 of 300 runs still failed: an agent that
 saw the receiver die before it was ended itself closed that rank's operations with `peer_died`, and traced that.
 

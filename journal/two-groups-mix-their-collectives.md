@@ -2,6 +2,8 @@
 
 **How it showed.** Two groups shared a context and two members, which called their broadcasts in different orders. Each broadcast succeeded with the other's value.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** Both groups counted their collectives from 0, in the same private context, so their messages looked alike.
 
 **Fix.** The tag includes a fingerprint of the list of members: each one's job, machine and slot. That is the same however a member has made the group, and whichever incarnations its addresses name.

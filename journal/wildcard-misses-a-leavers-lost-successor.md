@@ -2,6 +2,8 @@
 
 **How it showed.** A rank returned 1 from `main`, and its machine was cut off before the successor had joined. The peer got no event, and its wildcard waited for as long as the cut lasted.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** The slot was known as left, and a leaver is not lost with its machine. Nothing said that it would be filled again.
 
 **Fix.** When the launcher announces the restart, the agent tells the whole job that a successor is due. A machine that then loses the link reports that successor as lost, and keeps the

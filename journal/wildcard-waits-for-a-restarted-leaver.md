@@ -2,6 +2,8 @@
 
 **How it showed.** A rank returned 1 from `main` and was restarted. Its successor's send succeeded, but the peer's wildcard neither matched nor failed.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A successor's messages are set aside until its event is acknowledged. After a death the failed wildcard makes the application look at its events. After a leave nothing did.
 
 **Fix.** Once such an event has been unacknowledged for 3 s, a wildcard that accepts one of those messages fails with `peer_returned`. At the cap on envelopes, where the message may be

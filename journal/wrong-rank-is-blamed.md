@@ -3,6 +3,8 @@
 **How it showed.** Rank 2 returned 42 from `main`, and the others failed for that reason. In about half of the runs the launcher named one of those,
 and exited with 1.
 
+**Found by.** The audit of 99c9612.
+
 **Cause.** A rank leaves the job before its process ends, so its victims can exit first. The first to be reaped was blamed, and the stop could kill
 the culprit on its way out.
 
