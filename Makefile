@@ -29,7 +29,7 @@ SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target
 MAKEFLAGS += --no-print-directory
 
 .PHONY: all product demo install deb test cases fuzz compare faults promises
-.PHONY: format check-format check-layers check-faults lint packages clean
+.PHONY: format check-format check-layers check-lists check-faults lint packages clean
 
 all: build-release
 
@@ -49,7 +49,7 @@ deb: product
 	cd build/release && cpack
 
 test: packages
-	@$(SIDE_BY_SIDE) check-format check-layers lint $(PRESETS:%=build-%)
+	@$(SIDE_BY_SIDE) check-format check-layers check-lists lint $(PRESETS:%=build-%)
 	@$(SIDE_BY_SIDE) $(PRESETS:%=test-%)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
@@ -83,6 +83,9 @@ check-format: packages
 
 check-layers: packages
 	@/usr/bin/python3 tools/check_layers.py
+
+check-lists: packages
+	@/usr/bin/python3 tools/list_bugs.py --check
 
 lint: configure-release
 	@tools/lint.sh build/release '$(FILES)' $(JOBS)
