@@ -16,6 +16,14 @@ Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor whic
   return index < files.size() ? std::move(files[index]) : Descriptor{};
 }
 
+bool has_descriptor_left() {
+  return static_cast<bool>(make_doorbell());
+}
+
+bool has_address_space_limit() {
+  return address_space_limit() != UINT64_MAX;
+}
+
 /// The next caller of this user's, and its process. Turning strangers away takes a thread, so it is
 /// done for many at a time, or a flood of them would hold up the ranks that queue behind.
 std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener) {
@@ -69,6 +77,7 @@ void Sessions::on_event(Token token) {
   if (token.source == Source::applicant) {
     if (auto applicant = applicants_.extract(token.number))
       hear_applicant(std::move(applicant.mapped()));
+    if (!spare_) spare_ = make_doorbell();
   } else if (by_id_[token.number]) {
     // A rank sends nothing after attaching, so any event means that the rank is gone.
     end(*by_id_[token.number]);
@@ -208,6 +217,8 @@ void Sessions::stop_listening() {
 }
 
 void Sessions::greet_applicant() {
+  // A caller that can't even be accepted would wait in vain, and wake this thread without end.
+  if (!has_descriptor_left()) spare_ = {};
   auto [socket, process] = accept_past_strangers(listener_);
   if (!socket) return;
   const wire::AttachChallenge challenge{.agent_process = ::getpid(),
@@ -280,7 +291,9 @@ Outcome<Mapping> Sessions::map_arena(const Descriptor& file) const {
   std::uint64_t wanted = length_of(file).value_or(0);
   for (const core::SessionId id : active_) wanted += by_id_[id.value]->memory.arena_bytes();
   if (wanted > address_space_limit() / 2) return Mapping{};
-  return Mapping::of_shared_memory(file);
+  auto mapping = Mapping::of_shared_memory(file);
+  if (!mapping && has_address_space_limit()) return Mapping{};
+  return mapping;
 }
 
 tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
@@ -295,9 +308,13 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
   if (request.settings != SharedSettings::of(settings_))
     return tl::unexpected(AttachRefusal::other_settings);
 
+  // The kernel drops the descriptors that there is no room for.
+  if (files.size() <= static_cast<std::size_t>(AttachDescriptor::arena) && !has_descriptor_left())
+    return tl::unexpected(AttachRefusal::agent_at_limit);
   auto channel = Mapping::of_shared_memory(take_file(files, AttachDescriptor::channel));
   auto arena = map_arena(take_file(files, AttachDescriptor::arena));
   auto process = open_process(applicant.process);
+  if (!channel && has_address_space_limit()) return tl::unexpected(AttachRefusal::agent_at_limit);
   if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
     return tl::unexpected(AttachRefusal::bad_memory);
   }

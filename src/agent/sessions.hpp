@@ -103,6 +103,7 @@ class Sessions {
   Poller doorbells_;  ///< Watches nothing else.
   Descriptor own_process_;
   Descriptor table_file_;
+  Descriptor spare_ = make_doorbell();  ///< Makes way for a caller that has to be refused.
   std::map<std::uint64_t, Applicant> applicants_;
   std::uint64_t last_applicant_ = 0;
   std::vector<std::unique_ptr<Session>> by_id_;

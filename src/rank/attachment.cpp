@@ -39,6 +39,9 @@ Step judge(wire::AttachRefusal refusal) {
     case bad_memory: return lasting("the agent cannot reach this process's memory");
     case agent_finished: return passing("the agent has finished");
     case other_settings: return lasting("the agent has other settings");
+    case agent_at_limit:
+      return lasting(
+          "the agent has no descriptor or address space left; see `ulimit -n` and `ulimit -v`");
   }
   return lasting("the agent refuses for a reason unknown to this version of Orrery");
 }

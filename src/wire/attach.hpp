@@ -53,6 +53,7 @@ enum class AttachRefusal : std::uint8_t {
   bad_memory,
   agent_finished,
   other_settings,  ///< The reply's address holds the agent's settings.
+  agent_at_limit,  ///< Of its descriptors or its address space.
 };
 
 /// Agent to rank, with the descriptors below unless it refuses.
