@@ -377,6 +377,10 @@ void Puller::finish(PoolIndex index) {
   Pull& pull = transfer.pull;
   Machine& machine = directory_[pull.report.peer.machine];
   const Protocol protocol = transfer.all_registered ? Protocol::pull : Protocol::pipeline;
+  // An address can tell one endpoint of its source's death while the link is still up.
+  const Estrangement* loss = pull.endpoint->estrangement(pull.report.peer);
+  if (loss != nullptr && pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::none)
+    transfer.failure = loss->cause;
   if (transfer.failure == Cause::none) {
     environment_.count_received(protocol, pull.target.length,
                                 pull.purpose == Pull::Purpose::receive);

@@ -58,6 +58,22 @@ TEST_P(UnmetStart, ItsAddressIsNamedAtOnceAndAHarmlessCutFailsNothing) {
   EXPECT_EQ(std::ranges::count(rank.reports, name, &wire::PeerReport::peer), 0);
 }
 
+TEST(Resolver, NoMessageIsDeliveredOnceAnAddressHasToldOfItsSendersDeath) {
+  Simulated world({.machines = 2, .network = {.latency = 10ms}});
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  world.talk(sender, receiver);
+  sender.send(receiver.id(), {.protocol = Protocol::pipeline});
+  world.run_for(100ms);
+  const Operation& receive = receiver.receive(sender.id(), {});
+  world.run_for(15ms);
+  // The payload is on its way.
+  world.crash(1, false);
+  receiver.resolve(*world.replace_agent(1).attach({0}, true));
+  ASSERT_EQ(receiver.reports.size(), 1U);
+  EXPECT_EQ(world.outcome(receive), Cause::peer_died);
+}
+
 TEST_P(UnmetStart, BehindALastingCutItsEndpointIsLostAndThenResumes) {
   for (const bool agent_is_replaced : {false, true}) {
     Unmet scene(GetParam());
