@@ -209,6 +209,11 @@ struct Store {
   Agent::Slow slow = Agent::Slow::porter;
 };
 
+void PrintTo(const Store& store, std::ostream* out) {
+  *out << (store.request.mode == AccessMode::write ? "write of " : "atomic of ")
+       << store.request.length;
+}
+
 /// A write or atomic from the other machine that gets stuck for longer than a whole fault.
 class StuckStore : public testing::TestWithParam<Store> {
  protected:
