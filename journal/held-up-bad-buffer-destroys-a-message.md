@@ -15,4 +15,4 @@ which would harm correct programs for the sake of one that unmaps a posted buffe
 
 **Cost.** An eager send of over 8 KB to a waiting receive of a rank that is held up ends only after the holdup.
 
-**Test.** `HeldUp.ABadBufferLeaves*`, `HeldUp.NoSendSucceedsIntoABadBuffer` and `HeldUp.AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage`.
+**Test.** `HeldUp.ABadBufferLeaves*`, `HeldUp.NoSendSucceedsIntoABadBuffer` and `HeldUp.AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage`. The case of this name shows what is left, and is expected to fail.
