@@ -78,7 +78,15 @@ bool Communicator::refuses(int rank, int tag, const Peers& peers) const {
   if (is_collective(tag) && broken_) return true;
   if (rank == MPI_PROC_NULL) return false;
   if (rank != MPI_ANY_SOURCE) return peers.is_lost(in_world(rank));
-  return lost_ > reported_ || (lost_ > 0 && lost_ >= others_);
+  return lost_ > reported_.size() || (lost_ > 0 && lost_ >= others_);
+}
+
+void Communicator::note_report(int rank, int tag, const Peers& peers) {
+  if (is_collective(tag) && !reported_.empty()) return;
+  const bool names_one = !is_collective(tag) && rank != MPI_ANY_SOURCE;
+  for (const Rank member : names_one ? std::span(named_).subspan(rank, 1) : std::span(named_)) {
+    if (peers.is_lost(member)) reported_.insert(member);
+  }
 }
 
 }  // namespace orrery::mpi::pml

@@ -57,8 +57,9 @@ class Communicator {
   /// Whether a call with this rank and tag fails without being posted.
   /// A wildcard does until some call has reported the loss, and for good if nobody else is left.
   [[nodiscard]] bool refuses(int rank, int tag, const Peers& peers) const;
-  /// A call has failed for a loss.
-  void note_report() { reported_ = lost_; }
+  /// A call with this rank and tag has failed for a loss. One that names a rank tells of that rank
+  /// alone. A collective fails for good, so it tells nothing once any loss has been reported.
+  void note_report(int rank, int tag, const Peers& peers);
 
   /// As Open MPI has chosen them.
   mca_coll_base_comm_coll_t unchecked_collectives{};
@@ -72,7 +73,7 @@ class Communicator {
   std::vector<Rank> members_;  ///< The same for both groups, in order.
   std::size_t others_ = 0;     ///< How many of `named_` are not this rank.
   std::size_t lost_ = 0;       ///< How many of `named_`.
-  std::size_t reported_ = 0;
+  std::set<Rank> reported_;    ///< Those of the lost ones that some call has told of.
   std::atomic<bool> broken_ = false;
 };
 

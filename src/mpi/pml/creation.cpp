@@ -30,7 +30,7 @@ std::uint64_t purpose_of(MPI_Comm comm, int tag) {
 }
 
 tl::unexpected<int> report_loss(MPI_Comm parent) {
-  Messenger::instance->note_report(parent);
+  Messenger::instance->note_report(parent, MPI_PROC_NULL, some_collective_tag);
   return tl::unexpected(error_of_loss);
 }
 

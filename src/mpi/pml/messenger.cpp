@@ -133,15 +133,15 @@ bool Messenger::refuses(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
   take_news();
   if (!Communicator::of(comm)->refuses(rank, tag, *peers_)) return false;
-  Communicator::of(comm)->note_report();
+  Communicator::of(comm)->note_report(rank, tag, *peers_);
   ++failures_;
   return true;
 }
 
-void Messenger::note_report(MPI_Comm comm) {
+void Messenger::note_report(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
   take_news();
-  Communicator::of(comm)->note_report();
+  Communicator::of(comm)->note_report(rank, tag, *peers_);
   ++failures_;
 }
 
@@ -226,7 +226,7 @@ void Messenger::end(Transfer& transfer) {
       abandon_broken_collectives();
     }
     if (transfer.owned()) {
-      home.note_report();
+      home.note_report(transfer.call().peer, transfer.call().tag, *peers_);
       ++failures_;
     }
   }

@@ -36,7 +36,7 @@ class Messenger {
   /// Whether a call fails for a loss without being posted. It must then report that.
   bool refuses(MPI_Comm comm, int rank, int tag);
   /// For a call that has failed by itself, and is about to say so.
-  void note_report(MPI_Comm comm);
+  void note_report(MPI_Comm comm, int rank, int tag);
   /// How many calls and transfers have reported a loss.
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
   Result<Claim> claim(MPI_Comm comm, int rank, int tag);

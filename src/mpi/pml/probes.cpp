@@ -63,7 +63,7 @@ int look(const Probe& probe, Timeout timeout, int* found) {
     opal_progress();
     return OMPI_SUCCESS;
   }
-  Messenger::instance->note_report(probe.comm);
+  Messenger::instance->note_report(probe.comm, probe.from, probe.tag);
   return error_of_loss;
 }
 
