@@ -36,15 +36,18 @@ Transfer& make(const Call& call, bool persistent) {
   return *transfer;
 }
 
-/// A program learns of a failure when it waits. A collective learns at once, as it may not look.
+/// A program learns of a loss when it waits. A collective learns at once, as it may not look. So
+/// does anybody whose call has found no room: it may free the request, and later ones would go on.
 int begin(const Call& call, MPI_Request* request) {
   Transfer& transfer = make(call, false);
   *request = &transfer;
   Messenger::instance->start(transfer);
-  const bool refused = has_ended(&transfer) && transfer.failed_for_loss();
-  if (!refused || !is_collective(call.tag)) return OMPI_SUCCESS;
+  const int error = has_ended(&transfer) ? transfer.req_status.MPI_ERROR : MPI_SUCCESS;
+  const bool refused =
+      error == MPI_ERR_NO_MEM || (error == error_of_loss && is_collective(call.tag));
+  if (!refused) return OMPI_SUCCESS;
   release(request);
-  return error_of_loss;
+  return error;
 }
 
 void free_message(MPI_Message message) {

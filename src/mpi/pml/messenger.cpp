@@ -70,10 +70,11 @@ void Messenger::start(Transfer& transfer) {
   transfer.activate();
   if (transfer.needs_carrier()) return start_carrier(transfer);
   if (!transfer.prepare()) return transfer.complete();
-  while (try_to_post(transfer) == Transfer::Posted::no_room) opal_progress();
+  post(transfer);
 }
 
-/// The carrier has a copy of the data, and nobody waits for it.
+/// The carrier has a copy of the data, and nobody waits for it. So if it can't be posted, that is
+/// the error of the program's own request.
 void Messenger::start_carrier(Transfer& transfer) {
   const Call& call = transfer.call();
   auto* carrier = new Transfer(call, false);
@@ -82,13 +83,19 @@ void Messenger::start_carrier(Transfer& transfer) {
   carrier->disown();
   if (refuses(call.comm, call.peer, call.tag)) {
     transfer.req_status.MPI_ERROR = error_of_loss;
-  } else if (!carrier->prepare()) {
+  } else if (!carrier->prepare() || post(*carrier) == Transfer::Posted::ended) {
     transfer.req_status.MPI_ERROR = carrier->req_status.MPI_ERROR;
-  } else {
-    while (try_to_post(*carrier) == Transfer::Posted::no_room) opal_progress();
+    if (carrier->failed_for_loss()) note_report(call.comm, call.peer, call.tag);
   }
   carrier->let_go();
   transfer.complete();
+}
+
+Transfer::Posted Messenger::post(Transfer& transfer) {
+  for (;; opal_progress()) {
+    const Transfer::Posted posted = try_to_post(transfer);
+    if (posted != Transfer::Posted::no_room) return posted;
+  }
 }
 
 /// Buffer-only sends take some of the endpoint's requests too. Those come back without the

@@ -52,6 +52,8 @@ class Messenger {
  private:
   class Visit;
 
+  /// Waits for room, if that may come.
+  Transfer::Posted post(Transfer& transfer);
   Transfer::Posted try_to_post(Transfer& transfer);
   void start_carrier(Transfer& transfer);
 
