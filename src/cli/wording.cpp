@@ -14,8 +14,9 @@ constexpr std::size_t ranges_shown = 6;
 
 Label mpi_label(Tag tag, std::uint64_t ignore) {
   const auto number = static_cast<std::int32_t>(tag.value);
-  Label label{fmt::format("communicator {}", tag.value >> wire::mpi_communicator_shift),
-              std::to_string(number)};
+  // The bits above the communicator's number tell its successive uses apart.
+  const auto communicator = static_cast<std::uint16_t>(tag.value >> wire::mpi_communicator_shift);
+  Label label{fmt::format("communicator {}", communicator), std::to_string(number)};
   if (static_cast<std::uint32_t>(ignore) != 0) {
     label.tag = "any";
   } else if (number < 0) {

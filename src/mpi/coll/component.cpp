@@ -24,6 +24,8 @@ int initialize(bool /*progress_threads*/, bool /*threads*/) {
 mca_coll_base_module_t* offer_module(MPI_Comm /*comm*/, int* priority) {
   mca_coll_base_module_t* module = OBJ_NEW(mca_coll_base_module_t);
   module->coll_module_enable = [](mca_coll_base_module_t* /*module*/, MPI_Comm comm) -> int {
+    // This is the last step in the making of a communicator.
+    pml::Communicator::of(comm)->failures_after_making = pml::Messenger::instance->failures();
     check_collectives(comm);
     return OMPI_SUCCESS;
   };

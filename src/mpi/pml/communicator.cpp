@@ -7,6 +7,10 @@
 namespace orrery::mpi::pml {
 namespace {
 
+/// A communicator's number has 16 bits.
+constexpr int generation_shift = wire::mpi_communicator_shift + 16;
+constexpr std::uint64_t any_generation = ~std::uint64_t{0} << generation_shift;
+
 /// If two sets get the same context, a wildcard in one may fail for a loss in the other.
 Context context_for(std::span<const Rank> members) {
   return {wire::first_mpi_context +
@@ -35,7 +39,8 @@ std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed) {
   return hash;
 }
 
-std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& peers) {
+std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& peers,
+                                                   Generations& generations) {
   std::unique_ptr<Communicator> made(new Communicator);
   made->number_ = comm->c_contextid;
   made->named_ = ranks_in_world(comm->c_remote_group);
@@ -44,6 +49,7 @@ std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& p
   if (OMPI_COMM_IS_INTER(comm)) std::ranges::copy(made->named_, std::back_inserter(made->members_));
   std::ranges::sort(made->members_);
   if (made->members_.front() == no_rank) return nullptr;
+  made->generation_ = generations.next(hash_of(made->members_, made->number_));
 
   auto group = peers.world().subgroup(context_for(made->members_), made->named_);
   if (!group) return nullptr;
@@ -53,7 +59,8 @@ std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& p
 }
 
 Tag Communicator::tag_for(int tag) const {
-  return {std::uint64_t{number_} << wire::mpi_communicator_shift | static_cast<std::uint32_t>(tag)};
+  return {std::uint64_t{generation_} << generation_shift |
+          std::uint64_t{number_} << wire::mpi_communicator_shift | static_cast<std::uint32_t>(tag)};
 }
 
 TagFilter Communicator::filter_for(int tag) const {
@@ -61,7 +68,7 @@ TagFilter Communicator::filter_for(int tag) const {
 }
 
 void Communicator::discard_messages() const {
-  while (group_.claim(any_source, {tag_for(0), UINT32_MAX})) continue;
+  while (group_.claim(any_source, {tag_for(0), any_generation | UINT32_MAX})) continue;
 }
 
 void Communicator::review(const Peers& peers) {

@@ -1,14 +1,16 @@
 // What the component keeps for one of MPI's communicators.
 //
-// Its number is part of each tag, and that alone keeps its messages apart. The context comes from
-// who its members are. So the agent fails a wildcard for the loss of those and no others, however
-// often Open MPI has used the number before.
+// Its number is part of each tag, which keeps its messages apart from those of all that exist
+// beside it. So is its generation, for those that came before. The context comes from who its
+// members are. So the agent fails a wildcard for the loss of those and no others, however often
+// Open MPI has used the number before.
 #pragma once
 
 #include <atomic>
 #include <memory>
 
 #include "mpi/open_mpi.hpp"
+#include "mpi/pml/generations.hpp"
 #include "mpi/pml/peers.hpp"
 
 namespace orrery::mpi::pml {
@@ -28,7 +30,8 @@ std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed);
 class Communicator {
  public:
   /// Null if the agent refuses, or if a member is of another job.
-  static std::unique_ptr<Communicator> create(MPI_Comm comm, const Peers& peers);
+  static std::unique_ptr<Communicator> create(MPI_Comm comm, const Peers& peers,
+                                              Generations& generations);
   /// Open MPI has a place for this in its own communicator.
   static Communicator* of(MPI_Comm comm) {
     return reinterpret_cast<Communicator*>(comm->c_pml_comm);
@@ -42,7 +45,7 @@ class Communicator {
   [[nodiscard]] Tag tag_for(int tag) const;
   /// MPI_ANY_TAG doesn't match the collectives' messages.
   [[nodiscard]] TagFilter filter_for(int tag) const;
-  /// Drops the messages that have arrived and were never received.
+  /// Drops the messages that have arrived and were never received, also of earlier generations.
   void discard_messages() const;
 
   // Losses.
@@ -61,6 +64,11 @@ class Communicator {
   /// alone. A collective fails for good, so it tells nothing once any loss has been reported.
   void note_report(int rank, int tag, const Peers& peers);
 
+  /// How many failures the messenger had counted when the making began here, and when it ended. If
+  /// those differ, another member may not have come as far as this one.
+  std::uint64_t failures_before_making = 0;
+  std::optional<std::uint64_t> failures_after_making;
+
   /// As Open MPI has chosen them.
   mca_coll_base_comm_coll_t unchecked_collectives{};
 
@@ -69,6 +77,7 @@ class Communicator {
 
   Group group_;
   std::uint32_t number_ = 0;
+  std::uint16_t generation_ = 0;
   std::vector<Rank> named_;    ///< The ranks in the world of the members of `group_`.
   std::vector<Rank> members_;  ///< The same for both groups, in order.
   std::size_t others_ = 0;     ///< How many of `named_` are not this rank.

@@ -57,7 +57,8 @@ bool meet_all_ranks() {
 }
 
 /// Where the making of a communicator has failed, Open MPI leaves the parent in the table under the
-/// new number too, and would free it twice. Numbers up to 2 are those of its built-in ones.
+/// new number too, and would free it twice. A retired number has a stand-in. Numbers up to 2 are
+/// those of its built-in ones.
 void forget_failed_communicators() {
   for (int number = 3; number < opal_pointer_array_get_size(&ompi_mpi_communicators); ++number) {
     if (Messenger::instance->has_communicator(number)) continue;

@@ -41,8 +41,9 @@ Result<> Messenger::meet(std::span<const Address> addresses) {
 
 bool Messenger::add(MPI_Comm comm) {
   const Visit visit(*this);
-  std::unique_ptr<Communicator> made = Communicator::create(comm, *peers_);
+  std::unique_ptr<Communicator> made = Communicator::create(comm, *peers_, generations_);
   if (made == nullptr) return false;
+  made->failures_before_making = failures_;
   if (OMPI_COMM_IS_INTER(comm) && Communicator::of(comm->c_local_comm) != nullptr) {
     Communicator::of(comm->c_local_comm)->share_fate_of(*made, *peers_);
   }
@@ -51,12 +52,15 @@ bool Messenger::add(MPI_Comm comm) {
   return true;
 }
 
-/// What was never received must not be found by the next communicator that gets this number.
 void Messenger::remove(MPI_Comm comm) {
   const Visit visit(*this);
   if (Communicator::of(comm) == nullptr) return;
   take_news();
-  Communicator::of(comm)->discard_messages();
+  const Communicator& home = *Communicator::of(comm);
+  home.discard_messages();
+  if (home.failures_after_making.value_or(failures_) != home.failures_before_making) {
+    Generations::retire_number(comm);
+  }
   communicators_.erase(comm);
   comm->c_pml_comm = nullptr;
 }

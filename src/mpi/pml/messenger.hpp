@@ -69,6 +69,7 @@ class Messenger {
   std::mutex mutex_;
   Endpoint endpoint_;
   std::optional<Peers> peers_;
+  Generations generations_;
   std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
   std::unordered_set<Transfer*> under_way_;
   std::vector<Transfer*> ended_;  ///< Open MPI has yet to be told.

@@ -1,0 +1,27 @@
+// Tells apart the communicators that have had the same number and members, one after the other.
+//
+// Each member counts them for itself. The counts agree as long as every making gets as far as the
+// count at all members, or at none. Where that is in doubt, the number is never used again.
+#pragma once
+
+#include <cstdint>
+#include <unordered_map>
+
+#include "mpi/open_mpi.hpp"
+
+namespace orrery::mpi::pml {
+
+class Generations {
+ public:
+  /// `lineage` is a hash of the number and the members. The count may wrap, since each generation
+  /// drops what is left of all the earlier ones.
+  std::uint16_t next(std::uint64_t lineage) { return counts_[lineage]++; }
+
+  /// Keeps Open MPI from giving out the number of a communicator that it is destroying.
+  static void retire_number(MPI_Comm comm);
+
+ private:
+  std::unordered_map<std::uint64_t, std::uint16_t> counts_;
+};
+
+}  // namespace orrery::mpi::pml
