@@ -67,8 +67,12 @@ TagFilter Communicator::filter_for(int tag) const {
   return tag == MPI_ANY_TAG ? TagFilter(tag_for(0), INT32_MAX) : TagFilter(tag_for(tag));
 }
 
-void Communicator::discard_messages() const {
-  while (group_.claim(any_source, {tag_for(0), any_generation | UINT32_MAX})) continue;
+void Communicator::discard_messages(Peers& peers) const {
+  while (auto claim = group_.claim(any_source, {tag_for(0), any_generation | UINT32_MAX})) {
+    const Completion message = claim->message();
+    if ((message.immediate & synchronous_bit) == 0 || message.peer == no_rank) continue;
+    peers.reject(in_world(message.peer.value), std::move(*claim));
+  }
 }
 
 void Communicator::review(const Peers& peers) {

@@ -45,8 +45,12 @@ class Communicator {
   [[nodiscard]] Tag tag_for(int tag) const;
   /// MPI_ANY_TAG doesn't match the collectives' messages.
   [[nodiscard]] TagFilter filter_for(int tag) const;
-  /// Drops the messages that have arrived and were never received, also of earlier generations.
-  void discard_messages() const;
+
+  // The rest need the messenger's lock.
+
+  /// Drops the messages that have arrived and were never received, also of earlier generations. The
+  /// sends of synchronous ones fail.
+  void discard_messages(Peers& peers) const;
 
   // Losses.
 

@@ -1,5 +1,6 @@
 #include "mpi/pml/messenger.hpp"
 
+#include <algorithm>
 #include <array>
 
 #include "wire/commands.hpp"
@@ -32,6 +33,11 @@ class Messenger::Visit {
   std::unique_lock<std::mutex> held_;
 };
 
+/// The claims of rejected messages must outlast the leave, which fails their sends.
+Messenger::~Messenger() {
+  static_cast<void>(endpoint_.leave());
+}
+
 Result<> Messenger::meet(std::span<const Address> addresses) {
   const Visit visit(*this);
   return endpoint_.group(wire::fabric_notice_context, addresses).map([&](Group world) {
@@ -57,7 +63,7 @@ void Messenger::remove(MPI_Comm comm) {
   if (Communicator::of(comm) == nullptr) return;
   take_news();
   const Communicator& home = *Communicator::of(comm);
-  home.discard_messages();
+  home.discard_messages(*peers_);
   if (home.failures_after_making.value_or(failures_) != home.failures_before_making) {
     Generations::retire_number(comm);
   }
@@ -184,7 +190,7 @@ bool Messenger::wind_down() {
   for (Transfer* transfer : under_way_) {
     if (!transfer->sending()) transfer->cancel(*peers_);
   }
-  for (const auto& [comm, communicator] : communicators_) communicator->discard_messages();
+  for (const auto& [comm, communicator] : communicators_) communicator->discard_messages(*peers_);
   return true;
 }
 
@@ -209,6 +215,7 @@ void Messenger::collect() {
 void Messenger::take_news() {
   const Peers::News news = peers_->take_news();
   for (const Recall& recall : news.recalls) serve(recall);
+  for (const Rejection& rejection : news.rejections) serve(rejection);
   if (!news.losses) return;
   for (const auto& [comm, communicator] : communicators_) communicator->review(*peers_);
   abandon_broken_collectives();
@@ -224,6 +231,17 @@ void Messenger::serve(const Recall& recall) {
   const bool is_first = first && first->immediate == recall.serial &&
                         home->in_world(recall.sender.value) == recall.sender_in_world;
   peers_->answer(recall, is_first && group.claim(recall.sender, tag));
+}
+
+/// Unless a loss has sent the receiver to MPI_Finalize, it has freed the communicator.
+void Messenger::serve(const Rejection& rejection) {
+  const auto found = std::ranges::find(under_way_, rejection.serial, &Transfer::serial);
+  if (found != under_way_.end()) {
+    Transfer& transfer = **found;
+    transfer.abandon(peers_->any_lost() ? error_of_loss : MPI_ERR_COMM);
+    end(transfer);
+  }
+  peers_->confirm(rejection);
 }
 
 /// A collective that has failed frees its buffers without waiting for its other messages, so those

@@ -21,6 +21,7 @@ class Messenger {
   static inline Messenger* instance = nullptr;
 
   explicit Messenger(Endpoint endpoint) : endpoint_(std::move(endpoint)) {}
+  ~Messenger();
 
   /// Comes before all else but `progress`. There is an address for each rank of the world.
   Result<> meet(std::span<const Address> addresses);
@@ -63,6 +64,7 @@ class Messenger {
   void collect();
   void take_news();
   void serve(const Recall& recall);
+  void serve(const Rejection& rejection);
   void end(Transfer& transfer);
   void abandon_broken_collectives();
 

@@ -8,14 +8,22 @@ namespace {
 
 /// The answer to a recall has the message's serial as its tag, and serials start at 1.
 constexpr Tag notice_tag{0};
+/// The confirmation of a rejection has this bit beside the serial.
+constexpr std::uint64_t confirmation_bit = std::uint64_t{1} << 61;
 /// The tags of assemblies have this bit, which no serial reaches.
 constexpr std::uint64_t assembly_bit = std::uint64_t{1} << 63;
 /// The immediate of a notice. One of a cut lists the ranks that its sender has lost.
 constexpr std::uint64_t notice_of_cut = 0;
 constexpr std::uint64_t notice_of_recall = 1;
+constexpr std::uint64_t notice_of_rejection = 2;
 
 bool is_own_loss(Cause cause) {
   return cause == Cause::self_stopped || cause == Cause::agent_lost;
+}
+
+/// After a failure the claim stays, since a sender that was only cut off may not have heard.
+bool is_confirmed(Request& confirmation) {
+  return confirmation.test() && confirmation.wait().has_value();
 }
 
 }  // namespace
@@ -31,6 +39,7 @@ Peers::Peers(const Endpoint& endpoint, Group world)
 Peers::News Peers::take_news() {
   News news;
   while (!outgoing_.empty() && outgoing_.front().send.test()) outgoing_.pop_front();
+  rejected_.remove_if([](Rejected& rejected) { return is_confirmed(rejected.confirmation); });
   for (bool more = !isolated_; more;) {
     const bool heard = listening_.test();
     more = heard && listening_.wait().has_value();
@@ -58,6 +67,17 @@ void Peers::answer(const Recall& recall, bool granted) {
   notify(recall.sender_in_world, Tag{recall.serial}, {}, granted ? 1 : 0);
 }
 
+void Peers::reject(Rank sender, Claim claim) {
+  const std::uint64_t serial = claim.message().immediate;
+  notify(sender, notice_tag, std::span(&serial, 1), notice_of_rejection);
+  rejected_.push_back(
+      {std::move(claim), world_.receive(sender, Tag{serial | confirmation_bit}, {})});
+}
+
+void Peers::confirm(const Rejection& rejection) {
+  notify(rejection.receiver, Tag{rejection.serial | confirmation_bit}, {}, 0);
+}
+
 Request Peers::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
   tag.value |= assembly_bit;
   notify(to, tag, {}, value);
@@ -70,6 +90,9 @@ void Peers::take_notice(News& news) {
     if (is_own_loss(notice.error().cause)) lose_all(news);
   } else if (notice->immediate == notice_of_recall) {
     std::memcpy(&news.recalls.emplace_back(), incoming_.data(), sizeof(Recall));
+  } else if (notice->immediate == notice_of_rejection) {
+    Rejection& rejection = news.rejections.emplace_back(Rejection{notice->peer, 0});
+    std::memcpy(&rejection.serial, incoming_.data(), sizeof(rejection.serial));
   } else {
     std::vector<Rank> ranks(notice->length / sizeof(Rank));
     std::memcpy(ranks.data(), incoming_.data(), ranks.size() * sizeof(Rank));

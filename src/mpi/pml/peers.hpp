@@ -6,12 +6,22 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <set>
 #include <vector>
 
 #include "orrery/orrery.hpp"
 
 namespace orrery::mpi::pml {
+
+/// Each message has a serial as its immediate. That of a synchronous one has this bit.
+inline constexpr std::uint64_t synchronous_bit = std::uint64_t{1} << 62;
+
+/// A receiver's word that it will never receive a synchronous message.
+struct Rejection {
+  Rank receiver;  ///< In the world.
+  std::uint64_t serial;
+};
 
 /// A sender's wish to take a message back. The ranks and the tag are the communicator's.
 struct Recall {
@@ -27,6 +37,7 @@ class Peers {
   struct News {
     bool losses = false;
     std::vector<Recall> recalls;
+    std::vector<Rejection> rejections;
   };
 
   /// `world` has every rank, in the context for notices.
@@ -44,6 +55,10 @@ class Peers {
   /// The request ends with the answer, whose immediate is 1 if the message was taken back.
   Request recall(Rank receiver, const Recall& recall);
   void answer(const Recall& recall, bool granted);
+  /// Dropping the claim would let its send succeed. So it is kept until the sender has confirmed
+  /// that the send has failed, or until the endpoint has left.
+  void reject(Rank sender, Claim claim);
+  void confirm(const Rejection& rejection);
   /// For an `Assembly`. The request ends with the other's value as its immediate.
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
   /// Whether something that this rank had to tell another is still on its way.
@@ -61,6 +76,11 @@ class Peers {
     Request send;
   };
 
+  struct Rejected {
+    Claim claim;
+    Request confirmation;
+  };
+
   const Endpoint& endpoint_;
   Group world_;
   std::vector<bool> lost_;
@@ -68,6 +88,7 @@ class Peers {
   bool isolated_ = false;  ///< The others have given up this rank.
   std::set<std::pair<Rank, Rank>> cuts_;
   std::deque<Notice> outgoing_;
+  std::list<Rejected> rejected_;
   std::vector<std::byte> incoming_;
   /// As a wildcard, this also makes the agent watch every machine.
   Request listening_;

@@ -93,7 +93,7 @@ void Transfer::complete() {
 }
 
 Transfer::Posted Transfer::post(std::uint64_t serial) {
-  serial_ = serial;
+  serial_ = call_.kind == Call::Kind::synchronous_send ? serial | synchronous_bit : serial;
   if (!sending()) {
     post_receive();
   } else if (post_send()) {
@@ -156,8 +156,10 @@ bool Transfer::settle() {
   if (!native_.test() || !recall_.test()) return false;
   const Result<Completion> outcome = std::exchange(native_, {}).wait();
   const Cause cause = outcome ? Cause::none : outcome.error().cause;
-  req_status.MPI_ERROR = error_for(cause);
-  req_status._cancelled = cause == Cause::cancelled ? 1 : 0;
+  // Only a recall cancels a send. Otherwise its message was dropped at the other end.
+  const bool dropped = cause == Cause::cancelled && sending() && !recall_.valid();
+  req_status.MPI_ERROR = dropped ? error_of_loss : error_for(cause);
+  req_status._cancelled = cause == Cause::cancelled && !dropped ? 1 : 0;
   if (recall_.valid()) {
     // Without an answer, nobody knows whether the message was received.
     const Result<Completion> answer = std::exchange(recall_, {}).wait();

@@ -71,6 +71,7 @@ class Transfer : public ompi_request_t {
   enum class Posted : std::uint8_t { under_way, ended, no_room };
   /// `serial` names a send, should it be cancelled. `take_finished` gives this one's address.
   Posted post(std::uint64_t serial);
+  [[nodiscard]] std::uint64_t serial() const { return serial_; }
   void cancel(Peers& peers);
   /// Takes the outcome, if there is one yet.
   bool settle();

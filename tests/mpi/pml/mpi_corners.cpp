@@ -224,6 +224,22 @@ void made_communicators() {
   CHECK((order == Ints{3, 0, 2, 1}));
 }
 
+/// The second pair of sends is left to MPI_Finalize, where each waits for the other's receiver.
+void discarded_synchronous_sends() {
+  MPI_Comm comm = MPI_COMM_NULL;
+  MPI_Comm_dup(world, &comm);
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  if (rank < partner()) {
+    CHECK(MPI_Ssend(&rank, 1, MPI_INT, partner(), 0, comm) == MPI_ERR_COMM);
+  } else {
+    MPI_Probe(partner(), 0, comm, MPI_STATUS_IGNORE);
+  }
+  MPI_Comm_free(&comm);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Issend(&rank, 1, MPI_INT, partner(), 0, world, &request);
+  MPI_Request_free(&request);
+}
+
 /// Linux 6.3 has this, which its older headers don't name: no memory may be both written and run.
 bool seal_code() {
   constexpr int set_memory_deny_write_execute = 65;
@@ -264,6 +280,7 @@ int main(int /*count*/, char** arguments) {
       {"truncation", truncation},
       {"reused_numbers", reused_numbers},
       {"freed_requests", freed_requests},
+      {"discarded_synchronous_sends", discarded_synchronous_sends},
       {"leftovers", leftovers},
       {"made_communicators", made_communicators},
       {"huge_counts", huge_counts},
