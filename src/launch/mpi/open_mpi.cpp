@@ -73,6 +73,8 @@ void select_tcp_interface(const wire::NetworkAddress& agent_address, Environment
 void select_orrery(Environment& environment) {
   set_parameter(environment, "pml", "orrery");
   set_parameter(environment, "btl", "self");
+  // The others gather a file's data at some ranks, and go on with unset values after a loss.
+  set_parameter(environment, "fcoll", "individual");
 }
 
 /// Open MPI's TCP transport would listen on every interface, though it had nobody to talk to.

@@ -38,7 +38,7 @@ int enable(bool /*enabled*/) {
   }
   if (!take_over_creation()) {
     return complain(
-        "MPI over Orrery must redirect two of Open MPI's functions. That needs its component "
+        "MPI over Orrery must redirect three of Open MPI's functions. That needs its component "
         "'patcher', and a system that lets a process change its own code");
   }
   take_over_farewell();

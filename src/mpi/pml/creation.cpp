@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "mpi/io/checks.hpp"
 #include "mpi/pml/assembly.hpp"
 #include "mpi/pml/messenger.hpp"
 
@@ -224,7 +225,8 @@ bool take_over_creation() {
   if (has_patcher && opal_patcher->patch_address == nullptr) opal_patcher_base_select();
   return has_patcher &&
          redirect("ompi_comm_create_group", reinterpret_cast<void*>(create_from_group)) &&
-         redirect("PMPI_Intercomm_create", reinterpret_cast<void*>(create_intercommunicator));
+         redirect("PMPI_Intercomm_create", reinterpret_cast<void*>(create_intercommunicator)) &&
+         redirect("ompi_file_close", reinterpret_cast<void*>(io::close_file));
 }
 
 /// Open MPI undoes all redirections once their last user has finished.

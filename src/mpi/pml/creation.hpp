@@ -2,7 +2,8 @@
 //
 // Those two make a communicator from messages that no collective covers, and a rank that meets an
 // error returns without a word to those that wait for it. No component can replace them, so this
-// uses the means by which Open MPI itself redirects functions of the C library.
+// uses the means by which Open MPI itself redirects functions of the C library. MPI_File_close is
+// redirected with them, for the sake of its error.
 #pragma once
 
 namespace orrery::mpi::pml {

@@ -76,18 +76,16 @@ TEST_P(MpiSurvivors, GetErrorsAndFinalizeInTime) {
   EXPECT_EQ(job.wait(), stops ? 0 : 128 + SIGKILL);
 }
 
-INSTANTIATE_TEST_SUITE_P(, MpiSurvivors,
-                         Values(Words{"messages", "killed"}, Words{"messages", "killed", "threads"},
-                                Words{"stranded", "killed"}, Words{"finalize", "killed"},
-                                Words{"finalize", "stopped"}, Words{"small0", "stopped"},
-                                Words{"large0", "killed"}, Words{"large3", "killed", "threads"},
-                                Words{"large4", "killed"}, Words{"small6", "killed"},
-                                Words{"small8", "killed"}, Words{"inter0", "killed"},
-                                Words{"absent", "killed"}, Words{"leader0", "killed"},
-                                Words{"leader1", "killed"}, Words{"absent_leader0", "killed"}),
-                         [](const auto& test) {
-                           return fmt::to_string(fmt::join(test.param, "_"));
-                         });
+INSTANTIATE_TEST_SUITE_P(
+    , MpiSurvivors,
+    Values(Words{"messages", "killed"}, Words{"messages", "killed", "threads"},
+           Words{"stranded", "killed"}, Words{"finalize", "killed"}, Words{"finalize", "stopped"},
+           Words{"small0", "stopped"}, Words{"large0", "killed"},
+           Words{"large3", "killed", "threads"}, Words{"large4", "killed"},
+           Words{"small6", "killed"}, Words{"small8", "killed"}, Words{"inter0", "killed"},
+           Words{"absent", "killed"}, Words{"leader0", "killed"}, Words{"leader1", "killed"},
+           Words{"absent_leader0", "killed"}, Words{"file", "killed"}),
+    [](const auto& test) { return fmt::to_string(fmt::join(test.param, "_")); });
 
 }  // namespace
 }  // namespace orrery::test

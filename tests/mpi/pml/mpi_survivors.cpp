@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <string>
@@ -193,6 +194,35 @@ void strand_buffered_sends() {
   CHECK(MPI_Barrier(world) != MPI_SUCCESS);
 }
 
+/// The file is deleted as soon as it is open.
+void use_file() {
+  int process = ::getpid();
+  MPI_Bcast(&process, 1, MPI_INT, 0, world);
+  const std::string path =
+      std::filesystem::temp_directory_path() / ("survivors-" + std::to_string(process));
+  const auto open = [&](MPI_File* file) {
+    return MPI_File_open(world, path.c_str(), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, file);
+  };
+  MPI_File file = MPI_FILE_NULL;
+  CHECK(open(&file) == MPI_SUCCESS);
+  const MPI_Offset place = rank * MPI_Offset{sizeof(int)};
+  const auto write_all = [&] {
+    return MPI_File_write_at_all(file, place, &size, 1, MPI_INT, MPI_STATUS_IGNORE);
+  };
+  CHECK(write_all() == MPI_SUCCESS && MPI_File_sync(file) == MPI_SUCCESS);
+  if (rank == 0) ::unlink(path.c_str());
+  lose_victim();
+
+  int found = 0;
+  CHECK(MPI_File_set_size(file, 100) != MPI_SUCCESS);
+  CHECK(write_all() != MPI_SUCCESS);
+  CHECK(MPI_File_read_all(file, &found, 1, MPI_INT, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  CHECK(MPI_File_read_at(file, place, &found, 1, MPI_INT, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+  CHECK(found == size);
+  CHECK(MPI_File_close(&file) != MPI_SUCCESS && file == MPI_FILE_NULL);
+  CHECK(open(&file) != MPI_SUCCESS);
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
@@ -205,6 +235,8 @@ int main(int count, char** arguments) {
     messages();
   } else if (name == "stranded") {
     strand_buffered_sends();
+  } else if (name == "file") {
+    use_file();
   } else if (name == "absent") {
     make_without_one();
   } else if (name.starts_with("leader") || name == "absent_leader0") {

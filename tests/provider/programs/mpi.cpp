@@ -87,6 +87,7 @@ Variables selection(const Scratch& home) {
           {"OMPI_MCA_osc", "^sm,rdma,pt2pt,ucx"},
           {"OMPI_MCA_topo", "basic"},
           {"OMPI_MCA_op", "^avx"},
+          {"OMPI_MCA_fcoll", "individual"},
           {"HOME", home / ""}};
 }
 

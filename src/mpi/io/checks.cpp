@@ -1,0 +1,80 @@
+#include "mpi/io/checks.hpp"
+
+#include <map>
+#include <mutex>
+
+namespace orrery::mpi::io {
+namespace {
+
+using Table = mca_io_base_module_2_0_0_t;
+
+/// The calls of each open file, as Open MPI has chosen them.
+std::map<MPI_File, Table> unchecked;
+std::mutex unchecked_mutex;
+
+/// A nonblocking call that has started must give its request to the caller.
+template <auto entry, typename... Arguments>
+int checked(MPI_File file, Arguments... arguments) {
+  std::unique_lock held(unchecked_mutex);
+  const auto function = unchecked.at(file).*entry;
+  held.unlock();
+  const auto call = [&] { return function(file, arguments...); };
+  if constexpr ((std::is_same_v<Arguments, MPI_Request*> || ...)) {
+    const bool broken =
+        pml::Messenger::instance->refuses(file->f_comm, MPI_PROC_NULL, pml::some_collective_tag);
+    return broken ? pml::error_of_loss : call();
+  }
+  return unless_harmed(file->f_comm, call);
+}
+
+template <auto entry, typename... Arguments>
+void replace(int (*&function)(MPI_File, Arguments...)) {
+  if (function != nullptr) function = checked<entry, Arguments...>;
+}
+
+template <auto... entries>
+void check(Table& table) {
+  (replace<entries>(table.*entries), ...);
+}
+
+}  // namespace
+
+void check_collectives(MPI_File file) {
+  Table& table = file->f_io_selected_module.v2_0_0;
+  const std::scoped_lock held(unchecked_mutex);
+  unchecked[file] = table;
+  check<&Table::io_module_file_set_size, &Table::io_module_file_preallocate,
+        &Table::io_module_file_set_view, &Table::io_module_file_set_atomicity,
+        &Table::io_module_file_sync, &Table::io_module_file_seek_shared,
+        &Table::io_module_file_read_all, &Table::io_module_file_write_all,
+        &Table::io_module_file_read_at_all, &Table::io_module_file_write_at_all,
+        &Table::io_module_file_read_ordered, &Table::io_module_file_write_ordered>(table);
+  check<&Table::io_module_file_iread_all, &Table::io_module_file_iwrite_all,
+        &Table::io_module_file_iread_at_all, &Table::io_module_file_iwrite_at_all,
+        &Table::io_module_file_read_all_begin, &Table::io_module_file_write_all_begin,
+        &Table::io_module_file_read_at_all_begin, &Table::io_module_file_write_at_all_begin,
+        &Table::io_module_file_read_ordered_begin, &Table::io_module_file_write_ordered_begin>(
+      table);
+}
+
+/// The handle is freed whatever the outcome.
+int close_file(MPI_File* file) {
+  MPI_File closing = std::exchange(*file, MPI_FILE_NULL);
+  {
+    const std::scoped_lock held(unchecked_mutex);
+    unchecked.erase(closing);
+  }
+  MPI_Comm comm = closing->f_comm;
+  OBJ_RETAIN(comm);
+  pml::Messenger& messenger = *pml::Messenger::instance;
+  const std::uint64_t failures = messenger.failures();
+  OBJ_DESTRUCT(&closing->f_lock);
+  closing->f_flags |= OMPI_FILE_ISCLOSED;
+  OBJ_RELEASE(closing);
+  const bool harmed = messenger.failures() != failures &&
+                      messenger.refuses(comm, MPI_PROC_NULL, pml::some_collective_tag);
+  OBJ_RELEASE(comm);
+  return harmed ? pml::error_of_loss : OMPI_SUCCESS;
+}
+
+}  // namespace orrery::mpi::io

@@ -1,0 +1,32 @@
+// Makes the collective calls on a file tell of a loss.
+//
+// Open MPI ignores the failures of the messages that those are made of, and reports success.
+#pragma once
+
+#include "mpi/pml/messenger.hpp"
+
+// This needs the configuration that the header above has brought in.
+#include <ompi/file/file.h>
+
+namespace orrery::mpi::io {
+
+/// Makes a collective call, unless the communicator is broken. If it breaks during the call, so
+/// that one of the call's messages may have failed, the call fails too.
+int unless_harmed(MPI_Comm comm, const auto& call) {
+  pml::Messenger& messenger = *pml::Messenger::instance;
+  const auto is_broken = [&] {
+    return messenger.refuses(comm, MPI_PROC_NULL, pml::some_collective_tag);
+  };
+  if (is_broken()) return pml::error_of_loss;
+  const std::uint64_t failures = messenger.failures();
+  const int error = call();
+  return messenger.failures() != failures && is_broken() ? pml::error_of_loss : error;
+}
+
+/// Puts a check around each collective of the component that has opened the file.
+void check_collectives(MPI_File file);
+
+/// In place of Open MPI's own, which doesn't pass on what the component's close has returned.
+int close_file(MPI_File* file);
+
+}  // namespace orrery::mpi::io
