@@ -110,6 +110,8 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   set_parameter(environment, "topo", "basic");
   // Its vector arithmetic saturates where a sum of small unsigned integers should wrap.
   set_parameter(environment, "op", "^avx");
+  // The PMIx server can't start or connect jobs.
+  set_parameter(environment, "coll_orrery_one_job", "1");
   if (plan.mpi_components) add_components(*plan.mpi_components, environment);
   runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
   // Windows then wait out a cut, as Open MPI's messages do. A death ends the job anyway.

@@ -5,6 +5,12 @@
 #include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
 
+// This needs the configuration that the headers above have brought in.
+#include <ompi/runtime/mpiruntime.h>
+
+#include <cstdlib>
+#include <string_view>
+
 namespace orrery::mpi {
 namespace {
 
@@ -16,7 +22,18 @@ int open_component() {
   return OMPI_SUCCESS;
 }
 
+/// Otherwise only the root of MPI_Comm_spawn or its like is refused, and the rest wait for it. Open
+/// MPI's own parameter for this makes MPI_Finalize crash.
+void refuse_other_jobs() {
+  const char* setting = std::getenv("OMPI_MCA_coll_orrery_one_job");
+  const bool asked = setting != nullptr && std::string_view(setting) == "1";
+  if (asked || pml::Messenger::instance != nullptr) {
+    ompi_mpi_dynamics_disable("Orrery can't start another job, or connect to one");
+  }
+}
+
 int initialize(bool /*progress_threads*/, bool /*threads*/) {
+  refuse_other_jobs();
   open_ports_to_job();
   return pml::Messenger::instance != nullptr ? OMPI_SUCCESS : OMPI_ERR_NOT_AVAILABLE;
 }
