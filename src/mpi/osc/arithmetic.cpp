@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "mpi/osc/operators.h"
+#include "mpi/osc/quadruple.hpp"
 
 namespace orrery::mpi::osc {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 const std::array<MPI_Op, 12> operators{MPI_MAX,  MPI_MIN,  MPI_SUM,    MPI_PROD,
                                        MPI_LAND, MPI_BAND, MPI_LOR,    MPI_BOR,
                                        MPI_LXOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC};
+
+/// In place of a function of Open MPI's.
+constexpr std::uint8_t own_quadruple = 255;
 
 /// Elements as they lie in an array: aligned, and with their gaps.
 std::vector<char> spread(const Arithmetic& shape, const char* packed, std::size_t count) {
@@ -47,7 +51,8 @@ std::optional<Arithmetic> Arithmetic::of(MPI_Op op, MPI_Datatype type) {
   // Open MPI's tables have the wrong sign for these two.
   if (element == MPI_UNSIGNED_LONG) element = MPI_UINT64_T;
   if (element == MPI_OFFSET) element = MPI_INT64_T;
-  const int function = orrery_find_operator_function(op, element);
+  const int function =
+      is_quadruple(op, element) ? own_quadruple : orrery_find_operator_function(op, element);
   if (function < 0) return std::nullopt;
   const Pieces pieces = flatten(1, element);
   if (pieces.empty()) return std::nullopt;
@@ -64,6 +69,9 @@ std::optional<Arithmetic> Arithmetic::of(MPI_Op op, MPI_Datatype type) {
 void Arithmetic::apply(const char* operands, char* values, std::size_t length) const {
   const int count = static_cast<int>(length / size);
   if (count == 0) return;
+  if (function == own_quadruple) {
+    return apply_in_quadruple(operators.at(op), size, operands, values, length);
+  }
   std::vector<char> terms = spread(*this, operands, count);
   std::vector<char> results = spread(*this, values, count);
   orrery_call_operator_function(operators.at(op), function, terms.data(), results.data(), count);
