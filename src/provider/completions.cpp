@@ -36,7 +36,7 @@ ConstBytes Endpoint::hold_data(const Transfer& transfer, std::unique_ptr<Copy>& 
 
 ssize_t Endpoint::track(const Transfer& transfer, Request request, std::unique_ptr<Copy> copy) {
   if (request.refused()) [[unlikely]] {
-    return refuse(request.wait().error());
+    return refuse(transfer, request.wait().error());
   }
   // Whoever wants no completions may never read a queue.
   if (vacant_.empty() && !wants_success(transfer.flags)) collect_finished();
@@ -55,15 +55,15 @@ ssize_t Endpoint::track(const Transfer& transfer, Request request, std::unique_p
   return 0;
 }
 
-void Endpoint::note_failure(const Error& error) {
+void Endpoint::note_failure(const Transfer& transfer, const Error& error) {
   const bool routine = error.cause == Cause::try_again || error.cause == Cause::no_message ||
                        error.cause == Cause::cancelled;
   if (!routine) warn(error.message());
-  peers_->acknowledge(error.cause);
+  peers_->acknowledge(error, (transfer.flags & wildcard) != 0);
 }
 
-ssize_t Endpoint::refuse(const Error& error) {
-  note_failure(error);
+ssize_t Endpoint::refuse(const Transfer& transfer, const Error& error) {
+  note_failure(transfer, error);
   return -error_number(error.cause);
 }
 
@@ -135,7 +135,7 @@ void Endpoint::report(const Transfer& transfer, const Result<Completion>& result
   }
   if (!result) [[unlikely]] {
     outcome.cause = result.error().cause;
-    note_failure(result.error());
+    note_failure(transfer, result.error());
     const bool truncated = outcome.cause == Cause::truncated;
     outcome.overflow = truncated ? outcome.entry.len - transfer.buffer.size() : 0;
     outcome.entry.len = truncated ? transfer.buffer.size() : 0;

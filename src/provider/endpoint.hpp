@@ -48,6 +48,8 @@ class Endpoint : public Object<fid_ep> {
  public:
   /// With FI_INJECT, marks the calls that never give a completion, such as fi_inject.
   static constexpr std::uint64_t unreported = std::uint64_t{1} << 60;
+  /// Marks a receive or peek from any source.
+  static constexpr std::uint64_t wildcard = std::uint64_t{1} << 61;
 
   Endpoint(Domain& domain, const fi_info& info, NativeEndpoint native, void* context);
   ~Endpoint();
@@ -58,7 +60,7 @@ class Endpoint : public Object<fid_ep> {
 
   // messages.cpp
   ssize_t send(const Transfer& transfer, Tag tag = {});
-  ssize_t receive(const Transfer& transfer, TagFilter filter = any_tag);
+  ssize_t receive(Transfer transfer, TagFilter filter = any_tag);
 
   // one_sided.cpp
   ssize_t read(Transfer transfer, Place place);
@@ -104,8 +106,8 @@ class Endpoint : public Object<fid_ep> {
   // completions.cpp
   ssize_t track(const Transfer& transfer, Request request, std::unique_ptr<Copy> copy = {});
   /// For every failure that the application is told of.
-  void note_failure(const Error& error);
-  ssize_t refuse(const Error& error);
+  void note_failure(const Transfer& transfer, const Error& error);
+  ssize_t refuse(const Transfer& transfer, const Error& error);
   void prefetch_pending(std::span<const std::uint64_t> cookies) const;
   void finish(PoolIndex index);
   void report(const Transfer& transfer, const Result<Completion>& result);

@@ -29,20 +29,21 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
 ssize_t Endpoint::inject(const Group& group, Rank to, Tag tag, ConstBytes data,
                          SendOptions options) {
   if (const Cause loss = peers_->loss_of(to); loss != Cause::none) [[unlikely]] {
-    return refuse({.operation = Operation::send, .cause = loss});
+    return refuse({}, {.operation = Operation::send, .cause = loss, .peer = to});
   }
   const Result<> sent = group.send_buffered(to, tag, data, options);
-  return sent ? 0 : refuse(sent.error());
+  return sent ? 0 : refuse({}, sent.error());
 }
 
-ssize_t Endpoint::receive(const Transfer& transfer, TagFilter filter) {
+ssize_t Endpoint::receive(Transfer transfer, TagFilter filter) {
   Domain::Lock held = domain_->lock();
   if (const int refusal = admit(transfer)) return refusal;
   if ((transfer.flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM) return receive_claimed(transfer);
   const bool directed = transfer.peer != FI_ADDR_UNSPEC && (capabilities_ & FI_DIRECTED_RECV) != 0;
   const Rank from = directed ? peers_->rank_of(transfer.peer) : any_source;
   if (from == no_rank) return -FI_EINVAL;
-  if (from == any_source && peers_->untold_loss()) [[unlikely]] {
+  if (from == any_source) transfer.flags |= wildcard;
+  if (from == any_source && peers_->untold_loss() != nullptr) [[unlikely]] {
     return tell_of_loss(transfer);
   }
   if ((transfer.flags & FI_PEEK) != 0) return peek(transfer, from, filter, held);
@@ -52,7 +53,7 @@ ssize_t Endpoint::receive(const Transfer& transfer, TagFilter filter) {
 /// Fails a wildcard as the agent would have, had the loss not been acknowledged already.
 ssize_t Endpoint::tell_of_loss(const Transfer& transfer) {
   const Error loss = *peers_->untold_loss();
-  if ((transfer.flags & FI_PEEK) != 0) return refuse(loss);
+  if ((transfer.flags & FI_PEEK) != 0) return refuse(transfer, loss);
   report(transfer, tl::unexpected(loss));
   return 0;
 }
@@ -68,7 +69,7 @@ ssize_t Endpoint::peek(const Transfer& transfer, Rank from, TagFilter filter, Do
                                        ? group.claim(from, filter).map(keep)
                                        : group.probe(from, filter);
   held.lock();
-  if (!found && found.error().cause != Cause::no_message) return refuse(found.error());
+  if (!found && found.error().cause != Cause::no_message) return refuse(transfer, found.error());
   if (claim && (transfer.flags & FI_DISCARD) == 0) {
     claims_.insert_or_assign(transfer.context, std::move(*claim));
   }

@@ -40,21 +40,27 @@ void Peers::remove(fi_addr_t position) {
   if (rank != no_rank) members_[rank.value].position = FI_ADDR_NOTAVAIL;
 }
 
-bool Peers::acknowledge(Cause failure) {
-  if (!is_loss_of_peer(failure)) return false;
+void Peers::acknowledge(const Error& failure, bool wildcard) {
+  if (!is_loss_of_peer(failure.cause)) return;
   take_events();
-  for (const PeerEvent& event : std::exchange(unacknowledged_, {})) endpoint_.give_up(event);
-  untold_loss_.reset();
-  return true;
+  std::erase_if(untold_, [&](const Error& loss) { return wildcard || loss.peer == failure.peer; });
+  std::erase_if(unacknowledged_, [&](const PeerEvent& loss) {
+    const bool told = wildcard || group_.rank_of(loss) == failure.peer;
+    if (told) endpoint_.give_up(loss);
+    return told;
+  });
 }
 
+/// A loss that is acknowledged already has been reported by some call since that wildcard failed.
 bool Peers::acknowledge_silently(const Error& failure) {
   if (!is_loss_of_peer(failure.cause)) return false;
   take_events();
-  // Otherwise a call has reported it, since that operation failed.
-  if (unacknowledged_.empty()) return true;
-  acknowledge(failure.cause);
-  untold_loss_ = failure;
+  for (const PeerEvent& loss : std::exchange(unacknowledged_, {})) {
+    endpoint_.give_up(loss);
+    const Rank rank = group_.rank_of(loss);
+    if (rank == no_rank && rank != failure.peer) continue;
+    untold_.push_back({.operation = failure.operation, .cause = loss.cause, .peer = rank});
+  }
   return true;
 }
 

@@ -1,13 +1,12 @@
 // One endpoint's view of an address vector, and what it does about losses.
 //
-// libfabric has no call to acknowledge a loss, so this does, once any operation has told the
-// application of one. A wildcard receive therefore fails once and then works again. A return is
+// libfabric has no call to acknowledge a loss, so this does, once an operation has told the
+// application of it. A wildcard receive therefore fails once and then works again. A return is
 // never acknowledged: messages may have been lost, so whatever names the peer keeps failing.
 #pragma once
 
 #include <rdma/fabric.h>
 
-#include <optional>
 #include <vector>
 
 #include "orrery/orrery.hpp"
@@ -36,13 +35,17 @@ class Peers {
     take_events();
     return members_[rank.value].loss;
   }
-  /// If an operation failed for a peer's loss, acknowledges all losses so far, and returns true.
-  bool acknowledge(Cause failure);
-  /// The same for an operation of the provider's own, of which the application hears nothing.
+  /// For a failure that the application is told of. A wildcard's stands for all losses so far, and
+  /// any other only for that of the peer which it names.
+  void acknowledge(const Error& failure, bool wildcard);
+  /// For a wildcard of the provider's own, of which the application hears nothing. Returns whether
+  /// it failed for a peer's loss.
   bool acknowledge_silently(const Error& failure);
-  /// A loss that was acknowledged like that, while no call has reported any since. The next
+  /// A loss that was acknowledged like that, and that no call has reported since. The next
   /// wildcard must fail with it.
-  [[nodiscard]] const std::optional<Error>& untold_loss() const { return untold_loss_; }
+  [[nodiscard]] const Error* untold_loss() const {
+    return untold_.empty() ? nullptr : &untold_.front();
+  }
 
  private:
   struct Member {
@@ -63,7 +66,7 @@ class Peers {
   std::vector<Rank> ranks_;      ///< By position.
   std::vector<Member> members_;  ///< By rank.
   std::vector<PeerEvent> unacknowledged_;
-  std::optional<Error> untold_loss_;
+  std::vector<Error> untold_;
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.
 };
 
