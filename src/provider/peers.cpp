@@ -1,5 +1,7 @@
 #include "provider/peers.hpp"
 
+#include <algorithm>
+
 #include "provider/provider.hpp"
 
 namespace orrery::provider {
@@ -15,29 +17,50 @@ bool is_loss_of_peer(Cause cause) {
 }  // namespace
 
 void Peers::append(std::span<const Address> addresses) {
-  if (try_append(addresses)) return;
+  std::vector<Address> strangers;
   for (const Address& address : addresses) {
-    if (!try_append({&address, 1})) ranks_.push_back(no_rank);
+    if (known_.emplace(address.bytes, no_rank).second) strangers.push_back(address);
+  }
+  if (!strangers.empty() && !try_to_meet(strangers)) {
+    for (const Address& address : strangers) {
+      if (!try_to_meet({&address, 1})) known_.erase(address.bytes);
+    }
+  }
+  for (const Address& address : addresses) {
+    const auto found = known_.find(address.bytes);
+    give_position(found != known_.end() ? found->second : no_rank);
   }
 }
 
-bool Peers::try_append(std::span<const Address> addresses) {
-  const auto first = group_.add(addresses);
+bool Peers::try_to_meet(std::span<const Address> strangers) {
+  const auto first = group_.add(strangers);
   if (!first) {
-    if (addresses.size() == 1) warn(first.error().message());
+    if (strangers.size() == 1) warn(first.error().message());
     return false;
   }
-  for (Rank rank = *first; rank.value < group_.size(); ++rank.value) {
-    members_.push_back({ranks_.size()});
-    ranks_.push_back(rank);
+  for (Rank rank = *first; const Address& address : strangers) {
+    known_[address.bytes] = rank;
+    ++rank.value;
   }
+  members_.resize(group_.size());
   std::erase_if(lost_strangers_, [&](const PeerEvent& loss) { return mark_lost(loss); });
   return true;
 }
 
+void Peers::give_position(Rank rank) {
+  if (rank != no_rank && members_[rank.value].insertions++ == 0) {
+    members_[rank.value].position = ranks_.size();
+  }
+  ranks_.push_back(rank);
+}
+
 void Peers::remove(fi_addr_t position) {
   const Rank rank = std::exchange(ranks_[position], no_rank);
-  if (rank != no_rank) members_[rank.value].position = FI_ADDR_NOTAVAIL;
+  if (rank == no_rank) return;
+  Member& member = members_[rank.value];
+  member.position = --member.insertions == 0
+                        ? FI_ADDR_NOTAVAIL
+                        : static_cast<fi_addr_t>(std::ranges::find(ranks_, rank) - ranks_.begin());
 }
 
 void Peers::acknowledge(const Error& failure, bool wildcard) {

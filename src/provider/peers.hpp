@@ -7,6 +7,7 @@
 
 #include <rdma/fabric.h>
 
+#include <map>
 #include <vector>
 
 #include "orrery/orrery.hpp"
@@ -19,6 +20,7 @@ class Peers {
   Peers(const orrery::Endpoint& endpoint, Group group)
       : endpoint_(endpoint), group_(std::move(group)) {}
 
+  /// An address that comes again is the same member, with all that is known of it.
   void append(std::span<const Address> addresses);
   void remove(fi_addr_t position);
 
@@ -49,11 +51,13 @@ class Peers {
 
  private:
   struct Member {
-    fi_addr_t position;
+    fi_addr_t position = FI_ADDR_NOTAVAIL;  ///< The first, if it has several.
+    int insertions = 0;                     ///< Those that have not been removed.
     Cause loss = Cause::none;
   };
 
-  bool try_append(std::span<const Address> addresses);
+  bool try_to_meet(std::span<const Address> strangers);
+  void give_position(Rank rank);
   void take_events() {
     while (const auto event = endpoint_.next_event()) take(*event);
   }
@@ -63,6 +67,7 @@ class Peers {
 
   const orrery::Endpoint& endpoint_;
   Group group_;
+  std::map<decltype(Address::bytes), Rank> known_;
   std::vector<Rank> ranks_;      ///< By position.
   std::vector<Member> members_;  ///< By rank.
   std::vector<PeerEvent> unacknowledged_;

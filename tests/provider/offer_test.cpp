@@ -74,6 +74,20 @@ TEST(Objects, ADomainHasOneTargetAtATimeAndItsKeysOutliveIt) {
   EXPECT_EQ(got, value);
 }
 
+TEST(Addresses, OneThatIsInsertedAgainIsTheSourceOfItsMessages) {
+  const Party party;
+  fi_addr_t older = party.meet(party.name());
+  for (const bool removed_first : {true, false}) {
+    if (removed_first) must(fi_av_remove(party.addresses.get(), &older, 1, 0));
+    const fi_addr_t newer = party.meet(party.name());
+    if (!removed_first) must(fi_av_remove(party.addresses.get(), &older, 1, 0));
+    must(fi_inject(party, nullptr, 0, newer));
+    must(fi_recv(party, nullptr, 0, {}, FI_ADDR_UNSPEC, {}));
+    EXPECT_EQ(party.next().source, newer);
+    older = newer;
+  }
+}
+
 TEST(Addresses, ABadOneSpoilsOnlyItself) {
   const Party party;
   const std::array names{Name{'x'}, party.name()};
