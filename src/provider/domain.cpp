@@ -5,31 +5,12 @@
 #include "provider/blocking.hpp"
 #include "provider/endpoint.hpp"
 #include "provider/errors.hpp"
+#include "provider/memory_region.hpp"
 #include "provider/provider.hpp"
 
 namespace orrery::provider {
 namespace {
 
-class MemoryRegion : public Object<fid_mr> {
- public:
-  MemoryRegion(Domain& domain, std::uint64_t chosen_key, void* context, NativeEndpoint owner = {},
-               Region region = {})
-      : Object(FI_CLASS_MR, context, basics),
-        domain_(domain),
-        owner_(std::move(owner)),
-        region_(std::move(region)) {
-    key = chosen_key;
-  }
-
- private:
-  static fi_ops basics;
-
-  Dependency<Domain> domain_;
-  NativeEndpoint owner_;
-  Region region_;
-};
-
-fi_ops MemoryRegion::basics = basic_operations<MemoryRegion>();
 fi_ops basics = basic_operations<Domain>();
 
 /// Says why on failure: libfabric can pass on only a number, and MPI not even that.
@@ -38,15 +19,6 @@ Result<NativeEndpoint> open_native_endpoint() {
   if (opened) return std::make_shared<orrery::Endpoint>(std::move(*opened));
   std::fprintf(stderr, "orrery: %s\n", opened.error().message().c_str());
   return tl::unexpected(opened.error());
-}
-
-/// Open MPI asks for every right, even for the constant data that it puts from.
-Result<Region> expose(const orrery::Endpoint& owner, Bytes memory, std::uint64_t access) {
-  if ((access & FI_REMOTE_WRITE) == 0) return owner.expose(memory, Access::read);
-  if ((access & FI_REMOTE_READ) == 0) return owner.expose(memory, Access::write);
-  auto region = owner.expose(memory, Access::read_write);
-  if (region || region.error().cause != Cause::bad_buffer) return region;
-  return owner.expose(memory, Access::read);
 }
 
 int query_atomic(fid_domain* /*domain*/, fi_datatype type, fi_op operation,
@@ -107,7 +79,7 @@ int Domain::open_endpoint(fi_info* info, fid_ep** opened, void* context) {
     warn("only one endpoint of a domain can have FI_REMOTE_READ or FI_REMOTE_WRITE");
     return -FI_ENOSPC;
   }
-  auto native = target ? region_owner() : open_native_endpoint();
+  auto native = target ? gather_regions() : open_native_endpoint();
   if (!native) return -error_number(native.error().cause);
   has_target_ |= target;
   *opened = new Endpoint(*this, *info, std::move(*native), context);
@@ -119,24 +91,30 @@ int Domain::register_one(const void* start, std::size_t length, std::uint64_t ac
                          fid_mr** opened, void* context) {
   if (flags != 0) return -FI_EBADFLAGS;
   if (offset != 0) return -FI_EINVAL;
+  auto region = std::make_unique<MemoryRegion>(*this, Bytes{const_cast<void*>(start), length},
+                                               access, requested_key, context);
   // Any memory serves for this process's own operations.
-  if (!is_target(capabilities_) || (access & (FI_REMOTE_READ | FI_REMOTE_WRITE)) == 0) {
-    *opened = new MemoryRegion(*this, requested_key, context);
-    return 0;
+  if (is_target(capabilities_) && (access & (FI_REMOTE_READ | FI_REMOTE_WRITE)) != 0) {
+    if (const Result<> exposed = expose(*region); !exposed)
+      return -error_number(exposed.error().cause);
   }
-  const auto owner = [&] {
-    const Lock held = lock();
-    return region_owner();
-  }();
-  if (!owner) return -error_number(owner.error().cause);
-  auto region = expose(**owner, {const_cast<void*>(start), length}, access);
-  if (!region) {
-    warn(region.error().message());
-    return -error_number(region.error().cause);
-  }
-  const Key key = region->key();
-  *opened = new MemoryRegion(*this, key.value, context, *owner, std::move(*region));
+  *opened = region.release();
   return 0;
+}
+
+/// Pinning takes long, so it happens outside the lock, and again if the target has closed
+/// meanwhile.
+Result<> Domain::expose(MemoryRegion& region) {
+  for (Lock held = lock();;) {
+    const auto owner = region_owner();
+    if (!owner) return tl::unexpected(owner.error());
+    held.unlock();
+    Result<> exposed = region.expose_at(*owner);
+    held.lock();
+    if (*owner != region_owner_.lock()) continue;
+    if (exposed) regions_.insert(&region);
+    return exposed;
+  }
 }
 
 int Domain::register_vector(const iovec* parts, std::size_t count, std::uint64_t access,
@@ -151,6 +129,21 @@ int Domain::register_described(const fi_mr_attr* attributes, std::uint64_t flags
   return register_vector(attributes->mr_iov, attributes->iov_count, attributes->access,
                          attributes->offset, attributes->requested_key, flags, opened,
                          attributes->context);
+}
+
+void Domain::release_target() {
+  has_target_ = false;
+  region_owner_.reset();
+}
+
+Result<NativeEndpoint> Domain::gather_regions() {
+  auto owner = region_owner();
+  if (!owner) return owner;
+  for (MemoryRegion* region : regions_) {
+    if (const Result<> exposed = region->expose_at(*owner); !exposed)
+      return tl::unexpected(exposed.error());
+  }
+  return owner;
 }
 
 Result<NativeEndpoint> Domain::region_owner() {

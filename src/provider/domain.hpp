@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "orrery/orrery.hpp"
 #include "provider/fabric.hpp"
@@ -11,10 +12,13 @@
 
 namespace orrery::provider {
 
+class MemoryRegion;
+
 using NativeEndpoint = std::shared_ptr<orrery::Endpoint>;
 
 /// libfabric registers memory with a domain, and Orrery with an endpoint. So a domain's regions
 /// share one native endpoint, and the one libfabric endpoint that is their target uses that too.
+/// It leaves when the target is closed, and the regions move to the next target's, with new keys.
 class Domain : public Object<fid_domain> {
  public:
   using Lock = std::unique_lock<rank::SpinLock>;
@@ -23,8 +27,9 @@ class Domain : public Object<fid_domain> {
 
   /// Guards all the domain's objects.
   Lock lock() { return Lock(lock_); }
-  /// Under the lock.
-  void release_target() { has_target_ = false; }
+  /// These two are called under the lock.
+  void release_target();
+  void forget(MemoryRegion& region) { regions_.erase(&region); }
 
  private:
   int open_address_vector(fi_av_attr* attributes, fid_av** opened, void* context);
@@ -39,12 +44,16 @@ class Domain : public Object<fid_domain> {
                       fid_mr** opened, void* context);
   int register_described(const fi_mr_attr* attributes, std::uint64_t flags, fid_mr** opened);
 
+  Result<> expose(MemoryRegion& region);
   Result<NativeEndpoint> region_owner();
+  /// The same, once every region is exposed there.
+  Result<NativeEndpoint> gather_regions();
 
   Dependency<Fabric> fabric_;
   const std::uint64_t capabilities_;
   rank::SpinLock lock_;
   std::weak_ptr<orrery::Endpoint> region_owner_;
+  std::set<MemoryRegion*> regions_;  ///< Those that are for peers.
   bool has_target_ = false;
 };
 

@@ -62,8 +62,7 @@ Endpoint::~Endpoint() {
     if (peers_) (*addresses_)->detach(*peers_);
     if (is_target(capabilities_)) domain_->release_target();
   }
-  // Leaving ends all requests at once. While regions need the native endpoint, they end one by one.
-  const auto ended = native_.use_count() == 1 ? native_->leave() : native_->flush();
+  const auto ended = native_->leave();
   if (!ended) warn(ended.error().message());
 }
 

@@ -1,0 +1,47 @@
+#include "provider/memory_region.hpp"
+
+#include "provider/provider.hpp"
+
+namespace orrery::provider {
+namespace {
+
+/// Open MPI asks for every right, even for the constant data that it puts from.
+Result<Region> expose(const orrery::Endpoint& owner, Bytes memory, std::uint64_t access) {
+  if ((access & FI_REMOTE_WRITE) == 0) return owner.expose(memory, Access::read);
+  if ((access & FI_REMOTE_READ) == 0) return owner.expose(memory, Access::write);
+  auto region = owner.expose(memory, Access::read_write);
+  if (region || region.error().cause != Cause::bad_buffer) return region;
+  return owner.expose(memory, Access::read);
+}
+
+}  // namespace
+
+fi_ops MemoryRegion::basics = basic_operations<MemoryRegion>();
+
+MemoryRegion::MemoryRegion(Domain& domain, Bytes memory, std::uint64_t access,
+                           std::uint64_t own_key, void* context)
+    : Object(FI_CLASS_MR, context, basics), domain_(domain), memory_(memory), access_(access) {
+  key = own_key;
+}
+
+MemoryRegion::~MemoryRegion() {
+  const Domain::Lock held = domain_->lock();
+  domain_->forget(*this);
+}
+
+Result<> MemoryRegion::expose_at(const NativeEndpoint& owner) {
+  if (owner == owner_) return {};
+  region_ = {};
+  owner_.reset();
+  auto exposed = expose(*owner, memory_, access_);
+  if (!exposed) {
+    warn(exposed.error().message());
+    return tl::unexpected(exposed.error());
+  }
+  owner_ = owner;
+  region_ = std::move(*exposed);
+  key = region_.key().value;
+  return {};
+}
+
+}  // namespace orrery::provider
