@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "mpi/osc/conference.hpp"
 #include "mpi/osc/module.hpp"
 
 namespace orrery::mpi::osc {
@@ -40,34 +41,25 @@ Card prepare(Service* service, Module& module, Wish& wish) {
   return card;
 }
 
-int gather_cards(MPI_Comm comm, const Card& own, std::vector<Card>& cards) {
-  cards.resize(ompi_comm_size(comm));
-  const int error =
-      comm->c_coll->coll_allgather(&own, sizeof(own), MPI_BYTE, cards.data(), sizeof(own), MPI_BYTE,
-                                   comm, comm->c_coll->coll_allgather_module);
-  if (error != MPI_SUCCESS) return error;
+int gather_cards(const Conference& conference, const Card& own, std::vector<Card>& cards) {
+  cards.resize(conference.members().size());
+  if (const int error = conference.gather(std::span(&own, 1), std::span(cards))) return error;
   return std::ranges::max(cards, {}, &Card::error).error;
 }
 
-/// Returns the worst of the members' errors, once all have come this far.
-int agree(MPI_Comm comm, int own_error) {
-  int worst = MPI_SUCCESS;
-  const int error = comm->c_coll->coll_allreduce(&own_error, &worst, 1, MPI_INT, MPI_MAX, comm,
-                                                 comm->c_coll->coll_allreduce_module);
-  return error != MPI_SUCCESS ? error : worst;
-}
-
-int share_memory(MPI_Comm comm, const std::vector<Card>& cards, Module& module) {
+int share_memory(const Conference& conference, const std::vector<Card>& cards, int error,
+                 Module& module) {
   std::size_t length = 0;
   for (const Card& card : cards) length += card.span;
-  const bool makes_file = ompi_comm_rank(comm) == 0;
+  const bool makes_file = error == MPI_SUCCESS && conference.own_rank() == 0;
   FileName name = makes_file ? make_shared_file(length) : FileName{};
-  int error = comm->c_coll->coll_bcast(name.data(), name.size(), MPI_BYTE, 0, comm,
-                                       comm->c_coll->coll_bcast_module);
+  const int failure = conference.broadcast(std::span(name));
+  if (error == MPI_SUCCESS) error = failure;
   if (error == MPI_SUCCESS) {
     module.memory = Mapping::of_file(name, length);
-    error = agree(comm, module.memory ? MPI_SUCCESS : MPI_ERR_NO_MEM);
+    if (!module.memory) error = MPI_ERR_NO_MEM;
   }
+  error = conference.agree(error);
   if (makes_file) ::unlink(name.data());
   if (error != MPI_SUCCESS) return error;
   for (char* start = module.memory->start(); const Card& card : cards) {
@@ -78,8 +70,8 @@ int share_memory(MPI_Comm comm, const std::vector<Card>& cards, Module& module) 
   return MPI_SUCCESS;
 }
 
-int open_window(Service& service, const std::vector<Card>& cards, int own_rank, const Wish& wish,
-                Module& module) {
+int open_window(Service& service, const std::vector<Card>& cards, const Conference& conference,
+                const Wish& wish, Module& module) {
   std::vector<Address> addresses(cards.size());
   std::ranges::transform(cards, addresses.begin(), &Card::address);
   const Service::Lock held = service.lock();
@@ -91,9 +83,12 @@ int open_window(Service& service, const std::vector<Card>& cards, int own_rank, 
   std::vector<Member> members;
   members.reserve(cards.size());
   for (const Card& card : cards) {
-    members.push_back({(*peers)[members.size()], card.window, card.size, card.unit});
+    const Peer peer = (*peers)[members.size()];
+    service.recognize(peer, conference.members()[members.size()]);
+    members.push_back({peer, card.window, card.size, card.unit});
   }
-  module.window.emplace(service, Roster(service.exchange(), std::move(members), own_rank),
+  module.window.emplace(service,
+                        Roster(service.exchange(), std::move(members), conference.own_rank()),
                         wish.base, wish.flavor);
   return MPI_SUCCESS;
 }
@@ -103,17 +98,17 @@ int open_window(Service& service, const std::vector<Card>& cards, int own_rank, 
 tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, MPI_Comm comm,
                                                          Wish& wish) {
   auto module = std::make_unique<Module>();
-  const int own_rank = ompi_comm_rank(comm);
+  const Conference conference(service, comm);
   std::vector<Card> cards;
-  if (const int error = gather_cards(comm, prepare(service, *module, wish), cards)) {
-    return tl::unexpected(error);
-  }
+  int error = gather_cards(conference, prepare(service, *module, wish), cards);
   if (wish.flavor == MPI_WIN_FLAVOR_SHARED) {
-    if (const int error = share_memory(comm, cards, *module)) return tl::unexpected(error);
-    wish.base = module->shared_parts[own_rank].start;
+    error = share_memory(conference, cards, error, *module);
+    if (error == MPI_SUCCESS) wish.base = module->shared_parts[conference.own_rank()].start;
   }
+  if (error == MPI_SUCCESS) error = open_window(*service, cards, conference, wish, *module);
   // Nobody sends a record before all have the window.
-  if (const int error = agree(comm, open_window(*service, cards, own_rank, wish, *module))) {
+  error = conference.agree(error);
+  if (error != MPI_SUCCESS) {
     if (module->window) module->window->close(false);
     return tl::unexpected(error);
   }

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <thread>
@@ -108,6 +109,11 @@ void Service::remove(WindowNumber number) {
   contended_.erase(number);
 }
 
+bool Service::has_lost_any(std::span<const ProcessName> names) const {
+  return !lost_.empty() &&
+         std::ranges::any_of(names, [&](ProcessName name) { return lost_.contains(name); });
+}
+
 void Service::take(Peer from, std::span<const char> parcel) {
   while (!parcel.empty()) {
     Record record;
@@ -124,6 +130,7 @@ void Service::take(Peer from, std::span<const char> parcel) {
 }
 
 void Service::lose(Peer peer, Cause cause) {
+  if (const auto name = names_.find(peer); name != names_.end()) lost_.insert(name->second);
   for (const auto& [number, window] : windows_) window->lose(peer, cause);
 }
 

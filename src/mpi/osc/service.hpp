@@ -19,6 +19,9 @@ namespace orrery::mpi::osc {
 
 class Window;
 
+/// Open MPI's name for a process.
+using ProcessName = std::uint64_t;
+
 class Service final : private Exchange::Listener {
  public:
   using Lock = std::unique_lock<std::mutex>;
@@ -47,6 +50,9 @@ class Service final : private Exchange::Listener {
   WindowNumber new_number() { return ++latest_number_; }
   void add(WindowNumber number, Window& window) { windows_[number] = &window; }
   void remove(WindowNumber number);
+  void recognize(Peer peer, ProcessName name) { names_[peer] = name; }
+  /// Only a process that has been recognized counts.
+  [[nodiscard]] bool has_lost_any(std::span<const ProcessName> names) const;
 
  private:
   explicit Service(Exchange exchange) : exchange_(std::move(exchange)) {}
@@ -61,6 +67,8 @@ class Service final : private Exchange::Listener {
   Exchange exchange_;
   std::map<WindowNumber, Window*> windows_;
   std::set<WindowNumber> contended_;  ///< Their locks have waiters, whose patience may run out.
+  std::map<Peer, ProcessName> names_;
+  std::set<ProcessName> lost_;
   WindowNumber latest_number_ = 0;
   WindowRequests finished_;
   std::optional<pthread_t> thread_;

@@ -1,0 +1,42 @@
+// The collectives with which the members of a communicator make a window.
+//
+// On Open MPI's own transports those wait for ever for a lost member. So they are nonblocking, and
+// are abandoned once the exchange has lost one. Every member starts all of them in any case, so
+// that one which has seen no loss finds the others' parts, and their error.
+#pragma once
+
+#include <vector>
+
+#include "mpi/osc/open_mpi.hpp"
+#include "mpi/osc/service.hpp"
+
+namespace orrery::mpi::osc {
+
+class Conference {
+ public:
+  /// Without a service, no loss is seen.
+  Conference(Service* service, MPI_Comm comm);
+
+  [[nodiscard]] const std::vector<ProcessName>& members() const { return members_; }
+  [[nodiscard]] int own_rank() const { return ompi_comm_rank(comm_); }
+  /// Of the members that have had a window with this one before.
+  [[nodiscard]] bool has_lost_one() const;
+
+  // These leave their results alone if they fail.
+
+  int gather(ConstBytes own, Bytes all) const;
+  /// From rank 0.
+  int broadcast(Bytes value) const;
+  /// Returns the worst of the members' errors, once all have come this far.
+  [[nodiscard]] int agree(int own_error) const;
+
+ private:
+  /// `start` works in place, on a copy of `bytes`.
+  int run(Bytes bytes, const auto& start) const;
+
+  Service* service_;
+  MPI_Comm comm_;
+  std::vector<ProcessName> members_;
+};
+
+}  // namespace orrery::mpi::osc
