@@ -6,7 +6,7 @@
 
 **Cause.** Windows use Open MPI's table of operators, which takes those 16 bytes for an x87 long double.
 
-**Fix.** Windows do the arithmetic of `MPI_REAL16` and `MPI_COMPLEX32` themselves. Reductions of `MPI_REAL16` are Open MPI's own, and stay wrong as under a plain `mpirun`:
+**Fix.** Windows do the arithmetic of `MPI_REAL16` and `MPI_COMPLEX32` themselves. Reductions of those types are Open MPI's own, and stay wrong as under a plain `mpirun`:
 see [its page](open-mpi-has-wrong-answers-of-its-own.md).
 
 **Cost.** None.
