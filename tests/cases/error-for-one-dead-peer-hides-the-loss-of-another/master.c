@@ -14,7 +14,8 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   // Each victim dies when rank 0 tells it to, and so after rank 0 has left the barrier.
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank >= 2) MPI_Recv(&value, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), raise(SIGKILL);
+  if (rank >= 2)
+    MPI_Recv(&value, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), raise(SIGKILL);
   if (rank == 1) MPI_Recv(&value, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   if (rank == 0) {
     MPI_Send(&value, 1, MPI_INT, 2, 0, MPI_COMM_WORLD);

@@ -1,7 +1,7 @@
 // usage: bsend COUNT FILE
-// Rank 0 attaches room for all its messages, and sends rank 1 the numbers below COUNT with MPI_Bsend.
-// Rank 1 begins to receive once FILE says that they have been sent. When it has taken half of them,
-// it removes FILE, and rank 0 sends the number COUNT.
+// Rank 0 attaches room for all its messages, and sends rank 1 the numbers below COUNT with
+// MPI_Bsend. Rank 1 begins to receive once FILE says that they have been sent. When it has taken
+// half of them, it removes FILE, and rank 0 sends the number COUNT.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>

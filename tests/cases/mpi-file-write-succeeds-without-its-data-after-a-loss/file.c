@@ -32,7 +32,8 @@ int main(int argc, char** argv) {
     const int closed = MPI_File_close(&file);
     usleep(500000), pread(open(argv[1], O_RDONLY), found, sizeof found, place);
     printf("rank %d: the write succeeded, the close %s, and the data is %s\n", rank,
-           closed ? "failed" : "succeeded", memcmp(found, numbers, sizeof found) ? "MISSING" : "there");
+           closed ? "failed" : "succeeded",
+           memcmp(found, numbers, sizeof found) ? "MISSING" : "there");
   }
   fflush(stdout), alarm(0);
   MPI_Finalize();

@@ -1,4 +1,5 @@
-// All ranks have a window. Rank 1 dies, and a fence tells the others. They try to make another window.
+// All ranks have a window. Rank 1 dies, and a fence tells the others. They try to make another
+// window.
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -17,5 +18,6 @@ int main(int argc, char** argv) {
   if (rank == 1) usleep(200000), raise(SIGKILL);
   if (MPI_Win_fence(0, window)) puts("the fence failed"), fflush(stdout);
   alarm(9);
-  if (MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &part, &window)) puts("the making failed");
+  if (MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &part, &window))
+    puts("the making failed");
 }

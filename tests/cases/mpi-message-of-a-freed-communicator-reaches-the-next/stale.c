@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   MPI_Comm_dup(MPI_COMM_WORLD, &second);
   value = 222;
   if (rank == 0) MPI_Send(&value, 1, MPI_INT, 1, 0, second);
-  if (rank == 1) MPI_Recv(&value, 1, MPI_INT, 0, 0, second, MPI_STATUS_IGNORE), printf("got %d\n", value);
+  if (rank == 1)
+    MPI_Recv(&value, 1, MPI_INT, 0, 0, second, MPI_STATUS_IGNORE), printf("got %d\n", value);
   MPI_Finalize();
 }

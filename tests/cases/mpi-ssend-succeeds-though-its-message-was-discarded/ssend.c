@@ -17,8 +17,10 @@ int main(int argc, char** argv) {
   if (rank == 2) usleep(200000), raise(SIGKILL);
   if (MPI_Barrier(MPI_COMM_WORLD) == MPI_SUCCESS) return 2;
   if (rank == 1) {
-    MPI_Isend(block, sizeof block, MPI_CHAR, 0, 1, MPI_COMM_WORLD, &request), MPI_Request_free(&request);
-    if (argc > 1 && !MPI_Recv(&value, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)) puts("received");
+    MPI_Isend(block, sizeof block, MPI_CHAR, 0, 1, MPI_COMM_WORLD, &request),
+        MPI_Request_free(&request);
+    if (argc > 1 && !MPI_Recv(&value, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE))
+      puts("received");
   } else {
     usleep(500000);
     puts(MPI_Ssend(&value, 1, MPI_INT, 1, 0, MPI_COMM_WORLD) ? "ssend: error" : "ssend: success");

@@ -1,4 +1,5 @@
-// One libfabric endpoint with its domain, address vector and queue. PROVIDER names another provider.
+// One libfabric endpoint with its domain, address vector and queue. PROVIDER names another
+// provider.
 #include <rdma/fi_atomic.h>
 #include <rdma/fi_cm.h>
 #include <rdma/fi_rma.h>
@@ -31,7 +32,8 @@ static void open_all(uint64_t capabilities) {
   hints->caps = capabilities, hints->ep_attr->type = FI_EP_RDM;
   hints->fabric_attr->prov_name = strdup(other ? other : "orrery");
   hints->domain_attr->mr_mode = FI_MR_PROV_KEY;
-  MUST(fi_getinfo(FI_VERSION(1, 17), other ? "127.0.0.1" : NULL, NULL, other ? FI_SOURCE : 0, hints, &info));
+  MUST(fi_getinfo(FI_VERSION(1, 17), other ? "127.0.0.1" : NULL, NULL, other ? FI_SOURCE : 0, hints,
+                  &info));
   MUST(fi_fabric(info->fabric_attr, &fabric, NULL)), MUST(fi_domain(fabric, info, &domain, NULL));
   MUST(fi_av_open(domain, &(struct fi_av_attr){.type = FI_AV_TABLE}, &addresses, NULL));
   MUST(fi_cq_open(domain, &(struct fi_cq_attr){.format = FI_CQ_FORMAT_TAGGED}, &queue, NULL));
@@ -63,4 +65,9 @@ static int outcome(int milliseconds) {
 }
 
 // Repeats a post for as long as it says to try again.
-#define POST(call) ({ ssize_t said; while ((said = (call)) == -FI_EAGAIN) fi_cq_read(queue, NULL, 0); said; })
+#define POST(call)                                                    \
+  ({                                                                  \
+    ssize_t said;                                                     \
+    while ((said = (call)) == -FI_EAGAIN) fi_cq_read(queue, NULL, 0); \
+    said;                                                             \
+  })

@@ -1,5 +1,5 @@
-// A server closes its endpoint, which has a message that it never received, and opens another in the
-// same domain. It keeps its registered memory meanwhile, unless there is an argument.
+// A server closes its endpoint, which has a message that it never received, and opens another in
+// the same domain. It keeps its registered memory meanwhile, unless there is an argument.
 #include "party.h"
 
 int main(int argc, char** argv) {

@@ -1,5 +1,5 @@
-// An endpoint's peer dies, which a receive reports. The endpoint removes that address and inserts it
-// again, as a program does to reconnect, unless there is an argument. Then it injects a message.
+// An endpoint's peer dies, which a receive reports. The endpoint removes that address and inserts
+// it again, as a program does to reconnect, unless there is an argument. Then it injects a message.
 #include "party.h"
 
 int main(int argc, char** argv) {
@@ -20,5 +20,7 @@ int main(int argc, char** argv) {
     MUST(fi_av_remove(addresses, &peer, 1, 0));
     if (fi_av_insert(addresses, name, 1, &peer, 0, NULL) != 1) return puts("told"), 0;
   }
-  puts(fi_tinject(endpoint, "x", 1, peer, 0) < 0 || outcome(6000) > 0 ? "told" : "accepted, and no error came");
+  puts(fi_tinject(endpoint, "x", 1, peer, 0) < 0 || outcome(6000) > 0
+           ? "told"
+           : "accepted, and no error came");
 }
