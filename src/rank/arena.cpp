@@ -1,6 +1,7 @@
 #include "rank/arena.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -55,8 +56,15 @@ Result<Arena*> Arena::of_this_process(Operation operation) {
   return current_arena.compare_exchange_strong(known, made->get()) ? made->release() : known;
 }
 
+const Arena* Arena::if_made() {
+  return current_arena.load();
+}
+
 Arena::Arena(Descriptor file, Mapping mapping)
-    : file_(std::move(file)), mapping_(std::move(mapping)), ranges_(bytes().size()) {}
+    : file_(std::move(file)), mapping_(std::move(mapping)), ranges_(bytes().size()) {
+  struct stat status {};
+  if (::fstat(file_.get(), &status) == 0) inode_ = status.st_ino;
+}
 
 ByteSpan Arena::take(std::size_t length) {
   if (length == 0 || length > bytes().size()) return {};

@@ -7,6 +7,8 @@
 
 #include <cerrno>
 
+#include "rank/arena.hpp"
+
 namespace orrery::rank {
 namespace {
 
@@ -60,7 +62,18 @@ bool is_usable(ByteView bytes, Use use) {
   return true;
 }
 
+bool hides_arena(const transport::MemoryMap& map, ByteView bytes) {
+  const Arena* arena = Arena::if_made();
+  if (arena == nullptr) return false;
+  const wire::Extent whole{reinterpret_cast<std::uintptr_t>(arena->bytes().data()),
+                           arena->bytes().size()};
+  const wire::Extent memory{reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size()};
+  return whole.holds(memory.address - whole.address, memory.length) &&
+         !map.shares(memory, arena->inode(), whole.address).value_or(true);
+}
+
 bool is_mapped(const transport::MemoryMap& map, ByteView bytes, Use use) {
+  if (hides_arena(map, bytes)) return false;
   if (bytes.size() <= probing_limit) return is_usable(bytes, use);
   if (!is_plausible(bytes)) return false;
   const wire::Extent memory{reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size()};

@@ -18,7 +18,11 @@ struct Query {
   std::uint64_t address = 0;
   std::uint64_t start = 0;
   std::uint64_t end = 0;
-  std::array<std::uint64_t, 8> unused{};
+  std::uint64_t rights = 0;
+  std::uint64_t page_bytes = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t inode = 0;
+  std::array<std::uint64_t, 4> unused{};
 };
 constexpr unsigned long query_request = _IOWR('f', 17, Query);
 
@@ -74,6 +78,18 @@ std::optional<bool> MemoryMap::ask(wire::Extent memory, Use use) const {
     Query query{.wanted_rights = right_to(use).bit, .address = next};
     if (::ioctl(file_.get(), query_request, &query) != 0)
       return errno == ENOENT ? std::optional{false} : std::nullopt;
+    next = query.end;
+  }
+  return true;
+}
+
+std::optional<bool> MemoryMap::shares(wire::Extent memory, std::uint64_t inode,
+                                      std::uint64_t file_start) const {
+  for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
+    Query query{.wanted_rights = right_to(Use::share).bit, .address = next};
+    if (::ioctl(file_.get(), query_request, &query) != 0)
+      return errno == ENOENT ? std::optional{false} : std::nullopt;
+    if (query.inode != inode || query.start - query.offset != file_start) return false;
     next = query.end;
   }
   return true;

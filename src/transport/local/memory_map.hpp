@@ -32,6 +32,9 @@ class MemoryMap {
   [[nodiscard]] std::optional<bool> ask(wire::Extent memory, Use use) const;
   /// The slow half, which reads the list as text.
   [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, Use use) const;
+  /// Whether `memory` still shows that file, which was mapped at `file_start`. It needs Linux 6.11.
+  [[nodiscard]] std::optional<bool> shares(wire::Extent memory, std::uint64_t inode,
+                                           std::uint64_t file_start) const;
 
  private:
   Descriptor file_;
