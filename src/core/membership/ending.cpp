@@ -5,6 +5,9 @@
 namespace orrery::core {
 namespace {
 
+/// As long as the launchers' hub waits for a silent machine.
+constexpr Duration cut_patience = 15s;
+
 bool needs_order_to_stop(const Machine* machine) {
   return !machine->knows_of_stop && machine->link.state != LinkState::lost;
 }
@@ -29,16 +32,38 @@ void Ending::hear(Machine& machine, const wire::Beat& beat) {
 }
 
 bool Ending::exchange_farewells() {
+  const bool patiently = waits_out_cuts();
+  const auto may_yet_finish = [&](Machine* machine) {
+    return directory_.in_job(machine->id) && !directory_.is_self(*machine) &&
+           machine->finished == 0 && expect_word_from(*machine, true);
+  };
+  if (patiently && std::ranges::any_of(directory_.met(), may_yet_finish)) return false;
   const bool first = !std::exchange(herald_.tidings.farewell, true);
   bool awaits_any = false;
   for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
     if (!directory_.in_job(machine->id) || directory_.is_self(*machine)) continue;
     if (first) herald_.send(machine->card.address, herald_.beat_for(*machine));
-    if (machine->said_farewell || machine->link.state == LinkState::lost) continue;
-    if (!machine->lease.held()) machine->lease.start(environment_.now);
-    awaits_any = true;
+    awaits_any |= !machine->said_farewell && expect_word_from(*machine, patiently);
   }
   return !awaits_any;
+}
+
+/// No hub speaks for a machine that has rejoined, so only the agents can show that all went well.
+bool Ending::waits_out_cuts() const {
+  return herald_.tidings.job_status == 0 &&
+         std::ranges::any_of(directory_.met(), [&](const Machine* machine) {
+           return directory_.in_job(machine->id) && machine->card.rejoined();
+         });
+}
+
+bool Ending::expect_word_from(Machine& machine, bool patiently) {
+  if (machine.link.state == LinkState::lost) {
+    const Instant silent_since =
+        std::max(machine.gossip.answered_for, machine.gossip.expired_at - lease_duration);
+    return patiently && environment_.now - silent_since < cut_patience;
+  }
+  if (!machine.lease.held()) machine.lease.start(environment_.now);
+  return true;
 }
 
 wire::JobEnding Ending::outcome() const {

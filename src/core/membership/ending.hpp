@@ -24,6 +24,7 @@ class Ending {
   [[nodiscard]] bool job_finished() const { return counted_all() && !awaits_roll_; }
   /// At each tick once the job has finished: says so. True once every machine that may need this
   /// one's word has said the same, or is lost. Any other could take this agent's exit for a loss.
+  /// After a rejoin, a machine that was lost only lately is waited for too.
   bool exchange_farewells();
   /// Every beat passes this on, so it reaches a machine no later than the count that covers it.
   void note_status(std::uint8_t status) {
@@ -44,6 +45,9 @@ class Ending {
 
  private:
   [[nodiscard]] bool counted_all() const { return finished_ >= directory_.job_size(); }
+  [[nodiscard]] bool waits_out_cuts() const;
+  /// Whether the machine may yet speak. If so, it is watched.
+  bool expect_word_from(Machine& machine, bool patiently);
   void call_roll();
   void pass_stop_on();
 
