@@ -20,10 +20,7 @@ class ContextMembers {
   void dismiss(wire::PeerId peer, std::uint64_t next_order) {
     const auto found = members_.find(peer.packed());
     if (found == members_.end() || found->second.groups == 0) return;
-    if (--enrolments_ == 0) {
-      vacant_from_ = next_order;
-      watched = false;
-    }
+    if (--enrolments_ == 0) vacant_from_ = next_order;
     if (--found->second.groups > 0) return;
     found->second.counts_below = next_order;
     if (next_order == 0) members_.erase(found);
@@ -52,7 +49,8 @@ class ContextMembers {
     }
   }
 
-  bool watched = false;  ///< Whether links are kept to those that are no ranks.
+  /// Whether links are kept to those that are no ranks. It outlasts the groups, as a receive may.
+  bool watched = false;
 
  private:
   struct Membership {

@@ -435,6 +435,8 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
   if (cause != Cause::agent_lost) {
     for (const wire::PeerId peer : peers) {
       if (spared(peer)) continue;
+      // Its parts of collectives may be dropped from now on, and later ones taken for them.
+      inbox_.break_interrupted_collectives(endpoint, peer, endpoint.estranged.at(peer));
       drop_set_aside(endpoint, endpoint.estranged.at(peer), cause,
                      [](const Envelope& envelope) { return envelope.at_sender; });
     }

@@ -71,6 +71,35 @@ TEST(Losses, APeerThatResumesLeavesNoPartOfAnOldCollectiveBehind) {
   EXPECT_EQ(world.agent(0).engine().statistics().waiting_envelopes, 0);
 }
 
+TEST(Losses, ASuccessorsPartOfACollectiveIsNotTakenForADeadPeers) {
+  Simulated world({.machines = 2});
+  Process& receiver = world.rank(0);
+  const Context old{wire::private_contexts};
+  ASSERT_EQ(world.outcome(world.rank(1).send(receiver.id(), {.context = old})), Cause::none);
+  world.kill(world.rank(1));
+  world.run_for(1s);
+  world.agent(1).attach({0});
+  world.run_for(1s);
+  catch_up(receiver);
+  EXPECT_TRUE(receiver.endpoint().closed.find(old));
+}
+
+TEST(Losses, AWildcardThatOutlivesItsGroupMissesNoMemberOfALaterOne) {
+  Simulated world({.machines = 1, .strangers = 1});
+  Process& receiver = world.rank(0);
+  const Context context{1};
+  receiver.enroll(receiver.id(), context);
+  const Operation& wildcard = receiver.receive(wire::any_peer, {.context = context});
+  world.run_for(1ms);
+  const wire::EnrollCommand dismissal{
+      .change = wire::Enrolment::dismiss, .peer = receiver.id(), .context = context};
+  world.agent(0).execute(receiver, bytes_of(dismissal));
+  receiver.enroll(receiver.resolve(world.rank(1)).report->peer, context);
+  world.run_for(1s);
+  world.kill(world.rank(1));
+  EXPECT_EQ(world.outcome(wildcard), Cause::peer_died);
+}
+
 /// Each of two machines' last news of the other is that its only rank is dead. Returns the first
 /// one's name for the second's rank.
 wire::PeerId talk_die_and_part(Simulated& world) {
