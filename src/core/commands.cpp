@@ -41,6 +41,7 @@ bool Engine::command(Endpoint& endpoint, ByteView record) {
     case CommandKind::stop_receiving: return decode<StopReceivingCommand>(endpoint, record);
     case CommandKind::leave: return decode<LeaveCommand>(endpoint, record);
     case CommandKind::close_contexts: return decode<CloseContextsCommand>(endpoint, record);
+    case CommandKind::break_groups: return decode<BreakGroupsCommand>(endpoint, record);
   }
   return false;
 }
@@ -232,6 +233,13 @@ bool Engine::execute(Endpoint& endpoint, const wire::EnrollCommand& command) {
 bool Engine::execute(Endpoint& endpoint, const wire::CloseContextsCommand& command) {
   if (command.first.value < wire::private_contexts || command.last < command.first) return false;
   inbox_.close_contexts(endpoint, {command.first, command.last, command.value});
+  return true;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::BreakGroupsCommand& command) {
+  if (command.first.value < wire::private_contexts || command.culprit.value < 0) return false;
+  endpoint.broken_groups.add(
+      {{command.fingerprint}, command.first, command.contexts, command.culprit});
   return true;
 }
 

@@ -177,6 +177,7 @@ class Engine final : LinkObserver {
   bool execute(Endpoint& endpoint, const wire::ResolveCommand& command);
   bool execute(Endpoint& endpoint, const wire::EnrollCommand& command);
   bool execute(Endpoint& endpoint, const wire::CloseContextsCommand& command);
+  static bool execute(Endpoint& endpoint, const wire::BreakGroupsCommand& command);
   bool execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
   bool execute(Endpoint& endpoint, const wire::StatisticsCommand& command);
   bool execute(Endpoint& endpoint, const wire::StopReceivingCommand& command);

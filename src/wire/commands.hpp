@@ -30,6 +30,7 @@ enum class CommandKind : std::uint8_t {
   stop_receiving,
   leave,
   close_contexts,
+  break_groups,
 };
 
 /// May be followed by a copy of the payload, if that is within `inline_limit`. Even then, `buffer`
@@ -89,7 +90,8 @@ enum class AccessMode : std::uint8_t {
   /// Ends the private context in `key` at the target: its receives there, and all sends to it, fail
   /// with `group_broken` and the operand as their value. Unlike a message, it takes no envelope.
   close_context,
-  /// Fails as a receive in that context would at the target, if it is closed there.
+  /// Fails as a receive in that context would at the target, if it is closed there, or if the
+  /// group whose fingerprint is the operand is broken there.
   try_context,
 };
 
@@ -158,6 +160,16 @@ struct CloseContextsCommand {
   Context first;
   Context last;
   std::uint64_t value = 0;
+};
+
+/// A block of BrokenGroups. Their collectives' messages are refused from now on.
+struct BreakGroupsCommand {
+  CommandKind kind = CommandKind::break_groups;
+  std::array<std::uint8_t, 7> unused{};
+  std::uint64_t fingerprint = 0;
+  Context first;
+  Rank culprit;
+  std::uint64_t contexts = 0;
 };
 
 struct AcknowledgeCommand {

@@ -16,6 +16,7 @@
 #include "core/protocol/context_members.hpp"
 #include "core/protocol/hold.hpp"
 #include "core/protocol/leave_deadline.hpp"
+#include "wire/broken_groups.hpp"
 #include "wire/census.hpp"
 #include "wire/closed_contexts.hpp"
 
@@ -82,6 +83,13 @@ struct Endpoint {
     return found != contexts.end() && !found->second.posted.empty();
   }
 
+  /// What the errors of that group's collectives carry, if those are over here.
+  [[nodiscard]] std::optional<std::uint64_t> breakage(Context context,
+                                                      wire::Fingerprint group) const {
+    if (const auto culprit = broken_groups.find(group, context)) return culprit->value;
+    return closed.find(context);
+  }
+
   void dismiss(Context context, wire::PeerId peer) {
     const auto found = members.find(context);
     if (found == members.end()) return;
@@ -145,6 +153,7 @@ struct Endpoint {
   /// The claim of each receive that is fetching a claimed message.
   std::map<wire::RequestId, wire::RequestId> fetched_claims;
   wire::ClosedContexts closed;
+  wire::BrokenGroups broken_groups;
   /// Apart from the queues, which are walked, so that a group that is idle costs no time.
   std::map<Context, ContextMembers> members;
   std::set<Context> outlived_groups;  ///< Where receives were waiting when a group was dropped.

@@ -191,7 +191,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   }
   Endpoint& endpoint = **target;
   Hold* hold = endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
-  if (const auto closed = endpoint.closed.find(frame.context)) {
+  if (const auto closed = endpoint.breakage(frame.context, {frame.tag.value >> wire::round_bits})) {
     links_.reply(machine,
                  wire::FinishFrame{
                      .cause = Cause::group_broken, .ticket = envelope.ticket, .value = *closed});

@@ -197,7 +197,7 @@ std::optional<Cause> Server::touch_context(Machine& machine, Endpoint& owner,
     inbox_.close_contexts(owner, {context, context, frame.operand});
     return Cause::none;
   }
-  const auto closed = owner.closed.find(context);
+  const auto closed = owner.breakage(context, {frame.operand});
   if (!closed) return Cause::none;
   links_.reply(machine, wire::FinishFrame{.cause = Cause::group_broken,
                                           .ticket = {machine.link.received},
