@@ -32,7 +32,6 @@ Collective::Collective(GroupState& group, Operation operation)
 }
 
 void Collective::send(int to, unsigned round, ByteView data) {
-  // Another thread may have acknowledged a successor, for whom this is not meant.
   notice_breakage();
   if (failed()) return;
   sends_.at(send_count_++) = {group_.send(context_, Rank{to}, tag_of(round), data, {}), Rank{to}};
@@ -107,7 +106,8 @@ Result<Completion> Collective::await(Request& request, Rank partner) {
   }
   auto done = request.wait();
   if (!done && done.error().cause == Cause::group_broken) {
-    fail(Cause::group_broken, group_.culprit_of(state.completion.immediate, partner),
+    const Rank closed_at = state.operation == Operation::send ? partner : group_.self();
+    fail(Cause::group_broken, group_.culprit_of(state.completion.immediate, closed_at),
          fmt::format("a member failed while this one waited for rank {}", partner.value));
   }
   return done;
@@ -116,7 +116,9 @@ Result<Completion> Collective::await(Request& request, Rank partner) {
 void Collective::notice_breakage() {
   if (!group_.broken()) return;
   const Rank culprit = *group_.history().broken_by;
-  fail(Cause::group_broken, culprit, "that member was lost, or failed a collective");
+  fail(Cause::group_broken, culprit,
+       culprit != no_rank ? "that member was lost, or failed a collective"
+                          : "another group of this context has failed");
 }
 
 void Collective::fail(Cause cause, Rank culprit, std::string_view detail) {
@@ -148,13 +150,12 @@ void Collective::fail_over(const Error& error, Rank partner) {
 void close_collectives(GroupState& group) {
   std::optional<Rank>& culprit = group.history().broken_by;
   if (!culprit) culprit = group.self();
-  group.session().close_context(group.collective_context(),
-                                static_cast<std::uint32_t>(culprit->value));
+  group.session().close_context(group.collective_context(), group.digest_of_culprit());
 }
 
 void bid_farewell(GroupState& group) {
   if (group.self() == no_rank || std::exchange(group.history().bade_farewell, true)) return;
-  const auto culprit = static_cast<std::uint32_t>(group.history().broken_by->value);
+  const std::uint64_t culprit = group.digest_of_culprit();
   for (const Rank partner : possible_partners(group.meeting(), group.self().value)) {
     group.close_context(group.collective_context(), partner, culprit);
   }

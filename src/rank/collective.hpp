@@ -42,7 +42,7 @@ class Collective {
   };
 
   [[nodiscard]] Tag tag_of(unsigned round) const {
-    return {group_.history().fingerprint << 8 | round};
+    return {group_.history().fingerprint.value << wire::round_bits | round};
   }
   /// Returns once the send has ended or the group is broken.
   void listen_beside(Send& send);

@@ -179,23 +179,29 @@ Result<Rank> GroupState::add(std::span<const Address> addresses) {
 void GroupState::append(std::span<const wire::PeerId> peers, std::span<const Address> addresses) {
   const wire::PeerId own = session_->identity().self;
   const std::size_t count = members_.table.size() + peers.size();
-  if (members_.by_address()) reserve(members_.addresses, count);
   const Session::Lock held = session_->lock();
+  if (members_.by_address()) reserve(members_.addresses, count);
   members_.table.reserve(count);
   if (members_.origin == Origin::addresses) {
     const bool current = members_.epoch.load() == session_->epoch();
     members_.added_at.resize(count, current ? session_->peers().now() : 0);
   }
   members_.addresses.insert(members_.addresses.end(), addresses.begin(), addresses.end());
-  for (const wire::PeerId peer : peers) members_.table.append(peer);
+  for (const wire::PeerId peer : peers) {
+    if (members_.table.rank_of(peer) != no_rank) members_.has_one_twice = true;
+    members_.table.append(peer);
+  }
   members_.size = static_cast<int>(members_.table.size());
   if (self() == no_rank) members_.self = members_.table.rank_of(own);
 }
 
-/// The last step of making a group.
+/// The last step of making a group. Nothing may throw once it is enrolled, since its destructor
+/// would then wait for the mutex.
 void GroupState::enroll_in_own_context() {
+  std::set<Members*> entry{&members_};
   if (members_.contexts[context_]++ == 0) tell_agent(wire::Enrolment::enroll, context_, 0);
   enrolled_ = true;
+  session_->enrolled().members.merge(entry);
   look_for_losses();
 }
 
@@ -203,38 +209,49 @@ void GroupState::leave_own_context() {
   const auto own = members_.contexts.find(context_);
   if (--own->second > 0) return;
   members_.contexts.erase(own);
+  if (members_.contexts.empty()) session_->enrolled().members.erase(&members_);
   tell_agent(wire::Enrolment::dismiss, context_, 0);
 }
 
-void GroupState::tell_agent(wire::Enrolment change, Context context, std::size_t first_rank) {
+void GroupState::tell_agent_of(const Members& members, Epoch epoch, wire::Enrolment change,
+                               Context context, std::size_t first_rank) {
   const auto tell_of = [&](wire::PeerId peer) {
-    session_->notify(members_.epoch,
+    session_->notify(epoch,
                      wire::EnrollCommand{.change = change, .peer = peer, .context = context});
   };
-  if (members_.origin == Origin::world) return tell_of(wire::any_peer);
+  if (members.origin == Origin::world) return tell_of(wire::any_peer);
   // With nobody enrolled, the agent would take the job's ranks for the members. So this endpoint
   // stands in for them, until `add` brings some.
-  if (size() == 0) tell_of(session_->identity().self);
-  for (auto rank = static_cast<int>(first_rank); rank < size(); ++rank) {
-    tell_of(members_.table.peer_of(Rank{rank}));
+  if (members.size == 0) tell_of(session_->identity().self);
+  for (auto rank = static_cast<int>(first_rank); rank < members.size; ++rank) {
+    tell_of(members.table.peer_of(Rank{rank}));
   }
+}
+
+/// A wildcard that is posted through this group fails for the members of idle ones too.
+void GroupState::reintroduce() {
+  const Epoch epoch = session_->epoch();
+  Enrolled& enrolled = session_->enrolled();
+  if (std::exchange(enrolled.epoch, epoch) != epoch) {
+    for (Members* members : enrolled.members) reintroduce(*members, epoch);
+  }
+  reintroduce(members_, epoch);
 }
 
 /// If the agent is lost again meanwhile, the members stay out of date, and posts go on failing. So
 /// they do for good under an agent that has no ledger of the one that named them: no member could
 /// tell that this endpoint is the one that it has lost.
-void GroupState::reintroduce() {
-  const Epoch epoch = session_->epoch();
-  const Epoch named_in = members_.epoch.load();
+void GroupState::reintroduce(Members& members, Epoch epoch) {
+  const Epoch named_in = members.epoch.load();
   if (named_in == epoch) return;
-  if (members_.by_address() && size() > 0 && named_in < session_->names_date_from()) return;
+  if (members.by_address() && members.size > 0 && named_in < session_->names_date_from()) return;
   {
     const Session::Lock held = session_->lock();
-    std::ranges::fill(members_.added_at, 0);
+    std::ranges::fill(members.added_at, 0);
   }
-  members_.epoch = epoch;
-  for (const auto& [context, groups] : members_.contexts)
-    tell_agent(wire::Enrolment::enroll, context, 0);
+  for (const auto& [context, groups] : members.contexts)
+    tell_agent_of(members, epoch, wire::Enrolment::enroll, context, 0);
+  members.epoch = epoch;
 }
 
 Rank GroupState::rank_of(const PeerEvent& event) {
@@ -246,11 +263,34 @@ Rank GroupState::rank_of(const PeerEvent& event) {
   return members_.table.rank_of(wire::PeerId::unpack(event.peer));
 }
 
-Rank GroupState::culprit_of(std::uint64_t value, Rank otherwise) {
-  if (value < wire::culprit_is_a_peer) return {static_cast<std::int32_t>(value)};
+Rank GroupState::culprit_of(std::uint64_t value, Rank closed_at) {
   const Session::Lock held = session_->lock();
-  const Rank rank = members_.table.rank_of(wire::PeerId::unpack(static_cast<std::uint32_t>(value)));
-  return rank != no_rank ? rank : otherwise;
+  return find_culprit(value, closed_at);
+}
+
+/// Of another agent's names for peers, only those for the ranks of its job mean anything here.
+Rank GroupState::find_culprit(std::uint64_t value, Rank closed_at) {
+  if (value < wire::culprit_is_a_peer) {
+    const Rank rank{static_cast<std::int32_t>(value)};
+    return has(rank) ? rank : no_rank;
+  }
+  if (value < wire::culprit_is_a_digest) {
+    const auto peer = wire::PeerId::unpack(static_cast<std::uint32_t>(value));
+    const Rank known = members_.table.rank_of(peer);
+    if (closed_at == self() && known != no_rank) return known;
+    value = digest_of({whereabouts_of_member(closed_at).job, peer});
+  }
+  for (Rank rank{0}; has(rank); ++rank.value) {
+    if (digest_of(whereabouts_of_member(rank)) == value) return rank;
+  }
+  if (!history_.broken_by) history_.outsider = value;
+  return no_rank;
+}
+
+std::uint64_t GroupState::digest_of_culprit() {
+  const Rank culprit = history_.broken_by.value_or(no_rank);
+  const Session::Lock held = session_->lock();
+  return has(culprit) ? digest_of(whereabouts_of_member(culprit)) : history_.outsider;
 }
 
 void GroupState::begin_collective() {
@@ -259,32 +299,37 @@ void GroupState::begin_collective() {
                                                    .peer = wire::any_peer,
                                                    .context = context_});
   }
-  plan_meeting();
+  if (!plan_meeting()) return;
+  {
+    const Session::Lock held = session_->lock();
+    session_->groups().note_collective(history_.fingerprint, collective_context(), members_.table,
+                                       self());
+  }
+  look_for_losses();
 }
 
 /// A newcomer has heard no farewell, and may have been lost before it was added.
-void GroupState::plan_meeting() {
-  if (meeting_ && meeting_->size() == size()) return;
+bool GroupState::plan_meeting() {
+  if (meeting_ && meeting_->size() == size()) return false;
   const std::vector<Whereabouts> members = whereabouts_of_members();
   meeting_ = Meeting::across(machines_of(members), self().value);
-  history_.fingerprint = fingerprint_of(members);
+  history_.fingerprint = {fingerprint_of(members) >> wire::round_bits};
   history_.bade_farewell = false;
-  look_for_losses();
+  return true;
 }
 
 std::vector<Whereabouts> GroupState::whereabouts_of_members() {
   const std::lock_guard only_one(session_->membership_mutex());
-  const std::uint64_t own_job = session_->identity().address.agent.job;
   std::vector<Whereabouts> members;
-  for (Rank rank{0}; rank.value < size(); ++rank.value) {
-    if (members_.by_address()) {
-      const auto address = std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]);
-      members.push_back(whereabouts_of(address));
-    } else {
-      members.push_back({own_job, members_.table.peer_of(rank)});
-    }
-  }
+  for (Rank rank{0}; has(rank); ++rank.value) members.push_back(whereabouts_of_member(rank));
   return members;
+}
+
+Whereabouts GroupState::whereabouts_of_member(Rank rank) const {
+  if (members_.by_address())
+    return whereabouts_of(std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]));
+  const wire::PeerId peer = members_.table.peer_of(rank);
+  return {session_->job().machines.front().job, peer};
 }
 
 void GroupState::look_for_losses() {
@@ -297,8 +342,11 @@ void GroupState::look_for_losses() {
                  session_->peers().lost_member(members_.table, made_at_, members_.added_at);
              lost != no_rank) {
     history_.broken_by = lost;
+  } else if (const auto culprit =
+                 session_->groups().culprit(history_.fingerprint, collective_context())) {
+    history_.broken_by = culprit;
   } else if (const auto closed = session_->closed_contexts().find(collective_context())) {
-    history_.broken_by = Rank{static_cast<std::int32_t>(*closed)};
+    history_.broken_by = find_culprit(*closed, self());
   }
 }
 

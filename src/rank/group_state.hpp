@@ -15,10 +15,11 @@ using wire::private_contexts;
 /// What a group's collectives keep from one to the next.
 struct CollectiveHistory {
   bool begun = false;
-  /// The same at every member, and different for other members or another order of them.
-  std::uint64_t fingerprint = 0;
-  /// Set for good, to the member to blame.
+  wire::Fingerprint fingerprint;
+  /// Set for good, to the member to blame, or to `no_rank` if the culprit is none.
   std::optional<Rank> broken_by;
+  /// The digest of such a culprit, which is passed on for those who know it.
+  std::uint64_t outsider = wire::culprit_is_a_digest;
   bool bade_farewell = false;
   std::vector<std::byte> scratch;
 };
@@ -44,8 +45,12 @@ class GroupState {
   [[nodiscard]] int size() const { return members_.size.load(std::memory_order_acquire); }
   [[nodiscard]] bool has(Rank rank) const { return members_.has(rank); }
   Rank rank_of(const PeerEvent& event);
-  /// Whom the value of a closed context blames. That may be a member that is yet to be added here.
-  Rank culprit_of(std::uint64_t value, Rank otherwise);
+  [[nodiscard]] bool has_a_member_twice() const { return members_.has_one_twice.load(); }
+  /// Whom a value blames that the agent of the member `closed_at` has given. It is `no_rank` for a
+  /// member of another group, or one that is yet to be added here.
+  Rank culprit_of(std::uint64_t value, Rank closed_at);
+  /// The value to close the context with, once the group is broken.
+  std::uint64_t digest_of_culprit();
 
   /// For an operation with a member, or with `any_source`.
   Intent intent(Operation operation, Rank peer) {
@@ -76,7 +81,7 @@ class GroupState {
   }
 
  private:
-  /// Tells a new agent of the members, the first time that they are needed under it.
+  /// Tells a new agent of the members of all groups, the first time that one is used under it.
   void keep_current() {
     if (members_.epoch.load(std::memory_order_relaxed) != session_->epoch()) [[unlikely]] {
       const std::lock_guard only_one(session_->membership_mutex());
@@ -87,16 +92,27 @@ class GroupState {
   Intent intent_in(Context context, Operation operation, Rank peer) {
     Intent made = intent(operation, peer);
     made.urgent = context.value >= private_contexts;
+    if (made.urgent) made.fingerprint = &history_.fingerprint;
     return made;
   }
   void look_for_losses();
-  /// It does nothing more once done, until the group grows.
-  void plan_meeting();
+  /// It does nothing more once done, until the group grows. Returns whether it did anything.
+  bool plan_meeting();
   std::vector<Whereabouts> whereabouts_of_members();
+
+  /// With the session's lock or the membership mutex.
+  [[nodiscard]] Whereabouts whereabouts_of_member(Rank rank) const;
+  /// With the session's lock.
+  Rank find_culprit(std::uint64_t value, Rank closed_at);
 
   // These are called with the membership mutex.
   void reintroduce();
-  void tell_agent(wire::Enrolment change, Context context, std::size_t first_rank);
+  void reintroduce(Members& members, Epoch epoch);
+  void tell_agent(wire::Enrolment change, Context context, std::size_t first_rank) {
+    tell_agent_of(members_, members_.epoch, change, context, first_rank);
+  }
+  void tell_agent_of(const Members& members, Epoch epoch, wire::Enrolment change, Context context,
+                     std::size_t first_rank);
   void enroll_in_own_context();
   void leave_own_context();
   void append(std::span<const wire::PeerId> peers, std::span<const Address> addresses);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "orrery/types.hpp"
@@ -24,6 +25,7 @@ class RankTable {
   [[nodiscard]] std::size_t size() const { return peers_.size(); }
   [[nodiscard]] wire::PeerId peer_of(Rank rank) const { return peers_[rank.value]; }
   [[nodiscard]] Rank rank_of(wire::PeerId peer) const { return index_[place_of(peer)]; }
+  bool operator==(const RankTable& other) const { return peers_ == other.peers_; }
 
  private:
   /// Where the index has the peer, or would have it.
@@ -60,11 +62,11 @@ struct Members {
 
   const Origin origin;
 
-  /// Changed under both the session's lock and its membership mutex, and read under either.
+  // Changed under both the session's lock and its membership mutex, and read under either.
   RankTable table;
+  std::vector<Address> addresses;  ///< By rank, if `by_address`.
 
   // Under the membership mutex.
-  std::vector<Address> addresses;           ///< By rank, if `by_address`.
   std::map<Context, std::size_t> contexts;  ///< Where they are enrolled, and for how many groups.
 
   /// By rank, if the group can grow: the PeerLog's stamp when the member was added, or 0 if that
@@ -74,10 +76,17 @@ struct Members {
   // Changed under the membership mutex, and read freely.
   std::atomic<int> size = 0;
   std::atomic<Rank> self = no_rank;
+  std::atomic<bool> has_one_twice = false;
   std::atomic<Epoch> epoch;  ///< In which the members were last enrolled.
 
  private:
   std::size_t holders_ = 0;
+};
+
+/// The Members of all the groups that an endpoint has. Under the membership mutex.
+struct Enrolled {
+  std::set<Members*> members;
+  Epoch epoch;  ///< Of the last agent that was told of them all.
 };
 
 }  // namespace orrery::rank

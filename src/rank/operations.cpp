@@ -128,7 +128,9 @@ void GroupState::close_context(Context context, Rank at, std::uint64_t value) {
 }
 
 RequestState& GroupState::try_context(Context context, Rank at) {
-  const wire::AccessCommand command{.mode = wire::AccessMode::try_context, .key = {context.value}};
+  const wire::AccessCommand command{.mode = wire::AccessMode::try_context,
+                                    .key = {context.value},
+                                    .operand = history_.fingerprint.value};
   return session_->post(intent_in(context, Operation::probe, at), command);
 }
 

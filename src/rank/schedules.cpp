@@ -15,8 +15,10 @@ using rank::GroupState;
 using rank::Refusal;
 using rank::Use;
 
-Refusal check(const GroupState& group, ByteView buffer = {}, Use use = Use::read) {
+Refusal check(GroupState& group, ByteView buffer = {}, Use use = Use::read) {
   if (group.self() == no_rank) return {Cause::bad_rank, "this endpoint is not a member"};
+  if (group.has_a_member_twice() && !group.broken())
+    return {Cause::bad_argument, "the group has a member twice"};
   return rank::is_usable(buffer, use) ? Refusal{} : Refusal{Cause::bad_buffer};
 }
 

@@ -149,6 +149,8 @@ const Attachment* Session::adopt(Attachment attachment) {
   }
   has_events_ = false;
   untold_from_ = Context{};
+  groups_.note_new_agent();
+  looked_ahead_to_ = 0;
   epoch_ = Epoch{epoch().value + 1};
   ++disturbances_;
   phase_ = Phase::attached;

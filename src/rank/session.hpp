@@ -18,6 +18,7 @@
 #include "rank/copy_pool.hpp"
 #include "rank/deadline.hpp"
 #include "rank/flush_ledger.hpp"
+#include "rank/group_log.hpp"
 #include "rank/keeper.hpp"
 #include "rank/key_words.hpp"
 #include "rank/local_regions.hpp"
@@ -42,6 +43,8 @@ struct Intent {
   bool claims = false;
   bool buffered = false;  ///< A buffer-only send, which has a copy of its own.
   bool urgent = false;    ///< It may have one of the numbers that are kept back.
+  /// For a step of a collective, its group's. It is refused if a loss has broken that.
+  const wire::Fingerprint* fingerprint = nullptr;
 };
 
 class Session {
@@ -92,6 +95,11 @@ class Session {
     const Lock held = lock_with_room(sizeof(Command));
     if (const Refusal refusal = admit(intent)) [[unlikely]] {
       return create_refused(intent, refusal);
+    }
+    // Another thread may just have acknowledged a successor, for whom the step is not meant.
+    if constexpr (requires { command.context; }) {
+      if (intent.fingerprint != nullptr && groups_.culprit(*intent.fingerprint, command.context))
+        return create_refused(intent, {Cause::peer_returned});
     }
     ++handle_count_;
     return submit(intent, command, payload);
@@ -165,13 +173,17 @@ class Session {
   [[nodiscard]] const wire::ClosedContexts& closed_contexts() const { return closed_; }
   /// For good, under this agent and all later ones. It can't fail.
   void close_context(Context context, std::uint64_t value);
-  /// For the keeper, which must never wait: tells a new agent of the closed contexts, as far as it
-  /// can. False if it should be called again soon.
-  bool try_to_close_again();
+  /// Under the lock.
+  GroupLog& groups() { return groups_; }
+  /// For the keeper, which must never wait: tells the agent of the groups that losses have broken,
+  /// and a new one of the closed contexts, as far as it can. False if it should be called again
+  /// soon.
+  bool try_to_tell_of_breakage();
   /// Changes whenever `peers`, `closed_contexts` or the epoch does.
   [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }
   /// Held, and before the lock, while any group's members change.
   std::mutex& membership_mutex() { return membership_mutex_; }
+  Enrolled& enrolled() { return enrolled_; }
 
  private:
   ///     attached <--> orphaned
@@ -279,12 +291,16 @@ class Session {
   void end_claim(RequestState& claim);
   void release(RequestState& request);
   void take_back_cookie(RequestState& request);
+  // These two are false if the command ring has filled up.
+  bool tell_of_closed_contexts();
+  bool tell_of_broken_groups();
 
   void try_to_drain();
   /// False if the agent is busy with the reports.
   bool drain();
   void read_reports();
   void prefetch_requests();
+  void look_ahead_for_losses();
   void take_completion(const wire::CompletionReport& report, ByteView payload);
   [[nodiscard]] bool is_rank(wire::PeerId peer) const {
     return world_->table.rank_of(peer) != no_rank;
@@ -345,6 +361,9 @@ class Session {
   PeerLog peers_;
   wire::ClosedContexts closed_;
   std::optional<Context> untold_from_;  ///< The keeper has yet to tell those from here up.
+  GroupLog groups_;
+  std::uint64_t looked_ahead_to_ = 0;    ///< In the report ring.
+  std::uint64_t disturbances_told_ = 0;  ///< The keeper's own.
   /// For each operation, what all posts share that find no memory even for their refusal.
   std::array<RequestState, static_cast<std::size_t>(Operation::allreduce) + 1> last_resorts_;
   std::atomic<Epoch> names_date_from_;
@@ -355,6 +374,7 @@ class Session {
   const wire::JobTable job_;
   Members* world_;
   std::mutex membership_mutex_;
+  Enrolled enrolled_;
   std::mutex leave_mutex_;
   Result<> leave_result_;  ///< Under that mutex.
   Instant leave_called_at_;

@@ -258,11 +258,20 @@ void Session::close_context(Context context, std::uint64_t value) {
   if (phase() == Phase::attached) write(command);
 }
 
-bool Session::try_to_close_again() {
-  if (!untold_from_) return true;
+bool Session::try_to_tell_of_breakage() {
+  const bool has_reports = transport::Ring::poll(*next_report_.load(std::memory_order_acquire));
+  if (!has_reports && disturbances() == disturbances_told_) return true;
   const Lock held(lock_, std::try_to_lock);
   if (!held) return false;
-  while (phase() == Phase::attached) {
+  if (phase() != Phase::attached) return true;
+  look_ahead_for_losses();
+  const bool told = tell_of_closed_contexts() && tell_of_broken_groups();
+  if (told) disturbances_told_ = disturbances();
+  return told;
+}
+
+bool Session::tell_of_closed_contexts() {
+  while (untold_from_) {
     const auto run = closed_.first_from(*untold_from_);
     if (!run) break;
     if (!commands_.has_room(sizeof(wire::CloseContextsCommand))) return false;
@@ -271,6 +280,18 @@ bool Session::try_to_close_again() {
     if (*untold_from_ == Context{}) break;
   }
   untold_from_.reset();
+  return true;
+}
+
+bool Session::tell_of_broken_groups() {
+  while (const auto* block = groups_.next_to_tell()) {
+    if (!commands_.has_room(sizeof(wire::BreakGroupsCommand))) return false;
+    write(wire::BreakGroupsCommand{.fingerprint = block->fingerprint.value,
+                                   .first = block->first,
+                                   .culprit = block->culprit,
+                                   .contexts = block->contexts});
+    groups_.note_told();
+  }
   return true;
 }
 

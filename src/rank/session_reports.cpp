@@ -89,6 +89,18 @@ void Session::prefetch_requests() {
   }
 }
 
+/// For an application that computes, while a member waits for it in a group that is broken. The
+/// reports stay where they are, since placing a payload could hold the keeper up.
+void Session::look_ahead_for_losses() {
+  transport::RingReader reader(channel_->reports, std::max(looked_ahead_to_, reports_.position()));
+  for (ByteView record = reader.read(); !record.empty(); record = reader.read()) {
+    if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::peer) continue;
+    if (const auto report = take<wire::PeerReport>(record)) groups_.note_loss(report->peer);
+    ++disturbances_;
+  }
+  looked_ahead_to_ = reader.position();
+}
+
 void Session::take_completion(const wire::CompletionReport& report, ByteView payload) {
   ORRERY_INVARIANT(report.request.value < requests_.capacity());
   RequestState& request = requests_[report.request];
@@ -140,6 +152,8 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                  .serial = report.serial,
                  .epoch = epoch().value},
                 report.black_hole != 0);
+  // A return implies a loss, even if none was reported.
+  groups_.note_loss(report.peer);
   local_regions_.forget_all();
   has_events_ = true;
   ++disturbances_;

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "wire/contexts.hpp"
+
 namespace orrery::rank {
 namespace {
 
@@ -40,6 +42,10 @@ std::uint64_t fingerprint_of(std::span<const Whereabouts> members) {
     state = stir(state, static_cast<std::uint64_t>(seated_at.count()));
   }
   return state;
+}
+
+std::uint64_t digest_of(const Whereabouts& member) {
+  return fingerprint_of({&member, 1}) | wire::culprit_is_a_digest;
 }
 
 }  // namespace orrery::rank

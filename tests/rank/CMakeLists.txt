@@ -115,6 +115,8 @@ conformance(fault.RestartedRank Fault.RestartedRank* LAUNCH --machines 2 --ranks
             --on-failure restart --restarts-per-minute 1)
 conformance(fault.ALeaversSuccessor Fault.ALeaversSuccessor* LAUNCH --machines 2 --ranks-per-machine 2
             --on-failure restart)
+conformance(fault.ALossBreaksADroppedGroup Fault.ALossBreaksADroppedGroup* LAUNCH --machines 2
+            --ranks-per-machine 2 --on-failure restart)
 # Alone, since they hold messages to their deadline.
 foreach(case OfADeadRank BeingFreed)
   conformance(large_allocation.${case} LargeAllocation.${case}* LAUNCH --machines 1

@@ -188,6 +188,14 @@ TEST_F(Collectives, EqualGroupsAreOneWheneverEachMemberMakesItAnew) {
   }
 }
 
+TEST_F(Collectives, AreRefusedInAGroupThatHasAMemberTwice) {
+  std::vector<Address> addresses = gather(job().address());
+  addresses.push_back(addresses.front());
+  const Group twice = must(job().group(fresh_context(), addresses));
+  EXPECT_EQ(cause_of(twice.barrier()), Cause::bad_argument);
+  EXPECT_EQ(cause_of(twice.broadcast(Rank{0}, Bytes{})), Cause::bad_argument);
+}
+
 TEST_F(Collectives, GoOnAfterTheGroupHasGrown) {
   const std::vector<Address> addresses = gather(job().address());
   const Group growing = must(job().group(fresh_context(), {}));

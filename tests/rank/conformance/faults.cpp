@@ -233,6 +233,27 @@ TEST_F(Fault, ALeaversSuccessorIsNeitherLeftWaitingNorMistakenForIt) {
   must(must(group.with_context(last)).barrier());
 }
 
+/// The first of the last three barriers waits for long enough to ask the other's agent.
+TEST_F(Fault, ALossBreaksADroppedGroupAndNoOtherOfItsContext) {
+  const Rank victim{3};
+  const Context spared = fresh_context();
+  const Context broken = fresh_context();
+  const Context last = fresh_context();
+  if (!job().restarted()) {
+    for (const Context context : {spared, broken})
+      must(must(group.with_context(context)).barrier());
+    gather_at(victim);
+    if (self == victim) std::raise(SIGKILL);
+    acknowledge_returns(1);
+  }
+  if (self == Rank{0}) std::this_thread::sleep_for(600ms);
+  must(must(group.subgroup(spared, std::array{victim, Rank{2}, Rank{1}, Rank{0}})).barrier());
+  const auto again = must(group.with_context(broken)).barrier();
+  ASSERT_EQ(cause_of(again), Cause::group_broken);
+  EXPECT_EQ(again.error().peer, victim);
+  must(must(group.with_context(last)).barrier());
+}
+
 /// A process with much memory takes a while to exit, and can't be read meanwhile.
 TEST_F(Fault, AnExitingRankIsReportedDeadAndNotAsABadBuffer) {
   const Rank victim{3};
