@@ -156,11 +156,14 @@ class Job:
         return condition()
 
     def strike(self, pid, number, rank, dice, f):
-        """Signals one process, if possible from the rank that sees a block of `rank` half copied."""
+        """Signals one process, if possible from the rank that sees a block of `rank` half copied.
+        That rank springs the trap only if the process still lives, as another fault may have ended it."""
         if dice.random() < self.options.mid_copy and self.trap.acquire(blocking=False):
             self.board[TRAP_FIRED], self.board[TRAP_SIGNAL], self.board[TRAP_RANK] = 0, number, rank
             self.board[TRAP_PROCESS] = pid
-            self.wait(lambda: self.board[TRAP_FIRED], 1)
+            self.wait(
+                lambda: self.board[TRAP_FIRED] or not os.path.exists(f"/proc/{pid}/ns/net"), 1
+            )
             self.board[TRAP_PROCESS] = 0
             time.sleep(0.002)
             f.update(begin=self.board[TRAP_FIRED] or now(), mid_copy=bool(self.board[TRAP_FIRED]))

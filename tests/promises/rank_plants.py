@@ -145,10 +145,9 @@ def selftest(run, ops, stalls, before):
             cause=CAUSE.index("group_broken"),
         )
     with plant("a broken group worked"):
-        change(
-            pick(COLLECTIVE, lambda op: op.flags & OLD_KEY and op.done, ok=False, quiet=False),
-            cause=0,
-        )
+        revived = {op.id for op in before.of[COLLECTIVE] if op.flags & OLD_KEY and op.ok}
+        refused = lambda op: op.flags & OLD_KEY and op.done and op.id not in revived
+        change(pick(COLLECTIVE, refused, ok=False, quiet=False), cause=0)
     with plant("no error in 5 s from a collective"):
         f = fault("kill_rank", "kill_machine", "power_off", "exit")
         op = pick(

@@ -722,6 +722,9 @@ class RankRules(Timeline):
             members, good = [r for r in self.ranks if ops[0].aux >> r & 1], [
                 op for op in ops if op.ok
             ]
+            revived = any(op.flags & OLD_KEY for op in good)
+            if revived:  # Each process knows this for itself, so a zombie is no excuse.
+                self.flag("failure", "a broken group worked again", *good)
             if any(
                 f["kind"] == "stop_and_replace"
                 and f["begin"] < ops[0].length < f["healed"]
@@ -729,10 +732,9 @@ class RankRules(Timeline):
                 for f in self.faults
             ):
                 continue  # A zombie and its successor may both have entered.
-            if any(op.flags & OLD_KEY for op in good):
-                self.flag("failure", "a broken group worked again", *good)
-            elif (
+            if (
                 good
+                and not revived
                 and ops[0].tag != 1
                 and (
                     len(ops) < len(members)

@@ -716,7 +716,7 @@ class Player {
         !guarded(slot.data + length / 8 - 1, 8))
       return;
     if (board.trap_process && (board.trap_rank == self || board.trap_rank == slot.peer)) {
-      if (const i64 process = board.trap_process.exchange(0))
+      if (const i64 process = board.trap_process.exchange(0); process && lives(process))
         board.trap_fired = now(), kill(process, board.trap_signal);
     }
     if (!cancels || !chance(.004)) return;

@@ -139,6 +139,11 @@ inline bool seated(Board& board) {
   return board.start[rank] == start;
 }
 
+// A process that has ended has no namespace, even before it is reaped. The runner asks the same.
+inline bool lives(i64 process) {
+  return !access(("/proc/" + std::to_string(process) + "/ns/net").c_str(), F_OK);
+}
+
 static_assert(sizeof(Board) <= 4 * MB);
 
 // Kills this process within about a leave's time from now.
