@@ -49,7 +49,7 @@ KINDS = (
     + SCRIPTS
 )
 REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut".split()  # These may need `--rejoin`.
-PARTS = "buffered probe collective withdraw hoard cancel truncate give_up windows".split()
+PARTS = "buffered probe collective withdraw hoard cancel truncate give_up windows twin remake race".split()
 BUDGETS = dict(
     unexpected="unexpected-bytes",
     envelopes="envelope-limit",

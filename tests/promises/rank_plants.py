@@ -5,7 +5,7 @@ from rank_rules import RankRules
 from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLECTIVE, CORRUPT
 from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
 from record import RECEIVE, RESTARTED, RESUMED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW
-from record import change, is_leave
+from record import LOSSES, REMADE, TWIN, change, is_leave
 
 
 def selftest(run, ops, stalls, before):
@@ -148,6 +148,56 @@ def selftest(run, ops, stalls, before):
         revived = {op.id for op in before.of[COLLECTIVE] if op.flags & OLD_KEY and op.ok}
         refused = lambda op: op.flags & OLD_KEY and op.done and op.id not in revived
         change(pick(COLLECTIVE, refused, ok=False, quiet=False), cause=0)
+    with plant("a collective worked after a loss (made again)"):
+        losses = lambda op: before.losses.get((op.life, op.id >> 16))
+        op = pick(
+            COLLECTIVE,
+            lambda op: op.context == REMADE and op.cause and losses(op),
+            ok=False,
+            quiet=False,
+        )
+        change(op, cause=0, post=losses(op)[0].post + 1, done=losses(op)[0].post + 2)
+    with plant("a collective blamed a member"):
+        near = lambda op: [
+            f
+            for f in before.faults
+            if f["begin"] <= op.done and op.length < max(f["settled"], f["healed"] + 5 * S)
+        ]
+        change(
+            op := pick(
+                COLLECTIVE,
+                lambda op: op.context == TWIN
+                and CAUSE[op.cause] == "group_broken"
+                and [f["kind"] for f in near(op)] == ["kill_rank"]
+                and near(op)[0]["ranks"] == [op.source] != [op.rank],
+                ok=False,
+                quiet=False,
+            ),
+            source=op.rank,
+        )
+    with plant("strange error (bad_argument)"):
+        change(
+            pick(
+                RECEIVE,
+                lambda r: r.flags & CLAIMED and r.cause in LOSSES and not r.flags & DROPPED,
+                ok=False,
+                quiet=False,
+            ),
+            cause=CAUSE.index("bad_argument"),
+        )
+    with plant("a leave dropped another thread's send"):
+        raced = lambda s, last: (
+            CAUSE[s.cause] == "closed"
+            and s.flags & last.flags & BUFFERED
+            and s.peer == last.peer
+            and last.ok
+            and last.done == getattr(before.leaves.get(s.mine), "done", 0)
+            and last.theirs in before.survivors
+            and not before.forfeited(last, before.born[last.theirs].life)
+        )
+        sends = before.of[SEND]
+        s = next(s for s, last in zip(sends[1:], sends) if raced(s, last))
+        change(s, cause=0, aux=s.done)
     with plant("no error in 5 s from a collective"):
         f = fault("kill_rank", "kill_machine", "power_off", "exit")
         op = pick(

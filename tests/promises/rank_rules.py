@@ -5,7 +5,7 @@ from record import ACK, ADD, BORN, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, 
 from record import DROPPED, EAGER, ENDED, EVENT, EXITED, FLUSH, KIND, LEFT, LOSSES, LOST, MS
 from record import NETWORKS, NEVER, OLD_KEY, PROBE, PROBED, READ, RECEIVE, RESTARTED, RESUMED, S
 from record import SEND, SENTINEL, STALE, SYNC, TOUCHED, Timeline, UNSEEN, WAITS, WINDOW, WITHDRAW
-from record import is_leave, table
+from record import REMADE, TWIN, is_leave, table
 
 
 class RankRules(Timeline):
@@ -49,7 +49,7 @@ class RankRules(Timeline):
         self.vouch(
             ops
         ), self.delivery(), self.kept(), self.order(), self.probes(), self.one_sided(), self.failure(), self.events()
-        self.blocking(), self.collectives(), self.budgets(), self.progress()
+        self.blocking(), self.collectives(), self.after_losses(), self.budgets(), self.progress()
 
     def acked(self, life, peer, begin, end):
         return [t for t in self.acks[life, peer] if begin <= t <= end]
@@ -80,11 +80,16 @@ class RankRules(Timeline):
             elif op.flags & BUFFERED and not op.cause and op.aux:
                 self.buffered[op.life].append(op)
                 op.done, op.theirs = 0, known.get((op.life, op.peer), 0)
+        self.judged["buffer-only sends that a leave refused"] = sum(
+            bool(s.flags & BUFFERED) and CAUSE[s.cause] == "closed" for s in self.of[SEND]
+        )
         for life, sends in self.buffered.items():
             flushes = self.flushes[life]
             posts, failed = [x.post for x in flushes], [x for x in flushes if not x.ok]
-            for s in sends:
-                for x in flushes[(at := bisect.bisect(posts, s.aux)) : at + 1]:
+            leave = [x for x in flushes if x.kind == LEFT]
+            for s in sends:  # A leave also answers for what other threads have sent meanwhile.
+                raced = leave and s.aux > leave[0].post
+                for x in leave if raced else flushes[(at := bisect.bisect(posts, s.aux)) : at + 1]:
                     if x.ok and not any(
                         y.post <= x.done and (y.done or NEVER) >= s.post for y in failed
                     ):
@@ -223,6 +228,9 @@ class RankRules(Timeline):
             if self.alive_until.get(s.mine, 0) >= end - S // 10:
                 why = ""
             elif not left or not left.done or left.post > end:
+                continue
+            elif left.ok and s.flags & BUFFERED and s.aux > left.post:
+                self.flag("failure", "a leave dropped another thread's send", s, left)
                 continue
             elif left.ok:
                 why = " after a leave"
@@ -650,9 +658,8 @@ class RankRules(Timeline):
                     )
             if x.pending - x.post < 5 * S:
                 continue
-            covered, free = [
-                s for s in self.buffered[x.life] if since < s.aux < x.post + 10 * MS
-            ], x.post
+            until = NEVER if x.kind == LEFT else x.post + 10 * MS
+            covered, free = [s for s in self.buffered[x.life] if since < s.aux < until], x.post
             for s in covered:
                 r = self.got.get(s.place) or self.spoilt.get(s.place)
                 if r and (self.tight or r.flags >> 8 & 3 != EAGER):
@@ -814,6 +821,37 @@ class RankRules(Timeline):
                             op,
                             *early[:1],
                         )
+
+    def lost_since(self, first):
+        """The events that told of a member's loss after that collective, and can't be old news."""
+        return [
+            e
+            for peer in self.ranks
+            if first.aux >> peer & 1
+            for e in self.told[first.life, peer]
+            if e.tag == LOST
+            and e.post > first.done
+            and not self.unsettled(first.rank, peer, first.length, first.done)
+        ]
+
+    def after_losses(self):
+        """Once a context has had a collective, the loss of a member breaks it for every handle."""
+        self.losses = {}  # For each process and round.
+        for op in self.of[COLLECTIVE]:
+            if not op.ok or op.id & 0xFFFF == 0xFFFE:  # That barrier is of the first members only.
+                continue
+            self.judged["collectives of a second group in one context"] += op.context == TWIN
+            self.judged["collectives of a group that was made again"] += op.context == REMADE
+            key = op.life, op.id >> 16
+            if key not in self.losses:
+                self.losses[key] = self.lost_since(op)
+            if told := [e for e in self.losses[key] if e.post < op.post]:
+                self.flag(
+                    "failure",
+                    "a collective worked after a loss" + " (made again)" * (op.context == REMADE),
+                    op,
+                    told[0],
+                )
 
     def whole(self, op):
         """A process that ended just after a collective may not have finished the digest of its result."""

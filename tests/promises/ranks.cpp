@@ -3,13 +3,14 @@
 #include <list>
 #include <mutex>
 #include <numeric>
+#include <optional>
 #include <orrery/orrery.hpp>
 #include <vector>
 
 #include "record.hpp"
 
 using namespace orrery;
-constexpr u64 region_words = MB / 8, window_half = 2 * MB;
+constexpr u64 region_words = MB / 8, window_half = 2 * MB, twin_steps = 0x4000;
 
 std::uint32_t salt(u64 exposure, u64 at) {
   return (exposure * 7919 + at) * 2654435761u;
@@ -350,17 +351,29 @@ class Player {
           const i64 made = now();
           const u64 mine = job.incarnation().value;
           const u64 first = start % 3 ? 0 : 1 + start / 3 % members.size();
-          const Growing growing = make_group(Context(100 + number), members, first);
+          Growing growing = make_group(Context(100 + number), members, first);
           if (!growing.made) return;
+          // A twin has the same context and members in another order, and plays at the same time.
+          std::vector<Rank> turned = members;
+          std::ranges::rotate(turned, turned.begin() + 1);
+          std::optional<Group> twin;
+          if (!first && has("twin") && start / 3 % 3 == 0)
+            twin = *world.subgroup(Context(100 + number), turned);
           if (now() > round.opened + 60 * ms) return;
           i64 ready = round.ready;
           while (!(ready & abandoned) &&
                  !round.ready.compare_exchange_weak(ready, ready | i64{1} << self)) {
           }
           while (round.ready != all && !(round.ready & abandoned)) usleep(500);
-          if (round.ready == all && grow(growing, members, number, made, mine))
-            play_round(growing.group, members, number, all, made, mine, std::mt19937_64(start),
-                       round.ended);
+          if (round.ready != all || !grow(growing, members, number, made, mine)) return;
+          if (twin)
+            beside([=, this, &round] {
+              play_round(*twin, turned, number << 16 | twin_steps, all, made, mine,
+                         std::mt19937_64(~start), false, round.ended);
+            });
+          const bool remakes = !first && has("remake") && start / 3 % 3 == 1;
+          play_round(std::move(growing.group), members, number << 16, all, made, mine,
+                     std::mt19937_64(start), remakes, round.ended);
         });
       }
     }
@@ -401,11 +414,18 @@ class Player {
     return growing.group.add(growing.rest).has_value();
   }
 
-  void play_round(const Group& group, const std::vector<Rank>& members, u64 number, u64 all,
-                  i64 made, u64 mine, std::mt19937_64 plan, auto& ended) {
+  // A member that `remakes` holds no group between its steps, and pauses now and then, so that
+  // losses fall between two handles.
+  void play_round(Group group, const std::vector<Rank>& members, u64 first_id, u64 all, i64 made,
+                  u64 mine, std::mt19937_64 plan, bool remakes, auto& ended) {
     const u64 size = members.size(), place = group.rank().value;
+    const auto rest = [&](u64 microseconds) {
+      if (remakes) group = {};
+      usleep(microseconds);
+      if (remakes) group = *world.subgroup(Context(100 + (first_id >> 16)), members);
+    };
     for (u64 step = 0, steps = 1 + plan() % 150; step < steps; ++step) {
-      const u64 id = number << 16 | step, kind = plan() % 5, root = plan() % size,
+      const u64 id = first_id | step, kind = plan() % 5, root = plan() % size,
                 bits = plan() % (plan() % 20 ? 12 : 19);
       const u64 words = 1 + plan() % (u64{1} << bits) / (kind == 2 ? size : 1),
                 total = kind == 2 ? words * size : words;
@@ -419,6 +439,7 @@ class Player {
       if (kind > 2 || (kind == 1 && place == root)) std::ranges::copy(own, data.begin());
       Record& record = note(Collective);
       record.id = id, record.aux = all, record.tag = kind, record.length = made, record.mine = mine;
+      record.context = remakes ? 2 : bool(first_id & twin_steps);
       const bool worked =
           watched(record, [&] {
             if (kind == 0) return group.barrier();
@@ -433,10 +454,10 @@ class Player {
       if (data[total] != 7) record.flags |= Corrupt;
       if (!worked) {
         std::memset(data.data(), guard, total * 8), std::ranges::fill(own, 0), ended = now();
-        usleep(dice() % 6'000'000);
+        rest(dice() % 6'000'000);
         if (!guarded(data.data(), total * 8)) record.flags |= Touched;
         Record& again = note(Collective);  // A group that is broken stays so.
-        again.id = number << 16 | 0xffff, again.aux = all, again.length = made, again.mine = mine,
+        again.id = first_id | 0xbfff, again.aux = all, again.length = made, again.mine = mine,
         again.flags = OldKey;
         (void)watched(again, [&] { return group.barrier(); });
         again.from = -2, again.done = now();
@@ -455,7 +476,7 @@ class Player {
         if (!right) record.flags |= Corrupt;
         record.theirs = record.theirs * 0x100000001b3 + data[at];
       }
-      usleep(dice() % 15'000);
+      rest(remakes && plan() % 40 == 0 ? 1'500'000 : dice() % 15'000);
     }
     ended = now();
   }
@@ -746,9 +767,34 @@ class Player {
     }
   }
 
+  // Buffer-only sends of another thread, from just before a leave until it refuses them.
+  void race_the_leave(short peer, std::atomic<bool>& begun) {
+    u64 data[KB / 8];
+    for (int i = 0; i < 300; ++i, usleep(dice() % 200)) {
+      Record& record = note(Send, peer);
+      record.id = life << 32 | (&record - records), record.length = any_size(KB);
+      record.context = 1, record.tag = dice() % 3, record.flags = Buffered;
+      fill(data, record.id, record.length);
+      const auto result =
+          groups[1].send_buffered(Rank{peer}, Tag(record.tag), {data, record.length}, {record.id});
+      if (job.incarnation().value != record.mine) record.mine = 0;
+      record.cause = result ? 0 : short(result.error().cause), record.done = now();
+      begun = true;
+      if (!result) return;
+    }
+  }
+
   [[noreturn]] void depart() {
     if (leaving == Exit) note(Exited), _exit(1);
     const i64 agent = board.rank[self].agent;
+    std::atomic<bool> begun = !has("race") || chance(.3);
+    std::thread racer;
+    if (!begun)
+      racer = std::thread([&, start = dice()] {
+        dice.seed(start);
+        race_the_leave((self + 1 + dice() % (world.size() - 1)) % world.size(), begun);
+      });
+    while (!begun) usleep(50);
     Record& record = note(Left);
     record.tag = leaving;
     if (leaving == LeaveAndBeKilled) be_killed_soon();
@@ -758,6 +804,7 @@ class Player {
     if (leaving == LeaveAndBeKilled) pause();
     if (leaving == LeaveAndDie) kill(agent, SIGKILL);
     board.rank[self].left_at = now();
+    if (racer.joinable()) racer.join();
     for (u64 i = 0; i < slots.size(); ++i) {
       if (requests[i].valid() && !requests[i].test())
         record.flags |= Unseen;  // It should have been cancelled.

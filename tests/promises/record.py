@@ -42,6 +42,7 @@ SWAP, EXCHANGE, COOKIE, GROWN = range(19, 23)
     TRUNCATED,
 ) = (1 << n for n in range(14))
 LOST, RESUMED, RESTARTED = range(3)
+TWIN, REMADE = 1, 2  # In the `context` of a collective.
 KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown".split()
 CAUSE = """ok bad_argument bad_setting bad_rank bad_buffer bad_key out_of_bounds access_denied truncated cancelled timed_out
            no_message try_again pin_limit envelope_limit message_withdrawn peer_left peer_died peer_stopped peer_unreachable
