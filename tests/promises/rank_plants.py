@@ -5,7 +5,7 @@ from rank_rules import RankRules
 from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLECTIVE, CORRUPT
 from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
 from record import RECEIVE, RESTARTED, RESUMED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW
-from record import LOSSES, REMADE, TWIN, change, is_leave
+from record import FLUSH, LOSSES, REMADE, TWIN, change, is_leave
 
 
 def selftest(run, ops, stalls, before):
@@ -211,6 +211,13 @@ def selftest(run, ops, stalls, before):
             quiet=False,
         )
         change(op, pending=before.deadline(op.rank, f["applied"]) + MS)
+    with plant("error without cause in a flush"):
+        first = min([f["begin"] for f in before.faults], default=NEVER)
+        change(
+            pick(FLUSH, lambda x: x.done < first - S, quiet=False),
+            cause=CAUSE.index("peer_died"),
+            tag=1,
+        )
     with plant("a leave took over 5 s"):
         f, x = next(
             (f, x)
