@@ -213,11 +213,9 @@ def selftest(run, ops, stalls, before):
         change(op, pending=before.deadline(op.rank, f["applied"]) + MS)
     with plant("error without cause in a flush"):
         first = min([f["begin"] for f in before.faults], default=NEVER)
-        change(
-            pick(FLUSH, lambda x: x.done < first - S, quiet=False),
-            cause=CAUSE.index("peer_died"),
-            tag=1,
-        )
+        ops.append(x := copy.copy(pick(FLUSH, lambda x: x.done < first - S, quiet=False)))
+        change(x, cause=CAUSE.index("peer_died"), tag=1)
+        x.post = x.pending = x.done = before.start  # So that it puts no send in doubt.
     with plant("a leave took over 5 s"):
         f, x = next(
             (f, x)
