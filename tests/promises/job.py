@@ -169,6 +169,7 @@ class Job:
             f.update(begin=self.board[TRAP_FIRED] or now(), mid_copy=bool(self.board[TRAP_FIRED]))
             self.trap.release()
         if pid in self.processes(f["machine"]):
+            f["struck"] = now()  # A successor may be there before this thread runs again.
             self.signal([pid], number)
         elif not f.get("mid_copy"):
             f.update(must=False, dead=False)  # Another fault came first.

@@ -450,7 +450,7 @@ class RankRules(Timeline):
                 b.post
                 for b in self.of[BORN] + self.of[EVENT]
                 if b.peer in f["ranks"]
-                and b.post > f["begin" if f.get("mid_copy") else "applied"]
+                and b.post > (f["begin"] if f.get("mid_copy") else f.get("struck", f["applied"]))
                 and (b.kind == BORN or b.tag != LOST)
             ]
             back = min(returns, default=NEVER) if f["dead"] else f["healing"]
