@@ -134,6 +134,7 @@ void Collective::fail(Cause cause, Rank culprit, std::string_view detail) {
 void Collective::fail_over(const Error& error, Rank partner) {
   if (is_about_peer(error.cause)) {
     // The partner may only have left because of a loss, which is the better answer.
+    group_.consult_log();
     notice_breakage();
     fail(Cause::group_broken, partner, error.message());
   } else if (error.cause == Cause::truncated) {

@@ -305,7 +305,14 @@ void GroupState::begin_collective() {
     session_->groups().note_collective(history_.fingerprint, collective_context(), members_.table,
                                        self());
   }
+  consult_log();
   look_for_losses();
+}
+
+void GroupState::consult_log() {
+  if (history_.broken_by) return;
+  const Session::Lock held = session_->lock();
+  history_.broken_by = session_->groups().culprit(history_.fingerprint, collective_context());
 }
 
 /// A newcomer has heard no farewell, and may have been lost before it was added.
@@ -342,9 +349,6 @@ void GroupState::look_for_losses() {
                  session_->peers().lost_member(members_.table, made_at_, members_.added_at);
              lost != no_rank) {
     history_.broken_by = lost;
-  } else if (const auto culprit =
-                 session_->groups().culprit(history_.fingerprint, collective_context())) {
-    history_.broken_by = culprit;
   } else if (const auto closed = session_->closed_contexts().find(collective_context())) {
     history_.broken_by = find_culprit(*closed, self());
   }

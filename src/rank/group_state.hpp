@@ -74,6 +74,9 @@ class GroupState {
   [[nodiscard]] Context collective_context() const { return {context_.value | private_contexts}; }
   [[nodiscard]] const Meeting& meeting() const { return meeting_.value(); }
   CollectiveHistory& history() { return history_; }
+  /// Breaks the group if the log says so. That may be ahead of the reports that have been read, so
+  /// it is not for a collective whose last steps may have succeeded.
+  void consult_log();
   /// Whether the collectives are broken, by all that has been reported so far.
   bool broken() {
     if (!history_.broken_by && session_->disturbances() != disturbances_seen_) look_for_losses();

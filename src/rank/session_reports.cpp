@@ -96,7 +96,6 @@ void Session::look_ahead_for_losses() {
   for (ByteView record = reader.read(); !record.empty(); record = reader.read()) {
     if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::peer) continue;
     if (const auto report = take<wire::PeerReport>(record)) groups_.note_loss(report->peer);
-    ++disturbances_;
   }
   looked_ahead_to_ = reader.position();
 }
