@@ -170,6 +170,9 @@ struct Endpoint {
   /// The starts under which it has been given peers' addresses, before those were met.
   std::map<wire::PeerId, wire::Card> later_starts;
   std::size_t unacknowledged_losses = 0;
+  /// Those that had left when it attached to a new agent, so that their messages went with the old
+  /// one. No event tells of them, so they count as lost until it has acknowledged its own loss.
+  std::set<wire::PeerId> bygone_leavers;
   bool may_neglect_successor = false;  ///< False unless a peer that left has one among `estranged`.
   std::uint32_t last_serial = 0;
 };

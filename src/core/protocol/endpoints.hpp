@@ -102,7 +102,7 @@ class Endpoints {
     // hide.
     const Estrangement* own = endpoint.estrangement(endpoint.id);
     const bool untold = own != nullptr && own->cause == Cause::agent_lost && !own->acknowledged;
-    return untold ? Cause::agent_lost : Cause::peer_left;
+    return untold || endpoint.bygone_leavers.contains(peer) ? Cause::agent_lost : Cause::peer_left;
   }
 
   /// False if the rank may not use that number.

@@ -354,8 +354,15 @@ bool Inbox::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   members.enroll(peer);
   if (members.watched && !all_ranks && !directory_.is_rank(peer))
     links_.want(directory_[peer.machine]);
+  // A new agent learns of a leaver whose slot has been used again only when it is named.
+  if (!all_ranks && directory_[peer.machine].alias &&
+      endpoints_.obstacle(endpoint, peer) == Cause::agent_lost &&
+      directory_.find(peer)->state == wire::MemberState::left) {
+    endpoint.bygone_leavers.insert(peer);
+  }
   const bool brings_loss =
-      all_ranks ? endpoint.unacknowledged_losses > 0 : endpoint.estrangement(peer) != nullptr;
+      all_ranks ? endpoint.unacknowledged_losses > 0
+                : endpoint.estrangement(peer) != nullptr || endpoint.bygone_leavers.contains(peer);
   if (brings_loss && endpoint.awaits_message_in(context)) fail_hopeless_receives(endpoint);
   return true;
 }
@@ -408,6 +415,9 @@ std::optional<Inbox::Obstacle> Inbox::loss_of_member(const Endpoint& endpoint, C
   for (const auto& [peer, estrangement] : endpoint.estranged) {
     if (!estrangement.acknowledged && is_member(endpoint, context, order, peer))
       return Obstacle{estrangement.cause, peer};
+  }
+  for (const wire::PeerId leaver : endpoint.bygone_leavers) {
+    if (is_member(endpoint, context, order, leaver)) return Obstacle{Cause::agent_lost, leaver};
   }
   return std::nullopt;
 }

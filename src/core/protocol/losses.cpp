@@ -199,10 +199,13 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
   const wire::Card& card = directory_[peer.machine].card;
   const bool has_failed = member.successor_due || member.failed_for_good || !card.rejoined() ||
                           wire::is_start_under(card, member.incarnation);
+  member.successor_due = false;
   endpoints_.for_each([&](Endpoint& endpoint) {
     orphan_messages(endpoint, peer);
     inbox_.break_collectives_of(endpoint, peer);
     if (peer == endpoint.id) return;
+    // Nothing else would keep a receive from skipping what has gone with the last agent.
+    if (endpoint.bygone_leavers.contains(peer)) estrange(endpoint, {&peer, 1}, Cause::agent_lost);
     const Estrangement no_loss{
         .cause = Cause::peer_left, .incarnation = member.incarnation, .acknowledged = true};
     Estrangement& estrangement = endpoint.estranged.try_emplace(peer, no_loss).first->second;
@@ -216,8 +219,9 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
   puller_.abort(peer, Cause::peer_left);
   member = {successor.incarnation, successor.life, MemberState::present};
   endpoints_.for_each([&](Endpoint& endpoint) {
+    const bool messages_remain = endpoint.bygone_leavers.erase(peer) == 0;
     if (Estrangement* estrangement = endpoint.estrangement(peer))
-      report_return(endpoint, peer, *estrangement, true);
+      report_return(endpoint, peer, *estrangement, messages_remain);
   });
 }
 
@@ -355,7 +359,17 @@ void Losses::estrange_from_all(Endpoint& endpoint, Cause cause) {
   directory_.meet_whole_job();
   std::vector<wire::PeerId> peers;
   for (const Machine* machine : directory_.met()) collect(*machine, peers, &Member::can_be_lost);
+  if (cause == Cause::agent_lost) note_bygone_leavers(endpoint);
   estrange(endpoint, peers, cause);
+}
+
+void Losses::note_bygone_leavers(Endpoint& survivor) {
+  std::vector<wire::PeerId> leavers;
+  for (const Machine* machine : directory_.met()) {
+    collect(*machine, leavers,
+            [](const Member& member) { return member.state == MemberState::left; });
+  }
+  survivor.bygone_leavers.insert(leavers.begin(), leavers.end());
 }
 
 void Losses::reconcile(Endpoint& endpoint) {
@@ -384,6 +398,7 @@ void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& com
   Estrangement* estrangement = endpoint.estrangement(command.peer);
   if (estrangement == nullptr || command.serial < estrangement->lost_serial) return;
   if (!std::exchange(estrangement->acknowledged, true)) --endpoint.unacknowledged_losses;
+  if (command.peer == endpoint.id) endpoint.bygone_leavers.clear();
   if (command.give_up != 0) {
     drop_set_aside(endpoint, *estrangement, Cause::cancelled, [&](const Envelope& envelope) {
       return envelope.ticket <= estrangement->returned_at;

@@ -83,6 +83,7 @@ class Losses {
   Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
   bool awaits_word_of(wire::PeerId peer);
   void expect_successor(wire::PeerId peer, bool due);
+  void note_bygone_leavers(Endpoint& survivor);
   void note_departure(wire::PeerId leaver, bool refilled);
   void believe_departures(Machine& machine);
   void succeed_leaver(wire::PeerId peer, const Member& successor);

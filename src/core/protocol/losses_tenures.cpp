@@ -36,6 +36,7 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
     if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
   }
   endpoint.later_starts.erase(from);
+  if (endpoint.bygone_leavers.erase(from) > 0) endpoint.bygone_leavers.insert(to);
   if (auto entry = endpoint.estranged.extract(from)) {
     for (Kept& message : entry.mapped().set_aside) message.envelope.source = to;
     entry.key() = to;

@@ -89,6 +89,44 @@ TEST(Ledger, ALeaverStaysLeftUnderTwoNewAgents) {
   }
 }
 
+TEST(Ledger, AWildcardFailsForALeaverUntilTheSurvivorHasAcknowledgedItsOwnLoss) {
+  Simulated world({.machines = 3});
+  const wire::PeerId leaver = world.rank(1).id();
+  ASSERT_EQ(world.outcome(world.rank(1).send(world.rank(0).id(), {.context = {1}})), Cause::none);
+  ASSERT_EQ(world.outcome(world.rank(1).leave()), Cause::none);
+  Process& survivor = *replace(world, 0).attach({0}, true);
+  world.run_for(1s);
+  const auto look = [&](Context context) {
+    return world.outcome(survivor.receive(wire::any_peer, {.context = context, .waits = false}));
+  };
+  survivor.enroll(leaver, {1});
+  survivor.enroll(world.rank(2).id(), {2});
+  for (const wire::PeerReport& report : std::vector(survivor.reports)) {
+    if (report.peer != survivor.id()) survivor.acknowledge(report);
+  }
+  ASSERT_EQ(world.outcome(world.rank(2).leave()), Cause::none);
+  EXPECT_EQ(look({1}), Cause::agent_lost);
+  EXPECT_EQ(look({2}), Cause::no_message);
+  catch_up(survivor);
+  EXPECT_EQ(look({1}), Cause::no_message);
+}
+
+TEST(Ledger, ASuccessorDoesNotHideThatALeaversMessagesWentWithTheAgent) {
+  Simulated world({.machines = 2});
+  Process& leaver = world.rank(1);
+  ASSERT_EQ(world.outcome(leaver.send(world.rank(0).id(), {})), Cause::none);
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+  Process& survivor = *replace(world, 0).attach({0}, true);
+  world.run_for(1s);
+  Process& successor = *world.restart_leaver(leaver);
+  world.run_for(1s);
+  EXPECT_THAT(changes_of(leaver.id(), survivor), ElementsAre(lost, restarted));
+  EXPECT_EQ(survivor.reports.back().cause, Cause::agent_lost);
+  survivor.acknowledge(survivor.reports.back());
+  catch_up(successor);
+  world.talk(successor, survivor);
+}
+
 TEST(Ledger, ALeaverMayGetItsSuccessorUnderTheNextAgent) {
   Simulated world({.machines = 2});
   Process& receiver = world.rank(0);
