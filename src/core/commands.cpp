@@ -69,8 +69,14 @@ bool Engine::decode(Endpoint& endpoint, ByteView record) {
 }
 
 void Engine::start_held_operations() {
-  for (const Resolver::Held& held : resolver_.settle())
-    std::visit([&](const auto& command) { execute(*held.endpoint, command); }, held.command);
+  for (const Resolver::Held& held : resolver_.settle()) {
+    const auto start = [&](const auto& command) {
+      execute(*held.endpoint, command);
+      if (held.abandoned)
+        execute(*held.endpoint, wire::CancelCommand{.abandon = 1, .request = command.request});
+    };
+    std::visit(start, held.command);
+  }
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy) {
@@ -152,6 +158,8 @@ bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
   if (record.place == RequestRecord::Place::posted) inbox_.cancel(endpoint, record);
   if (record.place == RequestRecord::Place::outbox && command.abandon != 0)
     outbox_.abandon(record.index);
+  if (record.place == RequestRecord::Place::held && command.abandon != 0)
+    endpoint.requests[command.request.value].place = RequestRecord::Place::abandoned;
   return true;
 }
 

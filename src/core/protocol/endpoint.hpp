@@ -24,7 +24,8 @@ namespace orrery::core {
 
 /// Where to find a request, should the rank cancel it.
 struct RequestRecord {
-  enum class Place : std::uint8_t { none, posted, outbox, elsewhere, claimed };
+  /// The Resolver has those that are `held`, and `abandoned` ones, which were dropped there.
+  enum class Place : std::uint8_t { none, posted, outbox, elsewhere, claimed, held, abandoned };
   Place place = Place::none;
   PoolIndex index = no_index;
   Context context;

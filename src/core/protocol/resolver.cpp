@@ -39,6 +39,7 @@ void Resolver::tick() {
 
 bool Resolver::hold(wire::PeerId peer, wire::RequestId request, const Held& operation) {
   if (!Endpoints::begin(*operation.endpoint, request)) return false;
+  operation.endpoint->requests[request.value].place = RequestRecord::Place::held;
   Foretold& foretold = foretold_.at(directory_.name_of(peer));
   if (!foretold.since) foretold.since = environment_.inputs_since();
   foretold.held.push_back(operation);
@@ -129,7 +130,8 @@ void Resolver::release(wire::PeerId name, Foretold& foretold, std::vector<Held>&
   fail_for_departed(foretold);
   const wire::PeerId peer = directory_.peer_named(name);
   for (Held& held : std::exchange(foretold.held, {})) {
-    held.endpoint->requests[request_of(held).value] = {};
+    const RequestRecord record = std::exchange(held.endpoint->requests[request_of(held).value], {});
+    held.abandoned = record.place == RequestRecord::Place::abandoned;
     --held.endpoint->unfinished;
     std::visit([&](auto& command) { command.peer = peer; }, held.command);
     released.push_back(held);

@@ -22,6 +22,7 @@ class Resolver {
   struct Held {
     Endpoint* endpoint;
     std::variant<wire::SendCommand, wire::AccessCommand> command;
+    bool abandoned = false;  ///< It starts all the same, as a send must keep its place.
   };
 
   Resolver(Environment& environment, Directory& directory, Detector& detector, Endpoints& endpoints,

@@ -108,6 +108,22 @@ TEST_P(UnmetStart, ALeaveEndsWhatWaitsForIt) {
   EXPECT_EQ(scene.world.outcome(sent, 100ms), Cause::closed);
 }
 
+TEST_P(UnmetStart, ASendThatIsDroppedMeanwhileEndsAndKeepsItsPlace) {
+  Unmet scene(GetParam());
+  auto& [world, cut, newcomer] = scene;
+  Process& rank = world.rank(0);
+  const wire::PeerId name = scene.name_of(*newcomer);
+  Operation& dropped = rank.send(name, {.length = mebibyte});
+  rank.send(name, {});
+  world.run_for(100ms);
+  rank.cancel(dropped, true);
+  world.run_for(1s);
+  world.heal(*cut);
+  EXPECT_EQ(world.outcome(dropped), Cause::cancelled);
+  EXPECT_EQ(world.outcome(newcomer->receive(rank.id(), {})), Cause::message_withdrawn);
+  EXPECT_EQ(world.outcome(newcomer->receive(rank.id(), {})), Cause::none);
+}
+
 TEST(Resolver, TheLastStartsWordOfAForetoldEndpointIsNoReturn) {
   Simulated world({.machines = 2, .ranks_per_machine = 2});
   world.talk(world.rank(0), world.rank(2));
