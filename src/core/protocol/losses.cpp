@@ -86,6 +86,9 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
   if (member.state == MemberState::left && now.state == MemberState::left)
     return expect_successor(peer, now.successor_due);
   ledger_.note_member(machine, slot, now);
+  // An address doesn't tell the life, and nothing goes out on that guess before the first roster.
+  if (!member.vouched && machine.link.state == LinkState::opening && !directory_.is_rank(peer))
+    member.life = now.life;
   if (member.state == MemberState::left) succeed_leaver(peer, now);
 
   // A death or stop may be over by the time that it is heard of. It counts all the same.
@@ -248,7 +251,7 @@ bool Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation
   if (machine.link.state == LinkState::lost && !machine.lease.held())
     machine.lease.start(environment_.now);
   if (member.state != MemberState::unknown) return true;
-  // Each restart has begun a new life. A further one means a stop, which is worth reporting.
+  // Each restart has begun a new life. So has each stop, which only its agent can tell of.
   member = {wire::incarnation_of(machine.card, slot, generation), wire::Life{generation},
             MemberState::present};
   ledger_.note_member(machine, slot, member);

@@ -124,6 +124,22 @@ TEST_P(UnmetStart, ASendThatIsDroppedMeanwhileEndsAndKeepsItsPlace) {
   EXPECT_EQ(world.outcome(newcomer->receive(rank.id(), {})), Cause::none);
 }
 
+TEST(Resolver, AStopThatWasOverBeforeTheFirstContactIsNoLoss) {
+  Simulated world({.machines = 1, .strangers = 1});
+  Process& client = world.rank(0);
+  Process& server = world.rank(1);
+  world.stop(server);
+  world.run_for(5s);
+  world.resume(server);
+  world.run_for(8s);
+  catch_up(server);
+  const Operation& resolved = client.resolve(server);
+  ASSERT_EQ(world.outcome(resolved), Cause::none);
+  EXPECT_EQ(world.outcome(client.send(resolved.report->peer, {})), Cause::none);
+  EXPECT_EQ(world.outcome(server.receive(wire::any_peer, {})), Cause::none);
+  EXPECT_TRUE(client.reports.empty());
+}
+
 TEST(Resolver, TheLastStartsWordOfAForetoldEndpointIsNoReturn) {
   Simulated world({.machines = 2, .ranks_per_machine = 2});
   world.talk(world.rank(0), world.rank(2));
