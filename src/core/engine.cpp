@@ -129,6 +129,7 @@ void Engine::tick() {
   outbox_.try_again();
   inbox_.tick();
   collector_.tick();
+  sweeper_.tick();
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.

@@ -7,6 +7,7 @@
 #include "core/protocol/lookahead.hpp"
 #include "core/protocol/resolver.hpp"
 #include "core/protocol/server.hpp"
+#include "core/protocol/sweeper.hpp"
 #include "core/protocol/tenancy.hpp"
 #include "core/protocol/turn.hpp"
 
@@ -228,6 +229,7 @@ class Engine final : LinkObserver {
   Losses losses_{environment_, directory_, endpoints_, admission_,
                  inbox_,       outbox_,    puller_,    ledger_};
   Resolver resolver_{environment_, directory_, detector_, endpoints_, losses_};
+  Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, puller_};
   Tenancy tenancy_{environment_,
                    directory_,
                    links_,

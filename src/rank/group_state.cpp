@@ -103,8 +103,9 @@ Result<Group> GroupState::of_addresses(const std::shared_ptr<Session>& session, 
                                        std::span<const Address> addresses) {
   if (context.value >= private_contexts) return error(Operation::group, reserved_context);
   auto state = with_new_members(session, Origin::addresses, context);
-  if (const auto added = state->add(addresses); !added) return tl::unexpected(added.error());
+  // The agent keeps a new name only until it has been enrolled, and then dismissed by any group.
   const std::lock_guard only_one(session->membership_mutex());
+  if (const auto added = state->admit(addresses); !added) return tl::unexpected(added.error());
   state->enroll_in_own_context();
   return Handles::group(std::move(state));
 }
@@ -148,6 +149,11 @@ Result<Rank> GroupState::add(std::span<const Address> addresses) {
     return error(Operation::group, Cause::bad_argument, "only a group of addresses can grow");
   }
   const std::lock_guard only_one(session_->membership_mutex());
+  return admit(addresses);
+}
+
+/// The caller holds the membership mutex.
+Result<Rank> GroupState::admit(std::span<const Address> addresses) {
   reintroduce();
   const Rank first{size()};
   for (Rank rank = first; const Address& address : addresses) {

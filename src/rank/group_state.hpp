@@ -118,6 +118,7 @@ class GroupState {
                      std::size_t first_rank);
   void enroll_in_own_context();
   void leave_own_context();
+  Result<Rank> admit(std::span<const Address> addresses);
   void append(std::span<const wire::PeerId> peers, std::span<const Address> addresses);
 
   const std::shared_ptr<Session> session_;

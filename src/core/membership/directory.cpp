@@ -20,6 +20,13 @@ Machine* Directory::place_of(const wire::Card& card) {
   if (const auto known = strangers_.find(post_of(card)); known != strangers_.end()) {
     return &(*this)[known->second];
   }
+  if (!vacancies_.empty()) {
+    Machine& machine = (*this)[vacancies_.front()];
+    vacancies_.pop_front();
+    machine.card = card;
+    strangers_.emplace(post_of(card), machine.id);
+    return &machine;
+  }
   if (machines_.size() == wire::machine_limit) return nullptr;
   const wire::MachineId id{static_cast<std::uint16_t>(machines_.size())};
   machines_.emplace_back();
@@ -29,11 +36,24 @@ Machine* Directory::place_of(const wire::Card& card) {
 void Directory::restore(wire::MachineId id, const wire::Card& card) {
   if (!in_job(id)) {
     if (id.value >= machines_.size()) machines_.resize(id.value + 1);
-    make_record(id, card);
+    // A survivor enrolls the members of a group again only when it next uses that.
+    make_record(id, card).named_for_good = true;
   } else if (Machine& machine = (*this)[id]; card.succeeds(machine.card)) {
     machine.card = card;
     presume_ranks(machine);
   }
+}
+
+void Directory::vacate(Machine& machine) {
+  const auto place = strangers_.find(post_of(machine.card));
+  if (place != strangers_.end() && place->second == machine.id) strangers_.erase(place);
+  machine = {.id = machine.id, .card = machine.card, .link = {.listed = machine.link.listed}};
+  vacancies_.push_back(machine.id);
+}
+
+void Directory::restore_vacancy(wire::MachineId id, const wire::Card& card) {
+  restore(id, card);
+  vacate((*this)[id]);
 }
 
 void Directory::meet_whole_job() {

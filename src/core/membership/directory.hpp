@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 
 #include "core/membership/machine.hpp"
@@ -29,6 +30,12 @@ class Directory {
   Machine* place_of(const wire::Card& card);
   /// Takes over an earlier agent's name for a machine, and its card unless the table's is later.
   void restore(wire::MachineId id, const wire::Card& card);
+  /// Forgets a machine of another job, whose name and record go to a later one. See Sweeper.
+  void vacate(Machine& machine);
+  /// Takes over a name that an earlier agent has vacated.
+  void restore_vacancy(wire::MachineId id, const wire::Card& card);
+  [[nodiscard]] std::size_t names() const { return machines_.size(); }
+  [[nodiscard]] std::size_t vacancies() const { return vacancies_.size(); }
   void add_predecessor(Incarnation agent) { predecessors_.push_back(agent); }
   /// Whether it is this agent, or an earlier one with the same ledger.
   [[nodiscard]] bool is_of_this_post(Incarnation agent) {
@@ -120,6 +127,7 @@ class Directory {
   /// By their job, their number in it, and when their launcher took that place.
   absl::flat_hash_map<std::tuple<std::uint64_t, std::uint16_t, Duration::rep>, wire::MachineId>
       strangers_;
+  std::deque<wire::MachineId> vacancies_;
   std::vector<Incarnation> predecessors_;
   std::map<Alias, wire::MachineId> aliases_;
 };

@@ -17,6 +17,8 @@ std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
     } else if (line.kind == LedgerKind::alias) {
       directory_.restore_alias(line.peer.machine, {line.under, {line.seated_at, line.generation}},
                                line.card);
+    } else if (line.kind == LedgerKind::blank) {
+      if (line.peer.slot == wire::no_slot) directory_.restore_vacancy(line.peer.machine, line.card);
     } else if (line.peer.machine == directory_.self().id) {
       seats.push_back(line);
     } else {
@@ -68,6 +70,15 @@ void Ledger::note_alias(const Machine& machine, wire::MachineId alias) {
   if (!directory_.is_self(machine)) write_machine(machine);
   write_machine(directory_[directory_.first_alias_of(machine.id)]);
   write_machine(directory_[alias]);
+}
+
+/// The machine's line is the last to change, so that no member outlasts it.
+void Ledger::note_vacancy(const Machine& machine) {
+  if (length_ == 0) return;
+  for (wire::PeerId peer{machine.id}; peer.slot.value < machine.members.size(); ++peer.slot.value) {
+    if (written_.contains(peer.packed())) write({.kind = LedgerKind::blank, .peer = peer});
+  }
+  write({.kind = LedgerKind::blank, .peer = {machine.id, wire::no_slot}, .card = machine.card});
 }
 
 void Ledger::write_machine(const Machine& machine) {

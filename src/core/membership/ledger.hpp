@@ -24,6 +24,8 @@ class Ledger {
   /// Of another machine. An endpoint of this one is left to `note_seat`.
   void note_member(const Machine& machine, wire::Slot slot, const Member& member);
   void note_alias(const Machine& machine, wire::MachineId alias);
+  /// Blanks the lines of a machine that the directory is about to vacate.
+  void note_vacancy(const Machine& machine);
   void note_seat(const wire::MemberFrame& seat, std::int32_t process);
 
  private:

@@ -180,6 +180,8 @@ struct Machine {
   bool has_silent_member = false;  ///< By its last echo.
   std::uint16_t finished = 0;
   bool said_farewell = false;
+  /// Its name may be kept where the Sweeper can't see it, so it is never used again.
+  bool named_for_good = false;
   bool knows_of_stop = false;
 
   /// The machine in the name of the slot's present tenant.

@@ -49,6 +49,14 @@ class ContextMembers {
     }
   }
 
+  /// Those that have been dismissed and still count are visited too.
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [packed, member] : members_) {
+      if (packed != wire::any_peer.packed()) visit(wire::PeerId::unpack(packed));
+    }
+  }
+
   /// Whether links are kept to those that are no ranks. It outlasts the groups, as a receive may.
   bool watched = false;
 

@@ -157,6 +157,7 @@ struct Endpoint {
   wire::BrokenGroups broken_groups;
   /// Apart from the queues, which are walked, so that a group that is idle costs no time.
   std::map<Context, ContextMembers> members;
+  MachineSet unenrolled;  ///< Those that it has been given names on, for a group that is to come.
   std::set<Context> outlived_groups;  ///< Where receives were waiting when a group was dropped.
 
   PayloadStore payloads;

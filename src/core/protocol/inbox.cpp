@@ -352,6 +352,7 @@ bool Inbox::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   ContextMembers& members = endpoint.members[context];
   if (members.size() >= member_limit) return false;
   members.enroll(peer);
+  endpoint.unenrolled.erase(peer.machine);
   if (members.watched && !all_ranks && !directory_.is_rank(peer))
     links_.want(directory_[peer.machine]);
   // A new agent learns of a leaver whose slot has been used again only when it is named.

@@ -529,7 +529,10 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
 }
 
 void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
-  report.black_hole = directory_[report.peer.machine].link.ended_in_black_hole() ? 1 : 0;
+  Machine& machine = directory_[report.peer.machine];
+  // An application may keep an event for as long as it likes.
+  machine.named_for_good = true;
+  report.black_hole = machine.link.ended_in_black_hole() ? 1 : 0;
   report.peer = directory_.name_of(report.peer);
   if (endpoint.session) environment_.host.announce(*endpoint.session, report);
 }

@@ -20,6 +20,7 @@ void Resolver::resolve(Endpoint& endpoint, const wire::ResolveCommand& command) 
   const wire::Card& card = command.address.agent;
   if (directory_.is_self(*machine) || !card.succeeds(machine->card))
     return answer(endpoint, *machine, command);
+  machine->named_for_good = true;
   if (unmet_.insert_or_assign(card.incarnation, Start{machine, card, environment_.now}).second)
     detector_.challenge_claimant(card);
   answer_ahead(endpoint, *machine, command);
@@ -85,6 +86,7 @@ void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveC
       machine.card != address.agent ||
       (member != nullptr && (member->foretold || wire::is_later(member->incarnation, named)));
   const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
+  if (cause == Cause::none) endpoint.unenrolled.insert(machine.id);
   endpoints_.complete(
       endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
 }
