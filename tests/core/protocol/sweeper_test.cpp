@@ -37,6 +37,8 @@ class LastName : public testing::Test {
 TEST_F(LastName, GoesToTheNextClient) {
   const wire::PeerId name = receive();
   end_first_job();
+  // Unlike a simulated process, the library remembers nothing of a sender that is in no group.
+  world.rank(0).standings.erase(name);
   ASSERT_EQ(world.outcome(greet(second)), Cause::none);
   EXPECT_EQ(receive(), name);
   EXPECT_TRUE(world.rank(0).reports.empty());
