@@ -9,6 +9,6 @@
 **Fix.** `FlushLedger` gives a loss to every flush under way that covers the send, and to each that begins before one of those has returned. A flush leaves the losses of later sends to the next.
 That still gave success to a thread that was slow to call `flush`, if another had taken its loss by then. So each send notes its thread, whose next flush reports the loss in any case.
 
-**Cost.** One loss may be reported by several flushes. A leave [counts as its thread's flush](leave-succeeds-for-a-lost-message-with-two-threads.md). A thread that has lost a send and never flushes leaves one error behind, until the endpoint goes.
+**Cost.** One loss may be reported by several flushes. A leave [doesn't repeat](leave-repeats-an-old-loss.md) what a flush has reported. A thread that has lost a send and never flushes leaves one error behind, until the endpoint goes.
 
 **Test.** `tests/rank/flush_ledger_test.cpp`, and `tests/cases/flush-succeeds-for-a-lost-message-with-two-threads`.

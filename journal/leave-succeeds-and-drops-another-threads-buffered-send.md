@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/leave-succeeds-and-drops-another-threads-buffered-send`.
+**Test.** `tests/cases/leave-succeeds-and-drops-another-threads-buffered-send`, and `Endpoints.ABufferOnlySendIsRefusedOnceAnotherThreadHasBegunToLeave`.

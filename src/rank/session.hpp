@@ -159,7 +159,7 @@ class Session {
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
 
   /// After a loss, it waits for the other sends for at most `patience_after_loss`.
-  Result<> flush(const Deadline& deadline);
+  Result<> flush(const Deadline& deadline, FlushLedger::Thread thread = FlushLedger::this_thread());
   void announce(RequestState& request, std::uint64_t cookie);
   std::size_t take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline);
   std::optional<PeerEvent> next_event(const Deadline& deadline);

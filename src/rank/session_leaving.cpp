@@ -16,7 +16,7 @@ Result<> Session::leave(Lingering lingering) {
   notify(epoch(), wire::StopReceivingCommand{});
   leave_called_at_ = Clock::now();
   const Deadline limit(lingering == Lingering::allowed ? flush_limit : forever);
-  leave_result_ = flush(Deadline(forever));
+  leave_result_ = flush(Deadline(forever), FlushLedger::Thread::none);
   // The farewell cancels what is unfinished, so no loss may cut the other sends short.
   if (!wait_until([&] { return is_flushed(); }, limit) && linger()) return leave_result_;
   Result<> left = finish_leaving(!leave_result_);

@@ -250,9 +250,9 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   if (!holds()) transport::sleep_on(word, ticket, nap);
 }
 
-Result<> Session::flush(const Deadline& deadline) {
+Result<> Session::flush(const Deadline& deadline, FlushLedger::Thread thread) {
   Lock held(lock_);
-  FlushLedger::Flush flush{.count = buffered_count_, .thread = FlushLedger::this_thread()};
+  FlushLedger::Flush flush{.count = buffered_count_, .thread = thread};
   flushes_.begin(flush);
   held.unlock();
   const auto settled = [&] {

@@ -622,7 +622,7 @@ class RankRules(Timeline):
 
     def repeats_a_loss(self, x):
         """The thread that made a send hears of its loss once, even if another's flush has reported it. That flush needs a cause."""
-        senders = lambda y: y.kind == LEFT or y.tag == 1
+        senders = lambda y: y.kind != LEFT and y.tag == 1
         earlier = [y for y in self.flushes[x.life] if y.post < x.post]
         return (
             senders(x)

@@ -158,14 +158,14 @@ TEST_F(Endpoints, AThreadsFlushReportsItsLossThoughAnotherThreadsDidFirst) {
   must(own.flush());
 }
 
-TEST_F(Endpoints, AThreadsLeaveReportsItsLossThoughAnotherThreadsFlushDidFirst) {
+TEST_F(Endpoints, ALeaveDoesNotRepeatALossThatAFlushHasReported) {
   Endpoint own = must(Endpoint::open());
   Endpoint gone = must(Endpoint::open());
   const Group pair = must(own.group(fresh_context(), std::array{own.address(), gone.address()}));
   must(gone.leave());
   must(pair.send_buffered(Rank{1}, Tag{1}, {}));
   std::jthread([&] { EXPECT_EQ(cause_of(own.flush()), Cause::peer_left); }).join();
-  EXPECT_EQ(cause_of(own.leave()), Cause::peer_left);
+  must(own.leave());
 }
 
 TEST_F(Endpoints, ABufferOnlySendIsRefusedOnceAnotherThreadHasBegunToLeave) {
