@@ -55,11 +55,13 @@ TEST(Fairness, ShortAccessesPassLongOnesThroughoutABurst) {
   for (const auto mode : {wire::AccessMode::read, wire::AccessMode::write}) {
     Ports world(2, 2);
     constexpr std::uint64_t length = 64 * kibibyte;
-    Region* large = world.expose(2, 300 * length);
+    // The simulation has no region as long as all of the accesses.
+    std::array<Region*, 10> large{};
+    for (Region*& region : large) region = world.expose(2, 30 * length);
     Region* small = world.expose(3, 256);
     for (std::uint64_t index = 0; index < 300; ++index) {
-      world.rank(0).access(world.rank(2).id(), large,
-                           {.mode = mode, .offset = index * length, .length = length});
+      world.rank(0).access(world.rank(2).id(), large.at(index / 30),
+                           {.mode = mode, .offset = index % 30 * length, .length = length});
     }
     for (int count = 0; count < 30; ++count, world.run_for(5ms))
       world.rank(1).access(world.rank(3).id(), small, {.length = 256});
