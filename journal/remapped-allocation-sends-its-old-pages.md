@@ -8,6 +8,6 @@
 
 **Fix.** A post or an exposure in that range asks the kernel whether it still shows the arena, and fails with `bad_buffer` if not. [What comes after the call](region-keeps-the-old-pages-of-an-allocation.md) is still open.
 
-**Cost.** One system call for each post from the allocator's memory, except a small send.
+**Cost.** One system call for each post from the allocator's memory.
 
 **Test.** `tests/cases/remapped-allocation-sends-its-old-pages`.

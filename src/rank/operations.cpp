@@ -20,8 +20,9 @@ ByteView own_part(ByteView buffer) {
 }
 
 Refusal check_data(const Session& session, ByteView data) {
-  const bool good = inline_part(data).empty() ? is_mapped(session.memory_map(), data, Use::read)
-                                              : is_usable(data, Use::read);
+  const bool good = inline_part(data).empty()
+                        ? is_mapped(session.memory_map(), data, Use::read)
+                        : is_usable(data, Use::read) && !hides_arena(session.memory_map(), data);
   return good ? Refusal{} : unreadable;
 }
 
