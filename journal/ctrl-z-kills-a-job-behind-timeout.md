@@ -8,6 +8,6 @@
 
 **Fix.** A machine suspends and resumes all of its descendants.
 
-**Cost.** Each machine reads the list of processes once for each suspension and resumption.
+**Cost.** The first form of this fix had two bugs of its own: [with job control](ctrl-z-ends-a-wrapper-with-job-control.md), and [with many machines](ctrl-z-kills-a-job-of-many-machines.md).
 
 **Test.** `tests/cases/ctrl-z-kills-a-job-behind-timeout`.

@@ -101,19 +101,6 @@ std::vector<pid_t> list_children() {
   return children;
 }
 
-void signal_descendants(int number) {
-  auto children = children_by_parent();
-  for (std::vector parents{::getpid()}; !parents.empty();) {
-    const auto child = children.extract(parents.back());
-    if (!child) {
-      parents.pop_back();
-      continue;
-    }
-    ::kill(child.mapped(), number);
-    parents.push_back(child.mapped());
-  }
-}
-
 void kill_descendants(const std::vector<pid_t>& spared) {
   while (true) {
     std::vector<pid_t> killed;

@@ -49,9 +49,6 @@ void adopt_orphans();
 
 std::vector<pid_t> list_children();
 
-/// Also reaches those that have left their process group, as a program under `timeout` has.
-void signal_descendants(int number);
-
 /// Kills and reaps all children but the `spared`, generation after generation as they are adopted.
 void kill_descendants(const std::vector<pid_t>& spared = {});
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/suspension.hpp"
+#include "launch/descendants.hpp"
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/rank_environment.hpp"
 #include "launch/signals.hpp"
@@ -158,8 +159,9 @@ void Machine::suspend_or_resume(int number) {
   }
   const int passed_on = number == SIGTSTP ? SIGSTOP : SIGCONT;
   agent_.signal(passed_on);
+  if (passed_on == SIGCONT) resume_descendants();
   signal_ranks(passed_on);
-  signal_descendants(passed_on);
+  if (passed_on == SIGSTOP) suspend_descendants();
 }
 
 void Machine::on_message(std::optional<Message> message) {
