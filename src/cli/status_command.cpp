@@ -69,9 +69,21 @@ Outcome<JobAccess> find_job(const StatusOptions& options) {
   });
 }
 
+/// The next look then finds a machine that has moved, though all who knew of that may be gone.
+void note_successors(JobAccess& job, const std::vector<Response>& responses) {
+  for (const Response& response : responses) {
+    const wire::Card& card = response.card;
+    if (card.machine.value >= job.table.machines.size()) continue;
+    wire::Card& known = job.table.machines[card.machine.value];
+    if (card.job == known.job && card.succeeds(known)) known = card;
+  }
+}
+
 /// False if no agent answered.
-bool show(const JobAccess& job, const StatusOptions& options) {
-  Picture picture = Picture::of(job, survey(job, options.patience()));
+bool show(JobAccess& job, const StatusOptions& options) {
+  std::vector<Response> responses = survey(job, options.patience());
+  note_successors(job, responses);
+  Picture picture = Picture::of(job, std::move(responses));
   const std::vector<Finding> findings = diagnose(picture);
   if (options.rank) picture.narrow_to({*options.rank});
   const Detail detail = options.all ? Detail::full : Detail::fitting;
@@ -98,7 +110,7 @@ bool has_ended(const JobAccess& job, Duration patience) {
 }
 
 int show_status(const StatusOptions& options) {
-  const auto job = find_job(options);
+  auto job = find_job(options);
   if (!job) {
     launch::report(job.error());
     return launch::exit_status::failed;
