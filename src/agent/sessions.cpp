@@ -8,6 +8,12 @@
 namespace orrery::agent {
 namespace {
 
+/// The descriptors that the agent can't do without, rounded up. A machine has lanes beside its
+/// stream.
+constexpr std::size_t files_per_rank = 5;
+constexpr std::size_t files_per_machine = 3;
+constexpr std::size_t own_files = 64;
+
 /// Nothing rings when a holdup ends.
 constexpr Duration holdup_visit_interval = 1ms;
 
@@ -234,10 +240,14 @@ std::size_t Sessions::couriers_per_rank() const {
   // The two copy workers that the kernel places seldom serve one rank at once.
   const std::size_t useful =
       plan_.cores == wire::CoreLayout::unknown ? 1 : transport::courier_limit;
-  // They only save a copy, so they leave half of the descriptors to ranks and connections.
+  // They only save a copy, so they leave ranks and connections what those need, and at least half.
   const std::size_t ranks =
       std::max<std::size_t>(engine_.directory().ranks_on(plan_.machine), active_.size());
-  const std::size_t allowed = open_file_limit() / 2 / transport::CourierLine::descriptors;
+  const std::size_t limit = open_file_limit();
+  const std::size_t others =
+      files_per_rank * ranks + files_per_machine * engine_.directory().job_size() + own_files;
+  const std::size_t allowed =
+      std::min(limit / 2, limit - std::min(limit, others)) / transport::CourierLine::descriptors;
   std::size_t left = allowed;
   for (const core::SessionId id : active_)
     left -= std::min(left, by_id_[id.value]->couriers.size());
