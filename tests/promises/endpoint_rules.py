@@ -64,7 +64,7 @@ class EndpointRules(Timeline):
             default=None,
         )
         if reborn and any(
-            f["hard"] and f["begin"] < time
+            f["hard"] and f["begin"] + 3 * S * (not f["dead"]) < time  # A keeper waits that long.
             for f in self.unsettled(born.rank, born.rank, reborn, reborn)
         ):
             return True
