@@ -715,7 +715,9 @@ class RankRules(Timeline):
                     )
                     break
                 if seen > self.deadline(x.rank, begin):
-                    if x.kind == FLUSH:
+                    if x.kind == FLUSH and x.ok:  # It vouches that no send was lost, which `kept` checks.
+                        self.apart["a flush waited over 5 s for a live receiver, and lost nothing"] += 1
+                    elif x.kind == FLUSH:
                         self.flag(
                             "failure",
                             "a flush waits for a live receiver before it reports a loss",
