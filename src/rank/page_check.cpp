@@ -36,15 +36,19 @@ bool probe(std::uintptr_t page, Use use) {
   return result >= 0 || errno != EFAULT;
 }
 
+/// Before Linux 5.14 this advice is unknown, and `populate` can find only a missing mapping.
+bool can_populate() {
+  static const bool is_known = ::madvise(nullptr, 0, MADV_POPULATE_READ) == 0;
+  return is_known;
+}
+
 bool populate(ByteView bytes, Use use) {
-  // Before Linux 5.14 this advice is unknown, and only a missing mapping can be found.
-  static const bool can_populate = ::madvise(nullptr, 0, MADV_POPULATE_READ) == 0;
   static const auto system_page_bytes = static_cast<std::uintptr_t>(::sysconf(_SC_PAGESIZE));
 
   const std::size_t lead = reinterpret_cast<std::uintptr_t>(bytes.data()) % system_page_bytes;
   void* page = const_cast<std::byte*>(bytes.data() - lead);
   const std::size_t length = lead + bytes.size();
-  if (!can_populate) return ::msync(page, length, MS_ASYNC) == 0;
+  if (!can_populate()) return ::msync(page, length, MS_ASYNC) == 0;
   const int advice = use == Use::write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
   return TEMP_FAILURE_RETRY(::madvise(page, length, advice)) == 0;
 }
@@ -57,7 +61,9 @@ bool is_usable(ByteView bytes, Use use) {
   if (bytes.size() > probing_limit) return populate(bytes, use);
   const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
   for (auto page = start / page_bytes; page <= (start + bytes.size() - 1) / page_bytes; ++page) {
-    if (!probe(page, use)) return false;
+    // A probe's fault may not wait for userfaultfd, so it also fails for a page that is yet to
+    // come.
+    if (!probe(page, use)) return can_populate() && populate(bytes, use);
   }
   return true;
 }
