@@ -112,6 +112,10 @@ class Agent final : core::Host {
     return network_.transmit(machine, bytes);
   }
   void disconnect(wire::MachineId machine) override { network_.disconnect(machine); }
+  bool recall_slice(wire::SliceId slice) override {
+    network_.recall_slice(slice);
+    return true;
+  }
   bool large_packets_are_stuck(wire::MachineId machine) override {
     return network_.large_packets_are_stuck(machine);
   }

@@ -13,6 +13,11 @@ class Holdup {
   /// For that thread, which must not use the session afterwards.
   void leave() { --threads_; }
 
+  /// A thread changes nothing in the rank's memory, but needs the session until it calls `let_go`.
+  void keep() { ++keepers_; }
+  void let_go() { --keepers_; }
+  [[nodiscard]] bool is_kept() const { return keepers_ > 0; }
+
   /// The control thread goes on without those that have entered.
   void begin() { on_ = true; }
   [[nodiscard]] bool is_on() const { return on_; }
@@ -25,6 +30,7 @@ class Holdup {
 
  private:
   std::atomic<int> threads_ = 0;
+  std::atomic<int> keepers_ = 0;
   bool on_ = false;
 };
 

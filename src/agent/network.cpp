@@ -178,6 +178,10 @@ bool Network::discard_slice(wire::MachineId machine, wire::SliceId slice) {
   return true;
 }
 
+void Network::recall_slice(wire::SliceId slice) {
+  if (movers_.recall(slice) && card_) card_->forget_target(engine_.directory().self().id, slice);
+}
+
 void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   if (card_) card_->forget_target(machine, slice);
   if (movers_.board().claim(machine, slice)) return;

@@ -60,6 +60,7 @@ class Network {
   void expect_slice(wire::MachineId machine, const SliceEnd& target);
   void forget_slice(wire::MachineId machine, wire::SliceId slice);
   bool discard_slice(wire::MachineId machine, wire::SliceId slice);
+  void recall_slice(wire::SliceId slice);
   std::uint64_t take_stored_bytes(wire::SliceId slice) {
     return movers_.board().take_stored_bytes(slice);
   }

@@ -373,7 +373,8 @@ void Sessions::remove_ended() {
 }
 
 void Sessions::destroy(std::unique_ptr<Session> session) {
-  if (session->copier.is_held_up() && !session->copier.lift())
+  Copier& copier = session->copier;
+  if (copier.holdup().is_kept() || (copier.is_held_up() && !copier.lift()))
     return lingering_.push_back(std::move(session));
   unmapper_.unmap(session->memory.take_arena());
 }

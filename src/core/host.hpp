@@ -122,6 +122,10 @@ class Host {
   /// Has an expected slice thrown away if it comes. False, with nothing done, if it has begun to
   /// land.
   virtual bool discard_slice(wire::MachineId /*machine*/, wire::SliceId /*slice*/) { return false; }
+  /// Gives up an expected slice from this machine itself, wherever it has got to. On return, it
+  /// changes no memory any more, unless its target is held up, and `Engine::slice_sent` doesn't
+  /// wait for a slow page. False, with nothing done, if the host's copies never wait for one.
+  virtual bool recall_slice(wire::SliceId /*slice*/) { return false; }
 
   /// How many bytes of a guarded slice from another machine have been stored, from its start. The
   /// core asks when the slice has landed or been dropped, and the host then forgets it. If the

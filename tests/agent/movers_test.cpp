@@ -162,6 +162,33 @@ TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
   EXPECT_EQ(std::memcmp(target.data(), std::vector<char>(target.size()).data(), target.size()), 0);
 }
 
+TEST_P(Lanes, ARecalledSliceIsSentOnceAndWritesNothingLater) {
+  if (way != Way::local) GTEST_SKIP() << "only the slices within a machine are recalled";
+  for (std::size_t slice = 1; slice < slice_count; ++slice) {
+    start(end_in(source, slice), end_in(target, slice));
+  }
+  movers.workers().dispatch();
+  std::size_t landed = 0;
+  for (std::size_t slice = 1; slice < slice_count; ++slice) landed += !movers.recall({slice});
+  while (holdup.is_on() && !holdup.lift()) std::this_thread::yield();
+  std::memset(target.data(), 0, target.size());
+
+  std::map<LaneEvent::Kind, std::size_t> counts;
+  std::vector<LaneEvent> events;
+  const Instant deadline = Clock::now() + 1min;
+  while ((counts[LaneEvent::Kind::sent] < slice_count - 1 ||
+          counts[LaneEvent::Kind::landed] < landed) &&
+         Clock::now() < deadline) {
+    movers.workers().dispatch();
+    movers.workers().work_here(128 * kibibyte);
+    movers.board().take_events(events);
+    for (const LaneEvent& event : events) ++counts[event.kind];
+  }
+  EXPECT_EQ(counts[LaneEvent::Kind::sent], slice_count - 1);
+  EXPECT_EQ(counts[LaneEvent::Kind::landed], landed);
+  EXPECT_EQ(std::memcmp(target.data(), std::vector<char>(target.size()).data(), target.size()), 0);
+}
+
 TEST(Movers, AMachineGetsTheLanesThatItIsDueFromTwoToEight) {
   for (const auto& [due, expected] : {std::pair{0U, 2}, {5, 5}, {256, 8}}) {
     Cores cores(wire::CoreLayout::unknown, {});

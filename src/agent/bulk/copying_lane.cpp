@@ -8,7 +8,11 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
   const core::SliceJob& job = source->job;
   if (copied_ == 0) target_ = claim(job.slice);
   if (is_closed()) return Step::waits;
-  ORRERY_INVARIANT(target_ && target_->job.memory.length == job.memory.length);
+  if (!target_) {
+    finish_current();  // It has been recalled.
+    return Step::moved;
+  }
+  ORRERY_INVARIANT(target_->job.memory.length == job.memory.length);
 
   const auto helped = copy_through_ranks(*source, pieces_per_errand * scratch.size());
   const Cause cause = helped ? *helped : copy_in_agent(*source, scratch);
@@ -16,21 +20,20 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
 
   const LaneEvent landed{LaneEvent::Kind::landed, machine_, job.slice.value, cause, job.registered};
   copied_ = 0;
-  finish_current();
-  board_.post(landed);
+  if (finish_current()) board_.post(landed);
   return Step::moved;
 }
 
 /// Nothing if the agent has to copy the next piece itself, or can do that as cheaply.
 std::optional<Cause> CopyingLane::copy_through_ranks(const SliceEnd& source, std::size_t most) {
   const std::size_t length = std::min(source.job.memory.length - copied_, most);
-  if (!source.suits_courier(length) || !target_->suits_courier(length) ||
-      source.direct() != nullptr || target_->direct() != nullptr) {
+  if (!turn_to(&source) || !source.suits_courier(length) || !target_->suits_courier(length) ||
+      source.direct() != nullptr || !may_read_late()) {
     return std::nullopt;
   }
-  const auto moved =
-      source.couriers->copy(source.job.memory.part(copied_, length), *target_->couriers,
-                            target_->job.memory.address + copied_);
+  const auto moved = source.couriers->copy(
+      source.job.memory.part(copied_, length), *target_->couriers,
+      target_->job.memory.address + copied_, [&] { return turn_to(&*target_); });
   if (!moved) return std::nullopt;
   copied_ += moved->count.value_or(0);
   book(*moved);
@@ -46,19 +49,23 @@ Cause CopyingLane::copy_in_agent(const SliceEnd& source, ByteSpan scratch) {
   return cause;
 }
 
+/// No call may wait for one rank's page while it can still change the other's memory.
 Cause CopyingLane::copy(const SliceEnd& source, ByteSpan piece) {
-  const std::uint64_t to = target_->job.memory.address + copied_;
-  if (std::byte* direct = target_->direct()) {
-    return slice_outcome(source.read(copied_, {direct + copied_, piece.size()}), true);
-  }
-  if (const std::byte* direct = source.direct()) {
-    return slice_outcome(wire::SourceState::intact,
-                         target_->memory->write(to, {direct + copied_, piece.size()}));
-  }
+  if (!turn_to(nullptr)) return Cause::cancelled;
+  const std::byte* from = source.direct();
+  if (std::byte* to = from != nullptr ? target_->direct() : nullptr)
+    return slice_outcome(source.read(copied_, {to + copied_, piece.size()}), true);
+  if (from != nullptr && may_read_late()) return store({from + copied_, piece.size()});
+  if (!turn_to(&source)) return Cause::cancelled;
   board_.staged_bytes += piece.size();
   const wire::SourceState state = source.read(copied_, piece);
-  return slice_outcome(state,
-                       state == wire::SourceState::intact && target_->memory->write(to, piece));
+  return state == wire::SourceState::intact ? store(piece) : slice_outcome(state, false);
+}
+
+Cause CopyingLane::store(ByteView bytes) {
+  if (!turn_to(&*target_)) return Cause::cancelled;
+  return slice_outcome(wire::SourceState::intact,
+                       target_->memory->write(target_->job.memory.address + copied_, bytes));
 }
 
 }  // namespace orrery::agent

@@ -62,7 +62,7 @@ Lane::Turn Lane::take_turn(ByteSpan scratch, int pieces) {
   in_turn_ = false;
   if (closed_) {
     file_ = {};
-    for (Holdup* holdup : in_use_) holdup->leave();
+    release_sessions();
   }
   return turn;
 }
@@ -101,20 +101,48 @@ Lane::Step Lane::book(const transport::CourierLine::Moved& moved) {
 void Lane::close() {
   const std::lock_guard lock(use_);
   closed_ = true;
-  if (!in_turn_) {
-    file_ = {};
-    return;
-  }
+  if (in_turn_) return detain_sessions();
+  file_ = {};
+  release_sessions();
+}
+
+void Lane::detain_sessions() {
+  if (std::exchange(detains_, true)) return;
   for (Holdup* holdup : in_use_) {
-    holdup->enter();
-    holdup->begin();
+    if (may_wait_for(holdup)) {
+      holdup->enter();
+      holdup->begin();
+    } else {
+      holdup->keep();
+    }
   }
+}
+
+void Lane::release_sessions() {
+  if (!std::exchange(detains_, false)) return;
+  for (Holdup* holdup : in_use_) may_wait_for(holdup) ? holdup->leave() : holdup->let_go();
 }
 
 bool Lane::begin_use(const SliceEnd& end) {
   const std::lock_guard lock(use_);
-  if (!closed_ && end.holdup != nullptr) in_use_.push_back(end.holdup);
-  return !closed_;
+  if (closed_ || recalled_) return false;
+  if (end.holdup != nullptr) in_use_.push_back(end.holdup);
+  return true;
+}
+
+bool Lane::turn_to(const SliceEnd* end) {
+  const std::lock_guard lock(use_);
+  if (closed_ || recalled_) return false;
+  turned_to_ = end != nullptr ? end->holdup : nullptr;
+  return true;
+}
+
+bool Lane::recall_if(absl::FunctionRef<bool()> is_meant) {
+  const std::lock_guard lock(use_);
+  if (closed_ || recalled_ || !is_meant()) return false;
+  recalled_ = true;
+  in_turn_ ? detain_sessions() : in_use_.clear();
+  return true;
 }
 
 std::optional<SliceEnd> Lane::claim(wire::SliceId slice) {
@@ -122,9 +150,13 @@ std::optional<SliceEnd> Lane::claim(wire::SliceId slice) {
   return end && begin_use(*end) ? end : std::nullopt;
 }
 
-void Lane::end_use() {
+bool Lane::end_use() {
   const std::lock_guard lock(use_);
-  if (!closed_) in_use_.clear();
+  if (closed_) return !recalled_;
+  release_sessions();
+  in_use_.clear();
+  turned_to_ = nullptr;
+  return !std::exchange(recalled_, false);
 }
 
 void SourceLane::start(Descriptor file) {
@@ -146,6 +178,18 @@ std::optional<wire::SliceId> SourceLane::mark_stuck() {
   return wire::SliceId{slice};
 }
 
+bool SourceLane::recall(wire::SliceId slice) {
+  std::uint64_t receipt = 0;
+  const auto is_under_way = [&] {
+    if (slice_ != slice.value) return false;
+    receipt = receipt_;
+    return true;
+  };
+  if (!recall_if(is_under_way)) return false;
+  board_.post({LaneEvent::Kind::sent, machine_, receipt});
+  return true;
+}
+
 std::deque<SliceEnd> SourceLane::take_waiting() {
   const std::lock_guard lock(mutex_);
   for (const SliceEnd& source : waiting_) backlog_bytes_ -= source.job.memory.length;
@@ -157,18 +201,21 @@ const SliceEnd* SourceLane::current() {
     const std::lock_guard lock(mutex_);
     if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;
     current_ = waiting_.front();
+    receipt_ = current_->job.receipt;
     slice_ = current_->job.slice.value;
     waiting_.pop_front();
   }
   return &*current_;
 }
 
-void SourceLane::finish_current() {
-  end_use();
+bool SourceLane::finish_current() {
+  // In this order, a late recall can't be taken for one of the next slice.
   slice_ = 0;
+  const bool stands = end_use();
   backlog_bytes_ -= current_->job.memory.length;
-  board_.post({LaneEvent::Kind::sent, machine_, current_->job.receipt});
+  if (stands) board_.post({LaneEvent::Kind::sent, machine_, current_->job.receipt});
   current_.reset();
+  return stands;
 }
 
 void SourceLane::end_turn() {

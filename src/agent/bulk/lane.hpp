@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <deque>
@@ -138,12 +139,18 @@ class Lane {
   /// Books what a rank's own thread has helped to move, and says how the step ended.
   Step book(const transport::CourierLine::Moved& moved);
 
-  /// Comes before a slice's memory is touched. False if the lane has been closed.
+  /// Comes before a slice's memory is touched. False if the lane has been closed, or the slice
+  /// recalled.
   bool begin_use(const SliceEnd& end);
   /// The expected end, which is then in use. Nothing if there is none, or the lane has been closed.
   std::optional<SliceEnd> claim(wire::SliceId slice);
-  /// Comes before the end of a slice is reported.
-  void end_use();
+  /// Says which of the ends in use the lane may wait for from now on: one, or both if null. Only
+  /// those are held up if it is left behind. False as for `begin_use`.
+  bool turn_to(const SliceEnd* end);
+  /// Leaves the slice under way behind, if `is_meant` says so while that can't end.
+  bool recall_if(absl::FunctionRef<bool()> is_meant);
+  /// Comes before the end of a slice is reported. False if it has been recalled, and must not be.
+  bool end_use();
 
   LaneBoard& board_;
   const wire::MachineId machine_;
@@ -151,6 +158,11 @@ class Lane {
 
  private:
   Turn move(ByteSpan scratch, int pieces);
+  [[nodiscard]] bool may_wait_for(const Holdup* holdup) const {
+    return turned_to_ == nullptr || turned_to_ == holdup;
+  }
+  void detain_sessions();
+  void release_sessions();
 
   const std::uint64_t number_;
   std::optional<Throttle> throttle_;
@@ -162,7 +174,10 @@ class Lane {
   std::mutex use_;  ///< Guards the rest. Never held during a step.
   std::atomic<bool> closed_ = false;
   bool in_turn_ = false;
+  bool recalled_ = false;
+  bool detains_ = false;
   std::vector<Holdup*> in_use_;  ///< Of the slice under way. Once closed, those that were begun.
+  const Holdup* turned_to_ = nullptr;
 };
 
 /// A lane that is given its slices by the control thread.
@@ -181,19 +196,24 @@ class SourceLane : public Lane {
   /// if there is none, or it was marked already.
   std::optional<wire::SliceId> mark_stuck();
   [[nodiscard]] bool is_stuck() const { return stuck_slice_ != 0 && stuck_slice_ == slice_; }
+  /// If that slice is under way, it is reported as sent at once, and never as landed. The lane
+  /// ends its step, and the sessions that this may wait for are held up until then.
+  bool recall(wire::SliceId slice);
   /// Gives up the slices that it has not begun.
   std::deque<SliceEnd> take_waiting();
 
  protected:
   /// The slice under way, or else the next. Null if there is none.
   const SliceEnd* current();
-  void finish_current();
+  /// False if it has been recalled.
+  bool finish_current();
   void end_turn() override;
 
  private:
   std::optional<SliceEnd> current_;
   std::atomic<std::uint64_t> slice_ = 0;  ///< The number of that one, or 0.
-  std::uint64_t stuck_slice_ = 0;         ///< For the control thread alone.
+  std::atomic<std::uint64_t> receipt_ = 0;
+  std::uint64_t stuck_slice_ = 0;  ///< For the control thread alone.
   std::mutex mutex_;
   std::deque<SliceEnd> waiting_;
   bool has_turn_ = true;  ///< Or can't take one yet.

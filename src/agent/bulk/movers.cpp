@@ -85,12 +85,19 @@ std::optional<wire::SliceId> Movers::pass_by(const Lane& stuck) {
   if (!slice) return std::nullopt;
   for (const auto& lane : lanes) {
     for (const SliceEnd& source : lane->take_waiting()) {
-      board_.claim(self_, source.job.slice);
       board_.post({LaneEvent::Kind::sent, self_, source.job.receipt});
+      if (!board_.claim(self_, source.job.slice)) continue;  // It has been recalled.
       board_.post({LaneEvent::Kind::landed, self_, source.job.slice.value, Cause::try_again});
     }
   }
   return slice;
+}
+
+bool Movers::recall(wire::SliceId slice) {
+  // In this order, a lane can't begin the slice unseen.
+  const bool was_expected = board_.claim(self_, slice).has_value();
+  return was_expected || std::ranges::any_of(by_machine_[self_].opened(),
+                                             [&](const auto& lane) { return lane->recall(slice); });
 }
 
 Descriptor Movers::take_doorbell() {

@@ -54,6 +54,8 @@ class Movers {
   /// Leaves a stuck lane within this machine to its slice, and returns that, unless it is no news.
   /// Every slice that waits for such a lane then ends with `try_again`, as it may get stuck too.
   std::optional<wire::SliceId> pass_by(const Lane& stuck);
+  /// As `core::Host::recall_slice`. False if the slice has ended, and so is reported as landed.
+  bool recall(wire::SliceId slice);
 
  private:
   struct LaneSet {

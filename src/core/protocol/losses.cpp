@@ -421,6 +421,7 @@ void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& com
 /// The link is alive, so whatever the peer's agent was asked, it will answer.
 void Losses::lose(wire::PeerId peer, Cause cause) {
   directory_.find(peer)->lost = cause;
+  puller_.recall_slices(peer);
   endpoints_.for_each([&](Endpoint& endpoint) { estrange(endpoint, {&peer, 1}, cause); });
   outbox_.abort(peer, cause);
   puller_.abort(peer, cause);

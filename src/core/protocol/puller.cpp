@@ -233,7 +233,25 @@ void Puller::abort(const std::vector<PoolIndex>& aborted, Cause cause) {
     route_from(machine).large.erase_if(lost_turn);
     route_from(machine).small.erase_if(lost_turn);
   }
+  const std::vector<wire::SliceId> recalled = recall_slices(aborted);
   for (const PoolIndex index : aborted) review(index);
+  for (const wire::SliceId id : recalled) settle(route_from(directory_.self().id), id, cause);
+}
+
+/// Returns those of their slices that this machine's own lanes have given up, now or before.
+std::vector<wire::SliceId> Puller::recall_slices(const std::vector<PoolIndex>& transfers) {
+  const auto route = routes_.find(directory_.self().id);
+  if (transfers.empty() || route == routes_.end()) return {};
+  std::vector<wire::SliceId> recalled;
+  for (auto& [id, slice] : route->second.slices) {
+    if (slice.in_stream || std::ranges::find(transfers, slice.transfer) == transfers.end())
+      continue;
+    slice.recalled = slice.recalled || environment_.host.recall_slice(id);
+    if (!slice.recalled) continue;
+    note_late_write(transfers_[slice.transfer].pull);
+    recalled.push_back(id);
+  }
+  return recalled;
 }
 
 void Puller::forsake(wire::PeerId source, Cause cause) {
@@ -274,7 +292,7 @@ void Puller::fence_writes(wire::PeerId returned) {
            (pull.report.peer == returned || pull.endpoint->id == returned);
   };
   const auto fence = [&](wire::MachineId source, Route& route) {
-    // Within this machine, a write doesn't end before its slices have.
+    // Within this machine, the slices were recalled when the write was aborted.
     if (source == directory_.self().id) return;
     for (auto next = route.slices.begin(); next != route.slices.end();) {
       const auto& [id, slice] = *next++;

@@ -55,6 +55,9 @@ class Puller {
 
   /// The bulk lanes are gone, so their slices will be asked for again.
   void interrupt(Machine& machine);
+  /// Comes just before `abort`, if the source's loss is announced first. A rank of its machine in
+  /// whose memory a slice may yet land is then held up, and hears of the loss only afterwards.
+  void recall_slices(wire::PeerId source) { recall_slices(transfers_from(source)); }
   /// Its pulls fail as soon as the source has answered what it was asked.
   void abort(wire::PeerId source, Cause cause) { abort(transfers_from(source), cause); }
   /// The same for the pulls into an endpoint of this machine.
@@ -121,6 +124,7 @@ class Puller {
     std::uint64_t fetch_position = 0;  ///< Where its fetch begins in the stream.
     bool in_stream = false;
     bool pinned = false;
+    bool recalled = false;
   };
 
   /// Transfers take turns slice by slice, short ones sooner, which shares the link max-min fairly.
@@ -157,6 +161,7 @@ class Puller {
   void watch_lanes(Machine& machine, Route& route, Duration elapsed);
   [[nodiscard]] std::vector<PoolIndex> transfers_from(wire::PeerId source) const;
   void abort(const std::vector<PoolIndex>& aborted, Cause cause);
+  std::vector<wire::SliceId> recall_slices(const std::vector<PoolIndex>& transfers);
 
   // In puller_turns.cpp.
   void give_turn(PoolIndex index);

@@ -35,9 +35,13 @@ class Couriers {
     return on_any_line([&](CourierLine& line) { return line.receive(socket, memory); });
   }
   /// Copies the start of `from` straight into another rank of this machine, or into this one.
-  std::optional<CourierLine::Moved> copy(wire::Extent from, Couriers& target, std::uint64_t to) {
+  /// `may_place` is asked once the source's pages are in, and before the target is touched.
+  std::optional<CourierLine::Moved> copy(
+      wire::Extent from, Couriers& target, std::uint64_t to,
+      absl::FunctionRef<bool()> may_place = [] { return true; }) {
     // If the target declines, no other line of the source would fare better, and nothing has moved.
     const auto place = [&](const Descriptor& pipe, std::size_t length) {
+      if (!may_place()) return CourierLine::Moved{.count = 0};
       return target.receive(pipe, {to, length}).value_or(CourierLine::Moved{.count = 0});
     };
     const auto moved = on_any_line([&](CourierLine& line) { return line.lend(from, place); });
