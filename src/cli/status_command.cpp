@@ -81,9 +81,9 @@ void note_successors(JobAccess& job, const std::vector<Response>& responses) {
 
 /// False if no agent answered.
 bool show(JobAccess& job, const StatusOptions& options) {
-  std::vector<Response> responses = survey(job, options.patience());
+  const std::vector<Response> responses = survey(job, options.patience());
   note_successors(job, responses);
-  Picture picture = Picture::of(job, std::move(responses));
+  Picture picture = Picture::of(job, responses);
   const std::vector<Finding> findings = diagnose(picture);
   if (options.rank) picture.narrow_to({*options.rank});
   const Detail detail = options.all ? Detail::full : Detail::fitting;
