@@ -44,6 +44,8 @@ Outcome<> AgentKeeper::replace(const std::vector<wire::RankExit>& over) {
   untold_ = over;
   untold_.insert(untold_.begin(), wire::start_signal);
   untold_pauses_ = stopped_;
+  const std::uint8_t stop_status = news_.stop.status != 0 ? news_.stop.status : ordered_status_;
+  if (stop_status != 0) untold_stop_ = {stop_status};
   return start().map([this] { flush(); });
 }
 
@@ -85,7 +87,8 @@ void AgentKeeper::finish() {
 }
 
 void AgentKeeper::order_stop(int status) {
-  untold_stop_ = {static_cast<std::uint8_t>(status)};
+  ordered_status_ = static_cast<std::uint8_t>(status);
+  untold_stop_ = {ordered_status_};
   flush();
 }
 

@@ -16,7 +16,7 @@ class AgentKeeper {
   /// The agent then waits for `release`.
   Outcome<> start();
   void release() { tell(wire::start_signal); }
-  /// Starts a new incarnation, and tells it of the ranks that are `over`.
+  /// Starts a new incarnation, and tells it of the ranks that are `over`, and of any order to stop.
   Outcome<> replace(const std::vector<wire::RankExit>& over);
   /// The agent's process has been reaped. Returns what it knew of the job's end, if it saw that.
   std::optional<wire::JobEnding> bury();
@@ -56,6 +56,7 @@ class AgentKeeper {
   std::set<wire::Slot> stopped_;
   std::set<wire::Slot> untold_pauses_;  ///< They are of later processes than the untold exits.
   std::optional<wire::StopOrder> untold_stop_;
+  std::uint8_t ordered_status_ = 0;
   bool finished_ = false;
   bool retry_is_due_ = false;
 };

@@ -270,6 +270,8 @@ void Machine::on_agent_ending(const Ending& ending) {
   const auto job_ending = agent_.bury();
   if (job_ending && !rejoins) verdict_.hear_agent(*job_ending);
   if (state_ == State::lingering && (job_ending || rejoins || ending.clean())) await_verdict();
+  // The order may have gone no further. The time for passing it on limits these replacements.
+  if (is_passing_stop_on() && !ending.clean() && !rejoins && !job_ending) return replace_agent();
   if (state_ == State::stopping || (state_ == State::lingering && ending.clean())) return;
   const Failure failure{
       ending.clean() ? exit_status::failed : ending.status(),
