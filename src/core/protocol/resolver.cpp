@@ -12,6 +12,13 @@ wire::RequestId request_of(const Resolver::Held& held) {
   return std::visit([](const auto& command) { return command.request; }, held.command);
 }
 
+/// The link to a start that has just been met gets only what the wait has left of its time.
+void count_wait_against(Link& link, Duration waited) {
+  if (!link.wanted() || link.connection == ConnectionState::up) return;
+  link.stall.missed = std::max(link.stall.missed, waited - link.stall.length);
+  if (waited >= Lease::suspicion_age) link.stall.note_silence();
+}
+
 }  // namespace
 
 void Resolver::resolve(Endpoint& endpoint, const wire::ResolveCommand& command) {
@@ -109,7 +116,7 @@ void Resolver::answer_ahead(Endpoint& endpoint, Machine& machine,
 }
 
 void Resolver::end_wait(wire::PeerId name, Foretold& foretold) {
-  foretold.since.reset();
+  const std::optional<Instant> since = std::exchange(foretold.since, std::nullopt);
   Machine& machine = *foretold.machine;
   const wire::EndpointAddress& address = foretold.address;
   if (address.agent.succeeds(machine.card)) {
@@ -120,6 +127,7 @@ void Resolver::end_wait(wire::PeerId name, Foretold& foretold) {
     return losses_.miss_foretold(peer);
   }
   const bool met = machine.card == address.agent;
+  if (met && since) count_wait_against(machine.link, environment_.now - *since);
   if (met) losses_.begin_tenure(machine, address.slot, address.generation);
   const wire::PeerId peer = directory_.peer_named(name);
   const bool reachable = directory_[peer.machine].link.wanted();
