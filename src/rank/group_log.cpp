@@ -14,10 +14,10 @@ void GroupLog::note_collective(wire::Fingerprint fingerprint, Context context,
   found->second.at_stake.add(wire::BrokenGroups::block_of(fingerprint, context, no_rank));
 }
 
-void GroupLog::note_loss(wire::PeerId peer) {
+void GroupLog::note_loss(wire::PeerId peer, bool while_away) {
   for (auto entry = intact_.begin(); entry != intact_.end();) {
     const Rank lost = entry->second.members.rank_of(peer);
-    if (lost != no_rank) break_groups(entry->second, lost);
+    if (lost != no_rank) break_groups(entry->second, while_away ? entry->second.self : lost);
     entry = lost != no_rank ? intact_.erase(entry) : std::next(entry);
   }
 }

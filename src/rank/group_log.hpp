@@ -17,7 +17,8 @@ class GroupLog {
   void note_collective(wire::Fingerprint fingerprint, Context context, const RankTable& members,
                        Rank self);
   /// Telling it again of a loss does no harm, until that peer's return has been acknowledged.
-  void note_loss(wire::PeerId peer);
+  /// For a loss `while_away`, this endpoint is to blame itself.
+  void note_loss(wire::PeerId peer, bool while_away = false);
   /// This endpoint was lost with the old agent, and the new one has been told nothing.
   void note_new_agent();
 

@@ -354,7 +354,8 @@ void GroupState::look_for_losses() {
   } else if (const Rank lost =
                  session_->peers().lost_member(members_.table, made_at_, members_.added_at);
              lost != no_rank) {
-    history_.broken_by = lost;
+    const bool was_away = session_->peers().was_lost_while_away(members_.table.peer_of(lost));
+    history_.broken_by = was_away ? self() : lost;
   } else if (const auto closed = session_->closed_contexts().find(collective_context())) {
     history_.broken_by = find_culprit(*closed, self());
   }

@@ -35,10 +35,11 @@ void PeerLog::correct(PeerEvent& event) {
       event.incarnation == known.acknowledged ? PeerChange::resumed : PeerChange::restarted;
 }
 
-void PeerLog::record(PeerEvent event, bool black_hole) {
+void PeerLog::record(PeerEvent event, bool black_hole, bool own_absence) {
   correct(event);
   Peer& peer = peers_[event.peer];
   const bool lost = event.change == PeerChange::lost;
+  if (lost || peer.standing == Standing::good) peer.lost_while_away = lost && own_absence;
   // A return implies a loss, even if none was reported.
   if (!lost && peer.standing == Standing::good) {
     untaken_.erase(std::exchange(peer.lost_at, ++now_));
@@ -80,6 +81,11 @@ std::optional<PeerEvent> PeerLog::take_event() {
 bool PeerLog::is_behind_black_hole(wire::PeerId peer) const {
   const auto found = peers_.find(peer.packed());
   return found != peers_.end() && found->second.black_hole;
+}
+
+bool PeerLog::was_lost_while_away(wire::PeerId peer) const {
+  const auto found = peers_.find(peer.packed());
+  return found != peers_.end() && found->second.lost_while_away;
 }
 
 Rank PeerLog::lost_member(const RankTable& members, Stamp since,

@@ -22,8 +22,8 @@ class PeerLog {
   /// there is room even when the heap has none.
   explicit PeerLog(std::size_t peers = 0) : reserve_(nodes_for_a_peer * (peers + further_peers)) {}
 
-  /// `black_hole` is as in a wire::PeerReport.
-  void record(PeerEvent event, bool black_hole = false);
+  /// `black_hole` and `own_absence` are as in a wire::PeerReport.
+  void record(PeerEvent event, bool black_hole = false, bool own_absence = false);
   /// The application starts out with that incarnation, unless it knows the peer already.
   void acquaint(wire::PeerId peer, Incarnation incarnation);
   /// For a new agent, which has the same names for peers.
@@ -40,6 +40,8 @@ class PeerLog {
 
   /// Whether the peer's latest event came from a path that drops large packets.
   [[nodiscard]] bool is_behind_black_hole(wire::PeerId peer) const;
+  /// Whether the peer's latest loss came of this endpoint's own absence.
+  [[nodiscard]] bool was_lost_while_away(wire::PeerId peer) const;
 
   [[nodiscard]] Stamp now() const { return now_; }
   /// Of the members lost after `since`, or whose return has not been acknowledged, the first lost.
@@ -63,6 +65,7 @@ class PeerLog {
   struct Peer {
     Standing standing = Standing::good;
     bool black_hole = false;
+    bool lost_while_away = false;
     std::uint32_t serial = 0;  ///< Of the latest event.
     Stamp lost_at = 0;
     Stamp returned_at = 0;

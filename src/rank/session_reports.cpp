@@ -2,6 +2,7 @@
 #include "rank/page_check.hpp"
 #include "rank/session.hpp"
 #include "rank/wait_policy.hpp"
+#include "wire/absence.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -95,7 +96,12 @@ void Session::look_ahead_for_losses() {
   transport::RingReader reader(channel_->reports, std::max(looked_ahead_to_, reports_.position()));
   for (ByteView record = reader.read(); !record.empty(); record = reader.read()) {
     if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::peer) continue;
-    if (const auto report = take<wire::PeerReport>(record)) groups_.note_loss(report->peer);
+    const auto report = take<wire::PeerReport>(record);
+    if (!report) continue;
+    const bool while_away = report->change == PeerChange::lost
+                                ? wire::tells_of_own_absence(*report)
+                                : peers_.was_lost_while_away(report->peer);
+    groups_.note_loss(report->peer, while_away);
   }
   looked_ahead_to_ = reader.position();
 }
@@ -150,9 +156,9 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                  .peer = report.peer.packed(),
                  .serial = report.serial,
                  .epoch = epoch().value},
-                report.black_hole != 0);
+                report.black_hole != 0, wire::tells_of_own_absence(report));
   // A return implies a loss, even if none was reported.
-  groups_.note_loss(report.peer);
+  groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
   local_regions_.forget_all();
   has_events_ = true;
   ++disturbances_;

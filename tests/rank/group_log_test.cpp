@@ -36,6 +36,13 @@ TEST(GroupLog, ALossBreaksJustTheGroupsThatHadTheMemberAndACollective) {
   EXPECT_FALSE(log.culprit(trio, Context{7}));
 }
 
+TEST(GroupLog, AMemberThatWasAwayBlamesItself) {
+  GroupLog log;
+  log.note_collective(trio, Context{5}, table_of({10, 11, 12}), Rank{2});
+  log.note_loss(wire::PeerId::unpack(10), true);
+  EXPECT_EQ(log.culprit(trio, Context{5}), Rank{2});
+}
+
 TEST(GroupLog, ANewAgentIsToldOfAllGroupsInFewBlocks) {
   GroupLog log;
   for (std::uint32_t context = 0; context < 6400; context += 2)

@@ -1,5 +1,6 @@
 #include "core/protocol/inbox.hpp"
 
+#include "core/protocol/absence.hpp"
 #include "core/protocol/selector.hpp"
 #include "wire/contexts.hpp"
 
@@ -337,7 +338,7 @@ void Inbox::break_interrupted_collectives(Endpoint& endpoint, wire::PeerId peer,
     if (is_old && message.context.value >= wire::private_contexts) broken.insert(message.context);
   }
   break_collectives(endpoint, broken,
-                    estrangement.cause == Cause::self_stopped ? endpoint.id : peer);
+                    comes_of_own_absence(estrangement.cause, environment_) ? endpoint.id : peer);
 }
 
 void Inbox::break_collectives(Endpoint& endpoint, const std::set<Context>& broken,
