@@ -7,7 +7,7 @@
 **Cause.** A flush waited for all its sends before it looked for a loss.
 
 **Fix.** Once it has a loss, a flush waits 0.2 s more at most, so that the other sends to the same peer end within it. The rest go on. A flush whose timeout ends first reports the loss too.
-The flush inside a leave has [a page of its own](leave-holds-back-a-loss.md).
+The flush inside a leave still waits for live receivers, because the leave would cancel their messages.
 
 **Cost.** After a flush has failed, sends may be unfinished and hold their budget.
 

@@ -12,7 +12,7 @@ lease, and so did a machine that answered one ping and fell silent again. The li
 answering, ends 4.5 s after the call (`LeaveDeadline`). Its transfers then end without their answers, and connections whose lanes refer to its memory are replaced. The leave stays in the streams.
 
 Ending at the first loss was rejected: the machine may be switched off when the call returns, so one crash would put the messages at every healthy peer at risk.
-A limit on every leave was rejected too, as a slow receiver and a harmless cut would then fail one. The flush is never cut short, since that would lose messages for live receivers: it [goes on after the call](leave-holds-back-a-loss.md).
+A limit on every leave was rejected too, as a slow receiver and a harmless cut would then fail one. The flush is never cut short, since that would lose messages for live receivers.
 
 **Cost.** A machine in a harmless cut at the deadline may not have heard of a leave that fails anyway. Replacing a connection delays other ranks' transfers. The leave command has two new fields.
 

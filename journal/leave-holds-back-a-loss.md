@@ -1,16 +1,18 @@
-# A leave held back a loss
+# A leave holds back a loss
 
-**How it showed.** A rank left with buffer-only sends to two peers, and one died. The leave failed only when the other posted its receive, 7 s after the death. If that peer waited for the leaver's recovery, both waited for ever.
-
-**Cause.** The flush inside a leave waited for live receivers, unlike [one that is called by itself](flush-holds-back-a-loss.md), since the farewell cancels all that is unfinished.
-
-**Fix.** Such a leave lingers. It cancels the other requests and withdraws the regions, so that the application has its memory back, and returns the error. A thread waits for the remaining sends, whose
-copies are the library's, and then says the farewell. The endpoint's destructor waits for that thread, and so does `exit`, for a program that never destroys its endpoint.
-
-Ending the leave at 5 s was rejected, as it loses a message between two live ranks because a third has died. Handing the bytes to the agent only moves the wait to the launcher.
-
-**Cost.** A process that gets this error and then ends by `_exit` or `abort` has died, so its peers are told of a loss. They get `bad_key` from its regions until they hear of the leave. The library keeps a set of its regions' keys.
-
-**Test.** `Fault.LeaveReportsADeathInTimeAndStillDeliversToALivePeerBeforeTheProcessExits`, and `tests/cases/leave-holds-back-a-loss`.
+**How it showed.** A rank left with buffer-only sends to two peers, and one died. The leave failed only when the other posted its receive, 7 s after the death.
 
 **Found by.** The developer, while fixing the same in `flush`.
+
+**Cause.** The flush inside a leave waits for live receivers, unlike [one that is called by itself](flush-holds-back-a-loss.md).
+
+**Fix.** None, as each way breaks something worse. The live peer's bytes stay with the sender until its receive is posted, since that peer's budget is fixed. Once `leave` has returned, the process may exit
+and its machine may be switched off. So ending the leave at 5 s loses a message between two live ranks because a third has died, against "Leaving cleanly flushes them first" and "Peers that were not
+involved carry on throughout". Handing the bytes to the agent only moves the wait to the launcher, and loses them when the machine goes. A late error was preferred to lost data.
+
+A leave that returned its error and let a thread finish was built in fbcbce4, and undone, since it [lost confirmed messages](lingering-leave-loses-confirmed-messages.md). It could be tried again if the agent
+took the end of such a process for its leave. The unfinished sends to live peers would still be lost then.
+
+**Cost.** If the live peer waits for the leaver's recovery before it receives, both wait for ever. A `flush` before the leave avoids that.
+
+**Test.** `tests/cases/leave-holds-back-a-loss`, which is marked as open.

@@ -339,9 +339,6 @@ class Endpoint {
   /// take this endpoint for dead and drop its messages. So may any peer after `agent_lost`, which a
   /// leave also gives for an earlier loss that has not been acknowledged. The endpoint is closed in
   /// any case, and a further call gives the same result.
-  ///
-  /// The loss of a buffer-only send is reported in time, though others still wait for live
-  /// receivers. Those go on, and the destructor and the process's `exit` wait for them.
   Result<> leave();
 
  protected:

@@ -70,10 +70,7 @@ Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
 }
 
 Endpoint::~Endpoint() {
-  if (session_ == nullptr || session_->inherited()) return;
-  rank::found_memory_for(
-      [&] { static_cast<void>(session_->leave(Session::Lingering::forbidden)); });
-  session_->await_farewell();
+  static_cast<void>(leave());
 }
 
 Address Endpoint::address() const {
@@ -132,8 +129,7 @@ Result<Statistics> Endpoint::statistics() const {
 
 Result<> Endpoint::leave() {
   if (session_ == nullptr || session_->inherited()) return {};
-  return rank::within_memory(Operation::leave,
-                             [&] { return session_->leave(Session::Lingering::allowed); });
+  return rank::within_memory(Operation::leave, [&] { return session_->leave(); });
 }
 
 Result<Job> Job::join() {

@@ -1,4 +1,4 @@
-// A session's life: attaching, and losing and regaining an agent.
+// A session's life: attaching, losing and regaining an agent, and leaving.
 #include "rank/session.hpp"
 
 #include "base/settings.hpp"
@@ -125,7 +125,6 @@ bool Session::lose_agent() {
   key_words_.revoke_all();
   // The agent may have died holding the reports' lock, so that is not asked for.
   read_reports();
-  regions_.clear();
   local_regions_.forget_all();
   fail_unfinished(Cause::agent_lost);
   sent_in_vain_ |= std::exchange(has_sent_, false);
@@ -167,6 +166,54 @@ void Session::fail_unfinished(Cause cause) {
     finish(request, cause);
   }
   publish_news();
+}
+
+Result<> Session::leave() {
+  const std::lock_guard only_one(leave_mutex_);
+  if (phase() == Phase::closed) return leave_result_;
+  takes_copies_ = false;
+  notify(epoch(), wire::StopReceivingCommand{});
+  const Instant called_at = Clock::now();
+  // The farewell cancels what is unfinished, so no loss may cut the other sends short.
+  Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
+  Result<> left = say_farewell(Clock::now() - called_at, !flushed);
+  keeper_.stop();
+
+  const Lock held(lock_);
+  attachments_.back().retire();
+  fail_unfinished(Cause::closed);
+  phase_ = Phase::closed;
+  wake_sleepers();
+  leave_result_ = std::move(flushed ? left : flushed);
+  return leave_result_;
+}
+
+Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {
+  wire::LeaveCommand command{
+      .flush_failed = flush_failed,
+      .flush_ms = static_cast<std::uint16_t>(std::min<Duration>(flush_time, 1min) / 1ms)};
+  Lock held = lock_with_room(sizeof(command));
+  if (phase() == Phase::orphaned) {
+    phase_ = Phase::closed;
+    return error(Operation::leave, Cause::agent_lost);
+  }
+  key_words_.revoke_all();
+  // An error may name any rank of the job.
+  RequestState& request = submit({Operation::leave, world_, any_source}, command, {});
+  phase_ = Phase::leaving;
+  const bool sent_in_vain = sent_in_vain_;
+  held.unlock();
+  wait(request);
+  if (sent_in_vain) {
+    return error(Operation::leave,
+                 Refusal{Cause::agent_lost, "what was sent before that may have been dropped"});
+  }
+  if (request.cause != Cause::none) return tl::unexpected(request.error());
+  return {};
+}
+
+void Session::await_leaving() {
+  wait_until([&] { return phase() != Phase::leaving; }, Deadline(forever));
 }
 
 }  // namespace orrery::rank

@@ -7,12 +7,10 @@
 #include <functional>
 #include <list>
 #include <mutex>
-#include <set>
 
 #include "base/invariant.hpp"
 #include "rank/allocation_holds.hpp"
 #include "rank/attachment.hpp"
-#include "rank/awaited_thread.hpp"
 #include "rank/bounce_buffers.hpp"
 #include "rank/copy_budget.hpp"
 #include "rank/copy_pool.hpp"
@@ -61,6 +59,10 @@ class Session {
 
   /// The session outlives the last of these pointers for as long as any Request refers to it.
   static Result<std::shared_ptr<Session>> open(const Placer& place);
+  /// Any later call gives the result of the first.
+  Result<> leave();
+  /// Returns once the agent has let go of this process's memory, if `leave` has begun.
+  void await_leaving();
   /// For the keeper. Fails every unfinished request. Returns whether a successor is wanted.
   bool lose_agent();
   /// For the keeper. Null if the endpoint has left meanwhile.
@@ -76,17 +78,6 @@ class Session {
   [[nodiscard]] const wire::JobTable& job() const { return job_; }
   [[nodiscard]] const transport::MemoryMap& memory_map() const { return memory_map_; }
   [[nodiscard]] Members& world() { return *world_; }
-
-  // Its end (session_leaving.cpp).
-
-  /// Whether a leave may return its flush's error while sends to live receivers go on.
-  enum class Lingering : std::uint8_t { allowed, forbidden };
-  /// Any later call gives the result of the first.
-  Result<> leave(Lingering lingering);
-  /// Returns once a leave that lingers has ended. The session must last until then.
-  void await_farewell();
-  /// Returns once the agent has let go of the application's memory, if `leave` has begun.
-  void await_leaving();
 
   // Commands (session_commands.cpp). Each request returned belongs to a handle.
 
@@ -158,8 +149,9 @@ class Session {
   /// Changes whenever a request may have finished.
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
 
-  /// After a loss, it waits for the other sends for at most `patience_after_loss`.
-  Result<> flush(const Deadline& deadline, FlushLedger::Thread thread = FlushLedger::this_thread());
+  /// After a loss, it waits for the other sends for at most `patience`.
+  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss,
+                 FlushLedger::Thread thread = FlushLedger::this_thread());
   void announce(RequestState& request, std::uint64_t cookie);
   std::size_t take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline);
   std::optional<PeerEvent> next_event(const Deadline& deadline);
@@ -189,9 +181,7 @@ class Session {
   ///     attached <--> orphaned
   ///        |             |
   ///     leaving  -->   closed
-  ///        |             |
-  ///        +-> lingering-+    closed to the application, while its buffer-only sends go on
-  enum class Phase : std::uint8_t { attached, orphaned, leaving, lingering, closed };
+  enum class Phase : std::uint8_t { attached, orphaned, leaving, closed };
 
   /// The numbers past this are kept for what must not be refused: withdrawing, leaving, and the
   /// steps of a collective, for which others wait.
@@ -209,21 +199,8 @@ class Session {
   /// Unlocks, and destroys the session if nothing refers to it any more.
   void unlock_or_destroy(Lock held);
   [[nodiscard]] Phase phase() const { return phase_.load(std::memory_order_acquire); }
-  [[nodiscard]] bool has_agent() const {
-    const Phase now = phase();
-    return now != Phase::orphaned && now != Phase::closed;
-  }
   void use(Attachment attachment);
   void meet_itself();
-  /// For a leave, which takes no further buffer-only sends.
-  [[nodiscard]] bool is_flushed() const {
-    return buffered_settled_.load(std::memory_order_acquire) >= buffered_count_;
-  }
-  bool linger();
-  bool cancel_the_rest();
-  bool withdraw_all();
-  void await_unless_flushed(Lock& held, const RequestState& request);
-  Result<> finish_leaving(bool flush_failed);
   Result<> say_farewell(Duration flush_time, bool flush_failed);
   void fail_unfinished(Cause cause);
 
@@ -305,7 +282,6 @@ class Session {
   [[nodiscard]] bool is_rank(wire::PeerId peer) const {
     return world_->table.rank_of(peer) != no_rank;
   }
-  void note_region(Operation operation, Key key);
   void take_peer_report(const wire::PeerReport& report);
   /// Every posted request ends here, once.
   void finish(RequestState& request, Cause cause);
@@ -353,8 +329,6 @@ class Session {
   AllocationHolds holds_{arena_};
   const transport::MemoryMap memory_map_ = transport::MemoryMap::of_this_process();
   KeyWords key_words_;
-  std::set<Key> regions_;  ///< Those that the agent has, unless memory was short for one.
-  bool knows_all_regions_ = true;
   LocalRegions local_regions_;
 
   std::uint32_t sleep_ticket_ = 0;
@@ -376,10 +350,7 @@ class Session {
   std::mutex membership_mutex_;
   Enrolled enrolled_;
   std::mutex leave_mutex_;
-  Result<> leave_result_;  ///< Under that mutex.
-  Instant leave_called_at_;
-  bool said_farewell_ = false;  ///< The agent takes no command after that.
-  AwaitedThread lingerer_;
+  Result<> leave_result_;              ///< Under that mutex.
   std::list<Attachment> attachments_;  ///< The last one is current.
   Keeper keeper_;
 };

@@ -17,7 +17,7 @@ constexpr Refusal beyond_budget{Cause::try_again,
 
 void Session::await_room(Lock& held, std::size_t length) {
   const Instant spin_end = Clock::now() + WaitPolicy::times_for(layout_).sleep_after;
-  while (has_agent() && !commands_.has_room(length)) {
+  while (phase() == Phase::attached && !commands_.has_room(length)) {
     wake_agent();
     drain();
     held.unlock();
@@ -221,7 +221,7 @@ void Session::detach(RequestState& request) {
   Lock held(lock_);
   if (request.claims) [[unlikely]] {
     await_room(held, sizeof(wire::ReceiveClaimedCommand));
-    if (request.claims && has_agent() && !said_farewell_) end_claim(request);
+    if (request.claims && phase() == Phase::attached) end_claim(request);
   }
   request.owner = Owner::nobody;
   if (request.finished()) release(request);

@@ -45,7 +45,7 @@ bool Session::try_progress() {
 }
 
 bool Session::drain() {
-  if (!has_agent() || !reports_.ready()) return true;
+  if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return true;
   if (!channel_->try_lock_reports()) return false;
   const std::uint64_t start = reports_.position();
   read_reports();
@@ -127,19 +127,10 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
     request.detail = "the message that it had matched is lost";
   if (cause == Cause::none) {
     has_sent_ |= request.operation == Operation::send;
-    note_region(request.operation, Key{report.value});
     if (request.operation == Operation::group && !is_rank(report.peer))
       peers_.acquaint(report.peer, report.incarnation);
   }
-  const bool ended_by_leave =
-      cause == Cause::cancelled && phase() == Phase::leaving && request.owner != Owner::flush;
-  finish(request, ended_by_leave ? Cause::closed : cause);
-}
-
-void Session::note_region(Operation operation, Key key) {
-  if (operation == Operation::withdraw) regions_.erase(key);
-  if (operation == Operation::expose)
-    knows_all_regions_ &= found_memory_for([&] { regions_.insert(key); });
+  finish(request, cause);
 }
 
 void Session::take_peer_report(const wire::PeerReport& report) {
@@ -256,7 +247,7 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   if (!holds()) transport::sleep_on(word, ticket, nap);
 }
 
-Result<> Session::flush(const Deadline& deadline, FlushLedger::Thread thread) {
+Result<> Session::flush(const Deadline& deadline, Timeout patience, FlushLedger::Thread thread) {
   Lock held(lock_);
   FlushLedger::Flush flush{.count = buffered_count_, .thread = thread};
   flushes_.begin(flush);
@@ -266,7 +257,7 @@ Result<> Session::flush(const Deadline& deadline, FlushLedger::Thread thread) {
   };
   const auto decided = [&] { return settled() || flush.failed.load(std::memory_order_acquire); };
   if (wait_until(decided, deadline) && !settled())
-    wait_until(settled, Deadline(std::min<Timeout>(patience_after_loss, deadline.left())));
+    wait_until(settled, Deadline(std::min<Timeout>(patience, deadline.left())));
 
   held.lock();
   flushes_.end(flush);
@@ -286,7 +277,7 @@ void Session::announce(RequestState& request, std::uint64_t cookie) {
 
 std::size_t Session::take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline) {
   const auto worth_a_look = [&] {
-    return has_finished_.load(std::memory_order_relaxed) || phase() >= Phase::lingering;
+    return has_finished_.load(std::memory_order_relaxed) || phase() == Phase::closed;
   };
   // A short answer is taken for all there is, so those that an earlier call has noticed won't do.
   if (worth_a_look()) progress();
@@ -298,18 +289,18 @@ std::size_t Session::take_finished(std::span<std::uint64_t> cookies, const Deadl
       finished_.remove(*finished_.front());
     }
     has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
-    if (phase() >= Phase::lingering) break;
+    if (phase() == Phase::closed) break;
   }
   return count;
 }
 
 std::optional<PeerEvent> Session::next_event(const Deadline& deadline) {
   progress();
-  while (wait_until([&] { return has_events_.load() || phase() >= Phase::lingering; }, deadline)) {
+  while (wait_until([&] { return has_events_.load() || phase() == Phase::closed; }, deadline)) {
     const Lock held(lock_);
     const auto event = peers_.take_event();
     has_events_ = peers_.has_events();
-    if (event || phase() >= Phase::lingering) return event;
+    if (event || phase() == Phase::closed) return event;
   }
   return std::nullopt;
 }

@@ -104,7 +104,7 @@ endif()
 # Each of these leaves its job damaged, and so has one to itself.
 foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsNeedNoAgent
               LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent FurtherEndpoints FlushReports
-              GroupsOfOneContext AFailureOutlives LeaveReports)
+              GroupsOfOneContext AFailureOutlives)
   conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2
               --on-failure continue)
 endforeach()

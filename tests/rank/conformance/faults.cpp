@@ -323,44 +323,6 @@ TEST_F(Fault, FlushReportsADeathInTimeWhileAnotherSendAwaitsItsReceive) {
   }
 }
 
-/// The live peer receives only once the leave has returned, and the leaver then exits at once.
-TEST_F(Fault, LeaveReportsADeathInTimeAndStillDeliversToALivePeerBeforeTheProcessExits) {
-  const Rank victim{3};
-  const Rank slow{2};
-  Endpoint leaver = must(Endpoint::open());
-  std::vector<Address> addresses = gather(job().address());
-  addresses[0] = gather(leaver.address())[0];
-  const Group mixed = must((self == Rank{0} ? leaver : job()).group(fresh_context(), addresses));
-  gather_at(victim);
-  if (self == victim) std::_Exit(0);
-  Buffer data(mebibyte);
-  if (self == Rank{0}) {
-    fill(data, 5);
-    for (const Rank peer : {slow, victim}) must(mixed.send_buffered(peer, Tag{1}, std::span{data}));
-    Request unfinished = mixed.send_synchronous(slow, Tag{2}, {});
-    Region region = must(leaver.expose(std::span{data}, Access::read));
-    const Key key = region.key();
-    must(mixed.send(self, Tag{4}, {}).wait());
-    std::optional<Claim> claim = must(mixed.claim(self, Tag{4}, forever));
-    for (int call = 0; call < 2; ++call) EXPECT_EQ(cause_of(leaver.leave()), Cause::peer_died);
-    EXPECT_EQ(cause_of(unfinished.wait({})), Cause::closed);
-    EXPECT_EQ(cause_of(mixed.send(slow, Tag{3}, {}).wait()), Cause::closed);
-    while (leaver.next_event(forever)) continue;
-    claim.reset();
-    must(group.send(slow, Tag{1}, one(key)).wait());
-    must(job().leave());
-    std::exit(0);
-  } else if (self == slow) {
-    Key key;
-    must(group.receive(Rank{0}, Tag{1}, one(key)).wait());
-    EXPECT_EQ(cause_of(mixed.read({Rank{0}, key}, std::span{data}).wait()), Cause::bad_key);
-    std::this_thread::sleep_for(500ms);
-    must(mixed.receive(Rank{0}, Tag{1}, std::span{data}).wait());
-    EXPECT_TRUE(is_filled(data, 5));
-    EXPECT_EQ(cause_of(mixed.receive(Rank{0}, Tag{3}, {}).wait()), Cause::peer_left);
-  }
-}
-
 TEST_F(Fault, RestartedRankJoinsNewGroupsOnly) {
   const Rank victim{3};
   if (!job().restarted()) {
