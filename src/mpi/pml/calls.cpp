@@ -17,10 +17,28 @@ Kind kind_of(SendMode mode) {
   return mode == MCA_PML_BASE_SEND_SYNCHRONOUS ? Kind::synchronous_send : Kind::send;
 }
 
+bool found_no_room(MPI_Request request) {
+  return has_ended(request) && request->req_status.MPI_ERROR == MPI_ERR_NO_MEM;
+}
+
 int release(MPI_Request* request) {
   repairs.forget(*request);
   static_cast<Transfer*>(std::exchange(*request, MPI_REQUEST_NULL))->disown();
   return OMPI_SUCCESS;
+}
+
+/// MPI_Startall returns no error, so without a wait this is the last call that can tell of one.
+int release_persistent(MPI_Request* request) {
+  const bool dropped = (*request)->req_state == OMPI_REQUEST_ACTIVE && found_no_room(*request);
+  release(request);
+  return dropped ? MPI_ERR_NO_MEM : OMPI_SUCCESS;
+}
+
+/// Open MPI calls no error handler for what a start returns.
+int report_no_room(const Call& call) {
+  if (is_collective(call.tag)) return MPI_ERR_NO_MEM;
+  return ompi_errhandler_invoke(call.comm->error_handler, call.comm, call.comm->errhandler_type,
+                                MPI_ERR_NO_MEM, "MPI_Start");
 }
 
 int cancel(MPI_Request request, int /*complete*/) {
@@ -31,7 +49,7 @@ int cancel(MPI_Request request, int /*complete*/) {
 Transfer& make(const Call& call, bool persistent) {
   auto* transfer = new Transfer(call, persistent);
   transfer->req_start = start;
-  transfer->req_free = release;
+  transfer->req_free = persistent ? release_persistent : release;
   transfer->req_cancel = cancel;
   return *transfer;
 }
@@ -136,12 +154,14 @@ int begin_claimed(void* buffer, std::size_t count, MPI_Datatype type, MPI_Messag
 }
 
 int start(std::size_t count, MPI_Request* requests) {
+  int error = OMPI_SUCCESS;
   for (MPI_Request request : std::span(requests, count)) {
-    if (request != nullptr && request->req_type == OMPI_REQUEST_PML) {
-      Messenger::instance->start(*static_cast<Transfer*>(request));
-    }
+    if (request == nullptr || request->req_type != OMPI_REQUEST_PML) continue;
+    auto& transfer = *static_cast<Transfer*>(request);
+    Messenger::instance->start(transfer);
+    if (found_no_room(request)) error = report_no_room(transfer.call());
   }
-  return OMPI_SUCCESS;
+  return error;
 }
 
 }  // namespace orrery::mpi::pml
