@@ -9,6 +9,9 @@
 namespace orrery::mpi::osc {
 namespace {
 
+/// A program can't match a negative tag, and no collective has this one.
+constexpr int tag = -4;
+
 /// An abandoned collective may still use its buffer and its communicator, so both stay for good.
 void abandon(std::vector<std::byte> buffer, MPI_Comm comm) {
   static std::mutex mutex;
@@ -37,46 +40,62 @@ bool Conference::has_lost_one() const {
   return service_->has_lost_any(members_);
 }
 
-int Conference::run(Bytes bytes, const auto& start) const {
-  std::vector<std::byte> buffer(bytes.begin(), bytes.end());
+/// Goes on after an error, so that the members stay in step.
+int Conference::start_trade(std::byte* parts, std::size_t length,
+                            std::vector<MPI_Request>& requests) const {
+  int first_error = MPI_SUCCESS;
   MPI_Request request = nullptr;
-  if (const int error = start(*comm_->c_coll, buffer.data(), &request)) return error;
-  for (opal_progress(); !has_ended(request); opal_progress()) {
-    if (!has_lost_one()) continue;
-    abandon(std::move(buffer), comm_);
-    return error_of_loss;
+  const auto note = [&](int error) {
+    if (error == MPI_SUCCESS) requests.push_back(request);
+    if (first_error == MPI_SUCCESS) first_error = error;
+  };
+  for (int rank = 0; rank < ompi_comm_size(comm_); ++rank) {
+    if (rank == own_rank()) continue;
+    note(mca_pml.pml_irecv(parts + length * rank, length, MPI_BYTE, rank, tag, comm_, &request));
+    note(mca_pml.pml_isend(parts + length * own_rank(), length, MPI_BYTE, rank, tag,
+                           MCA_PML_BASE_SEND_STANDARD, comm_, &request));
   }
-  const int error = request->req_status.MPI_ERROR;
-  ompi_request_free(&request);
-  if (error == MPI_SUCCESS) std::ranges::copy(buffer, bytes.begin());
-  return error;
+  return first_error;
+}
+
+bool Conference::await(MPI_Request request) const {
+  while (!has_ended(request)) {
+    opal_progress();
+    if (!has_ended(request) && has_lost_one()) return false;
+  }
+  return true;
 }
 
 int Conference::gather(ConstBytes own, Bytes all) const {
-  const int length = static_cast<int>(own.size());
-  return run(all, [&](const auto& calls, std::byte* buffer, MPI_Request* request) {
-    std::ranges::copy(own, buffer + own.size() * own_rank());
-    return calls.coll_iallgather(MPI_IN_PLACE, length, MPI_BYTE, buffer, length, MPI_BYTE, comm_,
-                                 request, calls.coll_iallgather_module);
-  });
+  std::vector<std::byte> parts(all.size());
+  std::ranges::copy(own, parts.data() + own.size() * own_rank());
+  std::vector<MPI_Request> requests;
+  int error = start_trade(parts.data(), own.size(), requests);
+  bool abandoned = false;
+  for (MPI_Request request : requests) {
+    abandoned = abandoned || !await(request);
+    if (error == MPI_SUCCESS) error = abandoned ? error_of_loss : request->req_status.MPI_ERROR;
+    ompi_request_free(&request);
+  }
+  if (error == MPI_SUCCESS) std::ranges::copy(parts, all.begin());
+  if (abandoned) abandon(std::move(parts), comm_);
+  return error;
 }
 
 int Conference::broadcast(Bytes value) const {
-  return run(value, [&](const auto& calls, std::byte* buffer, MPI_Request* request) {
-    return calls.coll_ibcast(buffer, static_cast<int>(value.size()), MPI_BYTE, 0, comm_, request,
-                             calls.coll_ibcast_module);
-  });
+  std::vector<std::byte> all(value.size() * members_.size());
+  if (const int error = gather(ConstBytes(value.data(), value.size()), std::span(all)))
+    return error;
+  std::ranges::copy(std::span(all).first(value.size()), value.begin());
+  return MPI_SUCCESS;
 }
 
 int Conference::agree(int own_error) const {
   // Open MPI's own codes are negative.
-  int worst = own_error < 0 ? MPI_ERR_OTHER : own_error;
-  const int error =
-      run(std::span(&worst, 1), [&](const auto& calls, std::byte* buffer, MPI_Request* request) {
-        return calls.coll_iallreduce(MPI_IN_PLACE, buffer, 1, MPI_INT, MPI_MAX, comm_, request,
-                                     calls.coll_iallreduce_module);
-      });
-  return error != MPI_SUCCESS ? error : worst;
+  const int own = own_error < 0 ? MPI_ERR_OTHER : own_error;
+  std::vector<int> all(members_.size());
+  if (const int error = gather(std::span(&own, 1), std::span(all))) return error;
+  return std::ranges::max(all);
 }
 
 }  // namespace orrery::mpi::osc

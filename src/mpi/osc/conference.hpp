@@ -3,6 +3,9 @@
 // On Open MPI's own transports those wait for ever for a lost member. So they are nonblocking, and
 // are abandoned once the exchange has lost one. Every member starts all of them in any case, so
 // that one which has seen no loss finds the others' parts, and their error.
+//
+// They are made of plain messages. Open MPI matches its own nonblocking collectives by the order in
+// which they start, and a pending MPI_Comm_idup starts some at any time.
 #pragma once
 
 #include <vector>
@@ -31,8 +34,10 @@ class Conference {
   [[nodiscard]] int agree(int own_error) const;
 
  private:
-  /// `start` works in place, on a copy of `bytes`.
-  int run(Bytes bytes, const auto& start) const;
+  /// Sends this member's part to each of the others, and receives theirs beside it.
+  int start_trade(std::byte* parts, std::size_t length, std::vector<MPI_Request>& requests) const;
+  /// Returns false if a member is lost first.
+  [[nodiscard]] bool await(MPI_Request request) const;
 
   Service* service_;
   MPI_Comm comm_;
