@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <exception>
 #include <fstream>
 #include <iterator>
 #include <regex>
@@ -105,7 +106,8 @@ Command::~Command() {
   EXPECT_TRUE(eventually([this] { return family().empty(); }))
       << "left behind: " << testing::PrintToString(family());
   for (const pid_t process : family()) ::kill(process, SIGKILL);
-  if (testing::Test::HasFailure()) {
+  // An exception counts as a failure only once it has been caught.
+  if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
     fmt::print("-- output:\n{:.4000}\n-- errors:\n{:.8000}\n", output(), errors());
   }
 }
