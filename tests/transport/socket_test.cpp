@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include "transport/tcp/send_progress.hpp"
+
 namespace orrery::transport {
 namespace {
 
@@ -35,6 +37,18 @@ TEST_F(Socket, BothEndsResendALostSegmentWithinTheDeadlinesAllowance) {
   if (!least_retransmission_time(near)) GTEST_SKIP() << "this kernel has no such timer to set";
   EXPECT_LT(least_retransmission_time(near).value(), 25ms);
   EXPECT_LT(least_retransmission_time(far).value(), 25ms);
+}
+
+TEST_F(Socket, LargePacketsAreNotStuckOnAConnectionThatTheOtherEndHasClosed) {
+  far = {};
+  const std::vector<std::byte> slice(8 * kibibyte);
+  ASSERT_EQ(send_some(near, slice), slice.size());
+  pollfd reset{.fd = near.get()};
+  ASSERT_EQ(::poll(&reset, 1, 60'000), 1);
+
+  SendProgress progress;
+  progress.add(near);
+  EXPECT_FALSE(progress.large_packets_are_stuck());
 }
 
 /// A connection that begins under BBR keeps its pacing timers after a switch, so the choice must be

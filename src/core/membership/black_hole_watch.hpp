@@ -10,6 +10,8 @@
 //
 // A cut leaves a connection stuck too, and TCP's back-off keeps it so for a while afterwards. So a
 // connection is evidence only for as long as echoes have come without a gap since it got stuck.
+// Connections that break for other reasons may each be too brief to clear the record, so their
+// time adds up as well.
 #pragma once
 
 #include <algorithm>
@@ -41,9 +43,10 @@ class BlackHoleWatch {
   void sample(bool stuck, Duration elapsed, bool echoed = true, Duration round_trip = {}) {
     time_to_get_stuck_ = stuck ? 0ns : std::max(time_to_get_stuck_ - elapsed, Duration{});
     if (stuck || waited_ > 0ns) waited_ = std::max(waited_, head_start_) + elapsed;
+    unstuck_for_ = stuck ? 0ns : unstuck_for_ + elapsed;
     if (stuck) {
       if (witness_.testifies(elapsed, echoed, longest_gap + round_trip)) evidence_ += elapsed;
-    } else if (time_to_get_stuck_ == 0ns) {
+    } else if (time_to_get_stuck_ == 0ns || unstuck_for_ >= time_to_forget) {
       evidence_ = waited_ = {};
     }
     stuck_ = stuck;
@@ -56,6 +59,8 @@ class BlackHoleWatch {
 
  private:
   static constexpr Duration longest_head_start = 2s;
+  /// Both ends may replace a stuck connection, one after the other, and each has its second.
+  static constexpr Duration time_to_forget = 2s;
 
   /// The echoes since the present connection got stuck.
   struct Witness {
@@ -71,6 +76,7 @@ class BlackHoleWatch {
   };
 
   Duration time_to_get_stuck_{};
+  Duration unstuck_for_{};
   Duration stall_{};
   Duration head_start_{};  ///< The stall of the connection before this one.
   Duration waited_{};

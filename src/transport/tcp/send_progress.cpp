@@ -14,8 +14,9 @@ namespace {
 
 /// Heartbeats can be this long, so a path that drops less is simply broken.
 constexpr int small_packet_bytes = 1200;
-/// TCP_SYN_SENT, which only the C library's header names.
+/// TCP_SYN_SENT and TCP_CLOSE, which only the C library's header names.
 constexpr int dialling_state = 2;
+constexpr int closed_state = 7;
 
 }  // namespace
 
@@ -47,6 +48,8 @@ void SendProgress::add(const Descriptor& socket) {
     return;
   }
   any_has_delivered_ |= info.tcpi_bytes_acked > small_packet_bytes;
+  // A connection that has been reset still counts its undelivered bytes, but tries no more.
+  if (info.tcpi_state == closed_state) return;
   if (undelivered_bytes <= small_packet_bytes || info.tcpi_snd_wnd == 0) return;
   const bool lost_on_the_way = info.tcpi_backoff > 0;
   const bool refused_by_this_host = info.tcpi_unacked == 0;

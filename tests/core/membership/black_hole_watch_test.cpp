@@ -38,6 +38,17 @@ TEST_F(BlackHoleWatchTest, AConnectionThatRecoversClearsTheRecord) {
   EXPECT_FALSE(watch.has_found_one());
 }
 
+TEST_F(BlackHoleWatchTest, BriefConnectionsThatAreNotStuckClearTheRecordToo) {
+  spend(1s, true);
+  for (int count = 0; count < 20; ++count) {
+    watch.connected();
+    spend(100ms, false);
+  }
+  watch.connected();
+  spend(1s, true);
+  EXPECT_FALSE(watch.has_found_one());
+}
+
 TEST_F(BlackHoleWatchTest, LostHeartbeatsDoNotPutTheVerdictOff) {
   spend(1600ms, true, false);
   watch.connected();
