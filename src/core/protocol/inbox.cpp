@@ -582,7 +582,8 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
                  .endpoint = &endpoint,
                  .target = receive.buffer.part(0, length),
                  .report = report,
-                 .ticket = envelope.ticket});
+                 .ticket = envelope.ticket,
+                 .left_behind = envelope.collectable && envelope.length <= wire::inline_limit});
 }
 
 /// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even

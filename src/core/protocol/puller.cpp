@@ -73,6 +73,8 @@ void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView pa
   if (transfer.failure != Cause::none || payload.empty()) return settle(route, id, Cause::none);
   const SessionId session = *transfer.pull.endpoint->session;
   if (host.is_held_up(session)) return put_off(route, id);
+  if (transfer.pull.left_behind && payload.size() == transfer.pull.target.length)
+    return deliver(route, id, payload);
   if (host.write(session, transfer.pull.target.address + slice.range.offset, payload))
     return settle(route, id, Cause::none);
   if (!host.is_held_up(session)) return settle(route, id, Cause::bad_buffer);
@@ -80,6 +82,14 @@ void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView pa
   note_late_write(transfer.pull);
   // It has left the stream, so others may have its share of the window.
   route.small_window.give_back(std::exchange(route.slices.at(id).range.length, 0));
+}
+
+/// The whole payload goes with the completion, as an eager one does. Writing each by itself would
+/// slow the agent down just when it has a backlog.
+void Puller::deliver(Route& route, wire::SliceId id, ByteView payload) {
+  const Slice slice = route.slices.extract(id).mapped();
+  retire(route, id, slice);
+  finish(slice.transfer, payload);
 }
 
 /// For a slice that may not have been stored in full. True if it is of a write, and may yet be.
@@ -390,7 +400,7 @@ void Puller::review(PoolIndex index) {
   }
 }
 
-void Puller::finish(PoolIndex index) {
+void Puller::finish(PoolIndex index, ByteView payload) {
   Transfer& transfer = transfers_[index];
   Pull& pull = transfer.pull;
   Machine& machine = directory_[pull.report.peer.machine];
@@ -420,7 +430,8 @@ void Puller::finish(PoolIndex index) {
     if (pull.purpose == Pull::Purpose::read)
       pull.report.cause = as_seen_by_origin(pull.report.cause);
     pull.report.protocol = protocol;
-    endpoints_.complete(*pull.endpoint, pull.report);
+    endpoints_.complete(*pull.endpoint, pull.report,
+                        transfer.failure == Cause::none ? payload : ByteView{});
   }
   if (Route& route = route_from(machine.id); route.awaited == index) route.end_stall();
   pull.endpoint = nullptr;

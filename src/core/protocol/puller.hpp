@@ -31,6 +31,8 @@ struct Pull {
   wire::Ticket ticket;  ///< Of the send or write.
   Key key;              ///< Of the region that is read, or of the local one that is written.
   std::uint64_t source_offset = 0;
+  /// Whether it is of a short message that would have come eagerly, but for a backlog.
+  bool left_behind = false;
 };
 
 class Puller {
@@ -179,6 +181,7 @@ class Puller {
   /// Frees what the slice holds. For a write on a lane, returns how much of it has been stored.
   std::uint64_t retire(Route& route, wire::SliceId id, const Slice& slice);
   void place(Machine& machine, Route& route, wire::SliceId id, ByteView payload);
+  void deliver(Route& route, wire::SliceId id, ByteView payload);
   bool note_late_write(const Pull& pull) const;
   bool may_yet_store(const Transfer& transfer);
   void put_off(Route& route, wire::SliceId id);
@@ -187,7 +190,7 @@ class Puller {
   void wake_resting();
   void settle(Route& route, wire::SliceId id, Cause cause);
   void review(PoolIndex index);
-  void finish(PoolIndex index);
+  void finish(PoolIndex index, ByteView payload = {});
 
   Environment& environment_;
   Directory& directory_;

@@ -73,6 +73,17 @@ TEST(Collector, NorDoThoseThatAreSetAsideBehindOneThatIsDropped) {
   EXPECT_EQ(std::ranges::count_if(sends, &Operation::succeeded), count);
 }
 
+TEST(Collector, PayloadsThatReceivesFetchGoWithTheirCompletions) {
+  Backlog world;
+  std::vector<Operation*> receives(count);
+  for (Operation*& receive : receives)
+    receive = &world.rank(1).receive(world.rank(0).id(), {.length = length});
+  world.run_for(200ms);
+  EXPECT_EQ(std::ranges::count_if(receives, &Operation::succeeded), count);
+  EXPECT_EQ(world.succeeded(), count);
+  EXPECT_EQ(world.rank(1).agent().writes(), 0);
+}
+
 TEST(Collector, ItKeepsWithinTheBudget) {
   Backlog world({.unexpected_bytes = 100 * length});
   world.run_for(200ms);

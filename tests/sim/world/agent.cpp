@@ -215,6 +215,7 @@ bool Agent::read(core::SessionId session, std::uint64_t address, ByteSpan into) 
 
 bool Agent::write(core::SessionId session, std::uint64_t address, ByteView bytes) {
   Process& process = process_of(session);
+  ++writes_;
   if (bytes.empty() || !holdups_.contains(&process)) return process.write(address, bytes);
   if (is_held_up(session)) return false;
   if (!is_slow(process)) return process.write(address, bytes);

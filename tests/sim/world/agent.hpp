@@ -85,6 +85,9 @@ class Agent final : core::Host, Station {
   [[nodiscard]] std::set<wire::Slot> present_slots() const;
   [[nodiscard]] bool has_heard_leave_of(const Process& leaver) const;
   [[nodiscard]] std::uint64_t slices_asked_for() const { return slices_asked_for_; }
+  /// Into a process's memory, other than with a completion. A real agent waits for a porter at
+  /// each.
+  [[nodiscard]] std::uint64_t writes() const { return writes_; }
   /// Only while the agent is alive.
   core::Engine& engine() { return *engine_; }
   /// For weighing it, once the world has stopped for good.
@@ -216,6 +219,7 @@ class Agent final : core::Host, Station {
   std::set<Incarnation> leaves_heard_;                   ///< From other machines.
   std::map<wire::SliceId, std::uint64_t> stored_bytes_;  ///< Of guarded slices.
   std::uint64_t slices_asked_for_ = 0;
+  std::uint64_t writes_ = 0;
 };
 
 }  // namespace orrery::sim
