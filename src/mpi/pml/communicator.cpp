@@ -1,6 +1,7 @@
 #include "mpi/pml/communicator.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "wire/contexts.hpp"
 
@@ -17,7 +18,22 @@ Context context_for(std::span<const Rank> members) {
           static_cast<std::uint32_t>(hash_of(members, 0) % wire::mpi_context_count)};
 }
 
+void discard(const Group& group, std::uint32_t number, Peers& peers, const auto& in_world) {
+  const TagFilter all(Tag{std::uint64_t{number} << wire::mpi_communicator_shift},
+                      any_generation | UINT32_MAX);
+  while (auto claim = group.claim(any_source, all)) {
+    const Completion message = claim->message();
+    if ((message.immediate & synchronous_bit) == 0 || message.peer == no_rank) continue;
+    peers.reject(in_world(message.peer), std::move(*claim));
+  }
+}
+
 }  // namespace
+
+void discard_messages(Mailbox mailbox, Peers& peers) {
+  const Result<Group> everybody = peers.world().with_context(mailbox.context);
+  if (everybody) discard(*everybody, mailbox.number, peers, std::identity{});
+}
 
 std::vector<Rank> ranks_in_world(ompi_group_t* group) {
   std::vector<Rank> ranks;
@@ -68,11 +84,7 @@ TagFilter Communicator::filter_for(int tag) const {
 }
 
 void Communicator::discard_messages(Peers& peers) const {
-  while (auto claim = group_.claim(any_source, {tag_for(0), any_generation | UINT32_MAX})) {
-    const Completion message = claim->message();
-    if ((message.immediate & synchronous_bit) == 0 || message.peer == no_rank) continue;
-    peers.reject(in_world(message.peer.value), std::move(*claim));
-  }
+  discard(group_, number_, peers, [&](Rank rank) { return in_world(rank.value); });
 }
 
 void Communicator::review(const Peers& peers) {

@@ -27,6 +27,17 @@ inline constexpr int some_collective_tag = -3;
 std::vector<Rank> ranks_in_world(ompi_group_t* group);
 std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed);
 
+/// Where the messages of a communicator go, and those of its other generations.
+struct Mailbox {
+  Context context;
+  std::uint32_t number;
+
+  auto operator<=>(const Mailbox&) const = default;
+};
+
+/// As `Communicator::discard_messages`, once the communicator is gone.
+void discard_messages(Mailbox mailbox, Peers& peers);
+
 class Communicator {
  public:
   /// Null if the agent refuses, or if a member is of another job.
@@ -42,6 +53,7 @@ class Communicator {
   /// Whom a call can name. In an intercommunicator that is the remote group.
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] Rank in_world(int rank) const { return named_[rank]; }
+  [[nodiscard]] Mailbox mailbox() const { return {group_.context(), number_}; }
   [[nodiscard]] Tag tag_for(int tag) const;
   /// MPI_ANY_TAG doesn't match the collectives' messages.
   [[nodiscard]] TagFilter filter_for(int tag) const;

@@ -26,9 +26,20 @@ bool is_finalizing() {
   return ompi_mpi_state >= OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT;
 }
 
+/// The others may be late because they wait in sends to communicators that are gone. There can be
+/// many of those, so this looks only once for each second of waiting.
+void release_late_senders() {
+  using Clock = std::chrono::steady_clock;
+  static Clock::time_point last_look = Clock::now();
+  if (Clock::now() - last_look < 1s) return;
+  Messenger::instance->discard_late_messages();
+  last_look = Clock::now();
+}
+
 /// A rank that has finished leaves its core to those that haven't.
 void idle() {
   opal_progress();
+  release_late_senders();
   std::this_thread::sleep_for(100us);
 }
 

@@ -64,6 +64,7 @@ void Messenger::remove(MPI_Comm comm) {
   take_news();
   const Communicator& home = *Communicator::of(comm);
   home.discard_messages(*peers_);
+  freed_.insert(home.mailbox());
   if (home.failures_after_making.value_or(failures_) != home.failures_before_making) {
     Generations::retire_number(comm);
   }
@@ -192,6 +193,15 @@ bool Messenger::wind_down() {
   }
   for (const auto& [comm, communicator] : communicators_) communicator->discard_messages(*peers_);
   return true;
+}
+
+void Messenger::discard_late_messages() {
+  const Visit visit(*this);
+  take_news();
+  for (const Mailbox mailbox : freed_) {
+    const Communicator* heir = find(mailbox.number);
+    if (heir == nullptr || heir->mailbox() != mailbox) discard_messages(mailbox, *peers_);
+  }
 }
 
 /// While a number is being chosen, or after that has failed, Open MPI's table has the parent there.

@@ -49,6 +49,8 @@ class Messenger {
   /// For MPI_Finalize: cancels the receives, and drops what has arrived. Returns whether
   /// anything is still under way.
   bool wind_down();
+  /// Also for MPI_Finalize: drops what has arrived for communicators that have been freed.
+  void discard_late_messages();
 
  private:
   class Visit;
@@ -73,6 +75,7 @@ class Messenger {
   std::optional<Peers> peers_;
   Generations generations_;
   std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
+  std::set<Mailbox> freed_;
   std::unordered_set<Transfer*> under_way_;
   std::vector<Transfer*> ended_;  ///< Open MPI has yet to be told.
   std::uint64_t last_serial_ = 0;
