@@ -94,6 +94,15 @@ TEST(Libfabric, ListsTheProvider) {
   EXPECT_THAT(find_all(listing.output(), "provider: (.*)"), testing::ElementsAre("orrery"));
 }
 
+/// Below those that the kernel hands out, so that no other test is given it before it is used.
+int vacant_port() {
+  wire::NetworkAddress address = transport::resolve("0.0.0.0").value();
+  do {
+    address.port = 20000 + random_value<std::uint16_t>() % 10000;
+  } while (!transport::open_agent_sockets(address));
+  return address.port;
+}
+
 TEST(Libfabric, PingPongBetweenProcessesThatShareASecret) {
   const std::string secret = bootstrap::random_phrase();
   // Processes that listen at different addresses have an agent each, as on two hosts.
@@ -103,8 +112,7 @@ TEST(Libfabric, PingPongBetweenProcessesThatShareASecret) {
                     {"ORRERY_SECRET", secret},
                     {"ORRERY_LISTEN", address}});
   };
-  const auto vacant = bootstrap::choose_listen_address(bootstrap::Reach::this_host);
-  const int port = transport::open_agent_sockets(vacant.value()).value().address.port;
+  const int port = vacant_port();
   Command server = start(fmt::format("-B {}", port), "127.0.0.1");
   ASSERT_TRUE(eventually([&] {
     return read_file("/proc/net/tcp").find(fmt::format(":{:04X} 00000000:0000 0A", port)) !=
