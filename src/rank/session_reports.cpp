@@ -2,7 +2,6 @@
 #include "rank/page_check.hpp"
 #include "rank/session.hpp"
 #include "rank/wait_policy.hpp"
-#include "wire/absence.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -99,7 +98,7 @@ void Session::look_ahead_for_losses() {
     const auto report = take<wire::PeerReport>(record);
     if (!report) continue;
     const bool while_away = report->change == PeerChange::lost
-                                ? wire::tells_of_own_absence(*report)
+                                ? report->own_absence != 0
                                 : peers_.was_lost_while_away(report->peer);
     groups_.note_loss(report->peer, while_away);
   }
@@ -147,7 +146,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                  .peer = report.peer.packed(),
                  .serial = report.serial,
                  .epoch = epoch().value},
-                report.black_hole != 0, wire::tells_of_own_absence(report));
+                report.black_hole != 0, report.own_absence != 0);
   // A return implies a loss, even if none was reported.
   groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
   local_regions_.forget_all();

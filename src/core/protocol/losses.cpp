@@ -1,7 +1,6 @@
 #include "core/protocol/losses.hpp"
 
 #include "core/protocol/absence.hpp"
-#include "wire/absence.hpp"
 
 namespace orrery::core {
 namespace {
@@ -538,7 +537,7 @@ void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
   machine.named_for_good = true;
   report.black_hole = machine.link.ended_in_black_hole() ? 1 : 0;
   if (report.change == PeerChange::lost && comes_of_own_absence(report.cause, environment_))
-    wire::mark_own_absence(report);
+    report.own_absence = 1;
   report.peer = directory_.name_of(report.peer);
   if (endpoint.session) environment_.host.announce(*endpoint.session, report);
 }
