@@ -5,7 +5,7 @@ from rank_rules import RankRules
 from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLECTIVE, CORRUPT
 from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
 from record import RECEIVE, RESTARTED, RESUMED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW
-from record import FLUSH, LOSSES, REMADE, TWIN, change, is_leave
+from record import LOSSES, REMADE, TWIN, change, is_leave
 
 
 def selftest(run, ops, stalls, before):
@@ -211,11 +211,6 @@ def selftest(run, ops, stalls, before):
             quiet=False,
         )
         change(op, pending=before.deadline(op.rank, f["applied"]) + MS)
-    with plant("error without cause in a flush"):
-        first = min([f["begin"] for f in before.faults], default=NEVER)
-        ops.append(x := copy.copy(pick(FLUSH, lambda x: x.done < first - S, quiet=False)))
-        change(x, cause=CAUSE.index("peer_died"), tag=1)
-        x.post = x.pending = x.done = before.start  # So that it puts no send in doubt.
     with plant("a leave took over 5 s"):
         f, x = next(
             (f, x)

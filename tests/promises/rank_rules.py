@@ -620,16 +620,6 @@ class RankRules(Timeline):
             ):
                 self.flag("delivery", "a rank that left was reported lost", e, left)
 
-    def repeats_a_loss(self, x):
-        """The thread that made a send hears of its loss once, even if another's flush has reported it. That flush needs a cause."""
-        senders = lambda y: y.kind != LEFT and y.tag == 1
-        earlier = [y for y in self.flushes[x.life] if y.post < x.post]
-        return (
-            senders(x)
-            and not any(map(senders, earlier))
-            and any((y.cause, y.source) == (x.cause, x.source) for y in earlier)
-        )
-
     def blocking(self):
         """A flush or a leave may wait for a live peer's receive. Otherwise its 5 s run from the first fault."""
         for x in self.of[WITHDRAW]:
@@ -655,7 +645,7 @@ class RankRules(Timeline):
             if x.cause and not own and (x.kind == LEFT or not self.over(x)):
                 if x.cause not in LOSSES:
                     self.flag("failure", f"strange error ({CAUSE[x.cause]})", x)
-                elif not self.repeats_a_loss(x):
+                else:
                     self.excuse(
                         x,
                         [

@@ -787,12 +787,6 @@ class Player {
   [[noreturn]] void depart() {
     if (leaving == Exit) note(Exited), _exit(1);
     const i64 agent = board.rank[self].agent;
-    if (has("buffered") && chance(.7)) {  // An old loss of this thread's would hide the result.
-      Record& record = note(Flush);
-      record.tag = 1;
-      (void)watched(record, [&] { return job.flush(Timeout{0}); });
-      record.done = now();
-    }
     std::atomic<bool> begun = !has("race") || chance(.3);
     std::thread racer;
     if (!begun)
