@@ -87,8 +87,11 @@ std::string setting(const char* variable) {
 
 std::span<std::byte> fresh_pages(std::size_t length, int protection) {
   constexpr std::size_t reserved = 256 * mebibyte;
+  // The kernel hands out addresses from the top down. A hole that a test leaves up there is the
+  // next to be filled, and the thread sanitizer maps memory of its own at any moment.
+  void* const far_below = reinterpret_cast<void*>(std::uintptr_t{1} << 30);
   static auto* const reserve = static_cast<std::byte*>(
-      ::mmap(nullptr, reserved, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+      ::mmap(far_below, reserved, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   if (length == 0) return {};
   static std::atomic<std::size_t> used = 0;
   const std::size_t rounded = (length / (64 * kibibyte) + 1) * 64 * kibibyte;
