@@ -50,7 +50,7 @@ deb: product
 
 test: packages
 	@$(SIDE_BY_SIDE) check-format check-layers check-lists lint $(PRESETS:%=build-%)
-	@$(SIDE_BY_SIDE) $(PRESETS:%=test-%)
+	@$(SIDE_BY_SIDE) $(PRESETS:%=test-%) || { tools/last_words.py $(PRESETS:%=build/%/results.xml); exit 1; }
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
 
@@ -105,4 +105,4 @@ build-%: configure-%
 # setarch: the sanitizers of g++ 12 can't cope with the address randomization of recent kernels.
 test-%: build-%
 	$$(setarch -R true 2> /dev/null && echo setarch -R) ctest --test-dir build/$* \
-	  --parallel $(TEST_JOBS) --output-on-failure --no-tests=error
+	  --parallel $(TEST_JOBS) --output-on-failure --output-junit results.xml --no-tests=error
