@@ -93,8 +93,9 @@ bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
 
 void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
                         const wire::NetworkAddress& agent_address, Environment& environment) {
-  // Without these, a rank that finds no PMIx server silently runs as a job of its own.
-  set_parameter(environment, "schizo", "^orte");
+  // Without these, a rank that finds no PMIx server silently runs as a job of its own. So does
+  // one in a batch job, as each of the other `schizo` components guesses who has started it.
+  set_parameter(environment, "schizo", "ompi");
   set_parameter(environment, "ess", "pmi");
   if (plan.folder.empty()) return;
 
