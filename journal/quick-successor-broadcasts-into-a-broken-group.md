@@ -6,8 +6,12 @@
 
 **Cause.** Only the keeper tells the agent of broken groups, every 125 ms, and a successor starts after 100 ms.
 
-**Fix.** None yet, and none has been tried. The agent knows of the loss first. It could hold back its answer to a successor's part until the library has looked at that report.
+**Fix.** The agent confirms no part of a collective from a peer whose return has not been acknowledged. It keeps that as a synchronous message, so the sender waits, and
+[asks](collective-hangs-at-a-returned-member.md) whether the group is broken. And the library tells the agent of all broken groups before it passes on an acknowledgement. So nothing depends on how soon the keeper looks.
+The same holds under a new agent, for which every peer has been lost.
 
-**Cost.** None.
+Telling the agent of each group's members at its first collective was weighed. It would have to keep them after the group is dropped, [which wears it down](dropped-groups-wear-the-agent-down.md).
 
-**Test.** `tests/cases/quick-successor-broadcasts-into-a-broken-group`, which is expected to fail.
+**Cost.** A short broadcast that reaches a member before that has acknowledged the sender's return waits for the member to call it, as a long one always does.
+
+**Test.** The case, and `Losses.ASuccessorsPartOfACollectiveIsNotConfirmedBeforeItsReturnIsAcknowledged`.

@@ -268,7 +268,8 @@ class Session {
   void end_claim(RequestState& claim);
   void release(RequestState& request);
   void take_back_cookie(RequestState& request);
-  // These two are false if the command ring has filled up.
+  // These three are false if the command ring has filled up.
+  bool tell_of_breakage() { return tell_of_closed_contexts() && tell_of_broken_groups(); }
   bool tell_of_closed_contexts();
   bool tell_of_broken_groups();
 

@@ -240,7 +240,11 @@ void Session::release(RequestState& request) {
 void Session::acknowledge(const PeerEvent& event, bool give_up) {
   const wire::AcknowledgeCommand command{
       .give_up = give_up, .peer = wire::PeerId::unpack(event.peer), .serial = event.serial};
-  const Lock held = lock_with_room(sizeof(command));
+  Lock held(lock_);
+  // Once it has this command, the agent confirms the peer's parts of any collective that it does
+  // not know to be broken.
+  while (phase() == Phase::attached && !(tell_of_breakage() && commands_.has_room(sizeof(command))))
+    await_room(held, sizeof(wire::BreakGroupsCommand));
   if (phase() != Phase::attached || event.epoch != epoch().value) return;
   if (!peers_.knows(event)) return;
   if (peers_.acknowledge(event) && command.peer == attachments_.back().reply.self)
@@ -265,7 +269,7 @@ bool Session::try_to_tell_of_breakage() {
   if (!held) return false;
   if (phase() != Phase::attached) return true;
   look_ahead_for_losses();
-  const bool told = tell_of_closed_contexts() && tell_of_broken_groups();
+  const bool told = tell_of_breakage();
   if (told) disturbances_told_ = disturbances();
   return told;
 }

@@ -22,6 +22,12 @@ bool is_neglected(const Estrangement& estrangement) {
   return estrangement.lost_serial == 0 && estrangement.ticks_unacknowledged >= ticks_to_acknowledge;
 }
 
+/// Only the library knows which groups a loss has broken, and it may not say so until it
+/// acknowledges the return. So such a part of a collective is not confirmed before it is received.
+bool may_be_of_broken_group(Endpoint& endpoint, Context context, wire::PeerId source) {
+  return context.value >= wire::private_contexts && endpoint.estrangement(source) != nullptr;
+}
+
 /// Looks at a few in turn, and at more while new ones come, so that those can't outrun it.
 void forget_idle_contexts(Endpoint& endpoint) {
   auto& contexts = endpoint.contexts;
@@ -205,7 +211,9 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
 
   if (meets_receive(endpoint, machine, {envelope, frame.context}, payload)) return true;
   if (admission_.has_room(endpoint)) {
-    admission_.keep(endpoint, machine, envelope, frame.synchronous != 0, payload);
+    const bool in_doubt = may_be_of_broken_group(endpoint, frame.context, envelope.source);
+    if (in_doubt) envelope.collectable = false;
+    admission_.keep(endpoint, machine, envelope, frame.synchronous != 0 || in_doubt, payload);
     present(endpoint, {envelope, frame.context});
   } else {
     match_without_keeping(endpoint, machine, nullptr, {envelope, frame.context}, payload);

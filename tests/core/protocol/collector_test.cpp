@@ -62,7 +62,12 @@ TEST(Collector, NorDoThoseThatAreSetAsideBehindOneThatIsDropped) {
   world.run_for(4s);
   catch_up(sender);
   const Context broken{wire::private_contexts};
-  ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.context = broken})), Cause::none);
+  // Its send would wait for a receive. Without it, the envelope stays all the same.
+  Operation& dropped = sender.send(receiver.id(), {.context = broken});
+  world.run_for(10ms);
+  sender.cancel(dropped, true);
+  ASSERT_EQ(world.outcome(dropped), Cause::cancelled);
+  ASSERT_EQ(receiver.endpoint().estrangement(sender.id())->set_aside.size(), 1);
   std::vector<Operation*> sends(count);
   for (Operation*& send : sends) send = &sender.send(receiver.id(), {.length = length});
   ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.length = 0})), Cause::none);

@@ -64,10 +64,12 @@ TEST(Losses, APeerThatResumesLeavesNoPartOfAnOldCollectiveBehind) {
   world.heal(cut);
   world.run_for(4s);
   catch_up(sender);
-  ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.context = fresh})), Cause::none);
+  const Operation& part = sender.send(receiver.id(), {.context = fresh});
+  world.run_for(1s);
   catch_up(receiver);
   for (const Context context : {fresh, Context{}})
     EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.context = context})), Cause::none);
+  EXPECT_EQ(world.outcome(part), Cause::none);
   EXPECT_EQ(world.agent(0).engine().statistics().waiting_envelopes, 0);
 }
 
@@ -82,6 +84,27 @@ TEST(Losses, ASuccessorsPartOfACollectiveIsNotTakenForADeadPeers) {
   world.run_for(1s);
   catch_up(receiver);
   EXPECT_TRUE(receiver.endpoint().closed.find(old));
+}
+
+/// The library has yet to say which groups the death has broken.
+TEST(Losses, ASuccessorsPartOfACollectiveIsNotConfirmedBeforeItsReturnIsAcknowledged) {
+  Simulated world({.machines = 2});
+  Process& receiver = world.rank(0);
+  const Context old{wire::private_contexts};
+  const Context fresh{wire::private_contexts + 1};
+  world.kill(world.rank(1));
+  world.run_for(10ms);
+  Process& successor = *world.agent(1).attach({0});
+  const Operation& stale = successor.send(receiver.id(), {.context = old});
+  const Operation& sound = successor.send(receiver.id(), {.context = fresh});
+  world.run_for(1s);
+  EXPECT_FALSE(stale.done());
+
+  catch_up(receiver);
+  EXPECT_EQ(world.outcome(receiver.receive(successor.id(), {.context = fresh})), Cause::none);
+  EXPECT_EQ(world.outcome(sound), Cause::none);
+  EXPECT_FALSE(stale.done());
+  receiver.receive(successor.id(), {.context = old});
 }
 
 TEST(Losses, AWildcardThatOutlivesItsGroupMissesNoMemberOfALaterOne) {
