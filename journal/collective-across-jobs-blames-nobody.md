@@ -6,8 +6,8 @@
 
 **Cause.** The agent closes the context with its own name for a stranger, which means nothing in another job.
 
-**Fix.** None yet, and none has been tried. Such a member could blame the one at which the context is closed.
+**Fix.** The agent closes a context with [the same value as a library does](cut-off-machine-blames-a-live-member.md): digests of the job, machine and slot of the culprit and the witness. No agent's name for a peer leaves its machine any more.
 
-**Cost.** None.
+**Cost.** A digest no longer tells apart the further endpoints that have had one slot, since an agent can't know which of a stranger's endpoints are no ranks.
 
-**Test.** `tests/cases/collective-across-jobs-blames-nobody`, which is expected to fail.
+**Test.** The case, and `Losses.AContextThatTheAgentClosesNamesAStrangerAsItsOwnJobDoes`.

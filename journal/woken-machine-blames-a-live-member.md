@@ -16,7 +16,7 @@ For such a loss the member blames itself, in a collective that it enters, in a g
 | Blame oneself after losing most members | The losses come one by one, and the first breaks the group. The survivor of two dead machines would blame itself too. Argued. |
 | **Let the agent say that it was away** | Chosen. |
 
-A machine that was cut off, and ran meanwhile, can't tell that from the loss of all others. Its members still name the first peer that they lost.
+A machine that was cut off, and ran meanwhile, can't tell that from the loss of all others. Its members still name the first peer that they lost, which [the others no longer believe](cut-off-machine-blames-a-live-member.md).
 
 **Cost.** The peer report's spare word is in use. A peer that is really cut off while this machine is paused is not named here.
 

@@ -12,6 +12,9 @@ constexpr auto usual_send = std::chrono::milliseconds(20);
 /// How often a member that waits asks whether its partner has failed.
 constexpr auto asking_interval = std::chrono::milliseconds(250);
 
+/// A member that is blamed, and has not answered after this, may have just been lost.
+constexpr auto time_to_answer = std::chrono::milliseconds(500);
+
 /// Nobody waits for the answer to a question that no longer matters.
 struct Detach {
   void operator()(RequestState* request) const { request->session->detach(*request); }
@@ -80,8 +83,8 @@ void Collective::wait_for(Rank partner, const Condition& over) {
     if (!question || question->finished()) question.reset(&group_.try_context(context_, partner));
   }
   if (over() || !refused()) return;
-  fail(Cause::group_broken, group_.culprit_of(question->completion.immediate, partner),
-       fmt::format("the collectives had failed at rank {}", partner.value));
+  fail_as_told(question->completion.immediate, partner,
+               fmt::format("the collectives had failed at rank {}", partner.value));
 }
 
 /// Only receives hear a farewell, and a send that the envelope cap holds back may never end.
@@ -107,8 +110,8 @@ Result<Completion> Collective::await(Request& request, Rank partner) {
   auto done = request.wait();
   if (!done && done.error().cause == Cause::group_broken) {
     const Rank closed_at = state.operation == Operation::send ? partner : group_.self();
-    fail(Cause::group_broken, group_.culprit_of(state.completion.immediate, closed_at),
-         fmt::format("a member failed while this one waited for rank {}", partner.value));
+    fail_as_told(state.completion.immediate, closed_at,
+                 fmt::format("a member failed while this one waited for rank {}", partner.value));
   }
   return done;
 }
@@ -119,6 +122,24 @@ void Collective::notice_breakage() {
   fail(Cause::group_broken, culprit,
        culprit != no_rank ? "that member was lost, or failed a collective"
                           : "another group of this context has failed");
+}
+
+/// The loss of the witness here may be long past, so the culprit is cleared only if it is there.
+void Collective::fail_as_told(std::uint64_t value, Rank closed_at, std::string_view detail) {
+  if (failed()) return;
+  wire::Blame blame = group_.blame_in(value, closed_at);
+  const Rank doubted = group_.doubted_culprit(blame);
+  if (doubted != no_rank && answers(doubted)) std::swap(blame.culprit, blame.witness);
+  group_.believe(blame);
+  fail(Cause::group_broken, *group_.history().broken_by, detail);
+}
+
+bool Collective::answers(Rank member) {
+  const Question question(&group_.try_context(context_, member));
+  group_.session().wait_until([&] { return question->finished() || group_.broken(); },
+                              Deadline(time_to_answer));
+  return question->finished() &&
+         (question->cause == Cause::none || question->cause == Cause::group_broken);
 }
 
 void Collective::fail(Cause cause, Rank culprit, std::string_view detail) {
@@ -151,14 +172,14 @@ void Collective::fail_over(const Error& error, Rank partner) {
 void close_collectives(GroupState& group) {
   std::optional<Rank>& culprit = group.history().broken_by;
   if (!culprit) culprit = group.self();
-  group.session().close_context(group.collective_context(), group.digest_of_culprit());
+  group.session().close_context(group.collective_context(), group.blame_to_pass_on());
 }
 
 void bid_farewell(GroupState& group) {
   if (group.self() == no_rank || std::exchange(group.history().bade_farewell, true)) return;
-  const std::uint64_t culprit = group.digest_of_culprit();
+  const std::uint64_t blame = group.blame_to_pass_on();
   for (const Rank partner : possible_partners(group.meeting(), group.self().value)) {
-    group.close_context(group.collective_context(), partner, culprit);
+    group.close_context(group.collective_context(), partner, blame);
   }
 }
 

@@ -53,6 +53,10 @@ class Collective {
   void wait_for(Rank partner, const Condition& over);
 
   void notice_breakage();
+  /// For a value that the agent of the member `closed_at` has given.
+  void fail_as_told(std::uint64_t value, Rank closed_at, std::string_view detail);
+  /// Whether that member can be reached now.
+  bool answers(Rank member);
   void fail(Cause cause, Rank culprit, std::string_view detail);
   void fail_over(const Error& error, Rank partner);
 

@@ -269,34 +269,50 @@ Rank GroupState::rank_of(const PeerEvent& event) {
   return members_.table.rank_of(wire::PeerId::unpack(event.peer));
 }
 
-Rank GroupState::culprit_of(std::uint64_t value, Rank closed_at) {
-  const Session::Lock held = session_->lock();
-  return find_culprit(value, closed_at);
+wire::Digest GroupState::digest_of_member(Rank rank) const {
+  if (!has(rank)) return {};
+  const Whereabouts member = whereabouts_of_member(rank);
+  return wire::digest_of(member.job, member.place);
 }
 
-/// Of another agent's names for peers, only those for the ranks of its job mean anything here.
-Rank GroupState::find_culprit(std::uint64_t value, Rank closed_at) {
-  if (value < wire::culprit_is_a_peer) {
-    const Rank rank{static_cast<std::int32_t>(value)};
-    return has(rank) ? rank : no_rank;
-  }
-  if (value < wire::culprit_is_a_digest) {
-    const auto peer = wire::PeerId::unpack(static_cast<std::uint32_t>(value));
-    const Rank known = members_.table.rank_of(peer);
-    if (closed_at == self() && known != no_rank) return known;
-    value = digest_of({whereabouts_of_member(closed_at).job, peer});
-  }
+Rank GroupState::member_with(wire::Digest digest) const {
   for (Rank rank{0}; has(rank); ++rank.value) {
-    if (digest_of(whereabouts_of_member(rank)) == value) return rank;
+    if (digest_of_member(rank) == digest) return rank;
   }
-  if (!history_.broken_by) history_.outsider = value;
   return no_rank;
 }
 
-std::uint64_t GroupState::digest_of_culprit() {
-  const Rank culprit = history_.broken_by.value_or(no_rank);
+wire::Blame GroupState::blame_in(std::uint64_t value, Rank closed_at) {
+  if (const auto blame = wire::Blame::unpack(value)) return *blame;
   const Session::Lock held = session_->lock();
-  return has(culprit) ? digest_of(whereabouts_of_member(culprit)) : history_.outsider;
+  return {digest_of_member({static_cast<std::int32_t>(value)}), digest_of_member(closed_at)};
+}
+
+Rank GroupState::doubted_culprit(wire::Blame blame) {
+  const Session::Lock held = session_->lock();
+  const Rank culprit = member_with(blame.culprit);
+  const Rank witness = member_with(blame.witness);
+  if (culprit == no_rank || witness == no_rank || witness == self()) return no_rank;
+  return session_->peers().points_to_witness(members_.table, culprit, witness) ? culprit : no_rank;
+}
+
+void GroupState::believe(wire::Blame blame) {
+  consult_log();
+  if (broken()) return;
+  const Session::Lock held = session_->lock();
+  break_for(blame);
+}
+
+void GroupState::break_for(wire::Blame blame) {
+  history_.heard = blame;
+  history_.broken_by = member_with(blame.culprit);
+}
+
+std::uint64_t GroupState::blame_to_pass_on() {
+  if (history_.heard) return history_.heard->packed();
+  const Session::Lock held = session_->lock();
+  const Rank culprit = history_.broken_by.value_or(self());
+  return wire::Blame{digest_of_member(culprit), digest_of_member(self())}.packed();
 }
 
 void GroupState::begin_collective() {
@@ -357,7 +373,7 @@ void GroupState::look_for_losses() {
     const bool was_away = session_->peers().was_lost_while_away(members_.table.peer_of(lost));
     history_.broken_by = was_away ? self() : lost;
   } else if (const auto closed = session_->closed_contexts().find(collective_context())) {
-    history_.broken_by = find_culprit(*closed, self());
+    break_for(wire::Blame::unpack(*closed).value_or(wire::Blame{}));
   }
 }
 

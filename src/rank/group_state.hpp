@@ -6,6 +6,7 @@
 #include "rank/meeting.hpp"
 #include "rank/session.hpp"
 #include "rank/whereabouts.hpp"
+#include "wire/blame.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::rank {
@@ -18,8 +19,8 @@ struct CollectiveHistory {
   wire::Fingerprint fingerprint;
   /// Set for good, to the member to blame, or to `no_rank` if the culprit is none.
   std::optional<Rank> broken_by;
-  /// The digest of such a culprit, which is passed on for those who know it.
-  std::uint64_t outsider = wire::culprit_is_a_digest;
+  /// If that is another's word, and no loss or failure here. It is passed on whole.
+  std::optional<wire::Blame> heard;
   bool bade_farewell = false;
   std::vector<std::byte> scratch;
 };
@@ -46,11 +47,14 @@ class GroupState {
   [[nodiscard]] bool has(Rank rank) const { return members_.has(rank); }
   Rank rank_of(const PeerEvent& event);
   [[nodiscard]] bool has_a_member_twice() const { return members_.has_one_twice.load(); }
-  /// Whom a value blames that the agent of the member `closed_at` has given. It is `no_rank` for a
-  /// member of another group, or one that is yet to be added here.
-  Rank culprit_of(std::uint64_t value, Rank closed_at);
+  /// What a value says that the agent of the member `closed_at` has given.
+  wire::Blame blame_in(std::uint64_t value, Rank closed_at);
+  /// The culprit, if this endpoint's own losses point to the witness instead. Or else `no_rank`.
+  Rank doubted_culprit(wire::Blame blame);
+  /// Breaks the group for that, unless a loss that is known here has.
+  void believe(wire::Blame blame);
   /// The value to close the context with, once the group is broken.
-  std::uint64_t digest_of_culprit();
+  std::uint64_t blame_to_pass_on();
 
   /// For an operation with a member, or with `any_source`.
   Intent intent(Operation operation, Rank peer) {
@@ -105,8 +109,12 @@ class GroupState {
 
   /// With the session's lock or the membership mutex.
   [[nodiscard]] Whereabouts whereabouts_of_member(Rank rank) const;
-  /// With the session's lock.
-  Rank find_culprit(std::uint64_t value, Rank closed_at);
+
+  // These are called with the session's lock.
+  [[nodiscard]] wire::Digest digest_of_member(Rank rank) const;
+  /// It is `no_rank` for a member of another group, or one that is yet to be added here.
+  [[nodiscard]] Rank member_with(wire::Digest digest) const;
+  void break_for(wire::Blame blame);
 
   // These are called with the membership mutex.
   void reintroduce();

@@ -8,6 +8,7 @@ namespace orrery::rank {
 void PeerLog::start_over() {
   has_outlived_an_agent_ = true;
   now_ = 0;
+  outage_ = 1;
   peers_.clear();
   untaken_.clear();
 }
@@ -39,7 +40,10 @@ void PeerLog::record(PeerEvent event, bool black_hole, bool own_absence) {
   correct(event);
   Peer& peer = peers_[event.peer];
   const bool lost = event.change == PeerChange::lost;
-  if (lost || peer.standing == Standing::good) peer.lost_while_away = lost && own_absence;
+  if (lost || peer.standing == Standing::good) {
+    peer.lost_while_away = lost && own_absence;
+    peer.outage = outage_;
+  }
   // A return implies a loss, even if none was reported.
   if (!lost && peer.standing == Standing::good) {
     untaken_.erase(std::exchange(peer.lost_at, ++now_));
@@ -56,6 +60,7 @@ void PeerLog::record(PeerEvent event, bool black_hole, bool own_absence) {
     untaken_.insert(std::move(superseded));
   }
   (lost ? peer.lost_at : peer.returned_at) = ++now_;
+  if (!lost) outage_ = now_ + 1;
   peer.standing = lost ? Standing::lost : Standing::returned;
   peer.serial = event.serial;
   peer.black_hole = black_hole;
@@ -86,6 +91,21 @@ bool PeerLog::is_behind_black_hole(wire::PeerId peer) const {
 bool PeerLog::was_lost_while_away(wire::PeerId peer) const {
   const auto found = peers_.find(peer.packed());
   return found != peers_.end() && found->second.lost_while_away;
+}
+
+PeerLog::Stamp PeerLog::outage_of(wire::PeerId peer) const {
+  const auto found = peers_.find(peer.packed());
+  return found != peers_.end() ? found->second.outage : 0;
+}
+
+bool PeerLog::points_to_witness(const RankTable& members, Rank culprit, Rank witness) const {
+  const Stamp outage = outage_of(members.peer_of(witness));
+  if (outage <= outage_of(members.peer_of(culprit))) return false;
+  if (was_lost_while_away(members.peer_of(witness))) return false;
+  std::size_t lost_with_it = 0;
+  for (Rank rank{0}; std::cmp_less(rank.value, members.size()); ++rank.value)
+    lost_with_it += outage_of(members.peer_of(rank)) == outage ? 1 : 0;
+  return 2 * lost_with_it <= members.size();
 }
 
 Rank PeerLog::lost_member(const RankTable& members, Stamp since,

@@ -48,6 +48,9 @@ class PeerLog {
   /// One that was added later counts from its own stamp in `added_at`.
   [[nodiscard]] Rank lost_member(const RankTable& members, Stamp since,
                                  std::span<const Stamp> added_at = {}) const;
+  /// Whether the losses here suggest that it was the `witness` who was cut off, and not the member
+  /// that it has lost. They don't if this endpoint has lost most members along with the witness.
+  [[nodiscard]] bool points_to_witness(const RankTable& members, Rank culprit, Rank witness) const;
 
  private:
   static constexpr std::size_t nodes_for_a_peer = 5;
@@ -61,6 +64,8 @@ class PeerLog {
   };
 
   void correct(PeerEvent& event);
+  /// That of the peer's latest loss, or 0.
+  [[nodiscard]] Stamp outage_of(wire::PeerId peer) const;
 
   struct Peer {
     Standing standing = Standing::good;
@@ -68,12 +73,15 @@ class PeerLog {
     bool lost_while_away = false;
     std::uint32_t serial = 0;  ///< Of the latest event.
     Stamp lost_at = 0;
+    Stamp outage = 0;  ///< Of its latest loss.
     Stamp returned_at = 0;
     Stamp left_at = 0;  ///< Of an earlier return, which told of a leaver's successor.
   };
 
   bool has_outlived_an_agent_ = false;
   Stamp now_ = 0;
+  /// Losses with no return between them are one outage, known by the stamp after the last return.
+  Stamp outage_ = 1;
   NodeReserve<96> reserve_;
   std::pmr::map<std::uint32_t, Peer> peers_{&reserve_};
   std::pmr::map<Stamp, PeerEvent> untaken_{&reserve_};

@@ -2,23 +2,9 @@
 
 #include <map>
 
-#include "wire/contexts.hpp"
+#include "wire/blame.hpp"
 
 namespace orrery::rank {
-namespace {
-
-/// Every bit of both goes into every bit of the result.
-std::uint64_t stir(std::uint64_t state, std::uint64_t word) {
-  constexpr std::uint64_t odd_constant = 0x9e3779b97f4a7c15;
-  state ^= word;
-  for (int round = 0; round < 3; ++round) {
-    state = (state + 1) * odd_constant;
-    state ^= state >> 32;
-  }
-  return state;
-}
-
-}  // namespace
 
 Whereabouts whereabouts_of(const wire::EndpointAddress& address) {
   const wire::PeerId place{address.agent.machine, address.slot};
@@ -36,16 +22,13 @@ std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members) {
 }
 
 std::uint64_t fingerprint_of(std::span<const Whereabouts> members) {
+  using wire::stir;
   std::uint64_t state = 0;
   for (const auto& [job, place, tenure, seated_at] : members) {
     state = stir(stir(state, job), std::uint64_t{tenure} << 32 | place.packed());
     state = stir(state, static_cast<std::uint64_t>(seated_at.count()));
   }
   return state;
-}
-
-std::uint64_t digest_of(const Whereabouts& member) {
-  return fingerprint_of({&member, 1}) | wire::culprit_is_a_digest;
 }
 
 }  // namespace orrery::rank

@@ -22,7 +22,5 @@ Whereabouts whereabouts_of(const wire::EndpointAddress& address);
 /// A name for each member's machine. Only which of them are equal means anything.
 std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members);
 std::uint64_t fingerprint_of(std::span<const Whereabouts> members);
-/// What a closed context blames that member by, in any group and under any agent.
-std::uint64_t digest_of(const Whereabouts& member);
 
 }  // namespace orrery::rank

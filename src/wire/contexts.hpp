@@ -7,12 +7,6 @@ namespace orrery::wire {
 
 /// Contexts from here up are the library's: each group's collectives have one.
 inline constexpr std::uint32_t private_contexts = std::uint32_t{1} << 31;
-/// The errors of a group that is broken by itself carry the rank of the member to blame. A closed
-/// context may have several groups. So where an agent closes it, they carry this bit above its
-/// packed PeerId for that member.
-inline constexpr std::uint64_t culprit_is_a_peer = std::uint64_t{1} << 32;
-/// Where a library does, they carry this bit in a digest of the member's whereabouts.
-inline constexpr std::uint64_t culprit_is_a_digest = std::uint64_t{1} << 63;
 
 /// The same at every member of a group, and different for other members or another order of them.
 /// A collective's tag is that above the round.

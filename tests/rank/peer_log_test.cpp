@@ -31,6 +31,25 @@ class PeerLogTest : public testing::Test {
   std::uint32_t serial = 0;
 };
 
+TEST_F(PeerLogTest, PointsToTheEndOfALossThatWasLostHereLast) {
+  EXPECT_FALSE(log.points_to_witness(members, Rank{0}, Rank{2}));
+  for (const PeerChange change : {lost, resumed}) record(12, change);
+  EXPECT_TRUE(log.points_to_witness(members, Rank{0}, Rank{2}));
+  EXPECT_FALSE(log.points_to_witness(members, Rank{2}, Rank{0}));
+  EXPECT_FALSE(log.points_to_witness(members, Rank{2}, Rank{2}));
+  for (const PeerChange change : {lost, restarted}) record(10, change);
+  EXPECT_FALSE(log.points_to_witness(members, Rank{0}, Rank{2}));
+}
+
+TEST_F(PeerLogTest, PointsToNoWitnessAfterLosingMostMembersAtOnce) {
+  for (const PeerChange change : {lost, resumed}) {
+    for (const std::uint32_t peer : {11, 12}) record(peer, change);
+  }
+  EXPECT_FALSE(log.points_to_witness(members, Rank{0}, Rank{2}));
+  for (const PeerChange change : {lost, resumed}) record(12, change);
+  EXPECT_TRUE(log.points_to_witness(members, Rank{0}, Rank{2}));
+}
+
 TEST_F(PeerLogTest, KeepsTheLatestLossAndReturnInOrder) {
   for (const PeerChange change : {lost, resumed, lost, resumed}) record(10, change);
   record(11, lost);

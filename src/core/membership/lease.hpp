@@ -86,6 +86,7 @@ class Lease {
   [[nodiscard]] bool fresh(Instant now) const {
     return now - std::max(confirmed_at_, answered_at_) < suspicion_age && !ignored();
   }
+  [[nodiscard]] std::uint32_t unanswered() const { return unanswered_; }
   [[nodiscard]] bool ignored() const { return unanswered_ >= 2; }
   /// Counting challenges keeps this machine's own pause from casting suspicion.
   [[nodiscard]] bool suspect(Instant now) const {

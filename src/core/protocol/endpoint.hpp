@@ -60,6 +60,7 @@ struct Estrangement {
   std::uint32_t lost_serial = 0;  ///< 0 for the successor of a peer that left, which was no loss.
   std::uint32_t returned_serial = 0;  ///< 0 until it has.
   bool acknowledged = false;          ///< The loss.
+  bool own_absence = false;           ///< The loss came of this endpoint's stop or pause.
   std::vector<Kept> set_aside;
   /// Messages past this were sent after the return, so giving up on the loss leaves them alone.
   wire::Ticket returned_at{UINT64_MAX};

@@ -1,7 +1,7 @@
 #include "core/protocol/inbox.hpp"
 
-#include "core/protocol/absence.hpp"
 #include "core/protocol/selector.hpp"
+#include "wire/blame.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
@@ -345,13 +345,16 @@ void Inbox::break_interrupted_collectives(Endpoint& endpoint, wire::PeerId peer,
     const bool is_old = !envelope.orphaned && envelope.ticket <= estrangement.returned_at;
     if (is_old && message.context.value >= wire::private_contexts) broken.insert(message.context);
   }
-  break_collectives(endpoint, broken,
-                    comes_of_own_absence(estrangement.cause, environment_) ? endpoint.id : peer);
+  break_collectives(endpoint, broken, estrangement.own_absence ? endpoint.id : peer);
 }
 
 void Inbox::break_collectives(Endpoint& endpoint, const std::set<Context>& broken,
                               wire::PeerId culprit) {
-  const std::uint64_t value = wire::culprit_is_a_peer | directory_.name_of(culprit).packed();
+  const auto digest_of = [&](wire::PeerId peer) {
+    const wire::Card& card = directory_[peer.machine].card;
+    return wire::digest_of(card.job, {card.machine, peer.slot});
+  };
+  const std::uint64_t value = wire::Blame{digest_of(culprit), digest_of(endpoint.id)}.packed();
   for (const Context context : broken) close_contexts(endpoint, {context, context, value});
 }
 

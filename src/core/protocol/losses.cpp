@@ -333,6 +333,7 @@ void Losses::brief(Endpoint& endpoint) {
                           .cause = estrangement.cause,
                           .peer = peer,
                           .serial = estrangement.lost_serial,
+                          .own_absence = estrangement.own_absence ? 1U : 0U,
                           .incarnation = estrangement.incarnation});
     }
     if (std::exchange(estrangement.returned_serial, 0) != 0)
@@ -443,6 +444,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
     if (!first && estrangement.returned_serial == 0) continue;
     if (first || std::exchange(estrangement.acknowledged, false)) ++endpoint.unacknowledged_losses;
     if (first) estrangement.incarnation = lost_incarnation(peer, cause);
+    estrangement.own_absence = comes_of_own_absence(cause, directory_[peer.machine], environment_);
     estrangement.lost_serial = ++endpoint.last_serial;
     estrangement.returned_serial = 0;
     // All that a survivor's new agent holds was sent after the loss.
@@ -479,6 +481,7 @@ void Losses::announce_loss(Endpoint& endpoint, wire::PeerId peer,
                       .cause = estrangement.cause,
                       .peer = peer,
                       .serial = estrangement.lost_serial,
+                      .own_absence = estrangement.own_absence ? 1U : 0U,
                       .incarnation = lost});
 }
 
@@ -536,8 +539,6 @@ void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
   // An application may keep an event for as long as it likes.
   machine.named_for_good = true;
   report.black_hole = machine.link.ended_in_black_hole() ? 1 : 0;
-  if (report.change == PeerChange::lost && comes_of_own_absence(report.cause, environment_))
-    report.own_absence = 1;
   report.peer = directory_.name_of(report.peer);
   if (endpoint.session) environment_.host.announce(*endpoint.session, report);
 }

@@ -1,4 +1,5 @@
 #include "core/simulated.hpp"
+#include "wire/blame.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::sim {
@@ -105,6 +106,50 @@ TEST(Losses, ASuccessorsPartOfACollectiveIsNotConfirmedBeforeItsReturnIsAcknowle
   EXPECT_EQ(world.outcome(sound), Cause::none);
   EXPECT_FALSE(stale.done());
   receiver.receive(successor.id(), {.context = old});
+}
+
+TEST(Losses, AContextThatTheAgentClosesNamesAStrangerAsItsOwnJobDoes) {
+  Simulated world({.machines = 1, .strangers = 1});
+  Process& sender = world.rank(1);
+  const Context old{wire::private_contexts};
+  const wire::PeerId name = sender.resolve(world.rank(0)).report->peer;
+  ASSERT_EQ(world.outcome(sender.send(name, {.context = old})), Cause::none);
+  const auto digest_of = [&](Site site) {
+    return wire::digest_of(world.agent(site).engine().directory().self().card.job, {});
+  };
+  const wire::Blame blame{.culprit = digest_of(1), .witness = digest_of(0)};
+  world.kill(sender);
+  world.run_for(1s);
+  EXPECT_EQ(world.rank(0).endpoint().closed.find(old), blame.packed());
+}
+
+TEST(Losses, APauseIsNotBlamedForAMachineThatHasFallenSilent) {
+  for (Duration lead = 0ms; lead < 1500ms; lead += 100ms) {
+    Simulated world({.machines = 3});
+    world.run_for(1s);
+    world.cut({2});
+    world.run_for(lead);
+    world.pause(1);
+    world.run_for(2300ms);
+    world.wake(world.agent(1));
+    world.run_for(6s);
+    ASSERT_FALSE(world.rank(1).reports.empty());
+    EXPECT_EQ(world.rank(1).reports.front().own_absence, 0) << lead / 1ms;
+  }
+}
+
+TEST(Losses, APauseIsBlamedForTheLossesThatItCauses) {
+  for (Duration length = 2500ms; length < 5s; length += 50ms) {
+    Simulated world({.machines = 8});
+    world.talk(world.rank(1), world.rank(4));
+    world.run_for(1s + length / 7);
+    world.pause(1);
+    world.run_for(length);
+    world.wake(world.agent(1));
+    world.run_for(8s);
+    for (const wire::PeerReport& report : world.rank(1).reports)
+      EXPECT_TRUE(report.change != PeerChange::lost || report.own_absence != 0) << length / 1ms;
+  }
 }
 
 TEST(Losses, AWildcardThatOutlivesItsGroupMissesNoMemberOfALaterOne) {
