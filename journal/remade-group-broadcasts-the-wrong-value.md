@@ -15,4 +15,4 @@ And a thread could post a step just after another had acknowledged a successor. 
 **Cost.** The library keeps each different list of members that has had a collective until one of them is lost, and 80 B for each block of 64 contexts in which it had one. No setting bounds that: to forget a group is to risk this
 bug, and to merge two is to break a fresh one. Each report of a peer costs a look at each list. A program that recovered in an old context, against the documents, now gets `group_broken`.
 
-**Test.** The case, `GroupLog.*`, `Fault.ALossBreaksADroppedGroupAndNoOtherOfItsContext` and `Losses.ASuccessorsPartOfACollectiveIsNotTakenForADeadPeers`. The race between two threads has none.
+**Test.** The case, `GroupLog.*`, `Fault.ALossBreaksADroppedGroupAndNoOtherOfItsContext` and `Losses.ASuccessorsPartOfACollectiveIsNotTakenForADeadPeers`. `late_step` plays the two threads of the race in turn.

@@ -132,6 +132,14 @@ add_test(NAME short_of_memory COMMAND orrery_command run --bind none ${network} 
                                       $<TARGET_FILE:rank_short_of_memory>)
 set_tests_properties(short_of_memory PROPERTIES LABELS rank TIMEOUT 120)
 
+# It calls what the library doesn't export. A restart after a failed check must not pass for success.
+add_executable(rank_late_step late_step.cpp)
+set_target_properties(rank_late_step PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(rank_late_step PRIVATE orrery_rank)
+add_test(NAME late_step COMMAND orrery_command run --bind none --machines 2 --ranks-per-machine 1 --on-failure
+                                restart --restarts-per-minute 1 -- $<TARGET_FILE:rank_late_step>)
+set_tests_properties(late_step PROPERTIES LABELS rank TIMEOUT 120 FAIL_REGULAR_EXPRESSION FAILED)
+
 add_executable(rank_c_interface c_interface.c)
 set_target_properties(rank_c_interface PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                   ${PROJECT_BINARY_DIR}/tests)
