@@ -52,6 +52,7 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   environment_.tracer.attached(endpoint.id, directory_.find(endpoint.id)->incarnation, owner);
   losses_.brief(endpoint);
   if (survivor) {
+    sweeper_.brief(endpoint);
     losses_.estrange_from_all(endpoint, Cause::agent_lost);
     // This agent's table may name incarnations that the survivor knows to be dead.
     for (Machine* machine : directory_.met()) {

@@ -17,6 +17,11 @@ void PeerLog::forget_peers() {
   known_.clear();
 }
 
+void PeerLog::forget_machine(wire::MachineId name) {
+  known_.erase(known_.lower_bound(wire::PeerId{name, {}}.packed()),
+               known_.upper_bound(wire::PeerId{name, wire::no_slot}.packed()));
+}
+
 void PeerLog::acquaint(wire::PeerId peer, Incarnation incarnation) {
   known_.try_emplace(peer.packed(), Incarnations{incarnation, incarnation});
 }

@@ -30,6 +30,8 @@ class PeerLog {
   void start_over();
   /// For one that has not.
   void forget_peers();
+  /// For a name that is free again, and that no event has ever had.
+  void forget_machine(wire::MachineId name);
   /// False for an event that the application has made up.
   [[nodiscard]] bool knows(const PeerEvent& event) const { return peers_.contains(event.peer); }
   /// True if the peer is in good standing again.

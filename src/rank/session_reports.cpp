@@ -135,6 +135,7 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
 void Session::take_peer_report(const wire::PeerReport& report) {
   if (report.kind == wire::ReportKind::acquaintance)
     return peers_.acquaint(report.peer, report.incarnation);
+  if (report.kind == wire::ReportKind::vacancy) return peers_.forget_machine(report.peer.machine);
   if (epoch() != Epoch{} && is_rank(report.peer)) {
     const wire::Card& card = job_.machines[report.peer.machine.value];
     peers_.acquaint(report.peer, wire::incarnation_of(card, report.peer.slot, 0));

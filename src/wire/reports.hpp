@@ -5,7 +5,7 @@
 
 namespace orrery::wire {
 
-enum class ReportKind : std::uint8_t { completion = 1, peer, region, acquaintance };
+enum class ReportKind : std::uint8_t { completion = 1, peer, region, acquaintance, vacancy };
 
 struct CompletionReport {
   ReportKind kind = ReportKind::completion;
@@ -27,7 +27,8 @@ struct CompletionReport {
 /// Comes before the completions that the change fails.
 ///
 /// As an `acquaintance` it reports no change. It tells a newly attached endpoint of a rank whose
-/// incarnation is not the one that the job's table implies.
+/// incarnation is not the one that the job's table implies. As a `vacancy` it says that the name of
+/// the peer's machine is free, and may come to mean another.
 struct PeerReport {
   ReportKind kind = ReportKind::peer;
   PeerChange change{};

@@ -50,6 +50,19 @@ TEST_F(PeerLogTest, PointsToNoWitnessAfterLosingMostMembersAtOnce) {
   EXPECT_TRUE(log.points_to_witness(members, Rank{0}, Rank{2}));
 }
 
+TEST_F(PeerLogTest, JudgesTheNextBearerOfANameByItsOwnIncarnation) {
+  const wire::PeerId reused{{7}, {1}};
+  const wire::PeerId kept{{8}, {0}};
+  for (const wire::PeerId peer : {reused, kept}) log.acquaint(peer, {100});
+  log.forget_machine(reused.machine);
+  for (const wire::PeerId peer : {reused, kept}) log.acquaint(peer, {200});
+  log.start_over();
+  for (const wire::PeerId peer : {reused, kept})
+    log.record({.change = resumed, .incarnation = {200}, .peer = peer.packed()});
+  EXPECT_EQ(log.take_event()->change, resumed);
+  EXPECT_EQ(log.take_event()->change, restarted);
+}
+
 TEST_F(PeerLogTest, KeepsTheLatestLossAndReturnInOrder) {
   for (const PeerChange change : {lost, resumed, lost, resumed}) record(10, change);
   record(11, lost);

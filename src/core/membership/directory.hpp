@@ -36,6 +36,7 @@ class Directory {
   void restore_vacancy(wire::MachineId id, const wire::Card& card);
   [[nodiscard]] std::size_t names() const { return machines_.size(); }
   [[nodiscard]] std::size_t vacancies() const { return vacancies_.size(); }
+  [[nodiscard]] const std::deque<wire::MachineId>& vacant_names() const { return vacancies_; }
   void add_predecessor(Incarnation agent) { predecessors_.push_back(agent); }
   /// Whether it is this agent, or an earlier one with the same ledger.
   [[nodiscard]] bool is_of_this_post(Incarnation agent) {

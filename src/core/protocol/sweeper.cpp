@@ -43,6 +43,16 @@ void Sweeper::tick() {
   }
 }
 
+void Sweeper::brief(const Endpoint& survivor) {
+  for (const wire::MachineId name : directory_.vacant_names()) tell_of_vacancy(survivor, name);
+}
+
+void Sweeper::tell_of_vacancy(const Endpoint& endpoint, wire::MachineId name) {
+  if (!endpoint.session) return;
+  environment_.host.acquaint(*endpoint.session,
+                             {.kind = wire::ReportKind::vacancy, .peer = {name, {}}});
+}
+
 bool Sweeper::is_short_of_names() const {
   const std::size_t many =
       std::min(directory_.job_size() + strangers_kept, wire::machine_limit - names_in_a_sweep);
@@ -83,7 +93,10 @@ MachineSet Sweeper::machines_in_use() const {
 }
 
 void Sweeper::forget(Machine& machine) {
-  endpoints_.for_each([&](Endpoint& endpoint) { endpoint.message_holders.erase(machine.id); });
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    endpoint.message_holders.erase(machine.id);
+    tell_of_vacancy(endpoint, machine.id);
+  });
   ledger_.note_vacancy(machine);
   directory_.vacate(machine);
 }

@@ -6,6 +6,8 @@
 //   for the name once it has dismissed it from every context.
 // - In a completion. It reads that before any later one, which might give the name a new meaning.
 // - In an event. Such a machine is `named_for_good`.
+//
+// A library also remembers incarnations by these names, so it is told of each that is given back.
 #pragma once
 
 #include "core/membership/ledger.hpp"
@@ -24,6 +26,8 @@ class Sweeper {
         puller_(puller) {}
 
   void tick();
+  /// The last agent may have died before it could tell of the names that it had given back.
+  void brief(const Endpoint& survivor);
 
  private:
   [[nodiscard]] bool is_short_of_names() const;
@@ -31,6 +35,7 @@ class Sweeper {
   [[nodiscard]] bool is_long_gone(const Machine& machine) const;
   [[nodiscard]] MachineSet machines_in_use() const;
   void forget(Machine& machine);
+  void tell_of_vacancy(const Endpoint& endpoint, wire::MachineId name);
 
   Environment& environment_;
   Directory& directory_;

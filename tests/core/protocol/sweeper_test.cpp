@@ -57,6 +57,15 @@ TEST_F(LastName, IsFreeUnderTheNextAgentToo) {
   receive();
 }
 
+TEST_F(LastName, IsReportedFreeToTheLibraryByBothAgents) {
+  const std::vector names{receive().machine};
+  EXPECT_TRUE(world.rank(0).vacancies.empty());
+  end_first_job();
+  EXPECT_EQ(world.rank(0).vacancies, names);
+  world.crash(0, true);
+  EXPECT_EQ(world.replace_agent(0).attach({0}, true)->vacancies, names);
+}
+
 TEST_F(LastName, IsKeptWhileAMessageWaits) {
   end_first_job();
   EXPECT_FALSE(name_is_free());

@@ -193,6 +193,11 @@ void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
   hold_back(process, [&process, report] { process.on_report(report); });
 }
 
+void Agent::acquaint(core::SessionId session, const wire::PeerReport& report) {
+  if (report.kind == wire::ReportKind::vacancy)
+    process_of(session).vacancies.push_back(report.peer.machine);
+}
+
 void Agent::hold_back(Process& process, Action report) {
   holdups_.at(&process).reports.emplace_back(
       [&process, report = std::move(report), made = world_.moment()] {

@@ -128,6 +128,7 @@ class Agent final : core::Host, Station {
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
   void announce(core::SessionId session, const wire::PeerReport& report) override;
+  void acquaint(core::SessionId session, const wire::PeerReport& report) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
   bool is_held_up(core::SessionId session) override;

@@ -113,6 +113,7 @@ class Process {
   std::map<wire::PeerId, Standing> standings;
   std::map<wire::RequestId, Operation*> pending;
   std::vector<wire::PeerReport> reports;
+  std::vector<wire::MachineId> vacancies;  ///< The names that it was told are free.
   Statistics last_statistics;
 
  private:
