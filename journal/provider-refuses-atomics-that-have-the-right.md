@@ -1,13 +1,14 @@
-# The provider refuses atomics that have the right
+# The provider refused atomics that had the right
 
-**How it showed.** `fi_atomic` on memory with only `FI_REMOTE_WRITE`, and `FI_ATOMIC_READ` on memory with only `FI_REMOTE_READ`, fail with `FI_EACCES`. Those are the rights that libfabric asks for.
+**How it showed.** `fi_atomic` on memory with only `FI_REMOTE_WRITE`, and `FI_ATOMIC_READ` on memory with only `FI_REMOTE_READ`, failed with `FI_EACCES`. Those are the rights that libfabric asks for.
 
 **Found by.** A tester of the client libraries.
 
-**Cause.** Each of Orrery's atomics both reads and writes, and so needs both rights.
+**Cause.** Each of Orrery's atomics both read and wrote, and so needed both rights.
 
-**Fix.** None yet. Exposing the memory with both rights would let a peer do what its owner has forbidden. A real fix needs a load, and updates that return nothing, in Orrery's own interface.
+**Fix.** Orrery has three more atomics. `load` stores nothing, and needs only the right to read. `accumulate` and `store` need only the right to write, and the target's agent
+leaves the value that it found out of its answer. The provider uses them. Exposing the memory with both rights would have let a peer do what its owner has forbidden.
 
-**Cost.** None.
+**Cost.** Three calls in the interface, and three modes of the access frame, which move those for contexts up.
 
-**Test.** `tests/cases/provider-refuses-atomics-that-have-the-right`, which is expected to fail.
+**Test.** The case, `OneSided.ALoadNeedsOnlyTheRightToRead` and `OneSided.UpdatesThatNeedOnlyTheRightToWriteTellNothing`.

@@ -288,6 +288,11 @@ orrery_request* orrery_swap(const orrery_group* group, orrery_remote target, uin
                             orrery_width width);
 orrery_request* orrery_compare_swap(const orrery_group* group, orrery_remote target,
                                     uint64_t expected, uint64_t value, orrery_width width);
+orrery_request* orrery_load(const orrery_group* group, orrery_remote source, orrery_width width);
+orrery_request* orrery_accumulate(const orrery_group* group, orrery_remote target, uint64_t addend,
+                                  orrery_width width);
+orrery_request* orrery_store(const orrery_group* group, orrery_remote target, uint64_t value,
+                             orrery_width width);
 
 /* Collectives. */
 

@@ -264,12 +264,17 @@ class Group {
   Request read(Remote source, Bytes buffer) const;
   /// Succeeds once the bytes are visible at the target.
   Request write(Remote target, ConstBytes data) const;
-  /// Atomics need `Access::read_write` and an aligned target. The completion's `immediate` is
-  /// the value from before.
+  /// Atomics need an aligned target. These three need `Access::read_write`, and the completion's
+  /// `immediate` is the value from before.
   Request fetch_add(Remote target, std::uint64_t addend, Width width = Width::bits64) const;
   Request swap(Remote target, std::uint64_t value, Width width = Width::bits64) const;
   Request compare_swap(Remote target, std::uint64_t expected, std::uint64_t value,
                        Width width = Width::bits64) const;
+  /// An atomic that needs only the right to read. The completion's `immediate` is the value.
+  Request load(Remote source, Width width = Width::bits64) const;
+  /// As `fetch_add` and `swap`, but they need only the right to write, and tell no value.
+  Request accumulate(Remote target, std::uint64_t addend, Width width = Width::bits64) const;
+  Request store(Remote target, std::uint64_t value, Width width = Width::bits64) const;
 
   /// Collectives block, and every member calls them in the same order. Once a member has been
   /// lost, they fail in this group for good: recover in a context that has had none yet.

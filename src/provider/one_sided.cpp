@@ -20,8 +20,12 @@ std::uint64_t load(const void* value, Width width) {
 }
 
 Request post(const Group& group, Remote target, const Atomic& atomic, Width width) {
-  if (atomic.operation == FI_ATOMIC_READ) return group.fetch_add(target, 0, width);
+  if (atomic.operation == FI_ATOMIC_READ) return group.load(target, width);
   const std::uint64_t operand = load(atomic.operand, width);
+  if (atomic.family == 0) {
+    return atomic.operation == FI_SUM ? group.accumulate(target, operand, width)
+                                      : group.store(target, operand, width);
+  }
   if (atomic.operation == FI_SUM) return group.fetch_add(target, operand, width);
   if (atomic.operation == FI_ATOMIC_WRITE) return group.swap(target, operand, width);
   return group.compare_swap(target, load(atomic.expected, width), operand, width);

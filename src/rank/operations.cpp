@@ -222,4 +222,16 @@ Request Group::compare_swap(Remote target, std::uint64_t expected, std::uint64_t
   return rank::atomic(*state_, AccessMode::compare_swap, target, width, value, expected);
 }
 
+Request Group::load(Remote source, Width width) const {
+  return rank::atomic(*state_, AccessMode::load, source, width, 0);
+}
+
+Request Group::accumulate(Remote target, std::uint64_t addend, Width width) const {
+  return rank::atomic(*state_, AccessMode::accumulate, target, width, addend);
+}
+
+Request Group::store(Remote target, std::uint64_t value, Width width) const {
+  return rank::atomic(*state_, AccessMode::store, target, width, value);
+}
+
 }  // namespace orrery

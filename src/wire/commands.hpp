@@ -87,6 +87,10 @@ enum class AccessMode : std::uint8_t {
   fetch_add,
   swap,
   compare_swap,
+  load,  ///< An atomic that changes nothing.
+  /// As `fetch_add` and `swap`, but these two don't tell what they found.
+  accumulate,
+  store,
   /// Ends the private context in `key` at the target: its receives there, and all sends to it, fail
   /// with `group_broken` and the operand as their value. Unlike a message, it takes no envelope.
   close_context,

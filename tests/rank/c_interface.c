@@ -121,6 +121,9 @@ static void test_one_sided(void) {
   CHECK(found_by(orrery_fetch_add(world, place, 5, ORRERY_BITS64)) == 10);
   CHECK(found_by(orrery_swap(world, place, 20, ORRERY_BITS32)) == 15);
   CHECK(found_by(orrery_compare_swap(world, place, 20, 30, ORRERY_BITS64)) == 20);
+  found_by(orrery_store(world, place, 25, ORRERY_BITS32));
+  found_by(orrery_accumulate(world, place, 5, ORRERY_BITS64));
+  CHECK(found_by(orrery_load(world, place, ORRERY_BITS64)) == 30);
   found_by(orrery_read(world, place, &value, sizeof value));
   MUST(orrery_barrier(world, &error));
   CHECK(value == 30 && *word == 30);

@@ -6,8 +6,17 @@ namespace orrery::core {
 namespace {
 
 Access needed_for(wire::AccessMode mode) {
-  if (mode == wire::AccessMode::read) return Access::read;
-  return mode == wire::AccessMode::write ? Access::write : Access::read_write;
+  using enum wire::AccessMode;
+  if (mode == read || mode == load) return Access::read;
+  return mode == write || mode == accumulate || mode == store ? Access::write : Access::read_write;
+}
+
+/// What an atomic leaves in place of the value that it found, if it stores anything.
+std::optional<std::uint64_t> next_value(const wire::AccessFrame& frame, std::uint64_t found) {
+  using enum wire::AccessMode;
+  const std::uint64_t expected = frame.length == 4 ? frame.expected & 0xffffffff : frame.expected;
+  if (frame.mode == load || (frame.mode == compare_swap && found != expected)) return std::nullopt;
+  return frame.operand + (frame.mode == fetch_add || frame.mode == accumulate ? found : 0);
 }
 
 /// The receiver no longer waits for what it asked on an earlier connection, so it might finish the
@@ -249,12 +258,9 @@ std::optional<Cause> Server::apply_atomic(Machine& machine, Endpoint& owner, wir
   std::uint64_t found = 0;
   if (!host.read(session, memory.address, writable_bytes_of(found).first(width)))
     return host.is_held_up(session) ? Cause::try_again : environment_.fault_in(session);
-  answer.value = found;
-  const std::uint64_t expected = width == 4 ? frame.expected & 0xffffffff : frame.expected;
-  const bool changes = frame.mode != wire::AccessMode::compare_swap || found == expected;
-  const std::uint64_t next =
-      frame.operand + (frame.mode == wire::AccessMode::fetch_add ? found : 0);
-  if (changes && !host.write(session, memory.address, bytes_of(next).first(width)))
+  if (needed_for(frame.mode) != Access::write) answer.value = found;
+  const std::optional<std::uint64_t> next = next_value(frame, found);
+  if (next && !host.write(session, memory.address, bytes_of(*next).first(width)))
     return fail_or_await_store(owner, {&machine, answer, frame.key, memory.address});
   links_.reply(machine, answer);
   return std::nullopt;

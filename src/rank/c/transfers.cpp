@@ -170,6 +170,20 @@ orrery_request* orrery_compare_swap(const orrery_group* group, orrery_remote tar
   return to_c(group->group.compare_swap(place_of(target), expected, value, from_c<Width>(width)));
 }
 
+orrery_request* orrery_load(const orrery_group* group, orrery_remote source, orrery_width width) {
+  return to_c(group->group.load(place_of(source), from_c<Width>(width)));
+}
+
+orrery_request* orrery_accumulate(const orrery_group* group, orrery_remote target, uint64_t addend,
+                                  orrery_width width) {
+  return to_c(group->group.accumulate(place_of(target), addend, from_c<Width>(width)));
+}
+
+orrery_request* orrery_store(const orrery_group* group, orrery_remote target, uint64_t value,
+                             orrery_width width) {
+  return to_c(group->group.store(place_of(target), value, from_c<Width>(width)));
+}
+
 orrery_cause orrery_barrier(const orrery_group* group, orrery_error* error) {
   return report(group->group.barrier(), error);
 }

@@ -172,6 +172,28 @@ TEST_F(OneSided, ABadKeyOrPlaceTouchesNothing) {
   EXPECT_TRUE(is_zero(memory));
 }
 
+TEST_F(OneSided, ALoadNeedsOnlyTheRightToRead) {
+  std::uint64_t word = 0x5'0000'0007;
+  with_region(one(word), Access::read, [&](Key key) {
+    EXPECT_EQ(cause_of(group.accumulate({receiver, key}, 1).wait()), Cause::access_denied);
+    EXPECT_EQ(cause_of(group.store({receiver, key}, 1).wait()), Cause::access_denied);
+    EXPECT_EQ(must(group.load({receiver, key}).wait()).immediate, 0x5'0000'0007);
+    EXPECT_EQ(must(group.load({receiver, key, 4}, Width::bits32).wait()).immediate, 5);
+    EXPECT_EQ(cause_of(group.load({receiver, key, 2}, Width::bits32).wait()), Cause::bad_argument);
+  });
+  EXPECT_EQ(word, 0x5'0000'0007);
+}
+
+TEST_F(OneSided, UpdatesThatNeedOnlyTheRightToWriteTellNothing) {
+  std::uint64_t word = 1;
+  with_region(one(word), Access::write, [&](Key key) {
+    EXPECT_EQ(cause_of(group.load({receiver, key}).wait()), Cause::access_denied);
+    EXPECT_EQ(must(group.store({receiver, key}, 0x5'0000'0007).wait()).immediate, 0);
+    EXPECT_EQ(must(group.accumulate({receiver, key}, -1, Width::bits32).wait()).immediate, 0);
+  });
+  EXPECT_EQ(word, self == receiver ? 0x5'0000'0006 : 1);
+}
+
 TEST_F(OneSided, NothingLandsOnceAWithdrawalHasReturned) {
   Buffer memory(4 * mebibyte);
   play(
