@@ -152,6 +152,40 @@ TEST_F(Messages, ClosingDeliversWhatWasInjected) {
   }
 }
 
+TEST_F(Messages, ClosingEndsWhatIsOutstandingAndFreesItsBuffers) {
+  auto early = std::make_unique<std::vector<std::uint32_t>>(numbered(1 << 20));
+  std::vector<std::uint32_t> posted(16);
+  must(fi_tsend(sender, early->data(), early->size() * 4, {}, to, 1, {}));
+  must(fi_trecv(sender, posted.data(), 64, {}, FI_ADDR_UNSPEC, 2, 0, {}));
+  sender.endpoint.reset();
+  early.reset();
+  EXPECT_TRUE(sender.is_quiet());
+
+  std::vector<std::uint32_t> late(1 << 20);
+  const auto answer = numbered(16);
+  if (fi_trecv(receiver, late.data(), late.size() * 4, {}, from, 1, 0, {}) == 0) {
+    EXPECT_NE(receiver.next().err, 0);
+  }
+  if (fi_tsend(receiver, answer.data(), 64, {}, from, 2, {}) == 0) {
+    EXPECT_NE(receiver.next().err, 0);
+  }
+  EXPECT_THAT(posted, testing::Each(0));
+}
+
+TEST_F(Messages, ThoseUnderWayOutliveTheRemovalOfTheirAddress) {
+  const auto out = numbered(1 << 20);
+  std::vector<std::uint32_t> in(out.size());
+  std::array positions{to, from};
+  must(fi_trecv(receiver, in.data(), in.size() * 4, {}, from, 1, 0, {}));
+  must(fi_av_remove(receiver.addresses.get(), &positions[1], 1, 0));
+  must(fi_tsend(sender, out.data(), out.size() * 4, {}, to, 1, {}));
+  must(fi_av_remove(sender.addresses.get(), positions.data(), 1, 0));
+  const Entry entry = receiver.next();
+  EXPECT_EQ(std::tuple(entry.err, entry.source), std::tuple(0, FI_ADDR_NOTAVAIL));
+  EXPECT_EQ(sender.next().err, 0);
+  EXPECT_EQ(in, out);
+}
+
 TEST_F(Messages, ThreadsShareEndpointsAndQueues) {
   constexpr std::size_t threads = 4;
   constexpr std::size_t each = 2000;
