@@ -7,7 +7,7 @@
 **Cause.** The members of a new window agree through Open MPI's collectives, which know of no loss on that path.
 
 **Fix.** Those collectives are nonblocking now, and are abandoned once the windows' exchange has lost a member. Every member starts all of them in any case, so they stay in step.
-The exchange knows only ranks that have shared a window with this one: see [what is left](mpi-first-window-hangs-after-a-loss.md).
+The exchange knows only ranks that have shared a window with this one: see [the first window](mpi-first-window-hangs-after-a-loss.md).
 
 **Cost.** An abandoned collective keeps its buffer and its communicator for good.
 

@@ -115,9 +115,11 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   set_parameter(environment, "coll_orrery_one_job", "1");
   if (plan.mpi_components) add_components(*plan.mpi_components, environment);
   runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
-  // Windows then wait out a cut, as Open MPI's messages do. A death ends the job anyway.
-  if (!runs_over_orrery(plan) && plan.options.on_failure == FailurePolicy::stop) {
-    set_parameter(environment, "osc_orrery_patient", "1");
+  // Where a death ends the job anyway, windows wait out a cut, as Open MPI's messages do. Elsewhere
+  // they must see a loss that those messages don't.
+  if (!runs_over_orrery(plan)) {
+    const bool stops = plan.options.on_failure == FailurePolicy::stop;
+    set_parameter(environment, stops ? "osc_orrery_patient" : "osc_orrery_lookout", "1");
   }
   if (plan.options.machines == 1) do_without_tcp(environment);
 }

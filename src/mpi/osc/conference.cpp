@@ -27,7 +27,8 @@ bool has_ended(MPI_Request request) {
 
 }  // namespace
 
-Conference::Conference(Service* service, MPI_Comm comm) : service_(service), comm_(comm) {
+Conference::Conference(Service* service, Lookout* lookout, MPI_Comm comm)
+    : service_(service), lookout_(lookout), comm_(comm) {
   for (int rank = 0; rank < ompi_comm_size(comm); ++rank) {
     members_.push_back(
         std::bit_cast<ProcessName>(ompi_group_get_proc_name(comm->c_local_group, rank)));
@@ -35,6 +36,7 @@ Conference::Conference(Service* service, MPI_Comm comm) : service_(service), com
 }
 
 bool Conference::has_lost_one() const {
+  if (lookout_ != nullptr && lookout_->misses_any(members_)) return true;
   if (service_ == nullptr) return false;
   const Service::Lock held = service_->lock();
   return service_->has_lost_any(members_);

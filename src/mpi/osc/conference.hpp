@@ -1,8 +1,8 @@
 // The collectives with which the members of a communicator make a window.
 //
 // On Open MPI's own transports those wait for ever for a lost member. So they are nonblocking, and
-// are abandoned once the exchange has lost one. Every member starts all of them in any case, so
-// that one which has seen no loss finds the others' parts, and their error.
+// are abandoned once the exchange or the lookout has lost one. Every member starts all of them in
+// any case, so that one which has seen no loss finds the others' parts, and their error.
 //
 // They are made of plain messages. Open MPI matches its own nonblocking collectives by the order in
 // which they start, and a pending MPI_Comm_idup starts some at any time.
@@ -10,6 +10,7 @@
 
 #include <vector>
 
+#include "mpi/osc/lookout.hpp"
 #include "mpi/osc/open_mpi.hpp"
 #include "mpi/osc/service.hpp"
 
@@ -17,12 +18,11 @@ namespace orrery::mpi::osc {
 
 class Conference {
  public:
-  /// Without a service, no loss is seen.
-  Conference(Service* service, MPI_Comm comm);
+  /// Either may be null, and then sees no loss.
+  Conference(Service* service, Lookout* lookout, MPI_Comm comm);
 
   [[nodiscard]] const std::vector<ProcessName>& members() const { return members_; }
   [[nodiscard]] int own_rank() const { return ompi_comm_rank(comm_); }
-  /// Of the members that have had a window with this one before.
   [[nodiscard]] bool has_lost_one() const;
 
   // These leave their results alone if they fail.
@@ -40,6 +40,7 @@ class Conference {
   [[nodiscard]] bool await(MPI_Request request) const;
 
   Service* service_;
+  Lookout* lookout_;
   MPI_Comm comm_;
   std::vector<ProcessName> members_;
 };

@@ -95,10 +95,10 @@ int open_window(Service& service, const std::vector<Card>& cards, const Conferen
 
 }  // namespace
 
-tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, MPI_Comm comm,
-                                                         Wish& wish) {
+tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, Lookout* lookout,
+                                                         MPI_Comm comm, Wish& wish) {
   auto module = std::make_unique<Module>();
-  const Conference conference(service, comm);
+  const Conference conference(service, lookout, comm);
   std::vector<Card> cards;
   int error = gather_cards(conference, prepare(service, *module, wish), cards);
   if (wish.flavor == MPI_WIN_FLAVOR_SHARED) {

@@ -1,6 +1,7 @@
 // A window as Open MPI holds it.
 #pragma once
 
+#include "mpi/osc/lookout.hpp"
 #include "mpi/osc/memory.hpp"
 #include "mpi/osc/window.hpp"
 
@@ -33,7 +34,7 @@ struct Wish {
 
 /// Collective. It fails at every member if it does at one, as for a null `service`. Sets
 /// `wish.base`.
-tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, MPI_Comm comm,
-                                                         Wish& wish);
+tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, Lookout* lookout,
+                                                         MPI_Comm comm, Wish& wish);
 
 }  // namespace orrery::mpi::osc

@@ -264,6 +264,26 @@ void long_stop() {
   require(rank != 1 || window.values[0] == size);
 }
 
+/// Rank 1 is stopped for as long, but has been back for a good while when the first window is made.
+void early_stop() {
+  pid_t stopped = ::getpid();
+  MPI_Bcast(&stopped, 1, MPI_INT, 1, MPI_COMM_WORLD);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) {
+    ::kill(stopped, SIGSTOP);
+    std::this_thread::sleep_for(5s);
+    ::kill(stopped, SIGCONT);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  std::this_thread::sleep_for(4s);
+  Window<long> window(1);
+  MPI_Win_fence(0, window);
+  const long one = 1;
+  MPI_Accumulate(&one, 1, MPI_LONG, 1, 0, 1, MPI_LONG, MPI_SUM, window);
+  MPI_Win_fence(0, window);
+  require(rank != 1 || window.values[0] == size);
+}
+
 /// The rank has had no window yet.
 void cleared_environment() {
   ::clearenv();
@@ -289,17 +309,12 @@ void own_join() {
 #endif
 
 const std::map<std::string, void (*)()> corners{
-    {"audits", audits},
-    {"signs", signs},
-    {"overtaking", overtaking},
-    {"no_calls", no_calls},
-    {"threads", threads},
-    {"pairs", pairs},
-    {"shared", shared},
-    {"mistakes", mistakes},
-    {"leftovers", leftovers},
-    {"long_stop", long_stop},
-    {"cleared_environment", cleared_environment},
+    {"audits", audits},         {"signs", signs},
+    {"overtaking", overtaking}, {"no_calls", no_calls},
+    {"threads", threads},       {"pairs", pairs},
+    {"shared", shared},         {"mistakes", mistakes},
+    {"leftovers", leftovers},   {"long_stop", long_stop},
+    {"early_stop", early_stop}, {"cleared_environment", cleared_environment},
 #ifdef JOINS
     {"own_join", own_join},
 #endif

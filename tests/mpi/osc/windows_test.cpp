@@ -99,6 +99,14 @@ TEST(MpiWindowsByDefault, DoSoBehindAScriptToo) {
   EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(4));
 }
 
+TEST(MpiWindowsByDefault, AStopThatIsOverSpoilsNoFirstWindow) {
+  Command job(orrery_run(std::string(two_by_two) + " --on-failure continue",
+                         {WINDOW_CORNERS, "early_stop"}),
+              {{"ORRERY_ALLOW_STOPPED", "off"}});
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(4));
+}
+
 #ifdef OTHER_VERSION
 /// The launcher takes any library whose name begins like Open MPI's for the program's MPI.
 TEST(AnotherOpenMpi, RunsWithoutTheComponentsAndTheLauncherSaysSo) {
