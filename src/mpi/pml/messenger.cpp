@@ -7,6 +7,12 @@
 #include "wire/contexts.hpp"
 
 namespace orrery::mpi::pml {
+namespace {
+
+/// The rest of the endpoint's requests are for probes, and for what the ranks tell each other.
+constexpr std::size_t most_transfers = wire::request_limit - 4096;
+
+}  // namespace
 
 /// Holds the lock, and afterwards completes the transfers that have ended meanwhile.
 class Messenger::Visit {
@@ -118,6 +124,8 @@ Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
   auto posted = Transfer::Posted::ended;
   if (transfer.communicator().refuses(transfer.call().peer, transfer.call().tag, *peers_)) {
     transfer.abandon(error_of_loss);
+  } else if (under_way_.size() >= most_transfers) {
+    posted = Transfer::Posted::no_room;
   } else {
     posted = transfer.post(++last_serial_);
   }
@@ -186,7 +194,9 @@ Request Messenger::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
 
 bool Messenger::wind_down() {
   const Visit visit(*this);
-  take_news();
+  // Otherwise each batch of cancelled receives would cost a walk over all the rest.
+  while (collect()) {
+  }
   if (under_way_.empty() && !peers_->notifying()) return false;
   for (Transfer* transfer : under_way_) {
     if (!transfer->sending()) transfer->cancel(*peers_);
@@ -211,7 +221,7 @@ const Communicator* Messenger::find(std::uint32_t number) const {
   return real ? found->second.get() : nullptr;
 }
 
-void Messenger::collect() {
+bool Messenger::collect() {
   std::array<std::uint64_t, 64> cookies;  // NOLINT(*-member-init): it is filled at once.
   const std::size_t count = endpoint_.take_finished(cookies);
   // A loss is reported before what it has failed, so it is known by the time that those end.
@@ -220,6 +230,7 @@ void Messenger::collect() {
     auto* transfer = reinterpret_cast<Transfer*>(cookie);
     if (under_way_.contains(transfer) && transfer->settle()) end(*transfer);
   }
+  return count == cookies.size();
 }
 
 void Messenger::take_news() {

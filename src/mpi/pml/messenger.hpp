@@ -62,8 +62,9 @@ class Messenger {
 
   // These are called under the lock.
   [[nodiscard]] const Communicator* find(std::uint32_t number) const;
-  /// Takes in the news, and ends the transfers that have finished.
-  void collect();
+  /// Takes in the news, and ends a batch of the transfers that have finished. Returns whether the
+  /// batch was full.
+  bool collect();
   void take_news();
   void serve(const Recall& recall);
   void serve(const Rejection& rejection);

@@ -39,6 +39,7 @@ Peers::Peers(const Endpoint& endpoint, Group world)
 Peers::News Peers::take_news() {
   News news;
   while (!outgoing_.empty() && outgoing_.front().send.test()) outgoing_.pop_front();
+  send_notices();
   rejected_.remove_if([](Rejected& rejected) { return is_confirmed(rejected.confirmation); });
   for (bool more = !isolated_; more;) {
     const bool heard = listening_.test();
@@ -132,8 +133,19 @@ void Peers::listen() {
 
 /// This is no buffer-only send, as the program's own may have used up the budget for those.
 void Peers::notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate) {
-  Notice& notice = outgoing_.emplace_back(Notice{{bytes.begin(), bytes.end()}, {}});
-  notice.send = world_.send(rank, tag, std::span(notice.bytes), {.immediate = immediate});
+  unsent_.push_back({rank, tag, immediate, {bytes.begin(), bytes.end()}, {}});
+  send_notices();
+}
+
+/// Another rank waits for each, so one that finds no room is tried again, ahead of the rest.
+void Peers::send_notices() {
+  for (; !unsent_.empty(); unsent_.pop_front()) {
+    Notice& notice = unsent_.front();
+    notice.send = world_.send(notice.to, notice.tag, std::span(notice.bytes),
+                              {.immediate = notice.immediate});
+    if (notice.send.refused() && notice.send.wait().error().cause == Cause::try_again) return;
+    outgoing_.push_back(std::move(notice));
+  }
 }
 
 }  // namespace orrery::mpi::pml

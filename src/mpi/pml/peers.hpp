@@ -62,7 +62,7 @@ class Peers {
   /// For an `Assembly`. The request ends with the other's value as its immediate.
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
   /// Whether something that this rank had to tell another is still on its way.
-  [[nodiscard]] bool notifying() const { return !outgoing_.empty(); }
+  [[nodiscard]] bool notifying() const { return !unsent_.empty() || !outgoing_.empty(); }
 
  private:
   void take_notice(News& news);
@@ -70,8 +70,12 @@ class Peers {
   void lose_all(News& news);
   void listen();
   void notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate);
+  void send_notices();
 
   struct Notice {
+    Rank to;
+    Tag tag;
+    std::uint64_t immediate;
     std::vector<std::byte> bytes;
     Request send;
   };
@@ -87,6 +91,7 @@ class Peers {
   bool any_lost_ = false;
   bool isolated_ = false;  ///< The others have given up this rank.
   std::set<std::pair<Rank, Rank>> cuts_;
+  std::deque<Notice> unsent_;
   std::deque<Notice> outgoing_;
   std::list<Rejected> rejected_;
   std::vector<std::byte> incoming_;
