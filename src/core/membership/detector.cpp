@@ -127,8 +127,8 @@ void Detector::ask_to_be_looked_at(bool overdue) {
     flood(self, ++news_version_, hop_limit, overdue);
 }
 
-void Detector::announce_departure(wire::Slot slot) {
-  directory_.self().departures.note(slot, false);
+void Detector::announce_departure(wire::Slot slot, bool refilled) {
+  directory_.self().departures.note(slot, refilled);
   pass_on_new_departures(directory_.self());
 }
 

@@ -36,7 +36,7 @@ class Detector {
   /// One of them may be about to.
   void ask_to_be_looked_at(bool overdue);
   /// One of them has left, which matters to the others only if they lose this machine.
-  void announce_departure(wire::Slot slot);
+  void announce_departure(wire::Slot slot, bool refilled);
   /// For every echo to say: the endpoints that have failed lately or are overdue, and the oldest
   /// sign of life among the others.
   void tell_of_endpoints(std::vector<FailureList::Entry> failures,

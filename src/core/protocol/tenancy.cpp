@@ -335,7 +335,7 @@ void Tenancy::tell_of_leave(Seat& seat) {
       witnesses_.insert(machine->id);
       links_.want(*machine);
     }
-    detector_.announce_departure(seat.member.slot);
+    detector_.announce_departure(seat.member.slot, seat.member.generation > 0);
   }
   seat.endpoint->leave_notice = links_.tell_all_at_leisure(seat.member);
 }
