@@ -9,6 +9,8 @@ constexpr Duration stall_limit = 4400ms;
 constexpr Duration least_stall = 300ms;
 /// TCP answers a dial within a round trip, however busy the agent there is.
 constexpr Duration dial_patience = 100ms;
+/// A dial may have been reset, and a tick is all the time that a transfer has to spare.
+constexpr std::uint8_t prompt_redials = 3;
 constexpr std::uint32_t ticks_before_trim = 40;
 /// So few can all be told at once.
 constexpr std::size_t few_machines = 64;
@@ -36,16 +38,20 @@ void Links::open(Machine& machine, Instant since) {
   machine.link.state = LinkState::opening;
   machine.link.stall = {.missed = environment_.now - wanted_at, .began_at = environment_.now};
   if (machine.link.stall.missed >= Lease::suspicion_age) machine.link.stall.note_silence();
+  machine.link.prompt_redials_left = prompt_redials;
   observer_.link_opening(machine);
   connect(machine);
 }
 
 void Links::reconnect(Machine& machine) {
   if (!machine.link.wanted()) return;
-  const bool was_up = machine.link.connection == ConnectionState::up;
+  Link& link = machine.link;
+  const ConnectionState before = link.connection;
   disconnect(machine);
-  // A dial that failed is repeated by the tick, so that a refusal can't make this spin.
-  if (was_up) connect(machine);
+  // Further dials that fail are repeated by the tick, so that a refusal can't make this spin.
+  const bool repeats = before == ConnectionState::dialling && link.prompt_redials_left > 0;
+  if (repeats) --link.prompt_redials_left;
+  if (repeats || before == ConnectionState::up) connect(machine);
 }
 
 void Links::replace_stuck_lanes(Machine& machine) {
@@ -254,6 +260,7 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   }
   link.evictions.connected(hello);
   link.connection = ConnectionState::up;
+  link.prompt_redials_left = prompt_redials;
   link.black_hole.connected();
   link.outward.start_over();
   link.inward.start_over();

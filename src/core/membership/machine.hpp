@@ -35,6 +35,8 @@ struct Member {
   /// An address has named it under a start that has yet to be met, so it shares no earlier one's
   /// loss.
   bool foretold = false;
+  /// It has left, and so have all its successors up to this one.
+  std::optional<Incarnation> last_leaver;
 
   [[nodiscard]] bool can_be_lost() const {
     return state == wire::MemberState::present && lost == Cause::none && !foretold;
@@ -106,6 +108,7 @@ struct Link {
   bool deferred = false;   ///< All that it has to send is waiting for a turn.
   bool unawaited = false;  ///< For the next acknowledgement.
   Urgency acknowledgement = Urgency::none;
+  std::uint8_t prompt_redials_left = 0;
   std::uint32_t epoch = 0;
   std::uint32_t connection_number = 0;
   std::uint64_t received = 0;

@@ -23,6 +23,15 @@ auto sent_past(const Machine& machine, std::uint64_t position) {
   };
 }
 
+void note_last_leaver(Machine& machine, wire::Slot slot, std::uint16_t generation) {
+  Member& member = machine.make_member(slot);
+  const Incarnation leaver = wire::incarnation_of(machine.card, slot, generation);
+  if (member.state == MemberState::left &&
+      !wire::is_later(member.last_leaver.value_or(member.incarnation), leaver)) {
+    member.last_leaver = leaver;
+  }
+}
+
 /// Orphans come first, and keep their order, as their senders came before the present one.
 void sort_into_send_order(std::vector<Kept>& messages) {
   std::ranges::stable_sort(messages, {}, [](const Kept& message) {
@@ -64,6 +73,7 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
   if (frame.state == MemberState::left_under_predecessor)
     return receive_inherited_leave(machine, frame);
   if (cause_of(frame.state) == Cause::bad_rank) return false;
+  mourn_skipped_successor(machine, frame.slot, frame.generation);
   update(machine, frame.slot,
          {.incarnation = wire::incarnation_of(machine.card, frame.slot, frame.generation),
           .life = frame.life,
@@ -71,7 +81,20 @@ bool Losses::receive(Machine& machine, const wire::MemberFrame& frame) {
           .successor_due = frame.state == MemberState::left && frame.successor_due != 0});
   if (Member& member = machine.members[frame.slot.value]; member.state == MemberState::left)
     member.failed_for_good |= frame.failed_for_good != 0;
+  if (frame.state == MemberState::left) note_last_leaver(machine, frame.slot, frame.generation);
   return true;
+}
+
+/// A roster names every start that has left. So one that it skips after a leaver has died.
+void Losses::mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uint16_t generation) {
+  const Member& member = machine.make_member(slot);
+  if (member.state != MemberState::left || !directory_.is_rank({machine.id, slot})) return;
+  const Incarnation last = member.last_leaver.value_or(member.incarnation);
+  const Incarnation next = wire::is_start_under(machine.card, last)
+                               ? wire::successor_of(last)
+                               : wire::incarnation_of(machine.card, slot, 0);
+  if (wire::is_later(wire::incarnation_of(machine.card, slot, generation), next))
+    update(machine, slot, {next, member.life, MemberState::dead});
 }
 
 void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
@@ -143,6 +166,7 @@ bool Losses::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) 
   // The new agent may not know of a restart that was announced to its predecessor.
   if (member.state == MemberState::left && frame.successor_due != 0)
     expect_successor({machine.id, frame.slot}, true);
+  note_last_leaver(machine, frame.slot, frame.generation);
   return true;
 }
 
@@ -150,6 +174,10 @@ bool Losses::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) 
 bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
   const Member& member = machine.make_member(frame.slot);
   if (member.state == MemberState::unknown) return true;
+  const std::uint16_t last = frame.generation;
+  mourn_skipped_successor(machine, frame.slot,
+                          last - std::min<std::uint16_t>(last, frame.predecessors));
+  note_last_leaver(machine, frame.slot, last);
   const auto follows_member = [&] {
     return wire::is_later(wire::incarnation_of(machine.card, frame.slot, frame.generation),
                           member.incarnation);
@@ -160,7 +188,9 @@ bool Losses::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
   }
   frame.state = MemberState::left;
   frame.successor_due = 1;
-  return receive(machine, frame);
+  if (!receive(machine, frame)) return false;
+  note_last_leaver(machine, frame.slot, last);
+  return true;
 }
 
 /// For a peer that has left.

@@ -84,6 +84,7 @@ class Losses {
   bool awaits_word_of(wire::PeerId peer);
   void expect_successor(wire::PeerId peer, bool due);
   void note_bygone_leavers(Endpoint& survivor);
+  void mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void note_departure(wire::PeerId leaver, bool refilled);
   void believe_departures(Machine& machine);
   void succeed_leaver(wire::PeerId peer, const Member& successor);

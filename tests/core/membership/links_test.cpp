@@ -19,6 +19,17 @@ TEST(Links, TheFirstBlockOverALongLinkStartsWithAWindowToMatch) {
   }
 }
 
+TEST(Links, ADialThatIsResetIsRepeatedAtOnce) {
+  Simulated world({.machines = 2});
+  world.talk(world.rank(0), world.rank(1));
+  world.run_for(1s);
+  const Site dialler =
+      world.agent(0).card().incarnation < world.agent(1).card().incarnation ? 0 : 1;
+  const Operation& send = world.rank(0).send(world.rank(1).id(), {});
+  for (int count = 0; count < 3; ++count) world.reset_a_connection(dialler);
+  EXPECT_EQ(world.outcome(send, 2ms), Cause::none);
+}
+
 TEST(Links, IdleLinksTakeTurnsToHearThatRanksHaveLeft) {
   constexpr Site machines = 200;
   Simulated world({.machines = machines});

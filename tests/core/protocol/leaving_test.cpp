@@ -309,6 +309,60 @@ TEST(UnlinkedLeaver, DoesNotHideItsSuccessor) {
   EXPECT_EQ(world.outcome(wildcard), Cause::peer_unreachable);
 }
 
+/// Machine 5 hears of the successor's leave from others, and then gives machine 0 up.
+TEST(UnlinkedLeaver, DoesNotHideThatItsPredecessorDied) {
+  Simulated world({.machines = 12});
+  const Operation& wildcard = world.rank(5).receive(wire::any_peer, {});
+  world.cut({0}, {5});
+  world.kill(world.rank(0));
+  world.run_for(10ms);
+  world.agent(0).attach({0})->leave();
+  EXPECT_EQ(world.outcome(wildcard), Cause::peer_unreachable);
+}
+
+/// Rank 0 has heard rank 1 leave. Its successors come and go behind a cut that ends the link.
+class HiddenSuccessors : public testing::Test {
+ protected:
+  HiddenSuccessors() {
+    world.talk(world.rank(1), world.rank(0));
+    EXPECT_EQ(world.outcome(world.rank(1).leave()), Cause::none);
+    cut = &world.cut({1});
+  }
+  void leave(Process* successor) { EXPECT_NE(world.outcome(successor->leave()), Cause::timed_out); }
+  void heal() {
+    world.run_for(5s);
+    world.heal(*cut);
+    world.run_for(2s);
+  }
+
+  Simulated world{{.machines = 2}};
+  const Operation& wildcard = world.rank(0).receive(wire::any_peer, {.tag = {1}});
+  Outage* cut = nullptr;
+};
+
+TEST_F(HiddenSuccessors, OneThatDiedIsMournedThoughTheNextHasLeft) {
+  world.kill(*world.restart_leaver(world.rank(1)));
+  world.run_for(10ms);
+  leave(world.agent(1).attach({0}));
+  heal();
+  EXPECT_TRUE(wildcard.ended_with(Cause::peer_died));
+}
+
+TEST_F(HiddenSuccessors, OneThatDiedIsMournedThoughTheNextLives) {
+  world.kill(*world.restart_leaver(world.rank(1)));
+  world.run_for(10ms);
+  world.agent(1).attach({0});
+  heal();
+  EXPECT_TRUE(wildcard.ended_with(Cause::peer_died));
+}
+
+TEST_F(HiddenSuccessors, NoneThatLeftIsMourned) {
+  for (int count = 0; count < 3; ++count) leave(world.restart_leaver(world.rank(1)));
+  world.restart_leaver(world.rank(1));
+  heal();
+  EXPECT_FALSE(wildcard.done());
+}
+
 TEST(LeavingAtTheEnd, NoAgentExitsWhileAnotherWaitsForItsAcknowledgement) {
   for (const bool same_job : {true, false}) {
     for (std::uint64_t seed = 0; seed < 20; ++seed) {
