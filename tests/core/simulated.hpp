@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/checks/checked_world.hpp"
+#include "sim/checks/open_bugs.hpp"
 
 namespace orrery::sim {
 
@@ -11,7 +12,11 @@ namespace orrery::sim {
 class Simulated : public CheckedWorld {
  public:
   using CheckedWorld::CheckedWorld;
-  ~Simulated() { EXPECT_EQ(verdict(), ""); }
+  ~Simulated() {
+    verdict();
+    EXPECT_EQ(timeline.violation(), "");
+    for (const auto& [bug, how] : timeline.open_bugs()) EXPECT_TRUE(meets.contains(bug)) << how;
+  }
 
   /// Runs until the operation has ended, and says how.
   Cause outcome(const Operation& operation, Duration limit = 5s) {
@@ -32,6 +37,9 @@ class Simulated : public CheckedWorld {
     for (wire::Slot slot; slot.value < ranks_per_machine; ++slot.value) successor.attach(slot);
     return successor;
   }
+
+  /// The open bugs that the test can't keep clear of. Any other fails it.
+  std::set<std::string_view> meets;
 };
 
 /// Acknowledges everything that the process has been told.

@@ -81,6 +81,99 @@ TEST_F(Checks, APeersDeathDoesNotExplainABadBuffer) {
   EXPECT_THAT(world.verdict(), HasSubstr("bad_buffer for no reason"));
 }
 
+TEST_F(Checks, AResetEarnsOnlyTheRoundTripsOfAFirstContact) {
+  Operation& receive = transfer(8);
+  world.reset_a_connection(0);
+  pretend_it_took(receive, 52ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+}
+
+TEST_F(Checks, ABadArgumentDoesNotExplainItself) {
+  world.rank(0).send(world.rank(1).id(), {});
+  Operation& claim = world.rank(1).receive(world.rank(0).id(), {.mode = wire::ReceiveMode::claim});
+  world.run_for(1s);
+  Operation& receive = world.rank(1).try_claimed(claim, 8);
+  ASSERT_TRUE(receive.succeeded());
+  receive.report->cause = Cause::bad_argument;
+  world.failures.completed(receive);
+  EXPECT_THAT(world.verdict(), HasSubstr("bad_argument for no reason"));
+}
+
+TEST_F(Checks, ABadBufferForAnotherTagDoesNotExplainACancelledSend) {
+  world.rank(1).receive(world.rank(0).id(), {.tag = {1}, .unmapped = true});
+  Operation& send = world.rank(0).send(world.rank(1).id(), {});
+  world.run_for(1s);
+  world.kill(world.rank(1));
+  send.report->cause = Cause::cancelled;
+  world.failures.completed(send);
+  EXPECT_THAT(world.verdict(), HasSubstr("cancelled for no reason"));
+}
+
+TEST_F(Checks, ALateAttachExplainsAStopOnlyWhileItIsNews) {
+  world.crash(1, true);
+  Agent& agent = world.replace_agent(1);
+  world.run_for(4s);
+  const wire::PeerReport stop{.change = PeerChange::lost,
+                              .cause = Cause::peer_stopped,
+                              .peer = agent.attach({0}, true)->id()};
+  world.run_for(5s);
+  world.failures.announced(world.rank(0), stop);
+  EXPECT_EQ(world.verdict(), "");
+  world.run_for(1ms);
+  world.failures.announced(world.rank(0), stop);
+  EXPECT_THAT(world.verdict(), HasSubstr("falsely told"));
+}
+
+TEST_F(Checks, ADeathDoesNotExplainARestartThatNeverCame) {
+  Process& dead = world.rank(1);
+  world.kill(dead);
+  world.run_for(1s);
+  world.messages.announced(world.rank(0), {.change = PeerChange::restarted,
+                                           .peer = dead.id(),
+                                           .incarnation = wire::successor_of(dead.incarnation())});
+  EXPECT_THAT(world.verdict(), HasSubstr("never was"));
+}
+
+TEST_F(Checks, ADeadRanksClaimExplainsNoEnvelopePastTheCap) {
+  Process& dead = world.rank(1);
+  dead.receive(world.rank(0).id(), {.mode = wire::ReceiveMode::claim});
+  world.kill(dead);
+  world.run_for(1s);
+  ++world.agent(1).attach({0})->endpoint().claims_past_cap;
+  world.run_for(1s);
+  EXPECT_THAT(world.verdict(), HasSubstr("past the cap"));
+}
+
+TEST_F(Checks, AnEnvelopeMayNotOutlastItsRank) {
+  ++world.rank(1).endpoint().envelopes;
+  world.rank(1).leave();
+  world.run_for(1s);
+  EXPECT_THAT(world.verdict(), HasSubstr("still has envelopes"));
+}
+
+TEST_F(Checks, AHoldupGivesAnErrorNoTime) {
+  Process& rank = world.rank(1);
+  Operation& receive = rank.receive(world.rank(2).id(), {});
+  world.kill(world.rank(2));
+  std::erase(world.observers, &world.failures);
+  rank.holdups.emplace_back(world.now(), world.now() + 7s);
+  world.run_for(6s);
+  world.failures.posted(receive);
+  EXPECT_THAT(world.verdict(), HasSubstr("1.00 s late"));
+}
+
+TEST_F(Checks, AnOpenBugAccountsOnlyForWhatAHoldupHasPutOff) {
+  Operation& receive = transfer(8);
+  world.rank(1).holdups.emplace_back(receive.posted.time, receive.posted.time + 1s);
+  world.run_for(2s);
+  pretend_it_took(receive, 1100ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+  EXPECT_EQ(world.timeline.violation(), "");
+  pretend_it_took(receive, 1200ms);
+  world.verdict();
+  EXPECT_THAT(world.timeline.violation(), HasSubstr("promise 5"));
+}
+
 /// A leaver's messages come back when its loss is acknowledged, whether or not its successor's
 /// arrival has been. That acknowledgement allows a hole, and starts their clocks.
 TEST_F(Checks, AnAcknowledgedLossAllowsAHoleBeforeALeaversMessage) {

@@ -28,6 +28,7 @@ int main(int count, char** arguments) {
 
   sim::TrialResult total;
   std::uint64_t failures = 0;
+  std::uint64_t by_open_bugs = 0;
   std::uint64_t late_seeds = 0;
   for (const std::uint64_t end = plan.seed + seeds; plan.seed < end; ++plan.seed) {
     const sim::TrialResult result = sim::run_trial(plan);
@@ -37,6 +38,7 @@ int main(int count, char** arguments) {
     total.timings += result.timings;
     if (result.violation.empty()) continue;
     ++failures;
+    if (result.only_open_bugs) ++by_open_bugs;
     if (result.timings.late > 0) ++late_seeds;
     fmt::print("seed {}: {}\n", plan.seed, result.violation);
     std::fflush(stdout);
@@ -47,5 +49,6 @@ int main(int count, char** arguments) {
   fmt::print("{} apart, {} of them over it\n", timings.apart, timings.slow_apart);
   fmt::print("{} seeds, {} operations, {} faults, slowest error {} ms, {} failed\n", seeds,
              total.operations, total.faults, total.slowest_error / 1ms, failures);
+  if (by_open_bugs > 0) fmt::print("{} of those failed only by open bugs\n", by_open_bugs);
   return failures == 0 ? 0 : 1;
 }

@@ -12,8 +12,7 @@ constexpr Duration slow = 6s;
 class HeldUp : public testing::TestWithParam<std::size_t> {
  protected:
   HeldUp() {
-    // No bound holds for what needs the slow rank.
-    std::erase(world.observers, &world.progress);
+    world.meets = {late_transfers_in_holdups};
     world.talk(peer, rank);
     world.talk(rank, peer);
   }
@@ -173,6 +172,7 @@ TEST_P(HeldUp, NoSendSucceedsIntoABadBuffer) {
 }
 
 TEST_P(HeldUp, AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage) {
+  world.meets.insert(late_errors_in_holdups);
   rank.enroll(bystander.id(), {});
   ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
   ASSERT_EQ(world.outcome(bystander.send(rank.id(), {})), Cause::none);
@@ -188,6 +188,9 @@ INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
 TEST(Holdups, ASourceThatRefusesForLongCostsNoLongLink) {
   for (const Duration latency : {20ms, 30ms, 60ms}) {
     Simulated world({.machines = 2, .network = {.latency = latency}});
+    // These sockets are too small for such a link, so no block is in time, with or without a
+    // holdup.
+    std::erase(world.observers, &world.progress);
     Process& source = world.rank(0);
     Process& target = world.rank(1);
     world.talk(source, target);
@@ -258,6 +261,7 @@ TEST_P(StuckStore, LandsBeforeItsTargetIsBackFromAStop) {
 }
 
 TEST_P(StuckStore, LandsBeforeItEnds) {
+  world.meets = {late_transfers_in_holdups};
   world.run_for(slow);
   EXPECT_FALSE(store->done());
   EXPECT_EQ(world.outcome(*store, 2 * slow), Cause::none);

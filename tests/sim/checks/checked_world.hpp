@@ -16,12 +16,14 @@ class CheckedWorld : public World {
     observers = {&messages, &accesses, &failures, &leaves, &resources, &progress};
   }
 
-  /// Runs the checks that need hindsight. Returns the first violation, or nothing.
+  /// Runs the checks that need hindsight. Returns the first violation, or nothing. Those of open
+  /// bugs come last.
   const std::string& verdict(bool drained = false) {
     for (Observer* observer : observers) {
       if (timeline.violation().empty()) observer->conclude(drained);
     }
-    return timeline.violation();
+    const bool only_open_bugs = timeline.violation().empty() && !timeline.open_bugs().empty();
+    return only_open_bugs ? timeline.open_bugs().begin()->second : timeline.violation();
   }
 
   MessageCheck messages{*this};

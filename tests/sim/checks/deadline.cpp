@@ -1,6 +1,7 @@
 #include "sim/checks/deadline.hpp"
 
 #include "core/membership/neighbourhood.hpp"
+#include "sim/checks/open_bugs.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -67,6 +68,14 @@ Instant error_due(World& world, const Agent& listener, Instant since, const Agen
     due = std::max(due, pause.end + time_after_waking);
   }
   return due;
+}
+
+void blame_late_error(World& world, const Operation& operation, Instant at, Instant due,
+                      Instant behind_holdups) {
+  const std::string how =
+      fmt::format("promise 4: {} is {:.2f} s late", operation, seconds(at - due));
+  world.timeline.require(at <= behind_holdups, "{}", how);
+  if (at <= behind_holdups) world.timeline.show_open_bug(late_errors_in_holdups, how);
 }
 
 }  // namespace orrery::sim

@@ -20,4 +20,9 @@ inline constexpr Duration error_deadline = 5s;
 Instant error_due(World& world, const Agent& listener, Instant since,
                   const Agent* rank_agent = nullptr);
 
+/// For an error that is past `due` at `at`. The contract gives a holdup no time, so the run fails
+/// in any case. Up to `behind_holdups`, it does so by an open bug.
+void blame_late_error(World& world, const Operation& operation, Instant at, Instant due,
+                      Instant behind_holdups);
+
 }  // namespace orrery::sim

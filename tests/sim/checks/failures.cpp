@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "sim/checks/open_bugs.hpp"
+
 namespace orrery::sim {
 namespace {
 
@@ -11,6 +13,8 @@ using State = Process::State;
 constexpr Duration sweep_interval = 250ms;
 /// A job age that is behind by more than this has come from a clock that stood still.
 constexpr Duration harmless_lag = 100ms;
+/// Two machines that are in touch for this long have had each other's news.
+constexpr Duration time_for_news = least_gap;
 
 bool names_a_peer(const Operation& operation) {
   return operation.kind <= Kind::access && !operation.wildcard();
@@ -20,16 +24,12 @@ bool is_loss(Cause cause) {
   return cause >= Cause::peer_died && cause <= Cause::agent_lost;
 }
 
-/// Whether it took longer than is harmless to attach to a replacement agent.
-bool came_back_late(const Process& process) {
-  return process.survivor() &&
-         process.attached_at - process.agent().started_at() > harmless_silence;
-}
-
-/// Whether a replacement agent has waited for longer than that for a survivor, and still does.
-bool is_overdue(Agent& agent, wire::Slot slot, Instant now) {
-  return agent.card().replacements > 0 && now - agent.started_at() > harmless_silence &&
-         agent.occupant(slot) == nullptr && !agent.has_inherited_empty(slot);
+/// Whether the receive could have matched the message, for all that their ranks know.
+bool could_take(World& world, const Operation& receive, const Operation& send) {
+  if (receive.kind == Kind::receive_claimed) return receive.claim->report->value == send.number;
+  return receive.kind == Kind::receive && receive.receive_mode == wire::ReceiveMode::take &&
+         receive.owner->incarnation() == send.report->incarnation && receive.accepts_tag_of(send) &&
+         (receive.wildcard() || world.names(*receive.owner, receive.peer, *send.owner));
 }
 
 std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other) {
@@ -85,6 +85,10 @@ void FailureCheck::posted(Operation& operation) {
 
 void FailureCheck::completed(Operation& operation) {
   if (operation.wildcard()) check_wildcard(operation);
+  if (operation.kind == Kind::resolve && operation.succeeded()) {
+    addresses_[{&operation.owner->agent(), operation.report->peer}].push_back(
+        &world_.processes[operation.operand].agent());
+  }
   if (waits_.contains(&operation)) time_operation(operation);
   waits_.erase(&operation);
   world_.timeline.require(is_explained(operation), "promise 4: {} failed with {} for no reason",
@@ -107,18 +111,16 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
 }
 
 /// Until it has met a successor, an agent addresses the predecessor, be that dead or a zombie. But
-/// what names a foretold endpoint waits for that endpoint's own agent.
+/// a name that was given for an address under a later start stands for that start's endpoint.
 Agent& FailureCheck::addressee(Agent& here, wire::PeerId peer) {
-  core::Directory& directory = here.engine().directory();
-  const core::Member* member = directory.find(directory.peer_named(peer));
-  if (member != nullptr && member->foretold) {
-    return *std::ranges::find_if(world_.agents, [&](const Agent& agent) {
-      return wire::is_start_under(agent.card(), member->incarnation);
-    });
+  Agent& latest = world_.agent_named(here, peer.machine);
+  Agent* there = latest.card().original() ? &latest : &world_.agent_believed(here, peer.machine);
+  if (const auto named = addresses_.find({&here, peer}); named != addresses_.end()) {
+    for (Agent* start : named->second) {
+      if (start->card().succeeds(there->card())) there = start;
+    }
   }
-  const wire::MachineId machine = peer.machine;
-  Agent& latest = world_.agent_named(here, machine);
-  return latest.card().original() ? latest : world_.agent_believed(here, machine);
+  return *there;
 }
 
 void FailureCheck::time_operation(const Operation& operation) {
@@ -132,12 +134,9 @@ void FailureCheck::time_operation(const Operation& operation) {
 
   const Instant due = due_for(wait, operation);
   if (due == Instant::max()) return;
-  const Instant heard_by = operation.owner->hears_by(due);
-  if (heard_by != due && world_.now() <= heard_by) return;
-  if (!operation.owner->was_held_up(due - deadline, due))
-    slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
-  world_.timeline.require(world_.now() <= due, "promise 4: {} is {:.2f} s late for a lost peer",
-                          operation, seconds(world_.now() - due));
+  slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
+  if (world_.now() > due)
+    blame_late_error(world_, operation, world_.now(), due, due_behind_holdups(wait, operation));
 }
 
 void FailureCheck::update(Wait& wait, const Operation& operation) {
@@ -168,29 +167,42 @@ void FailureCheck::update(Wait& wait, const Operation& operation) {
       wait.for_rank && other->state == State::dead && other->leave_operation == nullptr;
 }
 
-/// A leave that is called in a holdup waits in its ring.
-Instant FailureCheck::leave_taken_at(const Process& leaver) const {
-  const Operation& leave = *leaver.leave_operation;
-  const bool waits = leave.posted.step == 0 && leaver.state == State::leaving &&
-                     leaver.was_held_up(world_.now(), world_.now());
-  return waits ? world_.now() : leave.called_at;
-}
-
 Instant FailureCheck::due_for(const Wait& wait, const Operation& operation) {
   const Agent& here = operation.owner->agent();
   const Instant due =
       wait.for_machine ? error_due(world_, here, *wait.for_machine) : Instant::max();
   if (!wait.for_rank) return due;
   // The contract sets no deadline for the news of a clean leave. It is given 5 s of calm.
-  const Process* other = wait.there->occupant(operation.peer.slot);
-  const bool left = !wait.rank_died && other->leave_operation != nullptr;
-  Instant calm = world_.outages.last_change(here.site(), wait.there->site());
-  // A transfer that rests is refused only when it asks again.
-  if (const auto& holdups = operation.owner->holdups; !holdups.empty())
-    calm = std::max(calm, std::min(holdups.back().second, world_.now()));
+  const Instant calm = world_.outages.last_change(here.site(), wait.there->site());
   const Instant since =
-      left ? std::max({*wait.for_rank, calm, leave_taken_at(*other)}) : *wait.for_rank;
+      leaver_of(wait, operation) ? std::max(*wait.for_rank, calm) : *wait.for_rank;
   return std::min(due, error_due(world_, here, since, wait.there));
+}
+
+/// Null unless the operation waits for the news of a leave.
+const Process* FailureCheck::leaver_of(const Wait& wait, const Operation& operation) {
+  if (!wait.for_rank || wait.rank_died) return nullptr;
+  const Process* other = wait.there->occupant(operation.peer.slot);
+  return other->leave_operation != nullptr ? other : nullptr;
+}
+
+/// A holdup keeps a rank's calls in their ring, a leave among them, and its reports at the agent.
+Instant FailureCheck::due_behind_holdups(Wait wait, const Operation& operation) {
+  const auto put_off = [](std::optional<Instant>& since, Instant until) {
+    if (since) since = std::max(*since, until);
+  };
+  put_off(wait.for_machine, operation.takeable_at());
+  put_off(wait.for_rank, operation.takeable_at());
+  if (const Process* leaver = leaver_of(wait, operation)) {
+    const Operation& leave = *leaver->leave_operation;
+    const bool waits = leave.posted.step == 0 && leaver->state == State::leaving &&
+                       leaver->was_held_up(world_.now(), world_.now());
+    put_off(wait.for_rank, waits ? world_.now() : leave.takeable_at());
+    // A transfer that rests is refused only when it asks again.
+    if (const auto& holdups = operation.owner->holdups; !holdups.empty())
+      put_off(wait.for_rank, std::min(holdups.back().second, world_.now()));
+  }
+  return operation.owner->hears_by(due_for(wait, operation));
 }
 
 void FailureCheck::time_pending() {
@@ -268,48 +280,64 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
       if (succeeded && std::max(standing.returned_at, process->attached_at) >= since) continue;
       // A peer that was reported lost and then back has failed that wildcard. The next is timed.
       const Instant posted = std::max({since, process->attached_at, standing.returned_at});
-      const Instant due =
-          process->hears_by(error_due(world_, listener, posted, only != nullptr ? &lost : nullptr));
+      const Instant due = error_due(world_, listener, posted, only != nullptr ? &lost : nullptr);
       if (due > world_.now()) {
         check_everybody_told_at(due);
         continue;
       }
-      // Until it hears of a successor, a process knows the slot as that of a rank that has left.
-      const auto is_known_leaver = [&](const Process& other) {
-        return has_left(other) &&
-               (occupant == nullptr || other.leave_operation->called_at >= standing.returned_at ||
-                standing.returned_as == other.incarnation());
-      };
-      world_.timeline.require(any_occupant(*process, peer, is_known_leaver),
-                              "promise 4: {} has not been told in 5 s that {} is lost", *process,
-                              peer);
+      if (!knows_only_of_leave(*process, peer, occupant)) blame_untold(*process, peer, due);
     }
   }
 }
 
-void FailureCheck::check_reunited() {
-  check_reunited_before(Instant::max());
+/// Nobody tells a zombie anything.
+Instant FailureCheck::in_touch_until(const Agent& listener, Instant until) const {
+  for (const Agent& other : world_.agents) {
+    if (other.site() == listener.site() && other.started_at() > listener.started_at())
+      return std::min(until, other.started_at());
+  }
+  return until;
 }
 
-bool FailureCheck::check_reunited_before(Instant since) {
-  bool all = true;
+/// Whether, for all that can have reached the process, the slot is that of a rank that has left.
+bool FailureCheck::knows_only_of_leave(Process& process, wire::PeerId peer,
+                                       const Process* successor) {
+  const Standing& standing = process.standings[peer];
+  return any_occupant(process, peer, [&](const Process& leaver) {
+    if (leaver.leave_operation == nullptr) return false;
+    if (successor == nullptr) return true;
+    const bool is_last_heard_of = leaver.leave_operation->takeable_at() >= standing.returned_at ||
+                                  standing.returned_as == leaver.incarnation();
+    const Instant news_at = std::min(leaver.failed_at, successor->attached_at);
+    return is_last_heard_of &&
+           !world_.outages.had_calm(process.agent().site(), leaver.agent().site(), news_at,
+                                    in_touch_until(process.agent(), world_.now()), time_for_news);
+  });
+}
+
+void FailureCheck::blame_untold(Process& process, wire::PeerId peer, Instant due) {
+  const std::string how =
+      fmt::format("promise 4: {} has not been told in 5 s that {} is lost", process, peer);
+  const Instant behind_holdup = process.hears_by(due);
+  world_.timeline.require(behind_holdup > world_.now(), "{}", how);
+  if (behind_holdup <= world_.now()) return;
+  world_.timeline.show_open_bug(late_errors_in_holdups, how);
+  check_everybody_told_at(behind_holdup);
+}
+
+void FailureCheck::check_reunited() {
   for (Process& process : world_.processes) {
     if (!process.present() || world_.superseded(process.agent())) continue;
     for (const auto& [peer, standing] : process.standings) {
       Agent& there = world_.agent_named(process.agent(), peer);
       const Process* other = there.occupant(peer.slot);
       if (other == nullptr || !other->present() || world_.superseded(there)) continue;
-      const Agent& here = process.agent();
-      const bool is_stranger = here.card().job != there.card().job;
-      if (is_stranger && standing.state == Standing::State::lost && standing.lost_at > since) {
-        all = false;
-        continue;
-      }
       world_.timeline.require(standing.state != Standing::State::lost,
                               "promise 4: {} was never told that {} is back", process, peer);
       // A machine of another job is owed news of restarts only once something has been posted
       // between the two.
-      if (is_stranger && !first_posts_.contains(pair_of(here, there)) &&
+      const Agent& here = process.agent();
+      if (here.card().job != there.card().job && !first_posts_.contains(pair_of(here, there)) &&
           !first_posts_.contains(pair_of(there, here)))
         continue;
       // The successor of a leaver comes without a loss, so the standing may be good all along.
@@ -320,7 +348,6 @@ bool FailureCheck::check_reunited_before(Instant since) {
                               peer);
     }
   }
-  return all;
 }
 
 /// It may have had its message before the loss, and only be waiting for the bytes.
@@ -328,10 +355,13 @@ void FailureCheck::check_wildcard(const Operation& receive) {
   const auto entry = doomed_.extract(&receive);
   if (!entry) return;
   const Moment doom = entry.mapped();
-  const bool obeyed = receive.report->matched != 0
-                          ? world_.history[receive.report->value].posted.step < doom.step
-                          : world_.now() <= receive.owner->hears_by(doom.time + deadline);
-  world_.timeline.require(obeyed, "promise 4: {} ignored the loss of a member", receive);
+  const Instant due = doom.time + deadline;
+  if (receive.report->matched != 0) {
+    world_.timeline.require(world_.history[receive.report->value].posted.step < doom.step,
+                            "promise 4: {} ignored the loss of a member", receive);
+  } else if (world_.now() > due) {
+    blame_late_error(world_, receive, world_.now(), due, receive.owner->hears_by(due));
+  }
 }
 
 bool FailureCheck::is_explained(const Operation& operation) {
@@ -373,38 +403,61 @@ bool FailureCheck::is_explained(const Operation& operation) {
       return !operation.waits && world_.history.size() > world_.settings.envelope_limit / 2;
     case Cause::peer_left: return peer_was([](const Process& other) { return !other.receiving; });
     case Cause::cancelled:
-      return operation.cancelled || (operation.kind == Kind::send && met_bad_buffer(operation)) ||
+      return (operation.kind == Kind::send ? operation.abandoned : operation.cancelled) ||
              peer_was([&](const Process& other) {
                return gave_up_on(other, process, operation.posted.step);
-             });
+             }) ||
+             (operation.kind == Kind::send && met_bad_buffer(operation));
     case Cause::message_withdrawn:
       return message != nullptr && (message->done() || message->cancelled || message->unmapped ||
                                     !message->owner->present());
     case Cause::bad_buffer: return operation.unmapped;
-    case Cause::bad_argument: return operation.claim != nullptr && was_received(*operation.claim);
+    case Cause::bad_argument: return operation.claim != nullptr && comes_second(operation);
     default: return false;
   }
 }
 
-/// Whether a receive with a bad buffer has taken the message. Its process may be held up, or have
-/// died untold.
+/// Whether a receive with a bad buffer has taken the message. If that one has yet to be told, as
+/// its process is held up or has died, it explains this send alone, and must later name its
+/// message.
 bool FailureCheck::met_bad_buffer(const Operation& send) {
+  const auto is_untold = [&](const Operation& receive) {
+    return receive.unmapped && receive.posted.step != 0 && !receive.done() &&
+           (receive.owner->state == State::dead ||
+            receive.owner->was_held_up(world_.now(), world_.now())) &&
+           could_take(world_, receive, send);
+  };
+  if (has_spoilt(send)) return true;
+  spoilt_sends_.push_back(&send);
+  return std::ranges::any_of(world_.history, is_untold);
+}
+
+/// Whether a receive has failed for its bad buffer, and named this message.
+bool FailureCheck::has_spoilt(const Operation& send) const {
   return std::ranges::any_of(world_.history, [&](const Operation& receive) {
-    const bool receives = receive.kind == Kind::receive || receive.kind == Kind::receive_claimed;
-    if (!receives || !receive.unmapped) return false;
-    if (receive.done()) return receive.report->matched != 0 && receive.report->value == send.number;
-    const bool untold = receive.owner->state == State::dead ||
-                        receive.owner->was_held_up(world_.now(), world_.now());
-    return untold && receive.owner->id().slot == send.peer.slot &&
-           receive.owner->incarnation() == send.report->incarnation;
+    return receive.unmapped && receive.ended_with(Cause::bad_buffer) &&
+           receive.report->matched != 0 && receive.report->value == send.number;
   });
 }
 
-/// Whether an earlier receive has had the claim's message, or is still fetching it.
-bool FailureCheck::was_received(const Operation& claim) {
-  return std::ranges::any_of(world_.history, [&](const Operation& receive) {
-    return receive.claim == &claim &&
-           (!receive.done() || (receive.report->matched != 0 && !is_loss(receive.report->cause)));
+void FailureCheck::conclude(bool /*drained*/) {
+  std::set<const Operation*> used;
+  for (const Operation* send : spoilt_sends_) {
+    const auto explains_it = [&](const Operation& receive) {
+      return receive.unmapped && receive.posted.step != 0 && !receive.done() &&
+             could_take(world_, receive, *send) && used.insert(&receive).second;
+    };
+    world_.timeline.require(has_spoilt(*send) || std::ranges::any_of(world_.history, explains_it),
+                            "promise 4: {} was cancelled, though no bad buffer took it", *send);
+  }
+}
+
+/// Whether an earlier receive has had the message of this one's claim, or is still fetching it.
+bool FailureCheck::comes_second(const Operation& receive) {
+  return std::ranges::any_of(world_.history, [&](const Operation& earlier) {
+    return earlier.claim == receive.claim && earlier.posted.step != 0 &&
+           earlier.posted.step < receive.posted.step &&
+           (!earlier.done() || (earlier.report->matched != 0 && !is_loss(earlier.report->cause)));
   });
 }
 
@@ -415,8 +468,9 @@ bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step 
 }
 
 /// Where stopped clocks hide the order of two starts, the contract lets a fresh challenge settle
-/// it. So a zombie may rejoin only if its own idea of the job's age was behind, and its successor
-/// has failed a challenge, by a silence of its own that isn't harmless.
+/// it. So a zombie may ask to rejoin, which it never gets to do, only if its own idea of the job's
+/// age was behind, and its successor has failed a challenge, by a silence of its own that isn't
+/// harmless.
 void FailureCheck::rejoining(Agent& agent) {
   // The operator's help must not hide a start that is doubted for no reason.
   world_.timeline.require(
@@ -438,7 +492,7 @@ void FailureCheck::rejoining(Agent& agent) {
   world_.timeline.require(
       (agent.clock_has_stood_still() || began_behind) &&
           std::ranges::any_of(std::views::iota(Site{0}, world_.sites()), has_missed_it),
-      "promise 1: a zombie at site {} displaced its successor", agent.site());
+      "promise 1: a zombie at site {} claims its successor's seat", agent.site());
 }
 
 /// Whether the two have had more of a silence than they must ride out, that ended after `since`.
@@ -482,24 +536,43 @@ bool FailureCheck::was_stopped_for_long(const Process& process) {
   });
 }
 
+/// A survivor is as silent as a stopped rank until it attaches to the replacement agent. That is a
+/// reason for as long as it lasts, and then until the listener has had 5 s to hear of it.
+bool FailureCheck::was_lately_absent(const Agent& listener, const Agent& agent, wire::Slot slot,
+                                     Instant told_at) {
+  const Process* survivor = world_.last_tenant_before(agent, slot);
+  if (survivor == nullptr || !survivor->outlived_agent) return false;
+  const auto back = std::ranges::find(agent.processes(), slot,
+                                      [](const Process* process) { return process->id().slot; });
+  const Instant end =
+      back != agent.processes().end() ? (*back)->attached_at : std::min(agent.ended_at(), told_at);
+  return end - agent.started_at() > harmless_silence &&
+         !world_.outages.had_calm(listener.site(), agent.site(), end,
+                                  in_touch_until(listener, told_at), deadline);
+}
+
 bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report) {
   Agent& here = process.agent();
   Agent& there = world_.agent_named(here, report.peer.machine);
-  const auto was_stopped = [&](const Process& other) {
-    return was_stopped_for_long(other) || came_back_late(other);
-  };
+  const auto was_stopped = [&](const Process& other) { return was_stopped_for_long(other); };
   const bool replaced = !there.card().original() || world_.superseded(there);
   // An endpoint that is not a rank ends with its agent, unless it is the successor's own.
   const Process* occupant = there.occupant(report.peer.slot);
   const bool knows_occupant =
       occupant != nullptr && process.standings[report.peer].known == occupant->incarnation();
   const Instant made_at = process.late_report_made ? process.late_report_made->time : world_.now();
+  const auto was_absent = [&](const Agent& agent) {
+    return agent.site() == there.site() &&
+           was_lately_absent(here, agent, report.peer.slot, made_at);
+  };
   switch (report.cause) {
     case Cause::agent_lost: return process.survivor();
-    case Cause::self_stopped: return was_stopped(process);
+    case Cause::self_stopped:
+      return was_stopped(process) ||
+             (process.survivor() && was_lately_absent(here, here, process.id().slot, made_at));
     case Cause::peer_stopped:
       return any_occupant(process, report.peer, was_stopped) ||
-             is_overdue(addressee(here, report.peer), report.peer.slot, world_.now());
+             std::ranges::any_of(world_.agents, was_absent);
     case Cause::peer_died:
       return replaced || any_occupant(process, report.peer, [](const Process& other) {
                return other.state == State::dead;

@@ -18,10 +18,9 @@ class FailureCheck final : public Observer {
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
   void rejoining(Agent& agent) override;
+  void conclude(bool drained) override;
   /// Every peer that is there must have been reported back by now.
   void check_reunited();
-  /// The same, except for losses in other jobs, reported after `since`. False if there are such.
-  bool check_reunited_before(Instant since);
 
   /// The deadline, less the least time that any operation's error had to spare.
   [[nodiscard]] Duration slowest_error() const { return slowest_error_; }
@@ -38,23 +37,30 @@ class FailureCheck final : public Observer {
   Agent& addressee(Agent& here, wire::PeerId peer);
   void time_operation(const Operation& operation);
   void update(Wait& wait, const Operation& operation);
-  [[nodiscard]] Instant leave_taken_at(const Process& leaver) const;
   Instant due_for(const Wait& wait, const Operation& operation);
+  static const Process* leaver_of(const Wait& wait, const Operation& operation);
+  Instant due_behind_holdups(Wait wait, const Operation& operation);
   void time_pending();
   void sweep();
   void check_everybody_told_at(Instant when);
   void check_everybody_told();
   void check_job_told_of(Agent& lost);
   void check_told(Agent& listener, Agent& lost, Instant since, const Process* only = nullptr);
+  [[nodiscard]] Instant in_touch_until(const Agent& listener, Instant until) const;
+  bool knows_only_of_leave(Process& process, wire::PeerId peer, const Process* successor);
+  void blame_untold(Process& process, wire::PeerId peer, Instant due);
   void check_pair_told(Agent& one, Agent& other);
   [[nodiscard]] bool had_long_silence(Site one, Site other, Instant since,
                                       const std::function<bool(const Outage&)>& counts = {}) const;
   [[nodiscard]] bool is_a_lull(Site one, Site other, Instant start, Instant end) const;
   bool was_stopped_for_long(const Process& process);
+  bool was_lately_absent(const Agent& listener, const Agent& agent, wire::Slot slot,
+                         Instant told_at);
   void check_wildcard(const Operation& receive);
   bool is_explained(const Operation& operation);
   bool met_bad_buffer(const Operation& send);
-  bool was_received(const Operation& claim);
+  [[nodiscard]] bool has_spoilt(const Operation& send) const;
+  bool comes_second(const Operation& receive);
   bool gave_up_on(const Process& process, const Process& peer, Step since);
   bool is_justified(Process& process, const wire::PeerReport& report);
   template <typename Holds>
@@ -67,6 +73,9 @@ class FailureCheck final : public Observer {
   std::set<Instant> roll_calls_;
   std::vector<std::pair<Agent*, Agent*>> acquainted_;
   std::unordered_map<const Operation*, Moment> doomed_;  ///< Wildcards whose context lost a member.
+  /// The starts under which lay the addresses for which an agent has given a name.
+  std::map<std::pair<const Agent*, wire::PeerId>, std::vector<Agent*>> addresses_;
+  std::vector<const Operation*> spoilt_sends_;  ///< By receives that had not been told.
 };
 
 }  // namespace orrery::sim

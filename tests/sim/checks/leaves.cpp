@@ -42,9 +42,13 @@ void LeaveCheck::conclude(bool /*drained*/) {
 
 void LeaveCheck::check(const Leave& leave, Instant pending_until) {
   if (pending_until <= leave.operation->called_at + error_deadline) return;
-  const Instant due = std::min(leave.operation->owner->hears_by(due_for(leave)), pending_until);
-  world_.timeline.require(pending_until == due, "promise 4: {} is {:.2f} s late", *leave.operation,
-                          seconds(pending_until - due));
+  const Operation& operation = *leave.operation;
+  const Instant due = due_for(leave);
+  if (pending_until <= due) return;
+  Operation taken_late = operation;
+  taken_late.called_at = operation.takeable_at();
+  blame_late_error(world_, operation, pending_until, due,
+                   operation.owner->hears_by(due_for({&taken_late, leave.linked})));
 }
 
 Instant LeaveCheck::due_for(const Leave& leave) {

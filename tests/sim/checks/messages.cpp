@@ -7,13 +7,8 @@ namespace {
 
 using Kind = Operation::Kind;
 
-bool accepts_tag(const Operation& receive, const Operation& message) {
-  return receive.context == message.context &&
-         ((receive.tag.value ^ message.tag.value) & ~receive.ignore) == 0;
-}
-
 bool accepts(const Operation& receive, const Operation& message, wire::PeerId source) {
-  return accepts_tag(receive, message) && (receive.wildcard() || receive.peer == source);
+  return receive.accepts_tag_of(message) && (receive.wildcard() || receive.peer == source);
 }
 
 bool has_bytes(const Operation& receive) {
@@ -63,21 +58,24 @@ void MessageCheck::announced(Process& process, const wire::PeerReport& report) {
 /// The truth is in the starts that the peer's site has had, in the order in which they were made.
 void MessageCheck::check_return(Process& process, const wire::PeerReport& report) {
   const Site site = world_.agent_named(process.agent(), report.peer.machine).site();
+  const wire::Slot slot = report.peer.slot;
   std::vector<Incarnation> starts;
   for (const Agent& agent : world_.agents) {
     if (agent.site() != site) continue;
-    const auto deaths = std::ranges::count_if(agent.processes(), [&](const Process* other) {
-      return (other->state == Process::State::dead || other->failed_after_leaving) &&
-             other->id().slot == report.peer.slot;
-    });
-    // A slot that was inherited empty is filled by its second generation.
-    const bool inherited_empty = agent.has_inherited_empty(report.peer.slot);
+    // A rank is there before it attaches, unless it had ended under an earlier agent.
+    const Incarnation first = wire::incarnation_of(agent.card(), slot, 0);
+    const Process* before = world_.last_tenant_before(agent, slot);
+    const bool has_left = before != nullptr && before->leave_operation != nullptr &&
+                          before->leave_operation->posted.step != 0;
     world_.timeline.require(
-        report.change == PeerChange::resumed || !agent.has_inherited_leave(report.peer.slot) ||
-            report.incarnation != wire::incarnation_of(agent.card(), report.peer.slot, 0),
+        report.change == PeerChange::resumed || !has_left || report.incarnation != first,
         "promise 1: {} was told that {} has restarted, which has only left", process, report.peer);
-    for (std::uint16_t generation = 0; generation <= deaths + inherited_empty; ++generation)
-      starts.push_back(wire::incarnation_of(agent.card(), report.peer.slot, generation));
+    starts.push_back(first);
+    for (const Process* other : agent.processes()) {
+      if (other->id().slot != slot) continue;
+      starts.push_back(other->is_attaching() ? wire::successor_of(starts.back())
+                                             : other->incarnation());
+    }
   }
   const auto named = std::ranges::find(starts, report.incarnation);
   const auto known =
@@ -196,7 +194,7 @@ void MessageCheck::check_order(const Operation& receive) {
   const Operation& message = message_of(receive);
   const std::span way = ways_[{message.owner->number(), message.peer}];
   for (const Operation* earlier : way.first(fates_[message.number].earlier)) {
-    if (!accepts_tag(receive, *earlier)) continue;
+    if (!receive.accepts_tag_of(*earlier)) continue;
     const Operation* taker = fates_[earlier->number].taker;
     if (taker == nullptr) {
       world_.timeline.require(may_be_missing(*earlier, message, receive),
@@ -234,7 +232,7 @@ bool MessageCheck::may_have_matched(const Operation& message, const Process& rec
                                     Step before) {
   return std::ranges::any_of(receiver.pending | std::views::values, [&](const Operation* receive) {
     return receive->kind == Kind::receive && receive->receive_mode != wire::ReceiveMode::peek &&
-           receive->posted.step < before && accepts_tag(*receive, message) &&
+           receive->posted.step < before && receive->accepts_tag_of(message) &&
            (receive->wildcard() || world_.names(receiver, receive->peer, *message.owner));
   });
 }
@@ -256,7 +254,7 @@ bool MessageCheck::left_within_earshot(const Process& sender, const Agent& liste
                                outage.start > origin.started_at();
     return outage.touches(origin.site(), listener.site()) && outage.kind != Outage::Kind::reset &&
            outage.start <= sender.changed_at &&
-           (made_a_zombie || outage.end > sender.leave_operation->called_at - 5s);
+           (made_a_zombie || outage.end > sender.leave_operation->takeable_at() - 5s);
   };
   return std::ranges::none_of(world_.outages.all(), interfered);
 }
@@ -271,8 +269,14 @@ bool MessageCheck::counts_as_dead(const Process& sender, const Agent& listener) 
 /// Whether the receiver's machine has heard the sender leave, and the sender's name has passed to a
 /// successor. What the receiver is told of that successor has no bearing on the message.
 bool MessageCheck::outlives_its_slot(const Operation& message, const Process& receiver) {
-  return receiver.agent().has_heard_leave_of(*message.owner) &&
-         (has_successor(*message.owner) || message.owner->failed_after_leaving);
+  const Process& sender = *message.owner;
+  // One that has been announced can be reported lost before it has attached.
+  const auto names_successor = [&](const wire::PeerReport& report) {
+    return report.incarnation == wire::successor_of(sender.incarnation());
+  };
+  return receiver.agent().has_heard_leave_of(sender) &&
+         (has_successor(sender) ||
+          (sender.failed_after_leaving && std::ranges::any_of(receiver.reports, names_successor)));
 }
 
 /// A send that reported success must really have succeeded.

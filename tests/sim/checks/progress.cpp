@@ -1,5 +1,7 @@
 #include "sim/checks/progress.hpp"
 
+#include "sim/checks/open_bugs.hpp"
+
 namespace orrery::sim {
 namespace {
 
@@ -9,8 +11,7 @@ constexpr Duration allowance = 50ms;
 /// The contract reports apart the transfers that overlap a pause or a cut, or this long after one.
 constexpr Duration aftermath = 2s;
 /// It gives as long after packet loss. This check gives that only to a first contact, which is set
-/// up by datagrams, and otherwise much less. A reset is packet loss, as it drops what was in
-/// flight.
+/// up by datagrams, and otherwise much less.
 constexpr Duration aftermath_of_loss = 100ms;
 
 /// What a holdup has put off is tried again at each tick, a little of it at first.
@@ -53,9 +54,10 @@ void ProgressCheck::conclude(bool /*drained*/) {
   note_first_contacts(transfers);
   schedule(transfers);
   timings_ = {};
-  for (const Transfer& transfer : transfers) {
+  for (Transfer& transfer : transfers) {
     if (transfer.end) judge(transfer);
   }
+  if (timings_.late > 0) blame(transfers);
 }
 
 std::vector<ProgressCheck::Transfer> ProgressCheck::transfers_by_start() const {
@@ -127,6 +129,15 @@ Instant ProgressCheck::last_reset_before(const Transfer& transfer) const {
   return last;
 }
 
+/// After each, the two machines have to make a first contact again.
+std::int64_t ProgressCheck::resets_during(const Transfer& transfer) const {
+  return std::ranges::count_if(world_.outages.all(), [&](const Outage& outage) {
+    return outage.kind == Outage::Kind::reset && outage.start > transfer.start &&
+           outage.start <= *transfer.end &&
+           outage.touches(transfer.source->site(), transfer.target->site());
+  });
+}
+
 /// Unless the network limits what a machine receives, each transfer passes one link alone, and
 /// sharing each link by itself is max-min fair.
 void ProgressCheck::schedule(std::vector<Transfer>& transfers) {
@@ -148,43 +159,71 @@ void ProgressCheck::schedule(std::vector<Transfer>& transfers) {
   for (auto& [name, link] : links_) link.schedule();
 }
 
-void ProgressCheck::judge(const Transfer& transfer) {
+void ProgressCheck::judge(Transfer& transfer) {
   const Duration took = *transfer.end - transfer.start;
   // No bound is below the allowance, so a quick transfer's wire time need not be worked out.
   const Duration bound = took <= allowance / 2 ? allowance : bound_of(transfer);
   const bool late = took > bound;
-  const Instant until = transfer.start + std::min(took, bound);
-  if (is_disturbed(transfer, until) || is_held_up(transfer, until)) {
+  if (is_disturbed(transfer, transfer.start + std::min(took, bound))) {
     ++timings_.apart;
     timings_.slow_apart += late ? 1 : 0;
     return;
   }
   timings_ += {.timed = 1, .late = late ? 1U : 0U, .worst = seconds(took) / seconds(bound)};
-  world_.timeline.require(!late,
-                          "promise 5: {} took {:.3f} s from {:.6f}, over its bound of {:.3f} s",
-                          *transfer.operation, seconds(took),
-                          seconds(transfer.start.time_since_epoch()), seconds(bound));
+  if (!late) return;
+  transfer.lateness = fmt::format(
+      "promise 5: {} took {:.3f} s from {:.6f}, over its bound of {:.3f} s", *transfer.operation,
+      seconds(took), seconds(transfer.start.time_since_epoch()), seconds(bound));
+}
+
+/// A late transfer shows the open bug only if it would be in time, had it and all others been
+/// posted when their ranks' holdups were over.
+void ProgressCheck::blame(std::vector<Transfer>& transfers) {
+  for (Transfer& transfer : transfers) {
+    transfer.places.clear();
+    transfer.put_off = put_off(transfer);
+  }
+  std::ranges::stable_sort(transfers, {}, &Transfer::start);
+  schedule(transfers);
+  for (const Transfer& transfer : transfers) {
+    if (transfer.lateness.empty()) continue;
+    const Instant due = transfer.start + bound_of(transfer);
+    const bool is_known = transfer.put_off && (*transfer.end <= due || is_disturbed(transfer, due));
+    world_.timeline.require(is_known, "{}", transfer.lateness);
+    if (is_known) world_.timeline.show_open_bug(late_transfers_in_holdups, transfer.lateness);
+  }
 }
 
 Duration ProgressCheck::bound_of(const Transfer& transfer) const {
   Duration wire_time{};
   for (const auto& [link, index] : transfer.places)
     wire_time = std::max(wire_time, link->wire_time(index));
-  if (transfer.source != transfer.target) {
-    const NetworkShape& shape = world_.network.shape;
-    wire_time += (transfer.first_contact ? 3 : 1) * 2 * (shape.latency + shape.jitter);
-  }
-  return 2 * wire_time + allowance;
+  const std::int64_t round_trips = (transfer.first_contact ? 3 : 1) + 3 * resets_during(transfer);
+  return 2 * (wire_time + round_trips * round_trip_of(transfer)) + allowance;
 }
 
-/// Only the memory of its own two processes counts.
-bool ProgressCheck::is_held_up(const Transfer& transfer, Instant until) const {
+Duration ProgressCheck::round_trip_of(const Transfer& transfer) const {
+  const NetworkShape& shape = world_.network.shape;
+  return transfer.source != transfer.target ? 2 * (shape.latency + shape.jitter) : 0ns;
+}
+
+/// Moves its start behind the holdups of its own two processes. False if it has met none.
+bool ProgressCheck::put_off(Transfer& transfer) const {
   const Operation& operation = *transfer.operation;
   const Process* other = operation.kind == Kind::access
                              ? operation.region->owner
                              : world_.history[operation.report->value].owner;
-  const Instant from = transfer.start - aftermath_of_holdup;
-  return operation.owner->was_held_up(from, until) || other->was_held_up(from, until);
+  const Instant posted = transfer.start;
+  const Instant ended = transfer.end.value_or(operation.done() ? operation.completed.time : posted);
+  // A refusal may still be on its way when the holdup ends.
+  const Duration delay = aftermath_of_holdup + round_trip_of(transfer);
+  for (const Process* process : {other, static_cast<const Process*>(operation.owner)}) {
+    for (const auto& [start, end] : process->holdups) {
+      if (start <= ended)
+        transfer.start = std::max(transfer.start, std::min(end, world_.now()) + delay);
+    }
+  }
+  return transfer.start != posted;
 }
 
 bool ProgressCheck::is_disturbed(const Transfer& transfer, Instant until) const {
@@ -192,7 +231,7 @@ bool ProgressCheck::is_disturbed(const Transfer& transfer, Instant until) const 
   const Site other = transfer.target->site();
   const auto overlaps = [&](const Outage& outage) {
     if (outage.start > until || !outage.touches(one, other)) return false;
-    if (outage.kind == Outage::Kind::reset) return outage.end >= transfer.start - aftermath_of_loss;
+    if (outage.kind == Outage::Kind::reset) return false;
     if (outage.kind != Outage::Kind::crash) return outage.end >= transfer.start - aftermath;
     // An agent that has a successor is not connected to the job, even if it runs.
     const auto ended = [&](const Agent* agent) {

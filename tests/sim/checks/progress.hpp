@@ -31,6 +31,8 @@ class ProgressCheck final : public Observer {
     std::optional<Instant> end;
     bool first_contact = false;
     std::vector<std::pair<const IdealLink*, std::size_t>> places;  ///< Its links, and its indices.
+    std::string lateness;  ///< Empty unless it has broken the promise.
+    bool put_off = false;
   };
   enum class Passage : std::uint8_t { outward, inward, memory };
 
@@ -39,11 +41,14 @@ class ProgressCheck final : public Observer {
   [[nodiscard]] static Transfer transfer_of_access(const Operation& access);
   void note_first_contacts(std::vector<Transfer>& transfers) const;
   [[nodiscard]] Instant last_reset_before(const Transfer& transfer) const;
+  [[nodiscard]] std::int64_t resets_during(const Transfer& transfer) const;
   void schedule(std::vector<Transfer>& transfers);
-  void judge(const Transfer& transfer);
+  void judge(Transfer& transfer);
+  void blame(std::vector<Transfer>& transfers);
+  bool put_off(Transfer& transfer) const;
   [[nodiscard]] Duration bound_of(const Transfer& transfer) const;
+  [[nodiscard]] Duration round_trip_of(const Transfer& transfer) const;
   /// Whether the contract reports it apart, for something that began by `until`.
-  [[nodiscard]] bool is_held_up(const Transfer& transfer, Instant until) const;
   [[nodiscard]] bool is_disturbed(const Transfer& transfer, Instant until) const;
 
   World& world_;

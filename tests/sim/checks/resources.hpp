@@ -1,7 +1,7 @@
 // The limits: budgets are kept and come back.
 #pragma once
 
-#include <unordered_set>
+#include <set>
 
 #include "sim/world/world.hpp"
 
@@ -13,15 +13,17 @@ class ResourceCheck final : public Observer {
 
   void posted(Operation& operation) override;
   void completed(Operation& operation) override;
+  void releasing(Process& process) override;
   /// Its ranks have all gone, so it must hold nothing.
   void exiting(Agent& agent) override;
 
  private:
   void check_budgets(Agent& agent);
+  void check_claims_past_cap(const Process& process);
 
   World& world_;
-  std::unordered_map<const Agent*, std::uint64_t> claims_;  ///< Posted, and not yet received.
-  std::unordered_set<const Operation*> spent_claims_;
+  /// Those that are posted, and not yet received.
+  std::unordered_map<const Process*, std::set<const Operation*>> claims_;
 };
 
 }  // namespace orrery::sim

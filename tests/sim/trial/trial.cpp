@@ -14,7 +14,6 @@ namespace {
 /// Long enough for the deadline of the last fault to pass, and for late claims to be received.
 constexpr Duration settling_time = 6s;
 constexpr Duration patience = 20s;
-constexpr Duration reunion_time = 1s;
 
 std::string crash_note;
 
@@ -100,10 +99,11 @@ class Trial {
     mischief_.relent();
     world_.run_for(settling_time);
     drain();
-    check_reunited();
+    world_.failures.check_reunited();
     world_.verdict(true);
     end_job();
     return {world_.verdict(),
+            world_.timeline.violation().empty() && !world_.timeline.open_bugs().empty(),
             digest(),
             world_.history.size(),
             mischief_.faults(),
@@ -172,15 +172,6 @@ class Trial {
       }
     }
     if (!workload_.drain_until([&] { return !unfinished(true); }, patience)) blame_unfinished(true);
-  }
-
-  /// Draining can be the first contact with a machine of another job, and so the first news that
-  /// its agent was replaced. The return follows that loss by a few round trips.
-  void check_reunited() {
-    if (world_.failures.check_reunited_before(world_.now() - reunion_time)) return;
-    world_.run_for(reunion_time);
-    drain();
-    world_.failures.check_reunited();
   }
 
   void finish_after(Duration delay, Agent& agent) {

@@ -22,8 +22,9 @@ struct TrialPlan {
 };
 
 struct TrialResult {
-  std::string violation;     ///< Empty if every promise was kept.
-  std::uint64_t digest = 0;  ///< Of every completion and its time.
+  std::string violation;        ///< Empty if every promise was kept.
+  bool only_open_bugs = false;  ///< Whether one was broken, but only as open cases show.
+  std::uint64_t digest = 0;     ///< Of every completion and its time.
   std::size_t operations = 0;
   std::size_t faults = 0;
   Duration slowest_error{};

@@ -30,10 +30,6 @@ Agent::Agent(World& world, Site site, std::shared_ptr<const wire::JobTable> tabl
 void Agent::inherit(std::vector<wire::LedgerLine> ledger) {
   ledger_ = ledger;
   engine_->inherit(ledger);
-  for (const core::Seat& seat : engine_->endpoints().seats()) {
-    if (!seat.endpoint) inherited_empty_.insert(seat.member.slot);
-    if (seat.left_under_predecessor) inherited_leaves_.insert(seat.member.slot);
-  }
 }
 
 Process* Agent::attach(wire::Slot slot, bool survivor) {
@@ -41,6 +37,7 @@ Process* Agent::attach(wire::Slot slot, bool survivor) {
   Process& process =
       world_.processes.emplace_back(world_, *this, world_.processes.size(), survivor);
   advance();
+  process.attaching({self_, slot});
   sessions_.push_back(&process);
   silences_.emplace_back(core::tick_interval);
   const auto attached = engine_->attach(session, slot, survivor);
@@ -80,11 +77,7 @@ void Agent::notice_death(Process& process) {
 }
 
 void Agent::notice_exit(const wire::RankExit& exit) {
-  when_awake([this, exit] {
-    if (engine_->endpoints().seats().at(exit.slot.value).awaited)
-      inherited_empty_.insert(exit.slot);
-    engine_->rank_exited(exit);
-  });
+  when_awake([this, exit] { engine_->rank_exited(exit); });
 }
 
 void Agent::finish() {
@@ -135,9 +128,11 @@ void Agent::crash(bool powered) {
 void Agent::end(State state, bool powered) {
   if (state_ == State::running) halted_at_ = world_.now();
   state_ = state;
+  ended_at_ = world_.now();
   world_.network.unlisten(card().address, powered);
   for (const auto& connection : connections_) world_.network.close(connection->socket, powered);
   for (Process* process : sessions_) {
+    process->outlived_agent = process->present();
     if (process->state != Process::State::left && process->state != Process::State::dead) {
       process->become(Process::State::dead);
     }
@@ -295,7 +290,9 @@ bool Agent::is_exiting(core::SessionId session) {
 }
 
 void Agent::release(core::SessionId session) {
-  process_of(session).released = true;
+  Process& process = process_of(session);
+  for (Observer* observer : world_.observers) observer->releasing(process);
+  process.released = true;
 }
 
 void Agent::record(std::size_t number, const wire::LedgerLine& line) {

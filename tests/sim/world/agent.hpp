@@ -28,12 +28,6 @@ class Agent final : core::Host, Station {
   /// Comes first, and takes what a launcher keeps from one agent to the next.
   void inherit(std::vector<wire::LedgerLine> ledger);
   std::vector<wire::LedgerLine>& ledger() { return ledger_; }
-  [[nodiscard]] bool has_inherited_empty(wire::Slot slot) const {
-    return inherited_empty_.contains(slot);
-  }
-  [[nodiscard]] bool has_inherited_leave(wire::Slot slot) const {
-    return inherited_leaves_.contains(slot);
-  }
 
   /// Null if it is refused. The agent must be running.
   Process* attach(wire::Slot slot, bool survivor = false);
@@ -74,6 +68,7 @@ class Agent final : core::Host, Station {
   [[nodiscard]] const std::vector<Pause>& pauses() const { return pauses_; }
   /// When it last stopped running. A pause that ends in a crash counts from the pause.
   [[nodiscard]] Instant halted_at() const { return halted_at_; }
+  [[nodiscard]] Instant ended_at() const { return ended_at_; }
   [[nodiscard]] const wire::Card& card() const { return table_->machines[self_.value]; }
   [[nodiscard]] const wire::JobTable& table() const { return *table_; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < table_->machines.size(); }
@@ -192,6 +187,7 @@ class Agent final : core::Host, Station {
   wire::MachineId self_;
   Instant started_at_;
   Instant halted_at_;
+  Instant ended_at_ = Instant::max();
   std::vector<Pause> pauses_;
   Duration clock_offset_;
   Instant work_clock_;
@@ -201,8 +197,6 @@ class Agent final : core::Host, Station {
   bool finished_ = false;
   std::unique_ptr<core::Engine> engine_;
   std::vector<wire::LedgerLine> ledger_;
-  std::set<wire::Slot> inherited_leaves_;
-  std::set<wire::Slot> inherited_empty_;
 
   std::vector<Process*> sessions_;
   Instant watched_at_;

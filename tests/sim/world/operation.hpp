@@ -52,6 +52,7 @@ struct Operation {
   wire::Extent buffer;
   bool unmapped = false;  ///< Whether the buffer is a bad one on purpose.
   bool cancelled = false;
+  bool abandoned = false;  ///< Only that cancels a send.
 
   Context context;
   Tag tag;
@@ -72,7 +73,8 @@ struct Operation {
   Instant called_at;  ///< When the rank made the call.
   Moment posted;      ///< When the agent took it.
   Moment completed;
-  bool at_once = false;  ///< Whether it completed within its own command.
+  bool waited_for_holdup = false;  ///< In its ring, from the call until it was posted.
+  bool at_once = false;            ///< Whether it completed within its own command.
   std::optional<wire::CompletionReport> report;
 
   [[nodiscard]] bool done() const { return report.has_value(); }
@@ -83,6 +85,11 @@ struct Operation {
     return ended_with(Cause::peer_unreachable) || ended_with(Cause::peer_stopped);
   }
   [[nodiscard]] bool wildcard() const { return kind == Kind::receive && peer == wire::any_peer; }
+  [[nodiscard]] bool accepts_tag_of(const Operation& message) const {
+    return context == message.context && ((tag.value ^ message.tag.value) & ~ignore) == 0;
+  }
+  /// When a holdup no longer kept the call from the agent.
+  [[nodiscard]] Instant takeable_at() const { return waited_for_holdup ? posted.time : called_at; }
   [[nodiscard]] Duration took() const { return completed.time - posted.time; }
 };
 
@@ -127,6 +134,8 @@ class Observer {
   virtual void announced(Process&, const wire::PeerReport&) {}
   /// Comes before the bytes change. Either the agent or the owner itself is storing them.
   virtual void storing(Region&, std::uint64_t /*offset*/, ByteView, bool /*by_agent*/) {}
+  /// The agent is about to forget the process's endpoint.
+  virtual void releasing(Process&) {}
   virtual void exiting(Agent&) {}
   /// The agent is about to be replaced, at its own request, by one with a new seat.
   virtual void rejoining(Agent&) {}

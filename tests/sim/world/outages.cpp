@@ -23,6 +23,16 @@ Instant Outages::last_change(Site one, Site other, bool resets) const {
   return last;
 }
 
+bool Outages::had_calm(Site one, Site other, Instant from, Instant until, Duration length) const {
+  for (const Outage& outage : all_) {
+    if (outage.kind == Outage::Kind::reset || !outage.touches(one, other)) continue;
+    if (outage.start >= until) break;
+    if (outage.start - length > from) return true;
+    from = std::max(from, outage.end);
+  }
+  return until - length > from;
+}
+
 Instant Outages::cut_since(Site one, Site other) const {
   const auto oldest =
       std::ranges::find_if(cuts_, [&](const Outage* cut) { return cut->touches(one, other); });

@@ -54,6 +54,9 @@ class Outages {
   }
   /// When an outage between the two last began or ended. A reset counts only if `resets`.
   [[nodiscard]] Instant last_change(Site one, Site other, bool resets = false) const;
+  /// Whether the two have gone without a cut, pause or crash for so long, between the two moments.
+  [[nodiscard]] bool had_calm(Site one, Site other, Instant from, Instant until,
+                              Duration length) const;
   /// When the oldest of the cuts that lie between the two now began, or now if there is none.
   [[nodiscard]] Instant cut_since(Site one, Site other) const;
 

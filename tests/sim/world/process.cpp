@@ -23,7 +23,7 @@ Operation& Process::post(Operation& operation, Command command, ByteView copy) {
   copy_bytes(record.data() + sizeof(command), copy);
   agent_.take_command(*this, [this, &operation, record = std::move(record)] {
     operation.posted = world_.moment();
-    if (was_held_up(world_.now(), world_.now())) operation.called_at = world_.now();
+    operation.waited_for_holdup = was_held_up(world_.now(), world_.now());
     pending.emplace(operation.request, &operation);
     world_.timeline.trace("{} posted", operation);
     for (Observer* observer : world_.observers) observer->posted(operation);
@@ -99,6 +99,7 @@ void Process::cancel(Operation& operation, bool abandon) {
   if (operation.done()) return;
   agent_.take_command(*this, [this, &operation, abandon] {
     operation.cancelled = true;
+    operation.abandoned |= abandon;
     world_.timeline.trace("{} {}", operation, abandon ? "abandoned" : "cancelled");
     agent_.execute(*this,
                    bytes_of(wire::CancelCommand{.abandon = abandon, .request = operation.request}));

@@ -68,6 +68,8 @@ class Process {
   Operation& leave(Duration flush_time = {}, bool flush_failed = false);
 
   // For the agent.
+  /// Others are told of it, and it of them, before it has its attachment.
+  void attaching(wire::PeerId id) { attachment_.id = id; }
   void attached(const core::Engine::Attached& attached) { attachment_ = attached; }
   [[nodiscard]] core::Endpoint& endpoint() const { return *attachment_.endpoint; }
   void on_completion(wire::CompletionReport report, ByteView payload);
@@ -79,6 +81,7 @@ class Process {
   [[nodiscard]] std::size_t number() const { return number_; }
   [[nodiscard]] wire::PeerId id() const { return attachment_.id; }
   [[nodiscard]] Incarnation incarnation() const;
+  [[nodiscard]] bool is_attaching() const { return attachment_.endpoint == nullptr; }
   [[nodiscard]] bool survivor() const { return survivor_; }
   [[nodiscard]] bool present() const { return state <= State::stopped; }
   [[nodiscard]] bool left_cleanly() const {
@@ -108,6 +111,9 @@ class Process {
   bool released = false;
   bool flushed_before_leaving = false;
   bool failed_after_leaving = false;  ///< So that its launcher restarted it.
+  Instant failed_at = Instant::max();
+  /// Whether it was still there when its agent ended. It goes on as another, which is a survivor.
+  bool outlived_agent = false;
   const Operation* leave_operation = nullptr;
   Memory memory;
   std::map<wire::PeerId, Standing> standings;

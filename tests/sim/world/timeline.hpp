@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <map>
 #include <queue>
 #include <string>
 #include <utility>
@@ -58,6 +59,17 @@ class Timeline {
   }
   [[nodiscard]] const std::string& violation() const { return violation_; }
 
+  /// A promise has been broken in just the way that the open case `bug` shows. That fails the run
+  /// too, but doesn't stop it, or a known bug would hide the others.
+  void show_open_bug(std::string_view bug, std::string_view how) {
+    const auto [entry, first] = open_bugs_.emplace(bug, fmt::format("{} (open: {})", how, bug));
+    if (first) trace("VIOLATION {}", entry->second);
+  }
+  /// How each has first shown, by its name.
+  [[nodiscard]] const std::map<std::string_view, std::string>& open_bugs() const {
+    return open_bugs_;
+  }
+
   template <typename... Arguments>
   void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (!verbose_) return;
@@ -83,6 +95,7 @@ class Timeline {
   std::priority_queue<Due, std::vector<Due>, std::greater<>> due_;
   Pool<Action> actions_;
   std::string violation_;
+  std::map<std::string_view, std::string> open_bugs_;
 };
 
 }  // namespace orrery::sim

@@ -83,6 +83,16 @@ Agent& World::last_with_ledger_of(const wire::Card& card) {
                        [&](const Agent& other) { return other.card().shares_ledger_with(card); });
 }
 
+const Process* World::last_tenant_before(const Agent& agent, wire::Slot slot) const {
+  const Process* last = nullptr;
+  for (const Agent& earlier : agents) {
+    if (&earlier == &agent) break;
+    if (earlier.card().shares_ledger_with(agent.card()) && earlier.occupant(slot) != nullptr)
+      last = earlier.occupant(slot);
+  }
+  return last;
+}
+
 Agent& World::agent_believed(Agent& namer, wire::MachineId machine) {
   if (const auto alias = namer.engine().directory()[machine].alias) machine = alias->machine;
   return *std::ranges::find(agents, namer.engine().directory()[machine].card, &Agent::card);
@@ -116,6 +126,7 @@ void World::kill(Process& process) {
 void World::fail_after_leaving(Process& process) {
   timeline.trace("{} fails after leaving", process);
   process.failed_after_leaving = has_restarted_a_leaver_ = true;
+  process.failed_at = now();
   process.agent().notice_exit({.slot = process.id().slot, .restarts = 1});
 }
 

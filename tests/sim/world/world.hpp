@@ -42,6 +42,8 @@ class World {
   Agent& agent_named(Agent& namer, wire::MachineId machine);
   /// The same for an endpoint. One that is no rank belongs to one launcher.
   Agent& agent_named(Agent& namer, wire::PeerId peer);
+  /// The last process to have had the slot under the agents that this one has replaced, if any.
+  [[nodiscard]] const Process* last_tenant_before(const Agent& agent, wire::Slot slot) const;
   /// The agent that the namer takes for that machine, which may have a successor by now.
   Agent& agent_believed(Agent& namer, wire::MachineId machine);
   /// Whether the name stands for the place of `other`. For an agent that has ended, its ledger
