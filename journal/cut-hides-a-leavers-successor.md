@@ -10,6 +10,6 @@
 bytes in both. Promise 1 forbids their wildcards to fail in the second, and promise 4 demands it in the first. The gap could be shortened only by holding the news of a leave
 until the process has exited, and then a leave that has returned would not survive the machine's being switched off.
 
-**Cost.** The successor's own operations fail in time, so it knows. The simulation's checks excuse the peers.
+**Cost.** The successor's own operations fail in time, so it knows. The simulation's checks excuse the peers, unless they were in touch with its machine for 0.5 s after the restart.
 
 **Test.** `tests/cases/cut-hides-a-leavers-successor`, which is marked as open.
