@@ -309,15 +309,20 @@ TEST(UnlinkedLeaver, DoesNotHideItsSuccessor) {
   EXPECT_EQ(world.outcome(wildcard), Cause::peer_unreachable);
 }
 
-/// Machine 5 hears of the successor's leave from others, and then gives machine 0 up.
+/// Nothing reaches machine 0, so machine 1 gets no link, and hears only of the successor's leave.
 TEST(UnlinkedLeaver, DoesNotHideThatItsPredecessorDied) {
-  Simulated world({.machines = 12});
-  const Operation& wildcard = world.rank(5).receive(wire::any_peer, {});
-  world.cut({0}, {5});
-  world.kill(world.rank(0));
-  world.run_for(10ms);
-  world.agent(0).attach({0})->leave();
-  EXPECT_EQ(world.outcome(wildcard), Cause::peer_unreachable);
+  for (Duration delay = 100ms; delay < 4s; delay += 100ms) {
+    Simulated world({.machines = 2});
+    const Operation& wildcard = world.rank(1).receive(wire::any_peer, {});
+    world.run_for(1s);
+    world.cut({0}, {}, false, true);
+    world.kill(world.rank(0));
+    world.run_for(10ms);
+    Process& successor = *world.agent(0).attach({0});
+    world.run_for(delay);
+    successor.leave();
+    EXPECT_EQ(world.outcome(wildcard, 4900ms - delay), Cause::peer_unreachable);
+  }
 }
 
 /// Rank 0 has heard rank 1 leave. Its successors come and go behind a cut that ends the link.
