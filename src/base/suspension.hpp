@@ -1,11 +1,13 @@
 // How a launcher tells a stopped agent for how long the whole job has been suspended. The length
-// rides on the SIGCONT that wakes the agent, so it is there before any timer can run.
+// rides on the SIGCONT that wakes the agent, so it is there before any timer can run. And how a
+// rank that runs on meanwhile, as under a debugger, tells that agent from one that is frozen.
 #pragma once
 
 #include <algorithm>
 #include <climits>
 #include <csignal>
 
+#include "base/descriptor.hpp"
 #include "base/time.hpp"
 
 namespace orrery {
@@ -16,6 +18,16 @@ inline sigset_t waking_signal() {
   ::sigaddset(&set, SIGCONT);
   return set;
 }
+
+/// The second signal is the mark. It stays pending in a stopped process, and any SIGCONT discards
+/// it.
+inline void begin_suspension(pid_t agent) {
+  ::kill(agent, SIGSTOP);
+  ::kill(agent, SIGTSTP);
+}
+
+/// Whether the process with that handle bears the mark. It takes no memory from the heap.
+bool is_suspended(const Descriptor& agent);
 
 inline void end_suspension(pid_t agent, Duration length) {
   ::sigqueue(agent, SIGCONT,

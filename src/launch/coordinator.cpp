@@ -34,6 +34,7 @@ int Coordinator::run() {
     return exit_status::failed;
   }
   loop_.emplace();
+  clock_.emplace(*loop_);
   printer_.emplace(*loop_);
   loop_->watch(guard_, [this] { abandoned_ = true; });
   const SignalWatcher signals(*loop_, [this](int number) { on_signal(number); });
@@ -118,6 +119,8 @@ void Coordinator::on_signal(int number) {
     while (const auto ending = reap()) on_ending(*ending);
     return;
   }
+  if (number == SIGTSTP) clock_->suspend();
+  if (number == SIGCONT || ends_job(number)) clock_->resume();
   if (ends_job(number)) interrupt(number);
   if (number == no_more_grace()) loop_->after(last_slack, [this] { abandoned_ = true; });
   signal_machines(number);
@@ -138,7 +141,8 @@ void Coordinator::on_stop() {
   stopping_ = true;
   // One that is frozen could not end its ranks.
   signal_machines(SIGCONT);
-  loop_->after(plan_.grace() + machine_slack, [this] {
+  clock_->resume();
+  clock_->after(plan_.grace() + machine_slack, [this] {
     for (const auto& [process, machine] : machines_) {
       if (!hub_->has_said_goodbye(machine)) ::kill(process, SIGKILL);
     }
@@ -150,7 +154,7 @@ void Coordinator::interrupt(int number) {
   if (std::exchange(interrupted_, true)) return;
   if (!stopping_) signal_status_ = exit_status::of_signal(number);
   if (plan_.on_one_host()) hub_->stand_down();
-  loop_->after(plan_.grace() + machine_slack, [this] { abandoned_ = true; });
+  clock_->after(plan_.grace() + machine_slack, [this] { abandoned_ = true; });
 }
 
 void Coordinator::signal_machines(int number) const {

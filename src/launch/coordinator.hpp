@@ -6,6 +6,7 @@
 
 #include "launch/children.hpp"
 #include "launch/hub.hpp"
+#include "launch/job_clock.hpp"
 #include "launch/printer.hpp"
 
 namespace orrery::launch {
@@ -36,6 +37,7 @@ class Coordinator {
   Descriptor meeting_point_;
   std::vector<Descriptor> machine_sockets_;  ///< Until the hub takes them.
   std::optional<EventLoop> loop_;            ///< Made after the forks, which must not share it.
+  std::optional<JobClock> clock_;
   std::optional<Printer> printer_;
   std::optional<Hub> hub_;
   std::unordered_map<pid_t, wire::MachineId> machines_;

@@ -123,7 +123,7 @@ void Machine::start_rank(RankProcess& rank) {
   if (!process) return fail({exit_status::cannot_execute, process.error()});
   alive_[*process] = &rank;
   rank.process = rank.last_group = *process;
-  if (suspended_at_) rank.signal(SIGSTOP);
+  if (clock_.is_suspended()) rank.signal(SIGSTOP);
   if (plan_.options.verbose)
     report(fmt::format("rank {} is process {}", rank.rank.value, *process));
 }
@@ -139,8 +139,10 @@ void Machine::on_signal(int number) {
     for (RankProcess& rank : ranks_) {
       if (rank.unsettled && !rank.runs()) settle(rank);
     }
-  } else if (number == SIGTSTP || number == SIGCONT) {
-    suspend_or_resume(number);
+  } else if (number == SIGTSTP) {
+    suspend();
+  } else if (number == SIGCONT) {
+    resume();
   } else if (ends_job(number)) {
     interrupt(number);
   } else if (number == no_more_grace()) {
@@ -151,17 +153,20 @@ void Machine::on_signal(int number) {
 }
 
 /// The agent too, or it would take its stopped ranks for dead.
-void Machine::suspend_or_resume(int number) {
-  if (number == SIGTSTP) {
-    if (!suspended_at_) suspended_at_ = Clock::now();
-  } else if (const auto since = std::exchange(suspended_at_, {}); since && plan_.on_one_host()) {
-    if (agent_.process() != 0) end_suspension(agent_.process(), Clock::now() - *since);
-  }
-  const int passed_on = number == SIGTSTP ? SIGSTOP : SIGCONT;
-  agent_.signal(passed_on);
-  if (passed_on == SIGCONT) resume_descendants();
-  signal_ranks(passed_on);
-  if (passed_on == SIGSTOP) suspend_descendants();
+void Machine::suspend() {
+  clock_.suspend();
+  if (agent_.process() != 0) begin_suspension(agent_.process());
+  signal_ranks(SIGSTOP);
+  suspend_descendants();
+}
+
+void Machine::resume() {
+  const auto length = clock_.resume();
+  if (length && plan_.on_one_host() && agent_.process() != 0)
+    end_suspension(agent_.process(), *length);
+  agent_.signal(SIGCONT);
+  resume_descendants();
+  signal_ranks(SIGCONT);
 }
 
 void Machine::on_message(std::optional<Message> message) {
@@ -212,7 +217,7 @@ void Machine::on_ending(const Ending& ending) {
     return on_rank_ending(rank, ending);
   }
   rank.unsettled = ending;
-  loop_.after(plan_.grace(), [this, &rank, group = rank.group] {
+  clock_.after(plan_.grace(), [this, &rank, group = rank.group] {
     if (rank.group != group || state_ == State::stopping) return;
     rank.signal(SIGKILL);
     settle(rank);

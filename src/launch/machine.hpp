@@ -11,6 +11,7 @@
 
 #include "launch/agent_keeper.hpp"
 #include "launch/children.hpp"
+#include "launch/job_clock.hpp"
 #include "launch/mpi/pmix_server.hpp"
 #include "launch/output.hpp"
 #include "launch/restart_budget.hpp"
@@ -61,7 +62,8 @@ class Machine {
   void start_rank(RankProcess& rank);
 
   void on_signal(int number);
-  void suspend_or_resume(int number);
+  void suspend();
+  void resume();
   void on_message(std::optional<Message> message);
   void lose_hub();
   [[nodiscard]] bool spares_group(const Ending& ending) const;
@@ -117,6 +119,7 @@ class Machine {
   const LocalMachine& place_;
   Seat seat_;
   EventLoop loop_;
+  JobClock clock_{loop_};
   Printer printer_{loop_};
   Verdict verdict_{seat_.hub != nullptr};
   bool hub_is_gone_ = !seat_.hub;
@@ -129,7 +132,6 @@ class Machine {
   std::unordered_map<pid_t, RankProcess*> alive_;
   std::size_t retired_ = 0;
   State state_ = State::running;
-  std::optional<Instant> suspended_at_;
   std::set<std::string> named_;  ///< The failures that it has carried on after.
   std::string cause_of_stop_;
   int interruption_ = 0;  ///< The status, if a signal came before any other cause to stop.

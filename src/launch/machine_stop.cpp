@@ -64,23 +64,25 @@ void Machine::stop_for(const Failure& failure) {
   if (state_ == State::stopping) return;
   state_ = State::stopping;
   cause_of_stop_ = failure.reason;
+  if (clock_.is_suspended()) resume();
   for (RankProcess& rank : ranks_) {
     const auto departure = agent_.departure_of(rank.slot);
     const Duration wait = departure ? *departure + exit_patience - Clock::now() : 0s;
     if (rank.process == 0 || wait <= 0s) ask_to_end(rank, SIGTERM);
-    if (!rank.asked) loop_.after(wait, [this, &rank] { ask_to_end(rank, SIGTERM); });
+    if (!rank.asked) clock_.after(wait, [this, &rank] { ask_to_end(rank, SIGTERM); });
   }
   // The reason should follow the ranks' last words, unless their reader has stalled.
   const auto printed = [this] { last_words_are_out_ = true; };
   printer_.queue({}, [printed](int /*error*/) { printed(); });
   loop_.after(exit_patience, printed);
-  loop_.after(verdict_patience, [this] {
+  clock_.after(verdict_patience, [this] {
     verdict_.give_up_hub();
     passes_stop_on_ = false;
   });
 }
 
 void Machine::interrupt(int number) {
+  if (clock_.is_suspended()) resume();
   if (!std::exchange(interrupted_, true) && state_ != State::stopping) {
     state_ = State::stopping;
     const Failure failure{
@@ -97,7 +99,7 @@ void Machine::ask_to_end(RankProcess& rank, int number) {
   if (std::exchange(rank.asked, true)) return;
   rank.signal(number);
   rank.signal(SIGCONT);
-  loop_.after(plan_.grace(), [&rank] { rank.signal(SIGKILL); });
+  clock_.after(plan_.grace(), [&rank] { rank.signal(SIGKILL); });
 }
 
 void Machine::wind_down() {
@@ -131,7 +133,7 @@ void Machine::await_last_output(Duration patience) {
   }
   const bool output_is_held_up = printing->output.was_held_up();
   if (!printing->errors.was_held_up() && !output_is_held_up) patience -= output_poll_interval;
-  loop_.after(output_poll_interval, [this, patience] { await_last_output(patience); });
+  clock_.after(output_poll_interval, [this, patience] { await_last_output(patience); });
 }
 
 /// Output that is still on its way may yet be lost, and then no other launcher may have ended with

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/suspension.hpp"
 #include "rank/session.hpp"
 #include "transport/local/death_mark.hpp"
 
@@ -66,7 +67,10 @@ bool Keeper::watch(const Attachment& attachment) {
       ring_full = true;
     }
     if (ring_full) ring_full = !session_.try_progress();
-    if (agent.feel(channel.agent_pulse, Clock::now()).length() >= lease_duration) {
+    const Duration silence = agent.feel(channel.agent_pulse, Clock::now()).length();
+    if (silence > transport::pulse_interval && is_suspended(attachment.agent)) {
+      agent = transport::PulseWatch(transport::pulse_interval);
+    } else if (silence >= lease_duration) {
       ::syscall(SYS_pidfd_send_signal, attachment.agent.get(), SIGKILL, nullptr, 0);
     }
   }

@@ -9,7 +9,7 @@ namespace orrery::rank {
 /// computes, and it sees to it that a lost agent is gone for good before anything is failed.
 /// When the report ring fills up, it takes the reports in, so that no completion waits for a call.
 ///
-///     watching --(silent for a lease: kill it)--> watching
+///     watching --(silent for a lease, and not suspended: kill it)--> watching
 ///     watching --(it has exited, or closed the socket)--> attaching --(a successor)--> watching
 class Keeper {
  public:

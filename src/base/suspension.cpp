@@ -1,0 +1,42 @@
+#include "base/suspension.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <charconv>
+
+#include "base/bytes.hpp"
+
+namespace orrery {
+namespace {
+
+/// The number after `label` in a file of /proc, or 0. A long list of groups may come before it.
+std::uint64_t read_field(const char* path, std::string_view label, int base) {
+  constexpr std::size_t longest_line = 64;
+  const Descriptor file(::open(path, O_RDONLY | O_CLOEXEC));
+  std::array<char, page_bytes> buffer;
+  for (off_t offset = 0;; offset += buffer.size() - longest_line) {
+    const ssize_t length = ::pread(file.get(), buffer.data(), buffer.size(), offset);
+    if (length <= 0) return 0;
+    const std::string_view text(buffer.data(), static_cast<std::size_t>(length));
+    const std::size_t start = text.find(label);
+    if (start == std::string_view::npos || text.find('\n', start + 1) == std::string_view::npos)
+      continue;
+    std::uint64_t number = 0;
+    std::from_chars(text.begin() + start + label.size(), text.end(), number, base);
+    return number;
+  }
+}
+
+}  // namespace
+
+bool is_suspended(const Descriptor& agent) {
+  std::array<char, 64> path{};
+  *fmt::format_to(path.data(), "/proc/thread-self/fdinfo/{}", agent.get()) = '\0';
+  const std::uint64_t process = read_field(path.data(), "\nPid:\t", 10);
+  *fmt::format_to(path.data(), "/proc/{}/status", process) = '\0';
+  return (read_field(path.data(), "\nShdPnd:\t", 16) >> (SIGTSTP - 1) & 1) != 0;
+}
+
+}  // namespace orrery
