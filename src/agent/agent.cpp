@@ -323,7 +323,8 @@ void Agent::tell_owner_of_rejoins() {
 
 void Agent::tell_owner_of_stop() {
   const wire::StopOrder order = engine_.stop_order();
-  if (order == told_stop_) return;
+  const bool is_awaited = (ordered_to_stop_ || order.status != 0) && order.passed_on == 0;
+  if (order == told_stop_ && !is_awaited) return;
   if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
     told_stop_ = order;
 }
@@ -337,6 +338,7 @@ void Agent::hear_owner(std::uint32_t events) {
     if (packet.size() == sizeof(wire::RankPause)) {
       engine_.rank_paused(take<wire::RankPause>(packet).value());
     } else if (packet.size() == sizeof(wire::StopOrder)) {
+      ordered_to_stop_ = true;
       // The ranks of a start that has been replaced are bound to fail.
       if (!engine_.successor()) engine_.order_stop(take<wire::StopOrder>(packet)->status);
     } else if (const auto exit = take<wire::RankExit>(packet)) {

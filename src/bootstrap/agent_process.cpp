@@ -84,6 +84,7 @@ bool OwnedAgent::hear(AgentNews& news) const {
       news.rejoined.push_back(take<wire::Rejoin>(packet)->machine);
     } else if (length == sizeof(wire::StopOrder)) {
       news.stop = take<wire::StopOrder>(packet).value();
+      news.stop_told_at = Clock::now();
     }
   }
 }

@@ -46,6 +46,7 @@ struct AgentNews {
   std::optional<wire::JobEnding> ending;
   std::vector<wire::MachineId> rejoined;
   wire::StopOrder stop;
+  Instant stop_told_at;
 };
 
 struct OwnedAgent {

@@ -95,6 +95,7 @@ class Machine {
   /// Has the agents carry the order to stop, where the hub may not reach every machine.
   void pass_stop_on(int status);
   [[nodiscard]] bool is_passing_stop_on() const;
+  void end_passing_stop_on();
   /// Stops this machine. A rank that has just left the job may be the cause, and gets time to exit.
   void stop_for(const Failure& failure);
   /// Stops this machine, and passes the signal on.

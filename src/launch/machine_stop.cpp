@@ -11,6 +11,8 @@ namespace {
 constexpr Duration verdict_patience = exit_patience + 2s;
 /// Ranks' daemons are the coordinator's to end, unless a reader keeps it waiting for longer.
 constexpr Duration stall_time = 1s;
+/// An agent speaks at every tick while it passes an order to stop on.
+constexpr Duration frozen_agent_time = 1s;
 constexpr Duration output_poll_interval = 50ms;
 
 }  // namespace
@@ -77,8 +79,17 @@ void Machine::stop_for(const Failure& failure) {
   loop_.after(exit_patience, printed);
   clock_.after(verdict_patience, [this] {
     verdict_.give_up_hub();
-    passes_stop_on_ = false;
+    end_passing_stop_on();
   });
+}
+
+/// No rank may be left to end an agent that is frozen. Its successor gets the whole time again.
+void Machine::end_passing_stop_on() {
+  if (is_passing_stop_on() && agent_.silence_about_stop() > frozen_agent_time) {
+    agent_.signal(SIGKILL);
+    return clock_.after(verdict_patience, [this] { passes_stop_on_ = false; });
+  }
+  passes_stop_on_ = false;
 }
 
 void Machine::interrupt(int number) {
