@@ -28,13 +28,6 @@ bool open_terminal(int model, std::array<int, 2>& ends) {
   return true;
 }
 
-/// A carriage return ends a line too, for the sake of progress bars. But one at the very end may be
-/// the first half of a line's end, and only a terminal can't wait for the next byte.
-std::size_t length_of_whole_lines(std::string_view text, int target) {
-  if (text.ends_with('\r') && ::isatty(target) == 0) text.remove_suffix(1);
-  return text.find_last_of("\n\r") + 1;
-}
-
 }  // namespace
 
 void report(std::string_view message) {
@@ -81,8 +74,7 @@ std::size_t OutputStream::forward_some() {
   }
   read_lately_ = true;
   const std::string_view fresh(buffer.data(), static_cast<std::size_t>(count));
-  std::size_t whole = length_of_whole_lines(fresh, target_);
-  if (whole == 0 && unfinished_.ends_with('\r')) forward(std::exchange(unfinished_, {}));
+  std::size_t whole = fresh.find_last_of(line_ends(target_)) + 1;
   if (whole == 0 && unfinished_.size() + fresh.size() >= line_limit) whole = fresh.size();
   if (whole != 0) forward(std::exchange(unfinished_, {}).append(fresh, 0, whole));
   unfinished_ += fresh.substr(whole);

@@ -53,11 +53,15 @@ void share_lines() {
   if (memory != MAP_FAILED) open_lines = new (memory) OpenLines{};
 }
 
+std::string_view line_ends(int target) {
+  return ::isatty(target) != 0 ? "\n\r" : "\n";
+}
+
 int print(const Text& text) {
   if (text.bytes.empty()) return 0;
   const std::size_t file = file_of(text.target);
   const Turn turn = Turn::at_writing(file);
-  const bool ends_line = text.bytes.ends_with('\n') || text.bytes.ends_with('\r');
+  const bool ends_line = line_ends(text.target).find(text.bytes.back()) != std::string_view::npos;
   const std::uint64_t previous = (*open_lines)[file].exchange(ends_line ? 0 : text.author);
   if (previous != 0 && previous != text.author) write_whole(text.target, "\n");
   return write_whole(text.target, text.bytes);

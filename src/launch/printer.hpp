@@ -20,6 +20,9 @@ struct Text {
 /// From now on, this process and those that it forks keep their lines apart.
 void share_lines();
 
+/// The characters that end a line there. On a terminal a carriage return does, for progress bars.
+std::string_view line_ends(int target);
+
 /// Waits for the reader. Returns 0, or the system's reason for taking no more.
 int print(const Text& text);
 

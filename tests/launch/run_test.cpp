@@ -72,6 +72,24 @@ TEST(Run, LongLinesWrittenInPiecesAreNeverMixed) {
   for (const std::string& line : lines) ASSERT_TRUE(line == std::string(100000, line[0]));
 }
 
+TEST(Run, ACarriageReturnEndsNoLineInAFile) {
+  const Scratch scratch;
+  // Rank 1 prints only once the launcher has had to read the first part of rank 0's line.
+  const std::string script = R"(cd "$0"; await() { until [ -e $1 ]; do sleep 0.01; done; }
+    if [ $ORRERY_RANK = 0 ]; then
+      printf 'begun\r'; head -c 200000 /dev/zero | tr '\0' .; touch begun; await go; echo ended
+    else await begun; echo between; fi)";
+  Command job(orrery_run("--ranks-per-machine 2", {"sh", "-c", script, scratch / ""}));
+  job.await("(between)");
+  std::ofstream(scratch / "go").flush();
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_TRUE(job.output() == "between\nbegun\r" + std::string(200000, '.') + "ended\n");
+
+  Command last(orrery_run("--ranks-per-machine 2", {"printf", "last\r"}));
+  EXPECT_EQ(last.wait(), 0);
+  EXPECT_EQ(last.output(), "last\r\nlast\r");
+}
+
 TEST(Run, AReaderThatLeavesEndsTheJob) {
   Command job(shell(fmt::format("{} run -- yes | head -n 1", ORRERY_COMMAND)));
   EXPECT_EQ(job.wait(), 0);
