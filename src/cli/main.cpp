@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <csignal>
 
 #include "base/spelling.hpp"
@@ -58,6 +59,16 @@ void read_words_as_meant(CLI::App& command) {
   }
 }
 
+/// It would pass every check of a range, as it is neither too small nor too large.
+void refuse_nan(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->get_type_name().starts_with("FLOAT")) continue;
+    option->check([](const std::string& word) {
+      return std::isnan(std::strtod(word.c_str(), nullptr)) ? word + " is not a number" : "";
+    });
+  }
+}
+
 /// The exit status, if the user asked for help or made a mistake.
 std::optional<int> parse(CLI::App& orrery, std::span<char*> words) {
   using orrery::launch::exit_status::bad_usage;
@@ -77,11 +88,8 @@ std::optional<int> parse(CLI::App& orrery, std::span<char*> words) {
   }
 }
 
-}  // namespace
-
-int main(int argument_count, char** arguments) try {
+int run_command(int argument_count, char** arguments) {
   using namespace orrery;
-  survive_file_size_limit();
   CLI::App parser("Orrery: message passing that makes progress while you compute", "orrery");
   parser.set_version_flag("--version", ORRERY_VERSION);
   parser.require_subcommand(1);
@@ -98,12 +106,25 @@ int main(int argument_count, char** arguments) try {
       cli::add_settings_command(parser),
   };
 
-  for (const cli::Command& command : commands) read_words_as_meant(*command.parser);
+  for (const cli::Command& command : commands) {
+    read_words_as_meant(*command.parser);
+    refuse_nan(*command.parser);
+  }
   if (const auto status = parse(parser, {arguments, dashes})) return *status;
   for (const cli::Command& command : commands) {
     if (command.parser->parsed()) return command.run();
   }
   return launch::exit_status::bad_usage;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) try {
+  survive_file_size_limit();
+  const int status = run_command(argument_count, arguments);
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+  orrery::launch::report("cannot write to standard output");
+  return status != 0 ? status : orrery::launch::exit_status::failed;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "orrery: %s\n", error.what());
   return orrery::launch::exit_status::failed;

@@ -117,6 +117,7 @@ int show_status(const StatusOptions& options) {
   }
   if (!options.watch) return show(*job, options) ? 0 : launch::exit_status::failed;
   while (show(*job, options) || !has_ended(*job, options.patience())) {
+    if (std::ferror(stdout) != 0) return launch::exit_status::failed;
     std::this_thread::sleep_for(from_seconds(options.interval_seconds));
   }
   launch::report("the job has ended");

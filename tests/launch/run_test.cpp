@@ -53,6 +53,14 @@ TEST(Run, ArgumentsArriveUntouched) {
   EXPECT_EQ(job.output(), "<[a,b]><><--><--machines>");
 }
 
+TEST(Run, ATimeMustBeANumber) {
+  for (const char* options : {"--grace nan", "--meet-timeout NaN"}) {
+    Command job(orrery_run(options, {"true"}));
+    EXPECT_EQ(job.wait(), 2);
+    EXPECT_THAT(job.errors(), HasSubstr("is not a number"));
+  }
+}
+
 TEST(Run, OnlyRankZeroGetsTheInput) {
   Command job(orrery_run(two_by_two, shell("echo $ORRERY_RANK:$(cat)")), {}, "typed");
   EXPECT_EQ(job.wait(), 0);
