@@ -1,5 +1,5 @@
 #include "cli/commands.hpp"
-#include "cli/doctor/checks.hpp"
+#include "cli/doctor/trial.hpp"
 #include "cli/table.hpp"
 #include "launch/job_plan.hpp"
 
@@ -13,16 +13,21 @@ const char* name(Health health) {
   return health == Health::warning ? "warning" : "BROKEN";
 }
 
+bool any_is_broken(const std::vector<Diagnosis>& diagnoses) {
+  return std::ranges::count(diagnoses, Health::broken, &Diagnosis::health) > 0;
+}
+
 int print_diagnoses(const JobShape& job) {
-  const auto diagnoses = examine(HostFacts::probe(Settings::from_environment().value()), job);
+  const HostFacts host = HostFacts::probe(Settings::from_environment().value());
+  auto diagnoses = examine(host, job);
+  if (!any_is_broken(diagnoses) && needs_trial(host, job)) diagnoses.push_back(try_job(job));
   Table table;
   for (const Diagnosis& diagnosis : diagnoses) {
     table.add({name(diagnosis.health), diagnosis.subject, diagnosis.finding});
     if (!diagnosis.remedy.empty()) table.add({"", "", diagnosis.remedy});
   }
   fmt::print("{}", table.text(""));
-  const bool broken = std::ranges::count(diagnoses, Health::broken, &Diagnosis::health) > 0;
-  return broken ? launch::exit_status::failed : 0;
+  return any_is_broken(diagnoses) ? launch::exit_status::failed : 0;
 }
 
 }  // namespace
@@ -42,7 +47,11 @@ Command add_doctor_command(CLI::App& orrery) {
   // advice, so it has no figure and no journal entry.
   parser->add_flag_callback(
       "--real", [job] { job->on_one_host = false; }, "This host is just one of the machines");
-  return {parser, with_settings(*parser, [job](const auto&) { return print_diagnoses(*job); })};
+  // The doctor gives this to its own trial job, so the help leaves it out.
+  const CLI::Option* is_rank = parser->add_flag(trial_rank_option)->group("");
+  return {parser, with_settings(*parser, [job, is_rank](const auto&) {
+            return is_rank->count() > 0 ? play_trial_rank() : print_diagnoses(*job);
+          })};
 }
 
 }  // namespace orrery::cli

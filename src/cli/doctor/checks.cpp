@@ -81,11 +81,14 @@ Diagnosis check_process_handles(const HostFacts& host, const JobShape&) {
           "Use Linux 5.3 or later, and let the container's seccomp profile allow pidfd_open."};
 }
 
-Diagnosis check_open_files(const HostFacts& host, const JobShape& job) {
+std::uint64_t files_for_an_agent(const HostFacts& host, const JobShape& job) {
   const std::uint64_t for_a_rank =
       files_per_rank + files_per_courier * couriers_per_rank(host, job);
-  const std::uint64_t needed =
-      for_a_rank * job.ranks_per_machine + files_per_machine * job.machines + files_to_spare;
+  return for_a_rank * job.ranks_per_machine + files_per_machine * job.machines + files_to_spare;
+}
+
+Diagnosis check_open_files(const HostFacts& host, const JobShape& job) {
+  const std::uint64_t needed = files_for_an_agent(host, job);
   const std::string finding =
       fmt::format("the hard limit is {}, and an agent may need {}", host.open_files, needed);
   if (host.open_files >= needed) return {"open files", good, finding};
@@ -210,6 +213,10 @@ std::vector<Diagnosis> examine(const HostFacts& host, const JobShape& job) {
     diagnoses.push_back(check(host, job));
   }
   return diagnoses;
+}
+
+bool needs_trial(const HostFacts& host, const JobShape& job) {
+  return host.memory_is_limited || host.open_files < files_for_an_agent(host, job);
 }
 
 }  // namespace orrery::cli

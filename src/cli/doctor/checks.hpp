@@ -21,7 +21,8 @@ struct HostFacts {
   int ptrace_scope = 0;
 
   std::uint64_t open_files = 0;
-  std::uint64_t tasks = 0;  ///< Processes and threads.
+  bool memory_is_limited = false;  ///< By `ulimit -v` or `ulimit -d`.
+  std::uint64_t tasks = 0;         ///< Processes and threads.
 
   bool couriers = true;  ///< The setting.
   /// For one pipe, and for all of this user's. The defaults are for a process that is exempt.
@@ -57,5 +58,8 @@ struct Diagnosis {
 };
 
 std::vector<Diagnosis> examine(const HostFacts& host, const JobShape& job);
+
+/// Whether the job comes so near a limit that only a trial can tell.
+bool needs_trial(const HostFacts& host, const JobShape& job);
 
 }  // namespace orrery::cli

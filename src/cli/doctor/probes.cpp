@@ -30,6 +30,12 @@ std::uint64_t hard_limit(int resource) {
   return limit.rlim_max;
 }
 
+bool is_limited(int resource) {
+  rlimit limit{};
+  ::getrlimit(resource, &limit);
+  return limit.rlim_cur != RLIM_INFINITY;
+}
+
 /// The child plays the agent: like one, it is no ancestor of the process that it reads, which has
 /// named it to Yama. A seccomp filter may kill it rather than refuse.
 Outcome<> try_cross_process_calls() {
@@ -117,6 +123,7 @@ HostFacts HostFacts::probe(const Settings& settings) {
       static_cast<int>(read_number("/proc/sys/kernel/yama/ptrace_scope").value_or(0));
 
   host.open_files = hard_limit(RLIMIT_NOFILE);
+  host.memory_is_limited = is_limited(RLIMIT_AS) || is_limited(RLIMIT_DATA);
   host.tasks = std::min({hard_limit(RLIMIT_NPROC),
                          read_number("/proc/sys/kernel/pid_max").value_or(UINT64_MAX),
                          read_number("/sys/fs/cgroup/pids.max").value_or(UINT64_MAX)});

@@ -91,7 +91,15 @@ TEST(Doctor, NoticesRealRestrictions) {
                                        ContainsRegex("warning +open files +the hard limit is 50")));
 
   if (SANITIZED) return;  // They can't live in a small address space.
-  EXPECT_EQ(Command(test::shell("ulimit -v 1000000; exec " ORRERY_COMMAND " doctor")).wait(), 0);
+  Command cramped(test::shell("ulimit -v 20000; ulimit -n 50; exec " ORRERY_COMMAND " doctor"));
+  EXPECT_EQ(cramped.wait(), 1);
+  EXPECT_THAT(cramped.output(), AllOf(ContainsRegex("BROKEN +trial job"), HasSubstr("ulimit -v"),
+                                      ContainsRegex("warning +open files +the hard limit is 50")));
+
+  Command roomy(test::shell("ulimit -v 1000000; ulimit -n 50; exec " ORRERY_COMMAND " doctor"));
+  EXPECT_EQ(roomy.wait(), 0);
+  EXPECT_THAT(roomy.output(), AllOf(ContainsRegex("ok +trial job"),
+                                    ContainsRegex("warning +open files +the hard limit is 50")));
 }
 
 }  // namespace
