@@ -70,6 +70,20 @@ check_mpi() {
   [[ $(run "$build/tests/window_random" 1 2) == *done* ]]
 }
 
+check_comma() {
+  mv "$prefix" "$scratch/a,b"
+  prefix=$scratch/a,b
+  check_pkg_config
+  check_cmake
+}
+
+check_colon() {
+  mv "$prefix" "$scratch/a:b"
+  prefix=$scratch/a:b
+  [[ $(run "$build/tests/window_random" 1 2) == *done* ]]
+  [[ $("$prefix/bin/orrery" run --machines 4 --mpi-transport orrery -- "$build/tests/mpi_ranks") == *"sum 6"* ]]
+}
+
 check_bench() {
   "$prefix/bin/orrery" bench burst --machines 2 --ranks-per-machine 1 --steps 1
 }

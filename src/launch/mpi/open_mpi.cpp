@@ -30,6 +30,16 @@ void select_own_transports(Environment& environment) {
   set_parameter(environment, "pml", "ob1");
 }
 
+/// Open MPI would split a path at a colon, so it is given a link in the machine's `folder` instead.
+std::filesystem::path without_colon(const std::filesystem::path& components,
+                                    const std::filesystem::path& folder) {
+  if (components.native().find(':') == std::string::npos) return components;
+  std::filesystem::path link = folder / "components";
+  std::error_code made_for_an_earlier_rank;
+  std::filesystem::create_directory_symlink(components, link, made_for_an_earlier_rank);
+  return link;
+}
+
 /// Open MPI has three names for this path. The first overrules the others, so it takes in theirs.
 void add_components(const std::filesystem::path& folder, Environment& environment) {
   std::string others = "SYSTEM_DEFAULT:USER_DEFAULT";
@@ -113,7 +123,8 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   set_parameter(environment, "op", "^avx");
   // The PMIx server can't start or connect jobs.
   set_parameter(environment, "coll_orrery_one_job", "1");
-  if (plan.mpi_components) add_components(*plan.mpi_components, environment);
+  if (plan.mpi_components)
+    add_components(without_colon(*plan.mpi_components, plan.folder_of(machine.id)), environment);
   runs_over_orrery(plan) ? select_orrery(environment) : select_own_transports(environment);
   // Where a death ends the job anyway, windows wait out a cut, as Open MPI's messages do. Elsewhere
   // they must see a loss that those messages don't.
