@@ -46,6 +46,7 @@ class PostedQueue {
 
   const PostedReceive& operator[](PoolIndex index) const { return receives_[index]; }
   [[nodiscard]] bool empty() const { return receives_.empty(); }
+  [[nodiscard]] std::size_t size() const { return receives_.size(); }
   /// False only if no receive accepts anything from there.
   [[nodiscard]] bool may_await(wire::MachineId machine) const {
     return by_source_.back() > 0 || by_source_[machine.value % machine_classes] > 0;

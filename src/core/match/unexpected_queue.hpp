@@ -88,6 +88,7 @@ class UnexpectedQueue {
     return index < envelopes_.size() && envelopes_[index].at_sender ? &envelopes_[index] : nullptr;
   }
   [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
 
  private:
   struct View {

@@ -9,11 +9,9 @@
 
 #include "core/host.hpp"
 #include "core/match/payload_store.hpp"
-#include "core/match/posted_queue.hpp"
-#include "core/match/unexpected_queue.hpp"
 #include "core/membership/machine_set.hpp"
 #include "core/membership/notice.hpp"
-#include "core/protocol/context_members.hpp"
+#include "core/protocol/context_index.hpp"
 #include "core/protocol/hold.hpp"
 #include "core/protocol/leave_deadline.hpp"
 #include "wire/broken_groups.hpp"
@@ -30,11 +28,6 @@ struct RequestRecord {
   PoolIndex index = no_index;
   Context context;
   Stamp posted;
-};
-
-struct ContextQueues {
-  PostedQueue posted;
-  UnexpectedQueue unexpected;
 };
 
 /// An envelope outside its context's queue.
@@ -74,10 +67,29 @@ struct Endpoint {
 
   ContextQueues& queues(Context context) {
     if (recent_queues == nullptr || context != recent_context) {
-      recent_queues = &contexts[context];
+      const auto [entry, is_new] = contexts.try_emplace(context);
+      if (is_new) context_index.add(context, entry->second);
+      recent_queues = &entry->second;
       recent_context = context;
     }
     return *recent_queues;
+  }
+
+  ContextIndex::Entry index_entry(Context context) {
+    const auto found = members.find(context);
+    return {context, queues(context), found != members.end() ? &found->second : nullptr};
+  }
+
+  /// Must follow each push to the context's queues, with the receive or the message's source.
+  template <typename Reason>
+  void list(Context context, const Reason& reason) {
+    if (queues(context).is_listed) context_index.list(index_entry(context), reason);
+  }
+
+  /// Visits at least the contexts that hold a message of one of the peers.
+  template <typename Visit>
+  void for_contexts_concerning(std::span<const wire::PeerId> peers, Visit visit) {
+    for (const Context context : context_index.concerning(peers)) visit(context, queues(context));
   }
 
   [[nodiscard]] bool awaits_message_in(Context context) const {
@@ -146,6 +158,7 @@ struct Endpoint {
   std::size_t unfinished = 0;  ///< Requests and regions: what may still touch its memory.
 
   std::map<Context, ContextQueues> contexts;
+  ContextIndex context_index;
   ContextQueues* recent_queues = nullptr;
   Context recent_context;
   Context last_swept;              ///< In the search for those that are idle.

@@ -36,9 +36,10 @@ void forget_idle_contexts(Endpoint& endpoint) {
   auto next = contexts.upper_bound(endpoint.last_swept);
   for (auto left = std::min(contexts.size(), contexts_in_a_sweep + 2 * added); left > 0; --left) {
     if (next == contexts.end()) next = contexts.begin();
-    const auto& [context, queues] = *next;
+    auto& [context, queues] = *next;
     endpoint.last_swept = context;
     const bool is_idle = queues.posted.empty() && queues.unexpected.empty();
+    if (is_idle) endpoint.context_index.remove(context, queues);
     next = is_idle ? contexts.erase(next) : std::next(next);
   }
   endpoint.contexts_swept = contexts.size();
@@ -99,6 +100,7 @@ void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command, const 
   }
   endpoint.requests[command.request.value] = {RequestRecord::Place::posted,
                                               queues.posted.push(receive), command.context};
+  endpoint.list(command.context, receive);
   if (!endpoint.held.empty()) admission_.look_for(endpoint, command.context, receive);
 }
 
@@ -266,8 +268,9 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
   while (true) {
     const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
     if (found == no_index) {
-      return collector_.note(endpoint, message,
-                             queues.unexpected.push(envelope, Stamp(environment_.now)));
+      const PoolIndex index = queues.unexpected.push(envelope, Stamp(environment_.now));
+      endpoint.list(message.context, envelope.source);
+      return collector_.note(endpoint, message, index);
     }
     const PostedReceive receive = queues.posted.take(found);
     if (receive.mode == wire::ReceiveMode::peek) {
@@ -280,21 +283,40 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
 
 /// What is an obstacle to any receive of one source must be one to its oldest or its newest.
 template <typename ObstacleTo>
-void Inbox::fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to) {
-  for (auto& [context, queues] : endpoint.contexts) {
-    const auto is_affected = [&, in = context](const PostedReceive& receive) {
-      return std::optional<Obstacle>(obstacle_to(in, receive)).has_value();
-    };
-    for (const PoolIndex index : queues.posted.all_of_sources(is_affected)) {
-      const std::optional<Obstacle> obstacle = obstacle_to(context, queues.posted[index]);
-      if (!obstacle) continue;
-      endpoints_.fail(endpoint, queues.posted.take(index).request, obstacle->cause, obstacle->peer);
-    }
+void Inbox::fail_receives(Endpoint& endpoint, Context context, ObstacleTo obstacle_to) {
+  ContextQueues& queues = endpoint.queues(context);
+  const std::vector<PoolIndex> affected = queues.posted.all_of_sources([&](const auto& receive) {
+    return std::optional<Obstacle>(obstacle_to(receive)).has_value();
+  });
+  for (const PoolIndex index : affected) {
+    const std::optional<Obstacle> obstacle = obstacle_to(queues.posted[index]);
+    if (!obstacle) continue;
+    endpoints_.fail(endpoint, queues.posted.take(index).request, obstacle->cause, obstacle->peer);
   }
+  if (queues.is_listed && !affected.empty())
+    endpoint.context_index.tidy(endpoint.index_entry(context));
 }
 
-void Inbox::fail_hopeless_receives(Endpoint& endpoint) {
-  fail_receives(endpoint, [&](Context context, const PostedReceive& receive) {
+std::vector<Context> Inbox::contexts_awaiting(const Endpoint& endpoint,
+                                              std::span<const wire::PeerId> peers) const {
+  std::vector<wire::PeerId> names(peers.begin(), peers.end());
+  if (std::ranges::any_of(peers, [&](wire::PeerId peer) { return directory_.is_rank(peer); }))
+    names.push_back(wire::any_peer);
+  return endpoint.context_index.concerning(names);
+}
+
+void Inbox::fail_receives_after_loss(Endpoint& endpoint, std::span<const wire::PeerId> peers) {
+  for (const Context context : contexts_awaiting(endpoint, peers))
+    fail_hopeless_receives(endpoint, context);
+}
+
+void Inbox::fail_receives_after_leave(Endpoint& endpoint, wire::PeerId leaver) {
+  for (const Context context : endpoint.context_index.concerning({&leaver, 1}))
+    fail_hopeless_receives(endpoint, context);
+}
+
+void Inbox::fail_hopeless_receives(Endpoint& endpoint, Context context) {
+  fail_receives(endpoint, context, [&](const PostedReceive& receive) {
     const Pattern& pattern = receive.pattern;
     if (pattern.any_source()) return loss_of_member(endpoint, context, receive.order);
     const Cause cause = endpoints_.obstacle(endpoint, pattern.source);
@@ -324,11 +346,10 @@ void Inbox::close_contexts(Endpoint& endpoint, const wire::ClosedContexts::Run& 
 
 void Inbox::break_collectives_of(Endpoint& endpoint, wire::PeerId leaver) {
   std::set<Context> broken;
-  for (auto& entry : std::ranges::subrange(endpoint.contexts.lower_bound({wire::private_contexts}),
-                                           endpoint.contexts.end())) {
-    entry.second.unexpected.for_each_from(leaver,
-                                          [&](const Envelope&) { broken.insert(entry.first); });
-  }
+  endpoint.for_contexts_concerning({&leaver, 1}, [&](Context context, ContextQueues& queues) {
+    if (context.value < wire::private_contexts) return;
+    queues.unexpected.for_each_from(leaver, [&](const Envelope&) { broken.insert(context); });
+  });
   if (const Estrangement* estrangement = endpoint.estrangement(leaver)) {
     for (const Kept& message : estrangement->set_aside) {
       if (message.context.value >= wire::private_contexts) broken.insert(message.context);
@@ -364,6 +385,10 @@ bool Inbox::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   ContextMembers& members = endpoint.members[context];
   if (members.size() >= member_limit) return false;
   members.enroll(peer);
+  if (const auto found = endpoint.contexts.find(context);
+      found != endpoint.contexts.end() && found->second.lists_members) {
+    endpoint.list(context, peer);
+  }
   endpoint.unenrolled.erase(peer.machine);
   if (members.watched && !all_ranks && !directory_.is_rank(peer))
     links_.want(directory_[peer.machine]);
@@ -376,7 +401,7 @@ bool Inbox::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   const bool brings_loss =
       all_ranks ? endpoint.unacknowledged_losses > 0
                 : endpoint.estrangement(peer) != nullptr || endpoint.bygone_leavers.contains(peer);
-  if (brings_loss && endpoint.awaits_message_in(context)) fail_hopeless_receives(endpoint);
+  if (brings_loss && endpoint.awaits_message_in(context)) fail_hopeless_receives(endpoint, context);
   return true;
 }
 
@@ -389,9 +414,11 @@ void Inbox::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std
 
 void Inbox::close(Endpoint& endpoint, Cause cause) {
   endpoint.receiving = false;
-  fail_receives(endpoint, [&](Context, const PostedReceive& receive) {
-    return Obstacle{cause, receive.pattern.source};
-  });
+  for (const auto& entry : endpoint.contexts) {
+    fail_receives(endpoint, entry.first, [&](const PostedReceive& receive) {
+      return Obstacle{cause, receive.pattern.source};
+    });
+  }
   for (auto& [context, queues] : endpoint.contexts) {
     for (const Envelope& envelope :
          queues.unexpected.take_if([](const Envelope&) { return true; })) {
@@ -485,11 +512,13 @@ void Inbox::fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer,
     }
   }
   if (!endpoint.held.contains(peer.machine)) return;
-  fail_receives(endpoint, [&](Context context, const PostedReceive& receive) {
-    const bool affected =
-        receive.pattern.any_source() && is_member(endpoint, context, receive.order, peer);
-    return affected ? std::optional{Obstacle{Cause::peer_returned, peer}} : std::nullopt;
-  });
+  for (const Context context : contexts_awaiting(endpoint, {&peer, 1})) {
+    fail_receives(endpoint, context, [&](const PostedReceive& receive) {
+      const bool affected =
+          receive.pattern.any_source() && is_member(endpoint, context, receive.order, peer);
+      return affected ? std::optional{Obstacle{Cause::peer_returned, peer}} : std::nullopt;
+    });
+  }
 }
 
 void Inbox::watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern) {

@@ -40,7 +40,8 @@ class Inbox {
   void present(Endpoint& endpoint, const Kept& message);
 
   /// Fails the waiting receives that can't match any more, or that a loss must fail.
-  void fail_hopeless_receives(Endpoint& endpoint);
+  void fail_receives_after_loss(Endpoint& endpoint, std::span<const wire::PeerId> peers);
+  void fail_receives_after_leave(Endpoint& endpoint, wire::PeerId leaver);
   /// As wire::AccessMode::close_context says.
   void close_contexts(Endpoint& endpoint, const wire::ClosedContexts::Run& run);
   /// Closes the private contexts that hold messages of a leaver who now has a successor. That one
@@ -102,7 +103,11 @@ class Inbox {
   void deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                ByteView payload);
   template <typename ObstacleTo>
-  void fail_receives(Endpoint& endpoint, ObstacleTo obstacle_to);
+  void fail_receives(Endpoint& endpoint, Context context, ObstacleTo obstacle_to);
+  void fail_hopeless_receives(Endpoint& endpoint, Context context);
+  /// At least those where a receive names one of the peers, or a wildcard has one as a member.
+  [[nodiscard]] std::vector<Context> contexts_awaiting(const Endpoint& endpoint,
+                                                       std::span<const wire::PeerId> peers) const;
   void break_collectives(Endpoint& endpoint, const std::set<Context>& broken, wire::PeerId culprit);
   void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);
   void match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,

@@ -147,7 +147,7 @@ void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
       if (away && peer != endpoint.id) estrangement->cause = cause;
       if (!away) report_return(endpoint, peer, *estrangement);
     }
-    if (now.state == MemberState::left) inbox_.fail_hopeless_receives(endpoint);
+    if (now.state == MemberState::left) inbox_.fail_receives_after_leave(endpoint, peer);
   });
 }
 
@@ -264,7 +264,9 @@ void Losses::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
   const auto orphan = [&](Envelope& envelope) {
     if (envelope.source == leaver && !envelope.orphaned) admission_.orphan(envelope);
   };
-  for (auto& [context, queues] : endpoint.contexts) queues.unexpected.for_each_from(leaver, orphan);
+  endpoint.for_contexts_concerning({&leaver, 1}, [&](Context, ContextQueues& queues) {
+    queues.unexpected.for_each_from(leaver, orphan);
+  });
   for (auto& [request, claimed] : endpoint.claims) {
     if (claimed.voided == Cause::none) orphan(claimed.message.envelope);
   }
@@ -341,8 +343,9 @@ void Losses::fence(const Machine& machine, std::uint64_t acknowledged) {
 
 void Losses::fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged) {
   fence_set_aside(endpoint, machine, acknowledged);
-  for (auto& [context, queues] : endpoint.contexts) {
-    for (const Envelope& envelope : queues.unexpected.take_if(sent_past(machine, acknowledged)))
+  for (const Context context : endpoint.context_index.concerning(machine.id)) {
+    UnexpectedQueue& unexpected = endpoint.queues(context).unexpected;
+    for (const Envelope& envelope : unexpected.take_if(sent_past(machine, acknowledged)))
       admission_.drop(endpoint, envelope, Cause::peer_unreachable);
   }
   for (auto& [request, claimed] : endpoint.claims) {
@@ -494,7 +497,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
                      [](const Envelope& envelope) { return envelope.at_sender; });
     }
   }
-  if (changed) inbox_.fail_hopeless_receives(endpoint);
+  if (changed) inbox_.fail_receives_after_loss(endpoint, peers);
 }
 
 void Losses::announce_loss(Endpoint& endpoint, wire::PeerId peer,
@@ -529,10 +532,10 @@ void Losses::set_messages_aside(Endpoint& endpoint, std::span<const wire::PeerId
   const auto estranged = [&](const Envelope& envelope) {
     return !envelope.orphaned && endpoint.estrangement(envelope.source) != nullptr;
   };
-  for (auto& [context, queues] : endpoint.contexts) {
+  endpoint.for_contexts_concerning(peers, [&](Context context, ContextQueues& queues) {
     for (const Envelope& envelope : queues.unexpected.take_from(peers, estranged))
       inbox_.present(endpoint, {envelope, context});
-  }
+  });
   for (auto& [request, claimed] : endpoint.claims) {
     if (claimed.voided != Cause::none || !estranged(claimed.message.envelope)) continue;
     inbox_.present(endpoint, {claimed.message.envelope, claimed.message.context, request});

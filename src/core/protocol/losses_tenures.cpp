@@ -24,14 +24,15 @@ void rename(Endpoint& endpoint, PostedQueue& posted, wire::PeerId from, wire::Pe
 /// Gives all that the endpoint has of a peer to another name.
 void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
   const auto is_from_peer = [&](const Envelope& envelope) { return envelope.source == from; };
-  for (auto& [context, queues] : endpoint.contexts) {
+  for (auto& [context, members] : endpoint.members) members.rename(from, to);
+  endpoint.for_contexts_concerning({&from, 1}, [&](Context context, ContextQueues& queues) {
     for (Envelope& envelope : queues.unexpected.take_from({&from, 1}, is_from_peer)) {
       envelope.source = to;
       queues.unexpected.push(envelope, now);
     }
     rename(endpoint, queues.posted, from, to);
-  }
-  for (auto& [context, members] : endpoint.members) members.rename(from, to);
+    endpoint.list(context, to);
+  });
   for (auto& [request, claimed] : endpoint.claims) {
     if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
   }
