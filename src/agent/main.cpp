@@ -1,10 +1,23 @@
 #include <csignal>
+#include <new>
 
 #include "agent/agent.hpp"
 #include "agent/warnings.hpp"
+#include "base/heap.hpp"
 #include "base/suspension.hpp"
 
+namespace {
+
+[[noreturn]] void end_for_want_of_memory() {
+  std::fputs("orrery-agent: out of memory; see `ulimit -v` and `ulimit -d`\n", stderr);
+  ::_exit(2);
+}
+
+}  // namespace
+
 int main() {
+  orrery::share_heap_if_address_space_is_short();
+  std::set_new_handler(end_for_want_of_memory);
   // A batch system sends its warnings to every process of a job. They are meant for the ranks.
   for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, SIG_IGN);
   orrery::keep_news_of_suspensions();

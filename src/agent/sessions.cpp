@@ -295,12 +295,13 @@ void Sessions::hear_applicant(Applicant applicant) {
   if (!transport::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
 }
 
-/// The mapping only saves system calls. So arenas get at most half of the address space, and one
-/// that doesn't fit is reached like any other memory.
+/// The mapping only saves system calls. So arenas get at most half of the address space, and none
+/// of a small one. One that doesn't fit is reached like any other memory.
 Outcome<Mapping> Sessions::map_arena(const Descriptor& file) const {
   std::uint64_t wanted = length_of(file).value_or(0);
   for (const core::SessionId id : active_) wanted += by_id_[id.value]->memory.arena_bytes();
-  if (wanted > address_space_limit() / 2) return Mapping{};
+  constexpr std::uint64_t kept_for_the_agent = 256 * mebibyte;
+  if (wanted + std::max(wanted, kept_for_the_agent) > address_space_limit()) return Mapping{};
   auto mapping = Mapping::of_shared_memory(file);
   if (!mapping && has_address_space_limit()) return Mapping{};
   return mapping;

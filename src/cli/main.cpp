@@ -3,6 +3,7 @@
 #include <cmath>
 #include <csignal>
 
+#include "base/heap.hpp"
 #include "base/spelling.hpp"
 #include "cli/commands.hpp"
 #include "launch/job_plan.hpp"
@@ -121,6 +122,7 @@ int run_command(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) try {
   survive_file_size_limit();
+  orrery::share_heap_if_address_space_is_short();
   const int status = run_command(argument_count, arguments);
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
   orrery::launch::report("cannot write to standard output");
