@@ -7,9 +7,11 @@
 **Cause.** The ranks meet in a PMIx fence, which waits for every task. Slurm lets a step run on when a task fails, and its PMIx server knows nothing of a task
 that never connected. No agent exists yet, and on that task's node no code of Orrery's may ever have run.
 
-**Fix.** None. A waiting rank was made to listen for every PMIx event, and to ask for the step's table of processes. Under Slurm 22.05 no event came, and the query
+**Fix.** None where the node has no other task, [which would notice](join-hangs-under-srun-when-a-neighbour-ends-first.md). A waiting rank was made to listen for every PMIx event, and to ask for the step's table of processes. Under Slurm 22.05 no event came, and the query
 failed. So a task that has died can't be told from one that is still reading its input, and a timeout of 5 s would fail healthy jobs. `srun --kill-on-bad-exit` ends the step,
 unless the task exits with 0.
+Slurm's own tools don't tell either. The controller still lists the step as running on both nodes, and `sstat` shows no process. The node's `slurmstepd` is gone, so it has no such step, just as
+a node that has yet to start it. Only `srun` knows, and a task can't ask it.
 
 **Cost.** None.
 

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <future>
 #include <sstream>
 
 #include "bootstrap/agent_process.hpp"
@@ -10,12 +12,32 @@
 #include "bootstrap/outside_job.hpp"
 #include "bootstrap/phrase.hpp"
 #include "bootstrap/pmix_library.hpp"
+#include "bootstrap/slurm_tasks.hpp"
 
 namespace orrery::bootstrap {
 namespace {
 
 constexpr const char* notice_key = "orrery.machine";
 constexpr const char* process_key = "orrery.process";
+
+/// A task that has passed the fence may end before this one hears of that, but not so long before.
+constexpr Duration task_look_interval = 250ms;
+constexpr int looks_for_a_task = 8;
+
+pmix_info_t collect_data() {
+  return pmix_info(PMIX_COLLECT_DATA, {PMIX_BOOL, {.flag = true}});
+}
+
+/// PMIx owns it until it calls back, which may be never.
+struct PendingFence {
+  static void end(pmix_status_t status, void* fence) {
+    const std::unique_ptr<PendingFence> owned(static_cast<PendingFence*>(fence));
+    owned->status.set_value(status);
+  }
+
+  pmix_info_t collect = collect_data();
+  std::promise<pmix_status_t> status;
+};
 
 /// A connection to the launcher's PMIx server. It ends with the join, because mpirun and Slurm end
 /// the whole job for a process that exits or dies with one open.
@@ -63,8 +85,9 @@ class Session {
   }
 
   Outcome<> fence() {
-    const pmix_info_t collect = pmix_info(PMIX_COLLECT_DATA, {PMIX_BOOL, {.flag = true}});
+    const pmix_info_t collect = collect_data();
     return pmix_.check("commit", pmix_.commit()).and_then([&] {
+      if (const auto tasks = SlurmTasks::find()) return fence_watching(*tasks);
       return pmix_.check("meet the other ranks", pmix_.fence(nullptr, 0, &collect, 1));
     });
   }
@@ -77,6 +100,28 @@ class Session {
   }
 
  private:
+  Outcome<> fence_watching(const SlurmTasks& tasks) {
+    auto* fence = new PendingFence;
+    std::future<pmix_status_t> status = fence->status.get_future();
+    const pmix_status_t begun =
+        pmix_.fence_nb(nullptr, 0, &fence->collect, 1, PendingFence::end, fence);
+    if (begun != PMIX_SUCCESS) PendingFence::end(begun, fence);
+    for (int misses = 0; status.wait_for(task_look_interval) != std::future_status::ready;) {
+      misses = tasks.any_has_ended() ? misses + 1 : 0;
+      if (misses == looks_for_a_task) return end_step();
+    }
+    return pmix_.check("meet the other ranks", status.get());
+  }
+
+  /// No join can succeed any more, and nothing else frees those on other nodes. Slurm may kill this
+  /// process before the application has the error, and it prints no reason itself.
+  Outcome<> end_step() {
+    const char* reason = "a task of this Slurm step has ended before it joined";
+    std::fprintf(stderr, "orrery: %s; ending the step\n", reason);
+    pmix_.abort(1, reason, nullptr, 0);
+    return failure("{}", reason);
+  }
+
   template <typename Convert, typename Value = std::invoke_result_t<Convert, pmix_value_t>>
   Outcome<Value> get(pmix_rank_t rank, const char* key, pmix_data_type_t type, Convert convert) {
     const pmix_proc_t owner = pmix_process(self_.nspace, rank);

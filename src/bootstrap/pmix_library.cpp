@@ -22,7 +22,9 @@ Outcome<PmixLibrary> open_library() {
   find(library.put, "PMIx_Put");
   find(library.commit, "PMIx_Commit");
   find(library.fence, "PMIx_Fence");
+  find(library.fence_nb, "PMIx_Fence_nb");
   find(library.get, "PMIx_Get");
+  find(library.abort, "PMIx_Abort");
   find(library.finalize, "PMIx_Finalize");
   find(library.server_init, "PMIx_server_init");
   find(library.generate_regex, "PMIx_generate_regex");

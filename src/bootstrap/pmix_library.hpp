@@ -20,7 +20,9 @@ struct PmixLibrary {
   decltype(&PMIx_Put) put;
   decltype(&PMIx_Commit) commit;
   decltype(&PMIx_Fence) fence;
+  decltype(&PMIx_Fence_nb) fence_nb;
   decltype(&PMIx_Get) get;
+  decltype(&PMIx_Abort) abort;
   decltype(&PMIx_Finalize) finalize;
 
   decltype(&PMIx_server_init) server_init;
