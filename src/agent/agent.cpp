@@ -1,7 +1,9 @@
 #include "agent/agent.hpp"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <csignal>
@@ -37,6 +39,13 @@ constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
 constexpr Duration least_suspension = 250ms;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr Duration attach_patience = 120s;
+/// An owner that waits for its agent hears from it this often.
+constexpr Duration pulse_interval = 250ms;
+
+bool has_unread_packets(const Descriptor& socket) {
+  int bytes = 0;
+  return ::ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+}
 
 }  // namespace
 
@@ -322,11 +331,15 @@ void Agent::tell_owner_of_rejoins() {
 }
 
 void Agent::tell_owner_of_stop() {
-  const wire::StopOrder order = engine_.stop_order();
+  wire::StopOrder order = engine_.stop_order();
+  if (order.passed_on != 0 && engine_.stop_may_reach_more()) order.passed_on = 0;
   const bool is_awaited = (ordered_to_stop_ || order.status != 0) && order.passed_on == 0;
-  if (order == told_stop_ && !is_awaited) return;
-  if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
-    told_stop_ = order;
+  const bool pulse_is_due = (is_awaited || finished_) && now_ - told_stop_at_ >= pulse_interval;
+  // Pulses for an owner that is paused must not take the room of the last packet.
+  if (order == told_stop_ && (!pulse_is_due || has_unread_packets(owner_))) return;
+  if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) != sizeof(order)) return;
+  told_stop_ = order;
+  told_stop_at_ = now_;
 }
 
 void Agent::hear_owner(std::uint32_t events) {

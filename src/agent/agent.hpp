@@ -165,6 +165,7 @@ class Agent final : core::Host {
   Instant job_began_at_ = now_ - engine_.job_age();  ///< As the owner has it.
   std::set<wire::MachineId> told_rejoins_;
   wire::StopOrder told_stop_;
+  Instant told_stop_at_;
   bool ordered_to_stop_ = false;  ///< By the owner, even if the order was ignored.
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;

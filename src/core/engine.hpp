@@ -133,6 +133,8 @@ class Engine final : LinkObserver {
   /// The engine only carries the order to stop. To obey it is the launcher's business.
   void order_stop(std::uint8_t status) { detector_.order_stop(status); }
   [[nodiscard]] wire::StopOrder stop_order() const { return detector_.stop_order(); }
+  /// A host that waits for this to be false as well has the order reach machines in a short cut.
+  [[nodiscard]] bool stop_may_reach_more() const { return detector_.stop_may_reach_more(); }
 
   [[nodiscard]] Duration job_age() const { return detector_.job_age(); }
   /// What a machine that rejoins is given.

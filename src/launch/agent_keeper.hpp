@@ -34,7 +34,8 @@ class AgentKeeper {
   /// Has the agent tell the other machines.
   void order_stop(int status);
   [[nodiscard]] const wire::StopOrder& stop_order() const { return news_.stop; }
-  [[nodiscard]] Duration silence_about_stop() const { return Clock::now() - news_.stop_told_at; }
+  /// It is not silent while it passes an order to stop on, or once it has finished.
+  [[nodiscard]] Duration silence() const { return Clock::now() - news_.stop_told_at; }
   void signal(int number) const;
 
   /// 0 if there is none.

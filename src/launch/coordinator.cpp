@@ -108,10 +108,17 @@ void Coordinator::open_hub() {
 
 /// Hears the local machines out, as their last messages can trail the news of their exit.
 void Coordinator::close_hub() {
-  loop_->after(Link::patience_after_reset, [this] { hub_is_late_ = true; });
-  loop_->run_until([this] { return abandoned_ || hub_is_late_ || !hub_->has_local_links(); });
+  await_hub(Link::patience_after_reset, [this] { return !hub_->has_local_links(); });
   hub_->say_goodbye(status() == 0);
-  loop_->run_until([this] { return abandoned_ || hub_is_late_ || hub_->flushed(); });
+  // The job is over, so a signal has nothing else to end than this wait.
+  await_hub(patience_for_last_words(plan_, status(), interrupted_),
+            [this, before = interrupted_] { return hub_->flushed() || interrupted_ != before; });
+}
+
+void Coordinator::await_hub(Duration patience, const std::function<bool()>& done) {
+  const auto is_late = std::make_shared<bool>();
+  loop_->after(patience, [is_late] { *is_late = true; });
+  loop_->run_until([&] { return abandoned_ || *is_late || done(); });
 }
 
 void Coordinator::on_signal(int number) {
@@ -142,7 +149,9 @@ void Coordinator::on_stop() {
   // One that is frozen could not end its ranks.
   signal_machines(SIGCONT);
   clock_->resume();
-  clock_->after(plan_.grace() + machine_slack, [this] {
+  const bool agents_carry_it = plan_.options.on_failure != FailurePolicy::stop;
+  const Duration passing_on = agents_carry_it ? Machine::longest_passing_on : 0s;
+  clock_->after(plan_.grace() + machine_slack + passing_on, [this] {
     for (const auto& [process, machine] : machines_) {
       if (!hub_->has_said_goodbye(machine)) ::kill(process, SIGKILL);
     }

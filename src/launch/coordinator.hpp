@@ -24,6 +24,7 @@ class Coordinator {
   Outcome<> start_machine(const LocalMachine& machine, const wire::NetworkAddress& meeting_address);
   void open_hub();
   void close_hub();
+  void await_hub(Duration patience, const std::function<bool()>& done);
   [[nodiscard]] int status() const;
 
   void on_signal(int number);
@@ -46,7 +47,6 @@ class Coordinator {
   int signal_status_ = 0;  ///< Set if a signal came before any order to stop.
   bool stopping_ = false;
   bool interrupted_ = false;
-  bool hub_is_late_ = false;
   bool abandoned_ = false;
 };
 

@@ -163,7 +163,8 @@ void Hub::give_verdict_if_all_have_finished() {
   if (state_ == State::stopping) return blame();
   if (std::exchange(decided_, true)) return;
   if (first_failure_) return broadcast(Message::of(Message::Kind::verdict, *first_failure_));
-  const bool all_well = std::ranges::all_of(seats_, &Member::finished);
+  const bool all_well = std::ranges::all_of(
+      seats_, [](const Member* seat) { return seat->finished && !seat->replaced; });
   broadcast({all_well ? Message::Kind::verdict : Message::Kind::undecided});
 }
 

@@ -75,6 +75,11 @@ Frame encode(const Message& message) {
   return frame;
 }
 
+Duration patience_for_last_words(const JobPlan& plan, int status, bool in_a_hurry) {
+  in_a_hurry |= status != 0 && plan.options.on_failure == FailurePolicy::stop;
+  return in_a_hurry ? Link::patience_after_reset : Link::silence_limit;
+}
+
 Link::Link(EventLoop& loop, Peer peer, Listener listener)
     : loop_(loop), peer_(peer), listener_(std::move(listener)) {
   loop_.after(pulse_interval, [this] { tick(); });

@@ -22,7 +22,7 @@ struct Message {
     stop,          ///< The job must end, for this failure.
     finished,      ///< To the hub: every failure of this machine's ranks has been told.
     verdict,       ///< From the hub: the job's status, and the reason unless that is 0.
-    undecided,     ///< From the hub: it has lost a machine, which may have rejoined without it.
+    undecided,     ///< From the hub: a machine has rejoined without it, or is lost and may have.
     goodbye,       ///< The speaker is done, so the end of the link says nothing more.
     pulse,         ///< The Link's own: a sign of life, and an acknowledgement.
     rejoined,      ///< To the hub: a later start has taken the place of this MachineId.
@@ -125,5 +125,9 @@ class Link {
   std::vector<std::byte> incoming_;
   std::uint64_t arriving_ = 0;  ///< The number of the next message to come.
 };
+
+/// How long a launcher that ends with `status` waits for its last words to be heard. That is for as
+/// long as a link may be silent, except under `stop`, where a failure ends a launcher at once.
+Duration patience_for_last_words(const JobPlan& plan, int status, bool in_a_hurry);
 
 }  // namespace orrery::launch

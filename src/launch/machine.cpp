@@ -57,9 +57,13 @@ void Machine::run() {
   if (!ran) give_up();
   over_ = true;
   const int status = conclude();
-  if (seat_.hub) seat_.hub->say_goodbye();
+  const bool in_a_hurry = interrupted_ || hub_is_replaced_;
+  if (seat_.hub) seat_.hub->say_goodbye(patience_for_last_words(plan_, status, in_a_hurry));
+  const bool was_interrupted = interrupted_;
   flush_output();
-  loop_.run_until([this] { return printer_.idle(); });
+  loop_.run_until(
+      [&] { return printer_.idle() && (link_has_ended_ || interrupted_ != was_interrupted); });
+  if (seat_.hub) seat_.hub->close();
   ::_exit(status == 0 && output_is_lost_ ? exit_status::failed : status);
 }
 
@@ -171,6 +175,7 @@ void Machine::resume() {
 
 void Machine::on_message(std::optional<Message> message) {
   using enum Message::Kind;
+  link_has_ended_ |= !message;
   if (over_ || hub_is_replaced_) return;
   if (!message || message->kind == goodbye) return lose_hub();
   const bool stopping = state_ == State::stopping;
@@ -288,11 +293,13 @@ void Machine::on_agent_ending(const Ending& ending) {
     if (state_ == State::running)
       return fail({failure.status, failure.reason + "; start this machine again with --rejoin"});
   }
-  if (stops_at_failure() && !rejoins) return fail(failure);
-  if (rejoins || job_ending) return report(failure.reason + " after its last rank");
+  // Other launchers may have exited with the hub's verdict already.
+  const bool job_is_over = stops_at_failure() && verdict_.hub_has_decided();
+  if (stops_at_failure() && !rejoins && !job_is_over) return fail(failure);
+  if (rejoins || job_ending || job_is_over) return report(failure.reason + " after its last rank");
   if (!agent_restarts_.spend(Clock::now())) {
-    // Nothing else could carry the order to stop.
-    if (hub_is_gone_ && !plan_.rejoins()) replace_agent();
+    // Nothing else may be able to carry the order to stop.
+    if (gives_orders_through_agent()) replace_agent();
     return fail({failure.status, failure.reason + ", and has used up its restarts"});
   }
   report(failure.reason + "; replacing it");

@@ -21,6 +21,9 @@ namespace orrery::launch {
 
 class Machine {
  public:
+  /// How long its agent may take to pass an order to stop on. It outlasts the wait for a cut.
+  static constexpr Duration longest_passing_on = Link::silence_limit + 5s;
+
   Machine(const JobPlan& plan, const LocalMachine& place, Seat seat);
 
   /// Ends this process with the machine's exit status, so PMIx's thread never outlives the rest.
@@ -94,8 +97,9 @@ class Machine {
   void fail(const Failure& failure);
   /// Has the agents carry the order to stop, where the hub may not reach every machine.
   void pass_stop_on(int status);
+  [[nodiscard]] bool gives_orders_through_agent() const;
   [[nodiscard]] bool is_passing_stop_on() const;
-  void end_passing_stop_on();
+  void review_passing_stop_on(Duration spent);
   /// Stops this machine. A rank that has just left the job may be the cause, and gets time to exit.
   void stop_for(const Failure& failure);
   /// Stops this machine, and passes the signal on.
@@ -107,6 +111,7 @@ class Machine {
   void await_last_output(Duration patience);
   void finish_once_printed();
   void finish();
+  void watch_finished_agent(Duration silence);
   void await_verdict();
   [[nodiscard]] bool awaits_hub() const;
   [[nodiscard]] bool coordinator_sees_whole_job() const;
@@ -124,6 +129,7 @@ class Machine {
   Printer printer_{loop_};
   Verdict verdict_{seat_.hub != nullptr};
   bool hub_is_gone_ = !seat_.hub;
+  bool link_has_ended_ = !seat_.hub;
   bool hub_is_replaced_ = false;
   bool knows_of_rejoin_ = false;
   std::optional<PmixServer> pmix_;

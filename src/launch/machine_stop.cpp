@@ -11,8 +11,10 @@ namespace {
 constexpr Duration verdict_patience = exit_patience + 2s;
 /// Ranks' daemons are the coordinator's to end, unless a reader keeps it waiting for longer.
 constexpr Duration stall_time = 1s;
-/// An agent speaks at every tick while it passes an order to stop on.
+/// An agent speaks several times as often while its launcher waits for it.
 constexpr Duration frozen_agent_time = 1s;
+/// This leaves its successor time to reach the other agents, which wait for 15 s.
+constexpr Duration finished_agent_patience = 10s;
 constexpr Duration output_poll_interval = 50ms;
 
 }  // namespace
@@ -52,10 +54,13 @@ void Machine::fail(const Failure& failure) {
 }
 
 void Machine::pass_stop_on(int status) {
-  if (state_ == State::stopping || stops_at_failure()) return;
-  if (plan_.rejoins() || coordinator_sees_whole_job()) return;
+  if (state_ == State::stopping || !gives_orders_through_agent()) return;
   passes_stop_on_ = true;
   agent_.order_stop(status);
+}
+
+bool Machine::gives_orders_through_agent() const {
+  return !stops_at_failure() && !plan_.rejoins() && !coordinator_sees_whole_job();
 }
 
 bool Machine::is_passing_stop_on() const {
@@ -79,17 +84,20 @@ void Machine::stop_for(const Failure& failure) {
   loop_.after(exit_patience, printed);
   clock_.after(verdict_patience, [this] {
     verdict_.give_up_hub();
-    end_passing_stop_on();
+    review_passing_stop_on(verdict_patience);
   });
 }
 
-/// No rank may be left to end an agent that is frozen. Its successor gets the whole time again.
-void Machine::end_passing_stop_on() {
-  if (is_passing_stop_on() && agent_.silence_about_stop() > frozen_agent_time) {
-    agent_.signal(SIGKILL);
-    return clock_.after(verdict_patience, [this] { passes_stop_on_ = false; });
-  }
-  passes_stop_on_ = false;
+/// No rank may be left to end an agent that is frozen. One that runs and has not taken the order
+/// belongs to a start that has been replaced.
+void Machine::review_passing_stop_on(Duration spent) {
+  const bool frozen = agent_.silence() > frozen_agent_time;
+  const bool may_succeed = frozen || agent_.stop_order().status != 0;
+  passes_stop_on_ = is_passing_stop_on() && may_succeed && spent < longest_passing_on;
+  if (!passes_stop_on_) return;
+  if (frozen) agent_.signal(SIGKILL);
+  clock_.after(verdict_patience,
+               [this, spent] { review_passing_stop_on(spent + verdict_patience); });
 }
 
 void Machine::interrupt(int number) {
@@ -162,6 +170,21 @@ void Machine::finish() {
   if (output_is_lost_) agent_.tell(lost_output);
   agent_.finish();
   tell_hub({Message::Kind::finished});
+  watch_finished_agent(0s);
+}
+
+/// No rank is left to end an agent that is frozen. Its silence is counted in looks, so that a pause
+/// of the launcher's own is not held against it.
+void Machine::watch_finished_agent(Duration silence) {
+  if (silence == finished_agent_patience && agent_.process() != 0) {
+    report(fmt::format("the agent of machine {} is frozen; killing it", place_.id.value));
+    agent_.signal(SIGKILL);
+    silence = 0s;
+  }
+  clock_.after(frozen_agent_time, [this, silence] {
+    if (state_ != State::lingering) return;
+    watch_finished_agent(agent_.silence() > frozen_agent_time ? silence + frozen_agent_time : 0s);
+  });
 }
 
 /// The agents have ended the job. Once it is known to have failed, the hub has only the order of

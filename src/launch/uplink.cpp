@@ -36,7 +36,7 @@ Uplink::Uplink(const JobPlan& plan, const std::optional<wire::Greeting>& greetin
       link_(loop_, greeting ? Link::Peer::remote : Link::Peer::parent,
             [this](std::optional<Message> message) { hear(std::move(message)); }) {}
 
-Uplink::~Uplink() {
+void Uplink::close() {
   if (!thread_.joinable()) return;
   loop_.post([this] { over_ = true; });
   thread_.join();
@@ -65,20 +65,19 @@ void Uplink::listen(EventLoop& loop, Link::Listener listener) {
   for (auto& message : std::exchange(heard_, {})) listener_(std::move(message));
 }
 
-void Uplink::say_goodbye() {
-  loop_.post([this] {
+void Uplink::say_goodbye(Duration patience) {
+  loop_.post([this, patience] {
     link_.send({Message::Kind::goodbye});
-    leaving_ = true;
-    loop_.after(Link::patience_after_reset, [this] { over_ = true; });
+    patience_ = patience;
+    loop_.after(patience, [this] { over_ = true; });
   });
-  thread_.join();
 }
 
 void Uplink::run() {
   if (greeting_) keep_connected();
   loop_.run_until([this] {
-    const bool hopeless = link_.silence() >= Link::patience_after_reset;
-    return over_ || link_.ended() || (leaving_ && (link_.flushed() || hopeless));
+    const bool has_left = patience_ && (link_.flushed() || link_.silence() >= *patience_);
+    return over_ || link_.ended() || has_left;
   });
   link_.end();
 }

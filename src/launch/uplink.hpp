@@ -23,15 +23,17 @@ class Uplink {
 
   Uplink(const JobPlan& plan, const std::optional<wire::Greeting>& greeting);
   Uplink(const Uplink&) = delete;
-  ~Uplink();
+  ~Uplink() { close(); }
 
   void send(const Message& message);
   /// For the meeting, when there is nothing else to do but wait.
   Outcome<Message> await(Instant deadline);
   /// From now on, messages go to `listener`, on `loop`.
   void listen(EventLoop& loop, Link::Listener listener);
-  /// Returns when the hub has heard all, or has had its time.
-  void say_goodbye();
+  /// The link ends when the hub has heard all, or has had its time.
+  void say_goodbye(Duration patience);
+  /// Ends the link now, and its thread.
+  void close();
 
  private:
   struct Dial {
@@ -54,8 +56,8 @@ class Uplink {
   std::optional<wire::Greeting> greeting_;
   EventLoop loop_;
   Link link_;
-  Dials dials_;  ///< The oldest first.
-  bool leaving_ = false;
+  Dials dials_;                       ///< The oldest first.
+  std::optional<Duration> patience_;  ///< Set once it has said goodbye.
   bool over_ = false;
 
   std::mutex mutex_;

@@ -57,6 +57,7 @@ class Detector {
   [[nodiscard]] wire::JobEnding job_ending() const { return ending_.outcome(); }
   void order_stop(std::uint8_t status) { ending_.order_stop(status); }
   [[nodiscard]] wire::StopOrder stop_order() const { return ending_.stop_order(); }
+  [[nodiscard]] bool stop_may_reach_more() const { return ending_.stop_may_reach_more(); }
 
  private:
   void check_own_clock(const Machine& machine, const wire::Beat& beat);

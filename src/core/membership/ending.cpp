@@ -8,10 +8,6 @@ namespace {
 /// As long as the launchers' hub waits for a silent machine.
 constexpr Duration cut_patience = 15s;
 
-bool needs_order_to_stop(const Machine* machine) {
-  return !machine->knows_of_stop && machine->link.state != LinkState::lost;
-}
-
 }  // namespace
 
 void Ending::finish() {
@@ -32,38 +28,33 @@ void Ending::hear(Machine& machine, const wire::Beat& beat) {
 }
 
 bool Ending::exchange_farewells() {
-  const bool patiently = waits_out_cuts();
   const auto may_yet_finish = [&](Machine* machine) {
     return directory_.in_job(machine->id) && !directory_.is_self(*machine) &&
-           machine->finished == 0 && expect_word_from(*machine, true);
+           machine->finished == 0 && expect_word_from(*machine);
   };
-  if (patiently && std::ranges::any_of(directory_.met(), may_yet_finish)) return false;
+  if (roll_call_ && std::ranges::any_of(directory_.met(), may_yet_finish)) return false;
   const bool first = !std::exchange(herald_.tidings.farewell, true);
   bool awaits_any = false;
   for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
     if (!directory_.in_job(machine->id) || directory_.is_self(*machine)) continue;
     if (first) herald_.send(machine->card.address, herald_.beat_for(*machine));
-    awaits_any |= !machine->said_farewell && expect_word_from(*machine, patiently);
+    awaits_any |= !machine->said_farewell && expect_word_from(*machine);
   }
   return !awaits_any;
 }
 
-/// No hub speaks for a machine that has rejoined, so only the agents can show that all went well.
-bool Ending::waits_out_cuts() const {
-  return herald_.tidings.job_status == 0 &&
-         std::ranges::any_of(directory_.met(), [&](const Machine* machine) {
-           return directory_.in_job(machine->id) && machine->card.rejoined();
-         });
+/// No hub speaks for a machine that has rejoined, and one may rejoin for as long as any runs. So an
+/// agent that took a short cut for the job's end would leave its launcher unable to learn of that.
+bool Ending::may_yet_speak(const Machine& machine) const {
+  const Instant silent_since =
+      std::max(machine.gossip.answered_for, machine.gossip.expired_at - lease_duration);
+  return machine.link.state != LinkState::lost || environment_.now - silent_since < cut_patience;
 }
 
-bool Ending::expect_word_from(Machine& machine, bool patiently) {
-  if (machine.link.state == LinkState::lost) {
-    const Instant silent_since =
-        std::max(machine.gossip.answered_for, machine.gossip.expired_at - lease_duration);
-    return patiently && environment_.now - silent_since < cut_patience;
-  }
-  if (!machine.lease.held()) machine.lease.start(environment_.now);
-  return true;
+bool Ending::expect_word_from(Machine& machine) {
+  if (machine.link.state != LinkState::lost && !machine.lease.held())
+    machine.lease.start(environment_.now);
+  return may_yet_speak(machine);
 }
 
 wire::JobEnding Ending::outcome() const {
@@ -86,12 +77,24 @@ void Ending::order_stop(std::uint8_t status) {
 
 wire::StopOrder Ending::stop_order() const {
   const std::uint8_t status = herald_.tidings.stop_status;
-  return {status, status != 0 && std::ranges::none_of(neighbours_, needs_order_to_stop)};
+  const auto needs_it = [](const Machine* machine) {
+    return !machine->knows_of_stop && machine->link.state != LinkState::lost;
+  };
+  return {status, status != 0 && std::ranges::none_of(neighbours_, needs_it)};
+}
+
+bool Ending::stop_may_reach_more() const {
+  return std::ranges::any_of(
+      neighbours_, [this](const Machine* machine) { return needs_order_to_stop(*machine); });
+}
+
+bool Ending::needs_order_to_stop(const Machine& machine) const {
+  return !machine.knows_of_stop && may_yet_speak(machine);
 }
 
 void Ending::pass_stop_on() {
   for (Machine* neighbour : neighbours_) {
-    if (needs_order_to_stop(neighbour)) herald_.challenge(*neighbour);
+    if (needs_order_to_stop(*neighbour)) herald_.challenge(*neighbour);
   }
 }
 

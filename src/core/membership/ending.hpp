@@ -23,8 +23,8 @@ class Ending {
   /// Whether the same is true of every machine of the job that is not lost.
   [[nodiscard]] bool job_finished() const { return counted_all() && !awaits_roll_; }
   /// At each tick once the job has finished: says so. True once every machine that may need this
-  /// one's word has said the same, or is lost. Any other could take this agent's exit for a loss.
-  /// After a rejoin, a machine that was lost only lately is waited for too.
+  /// one's word has said the same, or is gone. Any other could take this agent's exit for a loss.
+  /// A machine that was lost only lately is not gone, but may be behind a cut that will heal.
   bool exchange_farewells();
   /// Every beat passes this on, so it reaches a machine no later than the count that covers it.
   void note_status(std::uint8_t status) {
@@ -36,6 +36,8 @@ class Ending {
   void order_stop(std::uint8_t status);
   /// It is passed on once each neighbour has it or is lost.
   [[nodiscard]] wire::StopOrder stop_order() const;
+  /// Whether a neighbour lacks the order, and is not gone.
+  [[nodiscard]] bool stop_may_reach_more() const;
 
   void hear(Machine& machine, const wire::Beat& beat);
   /// Each machine asks the first that it knows nothing of, and adds that one's count to its own.
@@ -45,9 +47,10 @@ class Ending {
 
  private:
   [[nodiscard]] bool counted_all() const { return finished_ >= directory_.job_size(); }
-  [[nodiscard]] bool waits_out_cuts() const;
+  [[nodiscard]] bool may_yet_speak(const Machine& machine) const;
   /// Whether the machine may yet speak. If so, it is watched.
-  bool expect_word_from(Machine& machine, bool patiently);
+  bool expect_word_from(Machine& machine);
+  [[nodiscard]] bool needs_order_to_stop(const Machine& machine) const;
   void call_roll();
   void pass_stop_on();
 

@@ -109,6 +109,21 @@ TEST_F(Ending, AnOrderToStopReachesEveryMachineAndWaitsOutAHarmlessCut) {
   }
 }
 
+TEST_F(Ending, AnOrderToStopWaitsOutAShortCutButNotACrash) {
+  Simulated world({.machines = 3});
+  Outage& cut = world.cut({1});
+  world.crash(2, false);
+  world.run_for(1s);
+  world.agent(0).engine().order_stop(42);
+  world.run_for(10s);
+  EXPECT_TRUE(world.agent(0).engine().stop_may_reach_more());
+  world.heal(cut);
+  world.run_for(1s);
+  EXPECT_EQ(world.agent(1).engine().stop_order().status, 42);
+  world.run_for(4s);
+  EXPECT_FALSE(world.agent(0).engine().stop_may_reach_more());
+}
+
 TEST(EndingOfAnotherJob, FailsNoLeaveIfThatJobWasNeverReached) {
   Simulated world({.machines = 1, .strangers = 1});
   Process& leaver = world.rank(0);
