@@ -7,12 +7,12 @@
 **Cause.** The agent [writes such a payload before it lets the message go](bad-buffer-destroys-a-confirmed-message.md). In a holdup it can't, and let it go all the same.
 
 **Fix.** A message that arrives for a waiting receive stays with its sender, and is fetched after the holdup, so its send doesn't succeed in vain. No command is taken from a rank that is held up.
-If the copy of a kept message itself begins the holdup, it only tries the buffer: the message stays in its place, and the receive fails or is posted again when the copy has ended.
+If the copy of a kept message itself begins the holdup, it is a *trial*: the message stays in its place until the copy has ended. The receive then fails, or takes it without another copy.
 
-One way is left. An acknowledgement hands messages that were set aside to wildcards that wait already. If that copy is both slow and refused, its receive names the message, with `bad_buffer`, and the message is gone.
-Putting it back would break the order, as later ones have matched meanwhile. Suspending all matching was considered: a receive could then be cancelled, or take a shorter message, after the stuck copy had written to its buffer,
-which would harm correct programs for the sake of one that unmaps a posted buffer.
+That left one way. An acknowledgement hands messages that were set aside to wildcards that wait already, and went on matching after a copy that was held up. Now that copy is a trial too.
+The context's other receives are *postponed*: they leave matching, and are posted again after the holdup, in their order, as if their commands had waited. So the later messages go to nobody before it is known who gets the first.
+A receive whose message has gone during its trial fails with its sender's loss, as no other message would cover what the copy has left in its buffer.
 
-**Cost.** An eager send of over 8 KB to a waiting receive of a rank that is held up ends only after the holdup.
+**Cost.** An eager send of over 8 KB to a waiting receive of a rank that is held up ends only after the holdup. So does any send that needs a postponed receive.
 
-**Test.** `HeldUp.ABadBufferLeaves*`, `HeldUp.NoSendSucceedsIntoABadBuffer` and `HeldUp.AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage`. The case of this name shows what is left, and is expected to fail.
+**Test.** `HeldUp.ABadBufferLeaves*`, `HeldUp.NoSendSucceedsIntoABadBuffer`, `HeldUp.AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage`, `HeldUp.ASlowCopyOfAKeptMessageIsNotMadeAgain`, `SetAside.*`, and the case of this name.

@@ -148,7 +148,8 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& comm
   } else {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
   }
-  if (ends_claim) inbox_.end_claim(endpoint, command.claim);
+  // A copy that is held up still needs the claim, which then ends with that trial.
+  if (ends_claim && !endpoint.trial) inbox_.end_claim(endpoint, command.claim);
   return true;
 }
 

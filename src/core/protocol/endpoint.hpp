@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -42,6 +43,20 @@ struct Claimed {
   Kept message;
   Cause voided = Cause::none;  ///< If so, the message has been set aside, dropped or received.
   std::optional<wire::RequestId> fetch;  ///< The receive that is fetching it.
+};
+
+/// A receive that is out of matching until a holdup ends, like the commands behind it.
+struct Postponed {
+  PostedReceive receive;
+  Context context;
+  std::optional<wire::RequestId> claim;  ///< If it is for a claimed message.
+};
+
+/// A receive whose copy of a kept message has begun a holdup. The message stays where it is until
+/// that copy has shown whether the buffer is good.
+struct Trial : Postponed {
+  wire::PeerId source;
+  wire::Ticket ticket;
 };
 
 /// A peer that this endpoint has been told is lost. While there is one, nothing from the peer
@@ -94,7 +109,9 @@ struct Endpoint {
 
   [[nodiscard]] bool awaits_message_in(Context context) const {
     const auto found = contexts.find(context);
-    return found != contexts.end() && !found->second.posted.empty();
+    return (found != contexts.end() && !found->second.posted.empty()) ||
+           (trial && trial->context == context) ||
+           std::ranges::find(postponed, context, &Postponed::context) != postponed.end();
   }
 
   /// What the errors of that group's collectives carry, if those are over here.
@@ -164,6 +181,8 @@ struct Endpoint {
   Context last_swept;              ///< In the search for those that are idle.
   std::size_t contexts_swept = 0;  ///< How many there were after its last step.
   std::uint64_t next_order = 0;    ///< For receives, in all contexts.
+  std::optional<Trial> trial;
+  std::deque<Postponed> postponed;  ///< Those of each context are in their order.
   std::map<wire::RequestId, Claimed> claims;
   /// The claim of each receive that is fetching a claimed message.
   std::map<wire::RequestId, wire::RequestId> fetched_claims;

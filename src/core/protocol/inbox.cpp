@@ -57,105 +57,148 @@ Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpo
       puller_(puller),
       collector_(collector) {}
 
-void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command, const Trial* trial) {
+void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   const Pattern pattern{command.source, command.tag, command.ignore};
-  const PostedReceive receive{pattern, command.buffer, command.request, command.mode,
-                              endpoint.next_order++};
-  if (!endpoint.receiving) return endpoints_.fail(endpoint, command.request, Cause::closed);
-  if (const auto closed = endpoint.closed.find(command.context)) {
-    return fail_as_closed(endpoint, receive, *closed);
-  }
-  ContextQueues& queues = endpoint.queues(command.context);
-  if (const auto loss = pattern.any_source()
-                            ? loss_of_member(endpoint, command.context, receive.order)
-                            : std::nullopt) {
-    return endpoints_.fail(endpoint, command.request, loss->cause, loss->peer);
-  }
+  post(endpoint, command.context,
+       {pattern, command.buffer, command.request, command.mode, endpoint.next_order++},
+       command.waits != 0);
+}
 
+void Inbox::post(Endpoint& endpoint, Context context, const PostedReceive& receive, bool waits) {
+  if (is_refused(endpoint, context, receive)) return;
+  const Pattern& pattern = receive.pattern;
+  ContextQueues& queues = endpoint.queues(context);
   // A lost source's messages are set aside, so only those of a predecessor that left are found.
-  const PoolIndex found = queues.unexpected.find(pattern);
-  if (trial != nullptr && (found == no_index || queues.unexpected[found].length < trial->length))
-    return fail_after(*trial, command.request);
-  if (found != no_index) {
-    const Kept message{queues.unexpected[found], command.context};
+  if (const PoolIndex found = queues.unexpected.find(pattern); found != no_index) {
+    const Kept message{queues.unexpected[found], context};
     if (receive.mode == wire::ReceiveMode::peek)
       return endpoints_.complete(endpoint, describe(receive, message.envelope));
-    const Placing placing = hand_over(endpoint, receive, message, trial == nullptr);
-    if (placing == Placing::done) queues.unexpected.take(found);
-    if (placing == Placing::held_up) postpone(endpoint, command, message.envelope);
+    if (hand_over(endpoint, receive, message) == Placing::done) queues.unexpected.take(found);
     return;
   }
 
   const Cause cause =
       pattern.any_source() ? Cause::none : endpoints_.obstacle(endpoint, pattern.source);
   if (cause != Cause::none)
-    return endpoints_.fail(endpoint, command.request, cause, pattern.source);
-  if (const auto sender = neglected_sender(endpoint, command.context, pattern))
-    return endpoints_.fail(endpoint, command.request, Cause::peer_returned, *sender);
-  watch_sources(endpoint, command.context, pattern);
-  if (command.waits == 0) {
+    return endpoints_.fail(endpoint, receive.request, cause, pattern.source);
+  if (const auto sender = neglected_sender(endpoint, context, pattern))
+    return endpoints_.fail(endpoint, receive.request, Cause::peer_returned, *sender);
+  watch_sources(endpoint, context, pattern);
+  if (!waits) {
     const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
-    return endpoints_.fail(endpoint, command.request,
+    return endpoints_.fail(endpoint, receive.request,
                            at_cap ? Cause::envelope_limit : Cause::no_message, pattern.source);
   }
-  endpoint.requests[command.request.value] = {RequestRecord::Place::posted,
-                                              queues.posted.push(receive), command.context};
-  endpoint.list(command.context, receive);
-  if (!endpoint.held.empty()) admission_.look_for(endpoint, command.context, receive);
+  endpoint.requests[receive.request.value] = {RequestRecord::Place::posted,
+                                              queues.posted.push(receive), context};
+  endpoint.list(context, receive);
+  if (!endpoint.held.empty()) admission_.look_for(endpoint, context, receive);
 }
 
-void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command,
-                 const Trial* trial) {
+/// Fails a receive that may not even look at what has arrived.
+bool Inbox::is_refused(Endpoint& endpoint, Context context, const PostedReceive& receive) {
+  if (!endpoint.receiving) {
+    endpoints_.fail(endpoint, receive.request, Cause::closed);
+    return true;
+  }
+  if (const auto closed = endpoint.closed.find(context)) {
+    fail_as_closed(endpoint, receive, *closed);
+    return true;
+  }
+  if (!receive.pattern.any_source()) return false;
+  const auto loss = loss_of_member(endpoint, context, receive.order);
+  if (loss) endpoints_.fail(endpoint, receive.request, loss->cause, loss->peer);
+  return loss.has_value();
+}
+
+void Inbox::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
   Claimed& claimed = endpoint.claims.at(command.claim);
   const PostedReceive receive{.buffer = command.buffer, .request = command.request};
-  // Once a receive has had the message, another is the caller's mistake.
-  if (claimed.voided == Cause::none) {
-    const bool may_wait = trial == nullptr && command.request != command.claim;
-    const Placing placing = hand_over(endpoint, receive, claimed.message, may_wait);
-    if (placing == Placing::held_up) postpone(endpoint, command, claimed.message.envelope);
-    if (placing != Placing::done) return;
-    claimed.voided = Cause::bad_argument;
-    if (endpoint.requests[command.request.value].place == RequestRecord::Place::none) return;
-    claimed.fetch = command.request;
-    endpoint.fetched_claims[command.request] = command.claim;
-  } else if (claimed.voided == Cause::message_withdrawn) {
-    wire::CompletionReport report = describe(receive, claimed.message.envelope);
-    report.cause = std::exchange(claimed.voided, Cause::bad_argument);
-    endpoints_.complete(endpoint, report);
-  } else {
-    const wire::PeerId source = claimed.message.envelope.source;
-    // No loss was reported of a sender that had left, so no return would ever follow this one.
-    if (claimed.voided == Cause::peer_unreachable && endpoint.estrangement(source) == nullptr &&
-        admission_.sender_has_left(claimed.message.envelope)) {
-      claimed.voided = Cause::peer_left;
-    }
-    endpoints_.fail(endpoint, command.request, claimed.voided, source);
-  }
+  if (claimed.voided != Cause::none) return fail_without_message(endpoint, receive, claimed);
+  const Kept message{claimed.message.envelope, claimed.message.context, command.claim};
+  if (hand_over(endpoint, receive, message) == Placing::done)
+    note_receipt(endpoint, command.claim, command.request);
 }
 
-/// No later receive can take the message meanwhile, as the rank's commands wait.
-template <typename Command>
-void Inbox::postpone(Endpoint& endpoint, const Command& command, const Envelope& envelope) {
-  trials_.emplace(*endpoint.session, Trial{&endpoint, command, envelope.source,
-                                           std::min(envelope.length, command.buffer.length)});
+void Inbox::fail_without_message(Endpoint& endpoint, const PostedReceive& receive,
+                                 Claimed& claimed) {
+  if (claimed.voided == Cause::message_withdrawn) {
+    wire::CompletionReport report = describe(receive, claimed.message.envelope);
+    report.cause = std::exchange(claimed.voided, Cause::bad_argument);
+    return endpoints_.complete(endpoint, report);
+  }
+  const wire::PeerId source = claimed.message.envelope.source;
+  // No loss was reported of a sender that had left, so no return would ever follow this one.
+  if (claimed.voided == Cause::peer_unreachable && endpoint.estrangement(source) == nullptr &&
+      admission_.sender_has_left(claimed.message.envelope)) {
+    claimed.voided = Cause::peer_left;
+  }
+  endpoints_.fail(endpoint, receive.request, claimed.voided, source);
+}
+
+/// Once a receive has had the message, another is the caller's mistake.
+void Inbox::note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive) {
+  Claimed& claimed = endpoint.claims.at(claim);
+  claimed.voided = Cause::bad_argument;
+  if (endpoint.requests[receive.value].place == RequestRecord::Place::none) return;
+  claimed.fetch = receive;
+  endpoint.fetched_claims[receive] = claim;
+}
+
+/// So that none takes a message, or a later one, before it is known who gets the one that is tried.
+void Inbox::postpone_receives(Endpoint& endpoint, Context context) {
+  PostedQueue& posted = endpoint.queues(context).posted;
+  for (const PoolIndex index : posted.all()) {
+    const PostedReceive receive = posted.take(index);
+    endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
+    endpoint.postponed.push_back({receive, context});
+    held_up_[*endpoint.session] = &endpoint;
+  }
 }
 
 void Inbox::holdup_ended(SessionId session, bool succeeded) {
-  const auto found = trials_.extract(session);
+  const auto found = held_up_.extract(session);
   if (!found) return;
-  const Trial& trial = found.mapped();
-  const auto conclude = [&](const auto& command) {
-    if (succeeded) return post(*trial.endpoint, command, &trial);
-    endpoints_.fail(*trial.endpoint, command.request, Cause::bad_buffer, trial.source);
-  };
-  std::visit(conclude, trial.command);
+  Endpoint& endpoint = *found.mapped();
+  if (const auto trial = std::exchange(endpoint.trial, std::nullopt)) {
+    succeeded ? conclude(endpoint, *trial)
+              : endpoints_.fail(endpoint, trial->receive.request, Cause::bad_buffer, trial->source);
+    if (trial->claim == trial->receive.request) end_claim(endpoint, *trial->claim);
+  }
+  while (!endpoint.postponed.empty() && !environment_.host.is_held_up(session)) {
+    const Postponed next = endpoint.postponed.front();
+    endpoint.postponed.pop_front();
+    for (auto& [machine, hold] : endpoint.held) hold.count_all_as_late();
+    post(endpoint, next.context, next.receive, true);
+  }
+  if (!endpoint.postponed.empty()) held_up_[session] = &endpoint;
 }
 
-/// The message has gone meanwhile, and no other would cover what it has left in the buffer.
-void Inbox::fail_after(const Trial& trial, wire::RequestId request) {
-  const Cause cause = endpoints_.obstacle(*trial.endpoint, trial.source);
-  endpoints_.fail(*trial.endpoint, request, cause != Cause::none ? cause : Cause::message_withdrawn,
-                  trial.source);
+/// The payload is in the buffer. Copying it again could be held up again, without end. If the
+/// message has gone meanwhile, no other would cover what it has left there.
+void Inbox::conclude(Endpoint& endpoint, const Trial& trial) {
+  if (trial.claim) return conclude_claimed(endpoint, trial);
+  const PostedReceive& receive = trial.receive;
+  if (is_refused(endpoint, trial.context, receive)) return;
+  UnexpectedQueue& unexpected = endpoint.queues(trial.context).unexpected;
+  const PoolIndex found =
+      unexpected.find({trial.source, receive.pattern.tag, receive.pattern.ignore});
+  if (found != no_index && (unexpected[found].orphaned || unexpected[found].ticket == trial.ticket))
+    return deliver_kept(endpoint, receive, unexpected.take(found));
+  const Cause cause = endpoints_.obstacle(endpoint, trial.source);
+  endpoints_.fail(endpoint, receive.request,
+                  cause != Cause::none ? cause : Cause::message_withdrawn, trial.source);
+}
+
+void Inbox::conclude_claimed(Endpoint& endpoint, const Trial& trial) {
+  const wire::RequestId request = trial.receive.request;
+  Claimed& claimed = endpoint.claims.at(*trial.claim);
+  if (claimed.voided != Cause::none) {
+    fail_without_message(endpoint, trial.receive, claimed);
+  } else {
+    deliver_kept(endpoint, trial.receive, claimed.message.envelope);
+    note_receipt(endpoint, *trial.claim, request);
+  }
 }
 
 void Inbox::end_claim(Endpoint& endpoint, wire::RequestId claim) {
@@ -272,12 +315,19 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
       endpoint.list(message.context, envelope.source);
       return collector_.note(endpoint, message, index);
     }
+    if (queues.posted[found].mode == wire::ReceiveMode::take &&
+        environment_.host.is_held_up(*endpoint.session)) {
+      postpone_receives(endpoint, message.context);
+      continue;
+    }
     const PostedReceive receive = queues.posted.take(found);
     if (receive.mode == wire::ReceiveMode::peek) {
       endpoints_.complete(endpoint, describe(receive, envelope));
-    } else if (hand_over(endpoint, receive, message, false) == Placing::done) {
-      return;
+      continue;
     }
+    const Placing placing = hand_over(endpoint, receive, message);
+    if (placing == Placing::done) return;
+    if (placing == Placing::held_up) postpone_receives(endpoint, message.context);
   }
 }
 
@@ -549,10 +599,10 @@ wire::CompletionReport Inbox::describe(const PostedReceive& receive, const Envel
           .value = envelope.immediate};
 }
 
-/// Gives a kept message to a receive or a claim. Unless it `may_wait`, a payload that is held up is
-/// left to the host, and counts as placed.
+/// Gives a kept message to a receive or a claim. A copy that is held up becomes the trial, so no
+/// receive may be given one in a holdup.
 Inbox::Placing Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive,
-                                const Kept& message, bool may_wait) {
+                                const Kept& message) {
   const Envelope& envelope = message.envelope;
   if (receive.mode == wire::ReceiveMode::claim) {
     endpoint.claims.emplace(receive.request, Claimed{message});
@@ -566,10 +616,19 @@ Inbox::Placing Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive
   endpoint.payloads.copy(envelope.payload, gathered);
   ByteView payload = gathered;
   const Placing placing = place(endpoint, receive, envelope, payload);
-  if (placing == Placing::refused || (placing == Placing::held_up && may_wait)) return placing;
+  if (placing == Placing::done) deliver_kept(endpoint, receive, envelope, payload);
+  if (placing == Placing::held_up) {
+    endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
+    endpoint.trial = {{receive, message.context, message.claim}, envelope.source, envelope.ticket};
+    held_up_[*endpoint.session] = &endpoint;
+  }
+  return placing;
+}
+
+void Inbox::deliver_kept(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+                         ByteView payload) {
   deliver(endpoint, receive, envelope, payload);
   admission_.release(endpoint, envelope);
-  return Placing::done;
 }
 
 /// False if the receive has failed for its buffer, which leaves the message to another. While that
@@ -652,7 +711,7 @@ void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* ho
         // The payload stays with the sender, like that of all messages past the cap.
         envelope.collectable = false;
         admission_.keep(endpoint, machine, envelope, true, payload);
-        hand_over(endpoint, receive, message, false);
+        hand_over(endpoint, receive, message);
         return;
     }
   }

@@ -7,8 +7,6 @@
 //          unexpected, or set aside while its sender is estranged
 #pragma once
 
-#include <variant>
-
 #include "core/protocol/admission.hpp"
 #include "core/protocol/collector.hpp"
 #include "core/protocol/puller.hpp"
@@ -20,12 +18,8 @@ class Inbox {
   Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
         Admission& admission, Puller& puller, Collector& collector);
 
-  void post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
-    post(endpoint, command, nullptr);
-  }
-  void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
-    post(endpoint, command, nullptr);
-  }
+  void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
+  void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
   /// Drops the claim's message, if that is still here.
   void end_claim(Endpoint& endpoint, wire::RequestId claim);
   void cancel(Endpoint& endpoint, const RequestRecord& record);
@@ -63,25 +57,18 @@ class Inbox {
  private:
   enum class Placing : std::uint8_t { done, refused, held_up };
 
-  /// A receive whose copy of a kept message has begun a holdup. That copy only tries the buffer:
-  /// the message stays where it is, and the receive is posted again if the buffer proves good.
-  struct Trial {
-    Endpoint* endpoint;
-    std::variant<wire::ReceiveCommand, wire::ReceiveClaimedCommand> command;
-    wire::PeerId source;
-    std::uint64_t length;  ///< Of the copy.
-  };
-
   struct Obstacle {
     Cause cause;
     wire::PeerId peer;
   };
 
-  void post(Endpoint& endpoint, const wire::ReceiveCommand& command, const Trial* trial);
-  void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command, const Trial* trial);
-  template <typename Command>
-  void postpone(Endpoint& endpoint, const Command& command, const Envelope& envelope);
-  void fail_after(const Trial& trial, wire::RequestId request);
+  void post(Endpoint& endpoint, Context context, const PostedReceive& receive, bool waits);
+  bool is_refused(Endpoint& endpoint, Context context, const PostedReceive& receive);
+  void fail_without_message(Endpoint& endpoint, const PostedReceive& receive, Claimed& claimed);
+  void note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive);
+  void postpone_receives(Endpoint& endpoint, Context context);
+  void conclude(Endpoint& endpoint, const Trial& trial);
+  void conclude_claimed(Endpoint& endpoint, const Trial& trial);
   std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, Context context,
                                          std::uint64_t order);
   /// For the receive with that order.
@@ -94,8 +81,9 @@ class Inbox {
   void watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   bool meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message, ByteView payload);
-  Placing hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message,
-                    bool may_wait);
+  Placing hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
+  void deliver_kept(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+                    ByteView payload = {});
   bool deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
                        Envelope envelope, ByteView payload);
   Placing place(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
@@ -121,7 +109,7 @@ class Inbox {
   Puller& puller_;
   Collector& collector_;
   ByteQueue gathered_;
-  std::map<SessionId, Trial> trials_;
+  std::map<SessionId, Endpoint*> held_up_;  ///< Those with a trial, or postponed receives.
 };
 
 }  // namespace orrery::core

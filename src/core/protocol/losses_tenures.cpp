@@ -33,6 +33,9 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
     rename(endpoint, queues.posted, from, to);
     endpoint.list(context, to);
   });
+  const auto rename_peer = [&](wire::PeerId& peer) { peer = peer == from ? to : peer; };
+  for (Postponed& postponed : endpoint.postponed) rename_peer(postponed.receive.pattern.source);
+  if (endpoint.trial) rename_peer(endpoint.trial->source);
   for (auto& [request, claimed] : endpoint.claims) {
     if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
   }

@@ -183,6 +183,14 @@ TEST_P(HeldUp, AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage) {
   EXPECT_EQ(world.outcome(rank.receive(bystander.id(), {})), Cause::none);
 }
 
+TEST_P(HeldUp, ASlowCopyOfAKeptMessageIsNotMadeAgain) {
+  ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
+  const std::uint64_t writes = rank.agent().writes();
+  hold_up();
+  expect_late_success({&rank.receive(peer.id(), good_buffer)});
+  EXPECT_EQ(rank.agent().writes(), writes + 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
 
 TEST(Holdups, ASourceThatRefusesForLongCostsNoLongLink) {
@@ -204,6 +212,70 @@ TEST(Holdups, ASourceThatRefusesForLongCostsNoLongLink) {
     }
     for (const Operation* receive : receives) EXPECT_EQ(world.outcome(*receive, 70s), Cause::none);
   }
+}
+
+/// Three confirmed messages are set aside in a cut, which has healed. Only the loss is
+/// acknowledged.
+class SetAside : public testing::Test {
+ protected:
+  SetAside() {
+    for (const Message& message : {Message{}, long_message, long_message})
+      sends.push_back(&sender.send(receiver.id(), message));
+    world.run_for(1s);
+    Outage& cut = world.cut({0});
+    world.run_for(6s);
+    world.heal(cut);
+    world.run_for(3s);
+    for (const wire::PeerReport& report : std::vector(receiver.reports)) {
+      if (report.change == PeerChange::lost) receiver.acknowledge(report);
+    }
+  }
+
+  const Operation& post(Wanted wanted) { return receiver.receive(wire::any_peer, wanted); }
+  void resume_slowly(std::size_t spared) {
+    receiver.agent().hold_up(receiver, slow, spared);
+    catch_up(receiver);
+    world.run_for(10ms);
+    ASSERT_EQ(receiver.holdups.size(), 1U);
+  }
+  void expect_message(const Operation& receive, std::size_t index) {
+    ASSERT_EQ(world.outcome(receive, 2 * slow), Cause::none);
+    EXPECT_EQ(receive.report->value, sends[index]->number);
+  }
+
+  Simulated world{{.machines = 2}};
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  std::vector<const Operation*> sends;
+};
+
+TEST_F(SetAside, ASlowAndBadBufferLeavesItsMessageToTheNextWildcard) {
+  const std::array receives{&post({}), &post(bad_buffer), &post(good_buffer), &post(good_buffer)};
+  resume_slowly(1);
+  EXPECT_EQ(world.outcome(*receives[1], 2 * slow), Cause::bad_buffer);
+  expect_message(*receives[2], 1);
+  expect_message(*receives[3], 2);
+}
+
+TEST_F(SetAside, SoDoesABadBufferBehindASlowOne) {
+  const std::array receives{&post({}), &post(bad_buffer), &post(good_buffer), &post(good_buffer)};
+  resume_slowly(0);
+  EXPECT_EQ(world.outcome(*receives[1], 2 * slow), Cause::bad_buffer);
+  expect_message(*receives[2], 1);
+  expect_message(*receives[3], 2);
+}
+
+TEST_F(SetAside, ASecondLossInTheHoldupFailsTheWildcardsAndKeepsTheMessages) {
+  const std::array receives{&post({}), &post(good_buffer), &post(good_buffer)};
+  resume_slowly(1);
+  Outage& cut = world.cut({0});
+  EXPECT_EQ(world.outcome(*receives[1], 2 * slow), Cause::peer_unreachable);
+  EXPECT_EQ(world.outcome(*receives[2]), Cause::peer_unreachable);
+  world.heal(cut);
+  world.run_for(3s);
+  catch_up(receiver);
+  expect_message(post(good_buffer), 1);
+  expect_message(post(good_buffer), 2);
 }
 
 struct Store {
