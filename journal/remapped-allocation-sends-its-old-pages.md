@@ -6,7 +6,7 @@
 
 **Cause.** The agent takes any address in the arena's range for its own mapping of the arena's file.
 
-**Fix.** A post or an exposure in that range asks the kernel whether it still shows the arena, and fails with `bad_buffer` if not. [What comes after the call](region-keeps-the-old-pages-of-an-allocation.md) is still open.
+**Fix.** A post or an exposure in that range asks the kernel whether it still shows the arena, and fails with `bad_buffer` if not. [What comes after the call](region-keeps-the-old-pages-of-an-allocation.md) is the agent's to see.
 
 **Cost.** One system call for each post from the allocator's memory.
 

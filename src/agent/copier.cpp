@@ -17,24 +17,45 @@ bool Copier::run(Job job) {
   return false;
 }
 
+template <typename Job>
+bool Copier::copy(wire::Extent extent, Job job) {
+  address_ = extent.address;
+  found_arena_ = memory_.mapped(extent) != nullptr;
+  const auto look_and_copy = [this, job] {
+    found_arena_ = found_arena_ && memory_.shares_whole_arena();
+    return job();
+  };
+  if (!run(look_and_copy)) return false;
+  shares_arena_ |= found_arena_;
+  return succeeded_;
+}
+
 bool Copier::read(std::uint64_t address, ByteSpan into) {
-  if (into.empty() || is_mapped({address, into.size()})) return memory_.read(address, into);
+  if (into.empty()) return true;
+  const wire::Extent extent{address, into.size()};
+  if (const std::byte* source = direct(extent)) {
+    copy_bytes(into.data(), {source, into.size()});
+    return true;
+  }
   if (is_held_up()) return false;
-  address_ = address;
   buffer_.clear();
   buffer_.extend(into.size());
-  if (!run([this] { return memory_.read(address_, buffer_.bytes()); }) || !succeeded_) return false;
+  if (!copy(extent, [this] { return memory_.read(address_, buffer_.bytes()); })) return false;
   copy_bytes(into.data(), buffer_.bytes());
   return true;
 }
 
 bool Copier::write(std::uint64_t address, ByteView bytes) {
-  if (bytes.empty() || is_mapped({address, bytes.size()})) return memory_.write(address, bytes);
+  if (bytes.empty()) return true;
+  const wire::Extent extent{address, bytes.size()};
+  if (std::byte* target = direct(extent)) {
+    copy_bytes(target, bytes);
+    return true;
+  }
   if (is_held_up()) return false;
-  address_ = address;
   buffer_.clear();
   buffer_.append(bytes);
-  return run([this] { return memory_.write(address_, buffer_.bytes()); }) && succeeded_;
+  return copy(extent, [this] { return memory_.write(address_, buffer_.bytes()); });
 }
 
 bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {

@@ -8,9 +8,12 @@
 
 namespace orrery::agent {
 
-/// The arena is copied directly, and other memory by a porter, through a buffer of this object. A
-/// call whose porter is left behind fails and begins a holdup, while its copy goes on. Until that
-/// is lifted, calls on other memory than the arena fail and touch nothing.
+/// A porter makes each copy, through a buffer of this object. A call whose porter is left behind
+/// fails and begins a holdup, while its copy goes on. Until that is lifted, calls that need a
+/// porter fail and touch nothing.
+///
+/// With a copy in the arena, the porter also looks whether the rank still shares all of that. If
+/// so, the arena is copied directly for the rest of the batch.
 class Copier {
  public:
   /// How the copy ended that began a holdup.
@@ -22,8 +25,10 @@ class Copier {
   Copier(const transport::RankMemory& memory, Porters& porters)
       : memory_(memory), porters_(porters) {}
 
-  [[nodiscard]] bool is_mapped(wire::Extent extent) const {
-    return memory_.mapped(extent) != nullptr;
+  /// The number must rise whenever the agent has taken in operations. So each is older than the
+  /// look that it relies on.
+  void note_batch(std::uint64_t number) {
+    if (std::exchange(batch_, number) != number) shares_arena_ = false;
   }
   [[nodiscard]] bool read(std::uint64_t address, ByteSpan into);
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes);
@@ -46,16 +51,24 @@ class Copier {
  private:
   template <typename Job>
   bool run(Job job);
+  template <typename Job>
+  bool copy(wire::Extent extent, Job job);
+  [[nodiscard]] std::byte* direct(wire::Extent extent) const {
+    return shares_arena_ ? memory_.mapped(extent) : nullptr;
+  }
 
   const transport::RankMemory& memory_;
   Porters& porters_;
   Holdup holdup_;
+  std::uint64_t batch_ = 0;
+  bool shares_arena_ = false;
 
   // A porter has these while it works.
   std::uint64_t address_ = 0;
   ByteQueue buffer_;
   std::vector<transport::RankMemory::Piece> pieces_;
   bool succeeded_ = false;
+  bool found_arena_ = false;
 };
 
 }  // namespace orrery::agent

@@ -27,6 +27,8 @@ class Network {
   [[nodiscard]] std::size_t unread_streams() const { return unread_.size(); }
   /// Offers it those of the next in turn.
   void resume_reading();
+  /// How often bytes have been taken from a control stream.
+  [[nodiscard]] std::uint64_t arrivals() const { return arrivals_; }
   /// False if there are results or frames to take first.
   [[nodiscard]] bool prepare_to_sleep() const;
   void tick(Instant now);
@@ -124,6 +126,7 @@ class Network {
   Descriptor spare_;  ///< Given up for a connection that would otherwise find no descriptor.
   std::vector<Control> controls_;  ///< By machine.
   std::uint64_t last_serial_ = 0;
+  std::uint64_t arrivals_ = 0;
   bool warned_of_version_ = false;
   bool warned_of_settings_ = false;
   bool warned_of_descriptors_ = false;

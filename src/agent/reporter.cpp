@@ -31,8 +31,7 @@ void edit(std::byte* record, Edit change) {
 
 void Reporter::complete(wire::CompletionReport report, ByteView payload) {
   if (payload.empty()) return write_in_order(report);
-  const bool fits_ring = payload.size() <= wire::inline_limit;
-  if (!fits_ring || memory_.is_mapped({report.address, payload.size()})) {
+  if (payload.size() > wire::inline_limit) {
     const bool written = memory_.write(report.address, payload);
     if (written || !memory_.is_held_up()) {
       if (!written) report.cause = Cause::bad_buffer;

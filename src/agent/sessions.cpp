@@ -133,6 +133,7 @@ std::size_t Sessions::take_commands(Session& session) {
     if (!engine_.command(*session.endpoint, record)) end(session);
   }
   session.commands.release();
+  ++turns_;
   // A turn that only prepared for its first command is work too.
   return std::max<std::size_t>(count, 1);
 }
@@ -323,7 +324,10 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
   if (files.size() <= static_cast<std::size_t>(AttachDescriptor::arena) && !has_descriptor_left())
     return tl::unexpected(AttachRefusal::agent_at_limit);
   auto channel = Mapping::of_shared_memory(take_file(files, AttachDescriptor::channel));
-  auto arena = map_arena(take_file(files, AttachDescriptor::arena));
+  Descriptor arena_file = take_file(files, AttachDescriptor::arena);
+  const auto shared_arena = transport::SharedFile::at(request.arena_address, arena_file);
+  // It is closed at once, since the next descriptor may need its place.
+  auto arena = map_arena(std::exchange(arena_file, {}));
   auto process = open_process(applicant.process);
   if (!channel && has_address_space_limit()) return tl::unexpected(AttachRefusal::agent_at_limit);
   if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
@@ -333,7 +337,7 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
       {.process = applicant.process,
        .guard_address = request.guard_address,
        .arena = std::move(*arena),
-       .arena_address = request.arena_address,
+       .arena_file = shared_arena,
        .memory_file = take_file(files, AttachDescriptor::memory),
        .map = transport::MemoryMap(take_file(files, AttachDescriptor::map)),
        .death_mark = &reinterpret_cast<transport::Channel*>(channel->bytes().data())->rank_death},

@@ -55,6 +55,8 @@ class Sessions {
   /// Takes a batch of commands from each rank. Returns how many there were.
   std::size_t take_commands();
   [[nodiscard]] bool has_commands() const;
+  /// How many such batches have been taken.
+  [[nodiscard]] std::uint64_t turns() const { return turns_; }
   void flush(Instant now);
   /// Tells the engine of the holdups that have ended. False if none has.
   bool lift_holdups(Instant now);
@@ -110,6 +112,7 @@ class Sessions {
   std::vector<core::SessionId> active_;
   std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended in a holdup.
   bool any_ended_ = false;
+  std::uint64_t turns_ = 0;
   /// Last, so that its threads stop before the sessions go.
   Porters porters_{{.looks = 100, .looks_at_sleep = 8}};
 };

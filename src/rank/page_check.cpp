@@ -75,7 +75,7 @@ bool hides_arena(const transport::MemoryMap& map, ByteView bytes) {
                            arena->bytes().size()};
   const wire::Extent memory{reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size()};
   return whole.holds(memory.address - whole.address, memory.length) &&
-         !map.shares(memory, arena->inode(), whole.address).value_or(true);
+         !map.shares(memory, {whole.address, arena->inode()}).value_or(true);
 }
 
 bool is_mapped(const transport::MemoryMap& map, ByteView bytes, Use use) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "transport/local/rank_memory.hpp"
 
 namespace orrery::fuzz {
@@ -11,16 +13,27 @@ struct PretendedMemory {
   static constexpr std::uint64_t arena_address = bytes;
 
   [[nodiscard]] transport::RankMemory open() const {
-    return transport::RankMemory::open({.guard_address = guard_address,
-                                        .arena = Mapping::of_shared_memory(arena).value(),
-                                        .arena_address = arena_address,
-                                        .memory_file = Descriptor(::dup(file.get()))},
-                                       false)
+    return transport::RankMemory::open(
+               {.guard_address = guard_address,
+                .arena = Mapping::of_shared_memory(arena).value(),
+                .arena_file = transport::SharedFile::at(arena_address, arena),
+                .memory_file = Descriptor(::dup(file.get())),
+                .map = transport::MemoryMap(Descriptor(::dup(map.get())))},
+               false)
         .value();
+  }
+
+  /// What the kernel would list for such a process.
+  [[nodiscard]] Descriptor list_mappings() const {
+    const std::string text =
+        fmt::format("0-{0:x} rw-p 0 00:00 0\n{0:x}-{1:x} rw-s 0 00:00 {2}\n", arena_address,
+                    arena_address + bytes, transport::SharedFile::at(arena_address, arena).inode);
+    return create_memory_file("map", std::as_bytes(std::span{text})).value();
   }
 
   Descriptor file = create_shared_memory("memory", bytes).value();
   Descriptor arena = create_shared_memory("arena", bytes).value();
+  Descriptor map = list_mappings();
 };
 
 }  // namespace orrery::fuzz

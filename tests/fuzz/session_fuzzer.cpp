@@ -95,7 +95,7 @@ struct Process {
 
     const Descriptor tiny = create_shared_memory("tiny", 64).value();
     const Descriptor unsealed(::memfd_create("unsealed", MFD_CLOEXEC));
-    std::vector files{channel_file.get(), memory.arena.get(), memory.file.get()};
+    std::vector files{channel_file.get(), memory.arena.get(), memory.file.get(), memory.map.get()};
     while (input.one_in(16)) {
       files.resize(1 + input.below(4), tiny.get());
       files[input.below(files.size())] =

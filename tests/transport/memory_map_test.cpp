@@ -10,6 +10,24 @@ namespace {
 using transport::MemoryMap;
 using transport::Use;
 
+TEST(MemoryMap, FindsWhereASharedFileIsHiddenOrProtected) {
+  const MemoryMap map = MemoryMap::of_this_process();
+  const OwnMemory own;
+  const auto page = [&](std::size_t number) { return &own.arena.bytes()[number * page_bytes]; };
+  const auto file = transport::SharedFile::at(address_of(page(0)), own.arena_file);
+  constexpr int rights = PROT_READ | PROT_WRITE;
+  ::mprotect(page(1), page_bytes, PROT_READ);
+  ::mmap(page(3), page_bytes, rights, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  ::mmap(page(5), page_bytes, rights, MAP_SHARED | MAP_FIXED, own.arena_file.get(), 0);
+  for (std::size_t number = 0; number < 7; ++number) {
+    const wire::Extent memory{address_of(page(number)), page_bytes};
+    const bool is_intact = number % 2 == 0;
+    EXPECT_EQ(map.look_up_file(memory, file), is_intact);
+    EXPECT_EQ(map.ask_about_file(memory, file).value_or(is_intact), is_intact);
+    EXPECT_EQ(map.look_up_file({memory.address, 2 * page_bytes}, file), number == 6);
+  }
+}
+
 TEST(MemoryMap, GivesTheSameAnswersInEitherWay) {
   const MemoryMap map = MemoryMap::of_this_process();
   const Mapping pages = map_pages(6);

@@ -20,14 +20,15 @@ inline Mapping map_pages(std::size_t count) {
 /// This process, as an agent would see it if it were a rank.
 struct OwnMemory {
   [[nodiscard]] std::optional<transport::RankMemory> open(bool cross_memory = true) const {
-    return transport::RankMemory::open({.process = ::getpid(),
-                                        .guard_address = address_of(guard.bytes().data()),
-                                        .arena = Mapping::of_shared_memory(arena_file).value(),
-                                        .arena_address = address_of(arena.bytes().data()),
-                                        .memory_file = Descriptor(::open("/proc/self/mem", O_RDWR)),
-                                        .map = transport::MemoryMap::of_this_process(),
-                                        .death_mark = &death_mark},
-                                       cross_memory);
+    return transport::RankMemory::open(
+        {.process = ::getpid(),
+         .guard_address = address_of(guard.bytes().data()),
+         .arena = Mapping::of_shared_memory(arena_file).value(),
+         .arena_file = transport::SharedFile::at(address_of(arena.bytes().data()), arena_file),
+         .memory_file = Descriptor(::open("/proc/self/mem", O_RDWR)),
+         .map = transport::MemoryMap::of_this_process(),
+         .death_mark = &death_mark},
+        cross_memory);
   }
 
   mutable transport::Fuses death_mark{};

@@ -13,6 +13,8 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
     return Step::moved;
   }
   ORRERY_INVARIANT(target_->job.memory.length == job.memory.length);
+  if (copied_ == 0 && source->direct != nullptr && turn_to(&*target_))
+    target_->look_for_direct_way();
 
   const auto helped = copy_through_ranks(*source, pieces_per_errand * scratch.size());
   const Cause cause = helped ? *helped : copy_in_agent(*source, scratch);
@@ -28,7 +30,7 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
 std::optional<Cause> CopyingLane::copy_through_ranks(const SliceEnd& source, std::size_t most) {
   const std::size_t length = std::min(source.job.memory.length - copied_, most);
   if (!turn_to(&source) || !source.suits_courier(length) || !target_->suits_courier(length) ||
-      source.direct() != nullptr || !may_read_late()) {
+      source.direct != nullptr || !may_read_late()) {
     return std::nullopt;
   }
   const auto moved = source.couriers->copy(
@@ -52,9 +54,11 @@ Cause CopyingLane::copy_in_agent(const SliceEnd& source, ByteSpan scratch) {
 /// No call may wait for one rank's page while it can still change the other's memory.
 Cause CopyingLane::copy(const SliceEnd& source, ByteSpan piece) {
   if (!turn_to(nullptr)) return Cause::cancelled;
-  const std::byte* from = source.direct();
-  if (std::byte* to = from != nullptr ? target_->direct() : nullptr)
-    return slice_outcome(source.read(copied_, {to + copied_, piece.size()}), true);
+  const std::byte* from = source.direct;
+  if (from != nullptr && target_->direct != nullptr) {
+    copy_bytes(target_->direct + copied_, {from + copied_, piece.size()});
+    return Cause::none;
+  }
   if (from != nullptr && may_read_late()) return store({from + copied_, piece.size()});
   if (!turn_to(&source)) return Cause::cancelled;
   board_.staged_bytes += piece.size();

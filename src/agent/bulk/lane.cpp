@@ -197,14 +197,15 @@ std::deque<SliceEnd> SourceLane::take_waiting() {
 }
 
 const SliceEnd* SourceLane::current() {
-  if (!current_) {
-    const std::lock_guard lock(mutex_);
-    if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;
-    current_ = waiting_.front();
-    receipt_ = current_->job.receipt;
-    slice_ = current_->job.slice.value;
-    waiting_.pop_front();
-  }
+  if (current_) return &*current_;
+  std::unique_lock lock(mutex_);
+  if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;
+  current_ = waiting_.front();
+  receipt_ = current_->job.receipt;
+  slice_ = current_->job.slice.value;
+  waiting_.pop_front();
+  lock.unlock();
+  current_->look_for_direct_way();
   return &*current_;
 }
 

@@ -23,6 +23,11 @@ struct SliceEnd {
   const transport::RankMemory* memory = nullptr;
   transport::Couriers* couriers = nullptr;
   Holdup* holdup = nullptr;
+  /// Null unless the slice may move with no staging copy: registered, and mapped by the agent.
+  std::byte* direct = nullptr;
+
+  /// For the lane, as the slice begins. This may wait for the rank, as a copy does.
+  void look_for_direct_way() { direct = job.registered ? memory->shared(job.memory) : nullptr; }
 
   [[nodiscard]] wire::SourceState read(std::uint64_t offset, ByteSpan into) const {
     if (memory->read(job.memory.address + offset, into)) return wire::SourceState::intact;
@@ -32,11 +37,6 @@ struct SliceEnd {
   /// Whether this much of the slice is worth moving through a thread of the rank.
   [[nodiscard]] bool suits_courier(std::size_t length) const {
     return couriers != nullptr && job.registered && length >= transport::CourierLine::least_bytes;
-  }
-
-  /// Null unless the slice may move with no staging copy: registered, and mapped by the agent.
-  [[nodiscard]] std::byte* direct() const {
-    return job.registered ? memory->mapped(job.memory) : nullptr;
   }
 };
 

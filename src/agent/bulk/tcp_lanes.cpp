@@ -41,7 +41,7 @@ Lane::Step SendingLane::step(ByteSpan scratch) {
   const std::size_t taken = share_out(*sent, piece.size(), body_sent_);
   share_out(*sent, parts[2].size(), trailer_sent_);
   book(taken);
-  if (source->direct() == nullptr) board_.staged_bytes += taken;
+  if (source->direct == nullptr) board_.staged_bytes += taken;
 
   const bool full = taken < piece.size() || (last && trailer_sent_ < sizeof(trailer));
   adapt_appetite(taken, full);
@@ -77,7 +77,7 @@ void SendingLane::adapt_appetite(std::size_t taken, bool full) {
 
 ByteView SendingLane::next_piece(const SliceEnd& source, ByteSpan scratch) {
   const std::size_t length = std::min(source.job.memory.length - body_sent_, scratch.size());
-  if (const std::byte* direct = source.direct()) return {direct + body_sent_, length};
+  if (const std::byte* direct = source.direct) return {direct + body_sent_, length};
   const ByteSpan piece = scratch.first(std::min(length, appetite_));
   if (state_ == wire::SourceState::intact) state_ = source.read(body_sent_, piece);
   // The scratch still holds another rank's bytes.
@@ -119,6 +119,7 @@ Lane::Step ReceivingLane::read_header() {
   target_ = claim(header_.slice);
   placed_ = true;
   if (target_ && target_->job.memory.length != header_.length) return Step::broke;
+  if (target_ && !target_->job.guarded) target_->look_for_direct_way();
   if (target_ && target_->job.guarded)
     held_ = std::make_unique_for_overwrite<std::byte[]>(header_.length);
   return Step::moved;
@@ -136,7 +137,7 @@ void ReceivingLane::place_held() {
 std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
   const std::size_t length = std::min(header_.length - body_read_, most);
   if (!target_ || !placed_ || held_ || !target_->suits_courier(length) ||
-      target_->direct() != nullptr) {
+      target_->direct != nullptr) {
     return std::nullopt;
   }
   const auto moved =
@@ -150,7 +151,7 @@ std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
 Lane::Step ReceivingLane::read_body(ByteSpan scratch) {
   const std::size_t offset = body_read_;
   const std::size_t length = std::min(header_.length - offset, scratch.size());
-  std::byte* direct = target_ && !held_ ? target_->direct() : held_.get();
+  std::byte* direct = target_ && !held_ ? target_->direct : held_.get();
   const bool last = offset + length == header_.length;
   const std::array parts{
       direct != nullptr ? ByteSpan{direct + offset, length} : scratch.first(length),

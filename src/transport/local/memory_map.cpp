@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
@@ -34,25 +35,43 @@ struct Right {
 };
 constexpr std::array<Right, 3> rights{{{1, 'r', 0}, {2, 'w', 1}, {8, 's', 3}}};
 
-const Right& right_to(Use use) {
-  return rights.at(static_cast<std::size_t>(use));
+constexpr std::uint64_t bit_of(Use use) {
+  return rights.at(static_cast<std::size_t>(use)).bit;
 }
 
-struct Listed {
-  std::uint64_t start = 0;
-  std::uint64_t end = 0;
-  bool allowed = false;
-};
+constexpr std::uint64_t all_rights = bit_of(Use::read) | bit_of(Use::write) | bit_of(Use::share);
 
-/// From a line such as "7f0000-7f1000 rw-p ...".
-std::optional<Listed> parse(std::string_view line, Use use) {
-  Listed listed;
-  for (std::uint64_t* number : {&listed.start, &listed.end}) {
-    const auto [next, failure] = std::from_chars(line.begin(), line.end(), *number, 16);
-    if (failure != std::errc{} || line.end() - next < 5) return std::nullopt;
-    line = {next + 1, line.end()};
+bool shows(const Query& mapping, const std::optional<SharedFile>& file) {
+  return !file || (mapping.inode == file->inode && mapping.start - mapping.offset == file->address);
+}
+
+/// Takes the first field off the line, with the character that ends it.
+std::string_view take_field(std::string_view& line, char end = ' ') {
+  const std::string_view field = line.substr(0, line.find(end));
+  line.remove_prefix(std::min(field.size() + 1, line.size()));
+  return field;
+}
+
+bool read_number(std::string_view field, std::uint64_t& number, int base) {
+  return std::from_chars(field.begin(), field.end(), number, base).ec == std::errc{};
+}
+
+/// What a query would give, from a line such as "7f0000-7f1000 rw-p 00000000 00:00 0".
+std::optional<Query> parse(std::string_view line) {
+  Query listed;
+  const std::string_view start = take_field(line, '-');
+  const std::string_view end = take_field(line);
+  const std::string_view letters = take_field(line);
+  const std::string_view offset = take_field(line);
+  take_field(line);
+  if (!read_number(start, listed.start, 16) || !read_number(end, listed.end, 16) ||
+      letters.size() != 4 || !read_number(offset, listed.offset, 16) ||
+      !read_number(take_field(line), listed.inode, 10)) {
+    return std::nullopt;
   }
-  listed.allowed = line[right_to(use).place] == right_to(use).letter;
+  for (const Right& right : rights) {
+    if (letters[right.place] == right.letter) listed.rights |= right.bit;
+  }
   return listed;
 }
 
@@ -73,40 +92,52 @@ MemoryMap MemoryMap::of_this_process() {
   return MemoryMap(Descriptor(::open("/proc/self/maps", O_RDONLY | O_CLOEXEC)));
 }
 
-std::optional<bool> MemoryMap::ask(wire::Extent memory, Use use) const {
-  for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
-    Query query{.wanted_rights = right_to(use).bit, .address = next};
-    if (::ioctl(file_.get(), query_request, &query) != 0)
-      return errno == ENOENT ? std::optional{false} : std::nullopt;
-    next = query.end;
-  }
-  return true;
+SharedFile SharedFile::at(std::uint64_t address, const Descriptor& file) {
+  struct stat status {};
+  return {address, ::fstat(file.get(), &status) == 0 ? status.st_ino : 0};
 }
 
-std::optional<bool> MemoryMap::shares(wire::Extent memory, std::uint64_t inode,
-                                      std::uint64_t file_start) const {
-  for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
-    Query query{.wanted_rights = right_to(Use::share).bit, .address = next};
-    if (::ioctl(file_.get(), query_request, &query) != 0)
-      return errno == ENOENT ? std::optional{false} : std::nullopt;
-    if (query.inode != inode || query.start - query.offset != file_start) return false;
-    next = query.end;
-  }
-  return true;
+std::optional<bool> MemoryMap::ask(wire::Extent memory, Use use) const {
+  return ask_for(memory, {bit_of(use)});
 }
 
 std::optional<bool> MemoryMap::look_up(wire::Extent memory, Use use) const {
+  return look_for(memory, {bit_of(use)});
+}
+
+std::optional<bool> MemoryMap::shares(wire::Extent memory, SharedFile file) const {
+  return ask_for(memory, {bit_of(Use::share), file});
+}
+
+std::optional<bool> MemoryMap::ask_about_file(wire::Extent memory, SharedFile file) const {
+  return ask_for(memory, {all_rights, file});
+}
+
+std::optional<bool> MemoryMap::look_up_file(wire::Extent memory, SharedFile file) const {
+  return look_for(memory, {all_rights, file});
+}
+
+std::optional<bool> MemoryMap::ask_for(wire::Extent memory, const Wanted& wanted) const {
+  for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
+    Query query{.wanted_rights = wanted.rights, .address = next};
+    if (::ioctl(file_.get(), query_request, &query) != 0)
+      return errno == ENOENT ? std::optional{false} : std::nullopt;
+    if (!shows(query, wanted.file)) return false;
+    next = query.end;
+  }
+  return true;
+}
+
+std::optional<bool> MemoryMap::look_for(wire::Extent memory, const Wanted& wanted) const {
   const std::lock_guard only_one(*reading_);
   const std::string text = text_of(file_);
   if (text.empty()) return std::nullopt;
   std::uint64_t next = memory.address;
   for (std::string_view rest = text; next - memory.address < memory.length;) {
-    const std::string_view line = rest.substr(0, rest.find('\n'));
-    rest.remove_prefix(std::min(line.size() + 1, rest.size()));
-    const auto listed = parse(line, use);
+    const auto listed = parse(take_field(rest, '\n'));
     if (!listed || listed->start > next) return false;
     if (listed->end <= next) continue;
-    if (!listed->allowed) return false;
+    if ((wanted.rights & ~listed->rights) != 0 || !shows(*listed, wanted.file)) return false;
     next = listed->end;
   }
   return true;

@@ -12,6 +12,14 @@ namespace orrery::transport {
 
 enum class Use : std::uint8_t { read, write, share };
 
+/// A file that a process has mapped whole, to share it.
+struct SharedFile {
+  static SharedFile at(std::uint64_t address, const Descriptor& file);
+
+  std::uint64_t address = 0;
+  std::uint64_t inode = 0;
+};
+
 /// A look touches no page, so it is as cheap for a gigabyte as for a byte. Any thread may call.
 class MemoryMap {
  public:
@@ -32,11 +40,22 @@ class MemoryMap {
   [[nodiscard]] std::optional<bool> ask(wire::Extent memory, Use use) const;
   /// The slow half, which reads the list as text.
   [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, Use use) const;
-  /// Whether `memory` still shows that file, which was mapped at `file_start`. It needs Linux 6.11.
-  [[nodiscard]] std::optional<bool> shares(wire::Extent memory, std::uint64_t inode,
-                                           std::uint64_t file_start) const;
+  /// Whether `memory` still shows that file, with whatever rights. It needs Linux 6.11.
+  [[nodiscard]] std::optional<bool> shares(wire::Extent memory, SharedFile file) const;
+  /// The same with the rights to read and write, and in either way as above.
+  [[nodiscard]] std::optional<bool> ask_about_file(wire::Extent memory, SharedFile file) const;
+  [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
 
  private:
+  /// What every mapping must have.
+  struct Wanted {
+    std::uint64_t rights;
+    std::optional<SharedFile> file;
+  };
+
+  [[nodiscard]] std::optional<bool> ask_for(wire::Extent memory, const Wanted& wanted) const;
+  [[nodiscard]] std::optional<bool> look_for(wire::Extent memory, const Wanted& wanted) const;
+
   Descriptor file_;
   /// Two readers of the text would make each other lose their place.
   std::unique_ptr<std::mutex> reading_ = std::make_unique<std::mutex>();

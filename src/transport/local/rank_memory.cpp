@@ -37,16 +37,29 @@ bool RankMemory::find_way_in() const {
   return works() || (std::atomic_ref(cross_memory_).exchange(false) && works());
 }
 
+std::byte* RankMemory::shared(wire::Extent memory) const {
+  std::byte* view = mapped(memory);
+  if (view == nullptr) return nullptr;
+  auto answer = parts_.map.ask_about_file(memory, parts_.arena_file);
+  if (!answer) answer = parts_.map.look_up_file(memory, parts_.arena_file);
+  return answer.value_or(false) ? view : nullptr;
+}
+
+bool RankMemory::shares_whole_arena() const {
+  const wire::Extent arena{parts_.arena_file.address, arena_bytes()};
+  return parts_.map.ask_about_file(arena, parts_.arena_file).value_or(false);
+}
+
 bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
   if (into.empty()) return true;
-  if (const std::byte* source = mapped({address, into.size()})) {
-    copy_bytes(into.data(), {source, into.size()});
-    return true;
-  }
   if (goes_across()) {
     if (has_died()) return false;
     if (copy_across(&RankMemory::read_by_id, address, into)) return !has_died();
     if (goes_across()) return false;
+  }
+  if (const std::byte* source = shared({address, into.size()})) {
+    copy_bytes(into.data(), {source, into.size()});
+    return true;
   }
   return has_right({address, into.size()}, Use::read) &&
          ::pread(parts_.memory_file.get(), into.data(), into.size(), static_cast<off_t>(address)) ==
@@ -55,14 +68,14 @@ bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
 
 bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
   if (bytes.empty()) return true;
-  if (std::byte* target = mapped({address, bytes.size()})) {
-    copy_bytes(target, bytes);
-    return true;
-  }
   if (goes_across()) {
     if (has_died()) return false;
     if (copy_across(&RankMemory::write_by_id, address, bytes)) return true;
     if (goes_across()) return false;
+  }
+  if (std::byte* target = shared({address, bytes.size()})) {
+    copy_bytes(target, bytes);
+    return true;
   }
   return has_right({address, bytes.size()}, Use::write) &&
          ::pwrite(parts_.memory_file.get(), bytes.data(), bytes.size(),

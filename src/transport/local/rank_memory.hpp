@@ -12,17 +12,18 @@
 
 namespace orrery::transport {
 
-/// The allocator's arena is mapped here too. Other memory is reached by process_vm_readv and
-/// process_vm_writev, or once those are denied, through the /proc/PID/mem that the rank opened
-/// itself. Every access looks the pages up anew. Any thread may call, and may
-/// be kept for as long as a page of the rank, or the lock on its address space, takes.
+/// Memory is reached by process_vm_readv and process_vm_writev, or once those are denied, through
+/// the /proc/PID/mem that the rank opened itself. The allocator's arena is mapped here too, but the
+/// rank may have mapped other pages over its own view of that. Every access looks the pages up
+/// anew. Any thread may call, and may be kept for as long as a page of the rank, or the lock on its
+/// address space, takes.
 class RankMemory {
  public:
   struct Parts {
     pid_t process = 0;
     std::uint64_t guard_address = 0;
     Mapping arena;
-    std::uint64_t arena_address = 0;
+    SharedFile arena_file;  ///< Where the rank has mapped it.
     Descriptor memory_file;
     MemoryMap map;  ///< That file ignores the pages' rights, so they are looked up here.
     Fuses* death_mark = nullptr;
@@ -42,12 +43,18 @@ class RankMemory {
   /// Both at once. Nothing if there is no way in.
   static std::optional<RankMemory> open(Parts parts, bool try_cross_memory);
 
-  /// The agent's own view of that memory. Null unless it lies wholly in the arena.
+  /// The agent's own view of the arena, whatever the rank has there by now. Null unless the memory
+  /// lies wholly in it. This alone never waits.
   [[nodiscard]] std::byte* mapped(wire::Extent memory) const {
-    const wire::Extent arena{parts_.arena_address, parts_.arena.bytes().size()};
+    const wire::Extent arena{parts_.arena_file.address, parts_.arena.bytes().size()};
     const std::uint64_t offset = memory.address - arena.address;
     return arena.holds(offset, memory.length) ? parts_.arena.bytes().data() + offset : nullptr;
   }
+
+  /// The same, and null unless the rank still has those very pages, with all rights.
+  [[nodiscard]] std::byte* shared(wire::Extent memory) const;
+  /// Whether that holds for all of the arena. False unless the kernel has a quick answer.
+  [[nodiscard]] bool shares_whole_arena() const;
 
   [[nodiscard]] pid_t process() const { return parts_.process; }
   [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }

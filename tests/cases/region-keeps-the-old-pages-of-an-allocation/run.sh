@@ -6,4 +6,9 @@
 native case.cpp
 outcome=$(timeout 25 "$orrery" run --machines 2 -- "$work/case" ${CONTROL:+control} < /dev/null) || cannot "the job failed"
 [ "$outcome" = sound ] || broken "the read succeeded with the old pages"
-held "the read gave the new pages, or failed"
+native every_way.cpp
+for layout in "--machines 2" "--machines 1 --ranks-per-machine 2"; do
+  stale=$(timeout 25 "$orrery" run $layout -- "$work/every_way" < /dev/null) || broken "the job failed with $layout"
+  [ -z "$stale" ] || broken "with $layout, the old pages served: ${stale//$'\n'/, }"
+done
+held "reads, writes, atomics and receives used the new pages"
