@@ -98,6 +98,10 @@ class Agent final : core::Host {
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override {
     return session_for_copy(session).copier.write(address, bytes);
   }
+  bool update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) override {
+    ++operations_;
+    return session_for_copy(session).copier.update(atomic, found);
+  }
   bool is_held_up(core::SessionId session) override {
     return sessions_[session].copier.is_held_up();
   }

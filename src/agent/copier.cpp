@@ -58,6 +58,29 @@ bool Copier::write(std::uint64_t address, ByteView bytes) {
   return copy(extent, [this] { return memory_.write(address_, buffer_.bytes()); });
 }
 
+bool Copier::update(const core::Atomic& atomic, std::uint64_t& found) {
+  const std::uint64_t address = atomic.word.address;
+  if (direct(atomic.word) != nullptr) {
+    return atomic.apply(
+        found, [&](ByteSpan into) { return read(address, into); },
+        [&](ByteView bytes) { return write(address, bytes); });
+  }
+  if (is_held_up()) return false;
+  const auto apply = [this, atomic] {
+    std::uint64_t old = 0;
+    const bool applied = atomic.apply(
+        old, [this](ByteSpan into) { return memory_.read(address_, into); },
+        [this](ByteView bytes) { return memory_.write(address_, bytes); });
+    copy_bytes(buffer_.bytes().data(), bytes_of(old));
+    return applied;
+  };
+  buffer_.clear();
+  buffer_.extend(sizeof(found));
+  if (!copy(atomic.word, apply)) return false;
+  copy_bytes(writable_bytes_of(found).data(), buffer_.bytes());
+  return true;
+}
+
 bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {
   ORRERY_INVARIANT(!is_held_up());
   if (pieces.empty()) return true;

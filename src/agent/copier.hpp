@@ -4,6 +4,7 @@
 #include "agent/holdup.hpp"
 #include "agent/porters.hpp"
 #include "base/byte_queue.hpp"
+#include "core/atomic.hpp"
 #include "transport/local/rank_memory.hpp"
 
 namespace orrery::agent {
@@ -19,7 +20,7 @@ class Copier {
   /// How the copy ended that began a holdup.
   struct Late {
     bool succeeded = false;
-    ByteQueue bytes;  ///< Of a read.
+    ByteQueue bytes;  ///< Of a read, or what an atomic has found.
   };
 
   Copier(const transport::RankMemory& memory, Porters& porters)
@@ -32,6 +33,7 @@ class Copier {
   }
   [[nodiscard]] bool read(std::uint64_t address, ByteSpan into);
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes);
+  [[nodiscard]] bool update(const core::Atomic& atomic, std::uint64_t& found);
   /// Not in a holdup. False if it has begun one.
   [[nodiscard]] bool write_all(std::span<const transport::RankMemory::Piece> pieces);
   /// Of the last `write_all`, once that has ended.

@@ -81,6 +81,7 @@ void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
 }
 
 void Engine::holdup_ended(SessionId session, bool succeeded, ByteView bytes_read) {
+  outbox_.take_late_read(session, succeeded, bytes_read);
   tenancy_.holdup_ended(session);
   server_.answer_late(session, succeeded, bytes_read);
   puller_.holdup_ended(session, succeeded);

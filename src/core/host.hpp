@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "core/atomic.hpp"
 #include "wire/frames.hpp"
 #include "wire/greeting.hpp"
 #include "wire/ledger.hpp"
@@ -59,6 +60,12 @@ class Host {
   /// These take effect before they return. False if the memory isn't there, or is held up.
   virtual bool read(SessionId session, std::uint64_t address, ByteSpan into) = 0;
   virtual bool write(SessionId session, std::uint64_t address, ByteView bytes) = 0;
+  /// The same. A host that has holdups makes it one copy, whose late bytes are those of `found`.
+  virtual bool update(SessionId session, const Atomic& atomic, std::uint64_t& found) {
+    return atomic.apply(
+        found, [&](ByteSpan into) { return read(session, atomic.word.address, into); },
+        [&](ByteView bytes) { return write(session, atomic.word.address, bytes); });
+  }
   /// Whether a copy that the host no longer waits for may still touch the session's memory. That
   /// begins in a `read` or `write` which fails while its copy goes on, or in any other call that
   /// names the session, or in `disconnect`. It lasts until just before `Engine::holdup_ended`.

@@ -285,14 +285,15 @@ Choice Outbox::choose(const Machine& machine, const Route& route, const Outgoing
 
 /// False, with nothing appended, if the payload can't be read.
 template <typename Frame>
-bool Outbox::append(Machine& machine, const Outgoing& operation, Frame frame, ByteView copy) {
+bool Outbox::append(Machine& machine, PoolIndex index, Frame frame, ByteView copy) {
+  const Outgoing& operation = operations_[index];
   frame.life = machine.members[operation.report.peer.slot.value].life;
   return machine.link.stream.try_append(frame, [&](ByteSpan payload) {
     if (payload.empty() || payload.size() == copy.size()) {
       copy_bytes(payload.data(), copy.first(payload.size()));
       return true;
     }
-    return environment_.host.read(*operation.endpoint->session, operation.buffer.address, payload);
+    return read(index, operation.buffer.address, payload);
   });
 }
 
@@ -303,14 +304,14 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   const std::uint64_t start = stream.end();
   std::uint64_t reply_bytes = 0;
   if (const auto* access = std::get_if<wire::AccessFrame>(&operation.frame)) {
-    if (!append(machine, operation, *access, copy)) {
+    if (!append(machine, index, *access, copy)) {
       const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
       return held_up ? put_off(route, index) : finish(index, Cause::bad_buffer);
     }
     if (access->mode == wire::AccessMode::read) reply_bytes = access->length;
     if (takes_lanes(access->proposal, access->length)) prepare_lanes(machine);
   } else {
-    append_envelope(machine, route, line, operation, copy);
+    append_envelope(machine, route, line, index, copy);
   }
   operation.report.incarnation = machine.members[operation.report.peer.slot.value].incarnation;
   operation.ticket = {stream.end()};
@@ -324,8 +325,9 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   trace(wire::Milestone::sent, operation);
 }
 
-void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
+void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, PoolIndex index,
                              ByteView copy) {
+  Outgoing& operation = operations_[index];
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
   bool collectable = false;
   if (operation.abandoned) {
@@ -350,14 +352,14 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, O
   }
   const std::uint64_t payload_bytes = envelope.proposal == Protocol::eager ? envelope.length : 0;
   envelope.resumes = line.gate.count_envelope(payload_bytes, line.waiting.empty()) ? 1 : 0;
-  if (!append(machine, operation, envelope, copy)) {
+  if (!append(machine, index, envelope, copy)) {
     const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
     // Its process may just have died, so it keeps its place, or later messages would hide the
     // loss. The receive that matches it finds it withdrawn, unless it is only held up.
     envelope.proposal = Protocol::pipeline;
     envelope.collectable = held_up && envelope.synchronous == 0 ? 1 : 0;
     operation.unreadable = !held_up;
-    append(machine, operation, envelope, copy);
+    append(machine, index, envelope, copy);
   }
   if (takes_lanes(envelope.proposal, envelope.length)) prepare_lanes(machine);
   operation.carried = envelope.proposal == Protocol::eager;

@@ -24,6 +24,7 @@
 #include "core/protocol/endpoints.hpp"
 #include "core/protocol/fair_queue.hpp"
 #include "core/protocol/gate.hpp"
+#include "core/protocol/late_reads.hpp"
 #include "core/protocol/length_tally.hpp"
 #include "core/protocol/machine_lists.hpp"
 #include "core/protocol/pacer.hpp"
@@ -67,6 +68,10 @@ class Outbox {
   /// after `give_back`, so from then on only the peer's answer or the link's loss ends the
   /// operation.
   std::optional<Loan> lend(Machine& machine, wire::Ticket ticket, bool until_finished);
+  /// As Host::read, from the buffer of a loan.
+  bool read(PoolIndex operation, std::uint64_t address, ByteSpan into) {
+    return late_reads_.read(operation, *operations_[operation].endpoint->session, address, into);
+  }
   /// For a loan whose bytes have gone to be kept without a receive. As for an eager payload, only
   /// the peer's answer or the link's loss then ends the operation.
   void await_collection(PoolIndex operation);
@@ -76,6 +81,10 @@ class Outbox {
   void flush();
   /// At each tick, and when a holdup ends: for the accesses that have met one.
   void try_again();
+  /// A holdup has ended. This comes before anything that could begin the next.
+  void take_late_read(SessionId session, bool succeeded, ByteView bytes_read) {
+    late_reads_.holdup_ended(session, succeeded, bytes_read);
+  }
   /// No window holds up a line that is showing to a rank of this machine, as the answers come at
   /// once. So it stops after `shown_here_limit` envelopes, until the next round.
   void begin_round() { shown_here_ = 0; }
@@ -216,10 +225,10 @@ class Outbox {
   void take_turns(Machine& machine, Route& route);
   Choice choose(const Machine& machine, const Route& route, const Outgoing& operation);
   void transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy);
-  void append_envelope(Machine& machine, const Route& route, Line& line, Outgoing& operation,
+  void append_envelope(Machine& machine, const Route& route, Line& line, PoolIndex index,
                        ByteView copy);
   template <typename Frame>
-  bool append(Machine& machine, const Outgoing& operation, Frame frame, ByteView copy);
+  bool append(Machine& machine, PoolIndex index, Frame frame, ByteView copy);
   void put_off(Route& route, PoolIndex index);
   void take_up(Machine& machine, Route& route, Line& line);
   void trace(wire::Milestone milestone, const Outgoing& operation) const;
@@ -243,6 +252,7 @@ class Outbox {
   Links& links_;
   Endpoints& endpoints_;
   Selector selector_;
+  LateReads late_reads_{environment_.host};
   Pool<Outgoing> operations_;
   MachineLists by_machine_;
   std::vector<std::unique_ptr<Route>> routes_;

@@ -324,6 +324,7 @@ void Outbox::finish(PoolIndex index, Cause cause, ByteView payload) {
 
 void Outbox::remove(PoolIndex index) {
   by_machine_.remove(operations_[index].report.peer.machine, index);
+  late_reads_.forget(index);
   operations_.remove(index);
 }
 

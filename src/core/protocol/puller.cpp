@@ -61,6 +61,10 @@ bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView pa
   }
   if (!slice.in_stream) environment_.host.forget_slice(machine.id, frame.slice);
   if (route.awaited == slice.transfer) route.end_stall();
+  // A region's bytes can't be kept for the next try, as they may change. A lane waits for them.
+  Transfer& transfer = transfers_[slice.transfer];
+  if (frame.cause == Cause::try_again && transfer.pull.purpose == Pull::Purpose::read)
+    transfer.small = false;
   frame.cause == Cause::try_again ? put_off(route, frame.slice)
                                   : settle(route, frame.slice, frame.cause);
   return true;

@@ -11,14 +11,6 @@ Access needed_for(wire::AccessMode mode) {
   return mode == write || mode == accumulate || mode == store ? Access::write : Access::read_write;
 }
 
-/// What an atomic leaves in place of the value that it found, if it stores anything.
-std::optional<std::uint64_t> next_value(const wire::AccessFrame& frame, std::uint64_t found) {
-  using enum wire::AccessMode;
-  const std::uint64_t expected = frame.length == 4 ? frame.expected & 0xffffffff : frame.expected;
-  if (frame.mode == load || (frame.mode == compare_swap && found != expected)) return std::nullopt;
-  return frame.operand + (frame.mode == fetch_add || frame.mode == accumulate ? found : 0);
-}
-
 /// The receiver no longer waits for what it asked on an earlier connection, so it might finish the
 /// send while that slice is still on its way.
 bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
@@ -69,7 +61,9 @@ void Server::serve(Machine& machine, const wire::FetchFrame& frame) {
   } else if (in_stream) {
     const wire::DataFrame data{.length = frame.length, .slice = frame.slice};
     const bool read = links_.stream_to(machine).try_append(data, [&](ByteSpan payload) {
-      return environment_.host.read(source->session, source->memory.address, payload);
+      return source->operation != no_index
+                 ? outbox_.read(source->operation, source->memory.address, payload)
+                 : environment_.host.read(source->session, source->memory.address, payload);
     });
     if (read && frame.transfers == wire::collecting && source->operation != no_index)
       outbox_.await_collection(source->operation);
@@ -107,8 +101,9 @@ void Server::sent(wire::MachineId machine, std::uint64_t receipt) {
 void Server::answer_late(SessionId session, bool succeeded, ByteView bytes_read) {
   const auto found = late_answers_.extract(session);
   if (!found) return;
-  const LateAnswer& late = found.mapped();
+  LateAnswer& late = found.mapped();
   if (late.machine != nullptr && succeeded) {
+    if (late.atomic_address) late.answer.value = take<std::uint64_t>(bytes_read).value();
     const ByteSpan payload = links_.stream_to(*late.machine).append(late.answer);
     copy_bytes(payload.data(), bytes_read.first(payload.size()));
   } else if (late.machine != nullptr) {
@@ -255,12 +250,7 @@ std::optional<Cause> Server::apply_atomic(Machine& machine, Endpoint& owner, wir
   const std::uint64_t width = memory.length;
   if ((width != 4 && width != 8) || memory.address % width != 0) return Cause::bad_argument;
   if (may_overlap_late_atomic(session, memory.address)) return Cause::try_again;
-  std::uint64_t found = 0;
-  if (!host.read(session, memory.address, writable_bytes_of(found).first(width)))
-    return host.is_held_up(session) ? Cause::try_again : environment_.fault_in(session);
-  if (needed_for(frame.mode) != Access::write) answer.value = found;
-  const std::optional<std::uint64_t> next = next_value(frame, found);
-  if (next && !host.write(session, memory.address, bytes_of(*next).first(width)))
+  if (!host.update(session, {frame.mode, memory, frame.operand, frame.expected}, answer.value))
     return fail_or_await_store(owner, {&machine, answer, frame.key, memory.address});
   links_.reply(machine, answer);
   return std::nullopt;

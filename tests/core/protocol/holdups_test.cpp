@@ -24,6 +24,15 @@ class HeldUp : public testing::TestWithParam<std::size_t> {
   }
   void hold_up(std::size_t spared = 0) { rank.agent().hold_up(rank, slow, spared); }
 
+  /// Lets it run while every copy of the rank's memory takes 20 ms.
+  Cause outcome_while_always_slow(const Operation& operation) {
+    const auto has_ended = [&] {
+      rank.agent().hold_up(rank, 20ms);
+      return operation.done();
+    };
+    return world.run_until(has_ended, 5s) ? operation.report->cause : Cause::timed_out;
+  }
+
   void expect_others_to_be_served() {
     Region& region = expose(bystander);
     EXPECT_EQ(world.outcome(peer.access(bystander.id(), &region, {}), 10ms), Cause::none);
@@ -191,6 +200,24 @@ TEST_P(HeldUp, ASlowCopyOfAKeptMessageIsNotMadeAgain) {
   EXPECT_EQ(rank.agent().writes(), writes + 1);
 }
 
+TEST_P(HeldUp, AccessesToItEndThoughEveryCopyIsSlow) {
+  Region& region = expose(rank);
+  for (const AccessMode mode : {AccessMode::read, AccessMode::write, AccessMode::fetch_add})
+    EXPECT_EQ(outcome_while_always_slow(peer.access(rank.id(), &region, {mode})), Cause::none);
+}
+
+TEST_P(HeldUp, ItsWritesAndSendsEndThoughEveryCopyIsSlow) {
+  Region& region = expose(peer);
+  EXPECT_EQ(outcome_while_always_slow(rank.access(peer.id(), &region, {AccessMode::write})),
+            Cause::none);
+  EXPECT_EQ(outcome_while_always_slow(rank.send(peer.id(), long_message)), Cause::none);
+  peer.receive(rank.id(), good_buffer);
+  peer.receive(rank.id(), good_buffer);
+  EXPECT_EQ(outcome_while_always_slow(
+                rank.send(peer.id(), {.length = 12 * kibibyte, .protocol = Protocol::pipeline})),
+            Cause::none);
+}
+
 INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
 
 TEST(Holdups, ASourceThatRefusesForLongCostsNoLongLink) {
@@ -276,6 +303,19 @@ TEST_F(SetAside, ASecondLossInTheHoldupFailsTheWildcardsAndKeepsTheMessages) {
   catch_up(receiver);
   expect_message(post(good_buffer), 1);
   expect_message(post(good_buffer), 2);
+}
+
+TEST(Holdups, APipelinedReadEndsThoughEveryCopyIsSlow) {
+  Simulated world({.machines = 2, .settings = {.protocol = Protocol::pipeline}});
+  Process& owner = world.rank(0);
+  Operation& exposing = owner.expose(64 * kibibyte);
+  ASSERT_EQ(world.outcome(exposing), Cause::none);
+  const Operation& read = world.rank(1).access(owner.id(), exposing.region, {});
+  const auto has_ended = [&] {
+    owner.agent().hold_up(owner, 20ms);
+    return read.done();
+  };
+  EXPECT_TRUE(world.run_until(has_ended, 5s) && read.succeeded());
 }
 
 struct Store {

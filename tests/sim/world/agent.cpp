@@ -231,6 +231,34 @@ bool Agent::write(core::SessionId session, std::uint64_t address, ByteView bytes
   return false;
 }
 
+/// Its read and its write each count as a copy.
+bool Agent::update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) {
+  Process& process = process_of(session);
+  const std::uint64_t address = atomic.word.address;
+  if (is_held_up(session)) return false;
+  if (is_slow(process)) {
+    begin_holdup(session, [&process, atomic, address](ByteQueue& read) {
+      std::uint64_t old = 0;
+      const bool applied = atomic.apply(
+          old, [&](ByteSpan into) { return process.read(address, into); },
+          [&](ByteView bytes) { return process.write(address, bytes); });
+      read.append(bytes_of(old));
+      return applied;
+    });
+    return false;
+  }
+  const bool applied = atomic.apply(
+      found, [&](ByteSpan into) { return process.read(address, into); },
+      [&](ByteView bytes) { return write(session, address, bytes); });
+  if (!is_held_up(session)) return applied;
+  auto& copy = holdups_.at(&process).copy;
+  copy = [store = std::move(copy), found](ByteQueue& read) {
+    read.append(bytes_of(found));
+    return store(read);
+  };
+  return false;
+}
+
 void Agent::hold_up(Process& process, Duration time, std::size_t spared, Slow slow) {
   holdups_.emplace(&process, Holdup{time, spared, slow});
 }

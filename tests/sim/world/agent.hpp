@@ -126,6 +126,7 @@ class Agent final : core::Host, Station {
   void acquaint(core::SessionId session, const wire::PeerReport& report) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
+  bool update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) override;
   bool is_held_up(core::SessionId session) override;
   bool is_exiting(core::SessionId session) override;
   bool has_died(core::SessionId session) override { return is_exiting(session); }
