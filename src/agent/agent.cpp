@@ -390,7 +390,7 @@ bool Agent::may_be_same_word(core::SessionId session, std::uint64_t address, cor
   const bool same_process =
       sessions_[session].memory.process() == sessions_[other].memory.process();
   return (same_process && address == other_address) ||
-         sessions_[session].copier.may_be_shared(address);
+         sessions_[session].copier.may_share_word(address, sessions_[other].copier);
 }
 
 void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {

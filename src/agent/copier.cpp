@@ -66,7 +66,9 @@ bool Copier::update(const core::Atomic& atomic, std::uint64_t& found) {
         [&](ByteView bytes) { return write(address, bytes); });
   }
   if (is_held_up()) return false;
+  file_of_word_ = transport::MemoryMap::unknown_file;
   const auto apply = [this, atomic] {
+    file_of_word_ = memory_.file_at(address_);
     std::uint64_t old = 0;
     const bool applied = atomic.apply(
         old, [this](ByteSpan into) { return memory_.read(address_, into); },
@@ -102,8 +104,9 @@ bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {
   return true;
 }
 
-bool Copier::may_be_shared(std::uint64_t address) {
-  return is_held_up() || !run([this, address] { return memory_.may_be_shared(address); }) ||
+bool Copier::may_share_word(std::uint64_t address, const Copier& other) {
+  const std::uint64_t file = other.file_of_word_;
+  return is_held_up() || !run([this, address, file] { return memory_.may_share(address, file); }) ||
          succeeded_;
 }
 

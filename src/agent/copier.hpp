@@ -38,8 +38,8 @@ class Copier {
   [[nodiscard]] bool write_all(std::span<const transport::RankMemory::Piece> pieces);
   /// Of the last `write_all`, once that has ended.
   [[nodiscard]] bool was_written(std::size_t piece) const { return pieces_[piece].written; }
-  /// As RankMemory's, and true in a holdup.
-  [[nodiscard]] bool may_be_shared(std::uint64_t address);
+  /// Whether the word may be that of the last atomic of another process. True in a holdup.
+  [[nodiscard]] bool may_share_word(std::uint64_t address, const Copier& other);
   /// In a holdup, these two assume the best of a rank that has not died.
   [[nodiscard]] bool find_way_in();
   [[nodiscard]] bool is_gone();
@@ -71,6 +71,8 @@ class Copier {
   std::vector<transport::RankMemory::Piece> pieces_;
   bool succeeded_ = false;
   bool found_arena_ = false;
+  /// Of the last atomic's word. The control thread reads it in a holdup too.
+  std::atomic<std::uint64_t> file_of_word_ = transport::MemoryMap::unknown_file;
 };
 
 }  // namespace orrery::agent

@@ -30,9 +30,10 @@ Value must(Result<Value> result) {
 
 /// Four pages, of which the last takes `delay` to come in. If `evicted`, it goes again after as
 /// long.
-inline std::span<std::byte> ending_in_a_slow_page(Clock::duration delay, bool evicted = false) {
+inline std::span<std::byte> ending_in_a_slow_page(Clock::duration delay, bool evicted = false,
+                                                  int sharing = MAP_PRIVATE) {
   auto* memory = static_cast<std::byte*>(
-      ::mmap(nullptr, 4 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+      ::mmap(nullptr, 4 * page, PROT_READ | PROT_WRITE, sharing | MAP_ANONYMOUS, -1, 0));
   const int pager = static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC));
   uffdio_api version{.api = UFFD_API};
   uffdio_register last{{reinterpret_cast<std::uintptr_t>(memory + 3 * page), page},

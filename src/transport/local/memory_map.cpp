@@ -117,6 +117,12 @@ std::optional<bool> MemoryMap::look_up_file(wire::Extent memory, SharedFile file
   return look_for(memory, {all_rights, file});
 }
 
+std::uint64_t MemoryMap::file_at(std::uint64_t address) const {
+  Query query{.address = address};
+  if (::ioctl(file_.get(), query_request, &query) != 0) return unknown_file;
+  return (query.rights & bit_of(Use::share)) != 0 ? query.inode : no_file;
+}
+
 std::optional<bool> MemoryMap::ask_for(wire::Extent memory, const Wanted& wanted) const {
   for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
     Query query{.wanted_rights = wanted.rights, .address = next};

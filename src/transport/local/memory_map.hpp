@@ -45,6 +45,10 @@ class MemoryMap {
   /// The same with the rights to read and write, and in either way as above.
   [[nodiscard]] std::optional<bool> ask_about_file(wire::Extent memory, SharedFile file) const;
   [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
+  /// The inode of the file that is shared at that address, or one of the two values below.
+  [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const;
+  static constexpr std::uint64_t no_file = UINT64_MAX;
+  static constexpr std::uint64_t unknown_file = UINT64_MAX - 1;
 
  private:
   /// What every mapping must have.

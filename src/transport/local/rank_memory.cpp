@@ -50,6 +50,14 @@ bool RankMemory::shares_whole_arena() const {
   return parts_.map.ask_about_file(arena, parts_.arena_file).value_or(false);
 }
 
+/// Through a layered file system, other files than the arena may go by two inodes.
+bool RankMemory::may_share(std::uint64_t address, std::uint64_t file) const {
+  if (file == MemoryMap::no_file) return false;
+  const bool is_no_arena = file != MemoryMap::unknown_file && file != parts_.arena_file.inode;
+  if (is_no_arena && shared({address, 1}) != nullptr) return false;
+  return has_right({address, 1}, Use::share);
+}
+
 bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
   if (into.empty()) return true;
   if (goes_across()) {

@@ -59,10 +59,11 @@ class RankMemory {
   [[nodiscard]] pid_t process() const { return parts_.process; }
   [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }
 
-  /// False only if no other address, of any process, leads to that byte.
-  [[nodiscard]] bool may_be_shared(std::uint64_t address) const {
-    return has_right({address, 1}, Use::share);
+  [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const {
+    return parts_.map.file_at(address);
   }
+  /// False only if that byte can't be one for which another process's `file_at` has given `file`.
+  [[nodiscard]] bool may_share(std::uint64_t address, std::uint64_t file) const;
 
   [[nodiscard]] bool read(std::uint64_t address, ByteSpan into) const;
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes) const;
