@@ -73,6 +73,7 @@ int Agent::run() {
     std::fputs("orrery-agent: cannot start a thread; see `ulimit -u`\n", stderr);
     return 2;
   }
+  lane_porters_.hire(1);
   placement_.begin();
   if (ledger_) engine_.inherit(ledger_->take_lines());
   // Ranks that ended before this agent began must be known before any roster is written.
@@ -136,6 +137,8 @@ void Agent::idle() {
 
 /// Each link of a chain of reads may wait behind this at both ends.
 void Agent::copy_a_piece() {
+  // This thread must not wait for a page.
+  if (lane_porters_.are_all_stuck()) return;
   const bool reads_expected = engine_time() - engine_.accessed_at() < chain_time;
   cores_.set_waiting(sessions_.waiting_cores());
   const std::size_t bytes = reads_expected ? piece_bytes_beside_reads : piece_bytes;

@@ -45,6 +45,14 @@ Porters::Porter* Porters::find_free() {
   for (const auto& porter : porters_) {
     if (porter->is_free()) return porter.get();
   }
+  return hire_one();
+}
+
+void Porters::hire(std::size_t count) {
+  while (porters_.size() < count && hire_one() != nullptr) continue;
+}
+
+Porters::Porter* Porters::hire_one() {
   if (porters_.size() == porter_limit) return nullptr;
   try {
     return porters_.emplace_back(std::make_unique<Porter>()).get();

@@ -31,6 +31,10 @@ class Porters {
 
   explicit Porters(Patience patience) : patience_(patience) {}
 
+  /// Starts porters until there are that many, if the system allows. Later it may not.
+  void hire(std::size_t count);
+  /// Whether all have been left behind, and no other is to be had.
+  bool are_all_stuck() { return find_free() == nullptr && !porters_.empty(); }
   /// False if the job is still under way. It is left at once if `is_hopeless`.
   bool run(std::function<void()> job, absl::FunctionRef<bool()> is_hopeless);
   void renew() { sleep_seen_ = 0; }
@@ -60,6 +64,7 @@ class Porters {
   };
 
   Porter* find_free();
+  Porter* hire_one();
 
   const Patience patience_;
   int sleep_seen_ = 0;

@@ -344,6 +344,8 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
       settings_.cross_memory);
   auto session = std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
                                            std::move(*channel), std::move(memory), porters_);
+  // Each session can keep one busy, and the ranks may yet take all the threads that are allowed.
+  porters_.hire(active_.size() + lingering_.size() + 1);
   if (!session->copier.find_way_in()) {
     applicant.socket = std::move(session->socket);
     return tl::unexpected(AttachRefusal::bad_memory);
