@@ -4,6 +4,17 @@
 namespace orrery::sim {
 namespace {
 
+TEST(Claims, DroppingOneIsTheReceiveThatASynchronousSendWaitsFor) {
+  Simulated world({.machines = 2});
+  Process& receiver = world.rank(0);
+  const Operation& send = world.rank(1).send(receiver.id(), {.synchronous = true});
+  Operation& claim = receiver.receive(wire::any_peer, {.mode = wire::ReceiveMode::claim});
+  ASSERT_EQ(world.outcome(claim), Cause::none);
+  EXPECT_EQ(world.outcome(send, 1s), Cause::timed_out);
+  receiver.receive_claimed(claim, 0);
+  EXPECT_EQ(world.outcome(send), Cause::none);
+}
+
 /// The first of two messages is claimed, and the second received. Then a cut loses their sender.
 class ClaimAcrossACut : public testing::Test {
  protected:
