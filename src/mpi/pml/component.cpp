@@ -7,7 +7,8 @@
 #include "mpi/pml/creation.hpp"
 #include "mpi/pml/farewell.hpp"
 #include "mpi/pml/messenger.hpp"
-#include "mpi/pml/wait_all.hpp"
+#include "mpi/pml/redirection.hpp"
+#include "mpi/pml/waits.hpp"
 #include "mpi/version.hpp"
 
 namespace orrery::mpi::pml {
@@ -36,13 +37,12 @@ int enable(bool /*enabled*/) {
   if (const auto met = Messenger::instance->meet(addresses); !met) {
     return complain(met.error().message());
   }
-  if (!take_over_creation()) {
+  if (!take_over_creation() || !take_over_waits()) {
     return complain(
-        "MPI over Orrery must redirect three of Open MPI's functions. That needs its component "
+        "MPI over Orrery must redirect some of Open MPI's functions. That needs its component "
         "'patcher', and a system that lets a process change its own code");
   }
   take_over_farewell();
-  take_over_wait_all();
   return OMPI_SUCCESS;
 }
 
@@ -110,8 +110,8 @@ mca_pml_base_module_t* initialize(int* priority, bool /*progress_threads*/, bool
 
 /// The endpoint leaves here, after the small sends that it still holds have been delivered.
 int finalize() {
-  give_back_creation();
-  give_back_wait_all();
+  end_redirections();
+  give_back_waits();
   const bool complete = end_farewell();
   delete std::exchange(Messenger::instance, nullptr);
   if (complete) return OMPI_SUCCESS;

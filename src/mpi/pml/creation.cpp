@@ -5,11 +5,6 @@
 // These need the configuration that the header above has brought in.
 #include <ompi/errhandler/errhandler.h>
 #include <ompi/mca/coll/base/base.h>
-#include <opal/mca/patcher/base/base.h>
-
-#include <dlfcn.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -17,13 +12,12 @@
 #include "mpi/io/checks.hpp"
 #include "mpi/pml/assembly.hpp"
 #include "mpi/pml/messenger.hpp"
+#include "mpi/pml/redirection.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
 
 using Outcome = tl::expected<MPI_Comm, int>;
-
-bool has_patcher = false;
 
 /// Each call's tag and communicator keep it apart from those of other threads.
 std::uint64_t purpose_of(MPI_Comm comm, int tag) {
@@ -197,41 +191,12 @@ int create_intercommunicator(MPI_Comm local, int leader, MPI_Comm bridge, int ot
   return MPI_SUCCESS;
 }
 
-/// Open MPI would crash where the system refuses this. It makes the page read-only again itself.
-bool make_writable(const void* code) {
-  const auto page = static_cast<std::uintptr_t>(::getpagesize());
-  const auto start = reinterpret_cast<std::uintptr_t>(code) / page * page;
-  return ::mprotect(reinterpret_cast<void*>(start), page, PROT_READ | PROT_WRITE | PROT_EXEC) == 0;
-}
-
-/// The function is Open MPI's own, even if a profiling library has one of that name.
-bool redirect(const char* name, const void* replacement) {
-  Dl_info open_mpi{};
-  if (::dladdr(OBJ_CLASS(ompi_communicator_t)->cls_name, &open_mpi) == 0) return false;
-  void* library = ::dlopen(open_mpi.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
-  if (library == nullptr) return false;
-  const void* function = ::dlsym(library, name);
-  ::dlclose(library);
-  return function != nullptr && opal_patcher->patch_address != nullptr && make_writable(function) &&
-         opal_patcher->patch_address(reinterpret_cast<std::uintptr_t>(function),
-                                     reinterpret_cast<std::uintptr_t>(replacement)) == OPAL_SUCCESS;
-}
-
 }  // namespace
 
 bool take_over_creation() {
-  has_patcher =
-      mca_base_framework_open(&opal_patcher_base_framework, MCA_BASE_OPEN_DEFAULT) == OPAL_SUCCESS;
-  if (has_patcher && opal_patcher->patch_address == nullptr) opal_patcher_base_select();
-  return has_patcher &&
-         redirect("ompi_comm_create_group", reinterpret_cast<void*>(create_from_group)) &&
+  return redirect("ompi_comm_create_group", reinterpret_cast<void*>(create_from_group)) &&
          redirect("PMPI_Intercomm_create", reinterpret_cast<void*>(create_intercommunicator)) &&
          redirect("ompi_file_close", reinterpret_cast<void*>(io::close_file));
-}
-
-/// Open MPI undoes all redirections once their last user has finished.
-void give_back_creation() {
-  if (std::exchange(has_patcher, false)) mca_base_framework_close(&opal_patcher_base_framework);
 }
 
 }  // namespace orrery::mpi::pml

@@ -153,6 +153,67 @@ void messages() {
   CHECK(MPI_Wait(&unharmed, MPI_STATUS_IGNORE) == MPI_SUCCESS && in == size);
 }
 
+/// Each waits in its own way for the first of two requests, or for both.
+std::vector<std::function<int(MPI_Request*)>> waits() {
+  static MPI_Status statuses[2];
+  static int indices[2];
+  static int over = 0;
+  const auto polling = [](auto test) {
+    return [=](MPI_Request* two) {
+      int error = MPI_SUCCESS;
+      for (over = 0; over == 0 && error == MPI_SUCCESS;) error = test(two);
+      return error;
+    };
+  };
+  std::vector<std::function<int(MPI_Request*)>> all;
+  for (MPI_Status* to : {&statuses[0], MPI_STATUSES_IGNORE}) {
+    all.insert(
+        all.end(),
+        {[=](MPI_Request* two) { return MPI_Wait(two, to); },
+         [=](MPI_Request* two) { return MPI_Waitall(2, two, to); },
+         [=](MPI_Request* two) { return MPI_Waitany(2, two, indices, to); },
+         [=](MPI_Request* two) { return MPI_Waitsome(2, two, &over, indices, to); },
+         polling([=](MPI_Request* two) { return MPI_Test(two, &over, to); }),
+         polling([=](MPI_Request* two) { return MPI_Testall(2, two, &over, to); }),
+         polling([=](MPI_Request* two) { return MPI_Testany(2, two, indices, &over, to); }),
+         polling([=](MPI_Request* two) { return MPI_Testsome(2, two, &over, indices, to); }),
+         polling([=](MPI_Request* two) { return MPI_Request_get_status(*two, &over, to); })});
+  }
+  return all;
+}
+
+void start_two(MPI_Request* two, bool persistent) {
+  (persistent ? MPI_Recv_init : MPI_Irecv)(nullptr, 0, MPI_INT, victim, 0, world, &two[0]);
+  (persistent ? MPI_Send_init : MPI_Isend)(nullptr, 0, MPI_INT, victim, 0, world, &two[1]);
+  if (persistent) MPI_Startall(2, two);
+}
+
+void fail_every_wait() {
+  lose_victim();
+  CHECK(MPI_Probe(victim, 0, world, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  MPI_Request two[2];
+  for (const bool persistent : {false, true}) {
+    for (const auto& wait : waits()) {
+      start_two(two, persistent);
+      CHECK(wait(two) != MPI_SUCCESS);
+      for (MPI_Request& left : two) {
+        if (left != MPI_REQUEST_NULL) CHECK(MPI_Wait(&left, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+      }
+    }
+    // A call that names one failed request leaves the other to be reported.
+    int index = -1;
+    int over = 0;
+    start_two(two, persistent);
+    CHECK(MPI_Waitany(2, two, &index, MPI_STATUS_IGNORE) != MPI_SUCCESS && index == 0);
+    CHECK(MPI_Testany(2, two, &index, &over, MPI_STATUS_IGNORE) != MPI_SUCCESS && index == 1);
+    start_two(two, persistent);
+    CHECK(MPI_Testany(2, two, &index, &over, MPI_STATUS_IGNORE) != MPI_SUCCESS && index == 0);
+    CHECK(MPI_Waitany(2, two, &index, MPI_STATUS_IGNORE) != MPI_SUCCESS && index == 1);
+    CHECK(MPI_Testany(2, two, &index, &over, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    CHECK(over != 0 && index == MPI_UNDEFINED);
+  }
+}
+
 /// Rank 0 has heard of the loss and doesn't come, so the others must not wait for it.
 void make_without_one() {
   MPI_Group all;
@@ -233,6 +294,8 @@ int main(int count, char** arguments) {
   MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
   if (name == "messages") {
     messages();
+  } else if (name == "waits") {
+    fail_every_wait();
   } else if (name == "stranded") {
     strand_buffered_sends();
   } else if (name == "file") {

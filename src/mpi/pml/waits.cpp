@@ -1,0 +1,149 @@
+#include "mpi/pml/waits.hpp"
+
+#include "mpi/pml/transfer.hpp"
+
+// These need the configuration that the header above has brought in.
+#include <ompi/errhandler/errhandler.h>
+#include <ompi/request/grequest.h>
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "mpi/pml/await_success.hpp"
+#include "mpi/pml/redirection.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+ompi_request_wait_all_fn_t own_wait_all = nullptr;
+ompi_request_test_all_fn_t own_test_all = nullptr;
+
+bool is_active(MPI_Request request) {
+  return request->req_state != OMPI_REQUEST_INACTIVE;
+}
+
+bool is_over(MPI_Request request) {
+  return is_active(request) && has_ended(request);
+}
+
+bool is_pending(MPI_Request request) {
+  return is_active(request) && !has_ended(request);
+}
+
+Standing standing_of(MPI_Request request) {
+  if (is_pending(request)) return Standing::pending;
+  const bool failed = is_active(request) && request->req_status.MPI_ERROR != MPI_SUCCESS;
+  return failed ? Standing::failed : Standing::succeeded;
+}
+
+/// It returns at the first failure.
+int wait_all(std::size_t count, MPI_Request* requests, MPI_Status* statuses) {
+  if (await_success(std::span(requests, count), standing_of, opal_progress)) {
+    return own_wait_all(count, requests, statuses);
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    MPI_Status* status = statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[index];
+    const int error =
+        is_pending(requests[index]) ? MPI_ERR_PENDING : ompi_request_wait(&requests[index], status);
+    if (status != MPI_STATUS_IGNORE) status->MPI_ERROR = error;
+  }
+  return MPI_ERR_IN_STATUS;
+}
+
+int test_all(std::size_t count, MPI_Request* requests, int* over, MPI_Status* statuses) {
+  *over = std::none_of(requests, requests + count, is_pending) ? 1 : 0;
+  if (*over != 0) return wait_all(count, requests, statuses);
+  opal_progress();
+  return OMPI_SUCCESS;
+}
+
+int check_arguments(int count, const MPI_Request* requests, bool has_outputs, const char* call) {
+  int error = MPI_SUCCESS;
+  if (count < 0 || !has_outputs) {
+    error = MPI_ERR_ARG;
+  } else if (count > 0 &&
+             (requests == nullptr || std::count(requests, requests + count, nullptr) != 0)) {
+    error = MPI_ERR_REQUEST;
+  }
+  MPI_Comm world = MPI_COMM_WORLD;
+  return error == MPI_SUCCESS ? error : OMPI_ERRHANDLER_INVOKE(world, error, call);
+}
+
+int report_nothing(int* index, MPI_Status* status) {
+  if (index != nullptr) *index = MPI_UNDEFINED;
+  if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, ompi_status_empty, false);
+  return MPI_SUCCESS;
+}
+
+int wait_any(int count, MPI_Request* requests, int* index, MPI_Status* status) {
+  constexpr const char* call = "MPI_Waitany";
+  const int misuse = check_arguments(count, requests, count == 0 || index != nullptr, call);
+  if (misuse != MPI_SUCCESS) return misuse;
+  if (count == 0) return report_nothing(index, status);
+  if (ompi_request_wait_any(count, requests, index, status) == OMPI_SUCCESS) return MPI_SUCCESS;
+  return ompi_errhandler_request_invoke(1, &requests[*index], call);
+}
+
+int test_any(int count, MPI_Request* requests, int* index, int* over, MPI_Status* status) {
+  constexpr const char* call = "MPI_Testany";
+  const bool has_outputs = over != nullptr && (count == 0 || index != nullptr);
+  const int misuse = check_arguments(count, requests, has_outputs, call);
+  if (!has_outputs || misuse != MPI_SUCCESS) return misuse;
+  const std::span all(requests, count);
+  *over = 1;
+  if (std::ranges::none_of(all, is_active)) return report_nothing(index, status);
+  const auto found = std::ranges::find_if(all, is_over);
+  if (found == all.end()) {
+    *over = 0;
+    *index = MPI_UNDEFINED;
+    opal_progress();
+    return MPI_SUCCESS;
+  }
+  *index = static_cast<int>(found - all.begin());
+  if (ompi_request_wait(&*found, status) == OMPI_SUCCESS) return MPI_SUCCESS;
+  return ompi_errhandler_request_invoke(1, &*found, call);
+}
+
+/// Open MPI frees a request whose error it reports, so it is given a stand-in.
+int report_and_keep(MPI_Request request, const char* call) {
+  ompi_request_t stand_in{};
+  stand_in.req_type = request->req_type;
+  stand_in.req_status = request->req_status;
+  stand_in.req_mpi_object = request->req_mpi_object;
+  stand_in.req_free = [](MPI_Request*) -> int { return OMPI_SUCCESS; };
+  MPI_Request handle = &stand_in;
+  return ompi_errhandler_request_invoke(1, &handle, call);
+}
+
+int get_status(MPI_Request request, int* over, MPI_Status* status) {
+  constexpr const char* call = "MPI_Request_get_status";
+  const int misuse = check_arguments(1, &request, over != nullptr, call);
+  if (over == nullptr || misuse != MPI_SUCCESS) return misuse;
+  if (is_pending(request)) opal_progress();
+  *over = is_pending(request) ? 0 : 1;
+  if (*over == 0) return MPI_SUCCESS;
+  if (!is_active(request)) return report_nothing(nullptr, status);
+  if (request->req_type == OMPI_REQUEST_GEN) {
+    ompi_grequest_invoke_query(request, &request->req_status);
+  }
+  if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, request->req_status, false);
+  return report_and_keep(request, call);
+}
+
+}  // namespace
+
+bool take_over_waits() {
+  own_wait_all = std::exchange(ompi_request_wait_all, wait_all);
+  own_test_all = std::exchange(ompi_request_test_all, test_all);
+  return redirect("PMPI_Waitany", reinterpret_cast<void*>(wait_any)) &&
+         redirect("PMPI_Testany", reinterpret_cast<void*>(test_any)) &&
+         redirect("PMPI_Request_get_status", reinterpret_cast<void*>(get_status));
+}
+
+void give_back_waits() {
+  if (ompi_request_wait_all == wait_all) ompi_request_wait_all = own_wait_all;
+  if (ompi_request_test_all == test_all) ompi_request_test_all = own_test_all;
+}
+
+}  // namespace orrery::mpi::pml
