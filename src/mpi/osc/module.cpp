@@ -1,5 +1,5 @@
 // Open MPI's table of calls for a window. It has checked the arguments, and dealt with
-// MPI_PROC_NULL.
+// MPI_PROC_NULL, except for a flush.
 #include "mpi/osc/module.hpp"
 
 #include <algorithm>

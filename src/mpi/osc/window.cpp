@@ -66,8 +66,11 @@ int Window::sync() {
   return MPI_SUCCESS;
 }
 
+/// Open MPI checks the rank of every other call.
 int Window::flush(int rank) {
   Lock held = service_.lock();
+  if (rank == MPI_PROC_NULL) return reach(held, {});
+  if (rank < 0 || rank >= roster_.size()) return MPI_ERR_RANK;
   return reach(held, {origin_.mark(rank)});
 }
 

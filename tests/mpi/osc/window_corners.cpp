@@ -218,6 +218,10 @@ void mistakes() {
   require(MPI_Put(values, 2, MPI_LONG, next, 0, 1, MPI_LONG, window) == MPI_ERR_TRUNCATE);
   require(MPI_Fetch_and_op(values, values + 1, MPI_DOUBLE, next, 0, MPI_BOR, window) == MPI_ERR_OP);
   require(fetch(next, window) == 0);
+  for (const auto flush : {MPI_Win_flush, MPI_Win_flush_local}) {
+    require(flush(MPI_PROC_NULL, window) == MPI_SUCCESS);
+    require(flush(size, window) == MPI_ERR_RANK && flush(MPI_ANY_SOURCE, window) == MPI_ERR_RANK);
+  }
   MPI_Win_unlock_all(window);
 
   MPI_Win dynamic;
