@@ -19,7 +19,7 @@ int Window::finish() {
 
 /// A loss breaks the barrier. Any other error in this member's accesses doesn't keep it away.
 int Window::pass_barrier(Lock& held) {
-  const int error = reach(held, origin_.mark_all());
+  const int error = end_epoch(held, origin_.mark_all());
   barrier_.enter();
   service_.await(held, [&] { return barrier_.is_passed() || barrier_.is_broken(); });
   return barrier_.is_passed() ? error : outcome(error_of_loss);
@@ -56,7 +56,7 @@ int Window::complete() {
     marks.push_back(origin_.mark(target));
   }
   targets_.reset();
-  return reach(held, marks);
+  return end_epoch(held, marks);
 }
 
 int Window::wait() {

@@ -43,6 +43,10 @@ int Origin::take_error(int target) {
   return std::exchange(ledgers_[target].error, MPI_SUCCESS);
 }
 
+void Origin::end_epoch(int target) {
+  if (roster_[target].lost) ledgers_[target].error = MPI_SUCCESS;
+}
+
 void Origin::take_answer(const Record& record, Body payload) {
   Ledger& ledger = ledgers_[record.sender];
   if (ledger.awaited.empty()) return;

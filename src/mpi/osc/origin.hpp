@@ -39,6 +39,8 @@ class Origin {
   [[nodiscard]] bool has_reached(Mark mark) const;
   /// What has gone wrong with the records to that target. A loss is reported for good.
   int take_error(int target);
+  /// Until this, a lost target that has missed a record fails `mark_all`'s flushes in every thread.
+  void end_epoch(int target);
 
   void take_answer(const Record& record, Body payload);
   /// The roster must have it as lost already.

@@ -23,7 +23,7 @@ int Window::lock(int rank, Mode mode, int assertions) {
 int Window::unlock(int rank) {
   Lock held = service_.lock();
   if (locks_all_ || !locks_.contains(rank)) return MPI_ERR_RMA_SYNC;
-  return reach(held, {release(rank)});
+  return end_epoch(held, {release(rank)});
 }
 
 int Window::lock_all(int assertions) {
@@ -91,7 +91,7 @@ Mark Window::release(int rank) {
 
 int Window::release_all(Lock& held) {
   while (!locks_.empty()) release(locks_.begin()->first);
-  return reach(held, origin_.mark_all());
+  return end_epoch(held, origin_.mark_all());
 }
 
 }  // namespace orrery::mpi::osc

@@ -91,6 +91,12 @@ int Window::reach(Lock& held, const std::vector<Mark>& marks) {
   return outcome(first_error);
 }
 
+int Window::end_epoch(Lock& held, const std::vector<Mark>& marks) {
+  const int error = reach(held, marks);
+  for (const Mark mark : marks) origin_.end_epoch(mark.target);
+  return error;
+}
+
 void Window::close(bool tell_members) {
   const Lock held = service_.lock();
   service_.remove(roster_[roster_.own_rank()].window);

@@ -66,6 +66,8 @@ class Window {
   [[nodiscard]] bool is_passive() const { return locks_all_ || !locks_.empty(); }
   /// Waits for the answers, and returns the first error.
   int reach(Lock& held, const std::vector<Mark>& marks);
+  /// The same, for a call that ends the epoch with those targets.
+  int end_epoch(Lock& held, const std::vector<Mark>& marks);
   void lose(int rank, const char* reason);
   /// Says why, the first time that a call fails for a loss.
   int outcome(int error);

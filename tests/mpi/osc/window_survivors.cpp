@@ -69,6 +69,22 @@ void carry_on(int survivors, MPI_Win window) {
   }
 }
 
+/// The epochs that had the victim are over, so a flush of all doesn't need it.
+void flush_without_victim(MPI_Win window) {
+  require(MPI_Win_lock(MPI_LOCK_SHARED, rank, MPI_MODE_NOCHECK, window) == MPI_SUCCESS);
+  require(MPI_Win_flush_all(window) == MPI_SUCCESS);
+  require(MPI_Win_unlock(rank, window) == MPI_SUCCESS);
+}
+
+/// Within an epoch, a put that was lost fails every flush of all.
+void flush_with_victim(int victim, MPI_Win window) {
+  const long one = 1;
+  require(MPI_Win_lock_all(MPI_MODE_NOCHECK, window) == MPI_SUCCESS);
+  require(MPI_Put(&one, 1, MPI_LONG, victim, 0, 1, MPI_LONG, window) != MPI_SUCCESS);
+  require(MPI_Win_flush_all(window) != MPI_SUCCESS && MPI_Win_flush_all(window) != MPI_SUCCESS);
+  require(MPI_Win_unlock_all(window) != MPI_SUCCESS);
+}
+
 }  // namespace
 }  // namespace orrery::test
 
@@ -100,6 +116,9 @@ int main(int, char** arguments) {
     require(MPI_Win_lock(MPI_LOCK_SHARED, victim, 0, windows.plain) != MPI_SUCCESS);
     require(MPI_Win_lock_all(0, windows.plain) != MPI_SUCCESS);
     std::printf("failed at %.3f\n", now());
+    flush_without_victim(windows.plain);
+    flush_with_victim(victim, windows.plain);
+    flush_without_victim(windows.plain);
     carry_on(victim, windows.held);
   }
   // A stopped victim gets here once it is woken. It has lost all the others.
