@@ -37,6 +37,8 @@ struct Mailbox {
 
 /// As `Communicator::discard_messages`, once the communicator is gone.
 void discard_messages(Mailbox mailbox, Peers& peers);
+/// The same, for those with the sender and the tag of a recall.
+void discard_messages(const Recall& recall, Peers& peers);
 
 class Communicator {
  public:
@@ -57,11 +59,13 @@ class Communicator {
   [[nodiscard]] Tag tag_for(int tag) const;
   /// MPI_ANY_TAG doesn't match the collectives' messages.
   [[nodiscard]] TagFilter filter_for(int tag) const;
+  /// Another communicator may have had this one's number.
+  [[nodiscard]] bool is_home_of(const Recall& recall) const;
 
   // The rest need the messenger's lock.
 
   /// Drops the messages that have arrived and were never received, also of earlier generations. The
-  /// sends of synchronous ones fail.
+  /// sends of synchronous ones fail, and any that was unfinished can still be cancelled.
   void discard_messages(Peers& peers) const;
 
   // Losses.

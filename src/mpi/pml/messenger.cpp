@@ -145,7 +145,8 @@ Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
 
 void Messenger::cancel(Transfer& transfer) {
   const Visit visit(*this);
-  if (under_way_.contains(&transfer)) transfer.cancel(*peers_);
+  if (under_way_.contains(&transfer)) return transfer.cancel(*peers_);
+  transfer.cancel_if_rejected();
 }
 
 int Messenger::progress() {
@@ -242,16 +243,19 @@ void Messenger::take_news() {
   abandon_broken_collectives();
 }
 
-/// Only the first in line of a sender's messages with one tag can be taken out of matching.
+/// Only the first in line of a sender's messages with one tag can be taken out of matching, unless
+/// none of them will ever be received.
 void Messenger::serve(const Recall& recall) {
   const Communicator* home = find(recall.communicator);
-  if (home == nullptr) return peers_->answer(recall, false);
+  const bool gone = home == nullptr || !home->is_home_of(recall);
+  if (gone) discard_messages(recall, *peers_);
+  const bool rejected = peers_->is_rejecting(recall);
+  if (gone || rejected) return peers_->answer(recall, rejected);
   const Group& group = home->group();
-  const Tag tag = home->tag_for(recall.tag);
-  const Result<Completion> first = group.probe(recall.sender, tag);
+  const Result<Completion> first = group.probe(recall.sender, recall.tag);
   const bool is_first = first && first->immediate == recall.serial &&
                         home->in_world(recall.sender.value) == recall.sender_in_world;
-  peers_->answer(recall, is_first && group.claim(recall.sender, tag));
+  peers_->answer(recall, is_first && group.claim(recall.sender, recall.tag));
 }
 
 /// Unless a loss has sent the receiver to MPI_Finalize, it has freed the communicator.
@@ -259,7 +263,7 @@ void Messenger::serve(const Rejection& rejection) {
   const auto found = std::ranges::find(under_way_, rejection.serial, &Transfer::serial);
   if (found != under_way_.end()) {
     Transfer& transfer = **found;
-    transfer.abandon(peers_->any_lost() ? error_of_loss : MPI_ERR_COMM);
+    transfer.take_rejection(peers_->any_lost() ? error_of_loss : MPI_ERR_COMM);
     end(transfer);
   }
   peers_->confirm(rejection);

@@ -72,7 +72,14 @@ void Peers::reject(Rank sender, Claim claim) {
   const std::uint64_t serial = claim.message().immediate;
   notify(sender, notice_tag, std::span(&serial, 1), notice_of_rejection);
   rejected_.push_back(
-      {std::move(claim), world_.receive(sender, Tag{serial | confirmation_bit}, {})});
+      {sender, std::move(claim), world_.receive(sender, Tag{serial | confirmation_bit}, {})});
+}
+
+bool Peers::is_rejecting(const Recall& recall) const {
+  return std::ranges::any_of(rejected_, [&](const Rejected& rejected) {
+    return rejected.sender == recall.sender_in_world &&
+           rejected.claim.message().immediate == recall.serial;
+  });
 }
 
 void Peers::confirm(const Rejection& rejection) {

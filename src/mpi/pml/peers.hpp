@@ -17,17 +17,21 @@ namespace orrery::mpi::pml {
 /// Each message has a serial as its immediate. That of a synchronous one has this bit.
 inline constexpr std::uint64_t synchronous_bit = std::uint64_t{1} << 62;
 
-/// A receiver's word that it will never receive a synchronous message.
+/// Up to here a send is over once the library has a copy, as programs expect of small messages.
+inline constexpr std::size_t longest_buffer_only = 8192;
+
+/// A receiver's word that it will never receive a message whose send may be unfinished.
 struct Rejection {
   Rank receiver;  ///< In the world.
   std::uint64_t serial;
 };
 
-/// A sender's wish to take a message back. The ranks and the tag are the communicator's.
+/// A sender's wish to take a message back. It finds the message even if the communicator is gone.
 struct Recall {
   std::uint32_t communicator;
+  Context context;
+  Tag tag;
   Rank sender;
-  std::int32_t tag;
   Rank sender_in_world;
   std::uint64_t serial;
 };
@@ -56,8 +60,10 @@ class Peers {
   Request recall(Rank receiver, const Recall& recall);
   void answer(const Recall& recall, bool granted);
   /// Dropping the claim would let its send succeed. So it is kept until the sender has confirmed
-  /// that the send has failed, or until the endpoint has left.
+  /// that the send has ended, or until the endpoint has left.
   void reject(Rank sender, Claim claim);
+  /// Whether the recall's message is rejected, and its sender has yet to confirm that.
+  [[nodiscard]] bool is_rejecting(const Recall& recall) const;
   void confirm(const Rejection& rejection);
   /// For an `Assembly`. The request ends with the other's value as its immediate.
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
@@ -81,6 +87,7 @@ class Peers {
   };
 
   struct Rejected {
+    Rank sender;
     Claim claim;
     Request confirmation;
   };

@@ -3,9 +3,6 @@
 namespace orrery::mpi::pml {
 namespace {
 
-/// Up to here a send is over once the library has a copy, as programs expect of small messages.
-constexpr std::size_t longest_buffer_only = 8192;
-
 int error_for(Cause cause) {
   switch (cause) {
     case Cause::none:
@@ -64,6 +61,7 @@ bool Transfer::needs_carrier() const {
 void Transfer::activate() {
   static_cast<void>(__atomic_exchange_n(&req_complete, REQUEST_PENDING, __ATOMIC_ACQUIRE));
   req_state = OMPI_REQUEST_ACTIVE;
+  rejected_ = false;
   req_status = {sending() ? call_.comm->c_my_rank : call_.peer, call_.tag, MPI_SUCCESS, 0,
                 sending() ? payload_.length() : 0};
 }
@@ -143,12 +141,13 @@ bool Transfer::post_send() {
 void Transfer::cancel(Peers& peers) {
   if (!sending()) return native_.cancel();
   if (recall_.valid()) return;
-  recall_ =
-      peers.recall(communicator().in_world(call_.peer), {.communicator = call_.comm->c_contextid,
-                                                         .sender = {call_.comm->c_my_rank},
-                                                         .tag = call_.tag,
-                                                         .sender_in_world = peers.world().rank(),
-                                                         .serial = serial_});
+  recall_ = peers.recall(communicator().in_world(call_.peer),
+                         {.communicator = call_.comm->c_contextid,
+                          .context = communicator().mailbox().context,
+                          .tag = communicator().tag_for(call_.tag),
+                          .sender = {call_.comm->c_my_rank},
+                          .sender_in_world = peers.world().rank(),
+                          .serial = serial_});
   recall_.announce(cookie());
 }
 
@@ -172,6 +171,20 @@ bool Transfer::settle() {
   describe(req_status, message);
   payload_.unpack(message.length);
   return true;
+}
+
+void Transfer::take_rejection(int error) {
+  const bool recalled = recall_.valid();
+  abandon(call_.kind == Call::Kind::synchronous_send && !recalled ? error : MPI_SUCCESS);
+  rejected_ = true;
+  if (recalled) cancel_if_rejected();
+}
+
+/// A loss counts as reported by then, so it must be.
+void Transfer::cancel_if_rejected() {
+  if (!rejected_ || failed_for_loss()) return;
+  req_status.MPI_ERROR = MPI_SUCCESS;
+  req_status._cancelled = 1;
 }
 
 void Transfer::abandon(int error) {

@@ -77,6 +77,10 @@ class Transfer : public ompi_request_t {
   bool settle();
   /// Ends it with an error, once nothing can touch its buffer.
   void abandon(int error);
+  /// Ends a send whose message was dropped at the other end. Only a synchronous one gets the error.
+  void take_rejection(int error);
+  /// Such a send can be cancelled even after its end.
+  void cancel_if_rejected();
   [[nodiscard]] bool failed_for_loss() const { return req_status.MPI_ERROR == error_of_loss; }
 
  private:
@@ -93,6 +97,7 @@ class Transfer : public ompi_request_t {
   std::uint64_t serial_ = 0;
   Request native_;
   Request recall_;  ///< Valid once the receiver has been asked to give up the message.
+  bool rejected_ = false;
   std::atomic<int> holders_ = 1;
   std::atomic<bool> owned_ = true;
 };

@@ -240,6 +240,47 @@ void discarded_synchronous_sends() {
   MPI_Request_free(&request);
 }
 
+/// Two sends are cancelled, the later first, and the receiver has freed their communicator.
+void cancel_unwanted(decltype(MPI_Isend) begin_send, bool arrive_first, bool has_heir) {
+  static const Ints out = numbered(large);
+  const bool sender = rank < partner();
+  const auto meet = [] {
+    MPI_Sendrecv(nullptr, 0, MPI_INT, partner(), 1, nullptr, 0, MPI_INT, partner(), 1, world,
+                 MPI_STATUS_IGNORE);
+  };
+  MPI_Comm comm = MPI_COMM_NULL;
+  MPI_Comm heir = MPI_COMM_NULL;
+  MPI_Request requests[2];
+  MPI_Comm_dup(world, &comm);
+  const auto send_both = [&] {
+    for (MPI_Request& one : requests)
+      begin_send(out.data(), large, MPI_INT, partner(), 0, comm, &one);
+  };
+  if (sender && arrive_first) send_both();
+  meet();
+  if (!sender) MPI_Comm_free(&comm);
+  if (!sender && has_heir) MPI_Comm_dup(MPI_COMM_SELF, &heir);
+  meet();
+  if (sender) {
+    if (!arrive_first) send_both();
+    for (const int index : {1, 0}) {
+      MPI_Cancel(&requests[index]);
+      CHECK(was_cancelled(requests[index]));
+    }
+    MPI_Comm_free(&comm);
+  }
+  meet();
+  if (heir != MPI_COMM_NULL) MPI_Comm_free(&heir);
+}
+
+void cancelled_unwanted_sends() {
+  for (const auto begin_send : {MPI_Isend, MPI_Issend}) {
+    for (const bool arrive_first : {false, true}) {
+      for (const bool has_heir : {false, true}) cancel_unwanted(begin_send, arrive_first, has_heir);
+    }
+  }
+}
+
 /// Linux 6.3 has this, which its older headers don't name: no memory may be both written and run.
 bool seal_code() {
   constexpr int set_memory_deny_write_execute = 65;
@@ -277,6 +318,7 @@ int main(int /*count*/, char** arguments) {
       {"synchronous_sends_wait", synchronous_sends_wait},
       {"cancelled_receives", cancelled_receives},
       {"cancelled_sends", cancelled_sends},
+      {"cancelled_unwanted_sends", cancelled_unwanted_sends},
       {"truncation", truncation},
       {"reused_numbers", reused_numbers},
       {"freed_requests", freed_requests},
