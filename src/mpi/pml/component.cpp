@@ -8,6 +8,7 @@
 #include "mpi/pml/farewell.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/redirection.hpp"
+#include "mpi/pml/topologies.hpp"
 #include "mpi/pml/waits.hpp"
 #include "mpi/version.hpp"
 
@@ -37,7 +38,7 @@ int enable(bool /*enabled*/) {
   if (const auto met = Messenger::instance->meet(addresses); !met) {
     return complain(met.error().message());
   }
-  if (!take_over_creation() || !take_over_waits()) {
+  if (!take_over_creation() || !take_over_topologies() || !take_over_waits()) {
     return complain(
         "MPI over Orrery must redirect some of Open MPI's functions. That needs its component "
         "'patcher', and a system that lets a process change its own code");

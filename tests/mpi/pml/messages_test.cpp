@@ -27,8 +27,8 @@ INSTANTIATE_TEST_SUITE_P(, MpiCorner,
                          Values("persistent_buffered_sends", "synchronous_sends_wait",
                                 "cancelled_receives", "cancelled_sends", "truncation",
                                 "reused_numbers", "freed_requests", "leftovers", "joined_before",
-                                "joined_after", "made_communicators", "discarded_synchronous_sends",
-                                "cancelled_unwanted_sends"),
+                                "joined_after", "made_communicators", "topologies",
+                                "discarded_synchronous_sends", "cancelled_unwanted_sends"),
                          [](const auto& test) { return test.param; });
 
 TEST(MpiMessages, InitSaysSoIfItMayNotRedirectOpenMpi) {

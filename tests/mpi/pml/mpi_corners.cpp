@@ -281,6 +281,57 @@ void cancelled_unwanted_sends() {
   }
 }
 
+/// Rank 0 describes a ring, and the last rank adds an edge from 0 to itself.
+void distributed_graph(bool weighted, MPI_Info hints) {
+  const int last = size - 1;
+  const Ints sources = rank == 0 ? numbered(size) : Ints{0};
+  const int count = rank == 0 ? size : rank == last ? 1 : 0;
+  Ints destinations = rank == 0 ? numbered(size, 1) : Ints{last};
+  for (int& destination : destinations) destination %= size;
+  const Ints weights = numbered(size, rank == 0 ? 10 : 99);
+  MPI_Comm graph = MPI_COMM_NULL;
+  MPI_Dist_graph_create(world, count, sources.data(), Ints(size, 1).data(), destinations.data(),
+                        weighted ? weights.data() : MPI_UNWEIGHTED, hints, 0, &graph);
+  int in = 0;
+  int out = 0;
+  int has_weights = 0;
+  MPI_Dist_graph_neighbors_count(graph, &in, &out, &has_weights);
+  CHECK(in == (rank == last ? 2 : 1) && out == (rank == 0 ? 2 : 1));
+  CHECK((has_weights != 0) == weighted);
+  Ints from(in);
+  Ints in_weights(in);
+  Ints to(out);
+  Ints out_weights(out);
+  MPI_Dist_graph_neighbors(graph, in, from.data(), in_weights.data(), out, to.data(),
+                           out_weights.data());
+  CHECK(from[0] == (rank + last) % size && to[0] == (rank + 1) % size);
+  CHECK(!weighted || (in_weights[0] == 10 + from[0] && out_weights[0] == 10 + rank));
+  CHECK(rank != 0 || (to[1] == last && (!weighted || out_weights[1] == 99)));
+  Ints heard(in);
+  MPI_Neighbor_allgather(&rank, 1, MPI_INT, heard.data(), 1, MPI_INT, graph);
+  CHECK(heard == from);
+  MPI_Comm_free(&graph);
+}
+
+void topologies() {
+  MPI_Info hints = MPI_INFO_NULL;
+  distributed_graph(false, hints);
+  MPI_Info_create(&hints);
+  distributed_graph(true, hints);
+  MPI_Info_free(&hints);
+
+  const int length = size - 1;
+  const int periodic = 1;
+  MPI_Comm ring = MPI_COMM_NULL;
+  MPI_Cart_create(world, 1, &length, &periodic, 0, &ring);
+  CHECK((ring == MPI_COMM_NULL) == (rank == length));
+  if (ring == MPI_COMM_NULL) return;
+  Ints heard(2);
+  MPI_Neighbor_allgather(&rank, 1, MPI_INT, heard.data(), 1, MPI_INT, ring);
+  CHECK(heard[0] == (rank + length - 1) % length && heard[1] == (rank + 1) % length);
+  MPI_Comm_free(&ring);
+}
+
 /// Linux 6.3 has this, which its older headers don't name: no memory may be both written and run.
 bool seal_code() {
   constexpr int set_memory_deny_write_execute = 65;
@@ -319,6 +370,7 @@ int main(int /*count*/, char** arguments) {
       {"cancelled_receives", cancelled_receives},
       {"cancelled_sends", cancelled_sends},
       {"cancelled_unwanted_sends", cancelled_unwanted_sends},
+      {"topologies", topologies},
       {"truncation", truncation},
       {"reused_numbers", reused_numbers},
       {"freed_requests", freed_requests},

@@ -1,0 +1,172 @@
+#include "mpi/pml/topologies.hpp"
+
+#include "mpi/open_mpi.hpp"
+
+// These need the configuration that the header above has brought in.
+#include <ompi/info/info.h>
+#include <ompi/mca/topo/topo.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <numeric>
+#include <span>
+#include <vector>
+
+#include "mpi/pml/redirection.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+/// The caller frees the list and the communicator after a failure, and only then.
+int enable(MPI_Comm parent, MPI_Comm made, int rank, int size, ompi_proc_t** members) {
+  std::copy_n(members, size, made->c_local_group->grp_proc_pointers);
+  ompi_group_increment_proc_count(made->c_local_group);
+  made->c_my_rank = made->c_local_group->grp_my_rank = rank;
+  made->error_handler = parent->error_handler;
+  OBJ_RETAIN(made->error_handler);
+  int error =
+      ompi_comm_nextcid(made, parent, nullptr, nullptr, nullptr, false, OMPI_COMM_CID_INTRA);
+  if (error != OMPI_SUCCESS) return error;
+  std::snprintf(made->c_name, sizeof(made->c_name), "MPI_COMMUNICATOR %u", made->c_contextid);
+  // After some failures the activation releases it, and changes the handle.
+  MPI_Comm handle = made;
+  OBJ_RETAIN(handle);
+  error =
+      ompi_comm_activate(&handle, parent, nullptr, nullptr, nullptr, false, OMPI_COMM_CID_INTRA);
+  if (handle == made) OBJ_RELEASE(handle);
+  if (error == OMPI_SUCCESS) std::free(static_cast<void*>(members));
+  return error;
+}
+
+/// As in Open MPI, only a duplicate takes hints.
+int duplicate_without_attributes(MPI_Comm parent, opal_info_t* hints, MPI_Comm* result) {
+  MPI_Comm plain = MPI_COMM_NULL;
+  int error = ompi_comm_create(parent, parent->c_local_group, &plain);
+  if (error != OMPI_SUCCESS) return error;
+  if (hints == nullptr || hints == &ompi_mpi_info_null.info.super) {
+    *result = plain;
+    return OMPI_SUCCESS;
+  }
+  error = ompi_comm_dup_with_info(plain, hints, result);
+  // What is left of a duplicate that has failed still refers to its parent.
+  if (error == OMPI_SUCCESS) ompi_comm_free(&plain);
+  return error;
+}
+
+/// Open MPI frees the copy.
+int* copy_of(const int* values, int count) {
+  if (count == 0 || values == MPI_UNWEIGHTED) return nullptr;
+  auto* copy = static_cast<int*>(std::malloc(count * sizeof(int)));
+  if (copy == nullptr) throw std::bad_alloc();
+  std::copy_n(values, count, copy);
+  return copy;
+}
+
+/// The module belongs to the new communicator, or else is released.
+int create_adjacent(mca_topo_base_module_t* module, MPI_Comm parent, int in_degree,
+                    const int* sources, const int* in_weights, int out_degree,
+                    const int* destinations, const int* out_weights, opal_info_t* hints,
+                    int reorder, MPI_Comm* result) {
+  *result = MPI_COMM_NULL;
+  if (const int error = duplicate_without_attributes(parent, hints, result);
+      error != OMPI_SUCCESS) {
+    OBJ_RELEASE(module);
+    return error;
+  }
+  auto* graph = OBJ_NEW(mca_topo_base_comm_dist_graph_2_2_0_t);
+  graph->indegree = in_degree;
+  graph->in = copy_of(sources, in_degree);
+  graph->inw = copy_of(in_weights, in_degree);
+  graph->outdegree = out_degree;
+  graph->out = copy_of(destinations, out_degree);
+  graph->outw = copy_of(out_weights, out_degree);
+  graph->weighted = in_weights != MPI_UNWEIGHTED || out_weights != MPI_UNWEIGHTED;
+  module->mtc.dist_graph = graph;
+  module->reorder = reorder != 0;
+  (*result)->c_topo = module;
+  (*result)->c_flags |= OMPI_COMM_DIST_GRAPH;
+  return OMPI_SUCCESS;
+}
+
+/// An edge, as the rank at one of its ends sees it. It travels as an MPI_2INT.
+struct Edge {
+  int neighbour;
+  int weight;
+};
+
+/// By the rank that is to have them.
+using Edges = std::vector<std::vector<Edge>>;
+
+struct Neighbours {
+  std::vector<int> ranks;
+  std::vector<int> weights;
+};
+
+std::vector<int> starts_of(const std::vector<int>& counts) {
+  std::vector<int> starts(counts.size());
+  std::exclusive_scan(counts.begin(), counts.end(), starts.begin(), 0);
+  return starts;
+}
+
+int distribute(const Edges& edges, MPI_Comm comm, Neighbours& own) {
+  const mca_coll_base_comm_coll_t& table = *comm->c_coll;
+  std::vector<Edge> out;
+  std::vector<int> out_counts;
+  for (const std::vector<Edge>& some : edges) {
+    out.insert(out.end(), some.begin(), some.end());
+    out_counts.push_back(static_cast<int>(some.size()));
+  }
+  std::vector<int> in_counts(edges.size());
+  int error = table.coll_alltoall(out_counts.data(), 1, MPI_INT, in_counts.data(), 1, MPI_INT, comm,
+                                  table.coll_alltoall_module);
+  if (error != OMPI_SUCCESS) return error;
+  std::vector<Edge> in(std::reduce(in_counts.begin(), in_counts.end()));
+  error = table.coll_alltoallv(out.data(), out_counts.data(), starts_of(out_counts).data(),
+                               MPI_2INT, in.data(), in_counts.data(), starts_of(in_counts).data(),
+                               MPI_2INT, comm, table.coll_alltoallv_module);
+  for (const Edge edge : in) {
+    own.ranks.push_back(edge.neighbour);
+    own.weights.push_back(edge.weight);
+  }
+  return error;
+}
+
+int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int count,
+                       const int* sources, const int* degrees, const int* destinations,
+                       const int* weights, opal_info_t* hints, int reorder, MPI_Comm* result) {
+  const bool weighted = weights != MPI_UNWEIGHTED;
+  Edges inward(ompi_comm_size(parent));
+  Edges outward(inward.size());
+  for (int node = 0, edge = 0; node < count; ++node) {
+    for (const int end = edge + degrees[node]; edge < end; ++edge) {
+      const int weight = weighted ? weights[edge] : 0;
+      inward[destinations[edge]].push_back({sources[node], weight});
+      outward[sources[node]].push_back({destinations[edge], weight});
+    }
+  }
+  Neighbours in;
+  Neighbours out;
+  int error = distribute(inward, parent, in);
+  if (error == OMPI_SUCCESS) error = distribute(outward, parent, out);
+  if (error != OMPI_SUCCESS) {
+    *result = MPI_COMM_NULL;
+    OBJ_RELEASE(module);
+    return error;
+  }
+  return create_adjacent(module, parent, static_cast<int>(in.ranks.size()), in.ranks.data(),
+                         weighted ? in.weights.data() : MPI_UNWEIGHTED,
+                         static_cast<int>(out.ranks.size()), out.ranks.data(),
+                         weighted ? out.weights.data() : MPI_UNWEIGHTED, hints, reorder, result);
+}
+
+}  // namespace
+
+bool take_over_topologies() {
+  return redirect("ompi_comm_enable", reinterpret_cast<void*>(enable)) &&
+         redirect("mca_topo_base_dist_graph_create", reinterpret_cast<void*>(create_distributed)) &&
+         redirect("mca_topo_base_dist_graph_create_adjacent",
+                  reinterpret_cast<void*>(create_adjacent));
+}
+
+}  // namespace orrery::mpi::pml
