@@ -27,6 +27,14 @@ int checked(MPI_File file, Arguments... arguments) {
   return unless_harmed(file->f_comm, call);
 }
 
+/// For the calls that set the shared pointer, whose root would otherwise take its lock at once.
+template <auto entry, typename... Arguments>
+int checked_after_barrier(MPI_File file, Arguments... arguments) {
+  MPI_Comm comm = file->f_comm;
+  const int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module);
+  return error != OMPI_SUCCESS ? error : checked<entry>(file, arguments...);
+}
+
 template <auto entry, typename... Arguments>
 void replace(int (*&function)(MPI_File, Arguments...)) {
   if (function != nullptr) function = checked<entry, Arguments...>;
@@ -44,8 +52,7 @@ void check_collectives(MPI_File file) {
   const std::scoped_lock held(unchecked_mutex);
   unchecked[file] = table;
   check<&Table::io_module_file_set_size, &Table::io_module_file_preallocate,
-        &Table::io_module_file_set_view, &Table::io_module_file_set_atomicity,
-        &Table::io_module_file_sync, &Table::io_module_file_seek_shared,
+        &Table::io_module_file_set_atomicity, &Table::io_module_file_sync,
         &Table::io_module_file_read_all, &Table::io_module_file_write_all,
         &Table::io_module_file_read_at_all, &Table::io_module_file_write_at_all,
         &Table::io_module_file_read_ordered, &Table::io_module_file_write_ordered>(table);
@@ -55,6 +62,8 @@ void check_collectives(MPI_File file) {
         &Table::io_module_file_read_at_all_begin, &Table::io_module_file_write_at_all_begin,
         &Table::io_module_file_read_ordered_begin, &Table::io_module_file_write_ordered_begin>(
       table);
+  table.io_module_file_set_view = checked_after_barrier<&Table::io_module_file_set_view>;
+  table.io_module_file_seek_shared = checked_after_barrier<&Table::io_module_file_seek_shared>;
 }
 
 /// The handle is freed whatever the outcome.

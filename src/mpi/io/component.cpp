@@ -5,6 +5,7 @@
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/io/base/base.h>
 
+#include "mpi/io/shared_pointer.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
 
@@ -26,8 +27,10 @@ int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*
     stands_aside = false;
     return outcome;
   });
-  if (error == OMPI_SUCCESS) check_collectives(file);
-  return error;
+  if (error != OMPI_SUCCESS) return error;
+  check_collectives(file);
+  take_over_shared_pointer(file);
+  return OMPI_SUCCESS;
 }
 
 constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };

@@ -28,7 +28,8 @@ INSTANTIATE_TEST_SUITE_P(, MpiCorner,
                                 "cancelled_receives", "cancelled_sends", "truncation",
                                 "reused_numbers", "freed_requests", "leftovers", "joined_before",
                                 "joined_after", "made_communicators", "topologies",
-                                "discarded_synchronous_sends", "cancelled_unwanted_sends"),
+                                "shared_pointers", "discarded_synchronous_sends",
+                                "cancelled_unwanted_sends"),
                          [](const auto& test) { return test.param; });
 
 TEST(MpiMessages, InitSaysSoIfItMayNotRedirectOpenMpi) {

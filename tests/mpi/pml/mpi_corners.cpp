@@ -2,8 +2,10 @@
 // world.
 #include <orrery/orrery.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <string>
 
@@ -332,6 +334,49 @@ void topologies() {
   MPI_Comm_free(&ring);
 }
 
+/// Every rank appends its number, alone and in order, and then they share out the reading.
+void share_pointer(MPI_Comm comm) {
+  constexpr int rounds = 50;
+  int members = 0;
+  int process = ::getpid();
+  MPI_Comm_size(comm, &members);
+  MPI_Bcast(&process, 1, MPI_INT, 0, comm);
+  const std::string path =
+      std::filesystem::temp_directory_path() / ("corners-" + std::to_string(process));
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_set_errhandler(file, MPI_ERRORS_ARE_FATAL);
+  MPI_File_open(comm, path.c_str(), MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE,
+                MPI_INFO_NULL, &file);
+  MPI_File_set_view(file, 8, MPI_INT, MPI_INT, "native", MPI_INFO_NULL);
+  const int own = rank + 1;
+  for (int round = 0; round < rounds; ++round) {
+    MPI_File_write_shared(file, &own, 1, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_File_write_ordered(file, &own, 1, MPI_INT, MPI_STATUS_IGNORE);
+  }
+  MPI_Offset end = 0;
+  MPI_File_get_position_shared(file, &end);
+  CHECK(end == MPI_Offset{2} * rounds * members);
+  MPI_File_seek_shared(file, 0, MPI_SEEK_SET);
+  int balance = 0;
+  for (int round = 0; round < 2 * rounds; ++round) {
+    int found = 0;
+    MPI_File_read_shared(file, &found, 1, MPI_INT, MPI_STATUS_IGNORE);
+    balance += found - own;
+  }
+  MPI_Allreduce(MPI_IN_PLACE, &balance, 1, MPI_INT, MPI_SUM, comm);
+  CHECK(balance == 0);
+  MPI_File_close(&file);
+}
+
+/// Open MPI keeps the pointer in memory on one machine, and otherwise in a file.
+void shared_pointers() {
+  MPI_Comm machine = MPI_COMM_NULL;
+  MPI_Comm_split_type(world, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
+  share_pointer(machine);
+  share_pointer(world);
+  MPI_Comm_free(&machine);
+}
+
 /// Linux 6.3 has this, which its older headers don't name: no memory may be both written and run.
 bool seal_code() {
   constexpr int set_memory_deny_write_execute = 65;
@@ -371,6 +416,7 @@ int main(int /*count*/, char** arguments) {
       {"cancelled_sends", cancelled_sends},
       {"cancelled_unwanted_sends", cancelled_unwanted_sends},
       {"topologies", topologies},
+      {"shared_pointers", shared_pointers},
       {"truncation", truncation},
       {"reused_numbers", reused_numbers},
       {"freed_requests", freed_requests},

@@ -1,0 +1,15 @@
+// The calls in which one rank uses a file's shared pointer, in place of Open MPI's own.
+//
+// Those wait for ever for a lock that a lost rank holds. These keep the pointer where Open MPI
+// does, so its collective calls go on working. Their root takes the lock once it has heard from
+// every member, when nobody else has it.
+#pragma once
+
+#include "mpi/io/checks.hpp"
+
+namespace orrery::mpi::io {
+
+/// It leaves the calls alone if the program has chosen components that keep no such pointer.
+void take_over_shared_pointer(MPI_File file);
+
+}  // namespace orrery::mpi::io
