@@ -167,8 +167,9 @@ class TimelineWriter {
     const Transfer& transfer = recording_.transfers[index];
     const Activity activity = transfer.posted.activity;
     // A phase that began at the very end would be shown beside its transfer, not beneath it.
-    const std::int64_t end =
-        transfer.completed.value_or(transfer.cut_short.value_or(recording_.end) + 1);
+    const std::int64_t last_open =
+        transfer.abandoned.value_or(transfer.cut_short.value_or(recording_.end));
+    const std::int64_t end = transfer.completed.value_or(last_open + 1);
     const std::string row = place(*process_of_.at(transfer.owner), transfer.posted.time, end);
     const bool sends = transfer.partner && activity == Activity::send;
     event(R"({},{},"cat":"transfer","name":"{} {} {}","args":{{{}}}{})", row,

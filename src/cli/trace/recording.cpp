@@ -55,8 +55,16 @@ class FileReader {
     const wire::Card& card = header_.card;
     const Rank rank =
         ranks_.try_emplace({card.job, {card.machine, event.slot}}, event.rank).first->second;
+    abandon_transfers(event.slot, event.time);
     owners_[event.slot] = event.incarnation;
     recording_.endpoints[event.incarnation] = {rank, card.job, {card.machine, event.slot}};
+  }
+
+  /// The slot's next owner uses the same numbers for its requests.
+  void abandon_transfers(wire::Slot slot, std::int64_t time) {
+    auto entry = open_.lower_bound({slot, {}});
+    for (; entry != open_.end() && entry->first.first == slot; entry = open_.erase(entry))
+      recording_.transfers[entry->second].abandoned = time;
   }
 
   void cut_short(const wire::TraceEvent& event) {

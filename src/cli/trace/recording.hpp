@@ -20,6 +20,7 @@ struct Transfer {
   Rank peer_rank = no_rank;  ///< Unless the peer is of another table, or has no rank.
   Time sent, parked, arrived, matched, moving, completed;
   Time cut_short;  ///< Its agent stopped recording then, so its outcome is not known.
+  Time abandoned;  ///< Another process took its owner's slot then, so it will never complete.
   std::uint64_t ticket = 0;
   std::uint64_t ignore = 0;  ///< The tag's bits that are still open.
   Protocol setting{};
