@@ -266,7 +266,9 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
       carry_on_after(failure, "; carrying on");
       return retire(rank, exit);
     case FailurePolicy::restart:
-      if (in_mpi) return fail({failure.status, failure.reason + ", and MPI cannot restart a rank"});
+      if (in_mpi || rank.began_mpi) {
+        return fail({failure.status, failure.reason + ", and MPI cannot restart a rank"});
+      }
       if (!rank.restarts.spend(Clock::now())) {
         return fail({failure.status, failure.reason + ", and has used up its restarts"});
       }
