@@ -32,10 +32,8 @@ int main() {
   // Enough for every lane to a thousand machines, at 8 bytes each.
   orrery::make_room_for_descriptors(inheritance->rank_listener, 16384);
   std::signal(SIGPIPE, SIG_IGN);
-  if (inheritance->owner) {
-    // Its ranks may need it through their grace, also if a signal has gone to every process.
-    for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) std::signal(number, SIG_IGN);
-  }
+  // Its ranks may need it through their grace, also if a signal has gone to every process.
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) std::signal(number, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   const int status = orrery::agent::Agent(std::move(*inheritance)).run();
   orrery::agent::await_warnings();
