@@ -108,7 +108,7 @@ Diagnosis check_tasks(const HostFacts& host, const JobShape& job) {
       fmt::format("the limit is {} with threads, and the job needs about {}", host.tasks, needed);
   if (host.tasks >= needed) return {"processes", good, finding};
   return {"processes", broken, finding,
-          "Raise the least of `ulimit -Hu`, `sysctl kernel.pid_max` and the control group's "
+          "Raise the least of `ulimit -u`, `sysctl kernel.pid_max` and the control group's "
           "pids.max."};
 }
 

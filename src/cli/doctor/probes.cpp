@@ -36,6 +36,21 @@ bool is_limited(int resource) {
   return limit.rlim_cur != RLIM_INFINITY;
 }
 
+/// Nothing raises the soft limit. Root is exempt from it, but not the root of a user namespace, so
+/// this tries whether a limit of 0 has any effect.
+std::uint64_t limit_on_processes() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NPROC, &limit);
+  const rlimit none{0, limit.rlim_max};
+  if (::setrlimit(RLIMIT_NPROC, &none) != 0) return limit.rlim_cur;
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(0);
+  ::setrlimit(RLIMIT_NPROC, &limit);
+  if (child < 0) return limit.rlim_cur;
+  ::waitpid(child, nullptr, 0);
+  return UINT64_MAX;
+}
+
 /// The child plays the agent: like one, it is no ancestor of the process that it reads, which has
 /// named it to Yama. A seccomp filter may kill it rather than refuse.
 Outcome<> try_cross_process_calls() {
@@ -124,9 +139,9 @@ HostFacts HostFacts::probe(const Settings& settings) {
 
   host.open_files = hard_limit(RLIMIT_NOFILE);
   host.memory_is_limited = is_limited(RLIMIT_AS) || is_limited(RLIMIT_DATA);
-  host.tasks = std::min({hard_limit(RLIMIT_NPROC),
-                         read_number("/proc/sys/kernel/pid_max").value_or(UINT64_MAX),
-                         read_number("/sys/fs/cgroup/pids.max").value_or(UINT64_MAX)});
+  host.tasks =
+      std::min({limit_on_processes(), read_number("/proc/sys/kernel/pid_max").value_or(UINT64_MAX),
+                read_number("/sys/fs/cgroup/pids.max").value_or(UINT64_MAX)});
 
   host.couriers = settings.couriers;
   read_pipe_limits(host);
