@@ -42,6 +42,15 @@ TEST_F(Placement, ALoneProgramIsAJobOfOne) {
   EXPECT_THAT(alone.output(), HasSubstr("rank 0 of 1 on machine 0 of 1, sum 0"));
 }
 
+TEST_F(Placement, UnderMpichsLauncherOnlyALoneRankJoins) {
+  for (const char* name : {"PMI_SIZE", "PMI_PORT"}) {
+    Command rank({NATIVE_RANKS, "sum"}, {{name, "2"}});
+    EXPECT_EQ(rank.wait(), 1);
+    EXPECT_THAT(rank.errors(), HasSubstr("speaks PMI and not PMIx"));
+  }
+  EXPECT_EQ(Command({NATIVE_RANKS, "sum"}, {{"PMI_SIZE", "1"}}).wait(), 0);
+}
+
 TEST_F(Placement, TheAgentOfAKilledProgramExits) {
   Command alone({NATIVE_RANKS, "sum", home_ / "never"});
   alone.await("agent");
