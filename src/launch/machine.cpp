@@ -325,7 +325,7 @@ void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   if (++retired_ < ranks_.size() || state_ == State::stopping) return;
   state_ = State::lingering;
   tell_hub({Message::Kind::fence_broken});
-  await_last_output(plan_.grace());
+  await_last_output();
 }
 
 void Machine::on_mpi_beginning(Rank rank) {

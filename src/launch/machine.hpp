@@ -53,6 +53,7 @@ class Machine {
     pid_t process = 0;  ///< Until it is reaped.
     pid_t group = 0;  ///< Set if it has been reaped, and the rest of its group has been given time.
     pid_t last_group = 0;
+    Duration time_to_print{};         ///< What its filter has had of the grace.
     std::optional<Ending> unsettled;  ///< Acted on when the rest of its group has ended.
     bool asked = false;               ///< To end. From then on, nothing that it does is a failure.
   };
@@ -108,7 +109,7 @@ class Machine {
   /// Takes whatever step of a stop has become possible.
   void wind_down();
   void explain_stop() const;
-  void await_last_output(Duration patience);
+  void await_last_output();
   void finish_once_printed();
   void finish();
   void watch_finished_agent(Duration silence);

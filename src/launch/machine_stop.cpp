@@ -17,6 +17,11 @@ constexpr Duration frozen_agent_time = 1s;
 constexpr Duration finished_agent_patience = 10s;
 constexpr Duration output_poll_interval = 50ms;
 
+void report_cut_output(Rank rank) {
+  report(fmt::format("rank {} has left a process that holds its output; waiting no longer",
+                     rank.value));
+}
+
 }  // namespace
 
 void Machine::tell_hub(const Message& message) const {
@@ -141,18 +146,19 @@ void Machine::explain_stop() const {
 
 /// A rank's output may pass through a filter, which outlives it. Time for which the launcher's own
 /// reader holds the filter up doesn't count.
-void Machine::await_last_output(Duration patience) {
+void Machine::await_last_output() {
   if (state_ != State::lingering || over_) return;
-  const auto printing = std::ranges::find_if(ranks_, &RankProcess::may_still_print);
-  if (printing == ranks_.end()) return finish_once_printed();
-  if (patience <= 0s) {
-    report(fmt::format("rank {} has left a process that holds its output; waiting no longer",
-                       printing->rank.value));
-    return finish_once_printed();
+  bool waits = false;
+  for (RankProcess& rank : ranks_) {
+    if (!rank.may_still_print() || rank.time_to_print >= plan_.grace()) continue;
+    const Duration held_up = rank.output.take_time_held_up() + rank.errors.take_time_held_up();
+    rank.time_to_print += output_poll_interval - std::min(held_up, output_poll_interval);
+    waits = true;
   }
-  const bool output_is_held_up = printing->output.was_held_up();
-  if (!printing->errors.was_held_up() && !output_is_held_up) patience -= output_poll_interval;
-  clock_.after(output_poll_interval, [this, patience] { await_last_output(patience); });
+  if (waits) return clock_.after(output_poll_interval, [this] { await_last_output(); });
+  const auto printing = std::ranges::find_if(ranks_, &RankProcess::may_still_print);
+  if (printing != ranks_.end()) report_cut_output(printing->rank);
+  finish_once_printed();
 }
 
 /// Output that is still on its way may yet be lost, and then no other launcher may have ended with

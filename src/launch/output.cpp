@@ -65,6 +65,11 @@ void OutputStream::check() const {
   if (const int error = forwarded_ ? check_printed(target_) : 0) on_loss_(error);
 }
 
+Duration OutputStream::take_time_held_up() {
+  count_time_held_up();
+  return std::exchange(held_up_, {});
+}
+
 std::size_t OutputStream::forward_some() {
   std::array<char, read_bytes> buffer;
   const ssize_t count = TEMP_FAILURE_RETRY(::read(source_.get(), buffer.data(), buffer.size()));
@@ -72,7 +77,6 @@ std::size_t OutputStream::forward_some() {
     if (count == 0 || errno != EAGAIN) release();
     return 0;
   }
-  read_lately_ = true;
   const std::string_view fresh(buffer.data(), static_cast<std::size_t>(count));
   std::size_t whole = fresh.find_last_of(line_ends(target_)) + 1;
   if (whole == 0 && unfinished_.size() + fresh.size() >= line_limit) whole = fresh.size();
@@ -83,6 +87,7 @@ std::size_t OutputStream::forward_some() {
 
 void OutputStream::forward(std::string bytes) {
   loop_.forget(source_);
+  count_time_held_up();
   ++unprinted_;
   forwarded_ = true;
   printer_.queue({target_, author_, std::move(bytes)},
@@ -95,8 +100,14 @@ void OutputStream::on_printed(std::uint64_t author, int error) {
     unfinished_.clear();
     release();
   }
+  count_time_held_up();
   --unprinted_;
   listen();
+}
+
+void OutputStream::count_time_held_up() {
+  const Instant before = std::exchange(counted_at_, Clock::now());
+  if (unprinted_ != 0) held_up_ += counted_at_ - before;
 }
 
 void OutputStream::listen() {

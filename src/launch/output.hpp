@@ -39,14 +39,16 @@ class OutputStream {
 
   /// Whether some process may still write to it.
   [[nodiscard]] bool is_open() const { return static_cast<bool>(source_); }
-  /// Whether the reader has kept it from being read for all the time since the last call.
-  bool was_held_up() { return !std::exchange(read_lately_, false) && unprinted_ != 0; }
+  /// For how long the reader has kept it from being read since the last call.
+  Duration take_time_held_up();
 
  private:
   /// How many bytes it read.
   std::size_t forward_some();
   void forward(std::string bytes);
   void on_printed(std::uint64_t author, int error);
+  /// Called before `unprinted_` changes.
+  void count_time_held_up();
   void listen();
   void release();
 
@@ -58,7 +60,8 @@ class OutputStream {
   /// Texts that the printer holds. The source is left unread meanwhile, which bounds them.
   std::size_t unprinted_ = 0;
   bool forwarded_ = false;
-  bool read_lately_ = false;
+  Duration held_up_{};
+  Instant counted_at_;
   Descriptor source_;
   std::string unfinished_;
 };
