@@ -15,8 +15,11 @@ namespace orrery::launch {
 namespace {
 
 constexpr Duration restart_pause = 100ms;
-/// Each run of a rank may leave text for a stalled reader, so restarts wait while there is more.
-constexpr std::size_t backlog_limit = 64 * mebibyte;
+
+/// A wrapper may die of a signal to the whole job before this process has had its own.
+bool was_asked_to_end(const Ending& ending) {
+  return ends_job(ending.status() - exit_status::of_signal(0));
+}
 
 }  // namespace
 
@@ -202,12 +205,9 @@ void Machine::lose_hub() {
   if (stops_at_failure() && !verdict_.hub_has_decided()) fail({.reason = "machine 0 is gone"});
 }
 
-/// A program behind a wrapper script gets its grace like any other. The wrapper may die of a signal
-/// to the whole job before this process has had its own.
+/// A program behind a wrapper script gets its grace like any other, and a filter may finish.
 bool Machine::spares_group(const Ending& ending) const {
-  const bool signalled = ends_job(ending.status() - exit_status::of_signal(0));
-  return state_ == State::stopping ||
-         (alive_.contains(ending.process) && (stops_at_failure() || signalled));
+  return state_ == State::stopping || alive_.contains(ending.process);
 }
 
 void Machine::on_ending(const Ending& ending) {
@@ -217,16 +217,21 @@ void Machine::on_ending(const Ending& ending) {
   if (!entry) return;
   RankProcess& rank = *entry.mapped();
   rank.process = 0;
+  rank.ended_at = Clock::now();
   if (spared) rank.group = ending.process;
   if (state_ == State::stopping || stops_at_failure() || !rank.runs()) {
     return on_rank_ending(rank, ending);
   }
   rank.unsettled = ending;
-  clock_.after(plan_.grace(), [this, &rank, group = rank.group] {
-    if (rank.group != group || state_ == State::stopping) return;
-    rank.signal(SIGKILL);
-    settle(rank);
-  });
+  const auto force = [this, &rank, group = rank.group] { settle_by_force(rank, group); };
+  if (was_asked_to_end(ending)) return clock_.after(plan_.grace(), force);
+  await_last_words(rank, 0s, force);
+}
+
+void Machine::settle_by_force(RankProcess& rank, pid_t group) {
+  if (rank.group != group || state_ == State::stopping) return;
+  rank.signal(SIGKILL);
+  settle(rank);
 }
 
 void Machine::settle(RankProcess& rank) {
@@ -236,9 +241,11 @@ void Machine::settle(RankProcess& rank) {
 Failure Machine::failure_of(const RankProcess& rank, const Ending& ending) {
   Failure failure{ending.clean() ? exit_status::failed : ending.status(),
                   fmt::format("rank {} on machine {} {}", rank.rank.value, place_.id.value,
-                              ending.clean() ? "left without MPI_Finalize" : ending.describe())};
+                              ending.clean() ? "left without MPI_Finalize" : ending.describe()),
+                  rank.ended_at};
   const auto departure = agent_.departure_of(rank.slot);
-  if (departure && failure.at - *departure <= exit_patience) failure.at = *departure;
+  if (departure && failure.at - *departure <= exit_patience)
+    failure.at = std::min(failure.at, *departure);
   return failure;
 }
 
@@ -255,7 +262,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   agent_.tell(exit);
   if (state_ == State::stopping) {
     if (failed && !rank.asked && stops_at_failure()) note(failure, Message::Kind::stop);
-    return ask_to_end(rank, SIGTERM);
+    return end_after_last_words(rank);
   }
   if (!stops_at_failure()) rank.group = 0;
   if (!failed) return retire(rank, exit);

@@ -32,6 +32,9 @@ class Machine {
  private:
   enum class State : std::uint8_t { running, lingering, stopping };
 
+  /// Each run of a rank may leave text for a stalled reader, so restarts wait while there is more.
+  static constexpr std::size_t backlog_limit = 64 * mebibyte;
+
   /// How the agent is told of that failure.
   static constexpr wire::RankExit lost_output{.slot = wire::no_slot, .status = exit_status::failed};
 
@@ -50,6 +53,8 @@ class Machine {
     RestartBudget restarts;
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
     bool began_mpi = false;
+    bool has_last_words = false;  ///< While a stop waits for its filter.
+    Instant ended_at;
     pid_t process = 0;  ///< Until it is reaped.
     pid_t group = 0;  ///< Set if it has been reaped, and the rest of its group has been given time.
     pid_t last_group = 0;
@@ -72,6 +77,7 @@ class Machine {
   void lose_hub();
   [[nodiscard]] bool spares_group(const Ending& ending) const;
   void on_ending(const Ending& ending);
+  void settle_by_force(RankProcess& rank, pid_t group);
   void settle(RankProcess& rank);
   void on_rank_ending(RankProcess& rank, const Ending& ending);
   [[nodiscard]] Failure failure_of(const RankProcess& rank, const Ending& ending);
@@ -105,10 +111,13 @@ class Machine {
   void stop_for(const Failure& failure);
   /// Stops this machine, and passes the signal on.
   void interrupt(int number);
+  /// As part of a stop, in which the filter of a rank that has ended may finish first.
+  void end_after_last_words(RankProcess& rank);
   void ask_to_end(RankProcess& rank, int number);
   /// Takes whatever step of a stop has become possible.
   void wind_down();
   void explain_stop() const;
+  void await_last_words(RankProcess& rank, Duration waited, EventLoop::Action then);
   void await_last_output();
   void finish_once_printed();
   void finish();

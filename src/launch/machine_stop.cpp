@@ -80,8 +80,11 @@ void Machine::stop_for(const Failure& failure) {
   for (RankProcess& rank : ranks_) {
     const auto departure = agent_.departure_of(rank.slot);
     const Duration wait = departure ? *departure + exit_patience - Clock::now() : 0s;
-    if (rank.process == 0 || wait <= 0s) ask_to_end(rank, SIGTERM);
-    if (!rank.asked) clock_.after(wait, [this, &rank] { ask_to_end(rank, SIGTERM); });
+    if (rank.process == 0 || wait <= 0s) {
+      end_after_last_words(rank);
+    } else {
+      clock_.after(wait, [this, &rank] { end_after_last_words(rank); });
+    }
   }
   // The reason should follow the ranks' last words, unless their reader has stalled.
   const auto printed = [this] { last_words_are_out_ = true; };
@@ -119,6 +122,14 @@ void Machine::interrupt(int number) {
   for (RankProcess& rank : ranks_) ask_to_end(rank, number);
 }
 
+void Machine::end_after_last_words(RankProcess& rank) {
+  if (std::exchange(rank.has_last_words, true)) return;
+  await_last_words(rank, 0s, [this, &rank] {
+    rank.has_last_words = false;
+    ask_to_end(rank, SIGTERM);
+  });
+}
+
 void Machine::ask_to_end(RankProcess& rank, int number) {
   if (std::exchange(rank.asked, true)) return;
   rank.signal(number);
@@ -142,6 +153,24 @@ void Machine::explain_stop() const {
   // A hub gives the reason once, however many of its launcher's machines fail.
   const bool hub_explains = plan_.hosts_meeting() && (!hub_is_gone_ || stops_at_failure());
   if (interruption_ == 0 && !hub_explains) report(cause_of_stop_ + "; stopping the job");
+}
+
+/// Lets the filter of a rank that has ended finish. Others wait for what comes then, so the time is
+/// short, and the text is kept in memory if the reader is slow.
+void Machine::await_last_words(RankProcess& rank, Duration waited, EventLoop::Action then) {
+  if (rank.process != 0 || rank.asked) return then();
+  if (printer_.backlog() <= backlog_limit) {
+    rank.output.drain();
+    rank.errors.drain();
+  }
+  if (!rank.may_still_print()) return then();
+  if (waited >= std::min(plan_.grace(), exit_patience)) {
+    report_cut_output(rank.rank);
+    return then();
+  }
+  loop_.after(output_poll_interval, [this, &rank, waited, then = std::move(then)] {
+    await_last_words(rank, waited + output_poll_interval, then);
+  });
 }
 
 /// A rank's output may pass through a filter, which outlives it. Time for which the launcher's own
@@ -215,6 +244,7 @@ bool Machine::coordinator_sees_whole_job() const {
 bool Machine::done() const {
   if (state_ == State::running || agent_.process() != 0 || awaits_hub()) return false;
   if (state_ == State::lingering) return true;
+  if (std::ranges::any_of(ranks_, &RankProcess::has_last_words)) return false;
   return std::ranges::none_of(ranks_, &RankProcess::runs) && (interrupted_ || told_hub_all_);
 }
 

@@ -40,6 +40,26 @@ TEST(Stop, ARankThatHasLeftAndRunsOnIsEndedLikeAnyOther) {
   EXPECT_EQ(job.errors(), "orrery: rank 0 on machine 0 exited with status 1; stopping the job\n");
 }
 
+TEST(Stop, TheFilterOfARankThatHasEndedWellMayFinish) {
+  const Scratch scratch;
+  const std::string script = fmt::format(R"sh(if [ $ORRERY_RANK = 0 ]; then
+      exec > >(while kill -0 $$ 2> /dev/null; do sleep 0.02; done; : > {0}; sleep 0.2; cat)
+      echo result
+    else until [ -e {0} ]; do sleep 0.02; done; exit 3; fi)sh",
+                                         scratch / "ended");
+  Command job(orrery_run("--machines 2", {"bash", "-c", script}));
+  EXPECT_EQ(job.wait(), 3);
+  EXPECT_EQ(job.output(), "result\n");
+}
+
+TEST(Stop, AProcessThatHoldsAFailedRanksOutputDoesNotGetALongGrace) {
+  for (const std::string policy : {"stop", "continue"}) {
+    Command job(orrery_run("--grace 600 --on-failure " + policy, shell("sleep 600 & exit 3")));
+    EXPECT_EQ(job.wait(), 3);
+    EXPECT_THAT(job.errors(), HasSubstr("rank 0 has left a process that holds its output"));
+  }
+}
+
 TEST(Stop, ADeadAgentEndsTheJob) {
   Command job(orrery_run("--machines 2 -v", {"sleep", "600"}));
   kill_process(job.await(R"(agent of machine 1 is process (\d+))")[0]);
