@@ -92,6 +92,14 @@ void AgentKeeper::order_stop(int status) {
   flush();
 }
 
+void AgentKeeper::dismiss() {
+  if (!plan_.is_traced) return signal(SIGKILL);
+  if (std::exchange(dismissed_, process()) == process() || process() == 0) return;
+  // It takes its owner for dead, and exits.
+  ::shutdown(agent_.owner.get(), SHUT_RDWR);
+  loop_.after(exit_patience, [this] { signal(SIGKILL); });
+}
+
 void AgentKeeper::signal(int number) const {
   if (process() != 0) ::kill(process(), number);
 }

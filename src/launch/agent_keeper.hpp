@@ -36,6 +36,8 @@ class AgentKeeper {
   [[nodiscard]] const wire::StopOrder& stop_order() const { return news_.stop; }
   /// It is not silent while it passes an order to stop on, or once it has finished.
   [[nodiscard]] Duration silence() const { return Clock::now() - news_.stop_told_at; }
+  /// Ends the agent without a word to the other machines. It may write the rest of its trace.
+  void dismiss();
   void signal(int number) const;
 
   /// 0 if there is none.
@@ -60,6 +62,7 @@ class AgentKeeper {
   std::optional<wire::StopOrder> untold_stop_;
   std::uint8_t ordered_status_ = 0;
   bool finished_ = false;
+  pid_t dismissed_ = 0;
   bool retry_is_due_ = false;
 };
 

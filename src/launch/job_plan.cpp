@@ -49,8 +49,10 @@ Outcome<> check(const Options& options) {
 }
 
 Outcome<> read_settings(JobPlan& plan) {
-  return Settings::from_environment().map(
-      [&](const Settings& settings) { plan.settings = SharedSettings::of(settings); });
+  return Settings::from_environment().map([&](const Settings& settings) {
+    plan.settings = SharedSettings::of(settings);
+    plan.is_traced = !settings.trace_folder.empty();
+  });
 }
 
 Outcome<> choose_secret(JobPlan& plan) {

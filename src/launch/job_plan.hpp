@@ -46,6 +46,7 @@ struct JobPlan {
   std::string phrase;
   Secret secret;
   SharedSettings settings;
+  bool is_traced = false;
   std::vector<LocalMachine> local_machines;
   std::optional<wire::NetworkAddress> contact;  ///< From `meet` or `rejoin`.
   std::optional<wire::NetworkAddress> listen;

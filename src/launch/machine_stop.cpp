@@ -139,8 +139,7 @@ void Machine::ask_to_end(RankProcess& rank, int number) {
 
 void Machine::wind_down() {
   if (state_ != State::stopping) return;
-  if (std::ranges::none_of(ranks_, &RankProcess::runs) && !is_passing_stop_on())
-    agent_.signal(SIGKILL);
+  if (std::ranges::none_of(ranks_, &RankProcess::runs) && !is_passing_stop_on()) agent_.dismiss();
   const bool all_told = std::ranges::all_of(
       ranks_, [](const RankProcess& rank) { return rank.asked || rank.process == 0; });
   if (all_told && last_words_are_out_ && !std::exchange(told_hub_all_, true)) {
