@@ -167,7 +167,7 @@ void Machine::await_last_words(RankProcess& rank, Duration waited, EventLoop::Ac
     report_cut_output(rank.rank);
     return then();
   }
-  loop_.after(output_poll_interval, [this, &rank, waited, then = std::move(then)] {
+  clock_.after(output_poll_interval, [this, &rank, waited, then = std::move(then)] {
     await_last_words(rank, waited + output_poll_interval, then);
   });
 }
