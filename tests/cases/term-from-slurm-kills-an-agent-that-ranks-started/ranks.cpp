@@ -18,6 +18,7 @@ int main(int count, char**) {
     if (!done) return std::puts(done.error().message().c_str()), 1;
   }
   usleep(100'000);
-  if (const auto done = job.world().barrier(); !done) return std::puts(done.error().message().c_str()), 1;
+  if (const auto done = job.world().barrier(); !done)
+    return std::puts(done.error().message().c_str()), 1;
   puts("checkpoint written");
 }
