@@ -1,6 +1,11 @@
 #include "mpi/io/shared_pointer.hpp"
 
-// This needs the configuration that the header above has brought in.
+// This needs the configuration that the header above has brought in. One of the headers that it
+// includes closes a block of C declarations that it hasn't opened.
+#undef BEGIN_C_DECLS
+#undef END_C_DECLS
+#define BEGIN_C_DECLS
+#define END_C_DECLS
 extern "C" {
 #include <ompi/mca/common/ompio/common_ompio.h>
 }
