@@ -308,6 +308,12 @@ void GroupState::break_for(wire::Blame blame) {
   history_.broken_by = member_with(blame.culprit);
 }
 
+/// Without another's word, the culprit is this endpoint, which was no member when the group broke.
+void GroupState::look_for_culprit_among_newcomers() {
+  if (history_.broken_by != no_rank) return;
+  history_.broken_by = history_.heard ? member_with(history_.heard->culprit) : self();
+}
+
 std::uint64_t GroupState::blame_to_pass_on() {
   if (history_.heard) return history_.heard->packed();
   const Session::Lock held = session_->lock();
@@ -324,6 +330,7 @@ void GroupState::begin_collective() {
   if (!plan_meeting()) return;
   {
     const Session::Lock held = session_->lock();
+    look_for_culprit_among_newcomers();
     session_->groups().note_collective(history_.fingerprint, collective_context(), members_.table,
                                        self());
   }

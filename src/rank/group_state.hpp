@@ -17,7 +17,7 @@ using wire::private_contexts;
 struct CollectiveHistory {
   bool begun = false;
   wire::Fingerprint fingerprint;
-  /// Set for good, to the member to blame, or to `no_rank` if the culprit is none.
+  /// Set for good, to the member to blame, or to `no_rank` while the culprit is none.
   std::optional<Rank> broken_by;
   /// If that is another's word, and no loss or failure here. It is passed on whole.
   std::optional<wire::Blame> heard;
@@ -115,6 +115,7 @@ class GroupState {
   /// It is `no_rank` for a member of another group, or one that is yet to be added here.
   [[nodiscard]] Rank member_with(wire::Digest digest) const;
   void break_for(wire::Blame blame);
+  void look_for_culprit_among_newcomers();
 
   // These are called with the membership mutex.
   void reintroduce();
