@@ -325,15 +325,20 @@ void FailureCheck::blame_untold(Process& process, wire::PeerId peer, Instant due
   check_everybody_told_at(behind_holdup);
 }
 
-void FailureCheck::check_reunited() {
+Duration FailureCheck::check_reunited(bool after_first_contacts) {
+  Duration time_owed{};
   for (Process& process : world_.processes) {
     if (!process.present() || world_.superseded(process.agent())) continue;
     for (const auto& [peer, standing] : process.standings) {
       Agent& there = world_.agent_named(process.agent(), peer);
       const Process* other = there.occupant(peer.slot);
       if (other == nullptr || !other->present() || world_.superseded(there)) continue;
-      world_.timeline.require(standing.state != Standing::State::lost,
-                              "promise 4: {} was never told that {} is back", process, peer);
+      const bool lost = standing.state == Standing::State::lost;
+      if (lost && after_first_contacts && world_.now() - standing.lost_at < time_for_news) {
+        time_owed = std::max(time_owed, standing.lost_at + time_for_news - world_.now());
+        continue;
+      }
+      world_.timeline.require(!lost, "promise 4: {} was never told that {} is back", process, peer);
       // A machine of another job is owed news of restarts only once something has been posted
       // between the two.
       const Agent& here = process.agent();
@@ -348,6 +353,7 @@ void FailureCheck::check_reunited() {
                               peer);
     }
   }
+  return time_owed;
 }
 
 /// It may have had its message before the loss, and only be waiting for the bytes.

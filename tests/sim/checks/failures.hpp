@@ -20,7 +20,9 @@ class FailureCheck final : public Observer {
   void rejoining(Agent& agent) override;
   void conclude(bool drained) override;
   /// Every peer that is there must have been reported back by now.
-  void check_reunited();
+  /// A first contact can bring news of an old loss, and the return then takes a connection. If one
+  /// may just have been made, this gives the time after which it must be called again, or zero.
+  Duration check_reunited(bool after_first_contacts = false);
 
   /// The deadline, less the least time that any operation's error had to spare.
   [[nodiscard]] Duration slowest_error() const { return slowest_error_; }

@@ -99,7 +99,7 @@ class Trial {
     mischief_.relent();
     world_.run_for(settling_time);
     drain();
-    world_.failures.check_reunited();
+    check_reunited();
     world_.verdict(true);
     end_job();
     return {world_.verdict(),
@@ -172,6 +172,15 @@ class Trial {
       }
     }
     if (!workload_.drain_until([&] { return !unfinished(true); }, patience)) blame_unfinished(true);
+  }
+
+  /// The drain's own wildcards make first contact with members in other jobs.
+  void check_reunited() {
+    const Duration time_owed = world_.failures.check_reunited(true);
+    if (time_owed == 0ns) return;
+    world_.run_for(time_owed);
+    world_.failures.check_reunited();
+    drain();
   }
 
   void finish_after(Duration delay, Agent& agent) {
