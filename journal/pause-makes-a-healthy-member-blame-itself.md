@@ -9,8 +9,9 @@
 **Fix.** A paused agent sends no challenges. So a lease that runs out with more than two of them unanswered is the other machine's doing, and the loss is not put down to the pause.
 Waiting for a peer to say that it has given this machine up would not do: after a long pause, the agent's own leases end before it reads anything.
 
-A pause of about 3 s ends a lease before a third challenge can go out. The member then names itself, as it may for any pause of over 2 s that costs it a peer.
+That left the pauses of about 3 s, which end a lease before a third challenge can go out. So after a pause of between 2 and 3.5 s, no lease ends in the first 200 ms, unless it was over before the pause.
+A sound machine has answered by then, or has said that it gave this one up. After a longer pause every other machine has lost this one, and the member rightly names itself.
 
-**Cost.** None.
+**Cost.** After such a pause an error can come 200 ms later, which is within the 0.5 s that the contract allows. A sound machine that takes longer than that to answer is named instead of the paused one.
 
-**Test.** The case, `Losses.APauseIsNotBlamedForAMachineThatHasFallenSilent` and `Losses.APauseIsBlamedForTheLossesThatItCauses`.
+**Test.** The case, `Losses.APauseIsNotBlamedForAMachineThatHasFallenSilent`, `Losses.APauseThatOutlastsALeaseIsNotBlamedForAMachineThatWasCutOffMeanwhile` and `Losses.APauseIsBlamedForTheLossesThatItCauses`.

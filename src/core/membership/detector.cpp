@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/membership/absence.hpp"
+
 namespace orrery::core {
 namespace {
 
@@ -353,6 +355,7 @@ void Detector::give_up_expired() {
   for (Machine* machine : directory_.met()) {
     const Lease& lease = machine->lease;
     if (!lease.held() || !lease.expired(now) || machine->link.state == LinkState::lost) continue;
+    if (has_time_to_answer(lease, environment_)) continue;
     machine->gossip.expired_at = now;
     expired.push_back(machine);
   }

@@ -1,6 +1,6 @@
 #include "core/protocol/losses.hpp"
 
-#include "core/protocol/absence.hpp"
+#include "core/membership/absence.hpp"
 
 namespace orrery::core {
 namespace {

@@ -2,7 +2,7 @@
 # Bug: Rank 2's machine is cut off for 5 s. Once that has healed, the rank enters a barrier in a fresh context before it has looked at its events. That fails,
 #   as it must. But ranks 0 and 1, which never lost each other, are both told that rank 0 was lost.
 # Promise: docs/api.md: `group_broken` names the member that was lost, or at which a collective has failed. (A23, A38)
-# Cause: comes_of_own_absence (src/core/protocol/absence.hpp:16) knows only stops and pauses, so GroupState::look_for_losses blames the first peer
+# Cause: comes_of_own_absence (src/core/membership/absence.hpp) knows only stops and pauses, so GroupState::look_for_losses blames the first peer
 #   that rank 2 lost, and the others take that over. With CONTROL=1 it acknowledges its events first.
 . "$(dirname "$0")/../lib.sh"
 native members.cpp

@@ -2,7 +2,7 @@
 # Bug: Machine 2 is cut off for good. Meanwhile machine 1 is paused for 2.3 s, for which nobody loses it. Rank 1's barrier then fails with `group_broken`
 #   that names rank 1, while its only event, and rank 0's error, name rank 2. Survivors that leave the named member out make different groups.
 # Promise: docs/api.md: `group_broken` names the member that was lost. (A23, A38)
-# Cause: comes_of_own_absence (src/core/protocol/absence.hpp:14) takes any `peer_unreachable` within 1 s of a pause of over 2 s for the pause's doing,
+# Cause: comes_of_own_absence (src/core/membership/absence.hpp) takes any `peer_unreachable` within 1 s of a pause of over 2 s for the pause's doing,
 #   though a lease lasts 3.5 s. With CONTROL=1 there is no pause.
 . "$(dirname "$0")/../lib.sh"
 native members.cpp

@@ -138,6 +138,24 @@ TEST(Losses, APauseIsNotBlamedForAMachineThatHasFallenSilent) {
   }
 }
 
+/// The lease on the silent machine ends during the pause, or before a third challenge is due.
+TEST(Losses, APauseThatOutlastsALeaseIsNotBlamedForAMachineThatWasCutOffMeanwhile) {
+  for (Duration length = 2700ms; length < 3s; length += 50ms) {
+    for (Duration lead = 0ms; lead < 500ms; lead += 50ms) {
+      Simulated world({.machines = 3});
+      world.run_for(1s + lead);
+      world.cut({2});
+      world.run_for(100ms);
+      world.pause(1);
+      world.run_for(length);
+      world.wake(world.agent(1));
+      world.run_for(6s);
+      ASSERT_EQ(world.rank(1).reports.size(), 1);
+      EXPECT_EQ(world.rank(1).reports.front().own_absence, 0) << length / 1ms << " " << lead / 1ms;
+    }
+  }
+}
+
 TEST(Losses, APauseIsBlamedForTheLossesThatItCauses) {
   for (Duration length = 2500ms; length < 5s; length += 50ms) {
     Simulated world({.machines = 8});

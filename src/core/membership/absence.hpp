@@ -6,20 +6,36 @@
 
 namespace orrery::core {
 
+inline constexpr Duration harmless_pause = 2s;
+
+/// Whether the latest pause may have ended leases on this machine, but need not have.
+inline bool was_borderline_pause(const AgentClock& clock) {
+  const Duration length = clock.woke_at() - clock.paused_at();
+  return length > harmless_pause && length < lease_duration;
+}
+
+/// A lease that such a pause has used up ends only once its machine has had time to answer. Nothing
+/// else tells a machine that was cut off meanwhile from a sound one.
+inline bool has_time_to_answer(const Lease& lease, const Environment& environment) {
+  constexpr Duration time_to_answer = 200ms;
+  const AgentClock& clock = environment.clock;
+  return was_borderline_pause(clock) && environment.now - clock.woke_at() < time_to_answer &&
+         !lease.expired(clock.paused_at());
+}
+
 /// Whether the loss of a peer on that machine, which is found now, comes of a stop of the endpoint
 /// or of a pause of its agent. It does not if the lease has run out on unanswered challenges, since
 /// a paused agent sends none.
 inline bool comes_of_own_absence(Cause loss, const Machine& machine,
                                  const Environment& environment) {
-  constexpr Duration harmless_pause = 2s;
   // By then, those who have given this machine up have said so.
   constexpr Duration aftermath = 1s;
   const AgentClock& clock = environment.clock;
   const bool has_just_woken = clock.woke_at() - clock.paused_at() > harmless_pause &&
                               environment.now - clock.woke_at() < aftermath;
   // A sound machine may owe an answer from just before the pause, and one from the waking.
-  const bool fell_silent =
-      machine.gossip.expired_at == environment.now && machine.lease.unanswered() > 2;
+  const bool was_asked = was_borderline_pause(clock) || machine.lease.unanswered() > 2;
+  const bool fell_silent = machine.gossip.expired_at == environment.now && was_asked;
   return loss == Cause::self_stopped ||
          (loss == Cause::peer_unreachable && has_just_woken && !fell_silent);
 }
