@@ -277,6 +277,7 @@ class SetAside : public testing::Test {
 };
 
 TEST_F(SetAside, ASlowAndBadBufferLeavesItsMessageToTheNextWildcard) {
+  world.meets = {late_transfers_in_holdups};
   const std::array receives{&post({}), &post(bad_buffer), &post(good_buffer), &post(good_buffer)};
   resume_slowly(1);
   EXPECT_EQ(world.outcome(*receives[1], 2 * slow), Cause::bad_buffer);
@@ -285,6 +286,7 @@ TEST_F(SetAside, ASlowAndBadBufferLeavesItsMessageToTheNextWildcard) {
 }
 
 TEST_F(SetAside, SoDoesABadBufferBehindASlowOne) {
+  world.meets = {late_transfers_in_holdups};
   const std::array receives{&post({}), &post(bad_buffer), &post(good_buffer), &post(good_buffer)};
   resume_slowly(0);
   EXPECT_EQ(world.outcome(*receives[1], 2 * slow), Cause::bad_buffer);
@@ -293,6 +295,7 @@ TEST_F(SetAside, SoDoesABadBufferBehindASlowOne) {
 }
 
 TEST_F(SetAside, ASecondLossInTheHoldupFailsTheWildcardsAndKeepsTheMessages) {
+  world.meets = {late_errors_in_holdups};
   const std::array receives{&post({}), &post(good_buffer), &post(good_buffer)};
   resume_slowly(1);
   Outage& cut = world.cut({0});
