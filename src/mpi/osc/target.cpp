@@ -88,7 +88,7 @@ void Target::lock(int origin, Mode mode, int attempt) {
 }
 
 void Target::unlock(int origin) {
-  lock_.release(origin);
+  lock_.release(origin, Clock::now());
   answer(origin);
   decide_on_waiters();
 }

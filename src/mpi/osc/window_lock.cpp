@@ -7,9 +7,16 @@ namespace orrery::mpi::osc {
 
 void WindowLock::request(int rank, Mode mode, Instant now, int attempt) {
   constexpr int most_doublings = 8;
-  const Duration patience = least_patience * (1 << std::min(attempt, most_doublings));
+  const Duration patience = least_patience * (1 << std::min(attempt, most_doublings)) *
+                            std::max(1, attempt - most_doublings + 1);
   waiters_.push_back(
       {rank, mode, now, mode == Mode::shared_with_all ? now + patience : Instant::max()});
+}
+
+/// If the overtakers had waited this much longer, they would not have kept the lock shared.
+void WindowLock::release(int rank, Instant now) {
+  const auto holder = holders_.extract(rank);
+  if (holder && holder.mapped() < last_overtaking_) shortfall_ += now - last_overtaking_;
 }
 
 void WindowLock::lose(int rank) {
@@ -26,13 +33,16 @@ std::vector<WindowLock::Decision> WindowLock::decide(Instant now) {
   bool overtaken = false;
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
     const bool first = waiters_.empty();
-    const bool impatient = now - waiter.since >= patience_;
+    const bool impatient = now - waiter.since >= patience_ + shortfall_;
     if (spoiled_) {
       decisions.push_back({waiter.rank, Verdict::failed});
     } else if (admits(waiter.mode) && (first || impatient)) {
-      holders_.insert(waiter.rank);
+      holders_.emplace(waiter.rank, now);
       exclusive_ = waiter.mode == Mode::exclusive;
-      if (exclusive_) patience_ = least_patience;
+      if (exclusive_) {
+        patience_ = least_patience;
+        shortfall_ = {};
+      }
       overtaken |= !first;
       decisions.push_back({waiter.rank, Verdict::granted});
     } else if (is_held_exclusively() && now >= waiter.gives_up_at) {
@@ -41,7 +51,10 @@ std::vector<WindowLock::Decision> WindowLock::decide(Instant now) {
       waiters_.push_back(waiter);
     }
   }
-  if (overtaken) patience_ = std::min(2 * patience_, most_patience);
+  if (overtaken) {
+    patience_ = std::min(2 * patience_, most_patience);
+    last_overtaking_ = now;
+  }
   return decisions;
 }
 

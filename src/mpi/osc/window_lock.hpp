@@ -3,16 +3,16 @@
 // Requests are granted in order, so that nobody starves. Two exceptions keep that order from making
 // a deadlock out of a correct program:
 // - A shared request that waits only behind an exclusive request overtakes it after a while, since
-//   the holders may be waiting for its rank. That while doubles until the exclusive one has its
-//   turn.
+//   the holders may be waiting for its rank. That while doubles up to a limit, until the exclusive
+//   one has its turn. It also grows by as much as it was too short for a holder to leave.
 // - A request of MPI_Win_lock_all is sent away after a while if the lock is held exclusively, since
-//   the holder may be waiting for another lock that the same call has got. That while doubles with
+//   the holder may be waiting for another lock that the same call has got. That while grows with
 //   each attempt.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
-#include <set>
+#include <map>
 #include <vector>
 
 namespace orrery::mpi::osc {
@@ -40,7 +40,7 @@ class WindowLock {
   };
 
   void request(int rank, Mode mode, Instant now, int attempt = 0);
-  void release(int rank) { holders_.erase(rank); }
+  void release(int rank, Instant now);
   void lose(int rank);
 
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
@@ -59,10 +59,12 @@ class WindowLock {
   [[nodiscard]] bool admits(Mode mode) const;
 
   std::vector<Waiter> waiters_;
-  std::set<int> holders_;
+  std::map<int, Instant> holders_;  ///< With when each was let in.
   bool exclusive_ = false;
   bool spoiled_ = false;
   Duration patience_ = least_patience;
+  Duration shortfall_{};
+  Instant last_overtaking_ = Instant::min();
 };
 
 }  // namespace orrery::mpi::osc

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
 namespace orrery::mpi::osc {
 namespace {
 
@@ -17,7 +19,7 @@ struct WindowLocks : testing::Test {
     return lock.decide(now);
   }
   std::vector<Decision> release(int rank) {
-    lock.release(rank);
+    lock.release(rank, now);
     return lock.decide(now);
   }
   std::vector<Decision> pass(WindowLock::Duration time) { return lock.decide(now += time); }
@@ -44,6 +46,44 @@ TEST_F(WindowLocks, SharersOvertakeEverMoreSlowly) {
   ask(3, Mode::shared_with_all);
   EXPECT_THAT(pass(patience), IsEmpty());
   EXPECT_THAT(pass(patience), ElementsAre(granted(3)));
+}
+
+TEST_F(WindowLocks, SharersThatHoldForLongStarveNoWriter) {
+  constexpr auto holding = 10 * WindowLock::most_patience;
+  constexpr int writer = 9;
+  ask(0, Mode::shared);
+  ask(writer, Mode::exclusive);
+  std::map<int, WindowLock::Instant> leaves_at{{0, now + holding}, {1, now + holding / 2}};
+  for (const auto end = now + 10 * holding; now < end;) {
+    for (const auto [rank, time] : leaves_at) {
+      if (time != now) continue;
+      lock.release(rank, now);
+      lock.request(rank, Mode::shared, now);
+    }
+    for (const Decision decision : pass(patience)) {
+      if (decision.rank == writer) return;
+      leaves_at[decision.rank] = now + holding;
+    }
+  }
+  FAIL() << "the writer never had its turn";
+}
+
+TEST_F(WindowLocks, AHolderMayWaitForAnyNumberOfSharers) {
+  ask(0, Mode::shared);
+  ask(1, Mode::exclusive);
+  for (int turn = 0; turn < 100; ++turn) {
+    ask(2, Mode::shared);
+    ASSERT_THAT(pass(WindowLock::most_patience), ElementsAre(granted(2)));
+    pass(patience);
+    release(2);
+  }
+}
+
+TEST_F(WindowLocks, LockAllOutwaitsAnyExclusiveHolderInTheEnd) {
+  ask(0, Mode::exclusive);
+  ask(1, Mode::shared_with_all, 100);
+  EXPECT_THAT(pass(std::chrono::minutes(1)), IsEmpty());
+  EXPECT_THAT(release(0), ElementsAre(granted(1)));
 }
 
 TEST_F(WindowLocks, OnlyLockAllIsSentAwayFromAnExclusiveHolder) {
