@@ -3,6 +3,8 @@
 #include <map>
 #include <mutex>
 
+#include "mpi/io/data_lock.hpp"
+
 namespace orrery::mpi::io {
 namespace {
 
@@ -12,13 +14,28 @@ using Table = mca_io_base_module_2_0_0_t;
 std::map<MPI_File, Table> unchecked;
 std::mutex unchecked_mutex;
 
-/// A nonblocking call that has started must give its request to the caller.
+template <typename Argument>
+void free_if_request(Argument argument) {
+  if constexpr (std::is_same_v<Argument, MPI_Request*>) ompi_request_free(argument);
+}
+
+/// A call fails if it was refused the lock on its data. Any request of it has ended by then.
 template <auto entry, typename... Arguments>
-int checked(MPI_File file, Arguments... arguments) {
+int checked_alone(MPI_File file, Arguments... arguments) {
   std::unique_lock held(unchecked_mutex);
   const auto function = unchecked.at(file).*entry;
   held.unlock();
-  const auto call = [&] { return function(file, arguments...); };
+  const int error = function(file, arguments...);
+  const int refusal = take_error_of_data_lock();
+  if (error != OMPI_SUCCESS || refusal == MPI_SUCCESS) return error;
+  (free_if_request(arguments), ...);
+  return refusal;
+}
+
+/// A nonblocking call that has started must give its request to the caller.
+template <auto entry, typename... Arguments>
+int checked(MPI_File file, Arguments... arguments) {
+  const auto call = [&] { return checked_alone<entry>(file, arguments...); };
   if constexpr ((std::is_same_v<Arguments, MPI_Request*> || ...)) {
     const bool broken =
         pml::Messenger::instance->refuses(file->f_comm, MPI_PROC_NULL, pml::some_collective_tag);
@@ -45,9 +62,14 @@ void check(Table& table) {
   (replace<entries>(table.*entries), ...);
 }
 
+template <auto... entries>
+void check_alone(Table& table) {
+  ((table.*entries = checked_alone<entries>), ...);
+}
+
 }  // namespace
 
-void check_collectives(MPI_File file) {
+void check_calls(MPI_File file) {
   Table& table = file->f_io_selected_module.v2_0_0;
   const std::scoped_lock held(unchecked_mutex);
   unchecked[file] = table;
@@ -62,6 +84,10 @@ void check_collectives(MPI_File file) {
         &Table::io_module_file_read_at_all_begin, &Table::io_module_file_write_at_all_begin,
         &Table::io_module_file_read_ordered_begin, &Table::io_module_file_write_ordered_begin>(
       table);
+  check_alone<&Table::io_module_file_read, &Table::io_module_file_write,
+              &Table::io_module_file_read_at, &Table::io_module_file_write_at,
+              &Table::io_module_file_iread, &Table::io_module_file_iwrite,
+              &Table::io_module_file_iread_at, &Table::io_module_file_iwrite_at>(table);
   table.io_module_file_set_view = checked_after_barrier<&Table::io_module_file_set_view>;
   table.io_module_file_seek_shared = checked_after_barrier<&Table::io_module_file_seek_shared>;
 }

@@ -1,6 +1,7 @@
-// Makes the collective calls on a file tell of a loss.
+// Makes the calls on a file tell of a loss.
 //
-// Open MPI ignores the failures of the messages that those are made of, and reports success.
+// Open MPI ignores the failures of the messages that its collectives are made of, and reports
+// success.
 #pragma once
 
 #include "mpi/pml/messenger.hpp"
@@ -23,8 +24,8 @@ int unless_harmed(MPI_Comm comm, const auto& call) {
   return messenger.failures() != failures && is_broken() ? pml::error_of_loss : error;
 }
 
-/// Puts a check around each collective of the component that has opened the file.
-void check_collectives(MPI_File file);
+/// Puts a check around each collective, read and write of the component that has opened the file.
+void check_calls(MPI_File file);
 
 /// In place of Open MPI's own, which doesn't pass on what the component's close has returned.
 int close_file(MPI_File* file);

@@ -1,10 +1,11 @@
 // A component for files that has no calls of its own. It outbids Open MPI's, has one of those open
-// the file after all, and puts checks around that one's collectives.
+// the file after all, and puts checks around that one's calls.
 #include "mpi/io/checks.hpp"
 
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/io/base/base.h>
 
+#include "mpi/io/data_lock.hpp"
 #include "mpi/io/shared_pointer.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
@@ -28,8 +29,9 @@ int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*
     return outcome;
   });
   if (error != OMPI_SUCCESS) return error;
-  check_collectives(file);
+  take_over_data_lock(file);
   take_over_shared_pointer(file);
+  check_calls(file);
   return OMPI_SUCCESS;
 }
 

@@ -182,6 +182,12 @@ Result<Claim> Messenger::claim(MPI_Comm comm, int rank, int tag) {
   return home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
 }
 
+bool Messenger::has_lost_the_living() {
+  const Visit visit(*this);
+  take_news();
+  return peers_->has_lost_the_living();
+}
+
 bool Messenger::divided(std::span<const Rank> ranks) {
   const Visit visit(*this);
   take_news();

@@ -53,6 +53,10 @@ class Peers {
 
   [[nodiscard]] bool is_lost(Rank rank) const { return lost_[rank.value]; }
   [[nodiscard]] bool any_lost() const { return any_lost_; }
+  /// Whether a rank that is lost, to this one or to another, may not have died.
+  [[nodiscard]] bool has_lost_the_living() const {
+    return any_silent_ || isolated_ || !cuts_.empty();
+  }
   /// Whether one of these ranks, which are in order, is lost to this one or to another of them.
   [[nodiscard]] bool divided(std::span<const Rank> ranks) const;
 
@@ -96,7 +100,8 @@ class Peers {
   Group world_;
   std::vector<bool> lost_;
   bool any_lost_ = false;
-  bool isolated_ = false;  ///< The others have given up this rank.
+  bool any_silent_ = false;  ///< One was lost for a stop or a cut.
+  bool isolated_ = false;    ///< The others have given up this rank.
   std::set<std::pair<Rank, Rank>> cuts_;
   std::deque<Notice> unsent_;
   std::deque<Notice> outgoing_;

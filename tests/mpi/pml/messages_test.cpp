@@ -32,6 +32,15 @@ INSTANTIATE_TEST_SUITE_P(, MpiCorner,
                                 "cancelled_unwanted_sends"),
                          [](const auto& test) { return test.param; });
 
+/// Open MPI locks the whole file on NFS, and ranges on some other file systems.
+TEST(MpiMessages, FilesThatNeedLocksKeepTheirData) {
+  for (const char* algorithm : {"2", "3"}) {
+    Command job(orrery_run_over_provider(two_by_two, {MPI_CORNERS, "shared_pointers"}),
+                {{"OMPI_MCA_fs_ufs_lock_algorithm", algorithm}});
+    EXPECT_EQ(job.wait(), 0);
+  }
+}
+
 TEST(MpiMessages, InitSaysSoIfItMayNotRedirectOpenMpi) {
   Command job(orrery_run_over_provider("", {MPI_CORNERS, "sealed_code"}));
   const int status = job.wait();

@@ -1,0 +1,70 @@
+#include "mpi/io/data_lock.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <span>
+
+#include "mpi/io/file_lock.hpp"
+#include "mpi/io/ompio.hpp"
+
+namespace orrery::mpi::io {
+namespace {
+
+using Table = mca_fbtl_base_module_t;
+
+thread_local int error_of_lock = MPI_SUCCESS;
+
+/// Those of the component 'posix'.
+std::atomic<const Table*> own_calls = nullptr;
+
+struct flock lock_for(const ompio_file_t& state, short type) {
+  struct flock lock {};
+  lock.l_type = type;
+  if ((state.f_flags & OMPIO_LOCK_ENTIRE_FILE) != 0) return lock;
+  lock.l_start = std::numeric_limits<off_t>::max();
+  off_t end = 0;
+  for (const auto& piece : std::span(state.f_io_array, state.f_num_of_io_entries)) {
+    const auto start = reinterpret_cast<off_t>(piece.offset);
+    lock.l_start = std::min(lock.l_start, start);
+    end = std::max(end, start + static_cast<off_t>(piece.length));
+  }
+  lock.l_len = end - lock.l_start;
+  return lock;
+}
+
+template <auto entry, short type>
+ssize_t locked(ompio_file_t* state) {
+  if (state->f_num_of_io_entries == 0) return 0;
+  const struct flock lock = lock_for(*state, type);
+  if (error_of_lock == MPI_SUCCESS) error_of_lock = take_lock(state->fd, lock, state->f_comm);
+  if (error_of_lock != MPI_SUCCESS) return OMPI_ERROR;
+  const std::int32_t flags = state->f_flags;
+  state->f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
+  const ssize_t length = (own_calls.load()->*entry)(state);
+  state->f_flags = flags;
+  if (!release_lock(state->fd, lock)) error_of_lock = MPI_ERR_IO;
+  return length;
+}
+
+}  // namespace
+
+void take_over_data_lock(MPI_File file) {
+  if (!is_ompio(file)) return;
+  ompio_file_t& state = state_of(file);
+  if ((state.f_flags & OMPIO_LOCK_NEVER) != 0 ||
+      std::string_view(state.f_fbtl_component->mca_component_name) != "posix") {
+    return;
+  }
+  own_calls = state.f_fbtl;
+  static Table calls{.fbtl_module_init = state.f_fbtl->fbtl_module_init,
+                     .fbtl_module_finalize = state.f_fbtl->fbtl_module_finalize,
+                     .fbtl_preadv = locked<&Table::fbtl_preadv, F_RDLCK>,
+                     .fbtl_pwritev = locked<&Table::fbtl_pwritev, F_WRLCK>};
+  state.f_fbtl = &calls;
+}
+
+int take_error_of_data_lock() {
+  return std::exchange(error_of_lock, MPI_SUCCESS);
+}
+
+}  // namespace orrery::mpi::io

@@ -1,0 +1,17 @@
+// The lock around each read and write on NFS and some other file systems, in place of Open MPI's.
+//
+// That waits for ever for a lost rank. Open MPI also ignores the failure of a read or a write, so
+// the error of this lock goes past it.
+#pragma once
+
+#include "mpi/open_mpi.hpp"
+
+namespace orrery::mpi::io {
+
+/// The nonblocking calls on a file that needs locks then end before they return.
+void take_over_data_lock(MPI_File file);
+
+/// Why this thread has left out reads or writes, since it last asked.
+int take_error_of_data_lock();
+
+}  // namespace orrery::mpi::io

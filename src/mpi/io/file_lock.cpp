@@ -1,0 +1,42 @@
+#include "mpi/io/file_lock.hpp"
+
+#include <thread>
+
+#include "mpi/pml/messenger.hpp"
+
+namespace orrery::mpi::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A lock that can't be had for this long after a loss is taken to be a lost rank's.
+constexpr auto patience = 2s;
+
+/// The dead hold no locks.
+bool may_be_a_lost_ranks(MPI_Comm members) {
+  pml::Messenger& messenger = *pml::Messenger::instance;
+  return messenger.has_lost_the_living() &&
+         messenger.refuses(members, MPI_PROC_NULL, pml::some_collective_tag);
+}
+
+}  // namespace
+
+int take_lock(int descriptor, struct flock lock, MPI_Comm members) {
+  const auto doubtful_from = std::chrono::steady_clock::now() + patience;
+  while (::fcntl(descriptor, F_SETLK, &lock) != 0) {
+    if (errno != EAGAIN && errno != EACCES && errno != EINTR) return MPI_ERR_IO;
+    if (std::chrono::steady_clock::now() >= doubtful_from && may_be_a_lost_ranks(members)) {
+      return pml::error_of_loss;
+    }
+    opal_progress();
+    std::this_thread::sleep_for(100us);
+  }
+  return MPI_SUCCESS;
+}
+
+bool release_lock(int descriptor, struct flock lock) {
+  lock.l_type = F_UNLCK;
+  return ::fcntl(descriptor, F_SETLK, &lock) == 0;
+}
+
+}  // namespace orrery::mpi::io

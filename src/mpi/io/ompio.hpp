@@ -1,0 +1,29 @@
+// What 'ompio', the component that Open MPI usually chooses for a file, keeps about it.
+#pragma once
+
+#include "mpi/io/checks.hpp"
+
+// This needs the configuration that the header above has brought in. One of the headers that it
+// includes closes a block of C declarations that it hasn't opened.
+#undef BEGIN_C_DECLS
+#undef END_C_DECLS
+#define BEGIN_C_DECLS
+#define END_C_DECLS
+extern "C" {
+#include <ompi/mca/common/ompio/common_ompio.h>
+}
+
+#include <string_view>
+
+namespace orrery::mpi::io {
+
+inline bool is_ompio(MPI_File file) {
+  const char* name = file->f_io_selected_component.v2_0_0.io_version.mca_component_name;
+  return std::string_view(name) == "ompio";
+}
+
+inline ompio_file_t& state_of(MPI_File file) {
+  return reinterpret_cast<mca_common_ompio_data_t*>(file->f_io_selected_data)->ompio_fh;
+}
+
+}  // namespace orrery::mpi::io
