@@ -16,15 +16,19 @@ std::string scrape(const wire::NetworkAddress& address) {
 }
 
 TEST(Metrics, EachMachineOfAHostServesAtThePortPlusItsNumber) {
-  // Machine 0 finds its port taken, which must not harm the job.
-  wire::NetworkAddress first;
-  wire::NetworkAddress second;
+  // Machine 0 finds its port taken, which must not harm the job. Both ports lie below those that
+  // the kernel hands out, as any connection could take the second before the agent listens there.
+  wire::NetworkAddress first = bootstrap::loopback_address();
+  wire::NetworkAddress second = first;
   Descriptor taken;
-  do {
-    taken = transport::listen_at(bootstrap::loopback_address()).value();
-    first = second = transport::local_address(taken).value();
-    ++second.port;
-  } while (!transport::listen_at(second));
+  for (first.port = 30000; first.port < 32000; first.port += 2) {
+    second.port = first.port + 1;
+    auto listener = transport::listen_at(first);
+    if (!listener || !transport::listen_at(second)) continue;
+    taken = std::move(*listener);
+    break;
+  }
+  ASSERT_TRUE(taken);
 
   WaitingJob job(orrery_run("--machines 2 --metrics " + transport::to_string(first),
                             {WAITING_RANKS, "mismatch"}),
