@@ -1,3 +1,5 @@
+#include <csignal>
+
 #include "cli/commands.hpp"
 #include "cli/trace/perfetto.hpp"
 #include "cli/wording.hpp"
@@ -36,6 +38,8 @@ int run_traced(const launch::Options& options, const std::string& file) {
   ::setenv("ORRERY_TRACE_FOLDER", folder.c_str(), 1);
   const Recording::Files before = Recording::files_in(folder);
   const int status = launch::run(options);
+  // A reader that has left must not change the job's status, or leave the folder behind.
+  std::signal(SIGPIPE, SIG_IGN);
   const bool never_ran = status != 0 && Recording::files_in(folder) == before;
   const bool merged = never_ran || merge(folder, file, before);
   if (merged && is_new && !options.machine_index) std::filesystem::remove_all(folder, error);
