@@ -179,7 +179,9 @@ void Machine::await_last_output() {
   bool waits = false;
   for (RankProcess& rank : ranks_) {
     if (!rank.may_still_print() || rank.time_to_print >= plan_.grace()) continue;
-    const Duration held_up = rank.output.take_time_held_up() + rank.errors.take_time_held_up();
+    // One printer serves both streams, so they are held up at the same time.
+    const Duration held_up =
+        std::max(rank.output.take_time_held_up(), rank.errors.take_time_held_up());
     rank.time_to_print += output_poll_interval - std::min(held_up, output_poll_interval);
     waits = true;
   }
