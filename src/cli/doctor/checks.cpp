@@ -16,9 +16,13 @@ constexpr std::uint64_t least_own_files = 19;
 constexpr std::uint64_t files_per_courier = 5;
 constexpr std::uint64_t files_per_machine = 17;  // A control stream, and eight lanes each way.
 constexpr std::uint64_t files_to_spare = 64;
-/// A rank with its keeper, and an agent with its launcher. Couriers and movers come on top.
-constexpr std::uint64_t tasks_per_rank = 2;
+/// A rank with its keeper and its porter, and an agent with its launcher. Couriers and movers come
+/// on top.
+constexpr std::uint64_t tasks_per_rank = 3;
 constexpr std::uint64_t tasks_per_machine = 8;
+constexpr std::uint64_t tasks_per_job = 4;
+/// The user's other processes count against the limit too.
+constexpr std::uint64_t tasks_to_spare = 1000;
 constexpr std::uint64_t pipe_pages_per_courier =
     2 * transport::CourierLine::pipe_bytes / page_bytes;
 /// For the PMIx server's files, and Open MPI's windows between ranks of one machine.
@@ -100,10 +104,14 @@ Diagnosis check_open_files(const HostFacts& host, const JobShape& job) {
                       needed)};
 }
 
-Diagnosis check_tasks(const HostFacts& host, const JobShape& job) {
+std::uint64_t tasks_needed(const HostFacts& host, const JobShape& job) {
   const std::uint64_t movers = has_core_for_each_rank(host, job) ? host.cores : 0;
-  const std::uint64_t needed = (tasks_per_rank + couriers_per_rank(host, job)) * ranks_here(job) +
-                               tasks_per_machine * machines_here(job) + movers;
+  return (tasks_per_rank + couriers_per_rank(host, job)) * ranks_here(job) +
+         tasks_per_machine * machines_here(job) + tasks_per_job + movers;
+}
+
+Diagnosis check_tasks(const HostFacts& host, const JobShape& job) {
+  const std::uint64_t needed = tasks_needed(host, job);
   const std::string finding =
       fmt::format("the limit is {} with threads, and the job needs about {}", host.tasks, needed);
   if (host.tasks >= needed) return {"processes", good, finding};
@@ -216,7 +224,8 @@ std::vector<Diagnosis> examine(const HostFacts& host, const JobShape& job) {
 }
 
 bool needs_trial(const HostFacts& host, const JobShape& job) {
-  return host.memory_is_limited || host.open_files < files_for_an_agent(host, job);
+  return host.memory_is_limited || host.open_files < files_for_an_agent(host, job) ||
+         host.tasks < tasks_needed(host, job) + tasks_to_spare;
 }
 
 }  // namespace orrery::cli

@@ -109,7 +109,8 @@ Diagnosis try_job(const JobShape& job) {
   const auto ran = run(machines, job.ranks_per_machine);
   if (ran) return {subject, Diagnosis::Health::good, shape + " ran under these limits"};
   return {subject, Diagnosis::Health::broken, fmt::format("{} failed: {}", shape, ran.error()),
-          "Raise `ulimit -n`, `ulimit -v` or `ulimit -d`, or run fewer ranks on each machine."};
+          "Raise `ulimit -n`, `ulimit -u`, `ulimit -v` or `ulimit -d`, or run fewer ranks on each "
+          "machine."};
 }
 
 int play_trial_rank() {
