@@ -73,6 +73,15 @@ std::optional<OutsideJob> OutsideJob::detect() {
                     .reach = find_reach()};
 }
 
+/// MPICH's launcher gives either the job's size, or only a port at which to ask for it.
+Outcome<> check_alone_under_pmi() {
+  const auto size = read_variable("PMI_SIZE");
+  if (size ? *size == "1" : !read_variable("PMI_PORT")) return {};
+  return failure(
+      "this job's launcher speaks PMI and not PMIx, so its ranks can't find each other; use "
+      "`orrery run`, Open MPI's mpirun or `srun --mpi=pmix`");
+}
+
 Outcome<Secret> find_shared_secret() {
   const auto phrase = given_phrase();
   if (!phrase) return tl::unexpected(phrase.error());

@@ -20,6 +20,9 @@ struct OutsideJob {
   static std::optional<OutsideJob> detect();
 };
 
+/// Fails if a launcher that speaks only PMI has started this process as one of several.
+Outcome<> check_alone_under_pmi();
+
 /// A secret that the job's processes agree on without a word between them, which is all that a
 /// libfabric provider gets: ORRERY_SECRET, else mpirun's random key for the job, else the user's
 /// own phrase in ~/.config/orrery/secret, which is made on first use.

@@ -114,12 +114,6 @@ Outcome<Placement> place_at_shared_agent(const OutsideJob& job, const Secret& se
   return choose_listen_address(job.reach).and_then(AgentPost::open).and_then(start);
 }
 
-/// MPICH's launcher gives either the job's size, or only a port at which to ask for it.
-bool has_peers_under_pmi() {
-  const auto size = read_variable("PMI_SIZE");
-  return size ? *size != "1" : read_variable("PMI_PORT").has_value();
-}
-
 Outcome<Placement> find_place_as_rank() {
   const auto job = OutsideJob::detect();
   if (job && job->has_pmix) {
@@ -130,12 +124,7 @@ Outcome<Placement> find_place_as_rank() {
   if (job && job->has_several_tasks) {
     return failure("the tasks of this step can't find each other; use `srun --mpi=pmix`");
   }
-  if (has_peers_under_pmi()) {
-    return failure(
-        "this job's launcher speaks PMI and not PMIx, so its ranks can't find each other; use "
-        "`orrery run`, Open MPI's mpirun or `srun --mpi=pmix`");
-  }
-  return place_alone(wire::Slot{0});
+  return check_alone_under_pmi().and_then([] { return place_alone(wire::Slot{0}); });
 }
 
 /// Among programs started by hand, those that share a secret count as one job.

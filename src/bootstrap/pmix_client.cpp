@@ -375,6 +375,9 @@ Outcome<Placement> meet(const Outcome<>& able) {
   if (!std::ranges::binary_search(*local, session.rank())) {
     return failure("PMIx doesn't list this rank among those of its machine");
   }
+  // A step of one task passes its PMIx on to all the ranks of a launcher that it runs.
+  if (const auto alone = check_alone_under_pmi(); !alone && session.job_size() == 1U)
+    return tl::unexpected(alone.error());
   const auto part = able.and_then([&] { return prepare(session, *local); });
   const auto exchanged = exchange(session, *local, part);
   if (!part || !exchanged) return tl::unexpected(part ? exchanged.error() : part.error());
