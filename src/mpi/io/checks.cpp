@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "mpi/io/data_lock.hpp"
+#include "mpi/io/shared_pointer.hpp"
 
 namespace orrery::mpi::io {
 namespace {
@@ -47,8 +48,7 @@ int checked(MPI_File file, Arguments... arguments) {
 /// For the calls that set the shared pointer, whose root would otherwise take its lock at once.
 template <auto entry, typename... Arguments>
 int checked_after_barrier(MPI_File file, Arguments... arguments) {
-  MPI_Comm comm = file->f_comm;
-  const int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module);
+  const int error = unless_harmed(file->f_comm, [&] { return await_users_of_pointer(file); });
   return error != OMPI_SUCCESS ? error : checked<entry>(file, arguments...);
 }
 

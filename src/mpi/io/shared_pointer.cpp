@@ -26,6 +26,10 @@ std::string_view keeper_of(MPI_File file) {
   return state.f_sharedfp_data == nullptr ? "" : state.f_sharedfp_component->mca_component_name;
 }
 
+bool has_known_keeper(MPI_File file) {
+  return keeper_of(file) == "sm" || keeper_of(file) == "lockedfile";
+}
+
 Position advance_in_side_file(int descriptor, MPI_Offset bytes, MPI_Comm comm) {
   struct flock whole {};
   whole.l_type = F_WRLCK;
@@ -87,7 +91,7 @@ int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pa
 }  // namespace
 
 void take_over_shared_pointer(MPI_File file) {
-  if (keeper_of(file) != "sm" && keeper_of(file) != "lockedfile") return;
+  if (!has_known_keeper(file)) return;
   Table& table = file->f_io_selected_module.v2_0_0;
   table.io_module_file_read_shared = access<&Table::io_module_file_read_at>;
   table.io_module_file_write_shared = access<&Table::io_module_file_write_at>;
@@ -95,6 +99,14 @@ void take_over_shared_pointer(MPI_File file) {
   table.io_module_file_iwrite_shared = access<&Table::io_module_file_iwrite_at>;
   table.io_module_file_get_position_shared = get_position;
   own_set_view = std::exchange(table.io_module_file_set_view, set_view);
+}
+
+/// The state has a duplicate. The communicator in the handle is the program's own, on which another
+/// thread may be in a collective.
+int await_users_of_pointer(MPI_File file) {
+  if (!has_known_keeper(file)) return OMPI_SUCCESS;
+  MPI_Comm comm = state_of(file).f_comm;
+  return comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module);
 }
 
 }  // namespace orrery::mpi::io

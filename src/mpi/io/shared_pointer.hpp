@@ -12,4 +12,7 @@ namespace orrery::mpi::io {
 /// It leaves the calls alone if the program has chosen components that keep no such pointer.
 void take_over_shared_pointer(MPI_File file);
 
+/// A barrier among the members, if the file has such a pointer.
+int await_users_of_pointer(MPI_File file);
+
 }  // namespace orrery::mpi::io
