@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "mpi/osc/roster.hpp"
+#include "mpi/told_loss.hpp"
+
 namespace orrery::mpi::osc {
 
 WindowRequest* WindowRequest::make(MPI_Win window) {
@@ -20,6 +23,8 @@ WindowRequest* WindowRequest::make(MPI_Win window) {
 }
 
 void WindowRequest::complete() {
+  const bool is_freed = owners_ == 1;
+  if (error == error_of_loss && !is_freed) window_has_told_of_loss = true;
   req_status.MPI_ERROR = error;
   ompi_request_complete(this, true);
   let_go();

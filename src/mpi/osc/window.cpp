@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mpi/told_loss.hpp"
+
 namespace orrery::mpi::osc {
 
 Window::Window(Service& service, Roster roster, void* base, int flavor)
@@ -143,7 +145,9 @@ void Window::lose(int rank, const char* reason) {
 }
 
 int Window::outcome(int error) {
-  if (error == error_of_loss && !std::exchange(has_explained_, true)) {
+  if (error != error_of_loss) return error;
+  window_has_told_of_loss = true;
+  if (!std::exchange(has_explained_, true)) {
     opal_output(0, "orrery: a window has lost %s",
                 first_loss_.empty() ? "one of its ranks" : first_loss_.c_str());
   }

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "mpi/pml/messenger.hpp"
+#include "mpi/told_loss.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
@@ -82,7 +83,7 @@ int fence(opal_list_t* ranks, int collect, opal_pmix_op_cbfunc_t done, void* con
   if (!is_finalizing()) return launchers_fence(ranks, collect, done, context);
   has_met = true;
   const bool told = Messenger::instance->failures() > 0;
-  has_untold_loss = !meet_all_ranks() && !told;
+  has_untold_loss = !meet_all_ranks() && !told && !window_has_told_of_loss;
   while (Messenger::instance->wind_down()) idle();
   if (told) forget_failed_communicators();
   done(OPAL_SUCCESS, context);

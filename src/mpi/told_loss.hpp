@@ -1,0 +1,10 @@
+#pragma once
+
+#include <atomic>
+
+namespace orrery::mpi {
+
+/// Whether a window's call or request has failed for a loss. MPI_Finalize then doesn't.
+inline std::atomic<bool> window_has_told_of_loss = false;
+
+}  // namespace orrery::mpi
