@@ -12,6 +12,10 @@ namespace {
 /// A program can't match a negative tag, and no collective has this one.
 constexpr int tag = -4;
 
+/// The agents may notice a return later than Open MPI's transports do. This counts from the call,
+/// so an error still comes within 5 s of the later of that and the fault.
+constexpr std::chrono::seconds patience_for_returns{3};
+
 /// An abandoned collective may still use its buffer and its communicator, so both stay for good.
 void abandon(std::vector<std::byte> buffer, MPI_Comm comm) {
   static std::mutex mutex;
@@ -27,19 +31,35 @@ bool has_ended(MPI_Request request) {
 
 }  // namespace
 
-Conference::Conference(Service* service, Lookout* lookout, MPI_Comm comm)
-    : service_(service), lookout_(lookout), comm_(comm) {
+Conference::Conference(Service* service, Lookout* lookout, MPI_Comm comm,
+                       std::chrono::steady_clock::time_point called_at)
+    : service_(service),
+      lookout_(lookout),
+      comm_(comm),
+      patient_until_(called_at + patience_for_returns) {
   for (int rank = 0; rank < ompi_comm_size(comm); ++rank) {
     members_.push_back(
         std::bit_cast<ProcessName>(ompi_group_get_proc_name(comm->c_local_group, rank)));
   }
 }
 
+Lookout::Presence Conference::presence() const {
+  return lookout_ != nullptr ? lookout_->worst_of(members_) : Lookout::Presence::here;
+}
+
 bool Conference::has_lost_one() const {
-  if (lookout_ != nullptr && lookout_->misses_any(members_)) return true;
+  const bool is_patient = std::chrono::steady_clock::now() < patient_until_;
+  if (presence() > (is_patient ? Lookout::Presence::missing : Lookout::Presence::here)) return true;
   if (service_ == nullptr) return false;
   const Service::Lock held = service_->lock();
   return service_->has_lost_any(members_);
+}
+
+int Conference::await_returns() const {
+  for (; presence() != Lookout::Presence::here; opal_progress()) {
+    if (has_lost_one()) return error_of_loss;
+  }
+  return MPI_SUCCESS;
 }
 
 /// Goes on after an error, so that the members stay in step.

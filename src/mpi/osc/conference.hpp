@@ -8,6 +8,7 @@
 // which they start, and a pending MPI_Comm_idup starts some at any time.
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "mpi/osc/lookout.hpp"
@@ -19,11 +20,13 @@ namespace orrery::mpi::osc {
 class Conference {
  public:
   /// Either may be null, and then sees no loss.
-  Conference(Service* service, Lookout* lookout, MPI_Comm comm);
+  Conference(Service* service, Lookout* lookout, MPI_Comm comm,
+             std::chrono::steady_clock::time_point called_at);
 
   [[nodiscard]] const std::vector<ProcessName>& members() const { return members_; }
   [[nodiscard]] int own_rank() const { return ompi_comm_rank(comm_); }
-  [[nodiscard]] bool has_lost_one() const;
+  /// Waits until the agent can reach every member, and fails if one is lost first.
+  [[nodiscard]] int await_returns() const;
 
   // These leave their results alone if they fail.
 
@@ -34,6 +37,8 @@ class Conference {
   [[nodiscard]] int agree(int own_error) const;
 
  private:
+  [[nodiscard]] Lookout::Presence presence() const;
+  [[nodiscard]] bool has_lost_one() const;
   /// Sends this member's part to each of the others, and receives theirs beside it.
   int start_trade(std::byte* parts, std::size_t length, std::vector<MPI_Request>& requests) const;
   /// Returns false if a member is lost first.
@@ -42,6 +47,7 @@ class Conference {
   Service* service_;
   Lookout* lookout_;
   MPI_Comm comm_;
+  std::chrono::steady_clock::time_point patient_until_;
   std::vector<ProcessName> members_;
 };
 

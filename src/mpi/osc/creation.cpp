@@ -98,13 +98,15 @@ int open_window(Service& service, const std::vector<Card>& cards, const Conferen
 tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, Lookout* lookout,
                                                          MPI_Comm comm, Wish& wish) {
   auto module = std::make_unique<Module>();
-  const Conference conference(service, lookout, comm);
+  const Conference conference(service, lookout, comm, wish.made_at);
   std::vector<Card> cards;
   int error = gather_cards(conference, prepare(service, *module, wish), cards);
   if (wish.flavor == MPI_WIN_FLAVOR_SHARED) {
     error = share_memory(conference, cards, error, *module);
     if (error == MPI_SUCCESS) wish.base = module->shared_parts[conference.own_rank()].start;
   }
+  // The exchange's losses are final, so it must not meet a member that the agent still misses.
+  if (error == MPI_SUCCESS) error = conference.await_returns();
   if (error == MPI_SUCCESS) error = open_window(*service, cards, conference, wish, *module);
   // Nobody sends a record before all have the window.
   error = conference.agree(error);

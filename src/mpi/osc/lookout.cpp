@@ -51,12 +51,16 @@ void Lookout::meet_the_world() {
   take_events();
 }
 
-bool Lookout::misses_any(std::span<const ProcessName> names) {
+Lookout::Presence Lookout::worst_of(std::span<const ProcessName> names) {
   const std::scoped_lock held(mutex_);
-  if (!world_) return false;
-  take_events();
-  return !missing_.empty() &&
-         std::ranges::any_of(names, [&](ProcessName name) { return missing_.contains(name); });
+  if (world_) take_events();
+  Presence worst = Presence::here;
+  if (absent_.empty()) return worst;
+  for (const ProcessName name : names) {
+    const auto found = absent_.find(name);
+    if (found != absent_.end()) worst = std::max(worst, found->second);
+  }
+  return worst;
 }
 
 void Lookout::take_events() {
@@ -65,9 +69,10 @@ void Lookout::take_events() {
     const Rank rank = world_->rank_of(*event);
     if (rank == no_rank) continue;
     if (event->change == PeerChange::lost) {
-      missing_.insert(names_[rank.value]);
+      const bool died = event->cause == Cause::peer_died;
+      absent_[names_[rank.value]] = died ? Presence::dead : Presence::missing;
     } else {
-      missing_.erase(names_[rank.value]);
+      absent_.erase(names_[rank.value]);
     }
   }
   if (!watch_.valid() || watch_.test()) watch_ = world_->receive(any_source, any_tag, {});

@@ -6,9 +6,9 @@
 // nothing.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "mpi/osc/service.hpp"
 
@@ -21,7 +21,10 @@ class Lookout {
   /// After that exchange.
   void meet_the_world();
 
-  [[nodiscard]] bool misses_any(std::span<const ProcessName> names);
+  /// From best to worst. One that is missing may return.
+  enum class Presence : std::uint8_t { here, missing, dead };
+
+  [[nodiscard]] Presence worst_of(std::span<const ProcessName> names);
 
  private:
   explicit Lookout(Endpoint endpoint) : endpoint_(std::move(endpoint)) {}
@@ -31,7 +34,7 @@ class Lookout {
   Endpoint endpoint_;
   std::optional<Group> world_;
   std::vector<ProcessName> names_;  ///< By rank in that group.
-  std::set<ProcessName> missing_;
+  std::map<ProcessName, Presence> absent_;
   /// A wildcard that nothing matches, which makes the agent watch every machine.
   Request watch_;
 };

@@ -30,6 +30,7 @@ struct Wish {
   int unit;
   int flavor;
   bool wants_own_pages;
+  std::chrono::steady_clock::time_point made_at = std::chrono::steady_clock::now();
 };
 
 /// Collective. It fails at every member if it does at one, as for a null `service`. Sets
