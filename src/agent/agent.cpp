@@ -368,9 +368,16 @@ void Agent::hear_owner(std::uint32_t events) {
   if (TEMP_FAILURE_RETRY(::poll(&hangup, 1, 0)) == 0) finish();
 }
 
+/// A rank may close a further endpoint at any time, so only the death of one is news.
 void Agent::note_departure(wire::PeerId endpoint) {
-  if (!owner_ || !engine_.directory().is_rank(endpoint)) return;
-  const wire::Departure news{Clock::now(), endpoint.slot};
+  if (!owner_) return;
+  wire::Departure news{Clock::now(), endpoint.slot};
+  if (!engine_.directory().is_rank(endpoint)) {
+    const core::Endpoint* further = engine_.endpoints().in(endpoint.slot);
+    if (further == nullptr || further->alive) return;
+    news.slot = wire::no_slot;
+    news.launched_as = further->owner.rank;
+  }
   transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT);
 }
 

@@ -49,6 +49,17 @@ Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
   return spawn(process);
 }
 
+/// A process may have several further endpoints, and the first that is found dead counts.
+void note(const wire::Departure& departure, AgentNews& news) {
+  constexpr Duration longest_between_endpoints = 1s;
+  if (departure.slot != wire::no_slot) {
+    news.departures.try_emplace(departure.slot.value, departure.at);
+    return;
+  }
+  Instant& death = news.deaths.try_emplace(departure.launched_as, departure.at).first->second;
+  if (departure.at - death > longest_between_endpoints) death = departure.at;
+}
+
 }  // namespace
 
 Outcome<AgentPost> AgentPost::open(const wire::NetworkAddress& address) {
@@ -76,8 +87,7 @@ bool OwnedAgent::hear(AgentNews& news) const {
     if (length == sizeof(wire::JobBeginning)) {
       news.job_began_at = std::min(news.job_began_at, take<wire::JobBeginning>(packet)->at);
     } else if (length == sizeof(wire::Departure)) {
-      const auto departure = take<wire::Departure>(packet);
-      news.departures.try_emplace(departure->slot.value, departure->at);
+      note(take<wire::Departure>(packet).value(), news);
     } else if (length == sizeof(wire::JobEnding)) {
       news.ending = take<wire::JobEnding>(packet);
     } else if (length == sizeof(wire::Rejoin)) {

@@ -43,6 +43,8 @@ struct AgentStart {
 struct AgentNews {
   Instant job_began_at;
   std::map<std::uint16_t, Instant> departures;  ///< By slot.
+  /// By rank, for the latest of its processes that has died with a further endpoint.
+  std::map<Rank, Instant> deaths;
   std::optional<wire::JobEnding> ending;
   std::vector<wire::MachineId> rejoined;
   wire::StopOrder stop;

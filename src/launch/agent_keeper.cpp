@@ -55,15 +55,23 @@ std::optional<wire::JobEnding> AgentKeeper::bury() {
   return std::exchange(news_.ending, std::nullopt);
 }
 
-std::optional<Instant> AgentKeeper::departure_of(wire::Slot slot) {
+std::optional<Instant> AgentKeeper::departure_of(wire::Slot slot, Rank rank, Instant earliest) {
   agent_.hear(news_);
-  const auto found = news_.departures.find(slot.value);
-  return found != news_.departures.end() ? std::optional(found->second) : std::nullopt;
+  std::optional<Instant> first;
+  const auto consider = [&](const auto& times, auto key) {
+    const auto found = times.find(key);
+    if (found == times.end() || found->second < earliest) return;
+    first = std::min(first.value_or(found->second), found->second);
+  };
+  consider(news_.departures, slot.value);
+  consider(news_.deaths, rank);
+  return first;
 }
 
-void AgentKeeper::forget_departure(wire::Slot slot) {
+void AgentKeeper::forget_departure(wire::Slot slot, Rank rank) {
   agent_.hear(news_);
   news_.departures.erase(slot.value);
+  news_.deaths.erase(rank);
 }
 
 void AgentKeeper::tell(const wire::RankExit& exit) {

@@ -21,9 +21,10 @@ class AgentKeeper {
   /// The agent's process has been reaped. Returns what it knew of the job's end, if it saw that.
   std::optional<wire::JobEnding> bury();
 
-  /// When the rank's latest process began to leave the job, or was found dead.
-  std::optional<Instant> departure_of(wire::Slot slot);
-  void forget_departure(wire::Slot slot);
+  /// When the rank's latest process began to leave the job, or was found dead, unless that was
+  /// before `earliest`.
+  std::optional<Instant> departure_of(wire::Slot slot, Rank rank, Instant earliest);
+  void forget_departure(wire::Slot slot, Rank rank);
   /// The machines whose start of the meeting has been found replaced since the last call.
   std::vector<wire::MachineId> take_rejoined() { return std::exchange(news_.rejoined, {}); }
 

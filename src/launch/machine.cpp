@@ -111,7 +111,7 @@ void Machine::start_rank(RankProcess& rank) {
   if (printer_.backlog() > backlog_limit) {
     return loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
   }
-  agent_.forget_departure(rank.slot);
+  agent_.forget_departure(rank.slot, rank.rank);
   const auto output = rank.output.open();
   const auto errors = rank.errors.open();
   if (!output || !errors) return fail({.reason = output ? errors.error() : output.error()});
@@ -243,9 +243,8 @@ Failure Machine::failure_of(const RankProcess& rank, const Ending& ending) {
                   fmt::format("rank {} on machine {} {}", rank.rank.value, place_.id.value,
                               ending.clean() ? "left without MPI_Finalize" : ending.describe()),
                   rank.ended_at};
-  const auto departure = agent_.departure_of(rank.slot);
-  if (departure && failure.at - *departure <= exit_patience)
-    failure.at = std::min(failure.at, *departure);
+  const auto departure = agent_.departure_of(rank.slot, rank.rank, failure.at - exit_patience);
+  if (departure) failure.at = std::min(failure.at, *departure);
   return failure;
 }
 

@@ -78,7 +78,7 @@ void Machine::stop_for(const Failure& failure) {
   cause_of_stop_ = failure.reason;
   if (clock_.is_suspended()) resume();
   for (RankProcess& rank : ranks_) {
-    const auto departure = agent_.departure_of(rank.slot);
+    const auto departure = agent_.departure_of(rank.slot, rank.rank, Clock::now() - exit_patience);
     const Duration wait = departure ? *departure + exit_patience - Clock::now() : 0s;
     if (rank.process == 0 || wait <= 0s) {
       end_after_last_words(rank);

@@ -90,8 +90,9 @@ struct JobBeginning {
 /// From the agent, before any peer can learn of it: a rank has begun to leave, or has died.
 struct Departure {
   Instant at;
-  Slot slot;
-  std::array<std::uint8_t, 6> unused{};
+  Slot slot;  ///< `no_slot` if a further endpoint has died, as those of an MPI rank do.
+  std::array<std::uint8_t, 2> unused{};
+  Rank launched_as = no_rank;  ///< Of that endpoint's process.
 };
 
 /// From an agent whose launcher came to the meeting: that machine's start of the meeting has been
