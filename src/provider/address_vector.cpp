@@ -42,7 +42,10 @@ AddressVector::AddressVector(Domain& domain, void* context)
 }
 
 void AddressVector::attach(Peers& peers) {
-  peers.append(addresses_);
+  peers.meet(addresses_);
+  for (fi_addr_t position = 0; position < addresses_.size(); ++position) {
+    peers.place(position, addresses_[position]);
+  }
   attached_.push_back(&peers);
 }
 
@@ -56,18 +59,28 @@ int AddressVector::insert(const void* addresses, std::size_t count, fi_addr_t* p
   if ((flags & ~(FI_MORE | FI_SYNC_ERR)) != 0) return -FI_EBADFLAGS;
   const Domain::Lock held = domain_->lock();
   const std::span added{static_cast<const Address*>(addresses), count};
-  const fi_addr_t first = addresses_.size();
-  addresses_.insert(addresses_.end(), added.begin(), added.end());
-  for (Peers* peers : attached_) peers->append(added);
+  for (Peers* peers : attached_) peers->meet(added);
 
   int accepted = 0;
   for (std::size_t index = 0; index < count; ++index) {
-    const bool good = attached_.empty() || attached_.front()->rank_of(first + index) != no_rank;
-    if (positions != nullptr) positions[index] = good ? first + index : FI_ADDR_NOTAVAIL;
+    const bool good = attached_.empty() || attached_.front()->knows(added[index]);
+    const fi_addr_t position = good ? place(added[index]) : FI_ADDR_NOTAVAIL;
+    if (positions != nullptr) positions[index] = position;
     if ((flags & FI_SYNC_ERR) != 0) static_cast<int*>(context)[index] = good ? 0 : FI_EINVAL;
     accepted += good ? 1 : 0;
   }
   return accepted;
+}
+
+fi_addr_t AddressVector::place(const Address& address) {
+  if (vacant_.empty()) {
+    vacant_.insert(addresses_.size());
+    addresses_.emplace_back();
+  }
+  const fi_addr_t position = vacant_.extract(vacant_.begin()).value();
+  addresses_[position] = address;
+  for (Peers* peers : attached_) peers->place(position, address);
+  return position;
 }
 
 int AddressVector::remove(const fi_addr_t* positions, std::size_t count, std::uint64_t flags) {
@@ -76,6 +89,7 @@ int AddressVector::remove(const fi_addr_t* positions, std::size_t count, std::ui
   for (const fi_addr_t position : std::span{positions, count}) {
     if (position >= addresses_.size()) return -FI_EINVAL;
     addresses_[position] = {};
+    vacant_.insert(position);
     for (Peers* peers : attached_) peers->remove(position);
   }
   return 0;

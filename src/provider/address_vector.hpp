@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "provider/domain.hpp"
@@ -7,7 +8,8 @@
 
 namespace orrery::provider {
 
-/// A list of addresses. An `fi_addr_t` is a position in it, which is never given out again.
+/// A list of addresses. An `fi_addr_t` is a position in it. As fi_av(3) prescribes, an address
+/// gets the lowest one that is vacant, and one that is refused gets none.
 class AddressVector : public Object<fid_av> {
  public:
   AddressVector(Domain& domain, void* context);
@@ -21,9 +23,11 @@ class AddressVector : public Object<fid_av> {
              void* context);
   int remove(const fi_addr_t* positions, std::size_t count, std::uint64_t flags);
   int look_up(fi_addr_t position, void* address, std::size_t* length);
+  fi_addr_t place(const Address& address);
 
   Dependency<Domain> domain_;
   std::vector<Address> addresses_;  ///< All zeros where one was removed.
+  std::set<fi_addr_t> vacant_;      ///< Those positions.
   std::vector<Peers*> attached_;
 };
 

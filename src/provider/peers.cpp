@@ -16,7 +16,7 @@ bool is_loss_of_peer(Cause cause) {
 
 }  // namespace
 
-void Peers::append(std::span<const Address> addresses) {
+void Peers::meet(std::span<const Address> addresses) {
   std::vector<Address> strangers;
   for (const Address& address : addresses) {
     if (known_.emplace(address.bytes, no_rank).second) strangers.push_back(address);
@@ -25,10 +25,6 @@ void Peers::append(std::span<const Address> addresses) {
     for (const Address& address : strangers) {
       if (!try_to_meet({&address, 1})) known_.erase(address.bytes);
     }
-  }
-  for (const Address& address : addresses) {
-    const auto found = known_.find(address.bytes);
-    give_position(found != known_.end() ? found->second : no_rank);
   }
 }
 
@@ -47,11 +43,13 @@ bool Peers::try_to_meet(std::span<const Address> strangers) {
   return true;
 }
 
-void Peers::give_position(Rank rank) {
-  if (rank != no_rank && members_[rank.value].insertions++ == 0) {
-    members_[rank.value].position = ranks_.size();
-  }
-  ranks_.push_back(rank);
+void Peers::place(fi_addr_t position, const Address& address) {
+  if (position >= ranks_.size()) ranks_.resize(position + 1, no_rank);
+  const auto found = known_.find(address.bytes);
+  if (found == known_.end()) return;
+  ranks_[position] = found->second;
+  Member& member = members_[found->second.value];
+  if (member.insertions++ == 0) member.position = position;
 }
 
 void Peers::remove(fi_addr_t position) {

@@ -21,7 +21,11 @@ class Peers {
       : endpoint_(endpoint), group_(std::move(group)) {}
 
   /// An address that comes again is the same member, with all that is known of it.
-  void append(std::span<const Address> addresses);
+  void meet(std::span<const Address> addresses);
+  /// Whether the address has been met, and was not refused.
+  [[nodiscard]] bool knows(const Address& address) const { return known_.contains(address.bytes); }
+  /// The position must be vacant.
+  void place(fi_addr_t position, const Address& address);
   void remove(fi_addr_t position);
 
   /// `no_rank` for an address that was refused or removed.
@@ -57,7 +61,6 @@ class Peers {
   };
 
   bool try_to_meet(std::span<const Address> strangers);
-  void give_position(Rank rank);
   void take_events() {
     while (const auto event = endpoint_.next_event()) take(*event);
   }

@@ -88,6 +88,22 @@ TEST(Addresses, OneThatIsInsertedAgainIsTheSourceOfItsMessages) {
   }
 }
 
+TEST(Addresses, EachGetsTheLowestVacantPosition) {
+  const Party party;
+  const Party other;
+  for (const fi_addr_t expected : {0, 1, 2}) EXPECT_EQ(party.meet(party.name()), expected);
+  std::array<fi_addr_t, 3> positions{2, 0, 2};
+  must(fi_av_remove(party.addresses.get(), positions.data(), 3, 0));
+  const std::array names{other.name(), Name{'x'}, party.name()};
+  EXPECT_EQ(fi_av_insert(party.addresses.get(), names.data(), 3, positions.data(), 0, {}), 2);
+  EXPECT_EQ(positions, (std::array<fi_addr_t, 3>{0, FI_ADDR_NOTAVAIL, 2}));
+  EXPECT_EQ(party.meet(party.name()), 3U);
+
+  must(fi_inject(other, nullptr, 0, other.meet(party.name())));
+  must(fi_recv(party, nullptr, 0, {}, FI_ADDR_UNSPEC, {}));
+  EXPECT_EQ(party.next().source, 0U);
+}
+
 TEST(Addresses, ABadOneSpoilsOnlyItself) {
   const Party party;
   const std::array names{Name{'x'}, party.name()};
