@@ -620,6 +620,13 @@ class RankRules(Timeline):
             ):
                 self.flag("delivery", "a rank that left was reported lost", e, left)
 
+    def reported(self, s, by):
+        """Whether a flush had told of the loss of that send's peer, so that a later one has nothing to tell."""
+        return any(
+            y.cause in LOSSES and y.source == s.peer and s.aux < y.post and y.done < by
+            for y in self.flushes[s.life]
+        )
+
     def blocking(self):
         """A flush or a leave may wait for a live peer's receive. Otherwise its 5 s run from the first fault."""
         for x in self.of[WITHDRAW]:
@@ -691,7 +698,10 @@ class RankRules(Timeline):
                 ):
                     continue
                 if x.kind == FLUSH and not any(
-                    s.post > f["applied"] and self.touches(f, s.rank, s.peer) for s in covered
+                    s.post > f["applied"]
+                    and self.touches(f, s.rank, s.peer)
+                    and (x.done or not self.reported(s, x.post))
+                    for s in covered
                 ):
                     continue
                 if not any(self.touches(f, x.rank, p) for p in self.ranks):

@@ -48,6 +48,14 @@ def free_port():
         return probe.getsockname()[1]
 
 
+def signal_marked(processes, mark, what):
+    """Only those with the mark in their environment are ours, since ids are used again."""
+    for process in processes:
+        with contextlib.suppress(OSError):
+            if mark.encode() in Path(f"/proc/{process}/environ").read_bytes():
+                os.kill(process, what)
+
+
 class Process:
     def __init__(self, command, environment):
         self.log = Path(tempfile.mkstemp(dir=".")[1])
@@ -215,17 +223,16 @@ def profiles(b):
 
 @trial("D4")
 def example(b):
-    answers = []
+    answers, mark = [], secrets.token_hex(8)
     for folder in "calm", "stormy":
         os.mkdir(folder)
-        job = b.run(f"{b.build}/examples/checkpoint {folder}", 2, 2, "-v --on-failure restart")
+        program = f"{b.build}/examples/checkpoint {folder}"
+        job = b.run(program, 2, 2, "-v --on-failure restart", MARK=mark)
         if folder == "stormy":
             names = "the agent of machine 1", "rank 2", "rank 3"
             victims = [int(job.says(rf"{name} is process (\d+)")[1]) for name in names]
             until(lambda: len(os.listdir("stormy")) > 4, "checkpoints")
-            for victim in victims:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(victim, signal.SIGKILL)
+            signal_marked(victims, mark, signal.SIGKILL)
         answers.append(re.findall("the answer is .*", job.ends_well())[-1:])
     must(answers[0] and answers[0] == answers[1], f"the answers were {answers}")
 
@@ -240,11 +247,9 @@ def late_transfers(b):
         for process in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
                 if (process / "comm").read_text() == "orrery-agent\n":
-                    agents += [int(process.name)] * (mark.encode() in (process / "environ").read_bytes())
+                    agents.append(int(process.name))
         for what, pause in (signal.SIGSTOP, 0.6), (signal.SIGCONT, 0.1):
-            for agent in agents:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(agent, what)
+            signal_marked(agents, mark, what)
             time.sleep(pause)
     must(job.status() != 0 and re.search("late transfers +[1-9]", job.said()), job.said())
 

@@ -74,6 +74,7 @@ static void cancel(void) {
     MPI_Request sends[3];
     MPI_Status status;
     int cancelled = 0, count = 0;
+    MPI_Barrier(MPI_COMM_WORLD);  // Or the last round's final message could still be unmatched.
     if (self == 0) {
       for (int n = 0; n < 3; ++n) {
         MPI_Issend(out, length + n, MPI_CHAR, 1, 1, MPI_COMM_WORLD, &sends[n]);
