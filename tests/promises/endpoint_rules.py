@@ -179,7 +179,10 @@ class EndpointRules(Timeline):
             self.flag("order", "silent hole", r, s, hole)
 
     def successor_came(self, hole, r):
-        return not hole.ok and hole.post < min(b.post for b in self.of[BORN] if b.life == r.life)
+        """A send may also have succeeded to a process that was killed before it had recorded its birth."""
+        return (not hole.ok or hole.theirs not in self.born) and hole.post < min(
+            b.post for b in self.of[BORN] if b.life == r.life
+        )
 
     def receive_order(self):
         """No message passes a receive that was posted earlier, fits it, and was seen unmatched afterwards."""
