@@ -7,6 +7,7 @@
 #include <cstring>
 #include <thread>
 
+#include "mpi/osc/lookout.hpp"
 #include "mpi/osc/window.hpp"
 
 namespace orrery::mpi::osc {
@@ -27,10 +28,10 @@ bool has_one_core() {
 
 }  // namespace
 
-Result<std::unique_ptr<Service>> Service::start(bool patient) {
+Result<std::unique_ptr<Service>> Service::start(bool patient, Lookout* lookout) {
   auto exchange = Exchange::open(patient);
   if (!exchange) return tl::unexpected(exchange.error());
-  std::unique_ptr<Service> service(new Service(std::move(*exchange)));
+  std::unique_ptr<Service> service(new Service(std::move(*exchange), lookout));
   if (const int error = service->start_thread()) {
     return tl::unexpected(
         Error{.operation = Operation::join,
@@ -68,6 +69,7 @@ int Service::start_thread() {
 void Service::serve() {
   const bool gives_way = has_one_core();
   while (!stopping_) {
+    if (lookout_ != nullptr) lookout_->tell_of_cuts();
     if (gives_way && called_.exchange(false, std::memory_order_relaxed)) {
       std::this_thread::sleep_for(nap);
       continue;
@@ -130,7 +132,11 @@ void Service::take(Peer from, std::span<const char> parcel) {
 }
 
 void Service::lose(Peer peer, Cause cause) {
-  if (const auto name = names_.find(peer); name != names_.end()) lost_.insert(name->second);
+  if (const auto name = names_.find(peer); name != names_.end()) {
+    lost_.insert(name->second);
+    const bool is_seen_by_all = cause == Cause::peer_died || cause == Cause::peer_left;
+    if (lookout_ != nullptr && !is_seen_by_all) lookout_->note_cut(name->second);
+  }
   for (const auto& [number, window] : windows_) window->lose(peer, cause);
 }
 

@@ -17,6 +17,7 @@
 
 namespace orrery::mpi::osc {
 
+class Lookout;
 class Window;
 
 /// Open MPI's name for a process.
@@ -26,8 +27,8 @@ class Service final : private Exchange::Listener {
  public:
   using Lock = std::unique_lock<std::mutex>;
 
-  /// `patient` is as for the exchange.
-  static Result<std::unique_ptr<Service>> start(bool patient);
+  /// `patient` is as for the exchange. A lookout, if there is one, must outlive the service.
+  static Result<std::unique_ptr<Service>> start(bool patient, Lookout* lookout);
   /// Leaves, once everything has been sent.
   ~Service();
 
@@ -55,7 +56,8 @@ class Service final : private Exchange::Listener {
   [[nodiscard]] bool has_lost_any(std::span<const ProcessName> names) const;
 
  private:
-  explicit Service(Exchange exchange) : exchange_(std::move(exchange)) {}
+  Service(Exchange exchange, Lookout* lookout)
+      : exchange_(std::move(exchange)), lookout_(lookout) {}
 
   int start_thread();
   void serve();
@@ -65,6 +67,7 @@ class Service final : private Exchange::Listener {
 
   std::mutex mutex_;
   Exchange exchange_;
+  Lookout* lookout_;
   std::map<WindowNumber, Window*> windows_;
   std::set<WindowNumber> contended_;  ///< Their locks have waiters, whose patience may run out.
   std::map<Peer, ProcessName> names_;
