@@ -10,11 +10,12 @@ mpicc.openmpi -O1 -w -rdynamic "$here/locks.c" -o "$work/locks" || cannot "locks
 # try MACHINES LOCKS CALL: prints what rank 0 said.
 try() {
   echo "$3 with locks $2: $(OMPI_MCA_fs_ufs_lock_algorithm=$2 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery \
-    --on-failure continue --machines "$1" --ranks-per-machine 1 -- "$work/locks" "$work/file-$2-$3" "$3" < /dev/null 2> /dev/null)"
+    --on-failure continue --machines "$1" --ranks-per-machine 1 -- "$work/locks" "$work/file-$2-$3" "$3" < /dev/null 2> "$work/errors-$2-$3")"
 }
 for each in "2 write" "2 read" "2 iwrite" "2 all" "3 write" "1 shared" "1 view"; do try 2 $each > "$work/stopped-$each" & done
 try 3 2 slow > "$work/slow"
 wait
+(cd "$work" && grep . errors-*)
 cat "$work"/stopped-* "$work/slow"
 late=$(cat "$work"/stopped-* | grep -cv ': failed after [0-4]\.')
 ((late == 0)) || broken "$late of 7 calls did not fail within 5 s"
