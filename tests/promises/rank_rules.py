@@ -620,6 +620,17 @@ class RankRules(Timeline):
             ):
                 self.flag("delivery", "a rank that left was reported lost", e, left)
 
+    def broken_from_outside(self, op, members):
+        """A group names nobody if another of its context has failed for a rank that it lacks."""
+        return op.source < 0 and any(
+            x.id >> 16 == op.id >> 16
+            and x.cause
+            and x.post < op.done
+            and x.source >= 0
+            and x.source not in members
+            for x in self.of[COLLECTIVE]
+        )
+
     def reported(self, s, by):
         """Whether a flush had told of the loss of that send's peer, so that a later one has nothing to tell."""
         return any(
@@ -795,6 +806,7 @@ class RankRules(Timeline):
                     elif (
                         CAUSE[op.cause] == "group_broken"
                         and not named
+                        and not self.broken_from_outside(op, members)
                         and not any(op.rank in f["ranks"] for f in faults)
                     ):
                         self.flag("failure", "a collective blamed a member without a fault", op)
