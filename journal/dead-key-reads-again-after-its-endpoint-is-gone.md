@@ -11,4 +11,6 @@ leave, so they kept the address.
 
 **Cost.** An endpoint that has exposed anything leaves 4 KB of address space behind for each 512 regions that it had at once, and no memory.
 
-**Test.** `LocalRead.AWordIsNotUsedForAnythingElseOnceItsEndpointIsGone`, and the case of this name.
+Direct reads have [since been removed](direct-read-hangs-in-a-stopped-neighbours-slow-page.md), and the words with them.
+
+**Test.** It is the case of this name.

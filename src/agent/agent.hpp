@@ -86,10 +86,6 @@ class Agent final : core::Host {
   void record(std::size_t number, const wire::LedgerLine& line) override {
     if (ledger_) ledger_->write(number, line);
   }
-  void describe(core::SessionId session, const wire::RegionReport& report) override {
-    // Where spare cores carry all the traffic, a rank loses less time by leaving its reads to them.
-    if (!cores_.are_enough()) sessions_[session].reporter.describe(report);
-  }
   void note_departure(wire::PeerId endpoint) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override {
     ++operations_;

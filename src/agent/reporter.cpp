@@ -15,8 +15,7 @@ constexpr std::size_t kept_for_reports = transport::Ring::capacity / 2;
 constexpr std::size_t batch_bytes = 8 * kibibyte;
 
 /// In the ring, only a completion with a payload is longer than a completion.
-static_assert(std::max(sizeof(wire::PeerReport), sizeof(wire::RegionReport)) <=
-              sizeof(wire::CompletionReport));
+static_assert(sizeof(wire::PeerReport) <= sizeof(wire::CompletionReport));
 
 /// Reports are edited where they lie, in the ring or the backlog.
 template <typename Edit>
@@ -56,10 +55,6 @@ void Reporter::complete(wire::CompletionReport report, ByteView payload) {
 
 void Reporter::announce(const wire::PeerReport& report) {
   write_in_order(report);
-}
-
-void Reporter::describe(const wire::RegionReport& report) {
-  if (backlog_.empty()) write(report);
 }
 
 std::optional<Instant> Reporter::next_visit(Instant now) const {

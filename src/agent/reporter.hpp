@@ -29,8 +29,6 @@ class Reporter {
 
   void complete(wire::CompletionReport report, ByteView payload);
   void announce(const wire::PeerReport& report);
-  /// Drops the report if the ring is full. The rank asks again with its next read.
-  void describe(const wire::RegionReport& report);
 
   /// Ends a round of reports, and wakes the rank if it sleeps.
   void flush(Instant now) {

@@ -191,12 +191,6 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
                    .key = command.key,
                    .source_offset = command.offset});
   } else {
-    // A read that the agent never sees would be missing from a trace.
-    if (command.wants_region != 0 && environment_.settings.cross_memory &&
-        !environment_.tracer.recording()) {
-      regions_.describe(endpoint, command.peer, directory_.find(command.peer)->incarnation,
-                        command.key);
-    }
     outbox_.access(endpoint, command, proposal);
   }
   return true;

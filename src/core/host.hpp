@@ -53,8 +53,6 @@ class Host {
   virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
   /// For the library alone, which judges a later agent's reports by it.
   virtual void acquaint(SessionId /*session*/, const wire::PeerReport& /*report*/) {}
-  /// A hint, which the host may drop. If it doesn't, it keeps its place among the reports.
-  virtual void describe(SessionId /*session*/, const wire::RegionReport& /*report*/) {}
   /// The endpoint has begun to leave, or has died. No peer has been told yet.
   virtual void note_departure(wire::PeerId /*endpoint*/) {}
   /// These take effect before they return. False if the memory isn't there, or is held up.

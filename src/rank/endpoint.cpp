@@ -42,7 +42,6 @@ Region::~Region() {
 void Region::withdraw() {
   const std::shared_ptr<Session> session = std::move(session_);
   if (session == nullptr || session->inherited()) return;
-  session->revoke(key_);
   for (;; std::this_thread::yield()) {
     const auto done = call(*session, Operation::withdraw, wire::WithdrawCommand{.key = key_});
     const Cause cause = done ? Cause::none : done.error().cause;

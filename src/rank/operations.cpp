@@ -83,14 +83,11 @@ Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, Ta
 
 /// `landing` is the buffer of a read.
 Request access(GroupState& group, Operation operation, Remote place, wire::AccessCommand command,
-               Refusal refusal, ByteSpan landing = {}) {
+               Refusal refusal) {
   if (!group.has(place.owner)) refusal = {Cause::bad_rank};
   command.key = place.key;
   command.offset = place.offset;
-  const Intent intent = group.intent(operation, place.owner);
-  if (refusal || operation != Operation::read)
-    return post_unless(refusal, group.session(), intent, command);
-  return Handles::request(group.session().read(intent, command, landing));
+  return post_unless(refusal, group.session(), group.intent(operation, place.owner), command);
 }
 
 Request atomic(GroupState& group, wire::AccessMode mode, Remote target, Width width,
@@ -200,7 +197,7 @@ Request Claim::receive(Bytes buffer) && {
 Request Group::read(Remote source, Bytes buffer) const {
   return rank::access(*state_, Operation::read, source,
                       {.mode = AccessMode::read, .buffer = rank::extent_of(buffer)},
-                      rank::check_buffer(state_->session(), buffer), buffer);
+                      rank::check_buffer(state_->session(), buffer));
 }
 
 Request Group::write(Remote target, ConstBytes data) const {

@@ -122,10 +122,8 @@ bool Session::lose_agent() {
   const Lock held(lock_);
   if (phase() == Phase::closed) return false;
   attachments_.back().retire();
-  key_words_.revoke_all();
   // The agent may have died holding the reports' lock, so that is not asked for.
   read_reports();
-  local_regions_.forget_all();
   fail_unfinished(Cause::agent_lost);
   sent_in_vain_ |= std::exchange(has_sent_, false);
   phase_ = phase() == Phase::attached ? Phase::orphaned : Phase::closed;
@@ -197,7 +195,6 @@ Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {
     phase_ = Phase::closed;
     return error(Operation::leave, Cause::agent_lost);
   }
-  key_words_.revoke_all();
   // An error may name any rank of the job.
   RequestState& request = submit({Operation::leave, world_, any_source}, command, {});
   phase_ = Phase::leaving;

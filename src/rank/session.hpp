@@ -18,8 +18,6 @@
 #include "rank/flush_ledger.hpp"
 #include "rank/group_log.hpp"
 #include "rank/keeper.hpp"
-#include "rank/key_words.hpp"
-#include "rank/local_regions.hpp"
 #include "rank/peer_log.hpp"
 #include "rank/request_table.hpp"
 #include "rank/spin_lock.hpp"
@@ -121,11 +119,8 @@ class Session {
   // Regions (session_regions.cpp).
 
   Result<Key> expose(ByteSpan memory, Access access);
-  /// Stops the ranks of this machine from reading the region. The agent must be told next.
-  void revoke(Key key);
   /// Nothing can touch the region any more.
   void forget_region(Key key);
-  RequestState& read(const Intent& intent, wire::AccessCommand command, ByteSpan buffer);
 
   // Reports, and waiting for them (session_reports.cpp).
 
@@ -213,8 +208,6 @@ class Session {
     return held;
   }
   void await_room(Lock& held, std::size_t length);
-  RequestState* try_to_read_locally(const Intent& intent, wire::AccessCommand& command,
-                                    ByteSpan buffer);
 
   // The rest is called under the lock, except for the waits.
 
@@ -329,8 +322,6 @@ class Session {
   Arena& arena_;
   AllocationHolds holds_{arena_};
   const transport::MemoryMap memory_map_ = transport::MemoryMap::of_this_process();
-  KeyWords key_words_;
-  LocalRegions local_regions_;
 
   std::uint32_t sleep_ticket_ = 0;
   PeerLog peers_;

@@ -64,8 +64,6 @@ void Session::read_reports() {
       const auto report = take<wire::CompletionReport>(record);
       ORRERY_INVARIANT(report && report->unplaced <= record.size());
       take_completion(*report, record.first(report->unplaced));
-    } else if (static_cast<wire::ReportKind>(record[0]) == wire::ReportKind::region) {
-      found_memory_for([&] { local_regions_.learn(take<wire::RegionReport>(record).value()); });
     } else {
       const auto report = take<wire::PeerReport>(record);
       ORRERY_INVARIANT(report.has_value());
@@ -150,7 +148,6 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                 report.black_hole != 0, report.own_absence != 0);
   // A return implies a loss, even if none was reported.
   groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
-  local_regions_.forget_all();
   has_events_ = true;
   ++disturbances_;
 }

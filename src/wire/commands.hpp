@@ -104,7 +104,7 @@ enum class AccessMode : std::uint8_t {
 struct AccessCommand {
   CommandKind kind = CommandKind::access;
   AccessMode mode{};
-  std::uint16_t wants_region = 0;  ///< A read within a machine may ask for a RegionReport.
+  std::uint16_t unused = 0;
   RequestId request;
   PeerId peer;
   std::uint32_t unused_too = 0;
@@ -122,8 +122,6 @@ struct ExposeCommand {
   std::uint16_t unused = 0;
   RequestId request;
   Extent memory;
-  /// Where the rank will keep the key for as long as it is valid, or 0 if it won't.
-  std::uint64_t key_word = 0;
 };
 
 struct WithdrawCommand {

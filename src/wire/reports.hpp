@@ -5,7 +5,7 @@
 
 namespace orrery::wire {
 
-enum class ReportKind : std::uint8_t { completion = 1, peer, region, acquaintance, vacancy };
+enum class ReportKind : std::uint8_t { completion = 1, peer, acquaintance = 4, vacancy };
 
 struct CompletionReport {
   ReportKind kind = ReportKind::completion;
@@ -38,18 +38,6 @@ struct PeerReport {
   std::uint32_t serial = 0;
   std::uint32_t own_absence = 0;  ///< Not 0 if this endpoint's own stop or pause caused the loss.
   Incarnation incarnation;
-};
-
-/// Where a readable region of a rank of the same machine lies. It holds until the next PeerReport.
-struct RegionReport {
-  ReportKind kind = ReportKind::region;
-  std::array<std::uint8_t, 7> unused{};
-  PeerId owner;
-  std::int32_t process = 0;
-  Incarnation incarnation;
-  Key key;
-  std::uint64_t key_word = 0;  ///< As in the ExposeCommand.
-  Extent memory;
 };
 
 }  // namespace orrery::wire

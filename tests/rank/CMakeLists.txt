@@ -102,7 +102,7 @@ if(NOT ORRERY_SANITIZERS)
 endif()
 
 # Each of these leaves its job damaged, and so has one to itself.
-foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsNeedNoAgent
+foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsEndAtAWithdrawal
               LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent FurtherEndpoints FlushReports
               GroupsOfOneContext AFailureOutlives)
   conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2

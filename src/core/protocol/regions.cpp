@@ -26,7 +26,6 @@ void Regions::expose(Endpoint& owner, const wire::ExposeCommand& command) {
   regions_.emplace(key.value, Region{.owner = &owner,
                                      .memory = command.memory,
                                      .access = command.access,
-                                     .key_word = command.key_word,
                                      .request = command.request});
   ++owner.unfinished;
   waiting_.push_back(key);
@@ -71,23 +70,6 @@ tl::expected<wire::Extent, Cause> Regions::locate(const Endpoint& owner, Key key
   }
   if (!region.memory.holds(offset, length)) return tl::unexpected(Cause::out_of_bounds);
   return region.memory.part(offset, length);
-}
-
-void Regions::describe(const Endpoint& reader, wire::PeerId owner, Incarnation incarnation,
-                       Key key) const {
-  const auto found = regions_.find(key.value);
-  if (found == regions_.end()) return;
-  const Region& region = found->second;
-  if (region.owner->id != owner || region.key_word == 0 ||
-      !locate(*region.owner, key, 0, 0, Access::read)) {
-    return;
-  }
-  environment_.host.describe(*reader.session, {.owner = endpoints_.name_of(owner),
-                                               .process = region.owner->owner.process,
-                                               .incarnation = incarnation,
-                                               .key = key,
-                                               .key_word = region.key_word,
-                                               .memory = region.memory});
 }
 
 /// True if the region has stopped waiting.

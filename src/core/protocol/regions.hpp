@@ -27,8 +27,6 @@ class Regions {
   [[nodiscard]] tl::expected<wire::Extent, Cause> locate(const Endpoint& owner, Key key,
                                                          std::uint64_t offset, std::uint64_t length,
                                                          Access needed) const;
-  /// Tells a reader of this machine where the region lies, if the key lets it read there.
-  void describe(const Endpoint& reader, wire::PeerId owner, Incarnation incarnation, Key key) const;
   /// Keeps a withdrawal from returning, for as long as slices may touch the region.
   void hold(Key key) { ++regions_.at(key.value).holds; }
   void release(Key key) { --regions_.at(key.value).holds; }
@@ -49,7 +47,6 @@ class Regions {
     Endpoint* owner;
     wire::Extent memory;
     Access access;
-    std::uint64_t key_word;
     Stage stage = Stage::registering;
     bool claimed = false;
     Instant registered_at;                   ///< Once it is claimed.
