@@ -6,7 +6,7 @@
 
 **Cause.** The agent [writes such a payload before it lets the message go](bad-buffer-destroys-a-confirmed-message.md). In a holdup it can't, and let it go all the same.
 
-**Fix.** A message that arrives for a waiting receive stays with its sender, and is fetched after the holdup, so its send doesn't succeed in vain. No command is taken from a rank that is held up.
+**Fix.** A message that arrives for a waiting receive stays with its sender, and is fetched after the holdup, so its send doesn't succeed in vain. A receive that would need such a copy is not taken from a rank that is held up.
 If the copy of a kept message itself begins the holdup, it is a *trial*: the message stays in its place until the copy has ended. The receive then fails, or takes it without another copy.
 
 That left one way. An acknowledgement hands messages that were set aside to wildcards that wait already, and went on matching after a copy that was held up. Now that copy is a trial too.

@@ -1,19 +1,24 @@
-# A rank that is held up gets its errors late
+# Errors that depend on a stuck copy come late
 
-**How it showed.** A peer read a page of a rank that took 10 s to come in, and another peer died. The rank's operations on the dead one failed only when the page had come.
+**How it showed.** A page of a rank took 10 s to come in, and a peer died meanwhile. [Most errors now pass the stuck copy](slow-page-holds-back-its-ranks-errors.md). These still come only with the page:
+
+| What is late | Why |
+|---|---|
+| An operation whose own buffer is in the copy, a withdrawal of that memory, and a leave | Nothing interrupts a store, so promise 3 forbids what promise 4 demands. A stuck load could be let go under the contract's exception for late reads, which was not widened for this. |
+| The loss of a peer whose write or atomic is in the copy, and all errors that name it | The application may repair what the dead peer was writing, and the store would land on that. |
+| The loss of a peer whose message has matched and can't be placed | The message must come before the loss. It may be in a batch with the stuck one, share a page with it, or have found the ring half full. Failing its receive instead would drop a confirmed message, which a peer that resumes expects to have been kept. |
+| Matches, once an error waits for one of the rows above, and so the losses of their senders | A receive that has failed would seem to wait on while a later one takes its message. |
+| All news after the rank's own stop, if anything else waits | The stop is one event, told peer by peer. |
+| Commands behind one that must wait | They are taken in order. One waits if it is a receive that finds a kept message of over 8 KB, or if it could disturb a [trial or a postponed receive](held-up-bad-buffer-destroys-a-message.md): a receive in that context, an acknowledgement or a cancel. So do an acknowledgement that later news has made void, a leave, and all commands of a rank that stays stopped. |
+| A large transfer from a peer that leaves | It rests, and is refused only when it asks again. |
+| All errors, if the library itself places a small payload into a slow page | The application's own thread is then in the page fault. |
 
 **Found by.** A review of the simulation's checks, which had been taught to excuse it.
 
-**Cause.** In a [holdup](slow-page-of-one-rank-kills-the-agent.md) no report reaches the rank, and no command is taken from it. Promises 1 to 3 rest on those two rules.
+**Cause.** A [holdup](slow-page-of-one-rank-kills-the-agent.md) keeps back what promises 1 to 3 need kept back, and is cautious in the rows from the fourth on.
 
-**Fix.** None yet. These ways were argued, and none was built:
+**Still open.** The first two rows have no fix while the kernel can't take a copy back. The others need a holdup for each copy, with several under way in one rank, like [the late transfers](slow-page-delays-its-ranks-other-transfers.md). That was not built.
 
-| Way | Why it is not enough |
-|---|---|
-| Let every error pass | An operation whose own buffer is under the stuck write would end before that write lands. Nothing interrupts the write, so there promise 3 forbids what promise 4 demands. |
-| Let the errors pass of operations that no copy has touched | A message that has matched in the holdup can't be placed. It would be delivered after the news of its sender's loss, against promise 1. And what the rank posts meanwhile would still wait. |
-| Hold up each copy by itself, and take commands meanwhile | This would leave only the first row. But a match must then be undone when its sender is lost before the copy ends, after later messages have matched, which is [what breaks the order](held-up-bad-buffer-destroys-a-message.md). |
+**Cost.** The simulation doesn't excuse it. Such a seed of `--holdups` fails, and names this case if the error came no later than the end of the holdup allowed.
 
-**Cost.** The simulation no longer excuses it. Such a seed of `--holdups` fails, and names this case if the error came as soon as the holdup allowed.
-
-**Test.** `tests/cases/held-up-rank-gets-its-errors-late`, which is marked as open.
+**Test.** `tests/cases/held-up-rank-gets-its-errors-late`, which is marked as open, shows the first, second and sixth row.

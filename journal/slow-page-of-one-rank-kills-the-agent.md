@@ -14,6 +14,8 @@ or that it has found asleep eight times, counted for all ranks in a tick, or tha
 - Other accesses and fetches are refused with `try_again`. The asking agent puts them aside, outside its windows, and tries again at each tick. They are not kept at the target, where nothing would bound them.
 - The rank's own writes are put aside too. A message is announced without its payload, which is collected later. The rank's further commands wait.
 
+Since then, reports and commands that don't depend on the copy [have been let pass](slow-page-holds-back-its-ranks-errors.md).
+
 Making every copy asynchronous would have saved the switches of threads, but would have changed every path of the core, where this changes only what follows a holdup.
 
 **Cost.** Each copy of the control thread to or from ordinary memory takes two switches of threads, 8 us on the test host. Memory from the allocator costs nothing more, nor does a message of up to 8 KB that finds
@@ -32,5 +34,5 @@ room in its window and a rank that is looking. These are single runs on a busy h
 So a burst of thousands of small operations on ordinary memory passes its bound sooner than it did. What was refused in a holdup may wait a tick longer than that lasts.
 On the wire, a finish frame or a data frame may now carry `try_again`. What is left is in [docs/limits.md](../docs/limits.md), under "Slow memory".
 
-**Test.** `tests/cases/slow-page-of-one-rank-kills-the-agent`. `tests/core/protocol/holdups_test.cpp` holds up each kind of copy in the simulation, `ReporterTest.NoReportGoesOutInAHoldup` checks the first rule,
+**Test.** `tests/cases/slow-page-of-one-rank-kills-the-agent`. `tests/core/protocol/holdups_test.cpp` holds up each kind of copy in the simulation, `ReporterTest.NoReportThatDependsOnAHoldupGoesOutInIt` checks the first rule,
 and `conformance.*.slow_memory` runs real jobs in which every thirtieth copy sleeps.

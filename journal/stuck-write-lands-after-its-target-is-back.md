@@ -9,8 +9,8 @@
 **Fix.** An endpoint notes the machines from which a store may yet land: by a porter, or by a lane that was closed in mid-turn. While there is one, a stopped rank stays stopped, and a new link's roster leaves the rank
 out for that machine, to which it stays lost. The machine's other ranks are back at once. A long write that fails for another reason, such as a withdrawal, now ends only after its stuck slice.
 
-No command is taken from a rank that is held up, so one that stays stopped can't begin anything.
+No command is taken from a rank that stays stopped in this way, so it can't begin anything.
 
-**Cost.** The return comes when the page does. What a rank posts during its holdup starts only afterwards, even if it needs no copy.
+**Cost.** The return comes when the page does.
 
 **Test.** `StuckStore.*`, `HeldUp.ItStaysStoppedUntilAFailedAtomicHasLanded`, `simulate --holdups`, and the case of this name.

@@ -80,6 +80,13 @@ class Agent final : core::Host {
   void announce(core::SessionId session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
   }
+  void complete_after_holdup(core::SessionId session, const wire::CompletionReport& report,
+                             ByteView payload) override {
+    sessions_[session].reporter.complete_after_holdup(report, payload);
+  }
+  void announce_after_holdup(core::SessionId session, const wire::PeerReport& report) override {
+    sessions_[session].reporter.announce_after_holdup(report);
+  }
   void acquaint(core::SessionId session, const wire::PeerReport& report) override {
     announce(session, report);
   }
@@ -101,11 +108,17 @@ class Agent final : core::Host {
   bool is_held_up(core::SessionId session) override {
     return sessions_[session].copier.is_held_up();
   }
+  bool may_yet_touch(core::SessionId session, wire::Extent memory) override {
+    return sessions_[session].copier.holdup().covered().overlaps(memory);
+  }
   bool may_be_same_word(core::SessionId session, std::uint64_t address, core::SessionId other,
                         std::uint64_t other_address) override;
   bool is_exiting(core::SessionId session) override { return sessions_[session].copier.is_gone(); }
   bool has_died(core::SessionId session) override { return sessions_[session].has_died(); }
-  void release(core::SessionId session) override { sessions_[session].endpoint = nullptr; }
+  void release(core::SessionId session) override {
+    sessions_[session].endpoint = nullptr;
+    sessions_[session].reporter.keep_order();
+  }
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
     network_.send_datagram(address, datagram);
   }

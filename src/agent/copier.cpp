@@ -25,7 +25,10 @@ bool Copier::copy(wire::Extent extent, Job job) {
     found_arena_ = found_arena_ && memory_.shares_whole_arena();
     return job();
   };
-  if (!run(look_and_copy)) return false;
+  if (!run(look_and_copy)) {
+    holdup_.cover(extent);
+    return false;
+  }
   shares_arena_ |= found_arena_;
   return succeeded_;
 }
@@ -98,7 +101,10 @@ bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {
     memory_.write_all(pieces_);
     return true;
   };
-  if (!run(write_them)) return false;
+  if (!run(write_them)) {
+    for (const auto& piece : pieces) holdup_.cover({piece.address, piece.bytes.size()});
+    return false;
+  }
   buffer_.clear();
   buffer_.trim(mebibyte);
   return true;

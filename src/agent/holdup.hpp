@@ -3,6 +3,8 @@
 
 #include <atomic>
 
+#include "core/memory/extent_set.hpp"
+
 namespace orrery::agent {
 
 /// It begins and is lifted only by the control thread, so it never changes under the engine.
@@ -20,11 +22,15 @@ class Holdup {
 
   /// The control thread goes on without those that have entered.
   void begin() { on_ = true; }
+  /// Says what memory one of those is in. It counts until the holdup is lifted.
+  void cover(wire::Extent memory) { covered_.add(memory); }
+  [[nodiscard]] const core::ExtentSet& covered() const { return covered_; }
   [[nodiscard]] bool is_on() const { return on_; }
   /// True if it was on, and all have left.
   bool lift() {
     if (!on_ || threads_ > 0) return false;
     on_ = false;
+    covered_ = {};
     return true;
   }
 
@@ -32,6 +38,7 @@ class Holdup {
   std::atomic<int> threads_ = 0;
   std::atomic<int> keepers_ = 0;
   bool on_ = false;
+  core::ExtentSet covered_;
 };
 
 }  // namespace orrery::agent

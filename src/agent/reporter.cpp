@@ -29,32 +29,23 @@ void edit(std::byte* record, Edit change) {
 }  // namespace
 
 void Reporter::complete(wire::CompletionReport report, ByteView payload) {
-  if (payload.empty()) return write_in_order(report);
+  follow_holdup();
   if (payload.size() > wire::inline_limit) {
     const bool written = memory_.write(report.address, payload);
     if (written || !memory_.is_held_up()) {
       if (!written) report.cause = Cause::bad_buffer;
-      return write_in_order(report);
+      payload = {};
     }
   }
-
-  report.unplaced = static_cast<std::uint32_t>(payload.size());
-  const std::uint64_t start = writer_.position();
-  const bool has_room =
-      backlog_.empty() && writer_.backlog_below(transport::Ring::capacity - kept_for_reports);
-  if (has_room && rank_is_looking() && write(report, payload)) {
-    if (lying_start_ == lying_end_) lying_start_ = start;
-    lying_end_ = writer_.position();
-    return;
-  }
-  staged_reports_.push_back({backlog_start_ + backlog_.size(), payload.size()});
-  backlog_.append(bytes_of(report));
-  staged_.append(payload);
+  if (follow_holdup()) return offer({report, {payload.begin(), payload.end()}});
+  if (payload.empty()) return write_in_order(report);
+  if (rank_is_looking() && write_lying(report, payload)) return;
+  stage(report, payload);
   if (staged_.size() >= staged_limit) place_staged();
 }
 
 void Reporter::announce(const wire::PeerReport& report) {
-  write_in_order(report);
+  follow_holdup() ? offer({report}) : write_in_order(report);
 }
 
 std::optional<Instant> Reporter::next_visit(Instant now) const {
@@ -64,17 +55,39 @@ std::optional<Instant> Reporter::next_visit(Instant now) const {
   return std::nullopt;
 }
 
-template <typename Report>
-void Reporter::write_in_order(const Report& report) {
-  if (!backlog_.empty() || !write(report)) backlog_.append(bytes_of(report));
-}
-
 /// A round's first report goes out at once, as it may be all that the rank waits for.
 template <typename Report>
 bool Reporter::write(const Report& report, ByteView payload) {
-  if (memory_.is_held_up() || !writer_.stage(report, payload)) return false;
+  if (!writer_.stage(report, payload)) return false;
   if (!std::exchange(written_, true) || writer_.staged_bytes() >= batch_bytes) writer_.publish();
   return true;
+}
+
+void Reporter::write_in_order(const wire::CompletionReport& report) {
+  if (!backlog_.empty() || !write(report)) backlog_.append(bytes_of(report));
+}
+
+void Reporter::write_in_order(const wire::PeerReport& report) {
+  if (!backlog_.empty() || !write(report)) backlog_.append(bytes_of(report));
+}
+
+/// Leaves the payload in the ring, for the rank to place. False if there is no room for that.
+bool Reporter::write_lying(wire::CompletionReport report, ByteView payload) {
+  report.unplaced = static_cast<std::uint32_t>(payload.size());
+  const std::uint64_t start = writer_.position();
+  const bool has_room =
+      backlog_.empty() && writer_.backlog_below(transport::Ring::capacity - kept_for_reports);
+  if (!has_room || !write(report, payload)) return false;
+  if (lying_start_ == lying_end_) lying_start_ = start;
+  lying_end_ = writer_.position();
+  return true;
+}
+
+void Reporter::stage(wire::CompletionReport report, ByteView payload) {
+  report.unplaced = static_cast<std::uint32_t>(payload.size());
+  staged_reports_.push_back({backlog_start_ + backlog_.size(), payload.size()});
+  backlog_.append(bytes_of(report));
+  staged_.append(payload);
 }
 
 bool Reporter::rank_is_looking() {
@@ -85,11 +98,7 @@ bool Reporter::rank_is_looking() {
 }
 
 void Reporter::catch_up(Instant now) {
-  if (placing_ != Placing::none && !memory_.is_held_up()) {
-    // These go out before the next payloads can begin another holdup.
-    finish_placing();
-    write_backlog();
-  }
+  follow_holdup();
   if (!backlog_.empty()) {
     place_staged();
     write_backlog();
@@ -145,7 +154,8 @@ void Reporter::place_lying(Instant now) {
   }
   if (!channel_.try_lock_reports()) return;
   idle_at_ = released();
-  transport::RingReader reader(channel_.reports, std::max(*idle_at_, lying_start_));
+  lying_start_ = std::max(*idle_at_, lying_start_);
+  transport::RingReader reader(channel_.reports, lying_start_);
   // The rank can write to these records, but can only misdirect its own payloads.
   while (reader.position() < lying_end_) {
     const ByteSpan record = reader.read();
@@ -162,31 +172,30 @@ void Reporter::place(Placing placing) {
   for (std::size_t index = 0; index < pieces_.size(); ++index) {
     edit(piece_reports_[index], [&](auto& report) { pieces_[index].address = report.address; });
   }
-  placing_ = placing;
-  if (memory_.write_all(pieces_)) finish_placing();
-}
-
-/// Notes in each report how that went. In a holdup, the backlog may have grown and moved.
-void Reporter::finish_placing() {
-  const bool staged = std::exchange(placing_, Placing::none) == Placing::staged;
-  for (std::size_t index = 0; index < pieces_.size(); ++index) {
-    std::byte* record = staged ? report_of(staged_reports_[index]) : piece_reports_[index];
-    edit(record, [&](wire::CompletionReport& report) {
-      report.unplaced = 0;
-      if (!memory_.was_written(index)) report.cause = Cause::bad_buffer;
-    });
-  }
-  if (staged) {
-    staged_reports_.erase(staged_reports_.begin(), staged_reports_.begin() + std::ssize(pieces_));
-    for (const auto& piece : pieces_) staged_.drop_front(piece.bytes.size());
-  } else {
-    channel_.unlock_reports();
-    lying_start_ = lying_end_;
-    lying_since_.reset();
-    written_ = true;  // The rank may have found the lock taken, and gone to sleep.
-  }
+  memory_.write_all(pieces_) ? finish_placing(placing) : begin_holdback(placing);
   pieces_.clear();
   piece_reports_.clear();
+}
+
+void Reporter::finish_placing(Placing placing) {
+  for (std::size_t index = 0; index < pieces_.size(); ++index)
+    edit(piece_reports_[index], [&](auto& report) { note_placed(report, index); });
+  if (placing == Placing::lying) return let_go_of_ring();
+  staged_reports_.clear();
+  staged_.drop_front(staged_.size());
+}
+
+void Reporter::note_placed(wire::CompletionReport& report, std::size_t piece) const {
+  report.unplaced = 0;
+  if (!memory_.was_written(piece)) report.cause = Cause::bad_buffer;
+}
+
+/// No payload is lying any more.
+void Reporter::let_go_of_ring() {
+  channel_.unlock_reports();
+  lying_start_ = lying_end_;
+  lying_since_.reset();
+  written_ = true;  // The rank may have found the lock taken, and gone to sleep.
 }
 
 }  // namespace orrery::agent

@@ -1,11 +1,14 @@
 // Gets completions, and the small payloads that come with them, into one rank.
 #pragma once
 
+#include <deque>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "agent/copier.hpp"
 #include "base/byte_queue.hpp"
+#include "core/holdback.hpp"
 #include "transport/local/channel.hpp"
 #include "wire/reports.hpp"
 
@@ -18,7 +21,9 @@ namespace orrery::agent {
 /// When the ring is full, reports wait here until the rank's background thread has made room.
 /// There is at most one for each of the rank's requests, and `backlog_limit` bounds the rest.
 ///
-/// They also wait while the rank's memory is held up, so no copy lands after its completion.
+/// While the rank's memory is held up, those that depend on that are kept back, so no copy lands
+/// after its completion. The others pass them, as far as a Holdback allows. Their small payloads go
+/// through the ring, whether or not the rank is looking.
 class Reporter {
  public:
   static constexpr std::size_t backlog_limit =
@@ -29,18 +34,26 @@ class Reporter {
 
   void complete(wire::CompletionReport report, ByteView payload);
   void announce(const wire::PeerReport& report);
+  /// These two are for a holdup only.
+  void complete_after_holdup(const wire::CompletionReport& report, ByteView payload);
+  void announce_after_holdup(const wire::PeerReport& report);
+  /// No report passes another from now on. The end of a leave must be the last.
+  void keep_order() { keeps_order_ = true; }
 
   /// Ends a round of reports, and wakes the rank if it sleeps.
   void flush(Instant now) {
-    if (written_ || lying_since_ || !backlog_.empty()) catch_up(now);
+    if (written_ || lying_since_ || !backlog_.empty() || holdback_) catch_up(now);
   }
   /// When `flush` must be called again, though nothing else happens.
   [[nodiscard]] std::optional<Instant> next_visit(Instant now) const;
-  /// True once each time that `flush` has filled the ring and has reports left over.
+  /// True once each time that `flush` has filled the ring and has reports left over. Not in a
+  /// holdup, as the rank's keeper must not be left to place payloads that may be slow.
   [[nodiscard]] bool take_ring_full() {
-    return !backlog_.empty() && std::exchange(told_full_at_, full_at_) != full_at_;
+    return !backlog_.empty() && !holdback_ && std::exchange(told_full_at_, full_at_) != full_at_;
   }
-  [[nodiscard]] bool overflows() const { return backlog_.size() > backlog_limit; }
+  [[nodiscard]] bool overflows() const {
+    return backlog_.size() + held_.size() * sizeof(wire::CompletionReport) > backlog_limit;
+  }
 
  private:
   /// A payload that waits for the end of the round. They lie in `staged_` in order.
@@ -49,23 +62,51 @@ class Reporter {
     std::size_t length;
   };
 
-  /// Which payloads are on their way. That outlasts the call only in a holdup.
+  /// Which payloads are on their way.
   enum class Placing : std::uint8_t { none, staged, lying };
 
-  template <typename Report>
-  void write_in_order(const Report& report);
+  /// A report in a holdup.
+  struct Held {
+    std::variant<wire::CompletionReport, wire::PeerReport> report;
+    std::vector<std::byte> payload;
+    /// If its payload is in the copy that is stuck, its place in that.
+    std::optional<std::size_t> piece;
+  };
+
+  void write_in_order(const wire::CompletionReport& report);
+  void write_in_order(const wire::PeerReport& report);
   template <typename Report>
   bool write(const Report& report, ByteView payload = {});
+  bool write_lying(wire::CompletionReport report, ByteView payload);
+  void stage(wire::CompletionReport report, ByteView payload);
   bool rank_is_looking();
   void catch_up(Instant now);
   void place_staged();
   void write_backlog();
   void place_lying(Instant now);
   void place(Placing placing);
-  void finish_placing();
+  void finish_placing(Placing placing);
+  void let_go_of_ring();
+  void note_placed(wire::CompletionReport& report, std::size_t piece) const;
   [[nodiscard]] std::byte* report_of(const Staged& staged) const {
     return backlog_.bytes().data() + (staged.report - backlog_start_);
   }
+
+  // In reporter_holdups.cpp.
+  /// Comes before each report. True in a holdup.
+  bool follow_holdup() {
+    if (memory_.is_held_up() != holdback_.has_value()) [[unlikely]] {
+      holdback_ ? end_holdback() : begin_holdback(Placing::none);
+    }
+    return holdback_.has_value();
+  }
+  void begin_holdback(Placing stuck);
+  void retract_lying(std::deque<Held>& reports);
+  void take_backlog(std::deque<Held>& reports, bool is_stuck);
+  void offer(Held held);
+  bool try_to_pass(const Held& held);
+  void hold(Held held);
+  void end_holdback();
 
   transport::Channel& channel_;
   Copier& memory_;
@@ -80,7 +121,10 @@ class Reporter {
   std::vector<Staged> staged_reports_;
   std::vector<transport::RankMemory::Piece> pieces_;
   std::vector<std::byte*> piece_reports_;
-  Placing placing_ = Placing::none;
+
+  std::optional<core::Holdback> holdback_;  ///< In a holdup. Nothing is staged then.
+  std::deque<Held> held_;
+  bool keeps_order_ = false;
 
   /// The stretch of the ring that may hold payloads which are not in their buffers yet.
   std::uint64_t lying_start_ = 0;

@@ -95,7 +95,7 @@ std::size_t Sessions::take_commands() {
   core::Stint stint = engine_.stint();
   for (auto next = active_.begin(); next != active_.end(); ++next) {
     Session& session = (*this)[*next];
-    if (!session.has_commands()) continue;
+    if (!session.commands.ready() || session.ended) continue;
     if (count > 0 && !stint.admits_long_item()) {
       // Those that have had no turn come first in the next round.
       std::rotate(active_.begin(), next, active_.end());
@@ -113,6 +113,7 @@ bool Sessions::has_commands() const {
 
 std::size_t Sessions::take_commands(Session& session) {
   if (session.endpoint == nullptr) {
+    if (session.copier.is_held_up()) return 0;
     end(session);
     return 1;
   }
@@ -125,13 +126,19 @@ std::size_t Sessions::take_commands(Session& session) {
       until_look = engine_.lookahead().at_commands(*session.endpoint,
                                                    [reader]() mutable { return reader.read(); });
     }
-    const ByteView record = reader.read();
-    if (record.empty() || !engine_.takes_command_of(*session.endpoint) || !turn.admits(record))
+    ByteView record = reader.read();
+    if (session.copier.is_held_up()) {
+      steady_record_.assign(record.begin(), record.end());
+      record = steady_record_;
+    }
+    if (record.empty() || !turn.admits(record) ||
+        !engine_.takes_command_of(*session.endpoint, record))
       break;
     session.commands = reader;
     ++count;
     if (!engine_.command(*session.endpoint, record)) end(session);
   }
+  if (count == 0 && session.copier.is_held_up()) return 0;
   session.commands.release();
   ++turns_;
   // A turn that only prepared for its first command is work too.

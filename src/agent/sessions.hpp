@@ -20,7 +20,8 @@ struct Session {
           transport::RankMemory rank_memory, Porters& porters);
 
   [[nodiscard]] bool has_died() const { return transport::DeathMark::is_on(channel.rank_death); }
-  /// Those of a rank that is held up wait in its ring.
+  /// Those of a rank that is held up may have to wait, so they keep no thread awake. They are
+  /// looked at in each round.
   [[nodiscard]] bool has_commands() const {
     return commands.ready() && !ended && !copier.is_held_up();
   }
@@ -111,6 +112,7 @@ class Sessions {
   std::vector<std::unique_ptr<Session>> by_id_;
   std::vector<core::SessionId> active_;
   std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended in a holdup.
+  std::vector<std::byte> steady_record_;             ///< The command of a rank that is held up.
   bool any_ended_ = false;
   std::uint64_t turns_ = 0;
   /// Last, so that its threads stop before the sessions go.

@@ -14,13 +14,52 @@ bool is_possible(wire::Extent memory) {
   return memory.length < address_limit && (memory.length == 0 || memory.address < address_limit);
 }
 
+/// A trial would take a message of the successor, or of the next epoch, for its own. And if later
+/// news has made the command void, that news may be kept back, while the rank thinks it has
+/// resumed.
+bool may_acknowledge_in_holdup(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
+  if (endpoint.trial || !endpoint.postponed.empty()) return false;
+  const Estrangement* estrangement = endpoint.estrangement(command.peer);
+  return estrangement == nullptr || command.serial == estrangement->lost_serial ||
+         command.serial == estrangement->returned_serial;
+}
+
 }  // namespace
 
-/// A command is a sign of life.
-bool Engine::takes_command_of(Endpoint& endpoint) {
-  if (endpoints_.seat_of(endpoint).member.state == wire::MemberState::stopped)
-    rank_watched(endpoint, Silence(tick_interval));
+/// A command is a sign of life, unless it has been waiting for a holdup.
+bool Engine::takes_command_of(Endpoint& endpoint, ByteView record) {
+  const bool stopped = endpoints_.seat_of(endpoint).member.state == wire::MemberState::stopped;
+  if (environment_.host.is_held_up(*endpoint.session))
+    return !stopped && may_take_in_holdup(endpoint, record);
+  if (stopped) rank_watched(endpoint, Silence(tick_interval));
   return !environment_.host.is_held_up(*endpoint.session);
+}
+
+/// An operation that needs the rank's memory starts all the same, and waits where a loss finds it.
+bool Engine::may_take_in_holdup(Endpoint& endpoint, ByteView record) {
+  using namespace wire;
+  if (record.empty()) return true;
+  switch (static_cast<CommandKind>(record.front())) {
+    case CommandKind::receive: {
+      auto command = take<ReceiveCommand>(record);
+      if (command) command->source = directory_.peer_named(command->source);
+      return !command || inbox_.may_post_in_holdup(endpoint, *command);
+    }
+    case CommandKind::receive_claimed: {
+      const auto command = take<ReceiveClaimedCommand>(record);
+      return !command || Inbox::may_post_in_holdup(endpoint, *command);
+    }
+    // It would not find a receive that is postponed.
+    case CommandKind::cancel: return endpoint.postponed.empty();
+    case CommandKind::acknowledge: {
+      auto command = take<AcknowledgeCommand>(record);
+      if (command) command->peer = directory_.peer_named(command->peer);
+      return !command || may_acknowledge_in_holdup(endpoint, *command);
+    }
+    case CommandKind::stop_receiving:
+    case CommandKind::leave: return false;
+    default: return true;
+  }
 }
 
 bool Engine::command(Endpoint& endpoint, ByteView record) {
@@ -83,7 +122,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteV
   if (command.protocol > Protocol::pipeline) return false;
   if (resolver_.holds_operations(endpoint, command.peer))
     return resolver_.hold(command.peer, command.request, {&endpoint, command});
-  if (!Endpoints::begin(endpoint, command.request)) return false;
+  if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
   if (!is_possible(command.buffer)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
   } else if (!take_shortcut(endpoint, command, copy)) {
@@ -127,7 +166,8 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::ReceiveCommand& command) {
-  if (command.mode > wire::ReceiveMode::claim || !Endpoints::begin(endpoint, command.request)) {
+  if (command.mode > wire::ReceiveMode::claim ||
+      !Endpoints::begin(endpoint, command.request, command.buffer)) {
     return false;
   }
   if (is_possible(command.buffer)) {
@@ -142,7 +182,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& comm
   if (!endpoint.claims.contains(command.claim)) return false;
   const bool ends_claim = command.request == command.claim;
   if (ends_claim) endpoint.requests[command.claim.value] = {};
-  if (!Endpoints::begin(endpoint, command.request)) return false;
+  if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
   if (is_possible(command.buffer)) {
     inbox_.post(endpoint, command);
   } else {
@@ -168,7 +208,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   if (command.mode > wire::AccessMode::try_context) return false;
   if (resolver_.holds_operations(endpoint, command.peer))
     return resolver_.hold(command.peer, command.request, {&endpoint, command});
-  if (!Endpoints::begin(endpoint, command.request)) return false;
+  if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
   const std::uint64_t length = command.buffer.length;
   const bool moves_bytes = command.mode <= wire::AccessMode::write && length > 0;
   const Protocol proposal =

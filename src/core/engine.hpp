@@ -57,9 +57,10 @@ class Engine final : LinkObserver {
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
                                                      bool survivor, wire::Owner owner = {});
-  /// Asked before each command. If false, the rank is held up, and its commands must wait for the
-  /// end of that.
-  [[nodiscard]] bool takes_command_of(Endpoint& endpoint);
+  /// Asked before each command. If false, the rank is held up, and this command and those behind it
+  /// must wait. The host asks again soon. In a holdup, the rank must be unable to change the
+  /// record.
+  [[nodiscard]] bool takes_command_of(Endpoint& endpoint, ByteView record);
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that takes only what this admits in each round serves all its ranks promptly.
@@ -166,6 +167,7 @@ class Engine final : LinkObserver {
   void read_all_of_own_stream();
 
   // commands.cpp
+  bool may_take_in_holdup(Endpoint& endpoint, ByteView record);
   template <typename Command>
   bool decode(Endpoint& endpoint, ByteView record);
   void start_held_operations();

@@ -46,11 +46,19 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  /// Reports reach a session in order. `payload` goes to `report.address` first; if it can't, the
-  /// report fails with `bad_buffer` instead.
+  /// Reports reach a session in order, but for those that a `Holdback` lets pass. `payload` goes to
+  /// `report.address` first; if it can't, the report fails with `bad_buffer` instead.
   virtual void complete(SessionId session, const wire::CompletionReport& report,
                         ByteView payload) = 0;
   virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
+  /// The same in a holdup, for a report that the session must not get before that has ended.
+  virtual void complete_after_holdup(SessionId session, const wire::CompletionReport& report,
+                                     ByteView payload) {
+    complete(session, report, payload);
+  }
+  virtual void announce_after_holdup(SessionId session, const wire::PeerReport& report) {
+    announce(session, report);
+  }
   /// For the library alone, which judges a later agent's reports by it.
   virtual void acquaint(SessionId /*session*/, const wire::PeerReport& /*report*/) {}
   /// The endpoint has begun to leave, or has died. No peer has been told yet.
@@ -67,9 +75,10 @@ class Host {
   /// Whether a copy that the host no longer waits for may still touch the session's memory. That
   /// begins in a `read` or `write` which fails while its copy goes on, or in any other call that
   /// names the session, or in `disconnect`. It lasts until just before `Engine::holdup_ended`.
-  /// Meanwhile no report reaches the session, no command is taken from it, and a `read` or `write`
-  /// that fails has done nothing.
+  /// Meanwhile a `read` or `write` that fails has done nothing.
   virtual bool is_held_up(SessionId /*session*/) { return false; }
+  /// In a holdup: whether such a copy is of any of this memory.
+  virtual bool may_yet_touch(SessionId /*session*/, wire::Extent /*memory*/) { return true; }
   /// Whether the session's word may be the very memory of another's. Only the first is looked at.
   virtual bool may_be_same_word(SessionId /*session*/, std::uint64_t /*address*/,
                                 SessionId /*other*/, std::uint64_t /*other_address*/) {

@@ -64,7 +64,7 @@ void Session::read_reports() {
       const auto report = take<wire::CompletionReport>(record);
       ORRERY_INVARIANT(report && report->unplaced <= record.size());
       take_completion(*report, record.first(report->unplaced));
-    } else {
+    } else if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::retracted) {
       const auto report = take<wire::PeerReport>(record);
       ORRERY_INVARIANT(report.has_value());
       take_peer_report(*report);

@@ -5,7 +5,8 @@
 
 namespace orrery::wire {
 
-enum class ReportKind : std::uint8_t { completion = 1, peer, acquaintance = 4, vacancy };
+/// The agent turns a record that the rank has yet to read into `retracted`, to make it again later.
+enum class ReportKind : std::uint8_t { completion = 1, peer, retracted, acquaintance, vacancy };
 
 struct CompletionReport {
   ReportKind kind = ReportKind::completion;

@@ -24,12 +24,32 @@ class ReporterTest : public testing::Test {
     reporter.flush(now += 10ms);
   }
 
+  void hold_up(const void* stuck) {
+    copier.holdup().enter();
+    copier.holdup().begin();
+    copier.holdup().cover({address_of(stuck), 1});
+  }
+  void lift() {
+    copier.holdup().leave();
+    ASSERT_TRUE(copier.lift());
+    let_time_pass();
+  }
+
+  /// Stands for a PeerReport among the numbers of requests.
+  static constexpr std::uint32_t news = UINT32_MAX;
+  std::vector<std::uint32_t> take_numbers() {
+    std::vector<std::uint32_t> numbers;
+    for (const auto& report : take_reports()) numbers.push_back(report.request.value);
+    return numbers;
+  }
+
   /// What the library does.
   std::vector<wire::CompletionReport> take_reports() {
     std::vector<wire::CompletionReport> reports;
     if (!channel->try_lock_reports()) return reports;
     for (ByteView record; !(record = reader.read()).empty();) {
-      const auto& report = reports.emplace_back(take<wire::CompletionReport>(record).value());
+      const auto& report = reports.emplace_back(
+          take<wire::CompletionReport>(record).value_or(wire::CompletionReport{.request = {news}}));
       copy_bytes(reinterpret_cast<std::byte*>(report.address), record.first(report.unplaced));
     }
     reader.release();
@@ -55,20 +75,65 @@ TEST_F(ReporterTest, APayloadIsPlacedThoughTheRankNeverLooks) {
   EXPECT_EQ(take_reports().at(0).unplaced, 0);
 }
 
-TEST_F(ReporterTest, NoReportGoesOutInAHoldup) {
+TEST_F(ReporterTest, NoReportThatDependsOnAHoldupGoesOutInIt) {
   std::uint32_t buffer = 0;
-  copier.holdup().enter();
-  copier.holdup().begin();
+  hold_up(&buffer);
   complete(7, &buffer);
-  reporter.complete({.request = {8}}, {});
+  reporter.complete_after_holdup({.request = {8}}, {});
   let_time_pass();
   EXPECT_FALSE(copier.lift());
   EXPECT_TRUE(take_reports().empty());
-  copier.holdup().leave();
-  ASSERT_TRUE(copier.lift());
-  let_time_pass();
+  lift();
   EXPECT_EQ(buffer, 7);
   EXPECT_EQ(take_reports().size(), 2);
+}
+
+TEST_F(ReporterTest, AHoldupKeepsEachPeersStoryInOrderAndLetsOthersPass) {
+  constexpr wire::PeerId slow{{1}, {0}};
+  constexpr wire::PeerId other{{1}, {1}};
+  const auto deliver = [&](wire::PeerId peer, std::uint32_t number, const void* buffer) {
+    reporter.complete(
+        {.matched = 1, .request = {number}, .peer = peer, .address = address_of(buffer)},
+        bytes_of(number));
+  };
+  const auto lose = [&](wire::PeerId peer, std::uint32_t number) {
+    reporter.announce({.change = PeerChange::lost, .peer = peer});
+    reporter.complete({.cause = Cause::peer_died, .request = {number}, .peer = peer}, {});
+  };
+  std::uint32_t stuck = 0;
+  const auto free = std::make_unique<std::uint32_t>();
+  // The rank is not looking, so the payloads are still staged when the holdup begins.
+  complete(1, free.get());
+  let_time_pass();
+  deliver(slow, 10, &stuck);
+  deliver(other, 20, free.get());
+  lose(slow, 12);
+  lose(other, 22);
+  hold_up(&stuck);
+  let_time_pass();
+  EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{1, 20, news, 22}));
+  EXPECT_EQ(*free, 20);
+  // The error that is kept back may be of a wildcard which accepts this.
+  deliver({{2}, {0}}, 30, free.get());
+  let_time_pass();
+  EXPECT_TRUE(take_numbers().empty());
+  lift();
+  EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{10, news, 12, 30}));
+  EXPECT_EQ(stuck, 10);
+}
+
+TEST_F(ReporterTest, TheEndOfALeavePassesNoPayload) {
+  std::uint32_t buffer = 0;
+  complete(1, &buffer);
+  let_time_pass();
+  complete(2, &buffer);
+  reporter.complete({.request = {3}}, {});
+  reporter.keep_order();
+  hold_up(&buffer);
+  let_time_pass();
+  EXPECT_EQ(take_numbers(), std::vector<std::uint32_t>{1});
+  lift();
+  EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{2, 3}));
 }
 
 TEST_F(ReporterTest, AReleasedBufferIsNeverWrittenAgain) {

@@ -46,7 +46,7 @@ Rig::Process Rig::attach(wire::Slot slot, bool survivor) {
 void Rig::command(Process& process, ByteView record) {
   if (!attached(process)) return;
   host.note_command(process.session, record);
-  if (!engine.takes_command_of(*process.endpoint)) return;
+  if (!engine.takes_command_of(*process.endpoint, record)) return;
   if (!engine.command(*process.endpoint, record)) kill(process);
 }
 

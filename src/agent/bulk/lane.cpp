@@ -108,10 +108,11 @@ void Lane::close() {
 
 void Lane::detain_sessions() {
   if (std::exchange(detains_, true)) return;
-  for (Holdup* holdup : in_use_) {
+  for (const auto& [holdup, memory] : in_use_) {
     if (may_wait_for(holdup)) {
       holdup->enter();
       holdup->begin();
+      holdup->cover(memory);
     } else {
       holdup->keep();
     }
@@ -120,13 +121,14 @@ void Lane::detain_sessions() {
 
 void Lane::release_sessions() {
   if (!std::exchange(detains_, false)) return;
-  for (Holdup* holdup : in_use_) may_wait_for(holdup) ? holdup->leave() : holdup->let_go();
+  for (const auto& [holdup, memory] : in_use_)
+    may_wait_for(holdup) ? holdup->leave() : holdup->let_go();
 }
 
 bool Lane::begin_use(const SliceEnd& end) {
   const std::lock_guard lock(use_);
   if (closed_ || recalled_) return false;
-  if (end.holdup != nullptr) in_use_.push_back(end.holdup);
+  if (end.holdup != nullptr) in_use_.emplace_back(end.holdup, end.job.memory);
   return true;
 }
 

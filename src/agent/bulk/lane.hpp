@@ -176,7 +176,8 @@ class Lane {
   bool in_turn_ = false;
   bool recalled_ = false;
   bool detains_ = false;
-  std::vector<Holdup*> in_use_;  ///< Of the slice under way. Once closed, those that were begun.
+  /// The ends of the slice under way. Once closed, those that were begun.
+  std::vector<std::pair<Holdup*, wire::Extent>> in_use_;
   const Holdup* turned_to_ = nullptr;
 };
 

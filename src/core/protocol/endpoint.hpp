@@ -45,7 +45,7 @@ struct Claimed {
   std::optional<wire::RequestId> fetch;  ///< The receive that is fetching it.
 };
 
-/// A receive that is out of matching until a holdup ends, like the commands behind it.
+/// A receive that is out of matching until a holdup ends. No later one of its context enters it.
 struct Postponed {
   PostedReceive receive;
   Context context;
@@ -109,8 +109,11 @@ struct Endpoint {
 
   [[nodiscard]] bool awaits_message_in(Context context) const {
     const auto found = contexts.find(context);
-    return (found != contexts.end() && !found->second.posted.empty()) ||
-           (trial && trial->context == context) ||
+    return (found != contexts.end() && !found->second.posted.empty()) || awaits_holdup_in(context);
+  }
+
+  [[nodiscard]] bool awaits_holdup_in(Context context) const {
+    return (trial && trial->context == context) ||
            std::ranges::find(postponed, context, &Postponed::context) != postponed.end();
   }
 
@@ -169,10 +172,13 @@ struct Endpoint {
   /// In a holdup: the machines from which a write or atomic may yet land. None is told that this
   /// endpoint is back before then, as its origin may have seen that operation fail.
   std::set<wire::MachineId> late_writers;
+  /// The names of those writes' origins. The endpoint gets no news of them before then.
+  std::set<wire::PeerId> late_origins;
   std::set<wire::MachineId> untold_of_return;  ///< Those whose rosters have left it out.
 
   std::vector<RequestRecord> requests;
-  std::size_t unfinished = 0;  ///< Requests and regions: what may still touch its memory.
+  std::vector<wire::Extent> lent;  ///< The memory that the end of each of those gives back.
+  std::size_t unfinished = 0;      ///< Requests and regions: what may still touch its memory.
 
   std::map<Context, ContextQueues> contexts;
   ContextIndex context_index;

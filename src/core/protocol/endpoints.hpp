@@ -106,14 +106,16 @@ class Endpoints {
   }
 
   /// False if the rank may not use that number.
-  static bool begin(Endpoint& endpoint, wire::RequestId request) {
+  static bool begin(Endpoint& endpoint, wire::RequestId request, wire::Extent lent = {}) {
     if (request.value >= endpoint.requests.size()) {
       if (request.value >= wire::request_limit) return false;
       endpoint.requests.resize(request.value + 1);
+      endpoint.lent.resize(request.value + 1);
     }
     RequestRecord& record = endpoint.requests[request.value];
     if (record.place != RequestRecord::Place::none) return false;
     record.place = RequestRecord::Place::elsewhere;
+    endpoint.lent[request.value] = lent;
     ++endpoint.unfinished;
     return true;
   }
@@ -131,7 +133,31 @@ class Endpoints {
     environment_.tracer.reached(wire::Milestone::completed, endpoint.id, report, report.protocol);
     wire::CompletionReport named = report;
     named.peer = name_of(report.peer);
-    environment_.host.complete(*endpoint.session, named, payload);
+    Host& host = environment_.host;
+    if (host.is_held_up(*endpoint.session) && depends_on_holdup(endpoint, named)) [[unlikely]] {
+      return host.complete_after_holdup(*endpoint.session, named, payload);
+    }
+    host.complete(*endpoint.session, named, payload);
+  }
+
+  void announce(Endpoint& endpoint, wire::PeerReport report) {
+    if (!endpoint.session) return;
+    // A late writer's machine is not told that this endpoint is back, so none may be sent to there.
+    const bool is_untold =
+        report.change != PeerChange::lost && endpoint.late_writers.contains(report.peer.machine);
+    report.peer = name_of(report.peer);
+    Host& host = environment_.host;
+    if (host.is_held_up(*endpoint.session) &&
+        (is_untold || endpoint.late_origins.contains(report.peer))) {
+      return host.announce_after_holdup(*endpoint.session, report);
+    }
+    host.announce(*endpoint.session, report);
+  }
+
+  /// A write or atomic of that peer is in the copy that holds the endpoint up.
+  void note_late_write(Endpoint& endpoint, wire::PeerId origin) {
+    endpoint.late_writers.insert(origin.machine);
+    endpoint.late_origins.insert(name_of(origin));
   }
 
   void fail(Endpoint& endpoint, wire::RequestId request, Cause cause,
@@ -140,6 +166,14 @@ class Endpoints {
   }
 
  private:
+  /// Errors follow the news of their peer. Only this endpoint's own stop is told before the slices
+  /// of its writes to itself are recalled.
+  bool depends_on_holdup(const Endpoint& endpoint, const wire::CompletionReport& report) {
+    return report.request == endpoint.leave_request ||
+           (report.cause == Cause::self_stopped && endpoint.late_origins.contains(report.peer)) ||
+           environment_.host.may_yet_touch(*endpoint.session, endpoint.lent[report.request.value]);
+  }
+
   Environment& environment_;
   Directory& directory_;
   std::vector<Seat> seats_;

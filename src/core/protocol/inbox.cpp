@@ -28,6 +28,12 @@ bool may_be_of_broken_group(Endpoint& endpoint, Context context, wire::PeerId so
   return context.value >= wire::private_contexts && endpoint.estrangement(source) != nullptr;
 }
 
+/// Whether the agent itself would write that message into that buffer, as it is handed over.
+bool needs_copy(const Envelope& envelope, wire::Extent buffer) {
+  return !envelope.at_sender &&
+         std::min<std::uint64_t>(envelope.length, buffer.length) > wire::inline_limit;
+}
+
 /// Looks at a few in turn, and at more while new ones come, so that those can't outrun it.
 void forget_idle_contexts(Endpoint& endpoint) {
   auto& contexts = endpoint.contexts;
@@ -154,6 +160,46 @@ void Inbox::postpone_receives(Endpoint& endpoint, Context context) {
     endpoint.postponed.push_back({receive, context});
     held_up_[*endpoint.session] = &endpoint;
   }
+}
+
+bool Inbox::may_post_in_holdup(Endpoint& endpoint, const wire::ReceiveCommand& command) {
+  const Pattern pattern{command.source, command.tag, command.ignore};
+  const Context context = command.context;
+  if (is_hopeless(endpoint, context, {.pattern = pattern, .order = endpoint.next_order}))
+    return true;
+  if (endpoint.awaits_holdup_in(context)) return false;
+  UnexpectedQueue& unexpected = endpoint.queues(context).unexpected;
+  const PoolIndex found = unexpected.find(pattern);
+  return found == no_index || command.mode != wire::ReceiveMode::take ||
+         !needs_copy(unexpected[found], command.buffer);
+}
+
+bool Inbox::may_post_in_holdup(const Endpoint& endpoint,
+                               const wire::ReceiveClaimedCommand& command) {
+  const auto found = endpoint.claims.find(command.claim);
+  if (found == endpoint.claims.end()) return true;
+  const Claimed& claimed = found->second;
+  return !endpoint.trial &&
+         (claimed.voided != Cause::none || !needs_copy(claimed.message.envelope, command.buffer));
+}
+
+/// Whether its post would fail at once for a peer that has gone, whatever other receives take.
+bool Inbox::is_hopeless(Endpoint& endpoint, Context context, const PostedReceive& receive) {
+  const Pattern& pattern = receive.pattern;
+  if (pattern.any_source()) return loss_of_member(endpoint, context, receive.order).has_value();
+  return endpoints_.obstacle(endpoint, pattern.source) != Cause::none &&
+         endpoint.queues(context).unexpected.find(pattern) == no_index;
+}
+
+void Inbox::fail_hopeless_postponed(Endpoint& endpoint) {
+  if (endpoint.postponed.empty()) return;
+  std::erase_if(endpoint.postponed, [&](const Postponed& postponed) {
+    if (!is_hopeless(endpoint, postponed.context, postponed.receive)) return false;
+    post(endpoint, postponed.context, postponed.receive, true);
+    return true;
+  });
+  // Nothing else would keep the endpoint alive until the end of its holdup.
+  if (endpoint.postponed.empty() && !endpoint.trial) held_up_.erase(*endpoint.session);
 }
 
 void Inbox::holdup_ended(SessionId session, bool succeeded) {
@@ -358,11 +404,13 @@ std::vector<Context> Inbox::contexts_awaiting(const Endpoint& endpoint,
 void Inbox::fail_receives_after_loss(Endpoint& endpoint, std::span<const wire::PeerId> peers) {
   for (const Context context : contexts_awaiting(endpoint, peers))
     fail_hopeless_receives(endpoint, context);
+  fail_hopeless_postponed(endpoint);
 }
 
 void Inbox::fail_receives_after_leave(Endpoint& endpoint, wire::PeerId leaver) {
   for (const Context context : endpoint.context_index.concerning({&leaver, 1}))
     fail_hopeless_receives(endpoint, context);
+  fail_hopeless_postponed(endpoint);
 }
 
 void Inbox::fail_hopeless_receives(Endpoint& endpoint, Context context) {

@@ -20,6 +20,10 @@ class Inbox {
 
   void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
   void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
+  /// Whether the post would need no copy, and pass no receive that waits for the holdup.
+  bool may_post_in_holdup(Endpoint& endpoint, const wire::ReceiveCommand& command);
+  static bool may_post_in_holdup(const Endpoint& endpoint,
+                                 const wire::ReceiveClaimedCommand& command);
   /// Drops the claim's message, if that is still here.
   void end_claim(Endpoint& endpoint, wire::RequestId claim);
   void cancel(Endpoint& endpoint, const RequestRecord& record);
@@ -67,6 +71,8 @@ class Inbox {
   void fail_without_message(Endpoint& endpoint, const PostedReceive& receive, Claimed& claimed);
   void note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive);
   void postpone_receives(Endpoint& endpoint, Context context);
+  bool is_hopeless(Endpoint& endpoint, Context context, const PostedReceive& receive);
+  void fail_hopeless_postponed(Endpoint& endpoint);
   void conclude(Endpoint& endpoint, const Trial& trial);
   void conclude_claimed(Endpoint& endpoint, const Trial& trial);
   std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, Context context,

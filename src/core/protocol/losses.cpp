@@ -295,8 +295,10 @@ bool Losses::presume(Machine& machine, wire::Slot slot, std::uint16_t generation
 
 void Losses::lose(std::span<Machine* const> machines, Cause cause) {
   std::vector<wire::PeerId> peers;
-  for (Machine* machine : machines)
+  for (Machine* machine : machines) {
+    puller_.note_late_writes(*machine);
     std::ranges::copy(mark_as_lost(*machine, cause), std::back_inserter(peers));
+  }
   endpoints_.for_each([&](Endpoint& endpoint) {
     for (const Machine* machine : machines) {
       endpoint.declined.erase(machine->id);
@@ -572,8 +574,7 @@ void Losses::announce(Endpoint& endpoint, wire::PeerReport report) {
   // An application may keep an event for as long as it likes.
   machine.named_for_good = true;
   report.black_hole = machine.link.ended_in_black_hole() ? 1 : 0;
-  report.peer = directory_.name_of(report.peer);
-  if (endpoint.session) environment_.host.announce(*endpoint.session, report);
+  endpoints_.announce(endpoint, report);
 }
 
 }  // namespace orrery::core

@@ -101,7 +101,7 @@ bool Puller::note_late_write(const Pull& pull) const {
   if (pull.purpose != Pull::Purpose::write ||
       !environment_.host.is_held_up(*pull.endpoint->session))
     return false;
-  pull.endpoint->late_writers.insert(pull.report.peer.machine);
+  endpoints_.note_late_write(*pull.endpoint, pull.report.peer);
   return true;
 }
 
@@ -320,6 +320,14 @@ void Puller::fence_writes(wire::PeerId returned) {
     for (auto& [source, route] : routes_) fence(source, route);
   } else if (const auto found = routes_.find(returned.machine); found != routes_.end()) {
     fence(found->first, found->second);
+  }
+}
+
+void Puller::note_late_writes(const Machine& machine) {
+  const auto found = routes_.find(machine.id);
+  if (found == routes_.end()) return;
+  for (const Slice& slice : found->second.slices | std::views::values) {
+    if (!slice.in_stream) note_late_write(transfers_[slice.transfer].pull);
   }
 }
 

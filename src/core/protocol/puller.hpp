@@ -74,6 +74,8 @@ class Puller {
   /// be far behind the control stream, that is discarded. If it has begun to land, the connection
   /// is replaced.
   void fence_writes(wire::PeerId returned);
+  /// Comes before the news of its loss, which its stuck slices keep from their targets.
+  void note_late_writes(const Machine& machine);
   /// No answer will come from this machine.
   void abort(Machine& machine, Cause cause);
   /// If its process dies now, with slices still to be read, there will be no news of that.

@@ -226,7 +226,7 @@ std::optional<Cause> Server::touch(Machine& machine, Endpoint& owner, wire::Exte
     environment_.count_received(Protocol::eager, payload.size(), false);
     return environment_.host.write(session, memory.address, payload)
                ? Cause::none
-               : fail_or_await_store(owner, {&machine, answer, frame.key});
+               : fail_or_await_store(owner, frame.source, {&machine, answer, frame.key});
   }
   if (frame.mode == wire::AccessMode::write) {
     puller_.start({.purpose = Pull::Purpose::write,
@@ -251,7 +251,7 @@ std::optional<Cause> Server::apply_atomic(Machine& machine, Endpoint& owner, wir
   if ((width != 4 && width != 8) || memory.address % width != 0) return Cause::bad_argument;
   if (may_overlap_late_atomic(session, memory.address)) return Cause::try_again;
   if (!host.update(session, {frame.mode, memory, frame.operand, frame.expected}, answer.value))
-    return fail_or_await_store(owner, {&machine, answer, frame.key, memory.address});
+    return fail_or_await_store(owner, frame.source, {&machine, answer, frame.key, memory.address});
   links_.reply(machine, answer);
   return std::nullopt;
 }
@@ -263,9 +263,10 @@ std::optional<Cause> Server::fail_or_await(SessionId session, const LateAnswer& 
   return std::nullopt;
 }
 
-std::optional<Cause> Server::fail_or_await_store(Endpoint& owner, const LateAnswer& late) {
+std::optional<Cause> Server::fail_or_await_store(Endpoint& owner, wire::Slot origin,
+                                                 const LateAnswer& late) {
   const auto failure = fail_or_await(*owner.session, late);
-  if (!failure) owner.late_writers.insert(late.machine->id);
+  if (!failure) endpoints_.note_late_write(owner, {late.machine->id, origin});
   return failure;
 }
 

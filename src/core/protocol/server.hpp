@@ -70,7 +70,8 @@ class Server {
                                     const wire::AccessFrame& frame, wire::FinishFrame answer);
   /// For a copy that has not succeeded.
   std::optional<Cause> fail_or_await(SessionId session, const LateAnswer& late);
-  std::optional<Cause> fail_or_await_store(Endpoint& owner, const LateAnswer& late);
+  std::optional<Cause> fail_or_await_store(Endpoint& owner, wire::Slot origin,
+                                           const LateAnswer& late);
   [[nodiscard]] bool may_overlap_late_atomic(SessionId session, std::uint64_t address) const;
 
   Environment& environment_;

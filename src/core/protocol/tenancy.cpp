@@ -255,6 +255,7 @@ void Tenancy::holdup_ended(SessionId session) {
     if (endpoint.session != session) return;
     const Seat& seat = endpoints_.seat_of(endpoint);
     endpoint.late_writers.clear();
+    endpoint.late_origins.clear();
     for (const wire::MachineId machine : std::exchange(endpoint.untold_of_return, {}))
       links_.reply(directory_[machine], as_told(seat, seat.member));
   });

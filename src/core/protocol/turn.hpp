@@ -20,7 +20,7 @@ class Turn {
         pull_limit_(puller.size() + most_pulls),
         stint_(stint) {}
 
-  /// If so, the command must be given to the engine next. If not, the turn is over.
+  /// If so, the command must be offered to the engine next. If not, the turn is over.
   bool admits(ByteView record) {
     return ++commands_ <= most_commands && puller_.size() < pull_limit_ && has_time_for(record) &&
            (endpoint_.envelopes <= UnexpectedQueue::indexing_step || is_prepared_for(record));

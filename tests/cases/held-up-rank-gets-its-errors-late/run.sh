@@ -1,8 +1,8 @@
 #!/bin/bash
-# Bug: A peer reads a page of a rank that takes 10 s to come in. Meanwhile another peer dies. The rank's receive from that one, and a send
-#   to it, fail only when the page has come.
+# Bug: A page of a rank takes 10 s to come in, and a peer dies meanwhile. A receive from that peer ends only with the page if its own buffer
+#   is stuck, if that peer's write is, or if it was posted behind a receive that needs a copy.
 # Promise: docs/contract.md 4: "Any operation involving a crashed or cut-off peer completes with an error within 5 seconds."
-# Cause: While a copy of its memory is stuck, a rank gets no report, and no command is taken from it. In the control the page is quick.
+# Cause: What depends on a stuck copy waits for it, and commands are taken in order. In the control the page is quick.
 # Fix: See journal/held-up-rank-gets-its-errors-late.md.
 . "$(dirname "$0")/../lib.sh"
 [ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"

@@ -218,6 +218,77 @@ TEST_P(HeldUp, ItsWritesAndSendsEndThoughEveryCopyIsSlow) {
             Cause::none);
 }
 
+TEST_P(HeldUp, ItGetsTheErrorsOfOtherPeersInTime) {
+  Region& region = expose(rank);
+  Region& remote = expose(bystander);
+  std::vector operations{&rank.receive(bystander.id(), {.tag = {1}}),
+                         &rank.send(bystander.id(), {.synchronous = true})};
+  const Operation& message = rank.receive(bystander.id(), {});
+  rank.agent().hold_up(rank, 4 * slow);
+  peer.access(rank.id(), &region, {AccessMode::write});
+  world.run_for(10ms);
+  operations.push_back(&rank.receive(wire::any_peer, {.tag = {1}}));
+  operations.push_back(&rank.send(bystander.id(), long_message));
+  operations.push_back(&rank.access(bystander.id(), &remote, {AccessMode::write}));
+  operations.push_back(&rank.access(bystander.id(), &remote, {.length = 64 * kibibyte}));
+  bystander.send(rank.id(), {});
+  world.run_for(10ms);
+  world.kill(bystander);
+  world.run_for(10ms);
+  operations.push_back(&rank.send(bystander.id(), {}));
+  EXPECT_TRUE(message.succeeded());
+  // The read may have succeeded instead, and wait for its bytes to be placed.
+  const auto has_failed = [](const Operation* operation) {
+    return operation->ended_with(Cause::peer_died);
+  };
+  EXPECT_GE(std::ranges::count_if(operations, has_failed), 6);
+  EXPECT_EQ(rank.standings[bystander.id()].state, Standing::State::lost);
+}
+
+TEST_P(HeldUp, ItHearsOfAWritersLossOnlyOnceTheStoreHasLanded) {
+  world.meets.insert(late_errors_in_holdups);
+  Region& region = expose(rank);
+  const Operation& receive = rank.receive(peer.id(), {});
+  hold_up();
+  peer.access(rank.id(), &region, {AccessMode::write});
+  world.run_for(10ms);
+  world.kill(peer);
+  world.kill(world.rank(5));
+  world.run_for(slow / 2);
+  EXPECT_EQ(rank.standings[world.rank(5).id()].state, Standing::State::lost);
+  EXPECT_EQ(rank.standings[peer.id()].state, Standing::State::good);
+  EXPECT_FALSE(receive.done());
+  EXPECT_EQ(world.outcome(receive), Cause::peer_died);
+}
+
+TEST_P(HeldUp, OnlyTheOperationWhoseBufferIsStuckOutlastsItsPeer) {
+  world.meets.insert(late_errors_in_holdups);
+  const Operation& stuck = rank.receive(peer.id(), good_buffer);
+  const Operation& other = rank.receive(peer.id(), {.tag = {1}});
+  hold_up();
+  peer.send(rank.id(), long_message);
+  world.run_for(10ms);
+  world.kill(peer);
+  EXPECT_EQ(world.outcome(other, 1s), Cause::peer_died);
+  world.run_for(slow / 2);
+  EXPECT_FALSE(stuck.done());
+  EXPECT_EQ(world.outcome(stuck), Cause::peer_died);
+}
+
+TEST_P(HeldUp, ItWithdrawsOtherRegionsAndCancelsAtOnce) {
+  Region& region = expose(rank);
+  Region& other = expose(rank);
+  Operation& receive = rank.receive(peer.id(), {});
+  hold_up();
+  peer.access(rank.id(), &region, {AccessMode::write});
+  world.run_for(10ms);
+  const Operation& withdrawal = rank.withdraw(region);
+  rank.cancel(receive);
+  EXPECT_EQ(world.outcome(rank.withdraw(other), 10ms), Cause::none);
+  EXPECT_EQ(world.outcome(receive, 10ms), Cause::cancelled);
+  expect_late_success({&withdrawal});
+}
+
 INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
 
 TEST(Holdups, ASourceThatRefusesForLongCostsNoLongLink) {

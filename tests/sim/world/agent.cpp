@@ -53,14 +53,39 @@ Process* Agent::attach(wire::Slot slot, bool survivor) {
   return &process;
 }
 
-void Agent::take_command(Process& process, Action take) {
+void Agent::take_command(Process& process, ByteView record, Action take) {
+  take_command(process, {{record.begin(), record.end()}, std::move(take)});
+}
+
+void Agent::take_command(Process& process, const Command& command) {
   if (state_ == State::paused) {
-    waiting_commands_.push_back([this, &process, take] { take_command(process, take); });
+    waiting_commands_.push_back([this, &process, command] { take_command(process, command); });
   } else if (alive() && !mourned_.contains(&process)) {
     handle([&] {
-      if (process.released || engine_->takes_command_of(process.endpoint())) return take();
-      holdups_.at(&process).commands.push_back(take);
+      const auto holdup = holdups_.find(&process);
+      const bool is_next = holdup == holdups_.end() || holdup->second.commands.empty();
+      if (process.released ||
+          (is_next && engine_->takes_command_of(process.endpoint(), command.record))) {
+        return command.take();
+      }
+      holdups_.at(&process).commands.push_back(command);
     });
+  }
+}
+
+/// What has had to wait in a holdup need not wait for all of it.
+void Agent::take_waiting_commands() {
+  if (holdups_.empty()) return;
+  for (Process* process : sessions_) {
+    const auto holdup = holdups_.find(process);
+    if (holdup == holdups_.end() || process->released || mourned_.contains(process)) continue;
+    std::deque<Command>& commands = holdup->second.commands;
+    while (!commands.empty() &&
+           engine_->takes_command_of(process->endpoint(), commands.front().record)) {
+      const Command command = std::move(commands.front());
+      commands.pop_front();
+      command.take();
+    }
   }
 }
 
@@ -175,16 +200,38 @@ Process& Agent::process_of(core::SessionId session) {
 void Agent::complete(core::SessionId session, const wire::CompletionReport& report,
                      ByteView payload) {
   Process& process = process_of(session);
-  if (!payload.empty() && is_slow(process)) begin_holdup(session, [](ByteQueue&) { return true; });
+  const wire::Extent place{report.address, payload.size()};
+  if (!payload.empty() && is_slow(process))
+    begin_holdup(session, place, [](ByteQueue&) { return true; });
   if (!is_held_up(session)) return process.on_completion(report, payload);
+  // The rank of a real agent places such a payload itself, when it looks.
+  const Holdup& holdup = holdups_.at(&process);
+  const bool can_be_placed = payload.empty() || (payload.size() <= wire::inline_limit &&
+                                                 !holdup.covered.shares_a_page_with(place));
+  if (can_be_placed && holdup.holdback.lets_pass(report))
+    return process.on_completion(report, payload);
+  complete_after_holdup(session, report, payload);
+}
+
+void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
+  Process& process = process_of(session);
+  if (!is_held_up(session) || holdups_.at(&process).holdback.lets_pass(report))
+    return process.on_report(report);
+  announce_after_holdup(session, report);
+}
+
+void Agent::complete_after_holdup(core::SessionId session, const wire::CompletionReport& report,
+                                  ByteView payload) {
+  Process& process = process_of(session);
+  holdups_.at(&process).holdback.note(report);
   hold_back(process, [&process, report, kept = std::vector(payload.begin(), payload.end())] {
     process.on_completion(report, kept);
   });
 }
 
-void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
+void Agent::announce_after_holdup(core::SessionId session, const wire::PeerReport& report) {
   Process& process = process_of(session);
-  if (!is_held_up(session)) return process.on_report(report);
+  holdups_.at(&process).holdback.note(report);
   hold_back(process, [&process, report] { process.on_report(report); });
 }
 
@@ -207,9 +254,10 @@ bool Agent::read(core::SessionId session, std::uint64_t address, ByteSpan into) 
   if (into.empty() || !holdups_.contains(&process)) return process.read(address, into);
   if (is_held_up(session)) return false;
   if (!is_slow(process)) return process.read(address, into);
-  begin_holdup(session, [&process, address, length = into.size()](ByteQueue& read) {
-    return process.read(address, read.extend(length));
-  });
+  begin_holdup(session, {address, into.size()},
+               [&process, address, length = into.size()](ByteQueue& read) {
+                 return process.read(address, read.extend(length));
+               });
   return false;
 }
 
@@ -221,13 +269,14 @@ bool Agent::write(core::SessionId session, std::uint64_t address, ByteView bytes
   if (!is_slow(process)) return process.write(address, bytes);
   std::vector<std::byte> found(bytes.size());
   process.read(address, found);
-  begin_holdup(session, [&process, address, found,
-                         kept = std::vector(bytes.begin(), bytes.end())](ByteQueue&) {
-    process.found_by_late_store = found;
-    const bool written = process.write(address, kept);
-    process.found_by_late_store = {};
-    return written;
-  });
+  begin_holdup(
+      session, {address, bytes.size()},
+      [&process, address, found, kept = std::vector(bytes.begin(), bytes.end())](ByteQueue&) {
+        process.found_by_late_store = found;
+        const bool written = process.write(address, kept);
+        process.found_by_late_store = {};
+        return written;
+      });
   return false;
 }
 
@@ -237,7 +286,7 @@ bool Agent::update(core::SessionId session, const core::Atomic& atomic, std::uin
   const std::uint64_t address = atomic.word.address;
   if (is_held_up(session)) return false;
   if (is_slow(process)) {
-    begin_holdup(session, [&process, atomic, address](ByteQueue& read) {
+    begin_holdup(session, atomic.word, [&process, atomic, address](ByteQueue& read) {
       std::uint64_t old = 0;
       const bool applied = atomic.apply(
           old, [&](ByteSpan into) { return process.read(address, into); },
@@ -276,6 +325,10 @@ bool Agent::is_held_up(core::SessionId session) {
   return found != holdups_.end() && found->second.copy;
 }
 
+bool Agent::may_yet_touch(core::SessionId session, wire::Extent memory) {
+  return holdups_.at(sessions_.at(session.value)).covered.overlaps(memory);
+}
+
 /// Counts a copy of that kind. True if it is the one that takes long.
 bool Agent::is_slow(const Process& process, Slow kind) {
   const auto found = holdups_.find(&process);
@@ -284,11 +337,13 @@ bool Agent::is_slow(const Process& process, Slow kind) {
   return !holdup.copy && holdup.slow == kind && holdup.spared-- == 0;
 }
 
-void Agent::begin_holdup(core::SessionId session, std::function<bool(ByteQueue& read)> copy) {
+void Agent::begin_holdup(core::SessionId session, wire::Extent memory,
+                         std::function<bool(ByteQueue& read)> copy) {
   Process& process = *sessions_.at(session.value);
   Holdup& holdup = holdups_.at(&process);
   world_.timeline.trace("{} is held up", process);
   holdup.copy = std::move(copy);
+  holdup.covered.add(memory);
   process.holdups.emplace_back(world_.now(), Instant::max());
   world_.timeline.after(holdup.time, [this, &process, number = process.holdups.size()] {
     end_holdup(process, number);
@@ -308,7 +363,7 @@ void Agent::end_holdup(Process& process, std::size_t number) {
     for (const Action& report : ended.mapped().reports) report();
     const auto session = std::ranges::find(sessions_, &process) - sessions_.begin();
     engine_->holdup_ended({static_cast<std::uint32_t>(session)}, succeeded, read.bytes());
-    for (const Action& take : ended.mapped().commands) take_command(process, take);
+    for (const Command& command : ended.mapped().commands) take_command(process, command);
     if (world_.after_fault) world_.after_fault();
   });
 }
@@ -406,6 +461,7 @@ void Agent::keep_ticking() {
 }
 
 void Agent::flush(bool bare_acknowledgements) {
+  take_waiting_commands();
   engine_->flush(bare_acknowledgements);
   if (world_.after_flush) world_.after_flush(*this);
   if (engine_->has_more_to_flush()) handle([] {});

@@ -3,6 +3,8 @@
 
 #include "base/byte_queue.hpp"
 #include "base/silence.hpp"
+#include "core/holdback.hpp"
+#include "core/memory/extent_set.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/process.hpp"
 
@@ -31,8 +33,9 @@ class Agent final : core::Host, Station {
 
   /// Null if it is refused. The agent must be running.
   Process* attach(wire::Slot slot, bool survivor = false);
-  /// Runs `take` when the agent gets to it, unless the process has been seen to end by then.
-  void take_command(Process& process, Action take);
+  /// Runs `take`, which executes the record, when the agent gets to it, unless the process has been
+  /// seen to end by then.
+  void take_command(Process& process, ByteView record, Action take);
   void execute(Process& process, ByteView record);
   void notice_death(Process& process);
   void notice_exit(const wire::RankExit& exit);
@@ -111,23 +114,33 @@ class Agent final : core::Host, Station {
     std::vector<std::byte> held;  ///< Of a guarded slice.
   };
 
+  struct Command {
+    std::vector<std::byte> record;
+    Action take;
+  };
   struct Holdup {
     Duration time;
     std::size_t spared = 0;
     Slow slow{};
     std::function<bool(ByteQueue& read)> copy;  ///< Null until it has begun.
     std::vector<Action> reports;
-    std::vector<Action> commands;
+    std::deque<Command> commands;
+    core::ExtentSet covered;
+    core::Holdback holdback;
   };
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
   void announce(core::SessionId session, const wire::PeerReport& report) override;
+  void complete_after_holdup(core::SessionId session, const wire::CompletionReport& report,
+                             ByteView payload) override;
+  void announce_after_holdup(core::SessionId session, const wire::PeerReport& report) override;
   void acquaint(core::SessionId session, const wire::PeerReport& report) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
   bool update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) override;
   bool is_held_up(core::SessionId session) override;
+  bool may_yet_touch(core::SessionId session, wire::Extent memory) override;
   bool is_exiting(core::SessionId session) override;
   bool has_died(core::SessionId session) override { return is_exiting(session); }
   void release(core::SessionId session) override;
@@ -139,9 +152,12 @@ class Agent final : core::Host, Station {
   void on_datagram(ByteView bytes) override;
 
   Process& process_of(core::SessionId session);
+  void take_command(Process& process, const Command& command);
+  void take_waiting_commands();
   void hold_back(Process& process, Action report);
   bool is_slow(const Process& process, Slow kind = Slow::porter);
-  void begin_holdup(core::SessionId session, std::function<bool(ByteQueue& read)> copy);
+  void begin_holdup(core::SessionId session, wire::Extent memory,
+                    std::function<bool(ByteQueue& read)> copy);
   void end_holdup(Process& process, std::size_t number);
   void advance();
   void watch_ranks();

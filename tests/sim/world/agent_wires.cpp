@@ -323,7 +323,7 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
 /// A lane that is stuck goes with its connection, and its last store lands when the holdup ends.
 void Agent::get_stuck(wire::MachineId machine, const core::SliceJob& job, std::uint64_t offset,
                       std::vector<std::byte> bytes) {
-  begin_holdup(job.session, [this, job, offset, bytes = std::move(bytes)](ByteQueue&) {
+  begin_holdup(job.session, job.memory, [this, job, offset, bytes = std::move(bytes)](ByteQueue&) {
     const bool written = sessions_[job.session.value]->write(job.memory.address + offset, bytes);
     if (written && job.guarded) stored_bytes_[job.slice] = bytes.size();
     return false;

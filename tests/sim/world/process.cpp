@@ -21,7 +21,7 @@ Operation& Process::post(Operation& operation, Command command, ByteView copy) {
   std::vector<std::byte> record(sizeof(command) + copy.size());
   std::memcpy(record.data(), &command, sizeof(command));
   copy_bytes(record.data() + sizeof(command), copy);
-  agent_.take_command(*this, [this, &operation, record = std::move(record)] {
+  agent_.take_command(*this, record, [this, &operation, record] {
     operation.posted = world_.moment();
     operation.waited_for_holdup = was_held_up(world_.now(), world_.now());
     pending.emplace(operation.request, &operation);
@@ -97,12 +97,12 @@ Operation& Process::post_claimed(Operation& claim, std::uint64_t length, bool ke
 
 void Process::cancel(Operation& operation, bool abandon) {
   if (operation.done()) return;
-  agent_.take_command(*this, [this, &operation, abandon] {
+  const wire::CancelCommand command{.abandon = abandon, .request = operation.request};
+  agent_.take_command(*this, bytes_of(command), [this, &operation, abandon, command] {
     operation.cancelled = true;
     operation.abandoned |= abandon;
     world_.timeline.trace("{} {}", operation, abandon ? "abandoned" : "cancelled");
-    agent_.execute(*this,
-                   bytes_of(wire::CancelCommand{.abandon = abandon, .request = operation.request}));
+    agent_.execute(*this, bytes_of(command));
   });
 }
 
@@ -152,15 +152,18 @@ Operation& Process::resolve(const Process& other) {
 }
 
 void Process::enroll(wire::PeerId peer, Context context) {
-  agent_.take_command(*this, [=, this] {
+  const wire::EnrollCommand command{.peer = peer, .context = context};
+  agent_.take_command(*this, bytes_of(command), [=, this] {
     world_.timeline.trace("{} enrolls {} in context {}", *this, peer, context.value);
     members_[context].insert(peer);
-    agent_.execute(*this, bytes_of(wire::EnrollCommand{.peer = peer, .context = context}));
+    agent_.execute(*this, bytes_of(command));
   });
 }
 
 void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
-  agent_.take_command(*this, [=, this] {
+  const wire::AcknowledgeCommand command{
+      .give_up = give_up, .peer = report.peer, .serial = report.serial};
+  agent_.take_command(*this, bytes_of(command), [=, this] {
     world_.timeline.trace("{} acknowledges report {} on {}{}", *this, report.serial, report.peer,
                           give_up ? ", giving it up" : "");
     Standing& standing = standings[report.peer];
@@ -176,8 +179,7 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
     } else if (standing.state != Standing::State::good && report.change == PeerChange::restarted) {
       standing.overtaken_resumptions.push_back(world_.moment());
     }
-    agent_.execute(*this, bytes_of(wire::AcknowledgeCommand{
-                              .give_up = give_up, .peer = report.peer, .serial = report.serial}));
+    agent_.execute(*this, bytes_of(command));
   });
 }
 
@@ -190,8 +192,9 @@ Operation& Process::ask_statistics() {
 void Process::stop_receiving() {
   world_.timeline.trace("{} stops receiving", *this);
   receiving = false;
-  agent_.take_command(*this,
-                      [this] { agent_.execute(*this, bytes_of(wire::StopReceivingCommand{})); });
+  const wire::StopReceivingCommand command;
+  agent_.take_command(*this, bytes_of(command),
+                      [=, this] { agent_.execute(*this, bytes_of(command)); });
 }
 
 Operation& Process::leave(Duration flush_time, bool flush_failed) {
