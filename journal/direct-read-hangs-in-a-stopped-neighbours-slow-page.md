@@ -10,6 +10,7 @@
 Keeping them for the allocator's memory alone would not have done, as the call also waits for the owner's long `mmap` or `fork`.
 
 **Cost.** A read of up to 8 KB within a machine now takes a turn of the agent and a porter. That was so already where the agent has enough spare cores, or where Yama keeps ranks apart.
-[What direct reads had gained](sharing-cores-with-ranks.md) with a rank on every core is lost.
+[What direct reads had gained](sharing-cores-with-ranks.md) with a rank on every core is lost. In that layout, on a busy host, the median read of 256 B took 36 to 48 us instead of 4, in three runs each.
+Larkspur's step has not been measured again.
 
 **Test.** The case of this name.
