@@ -336,6 +336,9 @@ class Endpoint {
 
   [[nodiscard]] Result<Statistics> statistics() const;
 
+  /// The first step of a leave, for whoever must wait for its sends before the rest. Receives fail
+  /// and messages are refused from then on, so that no peer waits for this endpoint in turn.
+  Result<> stop_receiving();
   /// Stops receiving, flushes, cancels what is unfinished, and tells the peers that this is no
   /// failure. A process that ends without leaving has died.
   ///

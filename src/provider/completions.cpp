@@ -83,6 +83,17 @@ ssize_t Endpoint::cancel(void* context) {
   return 0;
 }
 
+/// The program has no completion of these to wait for. A synchronous send may never be matched.
+void Endpoint::deliver_injections() {
+  if (!native_->stop_receiving()) return;
+  for (Pending& pending : pending_) {
+    const bool injected = (pending.flags & (FI_INJECT | FI_RECV)) == FI_INJECT;
+    if (!pending.request.valid() || !injected) continue;
+    if (wants_success(pending.flags) || is_synchronous(pending.flags)) continue;
+    if (const auto ended = pending.request.wait(); !ended) warn(ended.error().message());
+  }
+}
+
 bool Endpoint::collect_finished() {
   std::array<std::uint64_t, batch_length> cookies;
   const std::size_t count = native_->take_finished(cookies);

@@ -52,7 +52,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, NativeEndpoint native, v
   if (info.rx_attr != nullptr) receive_.default_flags = info.rx_attr->op_flags;
 }
 
-/// Unfinished operations end without a completion, and injected messages are delivered first.
+/// Unfinished operations end without a completion, and what was injected is delivered first.
 Endpoint::~Endpoint() {
   {
     const Domain::Lock held = domain_->lock();
@@ -62,6 +62,7 @@ Endpoint::~Endpoint() {
     if (peers_) (*addresses_)->detach(*peers_);
     if (is_target(capabilities_)) domain_->release_target();
   }
+  deliver_injections();
   const auto ended = native_->leave();
   if (!ended) warn(ended.error().message());
 }

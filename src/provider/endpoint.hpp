@@ -115,6 +115,8 @@ class Endpoint : public Object<fid_ep> {
   /// The data itself, or if the caller may reuse its buffer at once, a copy.
   ConstBytes hold_data(const Transfer& transfer, std::unique_ptr<Copy>& copy);
   ssize_t cancel(void* context);
+  /// Waits for the injections that a leave would cancel. Nothing else may use the endpoint by then.
+  void deliver_injections();
 
   // messages.cpp
   ssize_t inject(const Group& group, Rank to, Tag tag, ConstBytes data, SendOptions options);
@@ -157,6 +159,11 @@ inline constexpr std::uint64_t has_remote_data = std::uint64_t{1} << 8 * sizeof(
 inline std::uint64_t immediate_of(const Transfer& transfer) {
   if ((transfer.flags & FI_REMOTE_CQ_DATA) == 0) return 0;
   return has_remote_data | static_cast<RemoteData>(transfer.data);
+}
+
+/// Whether a send with these flags ends only once a receive has matched it.
+inline bool is_synchronous(std::uint64_t flags) {
+  return (flags & FI_SEND) != 0 && (flags & (FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE)) != 0;
 }
 
 /// The cookie of the receive that waits for a peer's fi_writedata.

@@ -11,7 +11,7 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
   const Rank to = peers_->rank_of(transfer.peer);
   if (to == no_rank) return -FI_EINVAL;
   const SendOptions options{.immediate = immediate_of(transfer)};
-  const bool synchronous = (transfer.flags & (FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE)) != 0;
+  const bool synchronous = is_synchronous(transfer.flags);
 
   // Without a context, not even a failure could be told apart from any other.
   if (transfer.context == nullptr && !wants_success(transfer.flags) &&

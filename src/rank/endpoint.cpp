@@ -126,6 +126,14 @@ Result<Statistics> Endpoint::statistics() const {
   });
 }
 
+Result<> Endpoint::stop_receiving() {
+  if (session_ == nullptr || session_->inherited()) {
+    return rank::error(Operation::leave, Cause::closed);
+  }
+  session_->notify(session_->epoch(), wire::StopReceivingCommand{});
+  return {};
+}
+
 Result<> Endpoint::leave() {
   if (session_ == nullptr || session_->inherited()) return {};
   return rank::within_memory(Operation::leave, [&] { return session_->leave(); });
