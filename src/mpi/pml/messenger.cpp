@@ -143,10 +143,24 @@ Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
   return posted;
 }
 
+/// Programs look only once whether a send to themselves was cancelled, and receive it if not. So
+/// that is decided here, which waits for no other rank.
 void Messenger::cancel(Transfer& transfer) {
+  transfer.hold();
+  begin_cancel(transfer);
+  while (transfer.sends_to_itself() && is_being_recalled(transfer)) opal_progress();
+  transfer.let_go();
+}
+
+void Messenger::begin_cancel(Transfer& transfer) {
   const Visit visit(*this);
   if (under_way_.contains(&transfer)) return transfer.cancel(*peers_);
   transfer.cancel_if_rejected();
+}
+
+bool Messenger::is_being_recalled(Transfer& transfer) {
+  const Visit visit(*this);
+  return under_way_.contains(&transfer) && transfer.recall_may_succeed();
 }
 
 int Messenger::progress() {

@@ -60,6 +60,8 @@ class Messenger {
   Transfer::Posted post(Transfer& transfer);
   Transfer::Posted try_to_post(Transfer& transfer);
   void start_carrier(Transfer& transfer);
+  void begin_cancel(Transfer& transfer);
+  bool is_being_recalled(Transfer& transfer);
 
   // These are called under the lock.
   [[nodiscard]] const Communicator* find(std::uint32_t number) const;

@@ -54,6 +54,10 @@ void Transfer::disown() {
   let_go();
 }
 
+bool Transfer::sends_to_itself() const {
+  return sending() && !OMPI_COMM_IS_INTER(call_.comm) && call_.peer == call_.comm->c_my_rank;
+}
+
 bool Transfer::needs_carrier() const {
   return call_.kind == Call::Kind::buffered_send;
 }
@@ -149,6 +153,12 @@ void Transfer::cancel(Peers& peers) {
                           .sender_in_world = peers.world().rank(),
                           .serial = serial_});
   recall_.announce(cookie());
+}
+
+bool Transfer::recall_may_succeed() {
+  if (!recall_.test()) return true;
+  const Result<Completion> answer = recall_.wait();
+  return answer && answer->immediate == 1;
 }
 
 bool Transfer::settle() {

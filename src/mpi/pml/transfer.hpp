@@ -52,6 +52,7 @@ class Transfer : public ompi_request_t {
 
   [[nodiscard]] const Call& call() const { return call_; }
   [[nodiscard]] bool sending() const { return call_.kind != Call::Kind::receive; }
+  [[nodiscard]] bool sends_to_itself() const;
   /// Whether the program is not to wait for the delivery, which needs a transfer of its own.
   [[nodiscard]] bool needs_carrier() const;
   [[nodiscard]] Communicator& communicator() const { return *Communicator::of(call_.comm); }
@@ -73,6 +74,8 @@ class Transfer : public ompi_request_t {
   Posted post(std::uint64_t serial);
   [[nodiscard]] std::uint64_t serial() const { return serial_; }
   void cancel(Peers& peers);
+  /// Whether the receiver has been asked to give up the message, and has not refused.
+  bool recall_may_succeed();
   /// Takes the outcome, if there is one yet.
   bool settle();
   /// Ends it with an error, once nothing can touch its buffer.
