@@ -7,7 +7,7 @@
 **Cause.** Open MPI's `treematch` component gets no node numbers for other machines' ranks from our PMIx server, and takes its own machine for the only one. Supplying
 them is not enough: where it does reorder, it gives wrong neighbours, under a plain `mpirun` too.
 
-**Fix.** The launcher sets `OMPI_MCA_topo=basic`. MPI need not reorder.
+**Fix.** The launcher sets `OMPI_MCA_topo=^treematch`. MPI need not reorder.
 
 **Cost.** Ranks are never reordered to suit a graph.
 

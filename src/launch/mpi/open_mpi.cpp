@@ -118,7 +118,7 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   }
   select_tcp_interface(agent_address, environment);
   // Where Open MPI reorders the ranks of a graph, it gives wrong neighbours or ends the job.
-  set_parameter(environment, "topo", "basic");
+  set_parameter(environment, "topo", "^treematch");
   // Its vector arithmetic saturates where a sum of small unsigned integers should wrap.
   set_parameter(environment, "op", "^avx");
   // The PMIx server can't start or connect jobs.

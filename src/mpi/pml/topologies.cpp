@@ -1,10 +1,7 @@
 #include "mpi/pml/topologies.hpp"
 
-#include "mpi/open_mpi.hpp"
-
-// These need the configuration that the header above has brought in.
+// This needs the configuration that the header above has brought in.
 #include <ompi/info/info.h>
-#include <ompi/mca/topo/topo.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -132,9 +129,34 @@ int distribute(const Edges& edges, MPI_Comm comm, Neighbours& own) {
   return error;
 }
 
+/// MPI wants a rank at each end of an edge, but Open MPI's check lets MPI_PROC_NULL pass. All
+/// members get the error, so that none waits for another.
+int check_ends(std::span<const int> sources, std::span<const int> destinations, MPI_Comm comm) {
+  const auto is_stranger = [&](int rank) { return ompi_comm_peer_invalid(comm, rank); };
+  const bool wrong =
+      std::ranges::any_of(sources, is_stranger) || std::ranges::any_of(destinations, is_stranger);
+  const int own = wrong ? 1 : 0;
+  int any = 0;
+  const int error = comm->c_coll->coll_allreduce(&own, &any, 1, MPI_INT, MPI_MAX, comm,
+                                                 comm->c_coll->coll_allreduce_module);
+  return error == OMPI_SUCCESS && any != 0 ? MPI_ERR_RANK : error;
+}
+
+int give_up(mca_topo_base_module_t* module, int error, MPI_Comm* result) {
+  *result = MPI_COMM_NULL;
+  OBJ_RELEASE(module);
+  return error;
+}
+
+}  // namespace
+
 int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int count,
                        const int* sources, const int* degrees, const int* destinations,
                        const int* weights, opal_info_t* hints, int reorder, MPI_Comm* result) {
+  int error =
+      check_ends({sources, sources + count},
+                 {destinations, destinations + std::reduce(degrees, degrees + count)}, parent);
+  if (error != OMPI_SUCCESS) return give_up(module, error, result);
   const bool weighted = weights != MPI_UNWEIGHTED;
   Edges inward(ompi_comm_size(parent));
   Edges outward(inward.size());
@@ -147,20 +169,14 @@ int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int coun
   }
   Neighbours in;
   Neighbours out;
-  int error = distribute(inward, parent, in);
+  error = distribute(inward, parent, in);
   if (error == OMPI_SUCCESS) error = distribute(outward, parent, out);
-  if (error != OMPI_SUCCESS) {
-    *result = MPI_COMM_NULL;
-    OBJ_RELEASE(module);
-    return error;
-  }
+  if (error != OMPI_SUCCESS) return give_up(module, error, result);
   return create_adjacent(module, parent, static_cast<int>(in.ranks.size()), in.ranks.data(),
                          weighted ? in.weights.data() : MPI_UNWEIGHTED,
                          static_cast<int>(out.ranks.size()), out.ranks.data(),
                          weighted ? out.weights.data() : MPI_UNWEIGHTED, hints, reorder, result);
 }
-
-}  // namespace
 
 bool take_over_topologies() {
   return redirect("ompi_comm_enable", reinterpret_cast<void*>(enable)) &&

@@ -4,7 +4,17 @@
 // calls for distributed graphs ignore failures, and then crash or wait for ever.
 #pragma once
 
+#include "mpi/open_mpi.hpp"
+
+// This needs the configuration that the header above has brought in.
+#include <ompi/mca/topo/topo.h>
+
 namespace orrery::mpi::pml {
+
+/// MPI_Dist_graph_create, over any component for messages.
+int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int count,
+                       const int* sources, const int* degrees, const int* destinations,
+                       const int* weights, opal_info_t* hints, int reorder, MPI_Comm* result);
 
 /// Returns whether that worked.
 bool take_over_topologies();

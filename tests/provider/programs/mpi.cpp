@@ -85,7 +85,7 @@ Variables selection(const Scratch& home) {
           {"OMPI_MCA_pml", "orrery"},
           {"OMPI_MCA_btl", "self"},
           {"OMPI_MCA_osc", "^sm,rdma,pt2pt,ucx"},
-          {"OMPI_MCA_topo", "basic"},
+          {"OMPI_MCA_topo", "^treematch"},
           {"OMPI_MCA_op", "^avx"},
           {"OMPI_MCA_fcoll", "individual"},
           {"HOME", home / ""}};
