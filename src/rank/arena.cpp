@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <valgrind/memcheck.h>
 
 #include <algorithm>
 
@@ -30,6 +31,16 @@ bool punch_hole(const Descriptor& file, std::uint64_t start, std::uint64_t end) 
     start = next;
   }
   return true;
+}
+
+/// Valgrind's search for leaks would otherwise read, and so allocate, every page of the arena.
+/// Without valgrind, these two do nothing.
+void hide_from_valgrind(ByteSpan memory) {
+  VALGRIND_MAKE_MEM_NOACCESS(memory.data(), memory.size());
+}
+
+void show_to_valgrind(ByteSpan memory) {
+  VALGRIND_MAKE_MEM_DEFINED(memory.data(), memory.size());
 }
 
 /// Settles for less than `length` where address space or the size of a file is limited, and leaves
@@ -64,6 +75,7 @@ Arena::Arena(Descriptor file, Mapping mapping)
     : file_(std::move(file)), mapping_(std::move(mapping)), ranges_(bytes().size()) {
   struct stat status {};
   if (::fstat(file_.get(), &status) == 0) inode_ = status.st_ino;
+  hide_from_valgrind(bytes());
 }
 
 ByteSpan Arena::take(std::size_t length) {
@@ -73,6 +85,7 @@ ByteSpan Arena::take(std::size_t length) {
   const std::lock_guard lock(mutex_);
   const auto start = ranges_.take(round_up(length, alignment), alignment);
   if (!start) return {};
+  show_to_valgrind(bytes().subspan(*start, round_up(length, alignment)));
   in_use_.add(bytes().subspan(*start, length));
   return bytes().subspan(*start, length);
 }
@@ -115,6 +128,7 @@ void Arena::clear_and_free(ByteSpan memory) {
   if (!frees_a_page || !punch_hole(file_, hole_start, hole_end)) {
     std::ranges::fill(bytes().subspan(start, end - start), std::byte{});
   }
+  hide_from_valgrind(bytes().subspan(start, end - start));
 }
 
 }  // namespace orrery::rank

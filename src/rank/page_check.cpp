@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "rank/arena.hpp"
@@ -22,12 +23,12 @@ bool is_plausible(ByteView bytes) {
   return start >= page_bytes && start + bytes.size() > start;
 }
 
-/// Has the kernel load the page's first word, or atomically add nothing to it. Populating the page
+/// Has the kernel load a word of the page, or atomically add nothing to it. Populating the page
 /// would also mark it as active, under a lock for which all of a host's ranks then queue.
-bool probe(std::uintptr_t page, Use use) {
+bool probe(std::uintptr_t address, Use use) {
   // It would also wake a waiter on a word that had this unlikely value, which futexes allow.
   constexpr int add_nothing = FUTEX_OP(FUTEX_OP_ADD, 0, FUTEX_OP_CMP_EQ, 0x7a5);
-  const std::uintptr_t word = page * page_bytes;
+  const std::uintptr_t word = address / sizeof(std::uint32_t) * sizeof(std::uint32_t);
   std::uint32_t unwatched = 0;
   const long result =
       use == Use::write
@@ -62,8 +63,9 @@ bool is_usable(ByteView bytes, Use use) {
   const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
   for (auto page = start / page_bytes; page <= (start + bytes.size() - 1) / page_bytes; ++page) {
     // A probe's fault may not wait for userfaultfd, so it also fails for a page that is yet to
-    // come.
-    if (!probe(page, use)) return can_populate() && populate(bytes, use);
+    // come. It stays within the buffer, since valgrind objects to any other word.
+    if (!probe(std::max(start, page * page_bytes), use))
+      return can_populate() && populate(bytes, use);
   }
   return true;
 }
