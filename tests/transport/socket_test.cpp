@@ -1,9 +1,12 @@
 #include "transport/tcp/socket.hpp"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+
+#include <thread>
 
 #include "transport/tcp/send_progress.hpp"
 
@@ -37,6 +40,39 @@ TEST_F(Socket, BothEndsResendALostSegmentWithinTheDeadlinesAllowance) {
   if (!least_retransmission_time(near)) GTEST_SKIP() << "this kernel has no such timer to set";
   EXPECT_LT(least_retransmission_time(near).value(), 25ms);
   EXPECT_LT(least_retransmission_time(far).value(), 25ms);
+}
+
+/// Has the socket drop the segments that are longer than a few hundred bytes.
+void drop_long_segments(const Descriptor& socket) {
+  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                    BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 500, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, ~0U)}};
+  const sock_fprog program{steps.size(), steps.data()};
+  ASSERT_EQ(::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+}
+
+/// Sends a segment that is lost and one that is not. Says whether both ends soon count something.
+bool counts_behind_a_gap(const Descriptor& near, const Descriptor& far) {
+  drop_long_segments(far);
+  const std::uint64_t delivered = Flow::of(near).delivered;
+  const std::uint64_t received = Flow::of(far).received;
+  const std::vector<std::byte> bytes(1000);
+  EXPECT_EQ(send_some(near, bytes, MSG_EOR), bytes.size());
+  EXPECT_EQ(send_some(near, std::span{bytes}.first(10), MSG_EOR), 10);
+  for (int look = 0; look < 100; ++look) {
+    if (Flow::of(near).delivered > delivered && Flow::of(far).received > received) return true;
+    std::this_thread::sleep_for(1ms);
+  }
+  return false;
+}
+
+TEST_F(Socket, ASegmentThatArrivesBehindAGapIsProgressAtBothEnds) {
+  // If TCP's timer goes off between the two, it holds the second back. That takes a new connection.
+  for (int attempt = 0; !counts_behind_a_gap(near, far); ++attempt) {
+    ASSERT_LT(attempt, 50);
+    SetUp();
+  }
+  EXPECT_FALSE(await(far, POLLIN, Clock::now() + 1ms));
 }
 
 TEST_F(Socket, LargePacketsAreNotStuckOnAConnectionThatTheOtherEndHasClosed) {

@@ -24,8 +24,8 @@ Flow Flow::of(const Descriptor& socket) {
   tcp_info info{};
   socklen_t length = sizeof(info);
   if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return {};
-  return {.delivered = info.tcpi_bytes_acked,
-          .received = info.tcpi_bytes_received,
+  return {.delivered = info.tcpi_bytes_acked + info.tcpi_delivered,
+          .received = info.tcpi_bytes_received + info.tcpi_rcv_ooopack,
           .has_undelivered = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
           .waits_for_room = info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < 2 &&
                             (info.tcpi_unacked == 0 || info.tcpi_snd_wnd == 0),

@@ -10,6 +10,8 @@ namespace orrery::transport {
 struct Flow {
   static Flow of(const Descriptor& socket);
 
+  // Bytes in order, and one more for each segment, or for each that arrives out of order. So these
+  // rise even while a gap is being repaired, which takes seconds on a slow link.
   std::uint64_t delivered = 0;
   std::uint64_t received = 0;
   bool has_undelivered = false;
