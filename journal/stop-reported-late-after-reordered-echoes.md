@@ -8,7 +8,8 @@
 been made earlier and did not list it, then erased the entry. Nothing was left to end the wait in time.
 
 **Fix.** A reply that admits to a silence of 2.2 s or more leaves the entries of overdue ranks standing. Its other entries count as before.
+At first an overdue entry still gave way to any other for its slot, even to the death of the rank's predecessor. The seed 7365589 found that, and entries are now told apart by their life too.
 
 **Cost.** None.
 
-**Test.** `FailureList.AReplyFromBeforeARankWasFoundOverdueDoesNotEraseIt`. The case's seed has been reshuffled since, and proves nothing.
+**Test.** `FailureList.AReplyFromBeforeARankWasFoundOverdueDoesNotEraseIt` and `FailureList.NorDoesOneThatListsItsPredecessorsDeath`. The case's seed has been reshuffled since, and proves nothing.

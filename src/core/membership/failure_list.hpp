@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <span>
 #include <tuple>
 #include <utility>
@@ -67,13 +68,17 @@ class FailureList {
   }
 
   /// A machine that has just woken knows of a long silence, but lists nobody until it has watched
-  /// for a moment. So that reply says nothing of the ranks that another has listed as overdue.
+  /// for a moment. So that reply says nothing of the ranks that another has listed as overdue, even
+  /// if it lists an earlier life in the same slot.
   void keep_overdue() {
-    std::vector<bool> listed(std::size_t{UINT16_MAX} + 1);
-    for (const Entry& entry : arriving_) listed[entry.failure.slot.value] = true;
+    const auto life_of = [](const Entry& entry) {
+      return std::pair(entry.failure.slot, entry.failure.life);
+    };
+    std::set<std::pair<wire::Slot, wire::Life>> listed;
+    for (const Entry& entry : arriving_) listed.insert(life_of(entry));
     for (const Entry& entry : entries_) {
       const bool overdue = entry.failure.state == wire::MemberState::present;
-      if (overdue && !listed[entry.failure.slot.value] && arriving_.size() < entry_limit)
+      if (overdue && !listed.contains(life_of(entry)) && arriving_.size() < entry_limit)
         arriving_.push_back(entry);
     }
   }

@@ -60,5 +60,20 @@ TEST(FailureList, AReplyFromBeforeARankWasFoundOverdueDoesNotEraseIt) {
   EXPECT_EQ(list.entries().size(), 1);
 }
 
+/// Seed 7365589 found this.
+TEST(FailureList, NorDoesOneThatListsItsPredecessorsDeath) {
+  constexpr std::array both{
+      wire::Failure{.slot = {1}, .age_ms = 5200, .state = wire::MemberState::dead},
+      wire::Failure{.slot = {1},
+                    .generation = 1,
+                    .life = {1},
+                    .age_ms = 3700,
+                    .state = wire::MemberState::present}};
+  FailureList list;
+  ASSERT_TRUE(list.add_part(ping, ping, {}, bytes_of(both)));
+  EXPECT_TRUE(list.add_part(ping + 1s, ping + 100ms, {.silence_ms = 3700}, bytes_of(both[0])));
+  EXPECT_EQ(list.entries().size(), 2);
+}
+
 }  // namespace
 }  // namespace orrery::core
