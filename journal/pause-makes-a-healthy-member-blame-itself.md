@@ -11,7 +11,9 @@ Waiting for a peer to say that it has given this machine up would not do: after 
 
 That left the pauses of about 3 s, which end a lease before a third challenge can go out. So after a pause of between 2 and 3.5 s, no lease ends in the first 200 ms, unless it was over before the pause.
 A sound machine has answered by then, or has said that it gave this one up. After a longer pause every other machine has lost this one, and the member rightly names itself.
+A restarted agent can now have its first answer from a machine more than 3.5 s after its start, and that machine's roster is still due from the start. The simulation found that the first version forgot this.
 
 **Cost.** After such a pause an error can come 200 ms later, which is within the 0.5 s that the contract allows. A sound machine that takes longer than that to answer is named instead of the paused one.
 
-**Test.** The case, `Losses.APauseIsNotBlamedForAMachineThatHasFallenSilent`, `Losses.APauseThatOutlastsALeaseIsNotBlamedForAMachineThatWasCutOffMeanwhile` and `Losses.APauseIsBlamedForTheLossesThatItCauses`.
+**Test.** The case, `Losses.APauseIsNotBlamedForAMachineThatHasFallenSilent`, `Losses.APauseThatOutlastsALeaseIsNotBlamedForAMachineThatWasCutOffMeanwhile`,
+`Losses.AnAnswerAfterAPauseGivesARestartedAgentNoMoreTimeForARoster` and `Losses.APauseIsBlamedForTheLossesThatItCauses`.

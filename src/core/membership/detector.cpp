@@ -187,7 +187,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
 Instant Detector::roster_wanted_since(const Machine& machine) const {
   if (!directory_.in_job(machine.id)) return environment_.now;
   const bool first_word =
-      machine.gossip.answered_for < started_at_ && environment_.now - started_at_ < lease_duration;
+      machine.gossip.answered_for < started_at_ && machine.link.state != LinkState::lost;
   return first_word && !directory_.self().card.original() ? started_at_ : environment_.now;
 }
 

@@ -156,6 +156,26 @@ TEST(Losses, APauseThatOutlastsALeaseIsNotBlamedForAMachineThatWasCutOffMeanwhil
   }
 }
 
+/// Seed 7445383 found this. Only a roster can tell of the old death, and no connection brings one.
+TEST(Losses, AnAnswerAfterAPauseGivesARestartedAgentNoMoreTimeForARoster) {
+  Simulated world({.machines = 3, .ranks_per_machine = 2});
+  world.kill(world.rank(5));
+  world.run_for(10s);
+  world.crash(1, false);
+  world.pause(2);
+  world.rejoin(1, 0);
+  world.run_for(1400ms);
+  world.pause(1);
+  world.run_for(2900ms);
+  world.network.drops = [](const Socket& socket, const Segment&) {
+    return socket.site + socket.other->site == 3;
+  };
+  world.wake(world.agent(2));
+  world.wake(world.agent(1));
+  world.run_for(700ms);
+  EXPECT_EQ(world.rank(2).standings[world.rank(5).id()].state, Standing::State::lost);
+}
+
 TEST(Losses, APauseIsBlamedForTheLossesThatItCauses) {
   for (Duration length = 2500ms; length < 5s; length += 50ms) {
     Simulated world({.machines = 8});
