@@ -306,12 +306,15 @@ bool Links::dial_was_swallowed(Machine& machine) {
 }
 
 /// Whether part of a frame has been delivered, or of one that the acknowledgement may be behind.
+/// Once all has been delivered, only the way back matters, which may be in TCP's back-off by
+/// itself.
 bool Links::stream_crawls(Machine& machine) {
   Link& link = machine.link;
   if (link.connection != ConnectionState::up) return false;
   const Carried carried = environment_.host.carried_in_stream(machine.id);
   const bool has_received = link.inward.rises_to(carried.received);
-  return link.outward.rises_to(carried.delivered) || (has_received && !carried.has_undelivered);
+  const bool has_delivered = link.outward.rises_to(carried.delivered);
+  return carried.has_undelivered ? has_delivered : has_received;
 }
 
 void Links::time_stall(Machine& machine, Duration elapsed, Duration missed) {

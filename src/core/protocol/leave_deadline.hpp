@@ -27,8 +27,11 @@ class LeaveDeadline {
   [[nodiscard]] bool answers_are_overdue(Instant now) const { return now >= answers_due_; }
   void note_failure() { limited_ = true; }
 
-  /// Whether a machine that has not been told yet must be told at once.
-  [[nodiscard]] bool is_near(Instant now) const { return limited_ && now >= end_ - last_stretch; }
+  /// Whether a machine that has not been told yet must be told at once. Even a leave that has met
+  /// no failure can get that far, if the agent was paused.
+  [[nodiscard]] bool is_near(Instant now) const {
+    return now >= (limited_ ? std::min(end_, answers_due_) : answers_due_) - last_stretch;
+  }
   [[nodiscard]] bool has_passed(Instant now) const { return limited_ && now >= end_; }
 
  private:

@@ -565,6 +565,41 @@ TEST(FailingLeaveInALargeJob, TellsEveryMachineBeforeItsDeadline) {
   EXPECT_EQ(world.outcome(world.rank(0).leave(4s, true), 1s), Cause::none);
 }
 
+/// Seed 8340504 of `--flaps` found this. The acknowledgement waits in TCP's back-off at the other
+/// machine, while a neighbour's message gets through in the lull.
+TEST(LeaveBetweenTwoHarmlessCuts, UsesTheLullThoughOtherBytesAreDelivered) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2, .seed = seed});
+    Process& leaver = world.rank(2);
+    world.talk(leaver, world.rank(0));
+    world.run_for(1s + seed * 40ms);
+    Outage& first = world.cut({0}, {1}, true, false);
+    const Operation& leave = leaver.leave();
+    world.run_for(2s);
+    world.heal(first);
+    world.rank(3).send(world.rank(0).id(), {.length = 4 * kibibyte});
+    world.run_for(501ms);
+    Outage& second = world.cut({0});
+    world.run_for(2s);
+    world.heal(second);
+    EXPECT_EQ(world.outcome(leave), Cause::none) << seed;
+  }
+}
+
+/// Seed 8800409 with 70 machines found this.
+TEST(LeaveInALargeJob, WaitsForNoTurnsAfterItsAgentsPause) {
+  for (const Duration pause : {3550ms, 3700ms, 3850ms}) {
+    Simulated world({.machines = 70});
+    world.talk(world.rank(0), world.rank(27));
+    world.run_for(100ms);
+    world.pause(0);
+    const Operation& leave = world.rank(0).leave();
+    world.run_for(pause);
+    world.wake(world.agent(0));
+    EXPECT_NE(world.outcome(leave, 5s - pause), Cause::timed_out) << pause / 1ms;
+  }
+}
+
 TEST_F(Leaving, ASlowFlushAndAHarmlessCutCauseNoError) {
   world.run_for(10s);
   world.timeline.after(2s, [&, &cut = world.cut({1}, {0})] { world.heal(cut); });
