@@ -1,7 +1,7 @@
 # MPI over Orrery gave wrong answers
 
 **How it showed.** With `--mpi-transport provider`, 14 of 14 short, correct programs got wrong values, crashed or hung. A persistent send of a shifted type, and
-`MPI_Mrecv` into a strided buffer, gave wrong data with status 0.
+`MPI_Mrecv` into a strided buffer, gave wrong data with status 0. `MPI_Ssend` to `MPI_Mprobe` hung, and cancelling a send crashed.
 
 **Found by.** The audit of 99c9612.
 

@@ -18,6 +18,9 @@
 
 `tests/sim/checks_test.cpp` falsifies a fact for most rows.
 
+One check was wrong. It demanded a peer's return as soon as the drain had ended, though the drain's own wildcards can make first contact with another job, and so bring news of an old death a few milliseconds before.
+The return needs a connection, and now has 0.5 s from such a loss. Older losses have no more time than before. About one seed in 35,000 met this, such as 7042281.
+
 ## The older limits
 
 | The limit | Outcome |
