@@ -234,6 +234,13 @@ void Machine::settle_by_force(RankProcess& rank, pid_t group) {
   settle(rank);
 }
 
+/// A wrapper that has died of the launcher's own signal has not failed.
+void Machine::settle_before_stop() {
+  for (RankProcess& rank : ranks_) {
+    if (rank.unsettled && !(interrupted_ && was_asked_to_end(*rank.unsettled))) settle(rank);
+  }
+}
+
 void Machine::settle(RankProcess& rank) {
   on_rank_ending(rank, *std::exchange(rank.unsettled, std::nullopt));
 }
@@ -260,7 +267,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   const wire::RankExit exit{rank.slot, ending.clean(), restarts, status};
   agent_.tell(exit);
   if (state_ == State::stopping) {
-    if (failed && !rank.asked && stops_at_failure()) note(failure, Message::Kind::stop);
+    if (failed && !rank.asked) note_during_stop(rank, failure);
     return end_after_last_words(rank);
   }
   if (!stops_at_failure()) rank.group = 0;
@@ -272,14 +279,31 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
       carry_on_after(failure, "; carrying on");
       return retire(rank, exit);
     case FailurePolicy::restart:
-      if (in_mpi || rank.began_mpi) {
-        return fail({failure.status, failure.reason + ", and MPI cannot restart a rank"});
-      }
-      if (!rank.restarts.spend(Clock::now())) {
-        return fail({failure.status, failure.reason + ", and has used up its restarts"});
-      }
+      if (const auto refusal = spend_restart(rank, failure)) return fail(*refusal);
       report(failure.reason + "; restarting it");
       return loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
+  }
+}
+
+std::optional<Failure> Machine::spend_restart(RankProcess& rank, Failure failure) {
+  if (rank.began_mpi || (pmix_ && pmix_->is_connected(rank.slot))) {
+    failure.reason += ", and MPI cannot restart a rank";
+  } else if (!rank.restarts.spend(Clock::now())) {
+    failure.reason += ", and has used up its restarts";
+  } else {
+    return std::nullopt;
+  }
+  return failure;
+}
+
+/// The rank had not been asked to end, so it may have failed before whatever has stopped the job.
+void Machine::note_during_stop(RankProcess& rank, const Failure& failure) {
+  switch (plan_.options.on_failure) {
+    case FailurePolicy::stop: return note_further_cause(failure);
+    case FailurePolicy::carry_on: return carry_on_after(failure, "");
+    case FailurePolicy::restart:
+      if (const auto refusal = spend_restart(rank, failure)) return note_further_cause(*refusal);
+      return report(failure.reason);
   }
 }
 

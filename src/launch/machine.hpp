@@ -78,9 +78,13 @@ class Machine {
   [[nodiscard]] bool spares_group(const Ending& ending) const;
   void on_ending(const Ending& ending);
   void settle_by_force(RankProcess& rank, pid_t group);
+  void settle_before_stop();
   void settle(RankProcess& rank);
   void on_rank_ending(RankProcess& rank, const Ending& ending);
   [[nodiscard]] Failure failure_of(const RankProcess& rank, const Ending& ending);
+  /// Returns the cause to stop the job, if the rank may not be started again.
+  [[nodiscard]] std::optional<Failure> spend_restart(RankProcess& rank, Failure failure);
+  void note_during_stop(RankProcess& rank, const Failure& failure);
   void on_agent_ending(const Ending& ending);
   void replace_agent();
   void retire(RankProcess& rank, const wire::RankExit& exit);
@@ -98,6 +102,8 @@ class Machine {
   void act_on_agents_news();
   void on_rejoin(wire::MachineId machine);
   void note(const Failure& failure, Message::Kind kind);
+  /// For a failure that would have stopped the job, if it had been found first.
+  void note_further_cause(const Failure& failure);
   void carry_on_after(const Failure& failure, std::string_view remark);
   void lose_output(Rank rank, int error);
   /// Stops the whole job, for a reason found here.

@@ -51,6 +51,11 @@ void Machine::note(const Failure& failure, Message::Kind kind) {
   tell_hub(Message::of(kind, failure));
 }
 
+void Machine::note_further_cause(const Failure& failure) {
+  note(failure, Message::Kind::stop);
+  if (verdict_.failure()->reason == failure.reason) cause_of_stop_ = failure.reason;
+}
+
 void Machine::fail(const Failure& failure) {
   if (interrupted_) return;
   note(failure, Message::Kind::stop);
@@ -77,6 +82,7 @@ void Machine::stop_for(const Failure& failure) {
   state_ = State::stopping;
   cause_of_stop_ = failure.reason;
   if (clock_.is_suspended()) resume();
+  settle_before_stop();
   for (RankProcess& rank : ranks_) {
     const auto departure = agent_.departure_of(rank.slot, rank.rank, Clock::now() - exit_patience);
     const Duration wait = departure ? *departure + exit_patience - Clock::now() : 0s;
@@ -118,6 +124,7 @@ void Machine::interrupt(int number) {
     verdict_.note(failure);
     interruption_ = failure.status;
     if (stops_at_failure()) tell_hub(Message::of(Message::Kind::stop, failure));
+    settle_before_stop();
   }
   for (RankProcess& rank : ranks_) ask_to_end(rank, number);
 }
@@ -145,7 +152,7 @@ void Machine::wind_down() {
   if (all_told && last_words_are_out_ && !std::exchange(told_hub_all_, true)) {
     tell_hub({Message::Kind::finished});
   }
-  if (!awaits_hub() && !std::exchange(explained_, true)) explain_stop();
+  if (all_told && !awaits_hub() && !std::exchange(explained_, true)) explain_stop();
 }
 
 void Machine::explain_stop() const {
