@@ -39,7 +39,7 @@ constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
 constexpr Duration least_suspension = 250ms;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr Duration attach_patience = 120s;
-/// An owner that waits for its agent hears from it this often.
+/// An owner hears from its agent this often.
 constexpr Duration pulse_interval = 250ms;
 
 bool has_unread_packets(const Descriptor& socket) {
@@ -275,6 +275,7 @@ void Agent::tick() {
   if (owner_) tell_owner_of_job_age();
   if (owner_ && !engine_.directory().self().card.rejoined()) tell_owner_of_rejoins();
   if (owner_) tell_owner_of_stop();
+  if (owner_) pulse_to_owner();
   if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
@@ -336,13 +337,16 @@ void Agent::tell_owner_of_rejoins() {
 void Agent::tell_owner_of_stop() {
   wire::StopOrder order = engine_.stop_order();
   if (order.passed_on != 0 && engine_.stop_may_reach_more()) order.passed_on = 0;
-  const bool is_awaited = (ordered_to_stop_ || order.status != 0) && order.passed_on == 0;
-  const bool pulse_is_due = (is_awaited || finished_) && now_ - told_stop_at_ >= pulse_interval;
-  // Pulses for an owner that is paused must not take the room of the last packet.
-  if (order == told_stop_ && (!pulse_is_due || has_unread_packets(owner_))) return;
-  if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) != sizeof(order)) return;
-  told_stop_ = order;
-  told_stop_at_ = now_;
+  if (order == told_stop_) return;
+  if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
+    told_stop_ = order;
+}
+
+/// Pulses for an owner that is paused must not take the room of the last packet.
+void Agent::pulse_to_owner() {
+  if (now_ - pulsed_at_ < pulse_interval || has_unread_packets(owner_)) return;
+  transport::send_some(owner_, bytes_of(wire::Pulse{now_}), MSG_DONTWAIT);
+  pulsed_at_ = now_;
 }
 
 void Agent::hear_owner(std::uint32_t events) {
@@ -354,7 +358,6 @@ void Agent::hear_owner(std::uint32_t events) {
     if (packet.size() == sizeof(wire::RankPause)) {
       engine_.rank_paused(take<wire::RankPause>(packet).value());
     } else if (packet.size() == sizeof(wire::StopOrder)) {
-      ordered_to_stop_ = true;
       // The ranks of a start that has been replaced are bound to fail.
       if (!engine_.successor()) engine_.order_stop(take<wire::StopOrder>(packet)->status);
     } else if (const auto exit = take<wire::RankExit>(packet)) {

@@ -55,6 +55,7 @@ class Agent final : core::Host {
   void tell_owner_of_job_age();
   void tell_owner_of_rejoins();
   void tell_owner_of_stop();
+  void pulse_to_owner();
   void watch_ranks_without_owner();
   void hear_owner(std::uint32_t events);
   /// The engine's clock stands still while the whole job is suspended.
@@ -184,8 +185,7 @@ class Agent final : core::Host {
   Instant job_began_at_ = now_ - engine_.job_age();  ///< As the owner has it.
   std::set<wire::MachineId> told_rejoins_;
   wire::StopOrder told_stop_;
-  Instant told_stop_at_;
-  bool ordered_to_stop_ = false;  ///< By the owner, even if the order was ignored.
+  Instant pulsed_at_;
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;
   Movers movers_;  ///< After the sessions, so that it stops before their memory goes.

@@ -52,6 +52,7 @@ Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
 /// A process may have several further endpoints, and the first that is found dead counts.
 void note(const wire::Departure& departure, AgentNews& news) {
   constexpr Duration longest_between_endpoints = 1s;
+  news.ran_at = std::max(news.ran_at, departure.at);
   if (departure.slot != wire::no_slot) {
     news.departures.try_emplace(departure.slot.value, departure.at);
     return;
@@ -79,10 +80,11 @@ wire::Card AgentPost::new_card(wire::MachineId machine) const {
 
 bool OwnedAgent::hear(AgentNews& news) const {
   while (true) {
-    std::array<std::byte, sizeof(wire::Departure)> buffer{};
+    std::array<std::byte, sizeof(wire::Pulse)> buffer{};
     const ssize_t length = ::recv(owner.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
     // A reset comes first, if it left packets unread.
     if (length == 0 || (length < 0 && errno != ECONNRESET)) return length < 0 && errno == EAGAIN;
+    news.heard_at = Clock::now();
     ByteView packet = buffer;
     if (length == sizeof(wire::JobBeginning)) {
       news.job_began_at = std::min(news.job_began_at, take<wire::JobBeginning>(packet)->at);
@@ -94,7 +96,8 @@ bool OwnedAgent::hear(AgentNews& news) const {
       news.rejoined.push_back(take<wire::Rejoin>(packet)->machine);
     } else if (length == sizeof(wire::StopOrder)) {
       news.stop = take<wire::StopOrder>(packet).value();
-      news.stop_told_at = Clock::now();
+    } else if (length == sizeof(wire::Pulse)) {
+      news.ran_at = std::max(news.ran_at, take<wire::Pulse>(packet)->at);
     }
   }
 }

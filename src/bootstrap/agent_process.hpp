@@ -48,7 +48,8 @@ struct AgentNews {
   std::optional<wire::JobEnding> ending;
   std::vector<wire::MachineId> rejoined;
   wire::StopOrder stop;
-  Instant stop_told_at;
+  Instant heard_at;  ///< When the latest packet was read.
+  Instant ran_at;    ///< The latest time at which the agent is known to have run.
 };
 
 struct OwnedAgent {

@@ -35,8 +35,8 @@ class AgentKeeper {
   /// Has the agent tell the other machines.
   void order_stop(int status);
   [[nodiscard]] const wire::StopOrder& stop_order() const { return news_.stop; }
-  /// It is not silent while it passes an order to stop on, or once it has finished.
-  [[nodiscard]] Duration silence() const { return Clock::now() - news_.stop_told_at; }
+  /// It has a pulse once it has been released.
+  [[nodiscard]] Duration silence() const { return Clock::now() - news_.heard_at; }
   /// Ends the agent without a word to the other machines. It may write the rest of its trace.
   void dismiss();
   void signal(int number) const;

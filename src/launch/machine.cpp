@@ -99,6 +99,7 @@ Outcome<> Machine::start_pmix() {
 void Machine::start_ranks() {
   if (state_ != State::running) return;
   agent_.release();
+  watch_agent(0s);
   const Turn turn = Turn::at_spawning(place_.id.value);
   if (!plan_.folder.empty()) {
     if (const auto started = start_pmix(); !started) return fail({.reason = started.error()});

@@ -127,7 +127,8 @@ class Machine {
   void await_last_output();
   void finish_once_printed();
   void finish();
-  void watch_finished_agent(Duration silence);
+  [[nodiscard]] bool needs_agent_to_run() const;
+  void watch_agent(Duration silence);
   void await_verdict();
   [[nodiscard]] bool awaits_hub() const;
   [[nodiscard]] bool coordinator_sees_whole_job() const;
@@ -161,6 +162,7 @@ class Machine {
   bool interrupted_ = false;
   bool passes_stop_on_ = false;
   bool last_words_are_out_ = false;
+  bool has_finished_ = false;
   bool told_hub_all_ = false;
   bool explained_ = false;
   bool output_is_lost_ = false;

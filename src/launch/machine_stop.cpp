@@ -11,10 +11,10 @@ namespace {
 constexpr Duration verdict_patience = exit_patience + 2s;
 /// Ranks' daemons are the coordinator's to end, unless a reader keeps it waiting for longer.
 constexpr Duration stall_time = 1s;
-/// An agent speaks several times as often while its launcher waits for it.
+/// An agent speaks several times as often.
 constexpr Duration frozen_agent_time = 1s;
 /// This leaves its successor time to reach the other agents, which wait for 15 s.
-constexpr Duration finished_agent_patience = 10s;
+constexpr Duration frozen_agent_patience = 10s;
 constexpr Duration output_poll_interval = 50ms;
 
 void report_cut_output(Rank rank) {
@@ -213,20 +213,26 @@ void Machine::finish() {
   if (output_is_lost_) agent_.tell(lost_output);
   agent_.finish();
   tell_hub({Message::Kind::finished});
-  watch_finished_agent(0s);
+  has_finished_ = true;
 }
 
-/// No rank is left to end an agent that is frozen. Its silence is counted in looks, so that a pause
-/// of the launcher's own is not held against it.
-void Machine::watch_finished_agent(Duration silence) {
-  if (silence == finished_agent_patience && agent_.process() != 0) {
+/// Its ranks may be over or not attached, and then none of them ends an agent that is frozen. Yet
+/// it may be all that can bring the order to stop, or the news of the job's end.
+bool Machine::needs_agent_to_run() const {
+  return has_finished_ || plan_.rejoins() || (!plan_.on_one_host() && !stops_at_failure());
+}
+
+/// Its silence is counted in looks, so that a pause of the launcher's own is not held against it.
+void Machine::watch_agent(Duration silence) {
+  if (silence == frozen_agent_patience && agent_.process() != 0) {
     report(fmt::format("the agent of machine {} is frozen; killing it", place_.id.value));
     agent_.signal(SIGKILL);
     silence = 0s;
   }
   clock_.after(frozen_agent_time, [this, silence] {
-    if (state_ != State::lingering) return;
-    watch_finished_agent(agent_.silence() > frozen_agent_time ? silence + frozen_agent_time : 0s);
+    if (state_ == State::stopping) return;
+    const bool is_missed = needs_agent_to_run() && agent_.silence() > frozen_agent_time;
+    watch_agent(is_missed ? silence + frozen_agent_time : 0s);
   });
 }
 

@@ -95,6 +95,12 @@ struct Departure {
   Rank launched_as = no_rank;  ///< Of that endpoint's process.
 };
 
+/// From the agent, four times a second unless earlier packets are unread: it still ran then.
+struct Pulse {
+  Instant at;
+  std::array<std::uint8_t, 16> unused{};
+};
+
 /// From an agent whose launcher came to the meeting: that machine's start of the meeting has been
 /// replaced by one that rejoined.
 struct Rejoin {
@@ -109,7 +115,7 @@ struct JobEnding {
   std::uint16_t rejoined = 0;   ///< Not 0 if that one had rejoined.
 };
 static_assert(sizeof(Rejoin) < sizeof(JobEnding) && sizeof(JobEnding) < sizeof(JobBeginning) &&
-              sizeof(JobBeginning) < sizeof(Departure));
+              sizeof(JobBeginning) < sizeof(Departure) && sizeof(Departure) < sizeof(Pulse));
 
 /// A rank's process has ended.
 struct RankExit {

@@ -8,7 +8,6 @@ namespace orrery::wire {
 
 /// A packet between an agent and its owner, beside those of wire/job_table.hpp. The owner gives the
 /// order with it. The agent says it once it has the order, and again once it has passed that on.
-/// Between the two, and once it has finished, it repeats it to show that it runs.
 struct StopOrder {
   std::uint8_t status = 0;  ///< For the job. It is 0 only where there is no order.
   std::uint8_t passed_on = 0;
