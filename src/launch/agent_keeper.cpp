@@ -27,6 +27,7 @@ Outcome<> AgentKeeper::start() {
                                              .ledger = ledger_ ? &ledger_ : nullptr});
   if (!agent) return tl::unexpected(agent.error());
   agent_ = std::move(*agent);
+  news_.ran_at = Clock::now();
   loop_.watch(agent_.owner, [this] {
     if (!agent_.hear(news_)) loop_.forget(agent_.owner);
   });

@@ -37,6 +37,8 @@ class AgentKeeper {
   [[nodiscard]] const wire::StopOrder& stop_order() const { return news_.stop; }
   /// It has a pulse once it has been released.
   [[nodiscard]] Duration silence() const { return Clock::now() - news_.heard_at; }
+  /// Later than all that the agent has told of, and earlier than all that its death has caused.
+  [[nodiscard]] Instant earliest_death() const { return news_.ran_at + 1ns; }
   /// Ends the agent without a word to the other machines. It may write the rest of its trace.
   void dismiss();
   void signal(int number) const;

@@ -22,15 +22,21 @@ bool has_children() {
   return ::waitid(P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
-/// The file reads "ID (NAME) STATE PARENT ...", and the name may hold any character.
-pid_t parent_of(const std::filesystem::path& process) {
+struct ProcessStatus {
+  pid_t parent = 0;
+  unsigned flags = 0;
+};
+
+/// The file reads "ID (NAME) STATE PARENT GROUP SESSION TERMINAL FOREGROUND FLAGS ...", and the
+/// name may hold any character.
+ProcessStatus status_of(const std::filesystem::path& process) {
   std::string text;
   std::getline(std::ifstream(process / "stat"), text, '\0');
   std::istringstream fields(text.substr(text.rfind(')') + 1));
-  char state = 0;
-  pid_t parent = 0;
-  fields >> state >> parent;
-  return parent;
+  std::string unused;
+  ProcessStatus status;
+  fields >> unused >> status.parent >> unused >> unused >> unused >> unused >> status.flags;
+  return status;
 }
 
 std::multimap<pid_t, pid_t> children_by_parent() {
@@ -39,7 +45,7 @@ std::multimap<pid_t, pid_t> children_by_parent() {
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
        entry.increment(error)) {
     if (const auto process = parse_count(entry->path().filename().native()))
-      children.emplace(parent_of(entry->path()), static_cast<pid_t>(*process));
+      children.emplace(status_of(entry->path()).parent, static_cast<pid_t>(*process));
   }
   return children;
 }
@@ -74,6 +80,12 @@ std::optional<Ending> reap(pid_t child, const std::function<bool(const Ending&)>
   if (!ending.clean() && !(spares_group && spares_group(ending))) ::kill(-ending.process, SIGKILL);
   ::waitpid(ending.process, nullptr, 0);
   return ending;
+}
+
+bool is_ending(pid_t child) {
+  // The kernel's PF_EXITING and PF_SIGNALED. A process that dumps its core has only the second.
+  constexpr unsigned ending_flags = 0x4 | 0x400;
+  return (status_of(fmt::format("/proc/{}", child)).flags & ending_flags) != 0;
 }
 
 bool has_child_in(pid_t group) {

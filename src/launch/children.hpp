@@ -41,6 +41,9 @@ struct Pause {
 /// Of any child that has been stopped or continued since it was last asked about, without waiting.
 std::optional<Pause> next_pause();
 
+/// Whether the child has begun to end. Its sockets close after that, and before it can be reaped.
+bool is_ending(pid_t child);
+
 /// Whether a child that has not been reaped is in the group, whose id then can't have been reused.
 bool has_child_in(pid_t group);
 

@@ -315,11 +315,13 @@ void Machine::on_agent_ending(const Ending& ending) {
   if (state_ == State::lingering && (job_ending || rejoins || ending.clean())) await_verdict();
   // The order may have gone no further. The time for passing it on limits these replacements.
   if (is_passing_stop_on() && !ending.clean() && !rejoins && !job_ending) return replace_agent();
-  if (state_ == State::stopping || (state_ == State::lingering && ending.clean())) return;
-  const Failure failure{
+  Failure failure{
       ending.clean() ? exit_status::failed : ending.status(),
       fmt::format("the agent of machine {} {}", place_.id.value,
                   rejoins ? "was taken for older than an earlier start" : ending.describe())};
+  if (stops_at_failure() && !rejoins) failure.at = agent_.earliest_death();
+  if (std::exchange(agent_is_suspect_, false) && !ending.clean()) note_further_cause(failure);
+  if (state_ == State::stopping || (state_ == State::lingering && ending.clean())) return;
   if (rejoins) {
     // Another start may have taken over from these ranks, so they must never reach the job again.
     signal_ranks(SIGKILL);

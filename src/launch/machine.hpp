@@ -115,6 +115,7 @@ class Machine {
   void review_passing_stop_on(Duration spent);
   /// Stops this machine. A rank that has just left the job may be the cause, and gets time to exit.
   void stop_for(const Failure& failure);
+  void suspect_ending_agent();
   /// Stops this machine, and passes the signal on.
   void interrupt(int number);
   /// As part of a stop, in which the filter of a rank that has ended may finish first.
@@ -162,6 +163,7 @@ class Machine {
   bool interrupted_ = false;
   bool passes_stop_on_ = false;
   bool last_words_are_out_ = false;
+  bool agent_is_suspect_ = false;  ///< It was ending when the stop began, and is yet to be reaped.
   bool has_finished_ = false;
   bool told_hub_all_ = false;
   bool explained_ = false;

@@ -83,6 +83,7 @@ void Machine::stop_for(const Failure& failure) {
   cause_of_stop_ = failure.reason;
   if (clock_.is_suspended()) resume();
   settle_before_stop();
+  suspect_ending_agent();
   for (RankProcess& rank : ranks_) {
     const auto departure = agent_.departure_of(rank.slot, rank.rank, Clock::now() - exit_patience);
     const Duration wait = departure ? *departure + exit_patience - Clock::now() : 0s;
@@ -100,6 +101,12 @@ void Machine::stop_for(const Failure& failure) {
     verdict_.give_up_hub();
     review_passing_stop_on(verdict_patience);
   });
+}
+
+/// Ranks, here or elsewhere, may fail of an agent's death and be reaped before it.
+void Machine::suspect_ending_agent() {
+  agent_is_suspect_ = stops_at_failure() && agent_.process() != 0 && is_ending(agent_.process());
+  if (agent_is_suspect_) loop_.after(exit_patience, [this] { agent_is_suspect_ = false; });
 }
 
 /// No rank may be left to end an agent that is frozen. One that runs and has not taken the order
@@ -147,8 +154,10 @@ void Machine::ask_to_end(RankProcess& rank, int number) {
 void Machine::wind_down() {
   if (state_ != State::stopping) return;
   if (std::ranges::none_of(ranks_, &RankProcess::runs) && !is_passing_stop_on()) agent_.dismiss();
-  const bool all_told = std::ranges::all_of(
-      ranks_, [](const RankProcess& rank) { return rank.asked || rank.process == 0; });
+  const bool all_told =
+      !agent_is_suspect_ && std::ranges::all_of(ranks_, [](const RankProcess& rank) {
+        return rank.asked || rank.process == 0;
+      });
   if (all_told && last_words_are_out_ && !std::exchange(told_hub_all_, true)) {
     tell_hub({Message::Kind::finished});
   }
