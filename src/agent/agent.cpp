@@ -286,7 +286,9 @@ void Agent::tick() {
 /// agents' word for how it has ended.
 bool Agent::may_exit() {
   if (!finished_ || !engine_.may_exit()) return false;
-  if (!owner_ || engine_.exchange_farewells()) return true;
+  if (!owner_) return true;
+  tell_owner_of_ending();
+  if (engine_.exchange_farewells()) return true;
   return plan_.replaceable == 0 && !engine_.directory().self().card.rejoined();
 }
 
@@ -340,6 +342,14 @@ void Agent::tell_owner_of_stop() {
   if (order == told_stop_) return;
   if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
     told_stop_ = order;
+}
+
+void Agent::tell_owner_of_ending() {
+  wire::JobEnding ending = engine_.job_ending();
+  ending.provisional = 1;
+  if (ending == told_ending_) return;
+  if (transport::send_some(owner_, bytes_of(ending), MSG_DONTWAIT) == sizeof(ending))
+    told_ending_ = ending;
 }
 
 /// Pulses for an owner that is paused must not take the room of the last packet.

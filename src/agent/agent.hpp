@@ -55,6 +55,7 @@ class Agent final : core::Host {
   void tell_owner_of_job_age();
   void tell_owner_of_rejoins();
   void tell_owner_of_stop();
+  void tell_owner_of_ending();
   void pulse_to_owner();
   void watch_ranks_without_owner();
   void hear_owner(std::uint32_t events);
@@ -185,6 +186,7 @@ class Agent final : core::Host {
   Instant job_began_at_ = now_ - engine_.job_age();  ///< As the owner has it.
   std::set<wire::MachineId> told_rejoins_;
   wire::StopOrder told_stop_;
+  wire::JobEnding told_ending_;
   Instant pulsed_at_;
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;

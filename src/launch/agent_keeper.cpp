@@ -53,7 +53,16 @@ Outcome<> AgentKeeper::replace(const std::vector<wire::RankExit>& over) {
 std::optional<wire::JobEnding> AgentKeeper::bury() {
   loop_.forget(agent_.owner);
   std::exchange(agent_, {}).hear(news_);
-  return std::exchange(news_.ending, std::nullopt);
+  auto ending = std::exchange(news_.ending, std::nullopt);
+  if (!ending) return std::nullopt;
+  // A machine that has exited after an earlier agent's farewell looks lost to this one.
+  if (earlier_ending_) {
+    if (earlier_ending_->status != 0) ending->status = earlier_ending_->status;
+    if (earlier_ending_->incomplete == 0)
+      *ending = {.status = ending->status, .provisional = ending->provisional};
+  }
+  earlier_ending_ = ending;
+  return ending->provisional != 0 ? std::nullopt : ending;
 }
 
 std::optional<Instant> AgentKeeper::departure_of(wire::Slot slot, Rank rank, Instant earliest) {

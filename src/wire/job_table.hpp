@@ -107,12 +107,16 @@ struct Rejoin {
   MachineId machine;
 };
 
-/// From the agent, when it exits because every machine has finished or is lost.
+/// From the agent, when it exits because every machine has finished or is lost. It says the same
+/// before its farewell, after which the others may exit, and could tell its successor nothing.
 struct JobEnding {
   std::uint8_t status = 0;      ///< Of some rank that has failed for good, anywhere in the job.
   std::uint8_t incomplete = 0;  ///< Not 0 if a machine was lost, and is not known to have finished.
   MachineId missing;            ///< Such a machine.
-  std::uint16_t rejoined = 0;   ///< Not 0 if that one had rejoined.
+  std::uint8_t rejoined = 0;    ///< Not 0 if that one had rejoined.
+  std::uint8_t provisional = 0;  ///< Not 0 if the farewells are not over.
+
+  friend bool operator==(const JobEnding&, const JobEnding&) = default;
 };
 static_assert(sizeof(Rejoin) < sizeof(JobEnding) && sizeof(JobEnding) < sizeof(JobBeginning) &&
               sizeof(JobBeginning) < sizeof(Departure) && sizeof(Departure) < sizeof(Pulse));
