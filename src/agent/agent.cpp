@@ -302,7 +302,7 @@ void Agent::watch_ranks_without_owner() {
   }
   const bool expects_ranks =
       std::ranges::any_of(seats, [](const core::Seat& seat) { return seat.endpoint != nullptr; });
-  const bool was_needed = sessions_.ever_attached() || !seats.empty();
+  const bool was_needed = sessions_.ever_attached() || !seats.empty() || awaited_.is_gone({0});
   if (sessions_.empty() && !expects_ranks && (was_needed || impatient)) finish();
 }
 

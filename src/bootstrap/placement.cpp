@@ -45,7 +45,7 @@ Outcome<Placement> place_under_launcher(std::string agent_name) {
 
 /// Starts the agent of a job that has one machine, and a rank in `slot` if that is one.
 Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret, wire::Slot slot,
-                                    Cores cores, int errors) {
+                                    Cores cores, int errors, std::vector<pid_t> awaited = {}) {
   const auto settings = Settings::from_environment();
   if (!settings) return tl::unexpected(settings.error());
   wire::JobTable table{.machines = {post.new_card({})}, .settings = SharedSettings::of(*settings)};
@@ -57,7 +57,8 @@ Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret,
                                .cores = std::move(cores),
                                .layout = polling_is_requested() ? wire::CoreLayout::spare
                                                                 : wire::CoreLayout::unknown,
-                               .errors = errors})
+                               .errors = errors,
+                               .rank_processes = std::move(awaited)})
       .map([&] {
         return Placement{post.name, secret, slot};
       });
@@ -74,7 +75,8 @@ Outcome<Placement> place_alone(wire::Slot slot) {
   return choose_listen_address(phrase ? Reach::network : Reach::this_host)
       .and_then(AgentPost::open)
       .and_then([&](const AgentPost& post) {
-        return start_sole_agent(post, Secret(phrase.value_or(own_phrase)), slot, {}, errors);
+        return start_sole_agent(post, Secret(phrase.value_or(own_phrase)), slot, {}, errors,
+                                {::getpid()});
       });
 }
 

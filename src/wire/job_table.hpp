@@ -54,7 +54,8 @@ enum class AgentDescriptor : int {
 };
 
 /// Nobody tells an agent without an owner of its ranks' exits. So this variable of its environment
-/// may list their process ids, by slot and with spaces between them.
+/// may list their process ids, by slot and with spaces between them. The agent of a lone endpoint
+/// has no ranks, and finds that endpoint's process there.
 inline constexpr const char* rank_processes_variable = "ORRERY_RANK_PROCESSES";
 inline constexpr int unknown_process = 0;
 inline constexpr int absent_process = -1;  ///< Its join has failed already.
