@@ -50,6 +50,16 @@ TEST(OwnedAgent, HasRoomForThousandsOfDescriptorsBeforeItNeedsThem) {
   EXPECT_EQ(::waitpid(agent.process, nullptr, 0), agent.process);
 }
 
+/// Waits for a packet that is no pulse, and leaves it unread.
+bool await_news(const OwnedAgent& agent, Instant deadline) {
+  while (Clock::now() < deadline && transport::await(agent.owner, POLLIN, deadline)) {
+    wire::Pulse pulse;
+    if (::recv(agent.owner.get(), &pulse, sizeof(pulse), MSG_PEEK) != sizeof(pulse)) return true;
+    ::recv(agent.owner.get(), &pulse, sizeof(pulse), 0);
+  }
+  return false;
+}
+
 TEST(OwnedAgent, LeavesItsOwnerTheAgeOfTheJobThatItHasLearnt) {
   const AgentPost post = AgentPost::open(loopback_address()).value();
   AgentPost peer = AgentPost::open(loopback_address()).value();
@@ -58,7 +68,7 @@ TEST(OwnedAgent, LeavesItsOwnerTheAgeOfTheJobThatItHasLearnt) {
   ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
   transport::Datagrams(std::move(peer.network.datagrams), {})
       .send(post.network.address, bytes_of(wire::Beat{.sender = table.machines[1], .job_age = 1h}));
-  ASSERT_TRUE(transport::await(agent.owner, POLLIN, Clock::now() + 1min));
+  ASSERT_TRUE(await_news(agent, Clock::now() + 1min));
 
   // It dies with a packet unread.
   ::kill(agent.process, SIGSTOP);
