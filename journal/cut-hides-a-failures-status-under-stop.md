@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** Two promises conflict. Under `stop` a launcher ends at once after a failure, also if another machine has fallen silent, and it leaves no process behind. And all launchers give the same status. When the cut heals, nobody who knows of the failure is left.
+**Cause.** Two promises conflict. Under `stop` a launcher ends at once after a failure, also if another machine has fallen silent, and it leaves no process behind. And all launchers give the same status. When the cut heals, nobody who knows of the failure is left. The kernel may still deliver the last words of a launcher that has exited, unless machine 0 speaks first and gets a reset.
 
 **Fix.** None keeps both. Until a cut heals, a launcher can't tell it from a dead machine 0. It could wait 15 s to be heard, [as under the other policies](short-cut-at-the-end-fails-a-finished-machine.md), but then every job whose machine 0 dies would end that late. The agents could tell the machines on the failure's side of the cut, but not those beyond it.
 

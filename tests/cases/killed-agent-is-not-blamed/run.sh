@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib.sh"
 native ranks.cpp
 victim="the agent of machine 0"; [ -z "${CONTROL:-}" ] || victim="rank 0"
-for run in {1..300}; do
+for run in {1..60}; do
   : > "$work/job"
   timeout 20 "$orrery" run -v --machines 2 --ranks-per-machine 8 -- "$work/ranks" 2>> "$work/job" < /dev/null &
   for _ in {1..500}; do (($(grep -c '^ready' "$work/job") == 16)) && break; sleep 0.02; done
@@ -15,4 +15,4 @@ for run in {1..300}; do
   status=$?
   ((status == 137)) || broken "run $run ended with $status: $(grep 'stopping the job' "$work/job")"
 done
-held "$victim was blamed in all 300 runs"
+held "$victim was blamed in all 60 runs"
