@@ -1,11 +1,13 @@
 // A component for files that has no calls of its own. It outbids Open MPI's, has one of those open
-// the file after all, and puts checks around that one's calls.
+// the file after all, and puts checks around that one's calls. On the default path it only mends
+// the current displacement.
 #include "mpi/io/checks.hpp"
 
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/io/base/base.h>
 
 #include "mpi/io/data_lock.hpp"
+#include "mpi/io/displacement.hpp"
 #include "mpi/io/shared_pointer.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
@@ -20,14 +22,18 @@ constexpr int first_priority = 100;
 thread_local bool stands_aside = false;
 
 /// The second choice replaces this component in the file, and opens it.
+int open_by_second_choice(MPI_File file) {
+  stands_aside = true;
+  const int error = mca_io_base_file_select(file, nullptr);
+  stands_aside = false;
+  if (error == OMPI_SUCCESS) take_over_current_displacement(file);
+  return error;
+}
+
 int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
               MPI_File file) {
-  const int error = unless_harmed(comm, [&] {
-    stands_aside = true;
-    const int outcome = mca_io_base_file_select(file, nullptr);
-    stands_aside = false;
-    return outcome;
-  });
+  if (pml::Messenger::instance == nullptr) return open_by_second_choice(file);
+  const int error = unless_harmed(comm, [&] { return open_by_second_choice(file); });
   if (error != OMPI_SUCCESS) return error;
   take_over_data_lock(file);
   take_over_shared_pointer(file);
@@ -40,15 +46,11 @@ constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };
 const mca_io_base_module_2_0_0_t opener{.io_module_file_open = open_file,
                                         .io_module_file_close = nothing};
 
-int initialize(bool /*progress_threads*/, bool /*threads*/) {
-  return pml::Messenger::instance != nullptr ? OMPI_SUCCESS : OMPI_ERR_NOT_AVAILABLE;
-}
-
 const mca_io_base_module_2_0_0_t* offer_module(MPI_File /*file*/, mca_io_base_file_t** data,
                                                int* priority) {
   *data = nullptr;
   *priority = first_priority;
-  return stands_aside || pml::Messenger::instance == nullptr ? nullptr : &opener;
+  return stands_aside ? nullptr : &opener;
 }
 
 }  // namespace
@@ -58,7 +60,7 @@ extern "C" {
 [[gnu::visibility("default")]] mca_io_base_component_2_0_0_t mca_io_orrery_component{
     .io_version = {MCA_IO_BASE_VERSION_2_0_0, .mca_component_name = "orrery",
                    .mca_register_component_params = orrery::mpi::require_own_version},
-    .io_init_query = orrery::mpi::io::initialize,
+    .io_init_query = orrery::mpi::io::nothing,
     .io_file_query = orrery::mpi::io::offer_module,
     .io_file_unquery = orrery::mpi::io::nothing,
     .io_delete_query = [](auto...) -> int { return OMPI_ERR_NOT_AVAILABLE; },

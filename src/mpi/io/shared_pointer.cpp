@@ -12,8 +12,6 @@ namespace {
 using Table = mca_io_base_module_2_0_0_t;
 using Position = tl::expected<MPI_Offset, int>;
 
-std::atomic<mca_io_base_module_file_set_view_fn_t> own_set_view = nullptr;
-
 /// What the component 'sm' maps on one machine. Its data begins with the address of this.
 struct Mapping {
   sem_t semaphore;
@@ -24,10 +22,6 @@ std::string_view keeper_of(MPI_File file) {
   if (!is_ompio(file)) return {};
   const ompio_file_t& state = state_of(file);
   return state.f_sharedfp_data == nullptr ? "" : state.f_sharedfp_component->mca_component_name;
-}
-
-bool has_known_keeper(MPI_File file) {
-  return keeper_of(file) == "sm" || keeper_of(file) == "lockedfile";
 }
 
 Position advance_in_side_file(int descriptor, MPI_Offset bytes, MPI_Comm comm) {
@@ -78,33 +72,26 @@ int get_position(MPI_File file, MPI_Offset* result) {
   return OMPI_SUCCESS;
 }
 
-/// Open MPI would have every member look at the pointer under its lock.
-int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pattern,
-             const char* representation, opal_info_t* hints) {
-  const bool current =
-      start == MPI_DISPLACEMENT_CURRENT && (file->f_amode & MPI_MODE_SEQUENTIAL) != 0;
-  const Position position = current ? advance_in_bytes(file, 0) : start;
-  if (!position) return position.error();
-  return own_set_view.load()(file, *position, unit, pattern, representation, hints);
-}
-
 }  // namespace
 
+bool has_shared_pointer(MPI_File file) {
+  return keeper_of(file) == "sm" || keeper_of(file) == "lockedfile";
+}
+
 void take_over_shared_pointer(MPI_File file) {
-  if (!has_known_keeper(file)) return;
+  if (!has_shared_pointer(file)) return;
   Table& table = file->f_io_selected_module.v2_0_0;
   table.io_module_file_read_shared = access<&Table::io_module_file_read_at>;
   table.io_module_file_write_shared = access<&Table::io_module_file_write_at>;
   table.io_module_file_iread_shared = access<&Table::io_module_file_iread_at>;
   table.io_module_file_iwrite_shared = access<&Table::io_module_file_iwrite_at>;
   table.io_module_file_get_position_shared = get_position;
-  own_set_view = std::exchange(table.io_module_file_set_view, set_view);
 }
 
 /// The state has a duplicate. The communicator in the handle is the program's own, on which another
 /// thread may be in a collective.
 int await_users_of_pointer(MPI_File file) {
-  if (!has_known_keeper(file)) return OMPI_SUCCESS;
+  if (!has_shared_pointer(file)) return OMPI_SUCCESS;
   MPI_Comm comm = state_of(file).f_comm;
   return comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module);
 }

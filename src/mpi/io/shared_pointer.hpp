@@ -9,6 +9,9 @@
 
 namespace orrery::mpi::io {
 
+/// Whether one of Open MPI's usual components keeps the pointer.
+bool has_shared_pointer(MPI_File file);
+
 /// It leaves the calls alone if the program has chosen components that keep no such pointer.
 void take_over_shared_pointer(MPI_File file);
 

@@ -1,0 +1,48 @@
+#include "mpi/io/displacement.hpp"
+
+#include "mpi/io/ompio.hpp"
+#include "mpi/io/shared_pointer.hpp"
+
+namespace orrery::mpi::io {
+namespace {
+
+std::atomic<mca_io_base_module_file_set_view_fn_t> own_set_view = nullptr;
+
+/// Finds the byte of the file at which the shared pointer stands.
+int locate_pointer(MPI_File file, MPI_Offset& byte) {
+  const mca_io_base_module_2_0_0_t& table = file->f_io_selected_module.v2_0_0;
+  byte = state_of(file).f_disp;
+  if (state_of(file).f_view_size == 0) return OMPI_SUCCESS;
+  MPI_Offset position = 0;
+  if (const int error = table.io_module_file_get_position_shared(file, &position)) return error;
+  return table.io_module_file_get_byte_offset(file, position, &byte);
+}
+
+/// The members go on only if all of them can, and only once all have looked at the pointer.
+int agree_on(int own_error, MPI_Comm comm) {
+  int failed = own_error != OMPI_SUCCESS ? 1 : 0;
+  const int error = comm->c_coll->coll_allreduce(MPI_IN_PLACE, &failed, 1, MPI_INT, MPI_MAX, comm,
+                                                 comm->c_coll->coll_allreduce_module);
+  if (own_error != OMPI_SUCCESS) return own_error;
+  if (error != OMPI_SUCCESS) return error;
+  return failed != 0 ? MPI_ERR_IO : OMPI_SUCCESS;
+}
+
+int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pattern,
+             const char* representation, opal_info_t* hints) {
+  if (start == MPI_DISPLACEMENT_CURRENT) {
+    if (const int error = await_users_of_pointer(file)) return error;
+    if (const int error = agree_on(locate_pointer(file, start), state_of(file).f_comm))
+      return error;
+  }
+  return own_set_view.load()(file, start, unit, pattern, representation, hints);
+}
+
+}  // namespace
+
+void take_over_current_displacement(MPI_File file) {
+  if ((file->f_amode & MPI_MODE_SEQUENTIAL) == 0 || !has_shared_pointer(file)) return;
+  own_set_view = std::exchange(file->f_io_selected_module.v2_0_0.io_module_file_set_view, set_view);
+}
+
+}  // namespace orrery::mpi::io
