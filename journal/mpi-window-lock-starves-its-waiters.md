@@ -6,7 +6,7 @@
 
 **Cause.** A shared request overtakes an exclusive one after a while, since the holders may be waiting for its rank. That while stopped growing at 640 ms, so longer holds overlapped for ever. Likewise `MPI_Win_lock_all` was sent away after 2.56 s at most, however often it had tried.
 
-**Fix.** The first while also grows by as much as it was too short for an overtaken holder to leave. The second keeps growing, by 2.56 s with each attempt. Doubling without a limit would have stalled a holder that waits for many sharers in turn.
+**Fix.** The first while also grows by as much as it was too short for an overtaken holder to leave. The second keeps growing, by 2.56 s with each attempt. Doubling without a limit would have stalled a holder that waits for many sharers in turn. At first the while [grew too much](sharers-wait-ever-longer-for-a-windows-lock.md).
 
 **Cost.** While an exclusive request waits behind long holds, new shared ones wait longer.
 

@@ -13,10 +13,12 @@ void WindowLock::request(int rank, Mode mode, Instant now, int attempt) {
       {rank, mode, now, mode == Mode::shared_with_all ? now + patience : Instant::max()});
 }
 
-/// If the overtakers had waited this much longer, they would not have kept the lock shared.
+/// If the last overtakers had waited until now, they would not have kept the lock shared. But a
+/// wait as long as this whole hold would always have been enough.
 void WindowLock::release(int rank, Instant now) {
   const auto holder = holders_.extract(rank);
-  if (holder && holder.mapped() < last_overtaking_) shortfall_ += now - last_overtaking_;
+  if (!holder || holder.mapped() >= last_overtaking_) return;
+  shortfall_ = std::clamp(now - holder.mapped(), shortfall_, shortfall_ + (now - last_overtaking_));
 }
 
 void WindowLock::lose(int rank) {
@@ -33,7 +35,7 @@ std::vector<WindowLock::Decision> WindowLock::decide(Instant now) {
   bool overtaken = false;
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
     const bool first = waiters_.empty();
-    const bool impatient = now - waiter.since >= patience_ + shortfall_;
+    const bool impatient = overtaken || now - waiter.since >= patience_ + shortfall_;
     if (spoiled_) {
       decisions.push_back({waiter.rank, Verdict::failed});
     } else if (admits(waiter.mode) && (first || impatient)) {

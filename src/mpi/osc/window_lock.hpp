@@ -3,8 +3,9 @@
 // Requests are granted in order, so that nobody starves. Two exceptions keep that order from making
 // a deadlock out of a correct program:
 // - A shared request that waits only behind an exclusive request overtakes it after a while, since
-//   the holders may be waiting for its rank. That while doubles up to a limit, until the exclusive
-//   one has its turn. It also grows by as much as it was too short for a holder to leave.
+//   the holders may be waiting for its rank. All that wait then go together, so the holders have
+//   another such while in which to leave. It doubles up to a limit, until the exclusive request has
+//   its turn. It also grows if it was too short for a holder to leave, by the longest hold at most.
 // - A request of MPI_Win_lock_all is sent away after a while if the lock is held exclusively, since
 //   the holder may be waiting for another lock that the same call has got. That while grows with
 //   each attempt.

@@ -55,7 +55,7 @@ TEST_F(WindowLocks, SharersThatHoldForLongStarveNoWriter) {
   ask(writer, Mode::exclusive);
   std::map<int, WindowLock::Instant> leaves_at{{0, now + holding}, {1, now + holding / 2}};
   for (const auto end = now + 10 * holding; now < end;) {
-    for (const auto [rank, time] : leaves_at) {
+    for (const auto& [rank, time] : leaves_at) {
       if (time != now) continue;
       lock.release(rank, now);
       lock.request(rank, Mode::shared, now);
@@ -77,6 +77,55 @@ TEST_F(WindowLocks, AHolderMayWaitForAnyNumberOfSharers) {
     pass(patience);
     release(2);
   }
+}
+
+TEST_F(WindowLocks, ManyStaggeredSharersStarveNoWriter) {
+  constexpr int sharers = 20;
+  constexpr auto holding = sharers * WindowLock::most_patience;
+  ask(0, Mode::shared);
+  ask(sharers, Mode::exclusive);
+  std::map<int, WindowLock::Instant> turns_at;
+  for (int rank = 0; rank < sharers; ++rank) turns_at[rank] = now + holding * (rank + 1) / sharers;
+  for (const auto end = now + 10 * holding; now < end;) {
+    for (const auto& [rank, time] : turns_at) {
+      if (time != now) continue;
+      lock.release(rank, now);
+      lock.request(rank, Mode::shared, now);
+    }
+    for (const Decision decision : pass(patience)) {
+      if (decision.rank == sharers) return;
+      turns_at[decision.rank] = now + holding;
+    }
+  }
+  FAIL() << "the writer never had its turn";
+}
+
+TEST_F(WindowLocks, RoundsOfSharersWaitNoLongerThanTheFirst) {
+  constexpr int sharers = 6;
+  ask(-1, Mode::shared);
+  ask(-2, Mode::exclusive);
+  for (int round = 0; round < 100; ++round) {
+    for (int rank = 0; rank < sharers; ++rank) lock.request(rank, Mode::shared, now += patience);
+    now += WindowLock::most_patience - sharers * patience;
+    std::size_t let_in = 0;
+    for (int step = 0; step < sharers; ++step) let_in += pass(patience).size();
+    ASSERT_EQ(let_in, sharers) << "in round " << round;
+    pass(20 * patience);
+    for (int rank = 0; rank < sharers; ++rank) release(rank);
+  }
+}
+
+TEST_F(WindowLocks, HoldersThatLeaveLateAddOnlyTheLongestHoldToTheWait) {
+  constexpr int holders = 6;
+  constexpr auto holding = 10 * WindowLock::most_patience;
+  for (int rank = 0; rank < holders; ++rank) ask(rank, Mode::shared);
+  ask(-1, Mode::exclusive);
+  ask(-2, Mode::shared);
+  pass(patience);
+  pass(holding - patience);
+  for (int rank = 0; rank < holders; ++rank) release(rank);
+  ask(0, Mode::shared);
+  EXPECT_THAT(pass(holding + WindowLock::most_patience), ElementsAre(granted(0)));
 }
 
 TEST_F(WindowLocks, LockAllOutwaitsAnyExclusiveHolderInTheEnd) {
