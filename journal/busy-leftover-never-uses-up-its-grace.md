@@ -6,8 +6,8 @@
 
 **Cause.** Time for which [the reader holds a filter up](slow-reader-cuts-off-filtered-output.md) doesn't count. The times of the two streams were added though they overlap, and the sum filled every period.
 
-**Fix.** The longer of the two is taken.
+**Fix.** That time counts only while the printer is really writing or waiting for its reader. Taking the longer of the two [lost output](slow-reader-cuts-off-a-filter-of-two-streams.md).
 
-**Cost.** The hand-over to the printer's thread still counts as such time, so a process that never stops printing gets several times its grace. That errs on the side of keeping output.
+**Cost.** None.
 
 **Test.** `tests/cases/busy-leftover-never-uses-up-its-grace`.

@@ -192,13 +192,14 @@ void Machine::await_last_words(RankProcess& rank, Duration waited, EventLoop::Ac
 /// reader holds the filter up doesn't count.
 void Machine::await_last_output() {
   if (state_ != State::lingering || over_) return;
+  // A busy stream also waits for the printer's thread to wake, which is not the reader's doing.
+  const bool reader_is_slow = printer_.take_time_printing() >= output_poll_interval / 10;
   bool waits = false;
   for (RankProcess& rank : ranks_) {
     if (!rank.may_still_print() || rank.time_to_print >= plan_.grace()) continue;
-    // One printer serves both streams, so they are held up at the same time.
-    const Duration held_up =
-        std::max(rank.output.take_time_held_up(), rank.errors.take_time_held_up());
-    rank.time_to_print += output_poll_interval - std::min(held_up, output_poll_interval);
+    const Duration held_up = rank.output.take_time_held_up() + rank.errors.take_time_held_up();
+    rank.time_to_print += output_poll_interval;
+    if (reader_is_slow) rank.time_to_print -= std::min(held_up, output_poll_interval);
     waits = true;
   }
   if (waits) return clock_.after(output_poll_interval, [this] { await_last_output(); });

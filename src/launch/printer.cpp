@@ -87,9 +87,12 @@ struct Printer::Queue : std::enable_shared_from_this<Queue> {
   void print_first(std::unique_lock<std::mutex>& lock) {
     auto [text, done] = std::move(texts.front());
     texts.pop_front();
+    printing_since = Clock::now();
     lock.unlock();
     const int error = print(text);
     lock.lock();
+    time_printing += Clock::now() - *printing_since;
+    printing_since.reset();
     bytes -= text.bytes.size();
     if (loop == nullptr) return;
     loop->post([self = shared_from_this(), done = std::move(done), error] {
@@ -98,11 +101,20 @@ struct Printer::Queue : std::enable_shared_from_this<Queue> {
     });
   }
 
+  Duration take_time_printing() {
+    const std::scoped_lock lock(mutex);
+    const Instant now = Clock::now();
+    if (printing_since) time_printing += now - *std::exchange(printing_since, now);
+    return std::exchange(time_printing, {});
+  }
+
   std::mutex mutex;
   std::condition_variable changed;
   EventLoop* loop;  ///< Null once the printer is gone.
   std::deque<std::pair<Text, Done>> texts;
   bool served = false;
+  std::optional<Instant> printing_since;
+  Duration time_printing{};
   std::atomic<std::size_t> bytes = 0;
   std::atomic<std::size_t> unanswered = 0;
 };
@@ -142,6 +154,10 @@ void Printer::queue(Text text, Done done) {
 
 bool Printer::idle() const {
   return std::ranges::all_of(queues_, [](const auto& queue) { return queue->unanswered == 0; });
+}
+
+Duration Printer::take_time_printing() {
+  return queues_[0]->take_time_printing() + queues_[1]->take_time_printing();
 }
 
 std::size_t Printer::backlog() const {

@@ -45,6 +45,8 @@ class Printer {
   void queue(Text text, Done done = {});
   /// Whether all has been printed, and every `done` has been called.
   [[nodiscard]] bool idle() const;
+  /// For how long the files have been written to or waited for since the last call.
+  Duration take_time_printing();
   /// In bytes.
   [[nodiscard]] std::size_t backlog() const;
 
