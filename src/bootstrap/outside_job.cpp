@@ -6,6 +6,7 @@
 #include <array>
 #include <filesystem>
 
+#include "base/settings.hpp"
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/phrase.hpp"
 
@@ -80,6 +81,12 @@ Outcome<> check_alone_under_pmi() {
   return failure(
       "this job's launcher speaks PMI and not PMIx, so its ranks can't find each other; use "
       "`orrery run`, Open MPI's mpirun or `srun --mpi=pmix`");
+}
+
+bool pmi_socket_is_gone() {
+  const auto number = parse_count(read_variable("PMI_FD").value_or(""));
+  struct stat file {};
+  return number && (::fstat(static_cast<int>(*number), &file) != 0 || !S_ISSOCK(file.st_mode));
 }
 
 Outcome<Secret> find_shared_secret() {

@@ -23,6 +23,9 @@ struct OutsideJob {
 /// Fails if a launcher that speaks only PMI has started this process as one of several.
 Outcome<> check_alone_under_pmi();
 
+/// Whether another launcher, such as mpirun, has closed the socket that one of PMI's had passed on.
+bool pmi_socket_is_gone();
+
 /// A secret that the job's processes agree on without a word between them, which is all that a
 /// libfabric provider gets: ORRERY_SECRET, else mpirun's random key for the job, else the user's
 /// own phrase in ~/.config/orrery/secret, which is made on first use.

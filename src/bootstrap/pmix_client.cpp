@@ -367,6 +367,8 @@ Outcome<Placement> settle(Session& session, const std::vector<pmix_rank_t>& loca
 }
 
 Outcome<Placement> meet(const Outcome<>& able) {
+  // This comes first, as the session's socket may get the same number.
+  const auto alone = pmi_socket_is_gone() ? Outcome<>{} : check_alone_under_pmi();
   const auto pmix = PmixLibrary::load();
   if (!pmix) return tl::unexpected(pmix.error());
   Session session(**pmix);
@@ -376,8 +378,7 @@ Outcome<Placement> meet(const Outcome<>& able) {
     return failure("PMIx doesn't list this rank among those of its machine");
   }
   // A step of one task passes its PMIx on to all the ranks of a launcher that it runs.
-  if (const auto alone = check_alone_under_pmi(); !alone && session.job_size() == 1U)
-    return tl::unexpected(alone.error());
+  if (!alone && session.job_size() == 1U) return tl::unexpected(alone.error());
   const auto part = able.and_then([&] { return prepare(session, *local); });
   const auto exchanged = exchange(session, *local, part);
   if (!part || !exchanged) return tl::unexpected(part ? exchanged.error() : part.error());
