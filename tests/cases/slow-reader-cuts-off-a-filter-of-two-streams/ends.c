@@ -1,6 +1,6 @@
 // usage: ends write|control|read
-// Prints 160 MB in pieces of 512 KB, to its two streams in turn, or in the control only to the first.
-// Or reads at about 20 MB/s, and says how much there was.
+// Prints 160 MB in pieces of 512 KB, to its two streams in turn, or in the control only to the
+// first. Or reads at about 20 MB/s, and says how much there was.
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
