@@ -89,7 +89,9 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
   using namespace wire;
   const auto kind = static_cast<FrameKind>(bytes.front());
   const bool opening = machine.link.state == LinkState::opening;
-  if (opening && kind != FrameKind::member && kind != FrameKind::roster) return Reading::malformed;
+  const bool is_of_roster =
+      kind == FrameKind::member || kind == FrameKind::obituary || kind == FrameKind::roster;
+  if (opening && !is_of_roster) return Reading::malformed;
 
   const auto to = [&](auto& part) {
     return [&](const auto& frame, ByteView payload) {
@@ -119,6 +121,8 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
           });
     case FrameKind::finish: return read<FinishFrame>(machine, bytes, Urgency::idle, to(outbox_));
     case FrameKind::member: return read<MemberFrame>(machine, bytes, Urgency::awaited, to(losses_));
+    case FrameKind::obituary:
+      return read<ObituaryFrame>(machine, bytes, Urgency::awaited, to(losses_));
     case FrameKind::roster:
       return read<RosterFrame>(machine, bytes, Urgency::awaited, [&](RosterFrame, ByteView) {
         machine.link.state = LinkState::open;

@@ -31,6 +31,7 @@ enum class FrameKind : std::uint8_t {
   member,
   roster,
   receipt,
+  obituary,
 };
 
 /// Everything up to `position` has taken effect, except what a verdict has said otherwise of.
@@ -180,6 +181,36 @@ struct MemberFrame {
   std::uint8_t successor_due = 0;
   /// Not 0 if it failed after it left, and is not.
   std::uint8_t failed_for_good = 0;
+};
+
+/// Orders all the starts in one slot, whichever agents they were under.
+struct Seniority {
+  Duration seated_at{};
+  std::uint32_t replacements = 0;
+  std::uint32_t generation = 0;
+
+  static constexpr Seniority under(const Card& agent, std::uint16_t generation) {
+    return {agent.seated_at, agent.replacements, generation};
+  }
+  friend constexpr auto operator<=>(const Seniority&, const Seniority&) = default;
+};
+
+/// A start under an earlier agent counts as this one's first, which has inherited its seat.
+constexpr Seniority seniority_of(const Card& agent, Incarnation incarnation) {
+  const auto generation =
+      static_cast<std::uint16_t>((incarnation.value - agent.incarnation.value) >> 16);
+  return Seniority::under(agent, is_start_under(agent, incarnation) ? generation : 0);
+}
+
+/// Only ever in a roster, before the slot's MemberFrames: the last rank to die in it did so under
+/// an earlier agent. The speaker numbers its starts afresh, so nothing else would show that.
+struct ObituaryFrame {
+  FrameKind kind = FrameKind::obituary;
+  std::uint8_t unused = 0;
+  Slot slot;
+  std::uint32_t unused_too = 0;
+  Incarnation incarnation;
+  Seniority seniority;
 };
 
 /// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. The frame of

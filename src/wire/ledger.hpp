@@ -30,7 +30,11 @@ struct LedgerLine {
   std::uint16_t generation = 0;  ///< The first of its tenure.
   Duration seated_at{};          ///< Of an alias's tenure.
   std::uint8_t successor_due = 0;  ///< As in a MemberFrame.
-  std::array<std::byte, 47> unused{};
+  std::uint8_t has_obituary = 0;   ///< Whether a rank has died in this slot of this machine.
+  std::array<std::byte, 6> unused{};
+  Incarnation last_dead;
+  Seniority seniority;  ///< Of that one, or of a leaver of another machine.
+  std::array<std::byte, 16> unused_too{};
 
   friend bool operator==(const LedgerLine&, const LedgerLine&) = default;
 };

@@ -46,7 +46,8 @@ void Ledger::restore_member(const LedgerLine& line) {
                                          .life = line.life,
                                          .state = left || dead ? line.state : MemberState::present,
                                          .lost = lost,
-                                         .successor_due = line.successor_due != 0};
+                                         .successor_due = line.successor_due != 0,
+                                         .seniority = line.seniority};
 }
 
 void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& member) {
@@ -61,7 +62,8 @@ void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& 
            .peer = peer,
            .incarnation = member.incarnation,
            .under = machine.alias_in(slot),
-           .successor_due = member.successor_due});
+           .successor_due = member.successor_due,
+           .seniority = member.seniority});
   }
 }
 
@@ -91,7 +93,8 @@ void Ledger::write_machine(const Machine& machine) {
          .seated_at = alias.tenure.seated_at});
 }
 
-void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process) {
+void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process,
+                       const std::optional<wire::ObituaryFrame>& obituary) {
   if (length_ == 0) return;
   const Machine& self = directory_.self();
   write({.kind = LedgerKind::member,
@@ -99,7 +102,10 @@ void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process) {
          .peer = {self.id, seat.slot},
          .incarnation = wire::incarnation_of(self.card, seat.slot, seat.generation),
          .process = process,
-         .generation = wire::first_of_tenure(seat.generation)});
+         .generation = wire::first_of_tenure(seat.generation),
+         .has_obituary = obituary.has_value(),
+         .last_dead = obituary ? obituary->incarnation : Incarnation{},
+         .seniority = obituary ? obituary->seniority : wire::Seniority{}});
 }
 
 void Ledger::write(const LedgerLine& line) {

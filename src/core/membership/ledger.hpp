@@ -26,7 +26,8 @@ class Ledger {
   void note_alias(const Machine& machine, wire::MachineId alias);
   /// Blanks the lines of a machine that the directory is about to vacate.
   void note_vacancy(const Machine& machine);
-  void note_seat(const wire::MemberFrame& seat, std::int32_t process);
+  void note_seat(const wire::MemberFrame& seat, std::int32_t process,
+                 const std::optional<wire::ObituaryFrame>& obituary);
 
  private:
   void restore_member(const wire::LedgerLine& line);

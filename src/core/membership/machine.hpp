@@ -37,6 +37,7 @@ struct Member {
   bool foretold = false;
   /// It has left, and so have all its successors up to this one.
   std::optional<Incarnation> last_leaver;
+  wire::Seniority seniority;  ///< Of a leaver.
 
   [[nodiscard]] bool can_be_lost() const {
     return state == wire::MemberState::present && lost == Cause::none && !foretold;

@@ -20,6 +20,7 @@ struct Seat {
   /// The processes that have left and have a successor here, oldest first. Those that followed one
   /// another share a frame, so only a stop or a death adds one.
   std::vector<wire::MemberFrame> earlier_leavers;
+  std::optional<wire::ObituaryFrame> obituary;  ///< Of the last rank to die here, under any agent.
   RankLiveness liveness;
 
   /// The incarnation that had the slot under an earlier agent, if any did.

@@ -97,7 +97,18 @@ void Losses::mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uin
     update(machine, slot, {next, member.life, MemberState::dead});
 }
 
-void Losses::update(Machine& machine, wire::Slot slot, const Member& now) {
+/// The death of any other member than a leaver is told by the loss of the agent that it was under.
+bool Losses::receive(Machine& machine, const wire::ObituaryFrame& frame) {
+  if (!directory_.is_rank({machine.id, frame.slot})) return false;
+  const Member& member = machine.make_member(frame.slot);
+  if (member.state == MemberState::left && member.seniority < frame.seniority)
+    update(machine, frame.slot, {frame.incarnation, member.life, MemberState::dead});
+  return true;
+}
+
+void Losses::update(Machine& machine, wire::Slot slot, Member now) {
+  if (now.state == MemberState::left)
+    now.seniority = wire::seniority_of(machine.card, now.incarnation);
   const wire::PeerId peer{machine.id, slot};
   Member& member = machine.make_member(slot);
   const bool was_known = member.state != MemberState::unknown;

@@ -26,6 +26,7 @@ class Losses {
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
+  bool receive(Machine& machine, const wire::ObituaryFrame& frame);
   /// An address has named an endpoint before any roster has.
   /// False if the slot's last tenant has yet to be heard out, or there is no name left.
   bool presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
@@ -79,7 +80,7 @@ class Losses {
   void end_tenure(Machine& machine, wire::Slot slot, bool has_left);
   void move_in(Machine& machine, wire::PeerId foretold);
   void drop_all_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause);
-  void update(Machine& machine, wire::Slot slot, const Member& now);
+  void update(Machine& machine, wire::Slot slot, Member now);
   Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
   bool awaits_word_of(wire::PeerId peer);
   void expect_successor(wire::PeerId peer, bool due);

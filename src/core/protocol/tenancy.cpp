@@ -27,6 +27,12 @@ wire::MemberFrame as_told(const Seat& seat, wire::MemberFrame frame) {
   return frame;
 }
 
+wire::ObituaryFrame obituary_of(const wire::Card& agent, const wire::MemberFrame& member) {
+  return {.slot = member.slot,
+          .incarnation = wire::incarnation_of(agent, member.slot, member.generation),
+          .seniority = wire::Seniority::under(agent, member.generation)};
+}
+
 void remember_leaver(Seat& seat) {
   std::vector<wire::MemberFrame>& leavers = seat.earlier_leavers;
   wire::MemberFrame leaver = seat.member;
@@ -60,6 +66,8 @@ void Tenancy::inherit(const wire::LedgerLine& line) {
   while (endpoints_.seats().size() <= slot.value) add_seat();
   Seat& seat = endpoints_.seats()[slot.value];
   seat.former = line.incarnation;
+  if (line.has_obituary != 0)
+    seat.obituary = {.slot = slot, .incarnation = line.last_dead, .seniority = line.seniority};
   seat.member.generation = seat.member.life.value = line.generation;
   holders_.losses.begin_tenure(directory_.self(), slot, line.generation);
   if (line.state == MemberState::left || line.state == MemberState::dead) {
@@ -79,7 +87,7 @@ void Tenancy::inherit(const wire::LedgerLine& line) {
       .life = seat.member.life,
       .state = seat.member.state,
       .lost = dead ? Cause::peer_died : Cause::none};
-  if (dead && directory_.is_rank(line.peer)) detector_.announce_roster_change(false);
+  if (seat.obituary) detector_.announce_roster_change(false);
 }
 
 tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot, bool survivor,
@@ -123,7 +131,7 @@ void Tenancy::welcome(Seat& seat, wire::Owner owner, bool is_news) {
   // A machine that has evicted it while it was overdue may yet say so.
   if (seat.member.state == MemberState::stopped) seat.liveness.begin_new_life();
   seat.member.state = MemberState::present;
-  ledger_.note_seat(seat.member, owner.process);
+  ledger_.note_seat(seat.member, owner.process, seat.obituary);
   seat.liveness.attached(environment_.now, environment_.clock.skipped());
   if (is_news) change(seat, MemberState::present);
 }
@@ -236,6 +244,8 @@ void Tenancy::note_pause(const wire::RankPause& pause) {
 void Tenancy::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
   for (const Seat& seat : endpoints_.seats()) {
+    if (seat.obituary && !wire::is_start_under(directory_.self().card, seat.obituary->incarnation))
+      stream.append(*seat.obituary);
     if (seat.awaited && seat.member.state == MemberState::present) continue;
     const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
     // A machine that had no link when a rank left would take its successor for news of a death.
@@ -364,7 +374,9 @@ void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   seat.awaited = false;
   liveness_changed_ = true;
   seat.member.state = state;
-  ledger_.note_seat(seat.member, 0);
+  if (state == MemberState::dead && directory_.is_rank(endpoint.id))
+    seat.obituary = obituary_of(directory_.self().card, seat.member);
+  ledger_.note_seat(seat.member, 0, seat.obituary);
   change(seat, state);
   abort_transfers(endpoint, cause);
   holders_.inbox.close(endpoint, cause);

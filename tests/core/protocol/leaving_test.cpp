@@ -334,6 +334,11 @@ class HiddenSuccessors : public testing::Test {
     cut = &world.cut({1});
   }
   void leave(Process* successor) { EXPECT_NE(world.outcome(successor->leave()), Cause::timed_out); }
+  void replace_agent() {
+    world.crash(1, true);
+    world.replace_agent(1);
+    world.run_for(10ms);
+  }
   void heal() {
     world.run_for(5s);
     world.heal(*cut);
@@ -359,6 +364,42 @@ TEST_F(HiddenSuccessors, OneThatDiedIsMournedThoughTheNextLives) {
   world.agent(1).attach({0});
   heal();
   EXPECT_TRUE(wildcard.ended_with(Cause::peer_died));
+}
+
+TEST_F(HiddenSuccessors, OneThatDiedIsMournedThoughTwoAgentsHaveGoneSince) {
+  world.kill(*world.restart_leaver(world.rank(1)));
+  world.run_for(10ms);
+  leave(world.agent(1).attach({0}));
+  replace_agent();
+  replace_agent();
+  heal();
+  EXPECT_TRUE(wildcard.ended_with(Cause::peer_died));
+}
+
+TEST_F(HiddenSuccessors, OneThatDiedUnderAnAgentThatWasNeverMetIsMourned) {
+  replace_agent();
+  world.kill(*world.agent(1).attach({0}));
+  world.run_for(10ms);
+  world.agent(1).attach({0});
+  replace_agent();
+  heal();
+  EXPECT_TRUE(wildcard.ended_with(Cause::peer_died));
+}
+
+TEST(NewAgent, DoesNotRepeatADeathFromBeforeALeave) {
+  Simulated world({.machines = 2});
+  world.talk(world.rank(1), world.rank(0));
+  world.kill(world.rank(1));
+  world.run_for(1s);
+  Process& successor = *world.agent(1).attach({0});
+  EXPECT_EQ(world.outcome(successor.leave()), Cause::none);
+  world.run_for(1s);
+  catch_up(world.rank(0));
+  const Operation& wildcard = world.rank(0).receive(wire::any_peer, {.tag = {1}});
+  world.crash(1, true);
+  world.replace_agent(1);
+  world.run_for(7s);
+  EXPECT_FALSE(wildcard.done());
 }
 
 TEST_F(HiddenSuccessors, NoneThatLeftIsMourned) {
