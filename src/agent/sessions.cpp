@@ -340,6 +340,7 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
   if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
     return tl::unexpected(AttachRefusal::bad_memory);
   }
+  auto& shared = *reinterpret_cast<transport::Channel*>(channel->bytes().data());
   transport::RankMemory memory(
       {.process = applicant.process,
        .guard_address = request.guard_address,
@@ -347,7 +348,8 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
        .arena_file = shared_arena,
        .memory_file = take_file(files, AttachDescriptor::memory),
        .map = transport::MemoryMap(take_file(files, AttachDescriptor::map)),
-       .death_mark = &reinterpret_cast<transport::Channel*>(channel->bytes().data())->rank_death},
+       .death_mark = &shared.rank_death,
+       .pager = transport::PagerLine(&shared.page_request)},
       settings_.cross_memory);
   auto session = std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
                                            std::move(*channel), std::move(memory), porters_);

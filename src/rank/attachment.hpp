@@ -5,6 +5,7 @@
 #include "bootstrap/placement.hpp"
 #include "rank/arena.hpp"
 #include "rank/courier.hpp"
+#include "rank/pager.hpp"
 #include "transport/local/channel.hpp"
 #include "wire/attach.hpp"
 #include "wire/job_table.hpp"
@@ -28,6 +29,7 @@ struct Attachment {
   wire::AttachReply reply;
   wire::JobTable table;
   std::vector<std::unique_ptr<Courier>> couriers;  ///< As many as the agent wants.
+  std::unique_ptr<Pager> pager;
 };
 
 struct AttachFailure {

@@ -59,6 +59,7 @@ bool Keeper::watch(const Attachment& attachment) {
   bool ring_full = false;
   while (true) {
     transport::beat(channel.rank_pulse, Clock::now());
+    attachment.pager->start_if_asked();
     const bool told = session_.try_to_tell_of_breakage();
     if (poll_for(watched, ring_full || !told ? drain_retry_interval : beat)) {
       if (stop.revents != 0) return false;

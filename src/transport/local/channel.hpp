@@ -7,6 +7,7 @@
 #include "base/silence.hpp"
 #include "transport/local/core_set.hpp"
 #include "transport/local/fuse.hpp"
+#include "transport/local/pager_line.hpp"
 #include "transport/local/ring.hpp"
 #include "transport/local/user_time.hpp"
 
@@ -62,6 +63,7 @@ struct Channel {
   Word<std::uint32_t> dropped_sends;
 
   std::array<Errand, courier_limit> errands;
+  PageRequest page_request;
 
   Fuses rank_death;  ///< For the DeathMark of the rank's keeper.
 

@@ -10,6 +10,8 @@ namespace orrery::transport {
 namespace {
 
 constexpr std::size_t pieces_per_call = Fuse::piece_limit - 1;
+/// A page that the rank has brought in may be evicted again before it is copied.
+constexpr int tries_for_a_page = 16;
 
 iovec remote(std::uint64_t address, std::size_t length) {
   return {reinterpret_cast<void*>(address), length};  // NOLINT(performance-no-int-to-ptr)
@@ -69,9 +71,10 @@ bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
     copy_bytes(into.data(), {source, into.size()});
     return true;
   }
-  return has_right({address, into.size()}, Use::read) &&
-         ::pread(parts_.memory_file.get(), into.data(), into.size(), static_cast<off_t>(address)) ==
-             std::ssize(into);
+  return copy_through_file({address, into.size()}, Use::read, [&](std::size_t done) {
+    return ::pread(parts_.memory_file.get(), &into[done], into.size() - done,
+                   static_cast<off_t>(address + done));
+  });
 }
 
 bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
@@ -85,9 +88,34 @@ bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
     copy_bytes(target, bytes);
     return true;
   }
-  return has_right({address, bytes.size()}, Use::write) &&
-         ::pwrite(parts_.memory_file.get(), bytes.data(), bytes.size(),
-                  static_cast<off_t>(address)) == std::ssize(bytes);
+  return copy_through_file({address, bytes.size()}, Use::write, [&](std::size_t done) {
+    return ::pwrite(parts_.memory_file.get(), &bytes[done], bytes.size() - done,
+                    static_cast<off_t>(address + done));
+  });
+}
+
+/// The file stops at a page that userfaultfd has yet to fill, so the rank is asked for that one.
+template <typename Call>
+bool RankMemory::copy_through_file(wire::Extent memory, Use use, Call call) const {
+  const auto lives = [this] { return !has_died() && has_guard(); };
+  std::size_t done = 0;
+  for (int tries = 0; done < memory.length;) {
+    const wire::Extent rest = memory.part(done, memory.length - done);
+    if (!has_right(rest, use)) return false;
+    if (const ssize_t count = call(done); count > 0) {
+      done += static_cast<std::size_t>(count);
+      tries = 0;
+    } else if (++tries > tries_for_a_page || !parts_.pager.bring_in(rest, use, lives)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool RankMemory::has_guard() const {
+  std::byte probe{};
+  return ::pread(parts_.memory_file.get(), &probe, 1, static_cast<off_t>(parts_.guard_address)) ==
+         1;
 }
 
 void RankMemory::write_all(std::span<Piece> pieces) const {

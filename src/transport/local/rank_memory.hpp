@@ -1,4 +1,4 @@
-// The agent's way into one rank's memory, which needs no help from the rank.
+// The agent's way into one rank's memory, which needs no help from the application.
 #pragma once
 
 #include <sys/uio.h>
@@ -9,6 +9,7 @@
 #include "base/descriptor.hpp"
 #include "transport/local/fuse.hpp"
 #include "transport/local/memory_map.hpp"
+#include "transport/local/pager_line.hpp"
 
 namespace orrery::transport {
 
@@ -27,6 +28,7 @@ class RankMemory {
     Descriptor memory_file;
     MemoryMap map;  ///< That file ignores the pages' rights, so they are looked up here.
     Fuses* death_mark = nullptr;
+    PagerLine pager{nullptr};
   };
 
   /// One of several writes that share a system call.
@@ -93,6 +95,9 @@ class RankMemory {
   }
   template <typename Call>
   bool copy_across(Call call, std::uint64_t address, ByteView local) const;
+  template <typename Call>
+  bool copy_through_file(wire::Extent memory, Use use, Call call) const;
+  [[nodiscard]] bool has_guard() const;
   ssize_t read_by_id(Pieces here, Pieces there) const;
   ssize_t write_by_id(Pieces here, Pieces there) const;
   [[nodiscard]] std::size_t take_fuse() const;
