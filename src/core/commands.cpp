@@ -26,8 +26,16 @@ bool may_acknowledge_in_holdup(Endpoint& endpoint, const wire::AcknowledgeComman
 
 }  // namespace
 
-/// A command is a sign of life, unless it has been waiting for a holdup.
 bool Engine::takes_command_of(Endpoint& endpoint, ByteView record) {
+  const Rota::Party party{Rota::Need::commands, endpoint.id};
+  const bool takes = may_take(endpoint, record);
+  takes ? rota_.note_served(*endpoint.session, party)
+        : rota_.note_put_off(*endpoint.session, party);
+  return takes;
+}
+
+/// A command is a sign of life, unless it has been waiting for a holdup.
+bool Engine::may_take(Endpoint& endpoint, ByteView record) {
   const bool stopped = endpoints_.seat_of(endpoint).member.state == wire::MemberState::stopped;
   if (environment_.host.is_held_up(*endpoint.session))
     return !stopped && may_take_in_holdup(endpoint, record);

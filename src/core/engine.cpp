@@ -81,6 +81,7 @@ void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
 }
 
 void Engine::holdup_ended(SessionId session, bool succeeded, ByteView bytes_read) {
+  rota_.holdup_ended(session);
   outbox_.take_late_read(session, succeeded, bytes_read);
   tenancy_.holdup_ended(session);
   server_.answer_late(session, succeeded, bytes_read);
@@ -132,6 +133,13 @@ void Engine::tick() {
   inbox_.tick();
   collector_.tick();
   sweeper_.tick();
+  rota_.tick();
+}
+
+void Engine::try_again() {
+  outbox_.try_again();
+  puller_.wake_resting();
+  collector_.tick();
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.

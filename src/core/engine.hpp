@@ -165,8 +165,11 @@ class Engine final : LinkObserver {
   void tick();
   bool read_own_stream(Stint& stint);
   void read_all_of_own_stream();
+  /// For all that holdups, here or elsewhere, have put off.
+  void try_again();
 
   // commands.cpp
+  bool may_take(Endpoint& endpoint, ByteView record);
   bool may_take_in_holdup(Endpoint& endpoint, ByteView record);
   template <typename Command>
   bool decode(Endpoint& endpoint, ByteView record);
@@ -223,13 +226,14 @@ class Engine final : LinkObserver {
   Regions regions_{environment_, endpoints_, pins_};
   Outbox outbox_{environment_, directory_, links_, endpoints_, pins_};
   Outlet outlet_{environment_, directory_, outbox_};
-  Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
+  Rota rota_{environment_, directory_, links_};
+  Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_, rota_};
 
   Admission admission_{environment_, directory_, links_, endpoints_};
   Collector collector_{environment_, directory_, links_, endpoints_};
   Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_, collector_};
-  Server server_{environment_, links_,  endpoints_, pins_, regions_,
-                 outbox_,      outlet_, puller_,    inbox_};
+  Server server_{environment_, links_,  endpoints_, pins_,  regions_,
+                 outbox_,      outlet_, puller_,    inbox_, rota_};
   Losses losses_{environment_, directory_, endpoints_, admission_,
                  inbox_,       outbox_,    puller_,    ledger_};
   Resolver resolver_{environment_, directory_, detector_, endpoints_, losses_};

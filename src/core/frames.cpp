@@ -109,7 +109,13 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
       return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(inbox_));
     case FrameKind::verdict: return read<VerdictFrame>(machine, bytes, Urgency::idle, to(outbox_));
     case FrameKind::invitation:
-      return read<InvitationFrame>(machine, bytes, Urgency::idle, to(outbox_));
+      return read<InvitationFrame>(machine, bytes, Urgency::idle,
+                                   [&](const InvitationFrame& frame, ByteView) {
+                                     if (frame.invitation != Invitation::retries)
+                                       return outbox_.receive(machine, frame);
+                                     try_again();
+                                     return true;
+                                   });
     case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::receipt: return read<ReceiptFrame>(machine, bytes, Urgency::idle, to(outlet_));

@@ -80,6 +80,7 @@ enum class Invitation : std::uint8_t {
   payloads,   ///< Lifts `declined`.
   envelopes,  ///< Lifts `held` and `passed`: start over from the oldest.
   rest,       ///< Turns `held` into `passed`.
+  retries,    ///< Ask again now for what was refused with `try_again`. It has no target.
 };
 
 struct InvitationFrame {

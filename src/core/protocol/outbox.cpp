@@ -373,9 +373,24 @@ void Outbox::put_off(Route& route, PoolIndex index) {
 }
 
 void Outbox::try_again() {
+  // The ranks of this machine share a line, in which one rank's backlog must not hide the others.
+  const auto take_up_one_of_each = [&](Machine& machine, Route& route, Line& line) {
+    std::set<const Endpoint*> origins;
+    for (auto all = std::exchange(line.put_off, {}); !all.empty();) {
+      const PoolIndex index = all.pop(operations_);
+      const Outgoing& operation = operations_[index];
+      const bool is_first =
+          operation.stage != Stage::ended && origins.insert(operation.endpoint).second;
+      (is_first ? route.lines.front().waiting : line.put_off).push(operations_, index);
+    }
+    if (!origins.empty()) give_turn(machine, route, route.lines.front());
+  };
   std::erase_if(held_up_, [&](wire::MachineId id) {
     Route& route = route_to(id);
-    for (Line& line : route.lines) take_up(directory_[id], route, line);
+    for (Line& line : route.lines) {
+      take_up(directory_[id], route, line);
+      take_up_one_of_each(directory_[id], route, line);
+    }
     return std::ranges::all_of(route.lines, [](const Line& line) { return line.put_off.empty(); });
   });
 }

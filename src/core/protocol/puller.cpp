@@ -18,13 +18,14 @@ constexpr Duration longest_confirmation = 2ms;
 }  // namespace
 
 Puller::Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-               PinCache& pins, Regions& regions)
+               PinCache& pins, Regions& regions, Rota& rota)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
       pins_(pins),
-      regions_(regions) {}
+      regions_(regions),
+      rota_(rota) {}
 
 void Puller::start(const Pull& pull) {
   const PoolIndex index =
@@ -76,12 +77,14 @@ void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView pa
   const Transfer& transfer = transfers_[slice.transfer];
   if (transfer.failure != Cause::none || payload.empty()) return settle(route, id, Cause::none);
   const SessionId session = *transfer.pull.endpoint->session;
-  if (host.is_held_up(session)) return put_off(route, id);
+  const Rota::Party party{Rota::Need::landings, {machine.id}};
+  if (!rota_.admits(session, party)) return put_off(route, id);
   if (transfer.pull.left_behind && payload.size() == transfer.pull.target.length)
     return deliver(route, id, payload);
   if (host.write(session, transfer.pull.target.address + slice.range.offset, payload))
     return settle(route, id, Cause::none);
   if (!host.is_held_up(session)) return settle(route, id, Cause::bad_buffer);
+  rota_.note_slow(session, party);
   late_slices_[session] = {machine.id, id};
   note_late_write(transfer.pull);
   // It has left the stream, so others may have its share of the window.

@@ -16,6 +16,7 @@
 #include "core/protocol/intake.hpp"
 #include "core/protocol/machine_lists.hpp"
 #include "core/protocol/regions.hpp"
+#include "core/protocol/rota.hpp"
 
 namespace orrery::core {
 
@@ -38,7 +39,7 @@ struct Pull {
 class Puller {
  public:
   Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-         PinCache& pins, Regions& regions);
+         PinCache& pins, Regions& regions, Rota& rota);
 
   void start(const Pull& pull);
 
@@ -50,6 +51,8 @@ class Puller {
   /// between its two endpoints is asked for.
   void note_stuck(wire::SliceId id);
   void holdup_ended(SessionId session, bool succeeded);
+  /// The transfers that were put off ask again.
+  void wake_resting();
 
   /// Asks for what the windows now have room for.
   void flush();
@@ -189,7 +192,6 @@ class Puller {
   void put_off(Route& route, wire::SliceId id);
   void ask_again(Route& route, wire::SliceId id);
   void rest(PoolIndex index);
-  void wake_resting();
   void settle(Route& route, wire::SliceId id, Cause cause);
   void review(PoolIndex index);
   void finish(PoolIndex index, ByteView payload = {});
@@ -200,6 +202,7 @@ class Puller {
   Endpoints& endpoints_;
   PinCache& pins_;
   Regions& regions_;
+  Rota& rota_;
   Intake intake_;
   Pool<Transfer> transfers_;
   MachineLists by_machine_;

@@ -20,7 +20,8 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
 }  // namespace
 
 Server::Server(Environment& environment, Links& links, Endpoints& endpoints, PinCache& pins,
-               Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox)
+               Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox,
+               Rota& rota)
     : environment_(environment),
       links_(links),
       endpoints_(endpoints),
@@ -29,7 +30,8 @@ Server::Server(Environment& environment, Links& links, Endpoints& endpoints, Pin
       outbox_(outbox),
       outlet_(outlet),
       puller_(puller),
-      inbox_(inbox) {}
+      inbox_(inbox),
+      rota_(rota) {}
 
 bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
   const bool in_stream = frame.protocol == Protocol::eager;
@@ -52,10 +54,12 @@ void Server::flush() {
 
 void Server::serve(Machine& machine, const wire::FetchFrame& frame) {
   const bool in_stream = frame.protocol == Protocol::eager;
+  const Rota::Party party{in_stream ? Rota::Need::stream_fetches : Rota::Need::lane_fetches,
+                          {machine.id}};
   const auto source = borrow(machine, frame);
   if (!source) {
     links_.reply(machine, wire::DataFrame{.cause = source.error(), .slice = frame.slice});
-  } else if (frame.length > 0 && environment_.host.is_held_up(source->session)) {
+  } else if (frame.length > 0 && !rota_.admits(source->session, party)) {
     links_.reply(machine, wire::DataFrame{.cause = Cause::try_again, .slice = frame.slice});
     give_back(*source);
   } else if (in_stream) {
@@ -71,6 +75,10 @@ void Server::serve(Machine& machine, const wire::FetchFrame& frame) {
       const Cause cause = environment_.host.is_held_up(source->session)
                               ? Cause::try_again
                               : environment_.fault_in(source->session, Cause::message_withdrawn);
+      if (cause == Cause::try_again) {
+        rota_.note_slow(source->session, party);
+        rota_.note_put_off(source->session, party);
+      }
       links_.reply(machine, wire::DataFrame{.cause = cause, .slice = frame.slice});
     }
     give_back(*source);
@@ -189,8 +197,12 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
   const auto memory =
       regions_.locate(**owner, frame.key, frame.offset, frame.length, needed_for(frame.mode));
   if (!memory) return memory.error();
-  if (environment_.host.is_held_up(*(*owner)->session)) return Cause::try_again;
-  return touch(machine, **owner, *memory, frame, payload);
+  const SessionId session = *(*owner)->session;
+  const Rota::Party party{Rota::Need::accesses, {machine.id, frame.source}};
+  if (!rota_.admits(session, party)) return Cause::try_again;
+  const std::optional<Cause> cause = touch(machine, **owner, *memory, frame, payload);
+  if (environment_.host.is_held_up(session)) rota_.note_slow(session, party);
+  return cause;
 }
 
 std::optional<Cause> Server::touch_context(Machine& machine, Endpoint& owner,

@@ -1,7 +1,8 @@
 // The passive side: answers fetches and one-sided operations, with no help from any rank.
 //
 // While a rank's memory is held up, all that needs it is refused with `try_again`, and the other
-// agent asks again. Only the access whose copy began the holdup is answered late.
+// agent asks again, when the Rota invites it or at its tick. Only the access whose copy began the
+// holdup is answered late.
 #pragma once
 
 #include "core/protocol/collection_window.hpp"
@@ -18,7 +19,8 @@ class Server {
   static constexpr std::size_t slice_limit = std::size_t{1} << 20;
 
   Server(Environment& environment, Links& links, Endpoints& endpoints, PinCache& pins,
-         Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox);
+         Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox,
+         Rota& rota);
 
   /// Each is false if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::FetchFrame& frame);
@@ -83,6 +85,7 @@ class Server {
   Outlet& outlet_;
   Puller& puller_;
   Inbox& inbox_;
+  Rota& rota_;
   std::map<wire::MachineId, std::map<std::uint64_t, Source>> on_lanes_;  ///< By receipt.
   std::map<SessionId, LateAnswer> late_answers_;
   CollectionWindow collections_;

@@ -291,24 +291,39 @@ TEST_P(HeldUp, ItWithdrawsOtherRegionsAndCancelsAtOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
 
+void expect_blocks_after_long_refusal(Simulated& world) {
+  Process& source = world.rank(0);
+  Process& target = world.rank(1);
+  source.agent().hold_up(source, 60s);
+  std::vector<const Operation*> receives;
+  for (int count = 0; count < 3; ++count) source.send(target.id(), {.length = mebibyte});
+  source.send(target.id(), long_message);
+  for (int count = 0; count < 3; ++count) {
+    receives.push_back(&target.receive(source.id(), {.length = mebibyte}));
+    world.run_for(70ms);
+  }
+  for (const Operation* receive : receives) EXPECT_EQ(world.outcome(*receive, 70s), Cause::none);
+}
+
 TEST(Holdups, ASourceThatRefusesForLongCostsNoLongLink) {
   for (const Duration latency : {20ms, 30ms, 60ms}) {
     Simulated world({.machines = 2, .network = {.latency = latency}});
-    // These sockets are too small for such a link, so no block is in time, with or without a
-    // holdup.
+    world.talk(world.rank(0), world.rank(1));
+    // All that doesn't overlap the holdup is timed. These sockets are too small for such a link, so
+    // no block is in time, with or without a holdup. The next test times the blocks.
+    world.progress.conclude(false);
     std::erase(world.observers, &world.progress);
-    Process& source = world.rank(0);
-    Process& target = world.rank(1);
-    world.talk(source, target);
-    source.agent().hold_up(source, 60s);
-    std::vector<const Operation*> receives;
-    for (int count = 0; count < 3; ++count) source.send(target.id(), {.length = mebibyte});
-    source.send(target.id(), long_message);
-    for (int count = 0; count < 3; ++count) {
-      receives.push_back(&target.receive(source.id(), {.length = mebibyte}));
-      world.run_for(70ms);
-    }
-    for (const Operation* receive : receives) EXPECT_EQ(world.outcome(*receive, 70s), Cause::none);
+    expect_blocks_after_long_refusal(world);
+  }
+}
+
+TEST(Holdups, BlocksOnALongLinkAreInTimeAfterALongRefusal) {
+  for (const Duration latency : {20ms, 30ms, 60ms}) {
+    Simulated world(
+        {.machines = 2, .network = {.latency = latency, .socket_bytes = 16 * mebibyte}});
+    world.meets = {late_transfers_in_holdups};
+    world.talk(world.rank(0), world.rank(1));
+    expect_blocks_after_long_refusal(world);
   }
 }
 

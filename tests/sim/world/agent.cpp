@@ -312,6 +312,10 @@ void Agent::hold_up(Process& process, Duration time, std::size_t spared, Slow sl
   holdups_.emplace(&process, Holdup{time, spared, slow});
 }
 
+void Agent::slow_down(Process& process, Duration time, std::size_t count) {
+  holdups_.emplace(&process, Holdup{.time = time, .repeats = count - 1});
+}
+
 void Agent::end_holdup(Process& process) {
   const auto found = holdups_.find(&process);
   if (found == holdups_.end()) return;
@@ -363,6 +367,11 @@ void Agent::end_holdup(Process& process, std::size_t number) {
     for (const Action& report : ended.mapped().reports) report();
     const auto session = std::ranges::find(sessions_, &process) - sessions_.begin();
     engine_->holdup_ended({static_cast<std::uint32_t>(session)}, succeeded, read.bytes());
+    if (ended.mapped().repeats > 0) {
+      slow_down(process, ended.mapped().time, ended.mapped().repeats);
+      // A real round flushes before it looks at the rings again, which may begin the next holdup.
+      flush(true);
+    }
     for (const Command& command : ended.mapped().commands) take_command(process, command);
     if (world_.after_fault) world_.after_fault();
   });

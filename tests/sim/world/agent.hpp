@@ -41,6 +41,8 @@ class Agent final : core::Host, Station {
   void notice_exit(const wire::RankExit& exit);
   /// After `spared` more such copies to or from the process's memory, the next takes so long.
   void hold_up(Process& process, Duration time, std::size_t spared = 0, Slow slow = Slow::porter);
+  /// So does each of the next `count` copies, as in a file on a disk.
+  void slow_down(Process& process, Duration time, std::size_t count);
   /// Ends it ahead of its time, or calls it off.
   void end_holdup(Process& process);
   /// No process will attach any more. The agent exits once the rest of its job has finished too.
@@ -122,6 +124,7 @@ class Agent final : core::Host, Station {
     Duration time;
     std::size_t spared = 0;
     Slow slow{};
+    std::size_t repeats = 0;
     std::function<bool(ByteQueue& read)> copy;  ///< Null until it has begun.
     std::vector<Action> reports;
     std::deque<Command> commands;

@@ -73,8 +73,9 @@ struct Operation {
   Instant called_at;  ///< When the rank made the call.
   Moment posted;      ///< When the agent took it.
   Moment completed;
-  bool waited_for_holdup = false;  ///< In its ring, from the call until it was posted.
-  bool at_once = false;            ///< Whether it completed within its own command.
+  /// If it has waited in its ring for a holdup: the end of that, and not of those that followed it.
+  std::optional<Instant> freed_at;
+  bool at_once = false;  ///< Whether it completed within its own command.
   std::optional<wire::CompletionReport> report;
 
   [[nodiscard]] bool done() const { return report.has_value(); }
@@ -89,7 +90,7 @@ struct Operation {
     return context == message.context && ((tag.value ^ message.tag.value) & ~ignore) == 0;
   }
   /// When a holdup no longer kept the call from the agent.
-  [[nodiscard]] Instant takeable_at() const { return waited_for_holdup ? posted.time : called_at; }
+  [[nodiscard]] Instant takeable_at() const { return freed_at.value_or(called_at); }
   [[nodiscard]] Duration took() const { return completed.time - posted.time; }
 };
 

@@ -3,6 +3,18 @@
 #include "sim/world/world.hpp"
 
 namespace orrery::sim {
+namespace {
+
+/// Of holdups that follow one another without a pause until `now`, only the first may keep a call.
+Instant first_gap(const auto& holdups, Instant called_at, Instant now) {
+  auto first = holdups.rbegin();
+  for (auto earlier = std::next(first); earlier != holdups.rend(); first = earlier++) {
+    if (earlier->second != first->first || earlier->second < called_at) break;
+  }
+  return std::min(first->second, now);
+}
+
+}  // namespace
 
 using Kind = Operation::Kind;
 
@@ -23,7 +35,8 @@ Operation& Process::post(Operation& operation, Command command, ByteView copy) {
   copy_bytes(record.data() + sizeof(command), copy);
   agent_.take_command(*this, record, [this, &operation, record] {
     operation.posted = world_.moment();
-    operation.waited_for_holdup = was_held_up(world_.now(), world_.now());
+    if (was_held_up(world_.now(), world_.now()))
+      operation.freed_at = first_gap(holdups, operation.called_at, world_.now());
     pending.emplace(operation.request, &operation);
     world_.timeline.trace("{} posted", operation);
     for (Observer* observer : world_.observers) observer->posted(operation);
