@@ -99,7 +99,8 @@ void Losses::mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uin
 
 /// The death of any other member than a leaver is told by the loss of the agent that it was under.
 bool Losses::receive(Machine& machine, const wire::ObituaryFrame& frame) {
-  if (!directory_.is_rank({machine.id, frame.slot})) return false;
+  // The ranks of another job are no ranks here.
+  if (!directory_.is_rank({machine.id, frame.slot})) return true;
   const Member& member = machine.make_member(frame.slot);
   if (member.state == MemberState::left && member.seniority < frame.seniority)
     update(machine, frame.slot, {frame.incarnation, member.life, MemberState::dead});
