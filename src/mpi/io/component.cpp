@@ -33,9 +33,11 @@ int open_by_second_choice(MPI_File file) {
 int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
               MPI_File file) {
   if (pml::Messenger::instance == nullptr) return open_by_second_choice(file);
-  const int error = unless_harmed(comm, [&] { return open_by_second_choice(file); });
+  const int error = unless_harmed(comm, [&] {
+    const int outcome = open_by_second_choice(file);
+    return outcome == OMPI_SUCCESS ? take_over_data_lock(file) : outcome;
+  });
   if (error != OMPI_SUCCESS) return error;
-  take_over_data_lock(file);
   take_over_shared_pointer(file);
   check_calls(file);
   return OMPI_SUCCESS;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
+#include <mutex>
 #include <span>
 
 #include "mpi/io/file_lock.hpp"
@@ -16,6 +18,16 @@ thread_local int error_of_lock = MPI_SUCCESS;
 
 /// Those of the component 'posix'.
 std::atomic<const Table*> own_calls = nullptr;
+
+/// By the descriptor of each file. The next file to get a descriptor replaces its entry.
+std::map<int, std::size_t> harmless_losses;
+std::mutex harmless_losses_mutex;
+
+/// The lock is the file's, so a rank may have taken it through any communicator.
+Suspects suspects_of(const ompio_file_t& state) {
+  const std::scoped_lock held(harmless_losses_mutex);
+  return {state.f_comm, harmless_losses.at(state.fd)};
+}
 
 struct flock lock_for(const ompio_file_t& state, short type) {
   struct flock lock {};
@@ -36,7 +48,7 @@ template <auto entry, short type>
 ssize_t locked(ompio_file_t* state) {
   if (state->f_num_of_io_entries == 0) return 0;
   const struct flock lock = lock_for(*state, type);
-  if (error_of_lock == MPI_SUCCESS) error_of_lock = take_lock(state->fd, lock, state->f_comm);
+  if (error_of_lock == MPI_SUCCESS) error_of_lock = take_lock(state->fd, lock, suspects_of(*state));
   if (error_of_lock != MPI_SUCCESS) return OMPI_ERROR;
   const std::int32_t flags = state->f_flags;
   state->f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
@@ -46,21 +58,33 @@ ssize_t locked(ompio_file_t* state) {
   return length;
 }
 
-}  // namespace
+bool needs_locks(const ompio_file_t& state) {
+  return (state.f_flags & OMPIO_LOCK_NEVER) == 0 &&
+         std::string_view(state.f_fbtl_component->mca_component_name) == "posix";
+}
 
-void take_over_data_lock(MPI_File file) {
-  if (!is_ompio(file)) return;
-  ompio_file_t& state = state_of(file);
-  if ((state.f_flags & OMPIO_LOCK_NEVER) != 0 ||
-      std::string_view(state.f_fbtl_component->mca_component_name) != "posix") {
-    return;
-  }
+void take_over(ompio_file_t& state) {
+  const std::size_t losses = count_harmless_losses(state.fd);
+  const std::scoped_lock held(harmless_losses_mutex);
+  harmless_losses[state.fd] = losses;
   own_calls = state.f_fbtl;
   static Table calls{.fbtl_module_init = state.f_fbtl->fbtl_module_init,
                      .fbtl_module_finalize = state.f_fbtl->fbtl_module_finalize,
                      .fbtl_preadv = locked<&Table::fbtl_preadv, F_RDLCK>,
                      .fbtl_pwritev = locked<&Table::fbtl_pwritev, F_WRLCK>};
   state.f_fbtl = &calls;
+}
+
+}  // namespace
+
+/// No member may take a lock before all have looked for those of lost ranks. Even one that needs
+/// none joins the barrier, as its machine may be the file's server.
+int take_over_data_lock(MPI_File file) {
+  if (!is_ompio(file)) return OMPI_SUCCESS;
+  ompio_file_t& state = state_of(file);
+  if (needs_locks(state)) take_over(state);
+  return state.f_comm->c_coll->coll_barrier(state.f_comm,
+                                            state.f_comm->c_coll->coll_barrier_module);
 }
 
 int take_error_of_data_lock() {

@@ -8,8 +8,9 @@
 
 namespace orrery::mpi::io {
 
-/// The nonblocking calls on a file that needs locks then end before they return.
-void take_over_data_lock(MPI_File file);
+/// This is collective. The nonblocking calls on a file that needs locks then end before they
+/// return.
+int take_over_data_lock(MPI_File file);
 
 /// Why this thread has left out reads or writes, since it last asked.
 int take_error_of_data_lock();

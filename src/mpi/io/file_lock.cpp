@@ -13,19 +13,32 @@ using namespace std::chrono_literals;
 constexpr auto patience = 2s;
 
 /// The dead hold no locks.
-bool may_be_a_lost_ranks(MPI_Comm members) {
+bool may_be_a_lost_ranks(Suspects suspects) {
   pml::Messenger& messenger = *pml::Messenger::instance;
-  return messenger.has_lost_the_living() &&
-         messenger.refuses(members, MPI_PROC_NULL, pml::some_collective_tag);
+  const std::size_t losses = messenger.losses_of_the_living();
+  if (losses > suspects.harmless_losses) {
+    messenger.note_report(suspects.members, MPI_PROC_NULL, pml::some_collective_tag);
+    return true;
+  }
+  return losses > 0 && messenger.refuses(suspects.members, MPI_PROC_NULL, pml::some_collective_tag);
 }
 
 }  // namespace
 
-int take_lock(int descriptor, struct flock lock, MPI_Comm members) {
+std::size_t count_harmless_losses(int descriptor) {
+  const std::size_t losses = pml::Messenger::instance->losses_of_the_living();
+  struct flock whole {};
+  whole.l_type = F_WRLCK;
+  const bool free =
+      losses > 0 && ::fcntl(descriptor, F_GETLK, &whole) == 0 && whole.l_type == F_UNLCK;
+  return free ? losses : 0;
+}
+
+int take_lock(int descriptor, struct flock lock, Suspects suspects) {
   const auto doubtful_from = std::chrono::steady_clock::now() + patience;
   while (::fcntl(descriptor, F_SETLK, &lock) != 0) {
     if (errno != EAGAIN && errno != EACCES && errno != EINTR) return MPI_ERR_IO;
-    if (std::chrono::steady_clock::now() >= doubtful_from && may_be_a_lost_ranks(members)) {
+    if (std::chrono::steady_clock::now() >= doubtful_from && may_be_a_lost_ranks(suspects)) {
       return pml::error_of_loss;
     }
     opal_progress();

@@ -6,12 +6,24 @@
 
 #include <fcntl.h>
 
+#include <limits>
+
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::io {
 
-/// Returns one of MPI's errors. `members` are the ranks that may hold the lock.
-int take_lock(int descriptor, struct flock lock, MPI_Comm members);
+/// Which lost ranks may hold a lock.
+struct Suspects {
+  MPI_Comm members = MPI_COMM_NULL;
+  /// Any other rank may too, once there are more losses of the living than this.
+  std::size_t harmless_losses = std::numeric_limits<std::size_t>::max();
+};
+
+/// The losses of the living so far if nobody has a lock on the file, and otherwise 0.
+std::size_t count_harmless_losses(int descriptor);
+
+/// Returns one of MPI's errors.
+int take_lock(int descriptor, struct flock lock, Suspects suspects);
 bool release_lock(int descriptor, struct flock lock);
 
 }  // namespace orrery::mpi::io

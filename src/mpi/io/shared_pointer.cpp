@@ -27,7 +27,7 @@ std::string_view keeper_of(MPI_File file) {
 Position advance_in_side_file(int descriptor, MPI_Offset bytes, MPI_Comm comm) {
   struct flock whole {};
   whole.l_type = F_WRLCK;
-  if (const int error = take_lock(descriptor, whole, comm)) return tl::unexpected(error);
+  if (const int error = take_lock(descriptor, whole, {comm})) return tl::unexpected(error);
   MPI_Offset before = 0;
   constexpr ssize_t length = sizeof(before);
   const bool read = ::pread(descriptor, &before, length, 0) == length;

@@ -196,10 +196,10 @@ Result<Claim> Messenger::claim(MPI_Comm comm, int rank, int tag) {
   return home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
 }
 
-bool Messenger::has_lost_the_living() {
+std::size_t Messenger::losses_of_the_living() {
   const Visit visit(*this);
   take_news();
-  return peers_->has_lost_the_living();
+  return peers_->losses_of_the_living();
 }
 
 bool Messenger::divided(std::span<const Rank> ranks) {

@@ -121,7 +121,7 @@ void Peers::take_losses(News& news) {
     if (event->cause != Cause::peer_died) unseen_by_others.push_back(rank);
   }
   if (unseen_by_others.empty()) return;
-  any_silent_ = true;
+  silent_ += unseen_by_others.size();
   for (Rank rank; rank.value < world_.size(); ++rank.value) {
     if (rank != world_.rank() && !is_lost(rank)) {
       notify(rank, notice_tag, std::span(unseen_by_others), notice_of_cut);

@@ -53,9 +53,10 @@ class Peers {
 
   [[nodiscard]] bool is_lost(Rank rank) const { return lost_[rank.value]; }
   [[nodiscard]] bool any_lost() const { return any_lost_; }
-  /// Whether a rank that is lost, to this one or to another, may not have died.
-  [[nodiscard]] bool has_lost_the_living() const {
-    return any_silent_ || isolated_ || !cuts_.empty();
+  /// This grows with each news that a rank which may not have died is lost, to this one or to
+  /// another.
+  [[nodiscard]] std::size_t losses_of_the_living() const {
+    return silent_ + cuts_.size() + (isolated_ ? 1 : 0);
   }
   /// Whether one of these ranks, which are in order, is lost to this one or to another of them.
   [[nodiscard]] bool divided(std::span<const Rank> ranks) const;
@@ -100,8 +101,8 @@ class Peers {
   Group world_;
   std::vector<bool> lost_;
   bool any_lost_ = false;
-  bool any_silent_ = false;  ///< One was lost for a stop or a cut.
-  bool isolated_ = false;    ///< The others have given up this rank.
+  std::size_t silent_ = 0;  ///< How many were lost for a stop or a cut.
+  bool isolated_ = false;   ///< The others have given up this rank.
   std::set<std::pair<Rank, Rank>> cuts_;
   std::deque<Notice> unsent_;
   std::deque<Notice> outgoing_;
