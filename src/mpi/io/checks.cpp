@@ -20,7 +20,8 @@ void free_if_request(Argument argument) {
   if constexpr (std::is_same_v<Argument, MPI_Request*>) ompi_request_free(argument);
 }
 
-/// A call fails if it was refused the lock on its data. Any request of it has ended by then.
+/// A call fails if it was refused the lock on its data, or failed under it. Any request of it has
+/// ended by then.
 template <auto entry, typename... Arguments>
 int checked_alone(MPI_File file, Arguments... arguments) {
   std::unique_lock held(unchecked_mutex);

@@ -44,6 +44,15 @@ struct flock lock_for(const ompio_file_t& state, short type) {
   return lock;
 }
 
+ssize_t length_of_pieces(const ompio_file_t& state) {
+  std::size_t length = 0;
+  for (const auto& piece : std::span(state.f_io_array, state.f_num_of_io_entries)) {
+    length += piece.length;
+  }
+  return static_cast<ssize_t>(length);
+}
+
+/// A read may be cut short by the end of the file. A write that is cut short has failed.
 template <auto entry, short type>
 ssize_t locked(ompio_file_t* state) {
   if (state->f_num_of_io_entries == 0) return 0;
@@ -54,7 +63,8 @@ ssize_t locked(ompio_file_t* state) {
   state->f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
   const ssize_t length = (own_calls.load()->*entry)(state);
   state->f_flags = flags;
-  if (!release_lock(state->fd, lock)) error_of_lock = MPI_ERR_IO;
+  const ssize_t least = type == F_WRLCK ? length_of_pieces(*state) : 0;
+  if (!release_lock(state->fd, lock) || length < least) error_of_lock = MPI_ERR_IO;
   return length;
 }
 

@@ -1,7 +1,7 @@
 // The lock around each read and write on NFS and some other file systems, in place of Open MPI's.
 //
 // That waits for ever for a lost rank. Open MPI also ignores the failure of a read or a write, so
-// the error of this lock goes past it.
+// that error and those of this lock go past it.
 #pragma once
 
 #include "mpi/open_mpi.hpp"
@@ -12,7 +12,7 @@ namespace orrery::mpi::io {
 /// return.
 int take_over_data_lock(MPI_File file);
 
-/// Why this thread has left out reads or writes, since it last asked.
+/// Why this thread has left out or failed in reads or writes, since it last asked.
 int take_error_of_data_lock();
 
 }  // namespace orrery::mpi::io
