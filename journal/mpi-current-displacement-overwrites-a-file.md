@@ -8,7 +8,7 @@ and the second and third sections were overwritten, on both paths. Open MPI's `o
 **Cause.** Open MPI takes the shared pointer for the displacement, though that counts from the present view's start, and leaves out its holes. Orrery's own call repeated that.
 On the default path a member also looked at the pointer before a slower one had moved it.
 
-**Fix.** `src/mpi/io/displacement.cpp` waits for all members, and turns the pointer into a byte of the file. Orrery's component for files is now chosen on the default path too, where it does only this.
+**Fix.** `src/mpi/io/displacement.cpp` waits for all members, and turns the pointer into a byte of the file. Orrery's component for files is now chosen on the default path too.
 
 **Cost.** That call has one more barrier and a reduction. That was not timed.
 

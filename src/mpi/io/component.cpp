@@ -1,6 +1,6 @@
 // A component for files that has no calls of its own. It outbids Open MPI's, has one of those open
 // the file after all, and puts checks around that one's calls. On the default path it only mends
-// the current displacement.
+// two faults of the shared pointer.
 #include "mpi/io/checks.hpp"
 
 // This needs the configuration that the header above has brought in.
@@ -26,8 +26,10 @@ int open_by_second_choice(MPI_File file) {
   stands_aside = true;
   const int error = mca_io_base_file_select(file, nullptr);
   stands_aside = false;
-  if (error == OMPI_SUCCESS) take_over_current_displacement(file);
-  return error;
+  if (error != OMPI_SUCCESS) return error;
+  keep_pointer_apart(file);
+  take_over_current_displacement(file);
+  return OMPI_SUCCESS;
 }
 
 int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,

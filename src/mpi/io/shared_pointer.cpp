@@ -3,6 +3,11 @@
 #include <semaphore.h>
 #include <unistd.h>
 
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <string>
+
 #include "mpi/io/file_lock.hpp"
 #include "mpi/io/ompio.hpp"
 
@@ -12,11 +17,25 @@ namespace {
 using Table = mca_io_base_module_2_0_0_t;
 using Position = tl::expected<MPI_Offset, int>;
 
-/// What the component 'sm' maps on one machine. Its data begins with the address of this.
+/// What the component 'sm' maps on one machine.
 struct Mapping {
   sem_t semaphore;
   MPI_Offset position;
 };
+
+/// How the data of the components 'sm' and 'lockedfile' begins.
+struct SideFile {
+  union {
+    Mapping* mapping;
+    int descriptor;
+  };
+  char* path;  ///< The closing removes the file, and frees this.
+};
+
+SideFile& side_file_of(MPI_File file) {
+  auto* data = static_cast<mca_sharedfp_base_data_t*>(state_of(file).f_sharedfp_data);
+  return *static_cast<SideFile*>(data->selected_module_data);
+}
 
 std::string_view keeper_of(MPI_File file) {
   if (!is_ompio(file)) return {};
@@ -37,16 +56,14 @@ Position advance_in_side_file(int descriptor, MPI_Offset bytes, MPI_Comm comm) {
   return before;
 }
 
-/// Returns where the pointer was, in bytes. The data of the component 'lockedfile' begins with the
-/// descriptor of its side file. The mutex keeps out other threads, also those in a collective call.
+/// Returns where the pointer was, in bytes. The mutex keeps out other threads, also those in a
+/// collective call.
 Position advance_in_bytes(MPI_File file, MPI_Offset bytes) {
-  void* data =
-      static_cast<mca_sharedfp_base_data_t*>(state_of(file).f_sharedfp_data)->selected_module_data;
+  const SideFile& side = side_file_of(file);
   OPAL_THREAD_LOCK(&file->f_lock);
-  const Position before =
-      keeper_of(file) == "sm"
-          ? std::atomic_ref((*static_cast<Mapping**>(data))->position).fetch_add(bytes)
-          : advance_in_side_file(*static_cast<int*>(data), bytes, file->f_comm);
+  const Position before = keeper_of(file) == "sm"
+                              ? std::atomic_ref(side.mapping->position).fetch_add(bytes)
+                              : advance_in_side_file(side.descriptor, bytes, file->f_comm);
   OPAL_THREAD_UNLOCK(&file->f_lock);
   return before;
 }
@@ -76,6 +93,15 @@ int get_position(MPI_File file, MPI_Offset* result) {
 
 bool has_shared_pointer(MPI_File file) {
   return keeper_of(file) == "sm" || keeper_of(file) == "lockedfile";
+}
+
+void keep_pointer_apart(MPI_File file) {
+  static std::atomic<std::uint64_t> handles = 0;
+  if (!has_shared_pointer(file) || state_of(file).f_rank != 0) return;
+  char*& path = side_file_of(file).path;
+  char* other = ::strdup((path + ("-" + std::to_string(++handles))).c_str());
+  if (other != nullptr && std::rename(path, other) == 0) std::swap(path, other);
+  std::free(other);  // NOLINT(*-no-malloc)
 }
 
 void take_over_shared_pointer(MPI_File file) {

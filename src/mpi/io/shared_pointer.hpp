@@ -12,6 +12,10 @@ namespace orrery::mpi::io {
 /// Whether one of Open MPI's usual components keeps the pointer.
 bool has_shared_pointer(MPI_File file);
 
+/// Open MPI would give the same side file, and so the same pointer and lock, to the next handle of
+/// that name and root. This renames it, once all members have it open. It is for both paths.
+void keep_pointer_apart(MPI_File file);
+
 /// It leaves the calls alone if the program has chosen components that keep no such pointer.
 void take_over_shared_pointer(MPI_File file);
 

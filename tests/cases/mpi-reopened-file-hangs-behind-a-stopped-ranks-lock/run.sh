@@ -12,8 +12,9 @@ try() {
   OMPI_MCA_fs_ufs_lock_algorithm=2 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 90 "$orrery" run --mpi-transport orrery --on-failure continue \
     --machines 3 --ranks-per-machine 1 -- "$work/reopen" "$work/file-$1" "$1" 2> /dev/null < /dev/null | xargs > "$work/$1"
 }
-for manner in data new; do try $manner & done
+for manner in data pointer new; do try $manner & done
 wait
 [ "$(< "$work/data")" = "failed failed" ] || broken "at the locked file the survivors said: $(< "$work/data")"
 [ "$(< "$work/new")" = "succeeded succeeded" ] || broken "at a new file the survivors said: $(< "$work/new")"
-held "both survivors got an error, and waited for each other at a new file"
+[ "$(< "$work/pointer")" = "succeeded succeeded" ] || broken "after a lock on the old pointer the survivors said: $(< "$work/pointer")"
+held "both survivors got an error, had a new pointer, and waited for each other at a new file"
