@@ -160,9 +160,14 @@ bool Outbox::has_room(const Machine& machine, const Route& route, const Outgoing
                        operations_[route.sent.front()].window_share + trailing_bytes;
   }
   const bool middling = length > always_eager_limit && length <= eager_limit;
+  // A request that waited for room which it doesn't use would keep its turn for many round trips.
   const auto stays_behind = [&] {
-    return operation.automatic &&
-           (route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size()));
+    const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
+    if (envelope == nullptr) return operation.proposal() != Protocol::eager;
+    const Line& line = route.lines[operation.report.peer.slot.value + 1];
+    if (line.declined || line.gate.is_showing() || operation.abandoned) return true;
+    if (!operation.automatic) return envelope->proposal != Protocol::eager;
+    return route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size());
   };
   if (!middling || stays_behind()) return route.window.has_room();
   return route.window.has_room_for(length + reserved_bytes);

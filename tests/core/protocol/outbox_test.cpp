@@ -92,5 +92,27 @@ TEST(Outbox, AnAbandonedSendDoesNotTellOfADeathBeforeItsReport) {
   EXPECT_EQ(world.outcome(send), Cause::cancelled);
 }
 
+TEST(Outbox, AnEnvelopeWaitsForNoRoomForAPayloadThatStaysBehind) {
+  // The payloads stay behind at the sender's wish, or because the receiver has declined them.
+  for (const Protocol wish : {Protocol::pipeline, Protocol::pull, Protocol::eager}) {
+    Simulated world({.machines = 20,
+                     .ranks_per_machine = 2,
+                     .settings = {.unexpected_bytes = kibibyte},
+                     .network = {.latency = 2us, .bytes_per_microsecond = 125}});
+    Process& sender = world.rank(0);
+    // The window is left at its smallest, as after congestion.
+    world.talk(sender, world.rank(2));
+    world.network.shape.latency = 1500us;
+    const Message middling{.length = core::eager_limit, .protocol = wish};
+    sender.send(world.rank(2).id(), middling);
+    world.run_for(50ms);
+    for (int count = 0; count < 40; ++count) sender.send(world.rank(2).id(), middling);
+    world.run_for(20ms);
+    const Operation& halo = world.rank(3).receive(sender.id(), {});
+    sender.send(world.rank(3).id(), {});
+    EXPECT_EQ(world.outcome(halo, 50ms), Cause::none) << static_cast<int>(wish);
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
