@@ -4,8 +4,16 @@
 
 **Found by.** The simulation, in 800,000 seeds.
 
-**Cause.** Not traced. In the first, the envelope itself arrived late.
+**Cause.** There were two.
 
-**Why it is open.** No fix has been tried.
+1. A message of 8 to 64 KB waited for room in the window for its payload, even if it was to be pulled or pipelined, and only its envelope would go. With the window at its smallest, one
+   envelope left in each round trip. A line's turn is counted in bytes sent, so that line kept its turn for up to 200 round trips, and the lines to other ranks waited.
+2. Declined or pipelined payloads of up to 64 KB were fetched through the control stream, 256 KB at a time. Lanes to other machines kept a queue of 3 ms at the port, and the stream's socket was small, so it
+   carried 5 MB/s. The fetch of the small message waited behind those payloads, and so did the word that it had arrived.
 
-**Test.** The case, which is expected to fail. It is only those seeds.
+**Fix.** A request that carries no payload needs no room for one. And a payload of over 8 KB is fetched through the stream only while about 64 KB are wanted that way, its own included. Otherwise it takes the lanes, which share the port by transfer.
+Links with a round trip of over 4 ms are left as they were, since dialling a lane takes two round trips.
+
+**Cost.** Such payloads now wake a copy worker at each end, and may have to dial a lane. That has not been measured.
+
+**Test.** `Outbox.AnEnvelopeWaitsForNoRoomForAPayloadThatStaysBehind` and `FetchesInTheStream.ASmallOneDoesNotWaitForAllTheAnswersThatGoItsWay`. The case runs the two seeds.
