@@ -11,6 +11,7 @@ bytes in both. Promise 1 forbids their wildcards to fail in the second, and prom
 until the process has exited, and then a leave that has returned would not survive the machine's being switched off.
 
 **Cost.** The successor's own operations fail in time, so it knows. The simulation's checks excuse the peers, unless they were in touch with its machine for 0.5 s after the restart.
-They don't where two leavers came in one roster, so that the application knows only the first. One seed in 60,000 of `--leavers` has failed for that.
+They don't where two leavers came in one roster, so that the application knows only the first. Such a seed fails, and names this case, if the agent has heard of the second leave and
+can't have heard of the restart. One in 60,000 of `--leavers` has done so: 8608930.
 
 **Test.** `tests/cases/cut-hides-a-leavers-successor`, which is marked as open.

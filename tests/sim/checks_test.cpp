@@ -1,7 +1,7 @@
 // The checks must be able to fail. Each case falsifies one fact in the record of a sound run.
 #include <gmock/gmock.h>
 
-#include "sim/checks/checked_world.hpp"
+#include "core/simulated.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -258,6 +258,37 @@ TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
   EXPECT_EQ(link.wire_time(second), 2000us + 2us);
   EXPECT_EQ(link.wire_time(third), 200us + 2us);
   EXPECT_EQ(link.wire_time(fourth), 500us + 1us);
+}
+
+/// Two leavers come in one roster, and the second is restarted `lead` before a cut.
+std::string verdict_on_second_restart(Duration lead) {
+  CheckedWorld world({.machines = 3});
+  world.run_for(1s);
+  Outage& cut = world.cut({0});
+  Process& first = world.rank(1);
+  first.leave();
+  world.run_for(1ms);
+  world.kill(first);
+  Process& second = *world.restart_leaver(first);
+  world.run_for(100ms);
+  second.leave();
+  world.run_for(100ms);
+  world.heal(cut);
+  world.replace_agent(0).attach({0}, true);
+  world.run_for(6s);
+  catch_up(world.rank(0));
+  world.fail_after_leaving(second);
+  world.run_for(lead);
+  world.cut({1});
+  world.restart_leaver(second);
+  world.run_for(6s);
+  EXPECT_EQ(world.timeline.violation(), "");
+  return world.verdict();
+}
+
+TEST(OpenBugs, ARestartThatACutHidesIsNamedAfterTwoLeaversInOneRoster) {
+  EXPECT_THAT(verdict_on_second_restart(0s), HasSubstr(hidden_successor));
+  EXPECT_EQ(verdict_on_second_restart(1s), "");
 }
 
 }  // namespace

@@ -285,7 +285,8 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
         check_everybody_told_at(due);
         continue;
       }
-      if (!knows_only_of_leave(*process, peer, occupant)) blame_untold(*process, peer, due);
+      if (!knows_only_of_leave(*process, peer, occupant))
+        blame_untold(*process, peer, occupant, due);
     }
   }
 }
@@ -308,16 +309,37 @@ bool FailureCheck::knows_only_of_leave(Process& process, wire::PeerId peer,
     if (successor == nullptr) return true;
     const bool is_last_heard_of = leaver.leave_operation->takeable_at() >= standing.returned_at ||
                                   standing.returned_as == leaver.incarnation();
-    const Instant news_at = std::min(leaver.failed_at, successor->attached_at);
-    return is_last_heard_of &&
-           !world_.outages.had_calm(process.agent().site(), leaver.agent().site(), news_at,
-                                    in_touch_until(process.agent(), world_.now()), time_for_news);
+    return is_last_heard_of && is_restart_hidden(process.agent(), leaver, *successor);
   });
 }
 
-void FailureCheck::blame_untold(Process& process, wire::PeerId peer, Instant due) {
+bool FailureCheck::is_restart_hidden(const Agent& listener, const Process& leaver,
+                                     const Process& successor) const {
+  const Instant news_at = std::min(leaver.failed_at, successor.attached_at);
+  return !world_.outages.had_calm(listener.site(), leaver.agent().site(), news_at,
+                                  in_touch_until(listener, world_.now()), time_for_news);
+}
+
+/// Of leavers that come in one roster, the application is told only of the first. This is whether
+/// its agent has heard of a later one, and can't have heard of that one's restart.
+bool FailureCheck::has_missed_restart_of_later_leaver(Process& process, wire::PeerId peer,
+                                                      const Process& successor) {
+  const auto& members = process.agent().engine().directory()[peer.machine].members;
+  if (peer.slot.value >= members.size()) return false;
+  const core::Member& member = members[peer.slot.value];
+  if (member.state != wire::MemberState::left || member.successor_due) return false;
+  return any_occupant(process, peer, [&](const Process& leaver) {
+    return leaver.failed_after_leaving && member.last_leaver == leaver.incarnation() &&
+           is_restart_hidden(process.agent(), leaver, successor);
+  });
+}
+
+void FailureCheck::blame_untold(Process& process, wire::PeerId peer, const Process* occupant,
+                                Instant due) {
   const std::string how =
       fmt::format("promise 4: {} has not been told in 5 s that {} is lost", process, peer);
+  if (occupant != nullptr && has_missed_restart_of_later_leaver(process, peer, *occupant))
+    return world_.timeline.show_open_bug(hidden_successor, how);
   const Instant behind_holdup = process.hears_by(due);
   world_.timeline.require(behind_holdup > world_.now(), "{}", how);
   if (behind_holdup <= world_.now()) return;

@@ -50,7 +50,11 @@ class FailureCheck final : public Observer {
   void check_told(Agent& listener, Agent& lost, Instant since, const Process* only = nullptr);
   [[nodiscard]] Instant in_touch_until(const Agent& listener, Instant until) const;
   bool knows_only_of_leave(Process& process, wire::PeerId peer, const Process* successor);
-  void blame_untold(Process& process, wire::PeerId peer, Instant due);
+  [[nodiscard]] bool is_restart_hidden(const Agent& listener, const Process& leaver,
+                                       const Process& successor) const;
+  bool has_missed_restart_of_later_leaver(Process& process, wire::PeerId peer,
+                                          const Process& successor);
+  void blame_untold(Process& process, wire::PeerId peer, const Process* occupant, Instant due);
   void check_pair_told(Agent& one, Agent& other);
   [[nodiscard]] bool had_long_silence(Site one, Site other, Instant since,
                                       const std::function<bool(const Outage&)>& counts = {}) const;
