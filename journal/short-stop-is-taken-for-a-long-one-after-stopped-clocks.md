@@ -4,8 +4,12 @@
 
 **Found by.** The simulation, once in 800,000 seeds.
 
-**Cause.** Not traced. The agent probably learns of both pauses only afterwards, and adds both to the rank's silence.
+**Cause.** The agent learns from another machine how long its clock has stood still, but not when. So it adds both pauses to the rank's silence, though the first was over before the rank attached.
 
-**Why it is open.** No fix has been tried.
+**Why it is open.** Take a twin of that job, in which the rank attaches, is stopped at once, and the machine is then paused for 5 s with its clock. The agent sees the same events at the same readings of its clock, and hears the same
+from the others. There, promise 4 demands the error within 0.5 s of waking. Leaving the missed time out of the rank's silence was tried: the seed then holds, and the twin's error is late.
 
-**Test.** The case, which is expected to fail. It is only a seed.
+The contract lets cuts with less than 0.5 s between them count as one, and the simulation's checks apply that to a pause next to a stop. They accept this error after a single pause of 5 s. But they join
+pauses to a stop in one pass, earliest first, so they miss a pause that adjoins the stop only through a later one. They have been left so.
+
+**Test.** The case, which is expected to fail. The twin is `Evictions.AStopJustBeforeTheClockStoodStillIsReportedSoonAfterWaking`.

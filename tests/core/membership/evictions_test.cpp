@@ -189,5 +189,21 @@ TEST(Evictions, AConnectionThatBreaksLateInAHarmlessCutIsReplacedBeforeTheNext) 
   }
 }
 
+/// To its agent, this looks just like a rank that attaches after the pause, and is then stopped.
+TEST(Evictions, AStopJustBeforeTheClockStoodStillIsReportedSoonAfterWaking) {
+  Simulated world({.ranks_per_machine = 2, .attached = false});
+  Process& neighbour = *world.agent(0).attach({0});
+  world.agent(1).attach({0});
+  world.run_for(2s);
+  Process& newcomer = *world.agent(0).attach({1});
+  const Operation& receive = neighbour.receive(newcomer.id(), {});
+  world.run_for(10us);
+  world.stop(newcomer);
+  world.pause(0, false);
+  world.run_for(5s);
+  world.wake(world.agent(0));
+  EXPECT_EQ(world.outcome(receive, 500ms), Cause::peer_stopped);
+}
+
 }  // namespace
 }  // namespace orrery::sim
