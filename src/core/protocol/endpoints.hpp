@@ -44,6 +44,10 @@ constexpr Cause cause_of(wire::MemberState state) {
   }
 }
 
+constexpr bool tells_of_absence(Cause cause) {
+  return cause >= Cause::peer_left && cause <= Cause::self_stopped;
+}
+
 /// What to tell the other party of a transfer that failed here.
 constexpr Cause as_seen_by_peer(Cause cause) {
   if (cause == Cause::closed) return Cause::peer_left;
@@ -167,11 +171,10 @@ class Endpoints {
   }
 
  private:
-  /// Errors follow the news of their peer. Only this endpoint's own stop is told before the slices
-  /// of its writes to itself are recalled.
+  /// An error that tells of a peer's absence is news of it too, and a leave makes no other.
   bool depends_on_holdup(const Endpoint& endpoint, const wire::CompletionReport& report) {
     return report.request == endpoint.leave_request ||
-           (report.cause == Cause::self_stopped && endpoint.late_origins.contains(report.peer)) ||
+           (tells_of_absence(report.cause) && endpoint.late_origins.contains(report.peer)) ||
            environment_.host.may_yet_touch(*endpoint.session, endpoint.lent[report.request.value]);
   }
 

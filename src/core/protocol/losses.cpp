@@ -148,6 +148,8 @@ void Losses::update(Machine& machine, wire::Slot slot, Member now) {
   if (now.state == MemberState::left) {
     // A roster can tell of thousands that nothing here has ever had to do with.
     if (was_known) {
+      endpoints_.for_each(
+          [&](Endpoint& endpoint) { puller_.end_writes(peer, endpoint, Cause::peer_left); });
       outbox_.abort(peer, Cause::peer_left);
       puller_.note_left(peer);
     }
@@ -261,8 +263,7 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     estrangement.follows_failure |= has_failed;
     endpoint.may_neglect_successor |= has_failed;
   });
-  // A slice that is refused from now on would wait for news of a death for ever. And only a write
-  // that has failed is fenced.
+  // A slice that is refused from now on would wait for news of a death for ever.
   puller_.abort(peer, Cause::peer_left);
   member = {successor.incarnation, successor.life, MemberState::present};
   endpoints_.for_each([&](Endpoint& endpoint) {
@@ -482,6 +483,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
   // slot is known to it already, or is of its predecessor.
   const bool out_of_touch = cause == Cause::self_stopped || cause == Cause::agent_lost;
   const auto spared = [&](wire::PeerId peer) { return peer == endpoint.id && !out_of_touch; };
+  for (const wire::PeerId peer : peers) puller_.end_writes(peer, endpoint, cause);
   bool changed = false;
   for (const wire::PeerId peer : peers) {
     if (spared(peer)) continue;

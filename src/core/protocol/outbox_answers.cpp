@@ -97,8 +97,10 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
     selector_.note_time(operation.buffer.length, frame.protocol,
                         environment_.now - operation.fetched_at);
   }
-  const bool refused_here =
-      frame.cause != Cause::none && operation.lent && operation.doom != Cause::none;
+  // A target ends the writes of a leaver, which must not take that for the target's own leave.
+  const bool ended_by_leave = frame.cause == Cause::peer_left && operation.doom == Cause::closed;
+  const bool refused_here = ended_by_leave || (frame.cause != Cause::none && operation.lent &&
+                                               operation.doom != Cause::none);
   finish(index, refused_here ? operation.doom : as_seen_by_origin(frame.cause), payload);
   return true;
 }

@@ -310,13 +310,24 @@ void Puller::collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>
   }
 }
 
-void Puller::fence_writes(wire::PeerId returned) {
+void Puller::end_writes(wire::PeerId origin, const Endpoint& target, Cause cause) {
+  const std::vector<PoolIndex> writes = by_machine_.of(origin.machine, [&](PoolIndex index) {
+    const Pull& pull = transfers_[index].pull;
+    return pull.purpose == Pull::Purpose::write && pull.report.peer == origin &&
+           pull.endpoint == &target;
+  });
+  if (writes.empty()) return;
+  abort(writes, cause);
+  if (directory_[origin.machine].link.connection == ConnectionState::up) fence_writes(origin);
+}
+
+void Puller::fence_writes(wire::PeerId party) {
   const auto is_stray = [&](const Slice& slice) {
     const Transfer& transfer = transfers_[slice.transfer];
     const Pull& pull = transfer.pull;
     return !slice.in_stream && pull.purpose == Pull::Purpose::write &&
            transfer.failure != Cause::none &&
-           (pull.report.peer == returned || pull.endpoint->id == returned);
+           (pull.report.peer == party || pull.endpoint->id == party);
   };
   const auto fence = [&](wire::MachineId source, Route& route) {
     // Within this machine, the slices were recalled when the write was aborted.
@@ -329,9 +340,9 @@ void Puller::fence_writes(wire::PeerId returned) {
       settle(route, id, Cause::none);
     }
   };
-  if (returned.machine == directory_.self().id) {
+  if (party.machine == directory_.self().id) {
     for (auto& [source, route] : routes_) fence(source, route);
-  } else if (const auto found = routes_.find(returned.machine); found != routes_.end()) {
+  } else if (const auto found = routes_.find(party.machine); found != routes_.end()) {
     fence(found->first, found->second);
   }
 }

@@ -73,10 +73,13 @@ class Puller {
   void forsake(const Endpoint& endpoint, Cause cause);
   /// Adds the machines whose lanes have a slice for the endpoint.
   void collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
-  /// The endpoint is back. If a failed write to or from it still has a slice on a lane, which may
-  /// be far behind the control stream, that is discarded. If it has begun to land, the connection
-  /// is replaced.
-  void fence_writes(wire::PeerId returned);
+  /// Comes before the target is told that the origin is lost or has left. From then on, none of
+  /// these writes stores anything, unless the target is held up and has it as a late origin.
+  void end_writes(wire::PeerId origin, const Endpoint& target, Cause cause);
+  /// If a failed write to or from the endpoint still has a slice on a lane, which may be far
+  /// behind the control stream, that is discarded. If it has begun to land, the connection is
+  /// replaced.
+  void fence_writes(wire::PeerId party);
   /// Comes before the news of its loss, which its stuck slices keep from their targets.
   void note_late_writes(const Machine& machine);
   /// No answer will come from this machine.
