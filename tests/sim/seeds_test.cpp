@@ -56,6 +56,15 @@ TEST(Simulation, CopiesThatAreHeldUpShowOnlyOpenBugs) {
   }
 }
 
+TEST(Simulation, WritersThatEndWhileTheyAreStuckShowOnlyOpenBugs) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    const TrialResult result = run_trial({.seed = seed, .leavers = true, .holdups = true});
+    EXPECT_TRUE(result.violation.empty() || result.only_open_bugs)
+        << result.violation << "\nreplay with: simulate --verbose --holdups --leavers --seed "
+        << seed;
+  }
+}
+
 TEST(Simulation, FiveHundredMachinesKeepThePromises) {
   for (std::uint64_t seed = 0; seed < large_seeds; ++seed) {
     expect_promises_kept({.seed = seed, .machines = 500});

@@ -60,7 +60,17 @@ void AccessCheck::posted(Operation& operation) {
   note_version(effect, 0, region.owner->memory.bytes(region.memory));
 }
 
+void AccessCheck::announced(Process& process, const wire::PeerReport& report) {
+  if (report.change != PeerChange::resumed) news_[{&process, report.peer}] = world_.moment().step;
+}
+
 void AccessCheck::completed(Operation& operation) {
+  const Cause cause = operation.report->cause;
+  // A peer that has stopped receiving refuses sends as one that has left, though it may still
+  // write.
+  const bool is_refusal = operation.kind == Operation::Kind::send && cause == Cause::peer_left;
+  if (core::tells_of_absence(cause) && cause != Cause::peer_returned && !is_refusal)
+    news_[{operation.owner, operation.report->peer}] = world_.moment().step;
   if (operation.kind != Operation::Kind::access) return;
   auto& effects = effects_[operation.region];
   const auto effect = effects.find(operation.number);
@@ -85,6 +95,7 @@ void AccessCheck::storing(Region& region, std::uint64_t offset, ByteView bytes, 
     }
     explained = true;
     check_applicable(effect, {offset, bytes.size()});
+    check_late_store(operation);
     effect.stored.push_back({offset, bytes.size()});
   }
   world_.timeline.require(explained,
@@ -159,6 +170,21 @@ void AccessCheck::check_applicable(const Effect& effect, wire::Extent range) {
       std::ranges::any_of(operation.region->owner->standings, origin_is_back);
   timeline.require(!fenced && !fenced_at_target,
                    "promise 4: {} failed, and took effect after the two resumed", operation);
+}
+
+/// A target that has been told of the origin's end may repair its region.
+void AccessCheck::check_late_store(const Operation& operation) {
+  const Process& target = *operation.region->owner;
+  const Process& origin = *operation.owner;
+  if (!target.late_copy_began) return;
+  for (const auto& [told, step] : news_) {
+    if (told.first != &target || step <= target.late_copy_began->step) continue;
+    const wire::PeerId peer = told.second;
+    world_.timeline.require(
+        peer.slot != origin.id().slot ||
+            &world_.agent_named(target.agent(), peer) != &origin.agent(),
+        "promise 3: {} was stuck, and took effect after the news of its origin's end", operation);
+  }
 }
 
 void AccessCheck::check_success(const Effect& effect) {

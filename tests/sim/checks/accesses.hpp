@@ -11,6 +11,7 @@ class AccessCheck final : public Observer {
 
   void posted(Operation& operation) override;
   void completed(Operation& operation) override;
+  void announced(Process& process, const wire::PeerReport& report) override;
   void storing(Region& region, std::uint64_t offset, ByteView bytes, bool by_agent) override;
 
  private:
@@ -34,11 +35,14 @@ class AccessCheck final : public Observer {
   /// Whether each byte is one that its place held while the operation was under way.
   static bool is_current(const Effect& effect, ByteView bytes);
   void check_applicable(const Effect& effect, wire::Extent range);
+  void check_late_store(const Operation& operation);
   void check_success(const Effect& effect);
   void check_refusal(const Operation& operation);
 
   World& world_;
   std::unordered_map<const Region*, std::map<std::uint64_t, Effect>> effects_;
+  /// The step at which each process was last told of a peer's absence, or of its successor.
+  std::map<std::pair<const Process*, wire::PeerId>, std::uint64_t> news_;
 };
 
 }  // namespace orrery::sim

@@ -59,6 +59,7 @@ void Mischief::strike(Site site) {
   if (temper_ == Temper::flaps && !random_.one_in(8)) return flap(site);
   if (temper_ == Temper::leavers && random_.one_in(2)) return make_rank_leave(site);
   if (temper_ == Temper::holdups && random_.one_in(2)) return hold_up(site);
+  if (temper_ == Temper::stuck_writers && random_.one_in(2)) return end_a_stuck_writer(site);
   if (choice < 3) return world_.reset_a_connection(site);
   if (choice < 7) return cut(site);
   if (choice < 8) return cut_a_tenth(site);
@@ -202,16 +203,54 @@ void Mischief::hold_up(Site site) {
 }
 
 void Mischief::kill_rank(Site site) {
-  Process* process = running_process(site);
-  if (process == nullptr) return;
-  Agent& agent = world_.agent(site);
-  world_.kill(*process);
-  workload_.last_words(*process);
-  if (!agent.is_rank(process->id()) || random_.one_in(4)) return;
+  if (Process* process = running_process(site)) kill(*process);
+}
+
+void Mischief::kill(Process& process) {
+  Agent& agent = process.agent();
+  world_.kill(process);
+  workload_.last_words(process);
+  if (!agent.is_rank(process.id()) || random_.one_in(4)) return;
   const Duration delay = random_.one_in(2) ? random_.up_to(100ms) : random_.between(0s, 7s);
-  world_.timeline.after(delay, [this, &agent, slot = process->id().slot] {
+  world_.timeline.after(delay, [this, &agent, slot = process.id().slot] {
     if (relented_ || agent.state() != Agent::State::running || world_.superseded(agent)) return;
     if (agent.attach(slot) != nullptr) world_.after_fault();
+  });
+}
+
+/// The writer leaves or dies at about the time that its write gets stuck, or is found so.
+void Mischief::end_a_stuck_writer(Site site) {
+  Process* writer = running_process(site);
+  Process* target = running_process(random_.below(world_.sites()));
+  if (writer == nullptr || target == nullptr || writer == target || !writer->receiving ||
+      !target->receiving || !writer->agent().is_rank(writer->id()) ||
+      !target->agent().is_rank(target->id())) {
+    return;
+  }
+  const bool is_long = random_.one_in(2);
+  const std::uint64_t length = is_long ? 256 * kibibyte : page_bytes;
+  const Operation& exposing = target->expose(length);
+  const auto end_writer = [=, this] {
+    if (relented_ || writer->state != Process::State::running || !writer->receiving) return;
+    if (random_.one_in(3)) return kill(*writer);
+    writer->stop_receiving();
+    writer->leave();
+    restart_once_left(*writer, random_.one_of<Duration>({1ms, 100ms}));
+  };
+  world_.timeline.after(10ms, [=, this, &exposing] {
+    const auto works = [](const Process* process) {
+      return process->state == Process::State::running && process->receiving;
+    };
+    if (relented_ || !exposing.succeeded() || !works(writer) || !works(target)) return;
+    const auto writers_name = workload_.name_for(*target, *writer);
+    const auto targets_name = workload_.name_for(*writer, *target);
+    if (!writers_name || !targets_name) return;
+    target->agent().hold_up(*target, random_.up_to(2s), 0,
+                            is_long ? Agent::Slow::unnoticed_lane : Agent::Slow::porter);
+    remedies_.emplace_back([target] { target->agent().end_holdup(*target); });
+    target->receive(*writers_name, {});
+    writer->access(*targets_name, exposing.region, {wire::AccessMode::write, 0, length});
+    world_.timeline.after(random_.up_to(8 * world_.network.shape.latency + 20ms), end_writer);
   });
 }
 

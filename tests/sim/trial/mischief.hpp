@@ -7,11 +7,12 @@ namespace orrery::sim {
 
 enum class Temper : std::uint8_t {
   anything,
-  harmless,  ///< Only what must cause no error at all.
-  stops,     ///< Mostly stops that are overdue when their machine is cut off.
-  flaps,     ///< Mostly harmless outages in quick succession, with a lasting fault among them.
-  leavers,   ///< Anything, and many ranks that leave, fail and are restarted.
-  holdups,   ///< Anything, and many ranks whose memory is slow, often across another fault.
+  harmless,       ///< Only what must cause no error at all.
+  stops,          ///< Mostly stops that are overdue when their machine is cut off.
+  flaps,          ///< Mostly harmless outages in quick succession, with a lasting fault among them.
+  leavers,        ///< Anything, and many ranks that leave, fail and are restarted.
+  holdups,        ///< Anything, and many ranks whose memory is slow, often across another fault.
+  stuck_writers,  ///< Anything, and many ranks that end while their writes are stuck.
 };
 
 class Mischief {
@@ -42,7 +43,9 @@ class Mischief {
   void stop_rank(Site site);
   void stop_and_cut(Site site);
   void hold_up(Site site);
+  void end_a_stuck_writer(Site site);
   void kill_rank(Site site);
+  void kill(Process& process);
   void make_rank_leave(Site site);
   void kill_in_mid_leave(Process& process);
   void restart_once_left(Process& process, Duration within = 2s);

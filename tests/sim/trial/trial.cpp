@@ -80,6 +80,7 @@ Layout some_layout(const TrialPlan& plan) {
 Temper some_temper(const TrialPlan& plan, Random& random) {
   if (plan.stops) return Temper::stops;
   if (plan.flaps) return Temper::flaps;
+  if (plan.leavers && plan.holdups) return Temper::stuck_writers;
   if (plan.leavers) return Temper::leavers;
   if (plan.holdups) return Temper::holdups;
   return random.one_in(5) ? Temper::harmless : Temper::anything;

@@ -18,6 +18,7 @@ class Workload final : public Observer {
   void last_words(Process& process);
   /// From now on, reports are acknowledged promptly and claims are received at once.
   void calm_down();
+  std::optional<wire::PeerId> name_for(Process& namer, Process& other);
   /// Has every process take its messages as fast as they come, until none has come and `done`
   /// holds. False if `limit` passed first, or there was a violation.
   bool drain_until(const std::function<bool()>& done, Duration limit);
@@ -30,7 +31,6 @@ class Workload final : public Observer {
   bool drain();
   using Cast = std::vector<Process*>;
 
-  std::optional<wire::PeerId> name_for(Process& namer, Process& other);
   std::uint64_t some_length();
   Message some_message();
   Wanted receive_for(const Message& message);

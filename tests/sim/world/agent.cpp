@@ -319,8 +319,9 @@ void Agent::slow_down(Process& process, Duration time, std::size_t count) {
 void Agent::end_holdup(Process& process) {
   const auto found = holdups_.find(&process);
   if (found == holdups_.end()) return;
-  if (!found->second.copy) return void(holdups_.erase(found));
-  end_holdup(process, process.holdups.size());
+  if (found->second.copy) return end_holdup(process, process.holdups.size());
+  holdups_.erase(found);
+  process.stuck_at.reset();
 }
 
 bool Agent::is_held_up(core::SessionId session) {
@@ -348,6 +349,7 @@ void Agent::begin_holdup(core::SessionId session, wire::Extent memory,
   world_.timeline.trace("{} is held up", process);
   holdup.copy = std::move(copy);
   holdup.covered.add(memory);
+  if (!process.stuck_at) process.stuck_at = world_.moment();
   process.holdups.emplace_back(world_.now(), Instant::max());
   world_.timeline.after(holdup.time, [this, &process, number = process.holdups.size()] {
     end_holdup(process, number);
@@ -362,7 +364,9 @@ void Agent::end_holdup(Process& process, std::size_t number) {
     end = world_.now();
     world_.timeline.trace("{} is no longer held up", process);
     ByteQueue read;
+    process.late_copy_began = std::exchange(process.stuck_at, {});
     const bool succeeded = holdups_.at(&process).copy(read);
+    process.late_copy_began.reset();
     const auto ended = holdups_.extract(&process);
     for (const Action& report : ended.mapped().reports) report();
     const auto session = std::ranges::find(sessions_, &process) - sessions_.begin();

@@ -13,8 +13,9 @@ namespace orrery::sim {
 class Agent final : core::Host, Station {
  public:
   enum class State : std::uint8_t { running, paused, crashed, exited };
-  /// Whose copy takes long: the control thread's, or that of a lane from another machine.
-  enum class Slow : std::uint8_t { porter, lane };
+  /// Whose copy takes long: the control thread's, or that of a lane from another machine. An
+  /// unnoticed one begins its holdup only when it is found stuck, or is closed before that.
+  enum class Slow : std::uint8_t { porter, lane, unnoticed_lane };
   struct Pause {
     Instant start;
     Instant end = Instant::max();
@@ -114,6 +115,7 @@ class Agent final : core::Host, Station {
     std::optional<core::SliceJob> landing;
     Cause outcome = Cause::none;
     std::vector<std::byte> held;  ///< Of a guarded slice.
+    Action stuck;                 ///< Begins the holdup of a lane that is stuck.
   };
 
   struct Command {
@@ -195,8 +197,8 @@ class Agent final : core::Host, Station {
   void on_frames(wire::MachineId machine, ByteView bytes);
   std::size_t read_frames(wire::MachineId machine, ByteView bytes);
   void on_piece(Connection& connection, const Segment& piece);
-  void get_stuck(wire::MachineId machine, const core::SliceJob& job, std::uint64_t offset,
-                 std::vector<std::byte> bytes);
+  void get_stuck(Connection& lane, std::uint64_t offset, std::vector<std::byte> bytes);
+  void find_stuck(wire::MachineId machine);
   void add_lane(wire::MachineId machine);
   void pump_soon(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);
   void pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);

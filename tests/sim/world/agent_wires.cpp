@@ -8,6 +8,7 @@ constexpr std::size_t lanes_per_machine = 2;
 /// Even the slowest lane moves a slice in few enough pieces to be quick to simulate.
 constexpr std::uint64_t smallest_piece = 16 * kibibyte;
 constexpr std::uint64_t small_packet_bytes = 1200;
+constexpr Duration time_to_find_stuck = 30ms;
 
 template <Plain Value>
 Value decode(ByteView bytes) {
@@ -61,8 +62,10 @@ void Agent::disconnect(wire::MachineId machine) {
   world_.timeline.trace("site {} disconnects machine {}", site_, machine.value);
   for (const auto& lane : wires.mapped().sending) lane->jobs.clear();
   std::erase_if(connections_, [&](const auto& connection) {
-    if (connection->machine == machine) world_.network.close(connection->socket);
-    return connection->machine == machine;
+    if (connection->machine != machine) return false;
+    world_.network.close(connection->socket);
+    if (connection->stuck) connection->stuck();
+    return true;
   });
 }
 
@@ -284,6 +287,7 @@ void Agent::pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& la
 
 void Agent::on_piece(Connection& connection, const Segment& piece) {
   const wire::MachineId machine = connection.machine;
+  if (connection.stuck) return;
   if (piece.offset == 0) {
     const auto expected = wires_[machine].expected.extract(piece.slice.slice);
     connection.landing = expected ? std::optional{expected.mapped()} : std::nullopt;
@@ -299,16 +303,18 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
   if (piece.source == wire::SourceState::exiting) connection.outcome = Cause::peer_died;
   const bool last = piece.offset + piece.bytes.size() == piece.slice.length;
   const auto sticks = [&] {
-    return machine != self_ && is_slow(process_of(job.session), Slow::lane);
+    const Process& target = process_of(job.session);
+    return machine != self_ &&
+           (is_slow(target, Slow::lane) || is_slow(target, Slow::unnoticed_lane));
   };
   bool written = true;
   if (!job.guarded) {
-    if (sticks()) return get_stuck(machine, job, piece.offset, piece.bytes);
+    if (sticks()) return get_stuck(connection, piece.offset, piece.bytes);
     written = process_of(job.session).write(job.memory.address + piece.offset, piece.bytes);
   } else {
     connection.held.insert(connection.held.end(), piece.bytes.begin(), piece.bytes.end());
     if (last && connection.outcome == Cause::none) {
-      if (sticks()) return get_stuck(machine, job, 0, connection.held);
+      if (sticks()) return get_stuck(connection, 0, connection.held);
       written = process_of(job.session).write(job.memory.address, connection.held);
       if (written) stored_bytes_[job.slice] = connection.held.size();
     }
@@ -321,15 +327,33 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
 }
 
 /// A lane that is stuck goes with its connection, and its last store lands when the holdup ends.
-void Agent::get_stuck(wire::MachineId machine, const core::SliceJob& job, std::uint64_t offset,
-                      std::vector<std::byte> bytes) {
-  begin_holdup(job.session, job.memory, [this, job, offset, bytes = std::move(bytes)](ByteQueue&) {
-    const bool written = sessions_[job.session.value]->write(job.memory.address + offset, bytes);
+void Agent::get_stuck(Connection& lane, std::uint64_t offset, std::vector<std::byte> bytes) {
+  const core::SliceJob job = *lane.landing;
+  Process& target = process_of(job.session);
+  target.stuck_at = world_.moment();
+  auto store = [this, &target, job, offset, bytes = std::move(bytes)](ByteQueue&) {
+    const bool written = target.write(job.memory.address + offset, bytes);
     if (written && job.guarded) stored_bytes_[job.slice] = bytes.size();
     return false;
+  };
+  if (holdups_.at(&target).slow == Slow::lane) {
+    begin_holdup(job.session, job.memory, store);
+    return find_stuck(lane.machine);
+  }
+  lane.stuck = [this, &target, job, store] {
+    // If the holdup has been called off meanwhile, the slice is merely interrupted.
+    if (holdups_.contains(&target) && !is_held_up(job.session))
+      begin_holdup(job.session, job.memory, store);
+  };
+  world_.timeline.after(time_to_find_stuck, [this, machine = lane.machine, socket = lane.socket] {
+    handle_soon([=, this] {
+      if (std::ranges::count(connections_, socket, &Connection::socket) > 0) find_stuck(machine);
+    });
   });
-  const Site other = world_.agent_believed(*this, machine).site();
-  world_.note_reset(site_, other);
+}
+
+void Agent::find_stuck(wire::MachineId machine) {
+  world_.note_reset(site_, world_.agent_believed(*this, machine).site());
   engine_->connection_broke(machine);
 }
 

@@ -105,6 +105,9 @@ class Process {
   std::vector<std::pair<Instant, Instant>> holdups;
   /// While it is given a report that a holdup has kept back.
   std::optional<Moment> late_report_made;
+  /// When the copy got stuck that has yet to end, and the same while it ends.
+  std::optional<Moment> stuck_at;
+  std::optional<Moment> late_copy_began;
   /// While a store lands that was held up: what its place held when it began.
   ByteView found_by_late_store;
   bool receiving = true;
