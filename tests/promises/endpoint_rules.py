@@ -180,9 +180,12 @@ class EndpointRules(Timeline):
 
     def successor_came(self, hole, r):
         """A send may also have succeeded to a process that was killed before it had recorded its birth."""
-        return (not hole.ok or hole.theirs not in self.born) and hole.post < min(
-            b.post for b in self.of[BORN] if b.life == r.life
+        birth = min(b.post for b in self.of[BORN] if b.life == r.life)
+        was_killed = hole.theirs not in self.born and any(
+            f["dead"] and f["kind"].startswith(("kill", "power")) and r.rank in f["ranks"]
+            for f in self.unsettled(r.rank, r.rank, hole.post, birth)
         )
+        return hole.post < birth and (not hole.ok or was_killed)
 
     def receive_order(self):
         """No message passes a receive that was posted earlier, fits it, and was seen unmatched afterwards."""

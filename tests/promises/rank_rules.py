@@ -708,12 +708,10 @@ class RankRules(Timeline):
                     and len(f["ranks"]) < self.run["ranks_per_machine"]
                 ):
                     continue
-                if x.kind == FLUSH and not any(
-                    s.post > f["applied"]
-                    and self.touches(f, s.rank, s.peer)
-                    and (x.done or not self.reported(s, x.post))
-                    for s in covered
-                ):
+                lost = [
+                    s for s in covered if s.post > f["applied"] and self.touches(f, s.rank, s.peer)
+                ]
+                if x.kind == FLUSH and not lost:
                     continue
                 if not any(self.touches(f, x.rank, p) for p in self.ranks):
                     continue
@@ -725,6 +723,8 @@ class RankRules(Timeline):
                         "failure", f"a {KIND[x.kind]} took over 5 s".replace("left", "leave"), x
                     )
                     break
+                if x.kind == FLUSH and not x.done and all(self.reported(s, x.post) for s in lost):
+                    continue  # It has no loss to tell of, and a live receiver holds it up.
                 if seen > self.deadline(x.rank, begin):
                     if x.kind == FLUSH and x.ok:  # It vouches that no send was lost, which `kept` checks.
                         self.apart["a flush waited over 5 s for a live receiver, and lost nothing"] += 1
