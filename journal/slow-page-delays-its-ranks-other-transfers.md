@@ -6,7 +6,7 @@
 
 **Cause.** A [holdup](slow-page-of-one-rank-kills-the-agent.md) is of a whole rank. Promise 5 adds only the time of a transfer's own pages.
 
-**Fix.** Only in part. Payloads of up to 8 KB [now pass through the ring](slow-page-holds-back-its-ranks-errors.md), and are placed when the rank looks. The simulation's ranks always look, so the case now sends 12 KB.
+**Fix.** Only in part. Payloads of up to 8 KB [now pass through the ring](slow-page-holds-back-its-ranks-errors.md), and are placed when the rank looks. If it makes no call, 8 B are as late as before, which the case shows in a real job. The simulation's ranks always look, so there it sends 12 KB.
 The rest needs a holdup for each copy, like [the late errors](held-up-rank-gets-its-errors-late.md). Where a long `mmap` or `fork` is the cause, the kernel makes every copy of that process wait in any case.
 
 **Cost.** The simulation times these transfers now, so about half of the seeds of `--holdups` fail. One names this case only if it would be in time, had it been posted two ticks and a round trip after the holdup.

@@ -40,7 +40,7 @@ bool ends_in_time(Dependence dependence, bool is_slow) {
   world.run_for(10ms);
   world.kill(victim);
   world.run_for(5s);
-  return operation->done();
+  return operation->ended_with(Cause::peer_died);
 }
 
 }  // namespace
@@ -50,6 +50,6 @@ int main(int count, char**) {
   for (const Dependence dependence :
        {Dependence::own_buffer, Dependence::peers_write, Dependence::behind_a_receive})
     ended += ends_in_time(dependence, count == 1);
-  fmt::print("{}: {} of 3 operations with a dead peer have ended after 5 s\n",
+  fmt::print("{}: {} of 3 operations with a dead peer have failed with peer_died after 5 s\n",
              ended == 3 ? "held" : "broken", ended);
 }

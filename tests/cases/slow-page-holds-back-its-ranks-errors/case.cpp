@@ -35,7 +35,9 @@ int main(int, char** arguments) {
     const long took = (Clock::now() - death) / 1ms;
     if (stuck == "message") must(message.wait());
     must(world.receive(Rank{1}, Tag{2}, {}).wait());
-    if (told && (stuck == "read" || memory[0] == byte)) std::printf("error after %ld\n", took);
+    if (!told) std::puts("wrong: an error or the event is missing");
+    if (stuck != "read" && memory[0] != byte) std::puts("wrong: the page holds other bytes");
+    std::printf("error after %ld\n", took);
   } else if (self == 1) {
     std::this_thread::sleep_for(300ms);
     const std::span bytes{&byte, 1};

@@ -13,6 +13,7 @@ done
 wait
 figures=
 for stuck in $kinds; do
+  wrong=$(grep '^wrong: ' "$work/$stuck") && broken "behind a $stuck, ${wrong#wrong: }"
   read -r _ _ late < <(grep '^error after' "$work/$stuck") || cannot "the job failed: $(cat "$work/$stuck")"
   [ "$late" -le 5000 ] || broken "behind a $stuck, the errors came after $late ms"
   figures+=" $late"

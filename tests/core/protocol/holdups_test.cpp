@@ -381,7 +381,6 @@ TEST_F(SetAside, SoDoesABadBufferBehindASlowOne) {
 }
 
 TEST_F(SetAside, ASecondLossInTheHoldupFailsTheWildcardsAndKeepsTheMessages) {
-  world.meets = {late_errors_in_holdups};
   const std::array receives{&post({}), &post(good_buffer), &post(good_buffer)};
   resume_slowly(1);
   Outage& cut = world.cut({0});
