@@ -23,11 +23,12 @@ thread_local bool stands_aside = false;
 
 /// The second choice replaces this component in the file, and opens it.
 int open_by_second_choice(MPI_File file) {
+  Opening opening(file);
   stands_aside = true;
   const int error = mca_io_base_file_select(file, nullptr);
   stands_aside = false;
   if (error != OMPI_SUCCESS) return error;
-  keep_pointer_apart(file);
+  opening.keep_pointer_apart();
   take_over_current_displacement(file);
   return OMPI_SUCCESS;
 }

@@ -6,7 +6,11 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
+#include <mutex>
+#include <set>
 #include <string>
+#include <utility>
 
 #include "mpi/io/file_lock.hpp"
 #include "mpi/io/ompio.hpp"
@@ -31,6 +35,17 @@ struct SideFile {
   };
   char* path;  ///< The closing removes the file, and frees this.
 };
+
+/// The files that are being opened with this process as the root.
+std::multiset<std::string> openings;
+std::mutex openings_mutex;
+
+/// It is short, as the old name may be the longest allowed. That one tells jobs and roots apart.
+std::string unused_name_beside(const std::string& path) {
+  static std::atomic<std::uint64_t> handles = 0;
+  return path.substr(0, path.rfind('/') + 1) + "pointer-" +
+         std::to_string(std::hash<std::string>{}(path)) + "-" + std::to_string(++handles) + ".lock";
+}
 
 SideFile& side_file_of(MPI_File file) {
   auto* data = static_cast<mca_sharedfp_base_data_t*>(state_of(file).f_sharedfp_data);
@@ -95,12 +110,35 @@ bool has_shared_pointer(MPI_File file) {
   return keeper_of(file) == "sm" || keeper_of(file) == "lockedfile";
 }
 
-void keep_pointer_apart(MPI_File file) {
-  static std::atomic<std::uint64_t> handles = 0;
-  if (!has_shared_pointer(file) || state_of(file).f_rank != 0) return;
-  char*& path = side_file_of(file).path;
-  char* other = ::strdup((path + ("-" + std::to_string(++handles))).c_str());
-  if (other != nullptr && std::rename(path, other) == 0) std::swap(path, other);
+Opening::Opening(MPI_File file) : file_(file) {
+  if (ompi_comm_rank(file->f_comm) != 0) return;
+  const std::filesystem::path name = file->f_filename;
+  std::error_code ignored;
+  const auto folder = std::filesystem::absolute(name, ignored).parent_path();
+  name_ = std::filesystem::weakly_canonical(folder, ignored) / name.filename();
+  const std::scoped_lock held(openings_mutex);
+  openings.insert(name_);
+}
+
+Opening::~Opening() {
+  const std::scoped_lock held(openings_mutex);
+  leave();
+}
+
+void Opening::leave() {
+  if (!name_.empty()) openings.erase(openings.find(std::exchange(name_, {})));
+}
+
+/// The members of another opening may have yet to find the side file under its old name. Then this
+/// handle only gives up that name, and the last of those openings takes the file along.
+void Opening::keep_pointer_apart() {
+  if (name_.empty() || !has_shared_pointer(file_)) return;
+  const std::scoped_lock held(openings_mutex);
+  const bool is_needed = keeper_of(file_) == "lockedfile" && openings.count(name_) > 1;
+  leave();
+  char*& path = side_file_of(file_).path;
+  char* other = ::strdup(unused_name_beside(path).c_str());
+  if (other != nullptr && (is_needed || std::rename(path, other) == 0)) std::swap(path, other);
   std::free(other);  // NOLINT(*-no-malloc)
 }
 

@@ -5,6 +5,8 @@
 // every member, when nobody else has it.
 #pragma once
 
+#include <string>
+
 #include "mpi/io/checks.hpp"
 
 namespace orrery::mpi::io {
@@ -12,9 +14,25 @@ namespace orrery::mpi::io {
 /// Whether one of Open MPI's usual components keeps the pointer.
 bool has_shared_pointer(MPI_File file);
 
-/// Open MPI would give the same side file, and so the same pointer and lock, to the next handle of
-/// that name and root. This renames it, once all members have it open. It is for both paths.
-void keep_pointer_apart(MPI_File file);
+/// An opening of a file that is under way. It is for both paths.
+class Opening {
+ public:
+  explicit Opening(MPI_File file);
+  Opening(const Opening&) = delete;
+  Opening& operator=(const Opening&) = delete;
+  ~Opening();
+
+  /// Open MPI would give the same side file, and so the same pointer and lock, to the next handle
+  /// of that name and root. This renames it, once all members have it open.
+  void keep_pointer_apart();
+
+ private:
+  /// Under the lock of the list of openings.
+  void leave();
+
+  MPI_File file_;
+  std::string name_;  ///< Empty unless this is in that list, as only a root's are.
+};
 
 /// It leaves the calls alone if the program has chosen components that keep no such pointer.
 void take_over_shared_pointer(MPI_File file);
