@@ -158,9 +158,10 @@ void Messenger::begin_cancel(Transfer& transfer) {
   transfer.cancel_if_rejected();
 }
 
+/// Another thread may have ended the transfer, and have yet to complete it.
 bool Messenger::is_being_recalled(Transfer& transfer) {
   const Visit visit(*this);
-  return under_way_.contains(&transfer) && transfer.recall_may_succeed();
+  return under_way_.contains(&transfer) ? transfer.recall_may_succeed() : !has_ended(&transfer);
 }
 
 int Messenger::progress() {
