@@ -121,6 +121,8 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   set_parameter(environment, "topo", "^treematch");
   // Its vector arithmetic saturates where a sum of small unsigned integers should wrap.
   set_parameter(environment, "op", "^avx");
+  // It would fill the holes of a write by reading them first, which can fail without an error.
+  set_parameter(environment, "fbtl_posix_write_datasieving", "0");
   // The PMIx server can't start or connect jobs.
   set_parameter(environment, "coll_orrery_one_job", "1");
   if (plan.mpi_components)

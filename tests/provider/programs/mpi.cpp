@@ -88,6 +88,7 @@ Variables selection(const Scratch& home) {
           {"OMPI_MCA_topo", "^treematch"},
           {"OMPI_MCA_op", "^avx"},
           {"OMPI_MCA_fcoll", "individual"},
+          {"OMPI_MCA_fbtl_posix_write_datasieving", "0"},
           {"HOME", home / ""}};
 }
 
