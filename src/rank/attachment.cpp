@@ -160,7 +160,7 @@ class Attempt {
         read_memory_file(descriptor(wire::ReplyDescriptor::table)).and_then(wire::JobTable::decode);
     if (!table) return lasting(table.error());
     made_.table = std::move(*table);
-    made_.pager = std::make_unique<Pager>(made_.channel().page_request);
+    made_.pager = Pager::Pointer(new Pager(made_.channel().page_request));
     start_couriers(
         std::span{received_}.subspan(static_cast<std::size_t>(wire::ReplyDescriptor::pipes)));
     return {};

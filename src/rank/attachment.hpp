@@ -29,7 +29,7 @@ struct Attachment {
   wire::AttachReply reply;
   wire::JobTable table;
   std::vector<std::unique_ptr<Courier>> couriers;  ///< As many as the agent wants.
-  std::unique_ptr<Pager> pager;
+  Pager::Pointer pager;
 };
 
 struct AttachFailure {

@@ -5,9 +5,11 @@
 
 namespace orrery::rank {
 
-Pager::~Pager() {
-  close();
-  thread_.join();
+void Pager::Disown::operator()(Pager* pager) const {
+  pager->close();
+  if (pager->state_.exchange(State::disowned) == State::faulting) return;
+  pager->thread_.join();
+  delete pager;
 }
 
 void Pager::start_if_asked() {
@@ -33,8 +35,19 @@ void Pager::run() {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     const auto* start = reinterpret_cast<const std::byte*>(request_.address.load());
     const Use use = request_.for_writing != 0 ? Use::write : Use::read;
-    answer(asked, is_usable({start, request_.length.load()}, use));
+    const ByteView bytes{start, request_.length.load()};
+    if (!change_state(State::idle, State::faulting)) return;
+    const bool succeeded = is_usable(bytes, use);
+    if (!change_state(State::faulting, State::idle)) break;
+    answer(asked, succeeded);
   }
+  // It was disowned during the fault, so the channel may be gone and nobody will join this thread.
+  thread_.detach();
+  delete this;
+}
+
+bool Pager::change_state(State from, State to) {
+  return state_.compare_exchange_strong(from, to);
 }
 
 void Pager::answer(std::uint32_t number, bool succeeded) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "rank/quiet_thread.hpp"
 #include "transport/local/pager_line.hpp"
 
@@ -9,10 +12,16 @@ namespace orrery::rank {
 /// starts only with the first request. It changes no byte.
 class Pager {
  public:
+  /// Never waits for a page. A thread that is in a fault destroys the pager when that ends, and
+  /// doesn't touch the request again.
+  struct Disown {
+    void operator()(Pager* pager) const;
+  };
+  using Pointer = std::unique_ptr<Pager, Disown>;
+
   explicit Pager(transport::PageRequest& request) : request_(request) { request_.open = 1; }
   Pager(const Pager&) = delete;
   Pager& operator=(const Pager&) = delete;
-  ~Pager();
 
   /// For the keeper, at each beat. If the system refuses the thread, the request fails.
   void start_if_asked();
@@ -20,10 +29,16 @@ class Pager {
   void close();
 
  private:
+  enum class State : std::uint8_t { idle, faulting, disowned };
+
+  ~Pager() = default;
   void run();
+  /// False if the pager has been disowned.
+  bool change_state(State from, State to);
   void answer(std::uint32_t number, bool succeeded);
 
   transport::PageRequest& request_;
+  std::atomic<State> state_ = State::idle;
   QuietThread thread_;
 };
 

@@ -40,6 +40,10 @@ void QuietThread::join() {
   if (thread_) ::pthread_join(*std::exchange(thread_, std::nullopt), nullptr);
 }
 
+void QuietThread::detach() {
+  if (thread_) ::pthread_detach(*std::exchange(thread_, std::nullopt));
+}
+
 /// A `stack_bytes` of 0 is the default.
 int QuietThread::create(std::size_t stack_bytes) {
   sigset_t signals;

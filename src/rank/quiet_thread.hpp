@@ -16,6 +16,8 @@ class QuietThread {
   Outcome<> start(const char* name, std::function<void()> body);
   /// Does nothing unless it was started.
   void join();
+  /// For the thread itself, in place of a `join`. Its body may then destroy this as its last act.
+  void detach();
 
   [[nodiscard]] bool started() const { return thread_.has_value(); }
 
