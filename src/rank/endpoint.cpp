@@ -130,7 +130,7 @@ Result<> Endpoint::stop_receiving() {
   if (session_ == nullptr || session_->inherited()) {
     return rank::error(Operation::leave, Cause::closed);
   }
-  session_->notify(session_->epoch(), wire::StopReceivingCommand{});
+  session_->stop_receiving();
   return {};
 }
 

@@ -150,6 +150,8 @@ const Attachment* Session::adopt(Attachment attachment) {
   looked_ahead_to_ = 0;
   epoch_ = Epoch{epoch().value + 1};
   ++disturbances_;
+  // The ring is new, so this has room, and comes before any receive.
+  if (!receiving_) write(wire::StopReceivingCommand{});
   phase_ = Phase::attached;
   return &attachments_.back();
 }
@@ -166,11 +168,17 @@ void Session::fail_unfinished(Cause cause) {
   publish_news();
 }
 
+void Session::stop_receiving() {
+  const Lock held = lock_with_room(sizeof(wire::StopReceivingCommand));
+  receiving_ = false;
+  if (phase() == Phase::attached) write(wire::StopReceivingCommand{});
+}
+
 Result<> Session::leave() {
   const std::lock_guard only_one(leave_mutex_);
   if (phase() == Phase::closed) return leave_result_;
   takes_copies_ = false;
-  notify(epoch(), wire::StopReceivingCommand{});
+  stop_receiving();
   const Instant called_at = Clock::now();
   // The farewell cancels what is unfinished, so no loss may cut the other sends short.
   Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);

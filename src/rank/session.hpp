@@ -57,6 +57,8 @@ class Session {
 
   /// The session outlives the last of these pointers for as long as any Request refers to it.
   static Result<std::shared_ptr<Session>> open(const Placer& place);
+  /// For good, under this agent and all later ones.
+  void stop_receiving();
   /// Any later call gives the result of the first.
   Result<> leave();
   /// Returns once the agent has let go of this process's memory, if `leave` has begun.
@@ -333,6 +335,7 @@ class Session {
   /// For each operation, what all posts share that find no memory even for their refusal.
   std::array<RequestState, static_cast<std::size_t>(Operation::allreduce) + 1> last_resorts_;
   std::atomic<Epoch> names_date_from_;
+  bool receiving_ = true;
   bool has_sent_ = false;  ///< Successfully, through the present agent.
   /// Peers drop what it sent through an agent that is lost, and the application may not know that.
   bool sent_in_vain_ = false;
