@@ -1,5 +1,7 @@
 #include "core/membership/links.hpp"
 
+#include "core/membership/absence.hpp"
+
 namespace orrery::core {
 namespace {
 
@@ -19,6 +21,14 @@ constexpr std::size_t least_turns = 16;
 constexpr std::size_t ticks_for_all_turns = 32;
 /// In a job that ends all at once, nobody is left in its last barrier by then.
 constexpr std::size_t ticks_before_turns = 30;
+
+/// A stall doesn't cut short the time to answer, in which the lease shows whose fault the loss is.
+bool has_stalled_too_long(const Machine& machine, const Environment& environment) {
+  const Stall& stall = machine.link.stall;
+  const Lease& lease = machine.lease;
+  return stall.length >= std::max(stall_limit - stall.missed, least_stall) &&
+         !(lease.expired(environment.now) && has_time_to_answer(lease, environment));
+}
 
 }  // namespace
 
@@ -348,8 +358,7 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
     link.stall.next_redial = dialling ? 0ns : Stall::first_redial;
     link.stall.note_silence();
   }
-  const Duration limit = std::max(stall_limit - link.stall.missed, least_stall);
-  if (link.stall.length >= limit || link.stream.overflows()) {
+  if (has_stalled_too_long(machine, environment_) || link.stream.overflows()) {
     give_up(machine);
   } else if ((machine.lease.fresh(environment_.now) &&
               (link.stall.calls_for_redial() ||

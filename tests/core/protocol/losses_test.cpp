@@ -156,6 +156,24 @@ TEST(Losses, APauseThatOutlastsALeaseIsNotBlamedForAMachineThatWasCutOffMeanwhil
   }
 }
 
+/// The stream's stall reaches its limit as the agent wakes.
+TEST(Losses, APauseIsNotBlamedForASilentMachineThatOwesAnAcknowledgement) {
+  for (Duration lead = 1500ms; lead < 3s; lead += 100ms) {
+    Simulated world({.machines = 3});
+    world.talk(world.rank(1), world.rank(2));
+    world.run_for(1s);
+    world.cut({2});
+    world.rank(1).send(world.rank(2).id(), {});
+    world.run_for(lead);
+    world.pause(1);
+    world.run_for(2300ms);
+    world.wake(world.agent(1));
+    world.run_for(6s);
+    ASSERT_EQ(world.rank(1).reports.size(), 1);
+    EXPECT_EQ(world.rank(1).reports.front().own_absence, 0) << lead / 1ms;
+  }
+}
+
 /// Seed 7445383 found this. Only a roster can tell of the old death, and no connection brings one.
 TEST(Losses, AnAnswerAfterAPauseGivesARestartedAgentNoMoreTimeForARoster) {
   Simulated world({.machines = 3, .ranks_per_machine = 2});
