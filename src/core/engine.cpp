@@ -181,6 +181,13 @@ void Engine::link_interrupted(Machine& machine) {
   puller_.interrupt(machine);
 }
 
+std::set<wire::Slot> Engine::members_with_unfinished_aborts(const Machine& machine) const {
+  std::set<wire::Slot> members;
+  outbox_.collect_unfinished_aborts(machine, members);
+  puller_.collect_unfinished_aborts(machine, members);
+  return members;
+}
+
 void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
   for (const Machine* machine : machines) {
     server_.interrupt(machine->id);

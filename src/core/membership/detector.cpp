@@ -297,19 +297,27 @@ void Detector::make_up_for_pause() {
 /// The failures that an echo has listed are not harmless, so no such eviction is a false alarm.
 void Detector::evict_failed(Machine& machine) {
   const Instant now = environment_.now;
-  for (const auto& [failure, silent_since] : machine.failures.entries()) {
-    if (now - silent_since >= eviction_age && machine.answers_are_held_up())
+  const auto is_due = [&](const FailureList::Entry& entry) {
+    return now - entry.silent_since >= eviction_age;
+  };
+  const bool any_is_due = std::ranges::any_of(machine.failures.entries(), is_due);
+  const auto awaited =
+      any_is_due ? links_.members_with_unfinished_aborts(machine) : std::set<wire::Slot>{};
+  for (const FailureList::Entry& entry : machine.failures.entries()) {
+    const wire::Failure& failure = entry.failure;
+    if (is_due(entry) && (machine.answers_are_held_up() || awaited.contains(failure.slot)))
       stop_waiting_for_answers(machine, failure.slot);
     if (!machine.has_yet_to_lose(failure)) continue;
     const bool died = failure.state == wire::MemberState::dead;
     // The last messages of a dead rank may still be in the stream, so that gets all the time.
-    if (now - silent_since >= eviction_age || (!died && machine.lease.suspect(now)))
+    if (is_due(entry) || (!died && machine.lease.suspect(now)))
       links_.evict(machine, failure.slot, died ? Cause::peer_died : Cause::peer_stopped);
   }
 }
 
-/// The stream may have told of the failure and then stalled. Operations on that member would still
-/// be waiting for its agent's answers, which only an eviction lets them do without.
+/// The stream may have told of the failure and then stalled, or the lanes may be slow. Operations
+/// on that member would still be waiting for its agent's answers or for their slices, which only an
+/// eviction lets them do without.
 void Detector::stop_waiting_for_answers(Machine& machine, wire::Slot slot) {
   if (slot.value >= machine.members.size()) return;
   const Member& member = machine.members[slot.value];

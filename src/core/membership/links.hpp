@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
@@ -33,6 +34,9 @@ class LinkObserver {
   virtual void links_lost(std::span<Machine* const> machines, Cause cause) = 0;
   /// The machine should be challenged: to ask it to dial, or to see whether the path is open.
   virtual void link_needs_challenge(Machine& machine) = 0;
+  /// The members with which an operation has failed, but still waits for a slice or an answer.
+  [[nodiscard]] virtual std::set<wire::Slot> members_with_unfinished_aborts(
+      const Machine& machine) const = 0;
 };
 
 class Links {
@@ -61,6 +65,10 @@ class Links {
   void evict(Machine& machine, wire::Slot slot, Cause cause);
   /// The same for a dead incarnation whose successor is known already, and is not affected.
   void evict_predecessors(Machine& machine, wire::Slot slot);
+  /// The members whose errors an eviction would deliver sooner.
+  [[nodiscard]] std::set<wire::Slot> members_with_unfinished_aborts(const Machine& machine) const {
+    return observer_.members_with_unfinished_aborts(machine);
+  }
   /// A successor has taken the machine's place.
   void replace(Machine& machine, const wire::Card& successor);
 

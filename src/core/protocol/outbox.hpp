@@ -105,6 +105,8 @@ class Outbox {
   void forsake(const Endpoint& endpoint, Cause cause);
   /// Adds the machines to which the kernel may still be sending the endpoint's pages.
   void collect_borrowers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
+  /// Adds the members with which an operation has failed, but waits for an answer or a lane.
+  void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
   /// No answer will come for anything sent to this machine.
   void abort(Machine& machine, Cause cause);
 

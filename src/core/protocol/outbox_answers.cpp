@@ -187,6 +187,17 @@ void Outbox::collect_borrowers(const Endpoint& endpoint,
   }
 }
 
+void Outbox::collect_unfinished_aborts(const Machine& machine,
+                                       std::set<wire::Slot>& members) const {
+  for (const PoolIndex index : by_machine_.of(machine.id)) {
+    const Outgoing& operation = operations_[index];
+    const bool has_failed = operation.stage == Stage::draining
+                                ? operation.report.cause != Cause::none
+                                : operation.doom != Cause::none;
+    if (has_failed && operation.endpoint != nullptr) members.insert(operation.report.peer.slot);
+  }
+}
+
 void Outbox::abort(Machine& machine, Cause cause) {
   if (machine.id.value >= routes_.size() || !routes_[machine.id.value]) return;
   Route& route = route_to(machine.id);

@@ -310,6 +310,15 @@ void Puller::collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>
   }
 }
 
+void Puller::collect_unfinished_aborts(const Machine& machine,
+                                       std::set<wire::Slot>& members) const {
+  for (const PoolIndex index : by_machine_.of(machine.id)) {
+    const Transfer& transfer = transfers_[index];
+    if (transfer.failure != Cause::none && transfer.outstanding > 0)
+      members.insert(transfer.pull.report.peer.slot);
+  }
+}
+
 void Puller::end_writes(wire::PeerId origin, const Endpoint& target, Cause cause) {
   const std::vector<PoolIndex> writes = by_machine_.of(origin.machine, [&](PoolIndex index) {
     const Pull& pull = transfers_[index].pull;

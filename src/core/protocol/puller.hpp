@@ -73,6 +73,8 @@ class Puller {
   void forsake(const Endpoint& endpoint, Cause cause);
   /// Adds the machines whose lanes have a slice for the endpoint.
   void collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
+  /// Adds the members with which a transfer has failed, but has slices outstanding.
+  void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
   /// Comes before the target is told that the origin is lost or has left. From then on, none of
   /// these writes stores anything, unless the target is held up and has it as a late origin.
   void end_writes(wire::PeerId origin, const Endpoint& target, Cause cause);

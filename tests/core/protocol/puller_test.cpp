@@ -31,6 +31,32 @@ TEST(Lending, AnAbandonedSendEndsOnlyWhenItsPagesAreOffTheWire) {
   }
 }
 
+/// The window was sized for a fast link. The queue stays short, so the control stream is well.
+TEST(Lending, SlicesOnASlowLaneDoNotHoldBackTheErrorForALostPeer) {
+  constexpr std::uint64_t length = longest_payload;
+  for (const bool stops : {false, true}) {
+    for (const bool loses_sender : {false, true}) {
+      Simulated world({.network = {.latency = 2ms, .segment_bytes = 4 * kibibyte}});
+      Process& sender = world.rank(0);
+      Process& receiver = world.rank(1);
+      const auto start_transfer = [&] {
+        return std::array{
+            &sender.send(receiver.id(), {.length = length, .protocol = Protocol::pull}),
+            &receiver.receive(sender.id(), {.length = length})};
+      };
+      ASSERT_EQ(world.outcome(*start_transfer()[0]), Cause::none);
+      world.network.shape.bytes_per_microsecond = 1;
+      world.network.shape.socket_bytes = 4 * kibibyte;
+      const Operation& survivors = *start_transfer()[loses_sender ? 1 : 0];
+      world.run_for(50ms);
+      Process& victim = loses_sender ? sender : receiver;
+      stops ? world.stop(victim) : world.kill(victim);
+      EXPECT_EQ(world.outcome(survivors), stops ? Cause::peer_stopped : Cause::peer_died)
+          << stops << loses_sender;
+    }
+  }
+}
+
 /// The receiver can't tell that it was paused, and hears nothing more, as the last piece lands.
 TEST(Lending, PagesReusedAfterTheSenderGaveUpAreNeverDelivered) {
   for (Duration moment = 7ms; moment < 10ms; moment += 50us) {
