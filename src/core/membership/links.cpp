@@ -324,7 +324,9 @@ bool Links::stream_crawls(Machine& machine) {
   const Carried carried = environment_.host.carried_in_stream(machine.id);
   const bool has_received = link.inward.rises_to(carried.received);
   const bool has_delivered = link.outward.rises_to(carried.delivered);
-  return carried.has_undelivered ? has_delivered : has_received;
+  if (!carried.has_undelivered) return has_received;
+  // Behind a full queue, an end that sends a little now and then always has some of it undelivered.
+  return has_delivered || (has_received && link.outward.trickles());
 }
 
 void Links::time_stall(Machine& machine, Duration elapsed, Duration missed) {
