@@ -5,7 +5,7 @@
 **How it shows.** The link is sound, with a queue of 200 ms. Rank 0 sends 12 s worth of messages of 4,000 B, and rank 1 sends 16 B back every 200 ms.
 The sends fail with `peer_unreachable`, at 256 kbit/s after about 4.5 s. Messages of 60 KB do the same.
 
-| Runs that failed | Now | Without 36b461d, 6922e18, 02d8481, 0372ce7 and 0238606 |
+| Runs that failed | Before the fix | Without 36b461d, 6922e18, 02d8481, 0372ce7 and 0238606 |
 |---|---|---|
 | 256 kbit/s | 4 of 4 | 4 of 4 |
 | The same with segmentation offload (SEGMENTS=1000) | 3 of 4 | 3 of 4 |
@@ -16,9 +16,14 @@ The sends fail with `peer_unreachable`, at 256 kbit/s after about 4.5 s. Message
 
 **Not a regression,** as far as these counts show.
 
-**Cause** (read from the code, and borne out by WARM=1). The acknowledgement of rank 1's message waits behind rank 0's backlog. Machine 1 nearly always has a few bytes undelivered, since TCP's
+**Cause.** The acknowledgement of rank 1's message waits behind rank 0's backlog. Machine 1 nearly always has a few bytes undelivered, since TCP's
 acknowledgements share the full queue, so `Links::stream_crawls` looks only at what is delivered, and ignores all that is received. But `ByteProgress::rises_to` counts nothing
 before a connection's 2,400th byte, and machine 1 has sent fewer. So the stall grows, each new connection starts from zero, and the link is given up at 4.4 s.
-A possible fix, not tried: let received bytes count while the delivered count rises at all, even below `handshake_bytes`.
 
 **Found by.** A tester of the late fixes to the core.
+
+**Fix.** Received bytes also count in a tick in which any bytes were delivered, however few. A connection's first two deliveries don't count for this, since a handshake passes a path that drops all large packets.
+
+**Cost.** None was measured.
+
+**Test.** The case.

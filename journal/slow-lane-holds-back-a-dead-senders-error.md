@@ -16,10 +16,16 @@ With 20% loss and no shaper, a stop once took 5.3 s. A leave in place of the sig
 
 **Not a regression** of 36b461d, 6922e18, 02d8481, 0372ce7 or 0238606: an agent without them took 10.7, 15.1 and 17.9 s.
 
-**Cause** (read from the code). The loss is known in time, but an aborted transfer finishes only when its outstanding slices have landed (`Puller::review`), and their bytes are in the sockets' buffers.
+**Cause.** The loss is known in time, but an aborted transfer finishes only when its outstanding slices have landed (`Puller::review`), and their bytes are in the sockets' buffers.
 `Detector::evict_failed` ends that wait at 4.4 s only if `Machine::answers_are_held_up`, which looks at the lease and the control stream. Both are well here, and the lanes crawl, so they are not stuck either.
-A possible fix, not tried: at the eviction age, also replace the connection if slices of that member are still on the lanes, as `Tenancy::end_remote_transfers` does for a leave.
 
 **How often.** 13 of 13 runs at 1 Mbit/s.
 
 **Found by.** A tester of the late fixes to the core.
+
+**Fix.** At the eviction age, a member that is known to have died or stopped is also evicted if any failed operation with it still waits for a slice or an answer. The lanes go with the connection.
+A member that has resumed by then is not evicted, so the operations that its stop has failed still wait for their slices.
+
+**Cost.** The connection to that machine is replaced, and its other transfers ask again for the slices that were under way. While a failure that old is listed, for 1.6 s, each tick looks through the operations with that machine.
+
+**Test.** The case, and `Lending.SlicesOnASlowLaneDoNotHoldBackTheErrorForALostPeer`.

@@ -1,4 +1,5 @@
-// Rank 0 sends messages of 4,000 B to rank 1, whose receives are posted. Rank 1 sends 16 B back every 200 ms.
+// Rank 0 sends messages of 4,000 B to rank 1, whose receives are posted. Rank 1 sends 16 B back
+// every 200 ms.
 #include "common.hpp"
 
 int main(int, char** arguments) {
@@ -19,7 +20,8 @@ int main(int, char** arguments) {
   std::vector<Request> requests, notes;
   for (std::size_t index = 0; index < count; ++index) {
     const Bytes part{&data[index * length], length};
-    requests.push_back(sends ? world.send(Rank{1}, Tag{1}, part) : world.receive(Rank{0}, Tag{1}, part));
+    requests.push_back(sends ? world.send(Rank{1}, Tag{1}, part)
+                             : world.receive(Rank{0}, Tag{1}, part));
   }
   if (!sends) {
     for (; !is_set("done"); sleep_for(200ms))
@@ -27,7 +29,8 @@ int main(int, char** arguments) {
     _exit(0);
   }
   const auto ended = wait_all(requests, 50s);
-  say("%s: after %.1f s the sends gave: %s", ended ? "held" : "broken", now() - start, outcome(ended));
+  say("%s: after %.1f s the sends gave: %s", ended ? "held" : "broken", now() - start,
+      outcome(ended));
   set("done");
   _exit(0);
 }

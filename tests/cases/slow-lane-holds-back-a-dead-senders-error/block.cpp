@@ -7,7 +7,8 @@ int main(int, char** arguments) {
   const bool sends = world.rank().value == 0;
   std::vector<char> block(16 << 20, 1);
   const auto transfer = [&] {
-    return sends ? world.send(Rank{1}, Tag{1}, std::span{block}) : world.receive(Rank{0}, Tag{1}, std::span{block});
+    return sends ? world.send(Rank{1}, Tag{1}, std::span{block})
+                 : world.receive(Rank{0}, Tag{1}, std::span{block});
   };
   if (!std::getenv("COLD")) must(transfer().wait());
   must(world.barrier());
@@ -23,7 +24,8 @@ int main(int, char** arguments) {
   const double start = now();
   const auto received = request.wait(60s);
   const double took = now() - start;
-  say("%s: %.1f s after the signal, the receive gave: %s", took > 5 ? "broken" : "held", took, outcome(received));
+  say("%s: %.1f s after the signal, the receive gave: %s", took > 5 ? "broken" : "held", took,
+      outcome(received));
   set("done");
   _exit(0);
 }
