@@ -10,6 +10,5 @@ OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --machines 2 --rank
 waits=$(awk '/^waited/ { print $2 }' "$work/job")
 [ -n "$waits" ] || cannot "the job did not start"
 (($(wc -l <<< "$waits") == 8)) || broken "not all rounds ended, after waits of $(xargs <<< "$waits") ms"
-# A slow machine may hold up one round. The bug holds up all the later ones.
-(($(tail -n 3 <<< "$waits" | sort -n | head -n 1) < 2000)) || broken "the rounds waited for $(xargs <<< "$waits") ms"
+(($(sort -n <<< "$waits" | tail -n 1) < 2000)) || broken "the rounds waited for $(xargs <<< "$waits") ms"
 held "the rounds waited for $(xargs <<< "$waits") ms"
