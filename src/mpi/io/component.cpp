@@ -1,6 +1,6 @@
 // A component for files that has no calls of its own. It outbids Open MPI's, has one of those open
 // the file after all, and puts checks around that one's calls. On the default path it only mends
-// two faults of the shared pointer.
+// atomic mode and two faults of the shared pointer.
 #include "mpi/io/checks.hpp"
 
 // This needs the configuration that the header above has brought in.
@@ -30,6 +30,7 @@ int open_by_second_choice(MPI_File file) {
   if (error != OMPI_SUCCESS) return error;
   opening.keep_pointer_apart();
   take_over_current_displacement(file);
+  take_over_atomic_mode(file);
   return OMPI_SUCCESS;
 }
 

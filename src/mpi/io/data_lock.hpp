@@ -12,6 +12,9 @@ namespace orrery::mpi::io {
 /// return.
 int take_over_data_lock(MPI_File file);
 
+/// In atomic mode any file needs these locks, on both paths. Open MPI takes none for it.
+void take_over_atomic_mode(MPI_File file);
+
 /// Why this thread has left out or failed in reads or writes, since it last asked.
 int take_error_of_data_lock();
 
