@@ -38,6 +38,7 @@ int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*
               MPI_File file) {
   if (pml::Messenger::instance == nullptr) return open_by_second_choice(file);
   const int error = unless_harmed(comm, [&] {
+    remove_old_lock_test(file);
     const int outcome = open_by_second_choice(file);
     return outcome == OMPI_SUCCESS ? take_over_data_lock(file) : outcome;
   });

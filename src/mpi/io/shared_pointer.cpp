@@ -142,6 +142,11 @@ void Opening::keep_pointer_apart() {
   std::free(other);  // NOLINT(*-no-malloc)
 }
 
+void remove_old_lock_test(MPI_File file) {
+  const std::string rank = std::to_string(ompi_comm_rank(file->f_comm));
+  ::unlink((file->f_filename + (".locktest." + rank)).c_str());
+}
+
 void take_over_shared_pointer(MPI_File file) {
   if (!has_shared_pointer(file)) return;
   Table& table = file->f_io_selected_module.v2_0_0;

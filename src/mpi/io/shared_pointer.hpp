@@ -34,6 +34,10 @@ class Opening {
   std::string name_;  ///< Empty unless this is in that list, as only a root's are.
 };
 
+/// In each opening, Open MPI tries out a lock on a file named after this rank's number. A rank that
+/// had that number may have been stopped with the lock, so this makes way for a new file.
+void remove_old_lock_test(MPI_File file);
+
 /// It leaves the calls alone if the program has chosen components that keep no such pointer.
 void take_over_shared_pointer(MPI_File file);
 
