@@ -7,7 +7,7 @@
 **Cause.** A leave makes no event, so nothing kept the errors that name the leaver from [passing the holdup](slow-page-holds-back-its-ranks-errors.md). And a lane begins a holdup only when it is closed. The loss or leave of one peer didn't close it, so the news went out until the lane was found stuck.
 
 **Fix.** There are two rules. News of a peer's end starts in one of two places, `Losses::estrange` for every loss and `Losses::update` for a leave, and both first call `Puller::end_writes`. That fails the peer's writes, discards their slices, and closes any lane on which one has begun to land. A store that is still under way then holds its target up, with the peer as a late origin.
-And `Endpoints`, through which every report passes, keeps back each error that tells of a late origin's absence, as it did each event. A return or a successor always follows one of these.
+And `Endpoints`, through which every report passes, keeps back each `peer_left` that names a late origin, as it did each event and the errors behind that. A return or a successor always follows one of these.
 
 A send that fails with `peer_left` is not such news. A peer that has only stopped receiving gives that error too, and its writes go on.
 

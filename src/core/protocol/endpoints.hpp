@@ -44,10 +44,6 @@ constexpr Cause cause_of(wire::MemberState state) {
   }
 }
 
-constexpr bool tells_of_absence(Cause cause) {
-  return cause >= Cause::peer_left && cause <= Cause::self_stopped;
-}
-
 /// What to tell the other party of a transfer that failed here.
 constexpr Cause as_seen_by_peer(Cause cause) {
   if (cause == Cause::closed) return Cause::peer_left;
@@ -171,10 +167,12 @@ class Endpoints {
   }
 
  private:
-  /// An error that tells of a peer's absence is news of it too, and a leave makes no other.
+  /// Errors follow the event about their peer, but a leave makes none. One whose event has already
+  /// passed must not wait, as a receive that follows the acknowledgement would overtake it.
   bool depends_on_holdup(const Endpoint& endpoint, const wire::CompletionReport& report) {
+    const bool is_news = report.cause == Cause::peer_left || report.cause == Cause::self_stopped;
     return report.request == endpoint.leave_request ||
-           (tells_of_absence(report.cause) && endpoint.late_origins.contains(report.peer)) ||
+           (is_news && endpoint.late_origins.contains(report.peer)) ||
            environment_.host.may_yet_touch(*endpoint.session, endpoint.lent[report.request.value]);
   }
 

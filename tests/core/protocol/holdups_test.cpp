@@ -406,6 +406,26 @@ TEST(Holdups, APipelinedReadEndsThoughEveryCopyIsSlow) {
   EXPECT_TRUE(world.run_until(has_ended, 5s) && read.succeeded());
 }
 
+TEST(Holdups, AnErrorWhoseEventHasPassedDoesNotWaitForItsPeersStore) {
+  Simulated world({.machines = 2});
+  Process& target = world.rank(0);
+  Process& origin = world.rank(1);
+  Operation& exposing = target.expose(page_bytes);
+  ASSERT_EQ(world.outcome(exposing), Cause::none);
+  Outage& cut = world.cut({0});
+  ASSERT_EQ(world.outcome(target.receive(origin.id(), {})), Cause::peer_unreachable);
+  world.run_for(2s);
+  world.heal(cut);
+  world.run_for(3s);
+  catch_up(origin);
+  target.agent().hold_up(target, slow);
+  origin.access(target.id(), exposing.region, {AccessMode::write});
+  world.run_for(10ms);
+  ASSERT_EQ(target.holdups.size(), 1U);
+  EXPECT_EQ(world.outcome(target.receive(origin.id(), {}), 10ms), Cause::peer_returned);
+  target.agent().end_holdup(target);
+}
+
 struct Store {
   OneSided request;
   std::size_t spared = 0;

@@ -69,7 +69,8 @@ void AccessCheck::completed(Operation& operation) {
   // A peer that has stopped receiving refuses sends as one that has left, though it may still
   // write.
   const bool is_refusal = operation.kind == Operation::Kind::send && cause == Cause::peer_left;
-  if (core::tells_of_absence(cause) && cause != Cause::peer_returned && !is_refusal)
+  if (cause >= Cause::peer_left && cause <= Cause::self_stopped && cause != Cause::peer_returned &&
+      !is_refusal)
     news_[{operation.owner, operation.report->peer}] = world_.moment().step;
   if (operation.kind != Operation::Kind::access) return;
   auto& effects = effects_[operation.region];
