@@ -65,7 +65,9 @@ void AccessCheck::announced(Process& process, const wire::PeerReport& report) {
 }
 
 void AccessCheck::completed(Operation& operation) {
-  const Cause cause = operation.report->cause;
+  // An address may be that of an earlier incarnation, whose end says nothing of the present one.
+  const Cause cause =
+      operation.kind == Operation::Kind::resolve ? Cause::none : operation.report->cause;
   // A peer that has stopped receiving refuses sends as one that has left, though it may still
   // write.
   const bool is_refusal = operation.kind == Operation::Kind::send && cause == Cause::peer_left;
