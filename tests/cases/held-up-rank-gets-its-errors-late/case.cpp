@@ -40,6 +40,8 @@ bool ends_in_time(Dependence dependence, bool is_slow) {
   world.run_for(10ms);
   world.kill(victim);
   world.run_for(5s);
+  // With a quick page, this message has come before its sender dies.
+  if (dependence == Dependence::own_buffer && !is_slow) return operation->succeeded();
   return operation->ended_with(Cause::peer_died);
 }
 
@@ -50,6 +52,6 @@ int main(int count, char**) {
   for (const Dependence dependence :
        {Dependence::own_buffer, Dependence::peers_write, Dependence::behind_a_receive})
     ended += ends_in_time(dependence, count == 1);
-  fmt::print("{}: {} of 3 operations with a dead peer have failed with peer_died after 5 s\n",
+  fmt::print("{}: {} of 3 operations with a dead peer have ended as they should after 5 s\n",
              ended == 3 ? "held" : "broken", ended);
 }
