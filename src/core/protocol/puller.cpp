@@ -34,18 +34,8 @@ void Puller::start(const Pull& pull) {
   if (pull.purpose == Pull::Purpose::write) regions_.hold(pull.key);
   Machine& source = directory_[pull.report.peer.machine];
   const std::size_t sharers = directory_.is_self(source) ? 1 : directory_.job_size();
-  // Payloads in the stream delay all frames behind them, and beside busy lanes it may carry little.
-  // So only the smallest make a long queue there, unless lanes would take long to dial. Those that
-  // wait are taken to be as long as this one.
-  const Route& route = route_from(source.id);
-  const std::uint64_t queue_bytes =
-      route.small_window.used_bytes() + (route.small.size() + 1) * pull.target.length;
-  const bool stream_is_taken = queue_bytes > eager_limit && !directory_.is_self(source) &&
-                               source.lease.round_trip() <= long_round_trip;
-  const std::uint64_t longest_in_stream =
-      stream_is_taken ? always_eager_limit : std::min(eager_limit, unasked_share(sharers));
-  transfers_[index].small =
-      pull.proposal != Protocol::pull && pull.target.length <= longest_in_stream;
+  transfers_[index].small = pull.proposal != Protocol::pull &&
+                            pull.target.length <= std::min(eager_limit, unasked_share(sharers));
   if (pull.purpose == Pull::Purpose::receive && pull.proposal == Protocol::pull &&
       pull.target.length >= least_confirmed_bytes && !directory_.is_self(source) &&
       source.lease.round_trip() <= longest_confirmation) {

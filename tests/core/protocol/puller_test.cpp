@@ -166,32 +166,5 @@ TEST(Puller, AReadEndsIfItsSourceIsKilledWithItsLeavingStillUnread) {
   }
 }
 
-/// Blocks keep a queue at the port, so a stream whose socket is small carries little. The fetch of
-/// the small message goes into that stream, and so does the word that it has arrived.
-TEST(FetchesInTheStream, ASmallOneDoesNotWaitForAllTheAnswersThatGoItsWay) {
-  Simulated world(
-      {.machines = 5,
-       .network = {.latency = 2us, .bytes_per_microsecond = 125, .socket_bytes = 16 * kibibyte}});
-  Process& busy = world.rank(0);
-  Process& partner = world.rank(1);
-  const Operation& small =
-      partner.send(busy.id(), {.length = kibibyte, .protocol = Protocol::pipeline});
-  for (int count = 0; count < 16; ++count)
-    busy.send(partner.id(), {.length = core::eager_limit, .protocol = Protocol::pipeline});
-  for (std::size_t rank = 2; rank < 5; ++rank)
-    busy.send(world.rank(rank).id(), {.length = 8 * mebibyte});
-  world.run_for(1s);
-  for (std::size_t rank = 2; rank < 5; ++rank)
-    world.rank(rank).receive(busy.id(), {.length = 8 * mebibyte});
-  world.run_for(20ms);
-  for (int count = 0; count < 16; ++count)
-    partner.receive(busy.id(), {.length = core::eager_limit});
-  world.run_for(100us);
-  busy.receive(partner.id(), {.length = kibibyte});
-  EXPECT_EQ(world.outcome(small, 50ms), Cause::none);
-  world.run_for(1s);
-  EXPECT_TRUE(partner.pending.empty());
-}
-
 }  // namespace
 }  // namespace orrery::sim
