@@ -40,8 +40,8 @@ bool Window::is_checked() const {
   return flavor_ == MPI_WIN_FLAVOR_CREATE || flavor_ == MPI_WIN_FLAVOR_DYNAMIC;
 }
 
-bool Window::may_access(int rank) const {
-  return !is_checked() || fenced_ || locks_all_ || locks_.contains(rank) ||
+bool Window::has_epoch_with(int rank) const {
+  return fenced_ || locks_all_ || locks_.contains(rank) ||
          (targets_ && std::ranges::binary_search(*targets_, rank));
 }
 
@@ -51,7 +51,11 @@ int Window::access(const Access& access) {
   auto transfer = Transfer::plan(access, roster_[rank], flavor_ == MPI_WIN_FLAVOR_DYNAMIC);
   if (!transfer) return transfer.error();
   Lock held = service_.lock();
-  if (!may_access(rank)) return MPI_ERR_RMA_SYNC;
+  if (!has_epoch_with(rank)) {
+    if (is_checked()) return MPI_ERR_RMA_SYNC;
+    // No call would end that epoch, so its error would stay for all later ones.
+    if (roster_[rank].lost) return outcome(error_of_loss);
+  }
   do {
     while (!origin_.has_room()) service_.step(held);
   } while (transfer->issue_next(origin_));

@@ -62,7 +62,7 @@ class Window {
   };
 
   [[nodiscard]] bool is_checked() const;
-  [[nodiscard]] bool may_access(int rank) const;
+  [[nodiscard]] bool has_epoch_with(int rank) const;
   [[nodiscard]] bool is_passive() const { return locks_all_ || !locks_.empty(); }
   /// Waits for the answers, and returns the first error.
   int reach(Lock& held, const std::vector<Mark>& marks);

@@ -114,6 +114,8 @@ int main(int, char** arguments) {
     require(wait_for(victim, windows) != MPI_SUCCESS);
     require(MPI_Win_fence(0, windows.fenced) != MPI_SUCCESS);
     require(MPI_Win_lock(MPI_LOCK_SHARED, victim, 0, windows.plain) != MPI_SUCCESS);
+    // A program may overlook that the lock has failed, which must not spoil its later epochs.
+    require(MPI_Put(memory, 1, MPI_LONG, victim, 0, 1, MPI_LONG, windows.plain) != MPI_SUCCESS);
     require(MPI_Win_lock_all(0, windows.plain) != MPI_SUCCESS);
     std::printf("failed at %.3f\n", now());
     flush_without_victim(windows.plain);
