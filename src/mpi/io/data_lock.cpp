@@ -83,7 +83,8 @@ ssize_t locked_patiently(ompio_file_t* state) {
   if (state->f_num_of_io_entries == 0) return 0;
   struct flock lock = lock_for(*state, type);
   while (::fcntl(state->fd, F_SETLKW, &lock) != 0) {
-    if (errno != EINTR) return (own_calls.load()->*entry)(state);
+    // Locks belong to processes, so the system takes two threads on two files for a deadlock.
+    if (errno != EINTR && errno != EDEADLK) return (own_calls.load()->*entry)(state);
   }
   const ssize_t length = without_own_lock<entry>(state);
   if (!release_lock(state->fd, lock)) return OMPI_ERROR;

@@ -1,0 +1,13 @@
+# Collective writes mix in atomic mode
+
+**How it showed.** Four ranks write the same 16 KB through a view with holes, by `MPI_File_write_at_all` in atomic mode. MPI wants the file to hold the data of one of them. On the default path it held a mix of all four, in 80 of 80 reads after a barrier, in 3 of 3 jobs. Two ranks did not show it in one job. It is no regression: a plain `mpirun` does the same, and aff032d left this gap.
+
+**Found by.** A tester of the fixes to MPI's files.
+
+**Cause.** It seems that Open MPI's aggregators merge the ranks' pieces in no fixed order, before any lock is taken.
+
+**Fix.** None yet. Nothing was mixed over Orrery, nor in one job with `OMPI_MCA_fcoll=individual`. So `MPI_File_set_atomicity` could choose that component for the file.
+
+**Cost.** None.
+
+**Test.** `tests/cases/mpi-collective-writes-mix-in-atomic-mode`, which is marked as open.
