@@ -7,7 +7,8 @@ set(folder ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/orrery)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.c *.cpp)
 add_library(orrery-mpi MODULE ${sources})
 target_include_directories(orrery-mpi PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal open-rte event_core)
+target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal open-rte mca_common_ompio
+                                         event_core)
 target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_VERSION="${ompi_VERSION}")
 # Open MPI's headers were configured for a compare-and-swap of 16 bytes.
 target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)

@@ -52,6 +52,9 @@ void add_components(const std::filesystem::path& folder, Environment& environmen
   // Each of these gives wrong answers. Naming Orrery's instead would fail MPI_Init wherever that
   // declines, even for a program that has no windows.
   set_parameter(environment, "osc", "^sm,rdma,pt2pt,ucx");
+  // Even where it isn't chosen, the first tries out a lock in each opening. It can wait there for a
+  // stopped rank, and crashes on a long path. The second would silently stand in for it.
+  set_parameter(environment, "sharedfp", "^lockedfile,individual");
 }
 
 /// Whether one of Open MPI's usual parameter files sets `btl_tcp_if_include` or its opposite.
@@ -83,8 +86,6 @@ void select_tcp_interface(const wire::NetworkAddress& agent_address, Environment
 void select_orrery(Environment& environment) {
   set_parameter(environment, "pml", "orrery");
   set_parameter(environment, "btl", "self");
-  // The others gather a file's data at some ranks, and go on with unset values after a loss.
-  set_parameter(environment, "fcoll", "individual");
 }
 
 /// Open MPI's TCP transport would listen on every interface, though it had nobody to talk to.
@@ -121,6 +122,9 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   set_parameter(environment, "topo", "^treematch");
   // Its vector arithmetic saturates where a sum of small unsigned integers should wrap.
   set_parameter(environment, "op", "^avx");
+  // The others gather a file's data at some ranks. They mix overlapping writes in atomic mode, hide
+  // the end of the file from a read, and go on with unset values after a loss.
+  set_parameter(environment, "fcoll", "individual");
   // It would fill the holes of a write by reading them first, which can fail without an error.
   set_parameter(environment, "fbtl_posix_write_datasieving", "0");
   // The PMIx server can't start or connect jobs.

@@ -2,9 +2,10 @@
 
 #include <map>
 #include <mutex>
+#include <tuple>
 
-#include "mpi/io/data_lock.hpp"
-#include "mpi/io/shared_pointer.hpp"
+#include "mpi/io/data_access.hpp"
+#include "mpi/io/ompio.hpp"
 
 namespace orrery::mpi::io {
 namespace {
@@ -15,22 +16,27 @@ using Table = mca_io_base_module_2_0_0_t;
 std::map<MPI_File, Table> unchecked;
 std::mutex unchecked_mutex;
 
-template <typename Argument>
-void free_if_request(Argument argument) {
-  if constexpr (std::is_same_v<Argument, MPI_Request*>) ompi_request_free(argument);
+/// A call that fails leaves no request. Its last argument tells its kind: that is a type only for
+/// the beginning of a split collective.
+template <typename Last>
+void withdraw(MPI_File file, Last last) {
+  if constexpr (std::is_same_v<Last, MPI_Request*>) ompi_request_free(last);
+  if constexpr (std::is_same_v<Last, MPI_Datatype>) {
+    ompi_request_free(&state_of(file).f_split_coll_req);
+    state_of(file).f_split_coll_in_use = false;
+  }
 }
 
-/// A call fails if it was refused the lock on its data, or failed under it. Any request of it has
-/// ended by then.
+/// A call fails if one of its reads or writes has. Any request of it has ended by then.
 template <auto entry, typename... Arguments>
 int checked_alone(MPI_File file, Arguments... arguments) {
   std::unique_lock held(unchecked_mutex);
   const auto function = unchecked.at(file).*entry;
   held.unlock();
   const int error = function(file, arguments...);
-  const int refusal = take_error_of_data_lock();
+  const int refusal = take_error_of_data_access();
   if (error != OMPI_SUCCESS || refusal == MPI_SUCCESS) return error;
-  (free_if_request(arguments), ...);
+  withdraw(file, std::get<sizeof...(arguments)>(std::tuple(file, arguments...)));
   return refusal;
 }
 
@@ -39,18 +45,19 @@ template <auto entry, typename... Arguments>
 int checked(MPI_File file, Arguments... arguments) {
   const auto call = [&] { return checked_alone<entry>(file, arguments...); };
   if constexpr ((std::is_same_v<Arguments, MPI_Request*> || ...)) {
-    const bool broken =
-        pml::Messenger::instance->refuses(file->f_comm, MPI_PROC_NULL, pml::some_collective_tag);
-    return broken ? pml::error_of_loss : call();
+    const int error = unless_harmed(file->f_comm, [] { return OMPI_SUCCESS; });
+    return error != OMPI_SUCCESS ? error : call();
   }
   return unless_harmed(file->f_comm, call);
 }
 
-/// For the calls that set the shared pointer, whose root would otherwise take its lock at once.
-template <auto entry, typename... Arguments>
-int checked_after_barrier(MPI_File file, Arguments... arguments) {
-  const int error = unless_harmed(file->f_comm, [&] { return await_users_of_pointer(file); });
-  return error != OMPI_SUCCESS ? error : checked<entry>(file, arguments...);
+int forget_and_close(MPI_File file) {
+  std::unique_lock held(unchecked_mutex);
+  const auto close = unchecked.extract(file).mapped().io_module_file_close;
+  held.unlock();
+  const int error = close(file);
+  const int refusal = take_error_of_data_access();
+  return error != OMPI_SUCCESS ? error : refusal;
 }
 
 template <auto entry, typename... Arguments>
@@ -76,6 +83,7 @@ void check_calls(MPI_File file) {
   unchecked[file] = table;
   check<&Table::io_module_file_set_size, &Table::io_module_file_preallocate,
         &Table::io_module_file_set_atomicity, &Table::io_module_file_sync,
+        &Table::io_module_file_set_view, &Table::io_module_file_seek_shared,
         &Table::io_module_file_read_all, &Table::io_module_file_write_all,
         &Table::io_module_file_read_at_all, &Table::io_module_file_write_at_all,
         &Table::io_module_file_read_ordered, &Table::io_module_file_write_ordered>(table);
@@ -89,17 +97,14 @@ void check_calls(MPI_File file) {
               &Table::io_module_file_read_at, &Table::io_module_file_write_at,
               &Table::io_module_file_iread, &Table::io_module_file_iwrite,
               &Table::io_module_file_iread_at, &Table::io_module_file_iwrite_at>(table);
-  table.io_module_file_set_view = checked_after_barrier<&Table::io_module_file_set_view>;
-  table.io_module_file_seek_shared = checked_after_barrier<&Table::io_module_file_seek_shared>;
+  check_alone<&Table::io_module_file_read_shared, &Table::io_module_file_write_shared,
+              &Table::io_module_file_iread_shared, &Table::io_module_file_iwrite_shared>(table);
+  table.io_module_file_close = forget_and_close;
 }
 
 /// The handle is freed whatever the outcome.
 int close_file(MPI_File* file) {
   MPI_File closing = std::exchange(*file, MPI_FILE_NULL);
-  {
-    const std::scoped_lock held(unchecked_mutex);
-    unchecked.erase(closing);
-  }
   MPI_Comm comm = closing->f_comm;
   OBJ_RETAIN(comm);
   pml::Messenger& messenger = *pml::Messenger::instance;

@@ -1,4 +1,4 @@
-// Makes the calls on a file tell of a loss.
+// Makes the calls on a file tell of a loss, and of a read or a write that has failed.
 //
 // Open MPI ignores the failures of the messages that its collectives are made of, and reports
 // success.
@@ -12,8 +12,10 @@
 namespace orrery::mpi::io {
 
 /// Makes a collective call, unless the communicator is broken. If it breaks during the call, so
-/// that one of the call's messages may have failed, the call fails too.
+/// that one of the call's messages may have failed, the call fails too. The default path sees no
+/// losses.
 int unless_harmed(MPI_Comm comm, const auto& call) {
+  if (pml::Messenger::instance == nullptr) return call();
   pml::Messenger& messenger = *pml::Messenger::instance;
   const auto is_broken = [&] {
     return messenger.refuses(comm, MPI_PROC_NULL, pml::some_collective_tag);

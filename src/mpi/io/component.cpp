@@ -1,15 +1,12 @@
 // A component for files that has no calls of its own. It outbids Open MPI's, has one of those open
-// the file after all, and puts checks around that one's calls. On the default path it only mends
-// atomic mode and two faults of the shared pointer.
+// the file after all, and puts checks around that one's calls.
 #include "mpi/io/checks.hpp"
 
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/io/base/base.h>
 
-#include "mpi/io/data_lock.hpp"
+#include "mpi/io/data_access.hpp"
 #include "mpi/io/displacement.hpp"
-#include "mpi/io/shared_pointer.hpp"
-#include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
 
 namespace orrery::mpi::io {
@@ -23,27 +20,18 @@ thread_local bool stands_aside = false;
 
 /// The second choice replaces this component in the file, and opens it.
 int open_by_second_choice(MPI_File file) {
-  Opening opening(file);
   stands_aside = true;
   const int error = mca_io_base_file_select(file, nullptr);
   stands_aside = false;
-  if (error != OMPI_SUCCESS) return error;
-  opening.keep_pointer_apart();
-  take_over_current_displacement(file);
-  take_over_atomic_mode(file);
-  return OMPI_SUCCESS;
+  return error;
 }
 
 int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
               MPI_File file) {
-  if (pml::Messenger::instance == nullptr) return open_by_second_choice(file);
-  const int error = unless_harmed(comm, [&] {
-    remove_old_lock_test(file);
-    const int outcome = open_by_second_choice(file);
-    return outcome == OMPI_SUCCESS ? take_over_data_lock(file) : outcome;
-  });
-  if (error != OMPI_SUCCESS) return error;
-  take_over_shared_pointer(file);
+  if (const int error = unless_harmed(comm, [&] { return open_by_second_choice(file); }))
+    return error;
+  take_over_current_displacement(file);
+  take_over_data_access(file);
   check_calls(file);
   return OMPI_SUCCESS;
 }

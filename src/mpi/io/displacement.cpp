@@ -1,12 +1,17 @@
 #include "mpi/io/displacement.hpp"
 
 #include "mpi/io/ompio.hpp"
-#include "mpi/io/shared_pointer.hpp"
 
 namespace orrery::mpi::io {
 namespace {
 
 std::atomic<mca_io_base_module_file_set_view_fn_t> own_set_view = nullptr;
+
+/// The component 'individual' keeps none.
+bool has_shared_pointer(MPI_File file) {
+  return is_ompio(file) && state_of(file).f_sharedfp_data != nullptr &&
+         std::string_view(state_of(file).f_sharedfp_component->mca_component_name) != "individual";
+}
 
 /// Finds the byte of the file at which the shared pointer stands.
 int locate_pointer(MPI_File file, MPI_Offset& byte) {
@@ -31,9 +36,12 @@ int agree_on(int own_error, MPI_Comm comm) {
 int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pattern,
              const char* representation, opal_info_t* hints) {
   if (start == MPI_DISPLACEMENT_CURRENT) {
-    if (const int error = await_users_of_pointer(file)) return error;
-    if (const int error = agree_on(locate_pointer(file, start), state_of(file).f_comm))
+    // The communicator in the handle is the program's own, on which another thread may be in a
+    // collective. This one is a duplicate.
+    MPI_Comm comm = state_of(file).f_comm;
+    if (const int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module))
       return error;
+    if (const int error = agree_on(locate_pointer(file, start), comm)) return error;
   }
   return own_set_view.load()(file, start, unit, pattern, representation, hints);
 }

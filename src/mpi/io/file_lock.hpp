@@ -1,29 +1,29 @@
-// The system's locks on files, taken without waiting for ever for a lost rank.
+// The system's locks on files, taken in turn, and without waiting for ever for a lost rank.
 //
-// Such a lock can't be broken, as a stopped holder would go on writing when it is woken. Nor can
-// its holder be named across machines. It doesn't keep a process's threads apart.
+// Such a lock can't be broken, as a stopped holder would go on writing when it is woken. The system
+// neither names its holder across machines nor serves waiters in order. So the ranks say who holds
+// and who waits by more locks, on bytes far beyond any data.
 #pragma once
 
 #include <fcntl.h>
-
-#include <limits>
 
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::io {
 
-/// Which lost ranks may hold a lock.
-struct Suspects {
-  MPI_Comm members = MPI_COMM_NULL;
-  /// Any other rank may too, once there are more losses of the living than this.
-  std::size_t harmless_losses = std::numeric_limits<std::size_t>::max();
+/// It doesn't keep apart the threads that use one descriptor.
+struct FileLock {
+  /// The bytes from here on are not for data.
+  static constexpr off_t end_of_data = off_t{1} << 62;
+
+  int descriptor = -1;
+  short type = F_WRLCK;
+  off_t start = 0;
+  off_t end = end_of_data;
 };
 
-/// The losses of the living so far if nobody has a lock on the file, and otherwise 0.
-std::size_t count_harmless_losses(int descriptor);
-
-/// Returns one of MPI's errors.
-int take_lock(int descriptor, struct flock lock, Suspects suspects);
-bool release_lock(int descriptor, struct flock lock);
+/// Returns one of MPI's errors. A loss counts as reported on that communicator.
+int take_lock(const FileLock& lock, MPI_Comm comm);
+bool release_lock(const FileLock& lock);
 
 }  // namespace orrery::mpi::io

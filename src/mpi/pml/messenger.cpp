@@ -197,10 +197,10 @@ Result<Claim> Messenger::claim(MPI_Comm comm, int rank, int tag) {
   return home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
 }
 
-std::size_t Messenger::losses_of_the_living() {
+std::vector<Rank> Messenger::lost_ranks() {
   const Visit visit(*this);
   take_news();
-  return peers_->losses_of_the_living();
+  return peers_->lost_ranks();
 }
 
 bool Messenger::divided(std::span<const Rank> ranks) {

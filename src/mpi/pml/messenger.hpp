@@ -43,7 +43,7 @@ class Messenger {
   Result<Claim> claim(MPI_Comm comm, int rank, int tag);
 
   // As in `Peers`.
-  std::size_t losses_of_the_living();
+  std::vector<Rank> lost_ranks();
   bool divided(std::span<const Rank> ranks);
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
 

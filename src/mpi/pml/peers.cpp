@@ -92,6 +92,14 @@ Request Peers::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
   return world_.receive(from, tag, {});
 }
 
+std::vector<Rank> Peers::lost_ranks() const {
+  std::vector<Rank> ranks;
+  for (Rank rank; any_lost_ && rank.value < world_.size(); ++rank.value) {
+    if (is_lost(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 void Peers::take_notice(News& news) {
   const Result<Completion> notice = listening_.wait();
   if (!notice) {
@@ -121,7 +129,6 @@ void Peers::take_losses(News& news) {
     if (event->cause != Cause::peer_died) unseen_by_others.push_back(rank);
   }
   if (unseen_by_others.empty()) return;
-  silent_ += unseen_by_others.size();
   for (Rank rank; rank.value < world_.size(); ++rank.value) {
     if (rank != world_.rank() && !is_lost(rank)) {
       notify(rank, notice_tag, std::span(unseen_by_others), notice_of_cut);

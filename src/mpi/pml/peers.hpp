@@ -53,11 +53,7 @@ class Peers {
 
   [[nodiscard]] bool is_lost(Rank rank) const { return lost_[rank.value]; }
   [[nodiscard]] bool any_lost() const { return any_lost_; }
-  /// This grows with each news that a rank which may not have died is lost, to this one or to
-  /// another.
-  [[nodiscard]] std::size_t losses_of_the_living() const {
-    return silent_ + cuts_.size() + (isolated_ ? 1 : 0);
-  }
+  [[nodiscard]] std::vector<Rank> lost_ranks() const;
   /// Whether one of these ranks, which are in order, is lost to this one or to another of them.
   [[nodiscard]] bool divided(std::span<const Rank> ranks) const;
 
@@ -101,8 +97,7 @@ class Peers {
   Group world_;
   std::vector<bool> lost_;
   bool any_lost_ = false;
-  std::size_t silent_ = 0;  ///< How many were lost for a stop or a cut.
-  bool isolated_ = false;   ///< The others have given up this rank.
+  bool isolated_ = false;  ///< The others have given up this rank.
   std::set<std::pair<Rank, Rank>> cuts_;
   std::deque<Notice> unsent_;
   std::deque<Notice> outgoing_;

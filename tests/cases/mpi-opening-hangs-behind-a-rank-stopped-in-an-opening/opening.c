@@ -1,5 +1,5 @@
 // usage: opening FILE [control]
-// Rank 1 is stopped as soon as it holds a lock within MPI_File_open. The survivors get their error,
+// Rank 0 is stopped as soon as it holds a lock within MPI_File_open. The survivors get their error,
 // make a communicator, and open the file on that. The control stops it just before it has the lock.
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -10,7 +10,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-enum { LOST = 1 };
+enum { LOST = 0 };
 static int armed, control, holder;
 
 // Every library's calls come here. This only chooses the moment of the stop.
@@ -18,7 +18,7 @@ int fcntl(int descriptor, int command, ...) {
   va_list list;
   va_start(list, command);
   struct flock* lock = va_arg(list, struct flock*);
-  const int stops = armed && command == F_SETLKW && lock->l_type != F_UNLCK;
+  const int stops = armed && (command == F_SETLK || command == F_SETLKW) && lock->l_type != F_UNLCK;
   if (stops && control) raise(SIGSTOP);
   const int result = syscall(SYS_fcntl, descriptor, command, lock);
   if (stops) raise(SIGSTOP);

@@ -19,13 +19,22 @@ static void* append(void* unused) {
   return NULL;
 }
 
+static void interleave(void) {
+  seeks_to_go = 0;
+  started = pthread_create(&other, NULL, append, NULL) == 0;
+  usleep(300000);
+}
+
 // Open MPI seeks once before it reads the pointer, and once before it writes it.
 off_t lseek(int descriptor, off_t offset, int whence) {
-  if (seeks_to_go > 0 && --seeks_to_go == 0) {
-    started = pthread_create(&other, NULL, append, NULL) == 0;
-    usleep(300000);
-  }
+  if (seeks_to_go > 0 && --seeks_to_go == 0) interleave();
   return syscall(SYS_lseek, descriptor, offset, whence);
+}
+
+// Orrery doesn't seek. The pointer is the first thing that it writes.
+ssize_t pwrite(int descriptor, const void* bytes, size_t length, off_t offset) {
+  if (seeks_to_go > 0 && length == sizeof(MPI_Offset)) interleave();
+  return syscall(SYS_pwrite64, descriptor, bytes, length, offset);
 }
 
 int main(int argc, char** argv) {

@@ -87,6 +87,7 @@ Variables selection(const Scratch& home) {
           {"OMPI_MCA_osc", "^sm,rdma,pt2pt,ucx"},
           {"OMPI_MCA_topo", "^treematch"},
           {"OMPI_MCA_op", "^avx"},
+          {"OMPI_MCA_sharedfp", "^lockedfile,individual"},
           {"OMPI_MCA_fcoll", "individual"},
           {"OMPI_MCA_fbtl_posix_write_datasieving", "0"},
           {"HOME", home / ""}};

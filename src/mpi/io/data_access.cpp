@@ -1,0 +1,99 @@
+#include "mpi/io/data_access.hpp"
+
+#include <algorithm>
+#include <span>
+
+#include "mpi/io/file_lock.hpp"
+#include "mpi/io/ompio.hpp"
+#include "mpi/pml/messenger.hpp"
+
+namespace orrery::mpi::io {
+namespace {
+
+using Table = mca_fbtl_base_module_t;
+
+thread_local int error_of_access = MPI_SUCCESS;
+
+/// Those of the component 'posix'.
+std::atomic<Table*> own_calls = nullptr;
+
+auto pieces_of(const ompio_file_t& state) {
+  return std::span(state.f_io_array, state.f_num_of_io_entries);
+}
+
+ssize_t length_of_pieces(const ompio_file_t& state) {
+  std::size_t length = 0;
+  for (const auto& piece : pieces_of(state)) length += piece.length;
+  return static_cast<ssize_t>(length);
+}
+
+/// The default path sees no losses, so outside atomic mode Open MPI's own locks will do there.
+bool needs_lock(const ompio_file_t& state) {
+  const bool over_orrery = pml::Messenger::instance != nullptr;
+  return state.f_atomicity != 0 || (over_orrery && (state.f_flags & OMPIO_LOCK_NEVER) == 0);
+}
+
+FileLock lock_for(const ompio_file_t& state, short type) {
+  FileLock lock{state.fd, type};
+  if ((state.f_flags & OMPIO_LOCK_ENTIRE_FILE) != 0) return lock;
+  std::swap(lock.start, lock.end);
+  for (const auto& piece : pieces_of(state)) {
+    const auto start = reinterpret_cast<off_t>(piece.offset);
+    lock.start = std::min(lock.start, start);
+    lock.end = std::max(lock.end, start + static_cast<off_t>(piece.length));
+  }
+  return lock;
+}
+
+template <auto entry>
+ssize_t under_lock(ompio_file_t* state, const FileLock& lock) {
+  error_of_access = take_lock(lock, state->f_comm);
+  if (error_of_access != MPI_SUCCESS) return OMPI_ERROR;
+  const std::int32_t flags = state->f_flags;
+  state->f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
+  const ssize_t length = (own_calls.load()->*entry)(state);
+  state->f_flags = flags;
+  return release_lock(lock) ? length : ssize_t{OMPI_ERROR};
+}
+
+/// A read may be cut short by the end of the file. A write that is cut short has failed.
+template <auto entry, short type>
+ssize_t access(ompio_file_t* state) {
+  const ssize_t whole = length_of_pieces(*state);
+  if (whole == 0) return 0;
+  if (error_of_access != MPI_SUCCESS) return OMPI_ERROR;
+  const ssize_t length = needs_lock(*state) ? under_lock<entry>(state, lock_for(*state, type))
+                                            : (own_calls.load()->*entry)(state);
+  const ssize_t least = type == F_WRLCK ? whole : 0;
+  if (length < least && error_of_access == MPI_SUCCESS) error_of_access = MPI_ERR_IO;
+  return length;
+}
+
+/// Open MPI's own ends by setting the count to what was asked for, whatever was read.
+int read_all(MPI_File file, void* buffer, int count, MPI_Datatype type, MPI_Status* status) {
+  OPAL_THREAD_LOCK(&file->f_lock);
+  const int error = mca_common_ompio_file_read_all(&state_of(file), buffer, count, type, status);
+  OPAL_THREAD_UNLOCK(&file->f_lock);
+  return error;
+}
+
+}  // namespace
+
+void take_over_data_access(MPI_File file) {
+  if (!is_ompio(file)) return;
+  file->f_io_selected_module.v2_0_0.io_module_file_read_all = read_all;
+  ompio_file_t& state = state_of(file);
+  if (std::string_view(state.f_fbtl_component->mca_component_name) != "posix") return;
+  own_calls = state.f_fbtl;
+  static Table calls{.fbtl_module_init = state.f_fbtl->fbtl_module_init,
+                     .fbtl_module_finalize = state.f_fbtl->fbtl_module_finalize,
+                     .fbtl_preadv = access<&Table::fbtl_preadv, F_RDLCK>,
+                     .fbtl_pwritev = access<&Table::fbtl_pwritev, F_WRLCK>};
+  state.f_fbtl = &calls;
+}
+
+int take_error_of_data_access() {
+  return std::exchange(error_of_access, MPI_SUCCESS);
+}
+
+}  // namespace orrery::mpi::io

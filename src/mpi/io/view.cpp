@@ -1,0 +1,26 @@
+#include "mpi/io/view.hpp"
+
+#include <algorithm>
+#include <span>
+
+namespace orrery::mpi::io {
+
+/// Each piece of the pattern comes again after each extent, until the file ends.
+int find_end_of_view(ompio_file_t& state, MPI_Offset& end) {
+  MPI_Offset size = 0;
+  end = 0;
+  if (const int error = mca_common_ompio_file_get_size(&state, &size)) return error;
+  if (state.f_view_size == 0 || state.f_view_extent <= 0) return OMPI_SUCCESS;
+  MPI_Offset bytes = 0;
+  for (const iovec& piece : std::span(state.f_decoded_iov, state.f_iov_count)) {
+    const MPI_Offset rest = size - state.f_disp - reinterpret_cast<MPI_Offset>(piece.iov_base);
+    if (rest <= 0) continue;
+    const auto length = static_cast<MPI_Offset>(piece.iov_len);
+    bytes += rest / state.f_view_extent * length + std::min(rest % state.f_view_extent, length);
+  }
+  const auto unit = static_cast<MPI_Offset>(state.f_etype_size);
+  end = (bytes + unit - 1) / unit;
+  return OMPI_SUCCESS;
+}
+
+}  // namespace orrery::mpi::io

@@ -1,0 +1,168 @@
+// The calls that use a file's shared pointer, on both paths. Open MPI makes them under the handle's
+// mutex.
+//
+// Its own components name their side files after the file. So two handles can meet in one, and a
+// long name doesn't fit. They also wait for ever for a lock that a lost rank holds.
+#include <memory>
+#include <numeric>
+#include <vector>
+
+#include "mpi/io/ompio.hpp"
+#include "mpi/io/view.hpp"
+#include "mpi/sharedfp/shared_pointer.hpp"
+#include "mpi/version.hpp"
+
+namespace orrery::mpi::sharedfp {
+namespace {
+
+/// The highest that Open MPI allows.
+constexpr int first_priority = 100;
+
+SharedPointer& pointer_of(const ompio_file_t* state) {
+  return *static_cast<SharedPointer*>(state->f_sharedfp_data);
+}
+
+MPI_Offset length_of(int count, MPI_Datatype type) {
+  return count * static_cast<MPI_Offset>(type->super.size);
+}
+
+MPI_Offset unit_of(const ompio_file_t* state) {
+  return static_cast<MPI_Offset>(state->f_etype_size);
+}
+
+/// Only the root acts, and every member gets the outcome.
+Position at_root(MPI_Comm comm, const auto& action) {
+  std::array<MPI_Offset, 2> outcome{};
+  auto& [error, bytes] = outcome;
+  if (ompi_comm_rank(comm) == 0) {
+    const Position position = action();
+    (position ? bytes : error) = position ? *position : position.error();
+  }
+  const int failure = comm->c_coll->coll_bcast(outcome.data(), outcome.size(), MPI_OFFSET, 0, comm,
+                                               comm->c_coll->coll_bcast_module);
+  if (failure != OMPI_SUCCESS) return tl::unexpected(failure);
+  if (error != OMPI_SUCCESS) return tl::unexpected(static_cast<int>(error));
+  return bytes;
+}
+
+Position place_alone(ompio_file_t* state, MPI_Offset bytes) {
+  return pointer_of(state).advance(bytes);
+}
+
+Position place_in_order(ompio_file_t* state, MPI_Offset bytes) {
+  MPI_Comm comm = state->f_comm;
+  std::vector<MPI_Offset> lengths(state->f_size);
+  const int error =
+      comm->c_coll->coll_allgather(&bytes, 1, MPI_OFFSET, lengths.data(), 1, MPI_OFFSET, comm,
+                                   comm->c_coll->coll_allgather_module);
+  if (error != OMPI_SUCCESS) return tl::unexpected(error);
+  const auto sum_before = [&](int rank) {
+    return std::reduce(lengths.begin(), lengths.begin() + rank);
+  };
+  return at_root(comm, [&] { return place_alone(state, sum_before(state->f_size)); })
+      .map([&](MPI_Offset start) { return start + sum_before(state->f_rank); });
+}
+
+template <auto place, auto access_at, typename Buffer, typename Outcome>
+int access(ompio_file_t* state, Buffer buffer, int count, MPI_Datatype type, Outcome outcome) {
+  const Position position = place(state, length_of(count, type));
+  if (!position) return position.error();
+  return access_at(state, *position / unit_of(state), buffer, count, type, outcome);
+}
+
+template <auto access_at, typename Buffer>
+int begin_in_order(ompio_file_t* state, Buffer buffer, int count, MPI_Datatype type) {
+  if (state->f_split_coll_in_use) return MPI_ERR_REQUEST;
+  const int error =
+      access<place_in_order, access_at>(state, buffer, count, type, &state->f_split_coll_req);
+  state->f_split_coll_in_use = error == OMPI_SUCCESS;
+  return error;
+}
+
+template <typename Buffer>
+int end_in_order(ompio_file_t* state, Buffer /*buffer*/, MPI_Status* status) {
+  if (!std::exchange(state->f_split_coll_in_use, false)) return MPI_ERR_REQUEST;
+  return ompi_request_wait(&state->f_split_coll_req, status);
+}
+
+int get_position(ompio_file_t* state, MPI_Offset* bytes) {
+  const Position position = pointer_of(state).advance(0);
+  *bytes = position.value_or(0);
+  return position ? OMPI_SUCCESS : position.error();
+}
+
+Position origin_of_seek(ompio_file_t* state, int whence) {
+  if (whence == MPI_SEEK_SET) return 0;
+  if (whence == MPI_SEEK_CUR) return pointer_of(state).advance(0);
+  MPI_Offset end = 0;
+  if (const int error = io::find_end_of_view(*state, end)) return tl::unexpected(error);
+  return end * unit_of(state);
+}
+
+/// Opening the file and setting its view come here too, and must work without a pointer. The
+/// barrier lets the members' earlier calls have the old position.
+int seek(ompio_file_t* state, MPI_Offset offset, int whence) {
+  if (!pointer_of(state).exists()) return OMPI_SUCCESS;
+  MPI_Comm comm = state->f_comm;
+  if (const int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module))
+    return error;
+  const auto move_from = [&](MPI_Offset origin) -> Position {
+    const MPI_Offset goal = origin + offset * unit_of(state);
+    return goal < 0 ? tl::unexpected(MPI_ERR_ARG) : pointer_of(state).move_to(goal);
+  };
+  const Position before =
+      at_root(comm, [&] { return origin_of_seek(state, whence).and_then(move_from); });
+  return before ? OMPI_SUCCESS : before.error();
+}
+
+int open(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
+         ompio_file_t* state) {
+  auto pointer = std::make_unique<SharedPointer>(comm);
+  if (const int error = pointer->open(state->f_comm, state->f_fullfilename)) return error;
+  state->f_sharedfp_data = pointer.release();
+  return OMPI_SUCCESS;
+}
+
+/// Open MPI calls this after a barrier, also if the opening has failed.
+int close(ompio_file_t* state) {
+  const std::unique_ptr<SharedPointer> closing(
+      static_cast<SharedPointer*>(std::exchange(state->f_sharedfp_data, nullptr)));
+  return OMPI_SUCCESS;
+}
+
+constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };
+
+mca_sharedfp_base_module_t calls{
+    .sharedfp_module_init = nothing,
+    .sharedfp_module_finalize = nothing,
+    .sharedfp_seek = seek,
+    .sharedfp_get_position = get_position,
+    .sharedfp_read = access<place_alone, mca_common_ompio_file_read_at>,
+    .sharedfp_read_ordered = access<place_in_order, mca_common_ompio_file_read_at_all>,
+    .sharedfp_read_ordered_begin = begin_in_order<mca_common_ompio_file_iread_at_all>,
+    .sharedfp_read_ordered_end = end_in_order,
+    .sharedfp_iread = access<place_alone, mca_common_ompio_file_iread_at>,
+    .sharedfp_write = access<place_alone, mca_common_ompio_file_write_at>,
+    .sharedfp_write_ordered = access<place_in_order, mca_common_ompio_file_write_at_all>,
+    .sharedfp_write_ordered_begin = begin_in_order<mca_common_ompio_file_iwrite_at_all>,
+    .sharedfp_write_ordered_end = end_in_order,
+    .sharedfp_iwrite = access<place_alone, mca_common_ompio_file_iwrite_at>,
+    .sharedfp_file_open = open,
+    .sharedfp_file_close = close};
+
+mca_sharedfp_base_module_t* offer_module(ompio_file_t* /*state*/, int* priority) {
+  *priority = first_priority;
+  return &calls;
+}
+
+}  // namespace
+}  // namespace orrery::mpi::sharedfp
+
+extern "C" {
+[[gnu::visibility("default")]] mca_sharedfp_base_component_t mca_sharedfp_orrery_component{
+    .sharedfpm_version = {MCA_SHAREDFP_BASE_VERSION_2_0_0, .mca_component_name = "orrery",
+                          .mca_register_component_params = orrery::mpi::require_own_version},
+    .sharedfpm_init_query = orrery::mpi::sharedfp::nothing,
+    .sharedfpm_file_query = orrery::mpi::sharedfp::offer_module,
+    .sharedfpm_file_unquery = orrery::mpi::sharedfp::nothing};
+}

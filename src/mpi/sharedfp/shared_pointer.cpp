@@ -1,0 +1,91 @@
+#include "mpi/sharedfp/shared_pointer.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <utility>
+
+#include "mpi/io/file_lock.hpp"
+
+namespace orrery::mpi::sharedfp {
+namespace {
+
+constexpr ssize_t length = sizeof(MPI_Offset);
+
+/// The system fills in the end, so that no other handle of any job has the same name.
+constexpr std::string_view pattern = "/.orrery-pointer-XXXXXX";
+
+}  // namespace
+
+SharedPointer::~SharedPointer() {
+  close();
+}
+
+int SharedPointer::open(MPI_Comm members, const std::string& file) {
+  const char* local_folder = ompi_process_info.job_session_dir;
+  const bool mapped =
+      local_folder != nullptr && !ompi_group_have_remote_peers(members->c_local_group);
+  std::string path = mapped ? local_folder : file.substr(0, file.rfind('/'));
+  const std::size_t start_of_name = path.size();
+  path += pattern;
+  const bool is_root = ompi_comm_rank(members) == 0;
+  if (is_root) create(path);
+  // Some file systems have no locks.
+  if (is_root && !mapped && !advance(0)) close();
+  const mca_coll_base_comm_coll_t& calls = *members->c_coll;
+  int error = calls.coll_bcast(&path[start_of_name], pattern.size(), MPI_CHAR, 0, members,
+                               calls.coll_bcast_module);
+  if (error != OMPI_SUCCESS) return error;
+  if (!is_root) descriptor_ = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+  int all_have_it = exists() && (!mapped || map()) ? 1 : 0;
+  error = calls.coll_allreduce(MPI_IN_PLACE, &all_have_it, 1, MPI_INT, MPI_MIN, members,
+                               calls.coll_allreduce_module);
+  if (all_have_it == 0) close();
+  return error;
+}
+
+Position SharedPointer::advance(MPI_Offset bytes) {
+  if (mapping_ != nullptr) return std::atomic_ref(*mapping_).fetch_add(bytes);
+  return change_in_side_file([&](MPI_Offset before) { return before + bytes; });
+}
+
+Position SharedPointer::move_to(MPI_Offset position) {
+  if (mapping_ != nullptr) return std::atomic_ref(*mapping_).exchange(position);
+  return change_in_side_file([&](MPI_Offset /*before*/) { return position; });
+}
+
+void SharedPointer::create(std::string& path) {
+  descriptor_ = ::mkostemp(path.data(), O_CLOEXEC);
+  if (!exists()) return;
+  own_path_ = path;
+  const MPI_Offset start = 0;
+  if (::pwrite(descriptor_, &start, length, 0) != length) close();
+}
+
+bool SharedPointer::map() {
+  void* address = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  if (address != MAP_FAILED) mapping_ = static_cast<MPI_Offset*>(address);
+  return mapping_ != nullptr;
+}
+
+void SharedPointer::close() {
+  if (mapping_ != nullptr) ::munmap(std::exchange(mapping_, nullptr), length);
+  if (exists()) ::close(std::exchange(descriptor_, -1));
+  if (!own_path_.empty()) ::unlink(std::exchange(own_path_, {}).c_str());
+}
+
+Position SharedPointer::change_in_side_file(const auto& change) {
+  if (!exists()) return tl::unexpected(MPI_ERR_IO);
+  const io::FileLock lock{descriptor_};
+  if (const int error = io::take_lock(lock, comm_)) return tl::unexpected(error);
+  MPI_Offset before = 0;
+  const bool read = ::pread(descriptor_, &before, length, 0) == length;
+  const MPI_Offset after = change(before);
+  const bool written = read && ::pwrite(descriptor_, &after, length, 0) == length;
+  if (!io::release_lock(lock) || !written) return tl::unexpected(MPI_ERR_IO);
+  return before;
+}
+
+}  // namespace orrery::mpi::sharedfp

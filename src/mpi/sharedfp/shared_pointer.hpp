@@ -1,0 +1,47 @@
+// The shared pointer of one handle of a file.
+#pragma once
+
+#include <string>
+#include <tl/expected.hpp>
+
+#include "mpi/open_mpi.hpp"
+
+namespace orrery::mpi::sharedfp {
+
+/// In bytes of the view, or else one of MPI's errors.
+using Position = tl::expected<MPI_Offset, int>;
+
+/// It is kept in a side file with a new name. The members map that if they are on one machine.
+/// Otherwise it is in the file's folder, and each use takes a lock. Callers keep their threads
+/// apart.
+class SharedPointer {
+ public:
+  /// A lost rank's lock counts as a loss reported on that communicator.
+  explicit SharedPointer(MPI_Comm comm) : comm_(comm) {}
+  SharedPointer(const SharedPointer&) = delete;
+  SharedPointer& operator=(const SharedPointer&) = delete;
+  ~SharedPointer();
+
+  /// This is collective, and fails only if a message does.
+  int open(MPI_Comm members, const std::string& file);
+
+  /// Not if any member has no side file, as in a folder that can only be read. Each use then fails.
+  [[nodiscard]] bool exists() const { return descriptor_ >= 0; }
+
+  /// Both return where the pointer was.
+  Position advance(MPI_Offset bytes);
+  Position move_to(MPI_Offset position);
+
+ private:
+  void create(std::string& path);
+  bool map();
+  void close();
+  Position change_in_side_file(const auto& change);
+
+  MPI_Comm comm_;
+  int descriptor_ = -1;
+  MPI_Offset* mapping_ = nullptr;
+  std::string own_path_;  ///< Only the root has one, while the side file is there to be removed.
+};
+
+}  // namespace orrery::mpi::sharedfp
