@@ -1,7 +1,8 @@
 // usage: reopen FILE data|pointer|new
 // Rank 2 is stopped as soon as it holds a lock, on the file's data or on its shared pointer. The
 // survivors learn of the loss, make a communicator, open the file on that, and write. With "new"
-// they open another file, whose lock the first to get it keeps for 3 s.
+// they open another file, whose lock the first to get it keeps for 3 s. A write that fails must do
+// so within 5 s. The alarm only ends a hang.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -69,10 +70,12 @@ int main(int argc, char** argv) {
   if (MPI_File_open(survivors, name, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file))
     end("unopened");
   armed = anew;
+  const double start = MPI_Wtime();
   const int error = pointer
                         ? MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE)
                         : MPI_File_write_at(file, 4 * rank, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+  const double took = MPI_Wtime() - start;
   // The lock is held until both have their outcome.
   MPI_Barrier(survivors);
-  end(error ? "failed" : "succeeded");
+  end(!error ? "succeeded" : took < 5 ? "failed" : "late");
 }

@@ -17,4 +17,4 @@ wait
 [ "$(< "$work/data")" = "failed failed" ] || broken "at the locked file the survivors said: $(< "$work/data")"
 [ "$(< "$work/new")" = "succeeded succeeded" ] || broken "at a new file the survivors said: $(< "$work/new")"
 [ "$(< "$work/pointer")" = "succeeded succeeded" ] || broken "after a lock on the old pointer the survivors said: $(< "$work/pointer")"
-held "both survivors got an error, had a new pointer, and waited for each other at a new file"
+held "both survivors got an error within 5 s, had a new pointer, and waited for each other at a new file"
