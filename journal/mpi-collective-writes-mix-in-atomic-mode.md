@@ -6,8 +6,9 @@
 
 **Cause.** It seems that Open MPI's aggregators merge the ranks' pieces in no fixed order, before any lock is taken.
 
-**Fix.** None yet. Nothing was mixed over Orrery, nor in one job with `OMPI_MCA_fcoll=individual`. So `MPI_File_set_atomicity` could choose that component for the file.
+**Fix.** The launcher sets `OMPI_MCA_fcoll=individual` on the default path too. Each rank then writes its own part under one lock. Choosing it only for atomic mode would have left
+the aggregators' [wrong counts](mpi-collective-read-counts-past-the-end.md).
 
-**Cost.** None.
+**Cost.** No collective buffering on the default path: many small interleaved parts become as many system calls.
 
-**Test.** `tests/cases/mpi-collective-writes-mix-in-atomic-mode`, which is marked as open.
+**Test.** `tests/cases/mpi-collective-writes-mix-in-atomic-mode`.

@@ -6,8 +6,9 @@
 
 **Cause.** It seems that Open MPI's component `posix` asks for the rest of a short read for ever.
 
-**Fix.** None yet. A blocking read gives 16 words, and so does this one in atomic mode, where it ends in its call. So a read that reaches past the end could be made in its call.
+**Fix.** Orrery takes over the reads and writes of every file, on both paths, in `src/mpi/io/data_access.cpp`. It offers no nonblocking ones, so Open MPI makes them in their call.
+Looking at the file's size first would have left a race, and [short writes](mpi-write-that-does-not-fit-succeeds-or-hangs.md).
 
-**Cost.** None.
+**Cost.** Nonblocking and split calls on a file no longer overlap with computing.
 
-**Test.** `tests/cases/mpi-nonblocking-read-past-the-end-hangs`, which is marked as open.
+**Test.** `tests/cases/mpi-nonblocking-read-past-the-end-hangs`.

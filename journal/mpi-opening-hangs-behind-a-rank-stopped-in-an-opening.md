@@ -9,6 +9,7 @@ The program picks the moment. The lock is held only from one system call to the 
 
 **Fix.** Over Orrery, each rank removes that file before it opens, so Open MPI makes a new one. Two ranks of one number that open the same name at the same moment, on different communicators,
 can still meet in it.
+[Orrery's own component](mpi-threads-that-open-one-file-share-one-pointer.md) for the pointer has since replaced this.
 
 **Cost.** One removal for each rank and opening. That was not timed.
 

@@ -6,8 +6,11 @@
 
 **Cause.** The system grants a lock for reading even while one for writing is wanted. The locks of the readers overlap, so the range is never free, whether the writer waits with `F_SETLKW` or polls with `F_SETLK`.
 
-**Fix.** None yet. Each access could first pass a gate, such as an exclusive lock on one byte beyond any data, which a writer keeps while it waits. That was not tried.
+**Fix.** A rank that is refused a lock puts up a sign while it waits: a shared lock on an image of its range, far beyond any data. A newcomer who sees a sign gives way. It only looks,
+so readers can't keep a writer from the sign as they could from a gate. A waiter may be stopped, so a newcomer goes ahead once it has seen the lock free 20 times. Both paths now use
+the one loop in `src/mpi/io/file_lock.cpp`.
 
-**Cost.** None.
+**Cost.** Three more system calls for each lock. A contended lock changes hands after a pause of 100 us, where its last holder used to take it again at once. While a waiter is stopped, each access to its
+bytes has 20 such pauses. On the default path, an access in atomic mode now fails if the file system has no locks, where it used to go without.
 
-**Test.** `tests/cases/mpi-readers-starve-a-write-in-atomic-mode`, which is marked as open.
+**Test.** `tests/cases/mpi-readers-starve-a-write-in-atomic-mode`.

@@ -10,6 +10,7 @@ the first handle between those two steps of the second.
 
 **Fix.** The root keeps a list of its openings that are under way, and only the last one of a file renames the side file. A mutex around the opening would deadlock, as the ranks' threads come in any order.
 Two such handles still have one shared pointer between them, as under a plain `mpirun`.
+[Orrery's own component](mpi-threads-that-open-one-file-share-one-pointer.md) for the pointer has since replaced this.
 
 **Cost.** The root resolves the file's folder in each opening. That was not timed.
 

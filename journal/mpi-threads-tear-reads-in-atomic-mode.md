@@ -7,6 +7,7 @@
 **Cause.** The system's locks belong to processes. When each process holds one file and waits for the other, `F_SETLKW` fails with `EDEADLK`, though both holders are running. A trace of one job showed that 151 times. `locked_patiently` in `src/mpi/io/data_lock.cpp` then makes the access without a lock.
 
 **Fix.** It tries again after `EDEADLK`, as it does after `EINTR`. No thread waits for a lock while it holds one, so there is no real deadlock.
+The default path has since come to [poll for its locks](mpi-readers-starve-a-write-in-atomic-mode.md), which can't give that error.
 
 **Cost.** None.
 

@@ -6,8 +6,11 @@
 
 **Cause.** Open MPI names the side file after the file and the root's process. It can be renamed only once all members have it open, and by then the other opening has it too.
 
-**Fix.** None yet. A mutex around the opening would deadlock. The members could move to a new side file together after each opening, which was not tried.
+**Fix.** The shared pointer is a component of Orrery's own, `src/mpi/sharedfp`, on both paths. The root has the system choose a new name for the side file, and tells the members.
+That replaces the renaming, the list of openings and the removal of Open MPI's trial lock, each of which mended one way in which names met. A mutex around the opening would deadlock.
+Moving the members to a new side file after Open MPI's opening would have left [long names](mpi-long-file-name-hangs-or-crashes.md) broken, and was not tried.
 
-**Cost.** None.
+**Cost.** Between machines the default path now polls for the pointer's lock, and takes it [in turn](mpi-readers-starve-a-write-in-atomic-mode.md). A job that is killed leaves a hidden side file
+where it used to leave a visible one. None of this was tried on a real NFS.
 
-**Test.** `tests/cases/mpi-threads-that-open-one-file-share-one-pointer`, which is marked as open.
+**Test.** `tests/cases/mpi-threads-that-open-one-file-share-one-pointer`.

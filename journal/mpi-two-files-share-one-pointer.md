@@ -8,6 +8,7 @@ another folder. That happened on both paths, and a plain `mpirun` sets the point
 **Cause.** Open MPI keeps the pointer in a side file, which it names after the file and the root's process. A close that fails for a loss leaves that file there.
 
 **Fix.** Once all members have the side file open, the root gives it a name of its own. Two threads that open files of one name at the same moment can still meet in it.
+[Orrery's own component](mpi-threads-that-open-one-file-share-one-pointer.md) for the pointer has since replaced this.
 
 **Cost.** One renaming for each opening. That was not timed, nor tried on a real NFS.
 

@@ -7,6 +7,7 @@
 **Cause.** The fix of [two handles with one pointer](mpi-two-files-share-one-pointer.md) made the side file's name longer, and ignored a renaming that failed for its length.
 
 **Fix.** The new name is short: `pointer-HASH-NUMBER.lock`, in the same folder.
+[Orrery's own component](mpi-threads-that-open-one-file-share-one-pointer.md) for the pointer has since replaced this.
 
 **Cost.** None.
 

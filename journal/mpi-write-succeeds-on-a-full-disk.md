@@ -7,7 +7,7 @@
 **Cause.** Since that fix, Open MPI's blocking write does the work of such a file's nonblocking ones, and it ignores the system's error.
 
 **Fix.** On a file that needs locks, any call fails with `MPI_ERR_IO` if one of its writes fails or is cut short, or one of its reads fails.
-Other files are still [Open MPI's own](open-mpi-has-wrong-answers-of-its-own.md).
+Other files [followed later](mpi-write-that-does-not-fit-succeeds-or-hangs.md).
 
 **Cost.** A blocking write that is cut short now fails too, where Open MPI gives a short count.
 

@@ -7,7 +7,7 @@ goes wrong under a plain `mpirun` too. [docs/mpi.md](../docs/mpi.md#what-open-mp
 
 **Cause.** Open MPI 4.1.4's collectives, operators, datatypes and files, and for the three its component `ob1`.
 
-**Fix.** None for the 16, which no choice of messaging component changes. It would take collectives and datatypes of our own, or a later Open MPI.
+**Fix.** [`read_all_past_end` is fixed](mpi-collective-read-counts-past-the-end.md). None for the other 15, which no choice of messaging component changes. It would take collectives and datatypes of our own, or a later Open MPI.
 `--mpi-transport orrery` avoids the three.
 
 **Cost.** None.
