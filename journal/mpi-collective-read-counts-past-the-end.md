@@ -6,7 +6,7 @@
 
 **Cause.** Open MPI's aggregators report the count that was asked for. Its `MPI_File_read_all` also ends by setting that count, whichever component has read.
 
-**Fix.** The launcher [leaves out the aggregators](mpi-collective-writes-mix-in-atomic-mode.md), and `src/mpi/io/data_access.cpp` has its own outer layer of `MPI_File_read_all`.
+**Fix.** The launcher [leaves out the aggregators](mpi-collective-writes-mix-in-atomic-mode.md), and `src/mpi/io/repairs.cpp` has its own outer layer of `MPI_File_read_all`.
 
 **Cost.** None beyond that of the aggregators.
 

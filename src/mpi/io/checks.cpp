@@ -2,10 +2,8 @@
 
 #include <map>
 #include <mutex>
-#include <tuple>
 
 #include "mpi/io/data_access.hpp"
-#include "mpi/io/ompio.hpp"
 
 namespace orrery::mpi::io {
 namespace {
@@ -16,18 +14,7 @@ using Table = mca_io_base_module_2_0_0_t;
 std::map<MPI_File, Table> unchecked;
 std::mutex unchecked_mutex;
 
-/// A call that fails leaves no request. Its last argument tells its kind: that is a type only for
-/// the beginning of a split collective.
-template <typename Last>
-void withdraw(MPI_File file, Last last) {
-  if constexpr (std::is_same_v<Last, MPI_Request*>) ompi_request_free(last);
-  if constexpr (std::is_same_v<Last, MPI_Datatype>) {
-    ompi_request_free(&state_of(file).f_split_coll_req);
-    state_of(file).f_split_coll_in_use = false;
-  }
-}
-
-/// A call fails if one of its reads or writes has. Any request of it has ended by then.
+/// A call fails if one of its reads or writes has.
 template <auto entry, typename... Arguments>
 int checked_alone(MPI_File file, Arguments... arguments) {
   std::unique_lock held(unchecked_mutex);
@@ -35,9 +22,7 @@ int checked_alone(MPI_File file, Arguments... arguments) {
   held.unlock();
   const int error = function(file, arguments...);
   const int refusal = take_error_of_data_access();
-  if (error != OMPI_SUCCESS || refusal == MPI_SUCCESS) return error;
-  withdraw(file, std::get<sizeof...(arguments)>(std::tuple(file, arguments...)));
-  return refusal;
+  return error != OMPI_SUCCESS ? error : refusal;
 }
 
 /// A nonblocking call that has started must give its request to the caller.
@@ -95,10 +80,7 @@ void check_calls(MPI_File file) {
       table);
   check_alone<&Table::io_module_file_read, &Table::io_module_file_write,
               &Table::io_module_file_read_at, &Table::io_module_file_write_at,
-              &Table::io_module_file_iread, &Table::io_module_file_iwrite,
-              &Table::io_module_file_iread_at, &Table::io_module_file_iwrite_at>(table);
-  check_alone<&Table::io_module_file_read_shared, &Table::io_module_file_write_shared,
-              &Table::io_module_file_iread_shared, &Table::io_module_file_iwrite_shared>(table);
+              &Table::io_module_file_read_shared, &Table::io_module_file_write_shared>(table);
   table.io_module_file_close = forget_and_close;
 }
 

@@ -7,6 +7,8 @@
 
 #include "mpi/io/data_access.hpp"
 #include "mpi/io/displacement.hpp"
+#include "mpi/io/repairs.hpp"
+#include "mpi/io/requests.hpp"
 #include "mpi/version.hpp"
 
 namespace orrery::mpi::io {
@@ -32,6 +34,8 @@ int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*
     return error;
   take_over_current_displacement(file);
   take_over_data_access(file);
+  take_over_requests(file);
+  repair_calls(file);
   check_calls(file);
   return OMPI_SUCCESS;
 }

@@ -69,21 +69,11 @@ ssize_t access(ompio_file_t* state) {
   return length;
 }
 
-/// Open MPI's own ends by setting the count to what was asked for, whatever was read.
-int read_all(MPI_File file, void* buffer, int count, MPI_Datatype type, MPI_Status* status) {
-  OPAL_THREAD_LOCK(&file->f_lock);
-  const int error = mca_common_ompio_file_read_all(&state_of(file), buffer, count, type, status);
-  OPAL_THREAD_UNLOCK(&file->f_lock);
-  return error;
-}
-
 }  // namespace
 
 void take_over_data_access(MPI_File file) {
-  if (!is_ompio(file)) return;
-  file->f_io_selected_module.v2_0_0.io_module_file_read_all = read_all;
+  if (!has_descriptor(file)) return;
   ompio_file_t& state = state_of(file);
-  if (std::string_view(state.f_fbtl_component->mca_component_name) != "posix") return;
   own_calls = state.f_fbtl;
   static Table calls{.fbtl_module_init = state.f_fbtl->fbtl_module_init,
                      .fbtl_module_finalize = state.f_fbtl->fbtl_module_finalize,

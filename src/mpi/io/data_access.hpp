@@ -8,7 +8,6 @@
 
 namespace orrery::mpi::io {
 
-/// Nonblocking calls then end before they return. Open MPI's own never end if they are cut short.
 void take_over_data_access(MPI_File file);
 
 /// Why this thread has left out or failed in reads or writes, since it last asked.

@@ -26,4 +26,10 @@ inline ompio_file_t& state_of(MPI_File file) {
   return reinterpret_cast<mca_common_ompio_data_t*>(file->f_io_selected_data)->ompio_fh;
 }
 
+/// Whether the data is reached by the system's calls, and not through some library.
+inline bool has_descriptor(MPI_File file) {
+  return is_ompio(file) &&
+         std::string_view(state_of(file).f_fbtl_component->mca_component_name) == "posix";
+}
+
 }  // namespace orrery::mpi::io

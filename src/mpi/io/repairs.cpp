@@ -1,0 +1,65 @@
+#include "mpi/io/repairs.hpp"
+
+#include <fcntl.h>
+
+#include "mpi/io/ompio.hpp"
+#include "mpi/io/view.hpp"
+
+namespace orrery::mpi::io {
+namespace {
+
+std::atomic<mca_io_base_module_file_seek_fn_t> own_seek = nullptr;
+
+int under_mutex(MPI_File file, const auto& call) {
+  OPAL_THREAD_LOCK(&file->f_lock);
+  const int error = call(state_of(file));
+  OPAL_THREAD_UNLOCK(&file->f_lock);
+  return error;
+}
+
+/// Open MPI's own ends by setting the count to what was asked for, whatever was read.
+int read_all(MPI_File file, void* buffer, int count, MPI_Datatype type, MPI_Status* status) {
+  return under_mutex(file, [&](ompio_file_t& state) {
+    return mca_common_ompio_file_read_all(&state, buffer, count, type, status);
+  });
+}
+
+/// Open MPI's own misplaces the end of a view.
+int seek(MPI_File file, MPI_Offset offset, int whence) {
+  if (whence != MPI_SEEK_END) return own_seek.load()(file, offset, whence);
+  MPI_Offset end = 0;
+  const int error =
+      under_mutex(file, [&](ompio_file_t& state) { return find_end_of_view(state, end); });
+  return error != OMPI_SUCCESS ? error : own_seek.load()(file, end + offset, MPI_SEEK_SET);
+}
+
+int set_space_aside(int descriptor, MPI_Offset size) {
+  int error = size > 0 ? EINTR : 0;
+  while (error == EINTR) error = ::posix_fallocate(descriptor, 0, size);
+  if (error == 0) return OMPI_SUCCESS;
+  return error == ENOSPC ? MPI_ERR_NO_SPACE : MPI_ERR_IO;
+}
+
+/// Open MPI's own reads the file and writes it back, but to other places. The C library may have to
+/// write too, so the members' earlier writes must be over.
+int preallocate(MPI_File file, MPI_Offset size) {
+  const ompio_file_t& state = state_of(file);
+  const mca_coll_base_comm_coll_t& calls = *state.f_comm->c_coll;
+  if (const int error = calls.coll_barrier(state.f_comm, calls.coll_barrier_module)) return error;
+  int outcome = state.f_rank == 0 ? set_space_aside(state.fd, size) : OMPI_SUCCESS;
+  const int error =
+      calls.coll_bcast(&outcome, 1, MPI_INT, 0, state.f_comm, calls.coll_bcast_module);
+  return error != OMPI_SUCCESS ? error : outcome;
+}
+
+}  // namespace
+
+void repair_calls(MPI_File file) {
+  if (!is_ompio(file)) return;
+  mca_io_base_module_2_0_0_t& table = file->f_io_selected_module.v2_0_0;
+  table.io_module_file_read_all = read_all;
+  own_seek = std::exchange(table.io_module_file_seek, seek);
+  if (has_descriptor(file)) table.io_module_file_preallocate = preallocate;
+}
+
+}  // namespace orrery::mpi::io
