@@ -1,5 +1,6 @@
 #include "mpi/io/displacement.hpp"
 
+#include "mpi/io/agreement.hpp"
 #include "mpi/io/ompio.hpp"
 
 namespace orrery::mpi::io {
@@ -21,16 +22,6 @@ int locate_pointer(MPI_File file, MPI_Offset& byte) {
   MPI_Offset position = 0;
   if (const int error = table.io_module_file_get_position_shared(file, &position)) return error;
   return table.io_module_file_get_byte_offset(file, position, &byte);
-}
-
-/// The members go on only if all of them can, and only once all have looked at the pointer.
-int agree_on(int own_error, MPI_Comm comm) {
-  int failed = own_error != OMPI_SUCCESS ? 1 : 0;
-  const int error = comm->c_coll->coll_allreduce(MPI_IN_PLACE, &failed, 1, MPI_INT, MPI_MAX, comm,
-                                                 comm->c_coll->coll_allreduce_module);
-  if (own_error != OMPI_SUCCESS) return own_error;
-  if (error != OMPI_SUCCESS) return error;
-  return failed != 0 ? MPI_ERR_IO : OMPI_SUCCESS;
 }
 
 int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pattern,

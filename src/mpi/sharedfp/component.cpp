@@ -7,6 +7,7 @@
 #include <numeric>
 #include <vector>
 
+#include "mpi/io/agreement.hpp"
 #include "mpi/io/ompio.hpp"
 #include "mpi/io/view.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
@@ -115,6 +116,12 @@ int seek(ompio_file_t* state, MPI_Offset offset, int whence) {
   return before ? OMPI_SUCCESS : before.error();
 }
 
+/// This is the only call of Orrery's between the choice of a file system and the opening.
+int prepare(ompio_file_t* state) {
+  io::make_opening_unanimous(*state);
+  return OMPI_SUCCESS;
+}
+
 int open(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
          ompio_file_t* state) {
   auto pointer = std::make_unique<SharedPointer>(comm);
@@ -133,7 +140,7 @@ int close(ompio_file_t* state) {
 constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };
 
 mca_sharedfp_base_module_t calls{
-    .sharedfp_module_init = nothing,
+    .sharedfp_module_init = prepare,
     .sharedfp_module_finalize = nothing,
     .sharedfp_seek = seek,
     .sharedfp_get_position = get_position,

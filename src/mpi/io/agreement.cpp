@@ -1,0 +1,35 @@
+#include "mpi/io/agreement.hpp"
+
+#include <utility>
+
+namespace orrery::mpi::io {
+namespace {
+
+/// Those of the file that this thread is opening.
+thread_local mca_fs_base_module_t* own_calls = nullptr;
+thread_local mca_fs_base_module_t unanimous_calls;
+
+int open_unanimously(MPI_Comm comm, const char* name, int mode, opal_info_t* hints,
+                     ompio_file_t* state) {
+  state->f_fs = own_calls;
+  return agree_on(own_calls->fs_file_open(comm, name, mode, hints, state), state->f_comm);
+}
+
+}  // namespace
+
+int agree_on(int own_error, MPI_Comm comm) {
+  int failed = own_error != OMPI_SUCCESS ? 1 : 0;
+  const int error = comm->c_coll->coll_allreduce(MPI_IN_PLACE, &failed, 1, MPI_INT, MPI_MAX, comm,
+                                                 comm->c_coll->coll_allreduce_module);
+  if (own_error != OMPI_SUCCESS) return own_error;
+  if (error != OMPI_SUCCESS) return error;
+  return failed != 0 ? MPI_ERR_IO : OMPI_SUCCESS;
+}
+
+void make_opening_unanimous(ompio_file_t& state) {
+  own_calls = std::exchange(state.f_fs, &unanimous_calls);
+  unanimous_calls = *own_calls;
+  unanimous_calls.fs_file_open = open_unanimously;
+}
+
+}  // namespace orrery::mpi::io
