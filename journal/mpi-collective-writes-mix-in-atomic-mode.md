@@ -9,6 +9,7 @@
 **Fix.** The launcher sets `OMPI_MCA_fcoll=individual` on the default path too. Each rank then writes its own part under one lock. Choosing it only for atomic mode would have left
 the aggregators' [wrong counts](mpi-collective-read-counts-past-the-end.md).
 
-**Cost.** No collective buffering on the default path: many small interleaved parts become as many system calls.
+**Cost.** No collective buffering on the default path: many small interleaved parts become as many system calls. Four ranks that interleave 256 KB each word by word take 350 ms instead of 266.
+With blocks of 4 MB they take 6 ms instead of 14. Those are medians of three, on a local disk of a busy host. A parallel file system may lose much more.
 
 **Test.** `tests/cases/mpi-collective-writes-mix-in-atomic-mode`.

@@ -11,6 +11,8 @@ so readers can't keep a writer from the sign as they could from a gate. A waiter
 the one loop in `src/mpi/io/file_lock.cpp`.
 
 **Cost.** Three more system calls for each lock. A contended lock changes hands after a pause of 100 us, where its last holder used to take it again at once. While a waiter is stopped, each access to its
-bytes has 20 such pauses. On the default path, an access in atomic mode now fails if the file system has no locks, where it used to go without.
+bytes has 20 such pauses: three survivors made about 140 calls a second each, instead of 13,000.
+With four ranks on the default path, a round of 4 KB writes takes 131 us instead of 22 if they overlap, and 18 us instead of 5 if not (medians of three, on a busy host).
+On the default path, an access in atomic mode now fails if the file system has no locks, where it used to go without.
 
 **Test.** `tests/cases/mpi-readers-starve-a-write-in-atomic-mode`.
