@@ -7,7 +7,7 @@ A receive with no sender waited, and so did a peer's large send. If the agent st
 
 **Cause.** Only the agent kept that state, and the session didn't tell the next one. A call between two agents told neither.
 
-**Fix.** The session remembers the call, and repeats it as its first command to each new agent. A message that the agent takes in before that command is dropped by it, like one that came just before the call.
+**Fix.** The session remembers the call, and repeats it as its first command to each new agent. That left [a moment before the command](stop-receiving-lapses-while-a-new-agent-starts.md).
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# `stop_receiving` lapses while a new agent starts
+# `stop_receiving` lapsed while a new agent started
 
 **Promise.** orrery.hpp, `Endpoint::stop_receiving`: "Receives fail and messages are refused from then on".
 
@@ -12,6 +12,9 @@
 
 **Found by.** A tester of the last fixes.
 
-**Fix.** None yet. The request to attach could carry that state.
+**Fix.** The request to attach carries that state. So does the ledger, since a rank that joins under the new agent can send to the endpoint before that has attached again.
+The command is still repeated, for a call that comes after the request has left.
 
-**Test.** `tests/cases/stop-receiving-lapses-while-a-new-agent-starts`, which is marked as open. It is a race, so a run can miss it.
+**Cost.** One byte of the request and one of each ledger line, both of which were unused.
+
+**Test.** `tests/cases/stop-receiving-lapses-while-a-new-agent-starts`, which is a race that a run can miss, and the three tests of `Ledger` that have `StoppedReceiving` in their names.

@@ -271,7 +271,8 @@ void Sessions::hear_applicant(Applicant applicant) {
     const bool returns = request.survivor != 0 &&
                          request.former.agent.shares_ledger_with(engine_.directory().self().card);
     return engine_.attach(session, returns ? request.former.slot : request.slot,
-                          request.survivor != 0, {applicant.process, request.launched_as});
+                          request.survivor != 0, {applicant.process, request.launched_as},
+                          request.stopped_receiving == 0);
   });
   Session* session = id ? &(*this)[*id] : nullptr;
   if (!attached) {

@@ -313,7 +313,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
 
 bool Engine::execute(Endpoint& endpoint, const wire::StopReceivingCommand&) {
   environment_.host.note_departure(endpoint.id);
-  inbox_.close(endpoint, Cause::closed);
+  tenancy_.set_receiving(endpoint, false);
   return true;
 }
 

@@ -40,11 +40,13 @@ void Engine::flush(bool bare_acknowledgements) {
 
 tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId session,
                                                                    wire::Slot slot, bool survivor,
-                                                                   wire::Owner owner) {
+                                                                   wire::Owner owner,
+                                                                   bool receiving) {
   // The predecessor's death and the arrival itself are no news to the newcomer.
   read_all_of_own_stream();
   const auto seated = tenancy_.seat(slot, survivor, owner);
   if (!seated) return tl::unexpected(seated.error());
+  tenancy_.set_receiving(**seated, receiving);
   read_all_of_own_stream();
 
   Endpoint& endpoint = **seated;

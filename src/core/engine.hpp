@@ -56,7 +56,8 @@ class Engine final : LinkObserver {
 
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
-                                                     bool survivor, wire::Owner owner = {});
+                                                     bool survivor, wire::Owner owner = {},
+                                                     bool receiving = true);
   /// Asked before each command. If false, the rank is held up, and this command and those behind it
   /// must wait. The host asks again soon. In a holdup, the rank must be unable to change the
   /// record.

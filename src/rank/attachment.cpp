@@ -75,7 +75,7 @@ Outcome<Mapping> map_guard() {
 class Attempt {
  public:
   Attempt(const bootstrap::Placement& placement, const Arena& arena, AttachOptions options)
-      : placement_(placement), arena_(arena), options_(options) {}
+      : placement_(placement), arena_(arena), options_(std::move(options)) {}
 
   tl::expected<Attachment, AttachFailure> run() {
     return connect()
@@ -122,6 +122,7 @@ class Attempt {
     const wire::AttachRequest request{
         .slot = placement_.slot,
         .survivor = options_.former.has_value(),
+        .stopped_receiving = options_.has_stopped_receiving(),
         .former = options_.former.value_or(wire::EndpointAddress{}),
         .guard_address = address_of(made_.guard),
         .arena_address = reinterpret_cast<std::uintptr_t>(arena_.bytes().data()),
@@ -212,7 +213,7 @@ void Attachment::retire() {
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
                                                const Arena& arena, AttachOptions options) {
   occupy_closed_streams();
-  return Attempt(placement, arena, options).run();
+  return Attempt(placement, arena, std::move(options)).run();
 }
 
 }  // namespace orrery::rank

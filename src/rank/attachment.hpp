@@ -1,6 +1,8 @@
 // The rank's half of wire/attach.hpp.
 #pragma once
 
+#include <functional>
+
 #include "base/descriptor.hpp"
 #include "bootstrap/placement.hpp"
 #include "rank/arena.hpp"
@@ -40,6 +42,8 @@ struct AttachFailure {
 struct AttachOptions {
   SharedSettings settings;  ///< This process's. An agent that has others refuses it.
   std::optional<wire::EndpointAddress> former;  ///< Of an endpoint that has outlived an agent.
+  /// Asked only once the agent has spoken, which may take long.
+  std::function<bool()> has_stopped_receiving = [] { return false; };
   int interrupt = -1;  ///< A descriptor that ends the attempt when it turns readable.
 };
 

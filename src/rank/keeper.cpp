@@ -83,7 +83,10 @@ const Attachment* Keeper::attach_again() {
   for (Duration pause = 10ms; !poll_for(stop, pause); pause = std::min(2 * pause, 2 * beat)) {
     auto attachment =
         attach(placement_, arena_,
-               {.settings = former.settings, .former = former, .interrupt = stop_event_.get()});
+               {.settings = former.settings,
+                .former = former,
+                .has_stopped_receiving = [this] { return session_.has_stopped_receiving(); },
+                .interrupt = stop_event_.get()});
     if (attachment) return session_.adopt(std::move(*attachment));
   }
   return nullptr;

@@ -150,7 +150,7 @@ const Attachment* Session::adopt(Attachment attachment) {
   looked_ahead_to_ = 0;
   epoch_ = Epoch{epoch().value + 1};
   ++disturbances_;
-  // The ring is new, so this has room, and comes before any receive.
+  // The call may have come after the request to attach. The ring is new, so this has room.
   if (!receiving_) write(wire::StopReceivingCommand{});
   phase_ = Phase::attached;
   return &attachments_.back();
@@ -172,6 +172,11 @@ void Session::stop_receiving() {
   const Lock held = lock_with_room(sizeof(wire::StopReceivingCommand));
   receiving_ = false;
   if (phase() == Phase::attached) write(wire::StopReceivingCommand{});
+}
+
+bool Session::has_stopped_receiving() {
+  const Lock held(lock_);
+  return !receiving_;
 }
 
 Result<> Session::leave() {

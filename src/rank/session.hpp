@@ -59,6 +59,7 @@ class Session {
   static Result<std::shared_ptr<Session>> open(const Placer& place);
   /// For good, under this agent and all later ones.
   void stop_receiving();
+  bool has_stopped_receiving();
   /// Any later call gives the result of the first.
   Result<> leave();
   /// Returns once the agent has let go of this process's memory, if `leave` has begun.

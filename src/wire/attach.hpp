@@ -21,7 +21,9 @@ struct AttachRequest {
   Slot slot = no_slot;  ///< A rank's slot, or `no_slot` for a new endpoint.
   /// Whether this process has outlived an earlier agent. Messages were then lost, so every peer
   /// is reported as lost and resumed.
-  std::uint16_t survivor = 0;
+  std::uint8_t survivor = 0;
+  /// A command would come too late, as peers may send as soon as they hear of the endpoint.
+  std::uint8_t stopped_receiving = 0;
   /// A survivor's last address. An agent with the same ledger gives it that slot again.
   EndpointAddress former;
   /// A writable page at a random address that children don't inherit. The agent touches it first

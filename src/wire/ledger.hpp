@@ -29,9 +29,10 @@ struct LedgerLine {
   MachineId under;               ///< For a member, the machine in its name, which may be an alias.
   std::uint16_t generation = 0;  ///< The first of its tenure.
   Duration seated_at{};          ///< Of an alias's tenure.
-  std::uint8_t successor_due = 0;  ///< As in a MemberFrame.
-  std::uint8_t has_obituary = 0;   ///< Whether a rank has died in this slot of this machine.
-  std::array<std::byte, 6> unused{};
+  std::uint8_t successor_due = 0;      ///< As in a MemberFrame.
+  std::uint8_t has_obituary = 0;       ///< Whether a rank has died in this slot of this machine.
+  std::uint8_t stopped_receiving = 0;  ///< Of an endpoint of this machine.
+  std::array<std::byte, 5> unused{};
   Incarnation last_dead;
   Seniority seniority;  ///< Of that one, or of a leaver of another machine.
   std::array<std::byte, 16> unused_too{};

@@ -94,7 +94,7 @@ void Ledger::write_machine(const Machine& machine) {
 }
 
 void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process,
-                       const std::optional<wire::ObituaryFrame>& obituary) {
+                       const std::optional<wire::ObituaryFrame>& obituary, bool stopped_receiving) {
   if (length_ == 0) return;
   const Machine& self = directory_.self();
   write({.kind = LedgerKind::member,
@@ -104,6 +104,7 @@ void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process,
          .process = process,
          .generation = wire::first_of_tenure(seat.generation),
          .has_obituary = obituary.has_value(),
+         .stopped_receiving = stopped_receiving,
          .last_dead = obituary ? obituary->incarnation : Incarnation{},
          .seniority = obituary ? obituary->seniority : wire::Seniority{}});
 }

@@ -78,6 +78,7 @@ void Tenancy::inherit(const wire::LedgerLine& line) {
   } else {
     seat.awaited = true;
     seat.endpoint->owner.process = line.process;
+    seat.endpoint->receiving = line.stopped_receiving == 0;
     seat.liveness.attached(environment_.now, environment_.clock.skipped());
     if (!environment_.settings.allow_stopped) seat.absence.emplace(tick_interval);
   }
@@ -131,9 +132,17 @@ void Tenancy::welcome(Seat& seat, wire::Owner owner, bool is_news) {
   // A machine that has evicted it while it was overdue may yet say so.
   if (seat.member.state == MemberState::stopped) seat.liveness.begin_new_life();
   seat.member.state = MemberState::present;
-  ledger_.note_seat(seat.member, owner.process, seat.obituary);
+  ledger_.note_seat(seat.member, owner.process, seat.obituary, !seat.endpoint->receiving);
   seat.liveness.attached(environment_.now, environment_.clock.skipped());
   if (is_news) change(seat, MemberState::present);
+}
+
+void Tenancy::set_receiving(Endpoint& endpoint, bool receiving) {
+  const Seat& seat = endpoints_.seat_of(endpoint);
+  if (seat.endpoint.get() != &endpoint) return;
+  endpoint.receiving = receiving;
+  ledger_.note_seat(seat.member, endpoint.owner.process, seat.obituary, !receiving);
+  if (!receiving) holders_.inbox.close(endpoint, Cause::closed);
 }
 
 bool Tenancy::watch(Endpoint& endpoint, const Silence& silence) {
@@ -376,7 +385,7 @@ void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   seat.member.state = state;
   if (state == MemberState::dead && directory_.is_rank(endpoint.id))
     seat.obituary = obituary_of(directory_.self().card, seat.member);
-  ledger_.note_seat(seat.member, 0, seat.obituary);
+  ledger_.note_seat(seat.member, 0, seat.obituary, false);
   change(seat, state);
   abort_transfers(endpoint, cause);
   holders_.inbox.close(endpoint, cause);

@@ -43,6 +43,9 @@ class Tenancy {
   /// further endpoint's slot too.
   tl::expected<Endpoint*, wire::AttachRefusal> seat(wire::Slot slot, bool survivor,
                                                     wire::Owner owner);
+  /// One that has stopped receiving refuses messages under later agents too. Only a new process in
+  /// its seat receives again.
+  void set_receiving(Endpoint& endpoint, bool receiving);
   /// At each tick. True if the endpoint has just resumed.
   bool watch(Endpoint& endpoint, const Silence& silence);
   /// Another machine has given it up. Unless a new life has begun already, one must, since that is

@@ -251,5 +251,35 @@ TEST(Ledger, AnAddressMayBeTheFirstNewsOfANewAgent) {
   greet(world, client, resolved.report->peer, newcomer);
 }
 
+TEST(Ledger, AnEndpointThatHasStoppedReceivingRefusesMessagesWhileItIsAwaited) {
+  Simulated world({.machines = 1, .ranks_per_machine = 2, .attached = false});
+  Process& deaf = *world.agent(0).attach({0});
+  deaf.stop_receiving();
+  world.run_for(10ms);
+  replace(world, 0);
+  Process& newcomer = *replace(world, 0).attach({1});
+  EXPECT_EQ(world.outcome(newcomer.send(deaf.id(), {})), Cause::peer_left);
+}
+
+TEST(Ledger, ASurvivorThatHasStoppedReceivingBetweenTwoAgentsNeedsNoCommand) {
+  Simulated world({.machines = 2});
+  world.talk(world.rank(0), world.rank(1));
+  const Process& survivor = *replace(world, 1).attach({0}, true, false);
+  world.run_for(1s);
+  catch_up(world.rank(0));
+  EXPECT_EQ(world.outcome(world.rank(0).send(survivor.id(), {})), Cause::peer_left);
+}
+
+TEST(Ledger, ANewProcessInTheSeatOfOneThatHadStoppedReceivingReceives) {
+  Simulated world({.machines = 2});
+  world.talk(world.rank(0), world.rank(1));
+  world.rank(1).stop_receiving();
+  world.run_for(10ms);
+  Process& successor = *replace(world, 1).attach({0});
+  world.run_for(1s);
+  catch_up(world.rank(0));
+  world.talk(world.rank(0), successor);
+}
+
 }  // namespace
 }  // namespace orrery::sim

@@ -32,7 +32,7 @@ void Agent::inherit(std::vector<wire::LedgerLine> ledger) {
   engine_->inherit(ledger);
 }
 
-Process* Agent::attach(wire::Slot slot, bool survivor) {
+Process* Agent::attach(wire::Slot slot, bool survivor, bool receiving) {
   const core::SessionId session{static_cast<std::uint32_t>(sessions_.size())};
   Process& process =
       world_.processes.emplace_back(world_, *this, world_.processes.size(), survivor);
@@ -40,7 +40,8 @@ Process* Agent::attach(wire::Slot slot, bool survivor) {
   process.attaching({self_, slot});
   sessions_.push_back(&process);
   silences_.emplace_back(core::tick_interval);
-  const auto attached = engine_->attach(session, slot, survivor);
+  process.receiving = receiving;
+  const auto attached = engine_->attach(session, slot, survivor, {}, receiving);
   if (!attached) {
     sessions_.pop_back();
     silences_.pop_back();

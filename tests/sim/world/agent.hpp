@@ -33,7 +33,7 @@ class Agent final : core::Host, Station {
   std::vector<wire::LedgerLine>& ledger() { return ledger_; }
 
   /// Null if it is refused. The agent must be running.
-  Process* attach(wire::Slot slot, bool survivor = false);
+  Process* attach(wire::Slot slot, bool survivor = false, bool receiving = true);
   /// Runs `take`, which executes the record, when the agent gets to it, unless the process has been
   /// seen to end by then.
   void take_command(Process& process, ByteView record, Action take);
