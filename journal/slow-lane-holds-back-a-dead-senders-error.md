@@ -24,7 +24,7 @@ With 20% loss and no shaper, a stop once took 5.3 s. A leave in place of the sig
 **Found by.** A tester of the late fixes to the core.
 
 **Fix.** At the eviction age, a member that is known to have died or stopped is also evicted if any failed operation with it still waits for a slice or an answer. The lanes go with the connection.
-A member that has resumed by then is not evicted, so the operations that its stop has failed still wait for their slices.
+A member that has resumed by then is not evicted, which was [another bug](slow-lane-holds-back-the-error-for-a-peer-that-has-resumed.md).
 
 **Cost.** The connection to that machine is replaced, and its other transfers ask again for the slices that were under way. While a failure that old is listed, for 1.6 s, each tick looks through the operations with that machine.
 

@@ -1,4 +1,4 @@
-# A slow lane holds back the error for a peer that has resumed
+# A slow lane held back the error for a peer that had resumed
 
 **Promise.** docs/contract.md 4: "A lasting silence causes errors by 5 s".
 
@@ -11,12 +11,15 @@
 
 **How often.** 6 of 6 runs.
 
-**Not a regression.** It is what remains of [the late error for a dead or stopped peer](slow-lane-holds-back-a-dead-senders-error.md), whose page names this gap.
+**Not a regression.** It is what remains of [the late error for a dead or stopped peer](slow-lane-holds-back-a-dead-senders-error.md).
 
 **Cause.** A failed transfer waits for its slices on the lanes. `Detector::stop_waiting_for_answers` ends that wait at 4.4 s by an eviction, but passes over a member that is present again.
 
 **Found by.** A tester of the last fixes.
 
-**Fix.** None yet. The connection could be replaced without an eviction, as for the predecessors of a restarted rank.
+**Fix.** The return ends the wait. An agent that hears of it replaces the connection if a failed transfer with that peer still has a slice on a lane, in either direction.
+So does the rank's own agent when it sees the rank run again, as the errors of that rank were as late. Nobody is evicted, so nothing has to be fenced.
 
-**Test.** `tests/cases/slow-lane-holds-back-the-error-for-a-peer-that-has-resumed`, which is marked as open.
+**Cost.** In that case the other transfers between the two machines wait for a dial, and ask again for the slices that were under way.
+
+**Test.** `tests/cases/slow-lane-holds-back-the-error-for-a-peer-that-has-resumed`, and `SlowLaneAndShortStop` for both ends of messages, reads and writes.

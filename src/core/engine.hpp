@@ -237,8 +237,8 @@ class Engine final : LinkObserver {
   Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_, collector_};
   Server server_{environment_, links_,  endpoints_, pins_,  regions_,
                  outbox_,      outlet_, puller_,    inbox_, rota_};
-  Losses losses_{environment_, directory_, endpoints_, admission_,
-                 inbox_,       outbox_,    puller_,    ledger_};
+  Losses losses_{environment_, directory_, links_,  endpoints_, admission_,
+                 inbox_,       outbox_,    puller_, ledger_};
   Resolver resolver_{environment_, directory_, detector_, endpoints_, losses_};
   Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, puller_};
   Tenancy tenancy_{environment_,

@@ -198,6 +198,14 @@ void Outbox::collect_unfinished_aborts(const Machine& machine,
   }
 }
 
+bool Outbox::has_failed_loans_to(wire::PeerId peer) const {
+  return std::ranges::any_of(operations_with(peer), [&](PoolIndex index) {
+    const Outgoing& operation = operations_[index];
+    return operation.loans > 0 &&
+           (operation.doom != Cause::none || operation.report.cause != Cause::none);
+  });
+}
+
 void Outbox::abort(Machine& machine, Cause cause) {
   if (machine.id.value >= routes_.size() || !routes_[machine.id.value]) return;
   Route& route = route_to(machine.id);

@@ -309,6 +309,16 @@ void Puller::collect_unfinished_aborts(const Machine& machine,
   }
 }
 
+bool Puller::has_failed_slices_from(wire::PeerId source) const {
+  const auto route = routes_.find(source.machine);
+  return route != routes_.end() &&
+         std::ranges::any_of(route->second.slices | std::views::values, [&](const Slice& slice) {
+           const Transfer& transfer = transfers_[slice.transfer];
+           return !slice.in_stream && transfer.failure != Cause::none &&
+                  transfer.pull.report.peer == source;
+         });
+}
+
 void Puller::end_writes(wire::PeerId origin, const Endpoint& target, Cause cause) {
   const std::vector<PoolIndex> writes = by_machine_.of(origin.machine, [&](PoolIndex index) {
     const Pull& pull = transfers_[index].pull;

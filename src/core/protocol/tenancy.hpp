@@ -91,6 +91,7 @@ class Tenancy {
   void note_untold(Endpoint& leaver, const Machine& machine) const;
   void keep_deadline(Endpoint& leaver);
   void end_remote_transfers(const Endpoint& leaver);
+  void close_lanes_of(const Endpoint& endpoint, std::set<wire::MachineId> machines);
   bool dismiss(Endpoint& endpoint);
 
   Environment& environment_;

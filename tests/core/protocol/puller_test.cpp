@@ -57,6 +57,51 @@ TEST(Lending, SlicesOnASlowLaneDoNotHoldBackTheErrorForALostPeer) {
   }
 }
 
+/// Such a peer is not evicted. The parameters are the kind of transfer, and whether its origin
+/// stops.
+class SlowLaneAndShortStop : public testing::TestWithParam<std::tuple<std::string, bool>> {
+ protected:
+  static constexpr std::uint64_t length = longest_payload;
+
+  std::vector<const Operation*> start_transfer(Region* region) {
+    const std::string& kind = std::get<0>(GetParam());
+    if (kind == "read" || kind == "write") {
+      const auto mode = kind == "read" ? wire::AccessMode::read : wire::AccessMode::write;
+      return {&origin.access(target.id(), region, {mode, 0, length})};
+    }
+    const Protocol protocol = kind == "pull" ? Protocol::pull : Protocol::pipeline;
+    return {&origin.send(target.id(), {.length = length, .protocol = protocol}),
+            &target.receive(origin.id(), {.length = length})};
+  }
+
+  Simulated world{{.network = {.latency = 2ms, .segment_bytes = 4 * kibibyte}}};
+  Process& origin = world.rank(0);
+  Process& target = world.rank(1);
+};
+
+TEST_P(SlowLaneAndShortStop, BothEndsGetTheirErrorsInTime) {
+  const Operation& exposing = target.expose(length);
+  ASSERT_EQ(world.outcome(exposing), Cause::none);
+  ASSERT_EQ(world.outcome(*start_transfer(exposing.region)[0]), Cause::none);
+  world.network.shape.bytes_per_microsecond = 1;
+  world.network.shape.socket_bytes = 4 * kibibyte;
+  const auto operations = start_transfer(exposing.region);
+  world.run_for(50ms);
+  Process& victim = std::get<1>(GetParam()) ? origin : target;
+  world.stop(victim);
+  world.run_for(3900ms);
+  world.resume(victim);
+  world.run_for(1100ms);
+  for (const Operation* operation : operations) {
+    EXPECT_EQ(world.outcome(*operation, 0s),
+              operation->owner == &victim ? Cause::self_stopped : Cause::peer_stopped);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Lending, SlowLaneAndShortStop,
+                         testing::Combine(testing::Values("pull", "pipeline", "read", "write"),
+                                          testing::Bool()));
+
 /// The receiver can't tell that it was paused, and hears nothing more, as the last piece lands.
 TEST(Lending, PagesReusedAfterTheSenderGaveUpAreNeverDelivered) {
   for (Duration moment = 7ms; moment < 10ms; moment += 50us) {
