@@ -6,10 +6,15 @@
 
 **Cause.** The agent learns from another machine how long its clock has stood still, but not when. So it adds both pauses to the rank's silence, though the first was over before the rank attached.
 
-**Why it is open.** Take a twin of that job, in which the rank attaches, is stopped at once, and the machine is then paused for 5 s with its clock. The agent sees the same events at the same readings of its clock, and hears the same
+**Why the check was wrong.** Take a twin of that job, in which the rank attaches, is stopped at once, and the machine is then paused for 5 s with its clock. The agent sees the same events at the same readings of its clock, and hears the same
 from the others. There, promise 4 demands the error within 0.5 s of waking. Leaving the missed time out of the rank's silence was tried: the seed then holds, and the twin's error is late.
 
-The contract lets cuts with less than 0.5 s between them count as one, and the simulation's checks apply that to a pause next to a stop. They accept this error after a single pause of 5 s. But they join
-pauses to a stop in one pass, earliest first, so they miss a pause that adjoins the stop only through a later one. They have been left so.
+So a check that demands both fails every system, and the contract has to decide. It promises no error for a pause "of up to 2 s", and lets silences with less than 0.5 s between them count as one.
+Here the rank's machine was paused for 5 s, with a gap of 9 us, and the stop followed at once. That is a lasting silence, so the error is allowed, and the twin's is demanded.
+The simulation's check accepted the same error after a single pause of 5 s. But it joined pauses to a stop in one pass, earliest first, and so missed a pause that adjoins the stop only through a later one.
 
-**Test.** The case, which is expected to fail. The twin is `Evictions.AStopJustBeforeTheClockStoodStillIsReportedSoonAfterWaking`.
+**Fix.** The check joins such a pause too, but only if it stopped the clock. In return it no longer joins a pause in which the clock ran, and which was over before the rank attached. The agent is unchanged.
+
+**Cost.** None. The rank is reported as back when it runs again.
+
+**Test.** The case, and `StopChecks` for the errors that the check must still refuse. The twin is `Evictions.AStopJustBeforeTheClockStoodStillIsReportedSoonAfterWaking`.

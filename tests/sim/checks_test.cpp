@@ -245,6 +245,35 @@ TEST_F(LeaveChecks, ALeaveThatNeverEndsIsLate) {
   EXPECT_THAT(world.verdict(), HasSubstr("1.00 s late"));
 }
 
+/// A rank attaches after a pause of 4 s. After `gap` come a pause of `second` and a stop of 0.6 s.
+std::string verdict_on_report_of_short_stop(bool clock_runs, Duration gap, Duration second) {
+  CheckedWorld world({.ranks_per_machine = 2, .attached = false});
+  Process& neighbour = *world.agent(0).attach({0});
+  world.agent(1).attach({0});
+  const auto pause_for = [&](Duration length) {
+    world.pause(0, clock_runs);
+    world.run_for(length);
+    world.wake(world.agent(0));
+  };
+  world.run_for(2s);
+  pause_for(4s);
+  Process& newcomer = *world.agent(0).attach({1});
+  world.run_for(gap);
+  if (second > 0s) pause_for(second);
+  world.stop(newcomer);
+  world.run_for(600ms);
+  world.failures.announced(
+      neighbour, {.change = PeerChange::lost, .cause = Cause::peer_stopped, .peer = newcomer.id()});
+  return world.timeline.violation();
+}
+
+TEST(StopChecks, APauseFromBeforeTheRankAttachedCountsOnlyIfItStoppedTheClockAndAdjoins) {
+  EXPECT_EQ(verdict_on_report_of_short_stop(false, 10us, 1s), "");
+  EXPECT_THAT(verdict_on_report_of_short_stop(false, 500ms, 1s), HasSubstr("falsely told"));
+  EXPECT_THAT(verdict_on_report_of_short_stop(true, 10us, 1s), HasSubstr("falsely told"));
+  EXPECT_THAT(verdict_on_report_of_short_stop(true, 10us, 0s), HasSubstr("falsely told"));
+}
+
 TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
   IdealLink link(1);
   const Instant start;

@@ -550,17 +550,24 @@ bool FailureCheck::is_a_lull(Site one, Site other, Instant start, Instant end) c
 }
 
 /// A rank doesn't run while its machine is paused, so a pause that adjoins a stop is part of it.
+/// So is one that leads up to it through other pauses, but only if it stopped the clock, as nothing
+/// can then tell which came first. One that was seen to end before the rank attached never is.
 bool FailureCheck::was_stopped_for_long(const Process& process) {
   std::vector stops = process.stops;
   if (process.state == State::stopped) stops.emplace_back(process.changed_at, world_.now());
   return std::ranges::any_of(stops, [&](std::pair<Instant, Instant> stop) {
-    auto& [start, end] = stop;
+    const auto join = [&](const Agent::Pause& pause) {
+      if (pause.start >= stop.second + least_gap || pause.end <= stop.first - least_gap) return;
+      stop = {std::min(stop.first, pause.start),
+              std::max(stop.second, std::min(pause.end, world_.now()))};
+    };
     for (const Agent::Pause& pause : process.agent().pauses()) {
-      if (pause.start >= end + least_gap || pause.end <= start - least_gap) continue;
-      start = std::min(start, pause.start);
-      end = std::max(end, std::min(pause.end, world_.now()));
+      if (!pause.clock_runs || pause.end > process.attached_at) join(pause);
     }
-    return end - start > harmless_silence;
+    for (const Agent::Pause& pause : process.agent().pauses() | std::views::reverse) {
+      if (!pause.clock_runs) join(pause);
+    }
+    return stop.second - stop.first > harmless_silence;
   });
 }
 
