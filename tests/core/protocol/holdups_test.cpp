@@ -492,5 +492,54 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(Store{{AccessMode::fetch_add}, 1}, Store{{AccessMode::write}},
                     Store{{AccessMode::write, 0, mebibyte}, 1, Agent::Slow::lane}));
 
+/// A write whose lane is stuck, before the target's agent has found that out.
+class UnnoticedStuckStore : public testing::TestWithParam<std::size_t> {
+ protected:
+  UnnoticedStuckStore() {
+    world.meets = {late_errors_in_holdups, late_transfers_in_holdups};
+    const Operation& exposing = target.expose(256 * kibibyte);
+    EXPECT_EQ(world.outcome(exposing), Cause::none);
+    world.talk(origin, target);
+    target.agent().hold_up(target, 2s, 0, Agent::Slow::unnoticed_lane);
+    store = &origin.access(target.id(), exposing.region, {AccessMode::write, 0, 256 * kibibyte});
+    EXPECT_TRUE(world.run_until([&] { return target.stuck_at.has_value(); }, 1s));
+  }
+
+  void expect_only_after_the_store(const Operation& operation, Cause cause) {
+    world.run_for(1s);
+    EXPECT_FALSE(operation.done());
+    EXPECT_EQ(world.outcome(operation), cause);
+  }
+
+  Simulated world{{.machines = 2, .ranks_per_machine = 2}};
+  Process& target = world.rank(0);
+  Process& origin = world.rank(GetParam());
+  const Operation* store = nullptr;
+};
+
+TEST_P(UnnoticedStuckStore, LandsBeforeASendFailsForItsOriginsLeave) {
+  origin.stop_receiving();
+  origin.leave();
+  expect_only_after_the_store(target.send(origin.id(), {}), Cause::peer_left);
+}
+
+TEST_P(UnnoticedStuckStore, LandsBeforeItsOriginsAddressIsRefused) {
+  world.kill(origin);
+  world.run_for(5ms);
+  ASSERT_NE(origin.agent().attach(origin.id().slot), nullptr);
+  world.run_for(5ms);
+  expect_only_after_the_store(target.resolve(origin), Cause::peer_died);
+}
+
+TEST_P(UnnoticedStuckStore, SucceedsIfItsOriginHasOnlyStoppedReceiving) {
+  origin.stop_receiving();
+  const Operation& receive = target.receive(origin.id(), {.tag = {1}});
+  EXPECT_EQ(world.outcome(target.send(origin.id(), {})), Cause::peer_left);
+  EXPECT_EQ(world.outcome(*store), Cause::none);
+  EXPECT_FALSE(receive.done());
+}
+
+INSTANTIATE_TEST_SUITE_P(Holdups, UnnoticedStuckStore, testing::Values(1, 2));
+
 }  // namespace
 }  // namespace orrery::sim

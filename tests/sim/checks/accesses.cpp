@@ -64,16 +64,23 @@ void AccessCheck::announced(Process& process, const wire::PeerReport& report) {
   if (report.change != PeerChange::resumed) news_[{&process, report.peer}] = world_.moment().step;
 }
 
+void AccessCheck::note_news(const Operation& operation) {
+  const Cause cause = operation.report->cause;
+  if (cause < Cause::peer_left || cause > Cause::self_stopped || cause == Cause::peer_returned)
+    return;
+  const Step now = world_.moment().step;
+  if (operation.kind == Operation::Kind::resolve) {
+    // An address is of one incarnation, whose end says nothing of its successors.
+    refuted_[{operation.owner, &world_.processes[operation.operand]}] = now;
+  } else if (operation.kind == Operation::Kind::send && cause == Cause::peer_left) {
+    refusals_[{operation.owner, operation.report->peer}].emplace_back(operation.posted.step, now);
+  } else {
+    news_[{operation.owner, operation.report->peer}] = now;
+  }
+}
+
 void AccessCheck::completed(Operation& operation) {
-  // An address may be that of an earlier incarnation, whose end says nothing of the present one.
-  const Cause cause =
-      operation.kind == Operation::Kind::resolve ? Cause::none : operation.report->cause;
-  // A peer that has stopped receiving refuses sends as one that has left, though it may still
-  // write.
-  const bool is_refusal = operation.kind == Operation::Kind::send && cause == Cause::peer_left;
-  if (cause >= Cause::peer_left && cause <= Cause::self_stopped && cause != Cause::peer_returned &&
-      !is_refusal)
-    news_[{operation.owner, operation.report->peer}] = world_.moment().step;
+  note_news(operation);
   if (operation.kind != Operation::Kind::access) return;
   auto& effects = effects_[operation.region];
   const auto effect = effects.find(operation.number);
@@ -180,14 +187,29 @@ void AccessCheck::check_late_store(const Operation& operation) {
   const Process& target = *operation.region->owner;
   const Process& origin = *operation.owner;
   if (!target.late_copy_began) return;
+  world_.timeline.require(
+      !has_heard_of_end(target, origin, target.late_copy_began->step),
+      "promise 3: {} was stuck, and took effect after the news of its origin's end", operation);
+}
+
+bool AccessCheck::has_heard_of_end(const Process& target, const Process& origin, Step since) {
+  const auto is_about_origin = [&](const std::pair<const Process*, wire::PeerId>& told) {
+    return told.first == &target && told.second.slot == origin.id().slot &&
+           &world_.agent_named(target.agent(), told.second) == &origin.agent();
+  };
+  // A peer that has only stopped receiving refuses sends as one that has left, and may still write.
+  const Step left = origin.leave_operation != nullptr ? origin.leave_operation->posted.step : 0;
+  const auto follows_leave = [&](const std::pair<Step, Step>& send) {
+    return left != 0 && send.first > left && send.second > since;
+  };
   for (const auto& [told, step] : news_) {
-    if (told.first != &target || step <= target.late_copy_began->step) continue;
-    const wire::PeerId peer = told.second;
-    world_.timeline.require(
-        peer.slot != origin.id().slot ||
-            &world_.agent_named(target.agent(), peer) != &origin.agent(),
-        "promise 3: {} was stuck, and took effect after the news of its origin's end", operation);
+    if (step > since && is_about_origin(told)) return true;
   }
+  for (const auto& [told, sends] : refusals_) {
+    if (is_about_origin(told) && std::ranges::any_of(sends, follows_leave)) return true;
+  }
+  const auto refuted = refuted_.find({&target, &origin});
+  return refuted != refuted_.end() && refuted->second > since;
 }
 
 void AccessCheck::check_success(const Effect& effect) {

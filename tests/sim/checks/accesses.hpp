@@ -35,7 +35,9 @@ class AccessCheck final : public Observer {
   /// Whether each byte is one that its place held while the operation was under way.
   static bool is_current(const Effect& effect, ByteView bytes);
   void check_applicable(const Effect& effect, wire::Extent range);
+  void note_news(const Operation& operation);
   void check_late_store(const Operation& operation);
+  bool has_heard_of_end(const Process& target, const Process& origin, Step since);
   void check_success(const Effect& effect);
   void check_refusal(const Operation& operation);
 
@@ -43,6 +45,10 @@ class AccessCheck final : public Observer {
   std::unordered_map<const Region*, std::map<std::uint64_t, Effect>> effects_;
   /// The step at which each process was last told of a peer's absence, or of its successor.
   std::map<std::pair<const Process*, wire::PeerId>, std::uint64_t> news_;
+  /// The same for the failure to resolve another's address.
+  std::map<std::pair<const Process*, const Process*>, Step> refuted_;
+  /// The steps at which each send began and ended that has failed with `peer_left`.
+  std::map<std::pair<const Process*, wire::PeerId>, std::vector<std::pair<Step, Step>>> refusals_;
 };
 
 }  // namespace orrery::sim
