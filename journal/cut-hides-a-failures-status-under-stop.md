@@ -1,13 +1,17 @@
-# Under `stop`, a cut hides the status of a failure
+# Under `stop`, a cut hid the status of a failure
 
 **How it showed.** Machine 0 was cut off for 8.5 s, and meanwhile a rank of machine 1 failed with 3. That launcher exited with 3. The other two exited with 1, and said that machine 1 was gone.
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** Two promises conflict. Under `stop` a launcher ends at once after a failure, also if another machine has fallen silent, and it leaves no process behind. And all launchers give the same status. When the cut heals, nobody who knows of the failure is left. The kernel may still deliver the last words of a launcher that has exited, unless machine 0 speaks first and gets a reset.
+**Cause.** Under `stop` a launcher gave the hub 4 s to answer, and the hub gave the machines 3 s. When the cut healed, nobody who knew of the failure was left.
 
-**Fix.** None keeps both. Until a cut heals, a launcher can't tell it from a dead machine 0. It could wait 15 s to be heard, [as under the other policies](short-cut-at-the-end-fails-a-finished-machine.md), but then every job whose machine 0 dies would end that late. The agents could tell the machines on the failure's side of the cut, but not those beyond it.
+**Fix.** A launcher waits for the verdict until its link ends, [as it does for its last words under the other policies](short-cut-at-the-end-fails-a-finished-machine.md).
+The hub waits likewise for a silent machine, which may have had the first failure, and then for its verdict to be heard.
 
-**Cost.** Every launcher still ends, with a status other than 0, and the one whose rank has failed names it.
+**Cost.** Until a cut heals, a launcher can't tell it from a dead machine. So if a rank fails while a machine is silent, the launchers name the failure and exit only when that machine is heard,
+or has been silent for 15 s. That includes ranks that fail on the error for a machine without power, whose launchers used to exit after about 8 to 11 s. The ranks end as early as before, and a signal ends the wait.
+No way keeps both the early exit and the status: a launcher may leave no process behind, and the kernel drops the last words of one that has exited as soon as the other side speaks.
+A fault may cost time, but not a right answer.
 
-**Test.** `tests/cases/cut-hides-a-failures-status-under-stop`.
+**Test.** `tests/cases/cut-hides-a-failures-status-under-stop`, and `tests/cases/cut-hides-the-first-failure-under-stop`.

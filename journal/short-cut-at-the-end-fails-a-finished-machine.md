@@ -6,7 +6,7 @@
 
 **Cause.** A launcher that knew the outcome waited only 3.5 s for its last words to arrive, though a link may be silent for 15 s.
 
-**Fix.** Both ends of a link wait until their last words are acknowledged, or the link has ended. The short wait remains after a signal, and after a failure under `stop`, where launchers are to end at once. A machine that is cut off then ends with 1, if it has not heard of the failure.
+**Fix.** Both ends of a link wait until their last words are acknowledged, or the link has ended. The short wait remains after a signal. It did after a failure under `stop` too, which was [another bug](cut-hides-a-failures-status-under-stop.md).
 
 **Cost.** A launcher exits up to 11.5 s later if a machine is silent at the job's end.
 

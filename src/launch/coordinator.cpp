@@ -111,7 +111,7 @@ void Coordinator::close_hub() {
   await_hub(Link::patience_after_reset, [this] { return !hub_->has_local_links(); });
   hub_->say_goodbye(status() == 0);
   // The job is over, so a signal has nothing else to end than this wait.
-  await_hub(patience_for_last_words(plan_, status(), interrupted_),
+  await_hub(patience_for_last_words(interrupted_),
             [this, before = interrupted_] { return hub_->flushed() || interrupted_ != before; });
 }
 
@@ -149,8 +149,9 @@ void Coordinator::on_stop() {
   // One that is frozen could not end its ranks.
   signal_machines(SIGCONT);
   clock_->resume();
-  const bool agents_carry_it = plan_.options.on_failure != FailurePolicy::stop;
-  const Duration passing_on = agents_carry_it ? Machine::longest_passing_on : 0s;
+  // Either the agents or the hub may have to wait for a machine that is cut off.
+  const bool may_wait = plan_.options.on_failure != FailurePolicy::stop || !plan_.on_one_host();
+  const Duration passing_on = may_wait ? Machine::longest_passing_on : 0s;
   clock_->after(plan_.grace() + machine_slack + passing_on, [this] {
     for (const auto& [process, machine] : machines_) {
       if (!hub_->has_said_goodbye(machine)) ::kill(process, SIGKILL);

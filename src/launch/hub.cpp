@@ -12,6 +12,8 @@ namespace {
 
 /// A machine that is told to stop says within `exit_patience` what its ranks have done.
 constexpr Duration blame_patience = exit_patience + 1s;
+/// A sound link may look silent for one pulse.
+constexpr Duration notable_silence = 2 * Link::pulse_interval;
 
 }  // namespace
 
@@ -152,7 +154,7 @@ void Hub::stop(const Failure& failure) {
   owner_.on_stop();
   broadcast(Message::of(Message::Kind::stop, {first_failure_->status, failure.reason}));
   if (before == State::meeting) return blame();
-  loop_.after(blame_patience, [this] { blame(); });
+  loop_.after(blame_patience, [this] { blame_unless_cut(); });
   give_verdict_if_all_have_finished();
 }
 
@@ -166,6 +168,18 @@ void Hub::give_verdict_if_all_have_finished() {
   const bool all_well = std::ranges::all_of(
       seats_, [](const Member* seat) { return seat->finished && !seat->replaced; });
   broadcast({all_well ? Message::Kind::verdict : Message::Kind::undecided});
+}
+
+/// A machine that is cut off may have had the first failure. Under `stop` no agent tells of that,
+/// so it is waited for until it has been heard, or its link has ended.
+void Hub::blame_unless_cut() {
+  const auto is_cut_off = [](const Member* seat) {
+    return !seat->local && !seat->finished && !seat->gone &&
+           seat->link->silence() >= notable_silence;
+  };
+  if (plan_.options.on_failure != FailurePolicy::stop || std::ranges::none_of(seats_, is_cut_off))
+    return blame();
+  loop_.after(blame_patience, [this] { blame_unless_cut(); });
 }
 
 void Hub::blame() {

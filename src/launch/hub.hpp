@@ -70,6 +70,7 @@ class Hub {
   void note(const Failure& failure);
   void stop(const Failure& failure);
   void give_verdict_if_all_have_finished();
+  void blame_unless_cut();
   void blame();
 
   void add_to_fence(Member& member, std::vector<std::byte> part);

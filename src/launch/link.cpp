@@ -75,8 +75,7 @@ Frame encode(const Message& message) {
   return frame;
 }
 
-Duration patience_for_last_words(const JobPlan& plan, int status, bool in_a_hurry) {
-  in_a_hurry |= status != 0 && plan.options.on_failure == FailurePolicy::stop;
+Duration patience_for_last_words(bool in_a_hurry) {
   return in_a_hurry ? Link::patience_after_reset : Link::silence_limit;
 }
 

@@ -126,8 +126,8 @@ class Link {
   std::uint64_t arriving_ = 0;  ///< The number of the next message to come.
 };
 
-/// How long a launcher that ends with `status` waits for its last words to be heard. That is for as
-/// long as a link may be silent, except under `stop`, where a failure ends a launcher at once.
-Duration patience_for_last_words(const JobPlan& plan, int status, bool in_a_hurry);
+/// How long a launcher waits for its last words to be heard. Unless it is in a hurry, that is for
+/// as long as a link may be silent.
+Duration patience_for_last_words(bool in_a_hurry);
 
 }  // namespace orrery::launch

@@ -98,7 +98,8 @@ void Machine::stop_for(const Failure& failure) {
   printer_.queue({}, [printed](int /*error*/) { printed(); });
   loop_.after(exit_patience, printed);
   clock_.after(verdict_patience, [this] {
-    verdict_.give_up_hub();
+    // Under `stop` only the hub can tell the status, so it is waited for until its link ends.
+    if (!stops_at_failure()) verdict_.give_up_hub();
     review_passing_stop_on(verdict_patience);
   });
 }

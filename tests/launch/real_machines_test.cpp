@@ -410,6 +410,30 @@ TEST_F(RealMachines, AKilledLauncherStopsTheOthers) {
   }
 }
 
+TEST_F(RealMachines, TheOrderToStopGivesTheStatusIfTheHubDiesBeforeItsVerdict) {
+  const Words sleeper = shell("trap 'echo told; exit' TERM; echo ready; sleep 600 & wait");
+  for (const std::string policy : {"stop", "restart --restarts-per-minute 1"}) {
+    launchers_.clear();
+    std::filesystem::remove(scratch_ / "go");
+    Command& first = meet(0, 3, "--on-failure " + policy, after_go("exit 42"));
+    Command& told = meet(1, 3, "--on-failure " + policy, sleeper);
+    Command& frozen = meet(2, 3, "--on-failure " + policy, sleeper);
+    for (Command& launcher : launchers_) launcher.await("ready");
+    // The hub waits for this machine's word.
+    const pid_t machine = frozen.family("orrery-machine").at(0);
+    ::kill(machine, SIGSTOP);
+    std::ofstream{scratch_ / "go"};
+    told.await("told");
+    ::kill(first.process(), SIGKILL);
+    ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
+    ::kill(machine, SIGCONT);
+    for (Command* launcher : {&told, &frozen}) {
+      EXPECT_EQ(launcher->wait(), 42) << policy << launcher->errors();
+      EXPECT_THAT(launcher->errors(), HasSubstr("status 42"));
+    }
+  }
+}
+
 TEST_F(RealMachines, TheMeetingPointsMachineRejoinsThroughAnyAgent) {
   const Words program{NATIVE_RANKS, "successor", "0"};
   Command& first = meet(0, 3, "--on-failure continue", program);

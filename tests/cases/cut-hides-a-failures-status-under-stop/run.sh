@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Bug: Under `stop`, a rank of machine 1 fails with 3 while all that it sends is dropped for 13.5 s. Its launcher exits with 3, and machine 0's with 1: "machine 1 is gone".
 # Promise: docs/running.md: "The launchers of real machines all give the whole job's status". (R25)
-# Cause: Under `stop` a launcher is also to end at once after a failure (R6), so it waits only about 4 s to be heard. With CONTROL=1 there is no cut.
+# Cause: Under `stop` a launcher waited only about 4 s to be heard. With CONTROL=1 there is no cut.
 . "$(dirname "$0")/../lib.sh"
 hosts 2
 for m in 0 1; do
