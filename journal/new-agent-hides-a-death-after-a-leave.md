@@ -8,7 +8,7 @@ The other side got no event at all, and its wildcard still waited 12 s later. If
 **Cause.** A death was inferred from the starts that a roster skips. A new agent numbers a slot's starts from 0 again, and inherited only its last state.
 
 **Fix.** The ledger keeps each slot's last death, and a new agent's rosters have an obituary for it. A machine reports that death if the leaver that it knows of started earlier.
-A machine that rejoins under a new launcher has no ledger, and so no obituaries.
+A machine that rejoins under a new launcher has no ledger, and so [no obituaries](three-leads-about-news-of-peers.md#a-machine-that-rejoins-has-no-obituaries).
 
 **Cost.** A new frame, 25 bytes of each ledger line that were unused, and 16 bytes for each peer that an agent knows.
 

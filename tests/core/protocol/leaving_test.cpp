@@ -386,6 +386,32 @@ TEST_F(HiddenSuccessors, OneThatDiedUnderAnAgentThatWasNeverMetIsMourned) {
   EXPECT_TRUE(wildcard.ended_with(Cause::peer_died));
 }
 
+/// Nothing that outlives the machine knows of the death, so both cases must look the same.
+TEST(Rejoin, FollowsALeaveWithoutALossWhetherOrNotASuccessorHasDiedUnheard) {
+  for (const bool successor_dies : {false, true}) {
+    Simulated world({.machines = 2});
+    Process& listener = world.rank(0);
+    Process& leaver = world.rank(1);
+    ASSERT_EQ(world.outcome(leaver.send(listener.id(), {})), Cause::none);
+    ASSERT_EQ(world.outcome(leaver.leave()), Cause::none);
+    const Operation& wildcard = listener.receive(wire::any_peer, {.tag = {1}});
+    Outage& cut = world.cut({1});
+    if (successor_dies) world.kill(*world.restart_leaver(leaver));
+    world.run_for(5s);
+    world.crash(1, false);
+    world.heal(cut);
+    world.rejoin(1, 0);
+    world.run_for(6s);
+    ASSERT_EQ(listener.reports.size(), 1U);
+    EXPECT_EQ(listener.reports[0].change, PeerChange::restarted);
+    EXPECT_EQ(listener.reports[0].cause, Cause::peer_left);
+    catch_up(listener);
+    EXPECT_EQ(world.outcome(listener.receive(leaver.id(), {})), Cause::none);
+    world.rank(1).send(listener.id(), {.tag = {1}});
+    EXPECT_EQ(world.outcome(wildcard), Cause::none);
+  }
+}
+
 TEST(NewAgent, DoesNotRepeatADeathFromBeforeALeave) {
   Simulated world({.machines = 2});
   world.talk(world.rank(1), world.rank(0));
