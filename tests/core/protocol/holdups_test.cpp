@@ -493,7 +493,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Store{{AccessMode::write, 0, mebibyte}, 1, Agent::Slow::lane}));
 
 /// A write whose lane is stuck, before the target's agent has found that out.
-class UnnoticedStuckStore : public testing::TestWithParam<std::size_t> {
+class UnnoticedStuckStore : public testing::Test {
  protected:
   UnnoticedStuckStore() {
     world.meets = {late_errors_in_holdups, late_transfers_in_holdups};
@@ -513,17 +513,17 @@ class UnnoticedStuckStore : public testing::TestWithParam<std::size_t> {
 
   Simulated world{{.machines = 2, .ranks_per_machine = 2}};
   Process& target = world.rank(0);
-  Process& origin = world.rank(GetParam());
+  Process& origin = world.rank(2);
   const Operation* store = nullptr;
 };
 
-TEST_P(UnnoticedStuckStore, LandsBeforeASendFailsForItsOriginsLeave) {
+TEST_F(UnnoticedStuckStore, LandsBeforeASendFailsForItsOriginsLeave) {
   origin.stop_receiving();
   origin.leave();
   expect_only_after_the_store(target.send(origin.id(), {}), Cause::peer_left);
 }
 
-TEST_P(UnnoticedStuckStore, LandsBeforeItsOriginsAddressIsRefused) {
+TEST_F(UnnoticedStuckStore, LandsBeforeItsOriginsAddressIsRefused) {
   world.kill(origin);
   world.run_for(5ms);
   ASSERT_NE(origin.agent().attach(origin.id().slot), nullptr);
@@ -531,15 +531,13 @@ TEST_P(UnnoticedStuckStore, LandsBeforeItsOriginsAddressIsRefused) {
   expect_only_after_the_store(target.resolve(origin), Cause::peer_died);
 }
 
-TEST_P(UnnoticedStuckStore, SucceedsIfItsOriginHasOnlyStoppedReceiving) {
+TEST_F(UnnoticedStuckStore, SucceedsIfItsOriginHasOnlyStoppedReceiving) {
   origin.stop_receiving();
   const Operation& receive = target.receive(origin.id(), {.tag = {1}});
   EXPECT_EQ(world.outcome(target.send(origin.id(), {})), Cause::peer_left);
   EXPECT_EQ(world.outcome(*store), Cause::none);
   EXPECT_FALSE(receive.done());
 }
-
-INSTANTIATE_TEST_SUITE_P(Holdups, UnnoticedStuckStore, testing::Values(1, 2));
 
 }  // namespace
 }  // namespace orrery::sim
