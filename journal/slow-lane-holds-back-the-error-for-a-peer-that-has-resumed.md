@@ -17,8 +17,10 @@
 
 **Found by.** A tester of the last fixes.
 
-**Fix.** The return ends the wait. An agent that hears of it replaces the connection if a failed transfer with that peer still has a slice on a lane, in either direction.
-So does the rank's own agent when it sees the rank run again, as the errors of that rank were as late. Nobody is evicted, so nothing has to be fenced.
+**Fix.** From 4 s after a stopped rank's last sign of life, an agent replaces a connection if a transfer that a stop has failed still has a slice on its lanes, in either direction.
+The rank's own agent does so too, as the errors of that rank were as late. Nobody is evicted, so nothing has to be fenced.
+
+Replacing it at the rank's return was tried first. But a stop and its end can be heard of together, when the slices are about to land anyway, and the dial then made others' transfers late (seed 13004666 of `--stops`).
 
 **Cost.** In that case the other transfers between the two machines wait for a dial, and ask again for the slices that were under way.
 

@@ -190,6 +190,10 @@ std::set<wire::Slot> Engine::members_with_unfinished_aborts(const Machine& machi
   return members;
 }
 
+bool Engine::lanes_outlast_a_stop(const Machine& machine) const {
+  return puller_.has_slices_after_stop(machine) || outbox_.has_loans_after_stop(machine);
+}
+
 void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
   for (const Machine* machine : machines) {
     server_.interrupt(machine->id);

@@ -211,6 +211,7 @@ class Engine final : LinkObserver {
   }
   void predecessors_forsaken(wire::PeerId member) override { losses_.forsake_predecessors(member); }
   void link_interrupted(Machine& machine) override;
+  [[nodiscard]] bool lanes_outlast_a_stop(const Machine& machine) const override;
   void links_lost(std::span<Machine* const> machines, Cause cause) override;
   void link_needs_challenge(Machine& machine) override { detector_.challenge(machine); }
   [[nodiscard]] std::set<wire::Slot> members_with_unfinished_aborts(
@@ -237,8 +238,8 @@ class Engine final : LinkObserver {
   Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_, collector_};
   Server server_{environment_, links_,  endpoints_, pins_,  regions_,
                  outbox_,      outlet_, puller_,    inbox_, rota_};
-  Losses losses_{environment_, directory_, links_,  endpoints_, admission_,
-                 inbox_,       outbox_,    puller_, ledger_};
+  Losses losses_{environment_, directory_, endpoints_, admission_,
+                 inbox_,       outbox_,    puller_,    ledger_};
   Resolver resolver_{environment_, directory_, detector_, endpoints_, losses_};
   Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, puller_};
   Tenancy tenancy_{environment_,

@@ -44,6 +44,10 @@ constexpr Cause cause_of(wire::MemberState state) {
   }
 }
 
+constexpr bool is_stop(Cause cause) {
+  return cause == Cause::peer_stopped || cause == Cause::self_stopped;
+}
+
 /// What to tell the other party of a transfer that failed here.
 constexpr Cause as_seen_by_peer(Cause cause) {
   if (cause == Cause::closed) return Cause::peer_left;

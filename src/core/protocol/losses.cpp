@@ -41,11 +41,10 @@ void sort_into_send_order(std::vector<Kept>& messages) {
 
 }  // namespace
 
-Losses::Losses(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+Losses::Losses(Environment& environment, Directory& directory, Endpoints& endpoints,
                Admission& admission, Inbox& inbox, Outbox& outbox, Puller& puller, Ledger& ledger)
     : environment_(environment),
       directory_(directory),
-      links_(links),
       endpoints_(endpoints),
       admission_(admission),
       inbox_(inbox),
@@ -139,7 +138,6 @@ void Losses::update(Machine& machine, wire::Slot slot, Member now) {
                         (member.lost == Cause::peer_stopped || member.lost == Cause::peer_died);
   const bool lost_anew = member.lost == Cause::none || succeeded || forsaken;
   if (lost_anew && (away || succeeded || now.life != member.life)) lose(peer, cause);
-  const bool returns = member.lost != Cause::none && !away;
   const bool follows_death = succeeded || member.follows_death;
   member = now;
   member.vouched = true;
@@ -147,7 +145,6 @@ void Losses::update(Machine& machine, wire::Slot slot, Member now) {
   member.lost = away ? cause : Cause::none;
 
   if (now.state == MemberState::present) puller_.fence_writes(peer);
-  if (returns) end_failed_transfers(peer);
   if (now.state == MemberState::left) {
     // A roster can tell of thousands that nothing here has ever had to do with.
     if (was_known) {
@@ -166,15 +163,6 @@ void Losses::update(Machine& machine, wire::Slot slot, Member now) {
     }
     if (now.state == MemberState::left) inbox_.fail_receives_after_leave(endpoint, peer);
   });
-}
-
-/// For a peer that is back, so that no eviction will end the wait for slices on a slow lane. They
-/// go with the connection, which costs other transfers only time.
-void Losses::end_failed_transfers(wire::PeerId peer) {
-  Machine& machine = directory_[peer.machine];
-  if (directory_.is_self(machine) || machine.link.connection != ConnectionState::up) return;
-  if (puller_.has_failed_slices_from(peer) || outbox_.has_failed_loans_to(peer))
-    links_.reconnect(machine);
 }
 
 /// No new incarnation has come of it, so nobody must be told of a restart.

@@ -21,8 +21,8 @@ namespace orrery::core {
 
 class Losses {
  public:
-  Losses(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-         Admission& admission, Inbox& inbox, Outbox& outbox, Puller& puller, Ledger& ledger);
+  Losses(Environment& environment, Directory& directory, Endpoints& endpoints, Admission& admission,
+         Inbox& inbox, Outbox& outbox, Puller& puller, Ledger& ledger);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
@@ -81,7 +81,6 @@ class Losses {
   void move_in(Machine& machine, wire::PeerId foretold);
   void drop_all_set_aside(Endpoint& endpoint, Estrangement& estrangement, Cause cause);
   void update(Machine& machine, wire::Slot slot, Member now);
-  void end_failed_transfers(wire::PeerId peer);
   Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
   bool awaits_word_of(wire::PeerId peer);
   void expect_successor(wire::PeerId peer, bool due);
@@ -103,7 +102,6 @@ class Losses {
 
   Environment& environment_;
   Directory& directory_;
-  Links& links_;
   Endpoints& endpoints_;
   Admission& admission_;
   Inbox& inbox_;

@@ -107,8 +107,8 @@ class Outbox {
   void collect_borrowers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// Adds the members with which an operation has failed, but waits for an answer or a lane.
   void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
-  /// Whether an operation with the peer has failed, but a lane has yet to read its buffer.
-  [[nodiscard]] bool has_failed_loans_to(wire::PeerId peer) const;
+  /// Whether an operation has failed for a stop, but a lane has yet to read its buffer.
+  [[nodiscard]] bool has_loans_after_stop(const Machine& machine) const;
   /// No answer will come for anything sent to this machine.
   void abort(Machine& machine, Cause cause);
 

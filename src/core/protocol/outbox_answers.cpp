@@ -198,11 +198,10 @@ void Outbox::collect_unfinished_aborts(const Machine& machine,
   }
 }
 
-bool Outbox::has_failed_loans_to(wire::PeerId peer) const {
-  return std::ranges::any_of(operations_with(peer), [&](PoolIndex index) {
+bool Outbox::has_loans_after_stop(const Machine& machine) const {
+  return std::ranges::any_of(by_machine_.of(machine.id), [&](PoolIndex index) {
     const Outgoing& operation = operations_[index];
-    return operation.loans > 0 &&
-           (operation.doom != Cause::none || operation.report.cause != Cause::none);
+    return operation.loans > 0 && (is_stop(operation.doom) || is_stop(operation.report.cause));
   });
 }
 

@@ -309,13 +309,11 @@ void Puller::collect_unfinished_aborts(const Machine& machine,
   }
 }
 
-bool Puller::has_failed_slices_from(wire::PeerId source) const {
-  const auto route = routes_.find(source.machine);
+bool Puller::has_slices_after_stop(const Machine& machine) const {
+  const auto route = routes_.find(machine.id);
   return route != routes_.end() &&
          std::ranges::any_of(route->second.slices | std::views::values, [&](const Slice& slice) {
-           const Transfer& transfer = transfers_[slice.transfer];
-           return !slice.in_stream && transfer.failure != Cause::none &&
-                  transfer.pull.report.peer == source;
+           return !slice.in_stream && is_stop(transfers_[slice.transfer].failure);
          });
 }
 

@@ -75,8 +75,8 @@ class Puller {
   void collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// Adds the members with which a transfer has failed, but has slices outstanding.
   void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
-  /// Whether a transfer from there has failed, but has a slice on a lane.
-  [[nodiscard]] bool has_failed_slices_from(wire::PeerId source) const;
+  /// Whether a transfer has failed for a stop, but has a slice on one of the machine's lanes.
+  [[nodiscard]] bool has_slices_after_stop(const Machine& machine) const;
   /// Comes before the target is told that the origin is lost or has left. From then on, none of
   /// these writes stores anything, unless the target is held up and has it as a late origin.
   void end_writes(wire::PeerId origin, const Endpoint& target, Cause cause);

@@ -156,8 +156,6 @@ bool Tenancy::watch(Endpoint& endpoint, const Silence& silence) {
     if (!liveness.runs(environment_.now)) return false;
     // The writes that have failed for this stop must have landed, or be sure not to.
     holders_.puller.fence_writes(endpoint.id);
-    // The errors of its other transfers must not wait for a slow lane.
-    close_lanes_of(endpoint, {});
     if (!endpoint.late_writers.empty()) return false;
     liveness.begin_new_life();
     change(seat, MemberState::present);
@@ -188,6 +186,10 @@ void Tenancy::tick(Duration gap) {
     return environment_.now - entry.silent_since >= failure_lifetime;
   };
   if (std::erase_if(recent_failures_, expired) > 0) liveness_changed_ = true;
+  if (!recent_failures_.empty()) {
+    for (Machine* machine : directory_.met())
+      links_.replace_lanes_after_stop(*machine, recent_failures_);
+  }
   for (const auto& endpoint : departing_) keep_deadline(*endpoint);
 }
 
@@ -418,22 +420,17 @@ void Tenancy::keep_deadline(Endpoint& leaver) {
   }
 }
 
-/// Ends the leaver's aborted operations without the answers that they wait for.
+/// Ends the leaver's aborted operations without the answers that they wait for. A lane that may
+/// still touch its memory goes with its connection, which costs other endpoints only time.
 void Tenancy::end_remote_transfers(const Endpoint& leaver) {
   std::set<wire::MachineId> machines;
   holders_.outbox.collect_borrowers(leaver, machines);
-  close_lanes_of(leaver, std::move(machines));
-  holders_.outbox.forsake(leaver, Cause::closed);
-  holders_.puller.forsake(leaver, Cause::closed);
-}
-
-/// A lane that may still touch the endpoint's memory goes with its connection, and so do those to
-/// `machines`. That costs other endpoints only time.
-void Tenancy::close_lanes_of(const Endpoint& endpoint, std::set<wire::MachineId> machines) {
-  holders_.server.collect_readers(endpoint, machines);
-  holders_.puller.collect_sources(endpoint, machines);
+  holders_.server.collect_readers(leaver, machines);
+  holders_.puller.collect_sources(leaver, machines);
   machines.erase(directory_.self().id);
   for (const wire::MachineId machine : machines) links_.reconnect(directory_[machine]);
+  holders_.outbox.forsake(leaver, Cause::closed);
+  holders_.puller.forsake(leaver, Cause::closed);
 }
 
 bool Tenancy::dismiss(Endpoint& endpoint) {

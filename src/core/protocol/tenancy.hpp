@@ -91,7 +91,6 @@ class Tenancy {
   void note_untold(Endpoint& leaver, const Machine& machine) const;
   void keep_deadline(Endpoint& leaver);
   void end_remote_transfers(const Endpoint& leaver);
-  void close_lanes_of(const Endpoint& endpoint, std::set<wire::MachineId> machines);
   bool dismiss(Endpoint& endpoint);
 
   Environment& environment_;
