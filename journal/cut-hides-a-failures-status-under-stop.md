@@ -10,7 +10,7 @@
 The hub waits likewise for a silent machine, which may have had the first failure, and then for its verdict to be heard.
 
 **Cost.** Until a cut heals, a launcher can't tell it from a dead machine. So if a rank fails while a machine is silent, the launchers name the failure and exit only when that machine is heard,
-or has been silent for 15 s. That includes ranks that fail on the error for a machine without power, whose launchers used to exit after about 8 to 11 s. The ranks end as early as before, and a signal ends the wait.
+or has been silent for 15 s. That includes ranks that fail on the error for a machine without power, whose launchers used to exit sooner. The ranks end as early as before, and a signal ends the wait.
 No way keeps both the early exit and the status: a launcher may leave no process behind, and the kernel drops the last words of one that has exited as soon as the other side speaks.
 A fault may cost time, but not a right answer.
 

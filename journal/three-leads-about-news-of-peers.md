@@ -11,7 +11,7 @@ The write succeeds, and a receive from that peer goes on waiting.
 Once its agent has taken the leave, the news is ahead of any refusal in the stream, and the error [waits for the store](stuck-write-lands-after-news-of-its-writers-end.md).
 The simulation used to excuse every such send, and every failure to resolve an address. It now counts a send that was posted after the leave, and the refusal of the writer's own address.
 
-**Test.** `UnnoticedStuckStore` has all three.
+**Test.** `UnnoticedStuckStore` has all three, and `StuckStoreChecks` shows that the check can fail.
 
 ## A machine that rejoins has no obituaries
 

@@ -274,6 +274,32 @@ TEST(StopChecks, APauseFromBeforeTheRankAttachedCountsOnlyIfItStoppedTheClockAnd
   EXPECT_THAT(verdict_on_report_of_short_stop(true, 10us, 0s), HasSubstr("falsely told"));
 }
 
+/// While a write is stuck, its target is refused the address of the writer, or of its predecessor.
+std::string verdict_on_refused_address(bool of_writer) {
+  CheckedWorld world({.machines = 2});
+  Process& target = world.rank(0);
+  Process& predecessor = world.rank(1);
+  world.kill(predecessor);
+  world.run_for(1s);
+  Process& writer = *world.agent(1).attach({0});
+  const Operation& exposing = target.expose(page_bytes);
+  Operation& resolving = target.resolve(of_writer ? writer : predecessor);
+  world.run_for(1s);
+  catch_up(target);
+  target.agent().hold_up(target, 1s);
+  writer.access(target.id(), exposing.region, {wire::AccessMode::write});
+  world.run_for(100ms);
+  resolving.report->cause = Cause::peer_died;
+  world.accesses.completed(resolving);
+  world.run_for(2s);
+  return world.timeline.violation();
+}
+
+TEST(StuckStoreChecks, OnlyTheWritersOwnAddressIsNewsOfItsEnd) {
+  EXPECT_THAT(verdict_on_refused_address(true), HasSubstr("after the news of its origin's end"));
+  EXPECT_EQ(verdict_on_refused_address(false), "");
+}
+
 TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
   IdealLink link(1);
   const Instant start;
