@@ -20,16 +20,16 @@ bool Copier::run(Job job) {
 template <typename Job>
 bool Copier::copy(wire::Extent extent, Job job) {
   address_ = extent.address;
-  found_arena_ = memory_.mapped(extent) != nullptr;
+  found_part_ = memory_.mapped(extent) != nullptr ? extent : wire::Extent{};
   const auto look_and_copy = [this, job] {
-    found_arena_ = found_arena_ && memory_.shares_whole_arena();
+    if (found_part_.length > 0) found_part_ = memory_.shared_part();
     return job();
   };
   if (!run(look_and_copy)) {
     holdup_.cover(extent);
     return false;
   }
-  shares_arena_ |= found_arena_;
+  if (found_part_.length > 0) shared_part_ = found_part_;
   return succeeded_;
 }
 

@@ -13,8 +13,8 @@ namespace orrery::agent {
 /// fails and begins a holdup, while its copy goes on. Until that is lifted, calls that need a
 /// porter fail and touch nothing.
 ///
-/// With a copy in the arena, the porter also looks whether the rank still shares all of that. If
-/// so, the arena is copied directly for the rest of the batch.
+/// With a copy in the arena, the porter also looks how much of that the rank shares. That part
+/// is copied directly for the rest of the batch.
 class Copier {
  public:
   /// How the copy ended that began a holdup.
@@ -29,7 +29,7 @@ class Copier {
   /// The number must rise whenever the agent has taken in operations. So each is older than the
   /// look that it relies on.
   void note_batch(std::uint64_t number) {
-    if (std::exchange(batch_, number) != number) shares_arena_ = false;
+    if (std::exchange(batch_, number) != number) shared_part_ = {};
   }
   [[nodiscard]] bool read(std::uint64_t address, ByteSpan into);
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes);
@@ -56,21 +56,22 @@ class Copier {
   template <typename Job>
   bool copy(wire::Extent extent, Job job);
   [[nodiscard]] std::byte* direct(wire::Extent extent) const {
-    return shares_arena_ ? memory_.mapped(extent) : nullptr;
+    const bool is_shared = shared_part_.holds(extent.address - shared_part_.address, extent.length);
+    return is_shared ? memory_.mapped(extent) : nullptr;
   }
 
   const transport::RankMemory& memory_;
   Porters& porters_;
   Holdup holdup_;
   std::uint64_t batch_ = 0;
-  bool shares_arena_ = false;
+  wire::Extent shared_part_;
 
   // A porter has these while it works.
   std::uint64_t address_ = 0;
   ByteQueue buffer_;
   std::vector<transport::RankMemory::Piece> pieces_;
   bool succeeded_ = false;
-  bool found_arena_ = false;
+  wire::Extent found_part_;
   /// Of the last atomic's word. The control thread reads it in a holdup too.
   std::atomic<std::uint64_t> file_of_word_ = transport::MemoryMap::unknown_file;
 };

@@ -32,12 +32,19 @@ Outcome<std::size_t> length_of(const Descriptor& file) {
 }
 
 Outcome<Mapping> Mapping::of_shared_memory(const Descriptor& file) {
+  return with_rights(file, PROT_READ | PROT_WRITE);
+}
+
+Outcome<Mapping> Mapping::reserve_for(const Descriptor& file) {
+  return with_rights(file, PROT_NONE);
+}
+
+Outcome<Mapping> Mapping::with_rights(const Descriptor& file, int rights) {
   const int seals = ::fcntl(file.get(), F_GET_SEALS);
   if (seals < 0 || (seals & F_SEAL_SHRINK) == 0) return failure("shared memory is not sealed");
   const auto length = length_of(file);
   if (!length) return tl::unexpected(length.error());
-  void* start =
-      ::mmap(nullptr, *length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
+  void* start = ::mmap(nullptr, *length, rights, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
   if (start == MAP_FAILED) return system_failure("map shared memory");
   // A core dump would touch, and so allocate, every page of a sparse file.
   ::madvise(start, *length, MADV_DONTDUMP);

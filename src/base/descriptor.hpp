@@ -37,6 +37,8 @@ class Mapping {
   /// Maps all of a file made by `create_shared_memory`. Refuses one that could still shrink,
   /// because its other user could then crash this process.
   static Outcome<Mapping> of_shared_memory(const Descriptor& file);
+  /// The same with no rights, so that only the addresses are taken.
+  static Outcome<Mapping> reserve_for(const Descriptor& file);
 
   Mapping() = default;
   /// Takes over what mmap returned.
@@ -51,6 +53,8 @@ class Mapping {
   [[nodiscard]] ByteSpan bytes() const { return bytes_; }
 
  private:
+  static Outcome<Mapping> with_rights(const Descriptor& file, int rights);
+
   ByteSpan bytes_;
 };
 

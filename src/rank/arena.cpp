@@ -1,6 +1,7 @@
 #include "rank/arena.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <valgrind/memcheck.h>
 
@@ -48,7 +49,7 @@ void show_to_valgrind(ByteSpan memory) {
 Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
   for (length = std::min(length, address_space_limit() / 2);; length /= 2) {
     auto file = create_shared_memory("orrery-arena", round_up(length, page_bytes));
-    auto mapping = file.and_then(Mapping::of_shared_memory);
+    auto mapping = file.and_then(Mapping::reserve_for);
     if (mapping) return std::make_unique<Arena>(std::move(*file), std::move(*mapping));
     if (length <= mebibyte) return tl::unexpected(mapping.error());
   }
@@ -85,9 +86,26 @@ ByteSpan Arena::take(std::size_t length) {
   const std::lock_guard lock(mutex_);
   const auto start = ranges_.take(round_up(length, alignment), alignment);
   if (!start) return {};
+  if (const std::uint64_t end = *start + round_up(length, alignment); !open_up_to(end)) {
+    ranges_.give_back({*start, end});
+    return {};
+  }
   show_to_valgrind(bytes().subspan(*start, round_up(length, alignment)));
   in_use_.add(bytes().subspan(*start, length));
   return bytes().subspan(*start, length);
+}
+
+/// `mlockall` brings in every page to which a process has a right. So the rights reach little
+/// further than anything has been handed out.
+bool Arena::open_up_to(std::uint64_t end) {
+  constexpr std::uint64_t step_bytes = 2 * mebibyte;
+  if (end <= open_bytes_) return true;
+  const ByteSpan more =
+      bytes().first(std::min(round_up(end, step_bytes), bytes().size())).subspan(open_bytes_);
+  if (::mprotect(more.data(), more.size(), PROT_READ | PROT_WRITE) != 0) return false;
+  hide_from_valgrind(more);
+  open_bytes_ += more.size();
+  return true;
 }
 
 void Arena::give_back(ByteSpan memory) {

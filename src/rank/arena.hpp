@@ -35,6 +35,7 @@ class Arena {
   void reclaim();
 
  private:
+  [[nodiscard]] bool open_up_to(std::uint64_t end);
   void clear(ByteSpan memory);
   void clear_and_free(ByteSpan memory);
 
@@ -44,6 +45,7 @@ class Arena {
   Mapping mapping_;
   std::mutex mutex_;
   RangeAllocator ranges_;
+  std::uint64_t open_bytes_ = 0;  ///< How much, from the start, may be read and written.
   AllocationsInUse in_use_;
 };
 

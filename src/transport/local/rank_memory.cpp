@@ -47,9 +47,8 @@ std::byte* RankMemory::shared(wire::Extent memory) const {
   return answer.value_or(false) ? view : nullptr;
 }
 
-bool RankMemory::shares_whole_arena() const {
-  const wire::Extent arena{parts_.arena_file.address, arena_bytes()};
-  return parts_.map.ask_about_file(arena, parts_.arena_file).value_or(false);
+wire::Extent RankMemory::shared_part() const {
+  return {parts_.arena_file.address, parts_.map.open_bytes_of(parts_.arena_file)};
 }
 
 /// Through a layered file system, other files than the arena may go by two inodes.

@@ -55,8 +55,8 @@ class RankMemory {
 
   /// The same, and null unless the rank still has those very pages, with all rights.
   [[nodiscard]] std::byte* shared(wire::Extent memory) const;
-  /// Whether that holds for all of the arena. False unless the kernel has a quick answer.
-  [[nodiscard]] bool shares_whole_arena() const;
+  /// The start of the arena, for as far as that holds. Empty unless the kernel has a quick answer.
+  [[nodiscard]] wire::Extent shared_part() const;
 
   [[nodiscard]] pid_t process() const { return parts_.process; }
   [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }
