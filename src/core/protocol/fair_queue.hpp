@@ -16,16 +16,24 @@ namespace orrery::core {
 /// length keep their order.
 class FairQueue {
  public:
+  struct Place {
+    double end = 0;  ///< What `share_` will be then.
+    std::uint64_t serial = 0;
+  };
+
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
   [[nodiscard]] std::size_t size() const { return waiting_.size(); }
   [[nodiscard]] PoolIndex front() const { return waiting_.begin()->index; }
+  [[nodiscard]] Place place_of_front() const { return waiting_.begin()->place; }
 
-  void push(PoolIndex index, std::uint64_t length) {
+  Place push(PoolIndex index, std::uint64_t length) {
     if (empty()) start_over();
     const auto cost = static_cast<double>(length + handling_bytes);
-    waiting_.insert({share_ + cost, ++pushed_, cost, index});
-    sharers_.push_back(share_ + cost);
+    const Place place{share_ + cost, ++pushed_};
+    waiting_.insert({place, cost, index});
+    sharers_.push_back(place.end);
     std::ranges::push_heap(sharers_, std::greater{});
+    return place;
   }
 
   PoolIndex pop() {
@@ -35,36 +43,33 @@ class FairQueue {
     return entry.index;
   }
 
-  /// Brings the first that is `wanted` to the front. False if there is none.
+  /// Brings the first that is `wanted` to the front, which changes its place. False if there is
+  /// none.
   template <typename Wanted>
   bool promote(Wanted wanted) {
     const auto found =
         std::ranges::find_if(waiting_, [&](const Entry& entry) { return wanted(entry.index); });
     if (found == waiting_.end()) return false;
     Entry entry = *found;
-    entry.end = waiting_.begin()->end - 1;
+    entry.place.end = place_of_front().end - 1;
     waiting_.erase(found);
     waiting_.insert(entry);
     return true;
   }
 
-  template <typename Unwanted>
-  void erase_if(Unwanted unwanted) {
-    absl::erase_if(waiting_, [&](const Entry& entry) { return unwanted(entry.index); });
-  }
+  void erase(Place place) { waiting_.erase(Entry{place, 0, 0}); }
 
  private:
   /// What any transfer costs beside its payload.
   static constexpr std::uint64_t handling_bytes = 128;
 
   struct Entry {
-    double end;  ///< What `share_` will be then.
-    std::uint64_t serial;
+    Place place;
     double cost;
     PoolIndex index;
 
     bool operator<(const Entry& other) const {
-      return std::tie(end, serial) < std::tie(other.end, other.serial);
+      return std::tie(place.end, place.serial) < std::tie(other.place.end, other.place.serial);
     }
   };
 

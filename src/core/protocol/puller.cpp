@@ -237,18 +237,11 @@ void Puller::abort(const Endpoint& endpoint, Cause cause) {
 }
 
 void Puller::abort(const std::vector<PoolIndex>& aborted, Cause cause) {
-  std::set<wire::MachineId> queued_for;
   for (const PoolIndex index : aborted) {
     Transfer& transfer = transfers_[index];
     if (transfer.failure == Cause::none) transfer.failure = cause;
     transfer.awaits_obituary = false;
-    if (std::exchange(transfer.has_turn, false))
-      queued_for.insert(transfer.pull.report.peer.machine);
-  }
-  const auto lost_turn = [&](PoolIndex index) { return !transfers_[index].has_turn; };
-  for (const wire::MachineId machine : queued_for) {
-    route_from(machine).large.erase_if(lost_turn);
-    route_from(machine).small.erase_if(lost_turn);
+    withdraw_turn(transfer);
   }
   const std::vector<wire::SliceId> recalled = recall_slices(aborted);
   for (const PoolIndex index : aborted) review(index);
@@ -422,8 +415,7 @@ void Puller::settle(Route& route, wire::SliceId id, Cause cause) {
     const bool has_left = source != nullptr && source->state == wire::MemberState::left;
     transfer.failure = cause == Cause::peer_died && has_left ? Cause::peer_left : cause;
     transfer.awaits_obituary = transfer.failure == Cause::peer_died;
-    if (std::exchange(transfer.has_turn, false))
-      route.large.erase_if([&](PoolIndex index) { return index == slice.transfer; });
+    withdraw_turn(transfer);
   }
   review(slice.transfer);
 }

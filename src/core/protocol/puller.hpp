@@ -108,12 +108,17 @@ class Puller {
   /// rank then reuses them. Only a word from the source after the last slice rules that out.
   enum class Confirmation : std::uint8_t { needless, owed, asked };
 
+  struct Queued {
+    FairQueue::Place place;
+    bool in_stream;
+  };
+
   struct Transfer {
     Pull pull;
     std::uint64_t asked = 0;
     std::vector<Range> gaps;  ///< Interrupted slices.
     std::uint32_t outstanding = 0;
-    bool has_turn = false;
+    std::optional<Queued> turn;
     bool rests = false;  ///< Until the next tick, or the end of a holdup.
     bool small = false;  ///< Whether it comes in the control stream.
     bool all_registered = true;
@@ -161,6 +166,7 @@ class Puller {
                         .most_bytes = 2 * mebibyte,
                         .queueing = 5ms}};
     std::uint64_t short_bytes = 0;
+    std::size_t short_turns = 0;  ///< Those in `large` of transfers that take only one.
     std::map<wire::SliceId, Slice> slices;
     std::set<wire::SliceId> stuck;
     std::size_t on_lanes = 0;
@@ -179,6 +185,8 @@ class Puller {
 
   // In puller_turns.cpp.
   void give_turn(PoolIndex index);
+  static void end_turn(Route& route, Transfer& transfer);
+  void withdraw_turn(Transfer& transfer);
   bool can_ask(const Machine& machine) const;
   void take_small_turns(Machine& machine, Route& route);
   bool may_take_large_turn(Route& route);

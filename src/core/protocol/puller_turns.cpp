@@ -60,15 +60,30 @@ void Puller::flush() {
 
 void Puller::give_turn(PoolIndex index) {
   Transfer& transfer = transfers_[index];
-  if (std::exchange(transfer.has_turn, true)) return;
+  if (transfer.turn) return;
   Machine& machine = directory_[transfer.pull.report.peer.machine];
   Route& route = route_from(machine.id);
   // All that take several turns count as equally long, since their slices are.
   const std::uint64_t length = transfer.confirmation == Confirmation::asked
                                    ? 0
                                    : std::min(transfer.pull.target.length, eager_limit);
-  (transfer.comes_in_stream() ? route.small : route.large).push(index, length);
+  const bool in_stream = transfer.comes_in_stream();
+  transfer.turn = {(in_stream ? route.small : route.large).push(index, length), in_stream};
+  if (!in_stream && transfer.takes_one_turn()) ++route.short_turns;
   if (!std::exchange(route.listed, true)) listed_.push_back(&machine);
+}
+
+/// For one that has left its queue.
+void Puller::end_turn(Route& route, Transfer& transfer) {
+  if (transfer.turn && !transfer.turn->in_stream && transfer.takes_one_turn()) --route.short_turns;
+  transfer.turn.reset();
+}
+
+void Puller::withdraw_turn(Transfer& transfer) {
+  if (!transfer.turn) return;
+  Route& route = route_from(transfer.pull.report.peer.machine);
+  (transfer.turn->in_stream ? route.small : route.large).erase(transfer.turn->place);
+  end_turn(route, transfer);
 }
 
 bool Puller::can_ask(const Machine& machine) const {
@@ -91,8 +106,12 @@ void Puller::take_small_turns(Machine& machine, Route& route) {
 /// If only a short transfer may, that is moved to the front.
 bool Puller::may_take_large_turn(Route& route) {
   if (intake_.may_ask(route.source)) return true;
-  if (!intake_.may_overdraw(route.source, route.short_bytes)) return false;
-  return route.large.promote([&](PoolIndex index) { return transfers_[index].takes_one_turn(); });
+  if (route.short_turns == 0 || !intake_.may_overdraw(route.source, route.short_bytes))
+    return false;
+  if (!route.large.promote([&](PoolIndex index) { return transfers_[index].takes_one_turn(); }))
+    return false;
+  transfers_[route.large.front()].turn = {route.large.place_of_front(), false};
+  return true;
 }
 
 /// False if no source may be asked.
@@ -128,7 +147,7 @@ void Puller::probe(Machine& machine, Route& route) {
 void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most) {
   const PoolIndex index = turns.pop();
   Transfer& transfer = transfers_[index];
-  transfer.has_turn = false;
+  end_turn(route, transfer);
   if (transfer.pull.purpose == Pull::Purpose::write && !regions_.is_open(transfer.pull.key)) {
     transfer.failure = Cause::bad_key;
   } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session) ||
