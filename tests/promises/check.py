@@ -76,7 +76,10 @@ def report(folder, only=None):
     check.judged.update(
         {
             "give-ups": sum(bool(op.flags & DROPPED) for op in check.of[ACK]),
+            "drains": len(run["drains"]),
+            "drains that needed over 1.2 s": run["long_drains"],
             "changes of address": sum(f.get("moved", 0) for f in run["faults"]),
+            "slow pages": sum(f.get("slow_pages", 0) for f in run["faults"]),
             "faults in mid-copy": sum(f.get("mid_copy", 0) for f in run["faults"]),
             "failed collectives": sum(bool(op.cause) for op in check.of[COLLECTIVE]),
         }

@@ -73,6 +73,21 @@ class EndpointRules(Timeline):
             for machine, start, launched in self.run["starts"]
         )
 
+    def outlived_agent(self, incarnation, time):
+        """Whether an endpoint of the same start of that machine has shown since that their agent is gone."""
+        born = self.born.get(incarnation)
+        if not born:
+            return False
+        near = [
+            op
+            for op in self.of[BORN]
+            if (self.machine(op.rank), op.aux) == (self.machine(born.rank), born.aux)
+        ]
+        return any(
+            old.life == new.life and born.post < self.last[old.mine] and new.post < time
+            for old, new in zip(near, near[1:])
+        )
+
     def gone(self, seat):
         """When a further endpoint began to leave, or else was last seen alive."""
         life = seat - FIRST_FURTHER_SEAT
@@ -292,7 +307,8 @@ class EndpointRules(Timeline):
             if settled and op.done - op.post > 1500 * MS:
                 self.flag("limits", "a group waited to grow", op)
             if refused:
-                self.flag("limits", "a group did not grow by a live address", op)
+                note = " [its agent had been replaced]" * self.outlived_agent(op.theirs, op.done)
+                self.flag("limits", "a group did not grow by a live address" + note, op)
             if op.flags & CORRUPT:
                 self.flag("limits", "a group did not grow by its new member", op)
 

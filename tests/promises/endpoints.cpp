@@ -64,10 +64,11 @@ struct Process {
 // One endpoint, its groups and its record.
 class Party {
  public:
-  Party(Process& process, orrery_endpoint* endpoint)
+  Party(Process& process, orrery_endpoint* endpoint, int thread)
       : process(process),
         board(process.board),
         directory(process.directory),
+        emptied_at(board.emptied[process.rank][thread]),
         endpoint(endpoint),
         life(++board.lives),
         seat(orrery_world(endpoint) ? process.rank : first_further_seat + life),
@@ -92,7 +93,9 @@ class Party {
       if (now() > hoard_until) hoarding = !hoarding, hoard_until = now() + dice() % (1500 * ms);
       post_receives();
       if (!process.quiet()) post_traffic();
+      const i64 time = found_empty();
       collect();
+      if (time) emptied_at = time;
     }
     stopping = true, dropper.join();
     if (process.over()) return void(note(Ended));
@@ -142,6 +145,17 @@ class Party {
               .peer = peer,
               .from = outsider};
     return record;
+  }
+
+  // The time at which no message was waiting, or 0. One that is held back at the cap on envelopes
+  // has not been sent successfully.
+  i64 found_empty() {
+    const i64 time = now();
+    if (!board.drain || !unacknowledged.empty() || time < next_look) return 0;
+    next_look = time + 50 * ms;
+    const orrery_cause cause =
+        orrery_probe(group, ORRERY_ANY_SOURCE, 0, ORRERY_ANY_TAG, 0, nullptr, nullptr);
+    return cause == ORRERY_NO_MESSAGE || cause == ORRERY_ENVELOPE_LIMIT ? time : 0;
   }
 
   bool asked_to_go() {
@@ -446,6 +460,7 @@ class Party {
   Process& process;
   Board& board;
   Directory& directory;
+  std::atomic<i64>& emptied_at;
   orrery_endpoint* const endpoint;
   const u64 life;
   const short seat;
@@ -462,7 +477,7 @@ class Party {
   std::atomic<bool> stopping = false;
   u64 count = 0, read = 0, incarnation = 0;
   i64 command = 0, hoard_until = 0, next_scan = 0, next_receive = 0, next_traffic = 0,
-      next_growth = 0;
+      next_growth = 0, next_look = 0;
   int receiving = 0;
   bool hoarding = false, watching_all = false;
 };
@@ -474,7 +489,7 @@ void play_further(Process& process, bool lasting) {
       usleep(50'000);
       continue;
     }
-    Party party(process, endpoint);
+    Party party(process, endpoint, 1 + lasting);
     party.play(lasting ? INT64_MAX : now() + dice() % (process.size * 2000 * ms));
     if (process.over()) pause();
   }
@@ -487,7 +502,7 @@ int main(int, char** arguments) {  // FOLDER SEED LARGEST_MB ALLOCATOR_SHARE PAC
   orrery_endpoint* job = nullptr;
   orrery_error error;
   if (orrery_join(&job, &error)) return std::puts(error.message), 1;
-  Party party(process, job);
+  Party party(process, job, 0);
   for (bool lasting : {true, false})
     std::thread([&, lasting, start = dice()] {
       dice.seed(start), play_further(process, lasting);

@@ -27,6 +27,8 @@ import time
     11
 )  # Words of the workload's Board.
 COMMAND, PROCESS, AGENT, EXPOSURE, LEFT_AT, STARTING = range(6)
+EMPTIED = 16 + 8 * 256 + 256
+SLOWNESS = EMPTIED + 3 * 256
 COMMANDS = [
     "leave",
     "exit",
@@ -48,6 +50,8 @@ KINDS = (
     + COMMANDS
     + SCRIPTS
 )
+SLOW = ["slow_page", "slow_pages", "behind_slow_pages"]  # Only for `ranks`, and only by name.
+QUICK = "kill_rank kill_rank kill_agent leave_and_return leave_abruptly leave_and_be_killed exit reset cut stop_rank stop_agent".split()
 REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut".split()  # These may need `--rejoin`.
 PARTS = "buffered probe collective withdraw hoard cancel truncate give_up windows twin remake race".split()
 BUDGETS = dict(
@@ -77,6 +81,7 @@ class Job:
         self.prefix, self.tables = f"fck{os.getpid()}", itertools.count()
         self.launchers, self.ports, self.secret = {}, {}, os.urandom(16).hex()
         self.drains, self.starts, self.trap, self.moved = [], [], threading.Lock(), set()
+        self.long_drains = 0
         with open(f"{folder}/board", "w+b") as file:
             file.truncate(4 << 20)
             self.board = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
@@ -227,6 +232,7 @@ class Job:
                 "FAULTS_START": str(start),
                 "FAULTS_RANKS": str(o.machines * self.per),
                 "FAULTS_FIRST_RANK": str(m * self.per * o.separate_jobs),
+                **({"FAULTS_SLOW_PAGES": "1"} if set(SLOW) & set(o.kinds) else {}),
             },
             start_new_session=True,
         )
@@ -307,6 +313,12 @@ class Job:
                 )
                 self.signal(pids, signal.SIGCONT), time.sleep(dice.uniform(0.002, 0.05))
             self.board[STORM], seconds = 0, 0
+        elif kind in SLOW:  # Pages are stuck until it ends, or each for some milliseconds.
+            f.update(ranks=[rank], hard=False, must=False, begin=now())
+            until, each, count = (SLOWNESS + 3 * rank + field for field in range(3))
+            self.board[each] = 10**10 if kind == "slow_page" else dice.choice([2, 20, 200]) * 10**6
+            self.board[count], self.board[until] = 0, f["begin"] + int(seconds * 1e9)
+            heal = lambda: f.update(slow_pages=self.board[count])
         elif kind.startswith(
             "kill_starting"
         ):  # A death, and then those of its successors as they start.
@@ -487,7 +499,7 @@ class Job:
         heal()
         f["healed"] = now()
         if (
-            kind not in ("flap", "reset", "reset_storm", "stutter")
+            kind not in ("flap", "reset", "reset_storm", "stutter", *SLOW)
             and f["healed"] - f["begin"] > 2e9
         ):
             f["hard"] = True
@@ -497,15 +509,22 @@ class Job:
 
     def script(self, kind, m, other, witness, seconds, delay, dice):
         """The simple faults that make up a kind, each as (kind, machine, other, seconds, delay)."""
+        if kind == "behind_slow_pages":  # Other faults strike there and at a peer meanwhile.
+            return [(dice.choice(SLOW[:2]), m, other, seconds, delay)] + [
+                (
+                    dice.choice(QUICK),
+                    *dice.choice([(m, other), (other, m), (other, m)]),
+                    dice.choice([0.3, 3.8, 5.5]),
+                    delay + dice.uniform(0.2, min(seconds, 2)),
+                )
+                for _ in range(dice.choice([1, 2]))
+            ]
         if kind not in SCRIPTS:
             return [(kind, m, other, seconds, delay)]
         if (
             kind == "barrage"
         ):  # Quick faults all over the job, so that each meets the recovery from the last.
-            quick = dice.sample(
-                "kill_rank kill_rank kill_agent leave_and_return leave_abruptly leave_and_be_killed exit reset cut stop_rank stop_agent".split(),
-                dice.choice([2, 4, 10]),
-            )
+            quick = dice.sample(QUICK, dice.choice([2, 4, 10]))
             return [
                 (
                     dice.choice(quick),
@@ -550,6 +569,30 @@ class Job:
             ("kill_machine", m, other, 1, delay),
             ("cut", m, other, seconds, delay + dice.uniform(0.5, 1.2)),
         ]
+
+    def undrained(self, since):
+        """The ranks in which a thread has yet to see that no message waits for it."""
+        o = self.options
+        threads = dict(ranks=1 + ("probe" not in o.without), endpoints=3, mpi=1)[o.workload]
+        return [
+            rank
+            for rank in range(o.machines * self.per)
+            if min(self.board[EMPTIED + 3 * rank :][:threads]) < since
+        ]
+
+    def drain(self, limit):
+        """Lasts until 1.2 s after the last error, and until each rank has found its queues empty since then."""
+        self.board[DRAIN], begin, empty_at = 1, now(), None
+        while now() < limit:
+            since = max(begin, self.board[LAST_ERROR])
+            empty_at = None if self.undrained(since) else empty_at or now()
+            if empty_at and now() > max(since + 1.2e9, empty_at + 0.3e9):
+                break
+            time.sleep(0.05)
+        else:
+            self.notes.append(f"a drain found no end at the ranks {self.undrained(begin)}")
+        self.long_drains += not empty_at or empty_at > since + 1.2e9
+        self.drains.append((begin, now()))
 
     def episode(self, dice, kinds):
         """Faults that overlap, and then calm until the errors stop and every message is taken. One machine is left alone."""
@@ -600,10 +643,7 @@ class Job:
         healed = now()
         while now() < max(healed + 1.2e9, self.board[LAST_ERROR] + 0.5e9) and now() < healed + 20e9:
             time.sleep(0.05)
-        self.board[DRAIN], drained = 1, now()
-        while now() < max(drained, self.board[LAST_ERROR]) + 1.2e9 and now() < healed + 20e9:
-            time.sleep(0.05)
-        self.drains.append((drained, now()))
+        self.drain(healed + 20e9)
         for f in self.faults[first:]:
             f.update(episode=first, several=len(threads) > 1, calm=healed, settled=now())
         gone = [m for m, launcher in self.launchers.items() if launcher.poll() is not None]

@@ -81,7 +81,9 @@ class Player {
       if (const int peer = dice() % size;
           has("windows") && !quiet() && !lost[peer] && chance(pace / 10))
         chance(.5) ? put_and_get(peer) : add(peer);
+      const i64 emptied = turn % 20 == 0 ? found_empty() : 0;
       open.remove_if([this](Posted& posted) { return observe(posted); });
+      if (emptied) board.emptied[self][0] = emptied;
       if (turn % 50 == 0 && collecting) collect(turn);
     }
     note(Ended);
@@ -104,6 +106,15 @@ class Player {
 
   Record& note(Kind kind, short peer = -2) {
     return records[count++] = {.post = now(), .mine = life, .kind = kind, .peer = peer, .from = -2};
+  }
+
+  // The time at which no message was waiting, or 0.
+  i64 found_empty() {
+    const i64 time = now();
+    int found = 1;
+    if (board.drain)
+      MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+    return found ? 0 : time;
   }
 
   void watch() {

@@ -26,7 +26,7 @@ def selftest(run, ops, stalls, before):
             if (op.ok or not ok)
             and op.place not in used
             and op.post > before.start + S
-            and not before.over(op)
+            and (op.post < before.end if kind in (EVENT, BUDGET) else not before.over(op))
             and test(op)
             and (not quiet or calm(op))
         )
@@ -275,6 +275,10 @@ def selftest(run, ops, stalls, before):
             ),
             tag=RESTARTED,
         )
+    with plant("a successor came with no loss"):
+        lasting = lambda e: {e.mine, e.theirs} <= before.survivors and e.tag != LOST
+        ops.append(e := copy.copy(next(t[-1] for t in before.told.values() if t and lasting(t[-1]))))
+        change(e, tag=RESTARTED, theirs=1, post=before.end + S, place=e.place | 1 << 31)
     kept = (
         lambda r: r.id in before.sends
         and r.id not in before.again

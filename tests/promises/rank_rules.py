@@ -582,9 +582,11 @@ class RankRules(Timeline):
             before = [
                 x for x in met[e.life, e.peer] if x.done < e.post and x.theirs in self.born
             ] + known.get((e.life, e.peer), [])
+            last = max(before, key=lambda x: self.born[x.theirs].post, default=None)
+            if last and e.tag == RESTARTED:
+                self.succession(e, last)
             if e.theirs not in self.born:
                 continue
-            last = max(before, key=lambda x: self.born[x.theirs].post, default=None)
             if e.tag != LOST:
                 known[e.life, e.peer] = [e]
             if last and e.tag == RESUMED and self.born[last.theirs].life < self.born[e.theirs].life:
@@ -619,6 +621,18 @@ class RankRules(Timeline):
                 for f in self.unsettled(e.rank, left.rank, left.post, e.post)
             ):
                 self.flag("delivery", "a rank that left was reported lost", e, left)
+
+    def succession(self, e, last):
+        """A successor comes after word of a loss, or as that of a leaver. Only the latest loss is kept, so that may follow at once."""
+        earlier = self.news(e.life, e.peer, e.post)
+        later = next((x for x in self.told[e.life, e.peer] if x.place > e.place), None)
+        if earlier and earlier.tag == LOST:
+            self.judged["successors after a loss"] += 1
+            self.judged["successors of a leaver that was taken for lost"] += last.theirs in self.leaves
+        elif CAUSE[e.cause] == "peer_left" and last.theirs in self.leaves:
+            self.judged["successors after a leave"] += 1
+        elif not later or later.tag != LOST or self.acked(e.life, e.peer, e.post, later.post):
+            self.flag("failure", "a successor came with no loss or leave before it", e, last)
 
     def broken_from_outside(self, op, members):
         """A group names nobody if another of its context has failed for a rank that it lacks."""
@@ -802,7 +816,8 @@ class RankRules(Timeline):
                     if op.cause not in LOSSES and CAUSE[op.cause] != "group_broken":
                         self.flag("failure", f"strange error ({CAUSE[op.cause]})", op)
                     elif not any(f["hard"] for f in faults):
-                        self.excuse(op, faults)
+                        outside = self.broken_from_outside(op, members)
+                        self.excuse(op, faults, note=" [its context broke for an outsider]" * outside)
                     elif (
                         CAUSE[op.cause] == "group_broken"
                         and not named
@@ -912,6 +927,7 @@ class RankRules(Timeline):
             if s.length > 65536 and s.kind != ADD
         )
         stalls = sorted((x.post, x.done) for x in self.stalls)
+        self.judged["transfers in runs with enough cores"] = len(pairs) * (not self.run["crowded"])
         for begin, r, s in pairs:
             end = max(r.pending, s.pending if s.ok else 0)
             size, took = s.length * (s.kind != ADD), end - begin

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "record.hpp"
+#include "slow_pages.hpp"
 
 using namespace orrery;
 constexpr u64 region_words = MB / 8, window_half = 2 * MB, twin_steps = 0x4000;
@@ -74,11 +75,14 @@ class Player {
     }
     slots.push_back({Receive, 4, -1, -1, 64});
     requests.resize(slots.size());
-    memory.resize(region_words + max_lives + world.size() * MB / 8);
+    const u64 words = region_words + max_lives + world.size() * MB / 8;
+    memory = {static_cast<u64*>(pages.allocate(words * 8)), words};
   }
 
   void run() {
     if (seated(board)) board.rank[self].process = getpid();
+    SlowPages::spare_this_thread();
+    if (SlowPages::wanted()) beside([this] { pages.serve(board.slowness[self]); });
     follow_events();
     beside([this] { watch(); });
     if (has("probe")) beside([this] { probe_and_claim(); }), beside([this] { probe_in_vain(); });
@@ -90,7 +94,9 @@ class Player {
       write_version();
       if (now() > hoard_until)
         hoarding = !hoarding, hoard_until = now() + dice() % ((hoarding ? 9000 : 1000) * ms);
+      const i64 emptied = found_empty();
       for (u64 i = 0; i < slots.size(); ++i) observe(i);
+      if (emptied && seated(board)) board.emptied[self][0] = emptied;
       const i64 asked =
           board.rank[self].process == getpid() ? board.rank[self].command.exchange(0) : 0;
       if (asked && asked != Compute)
@@ -128,6 +134,20 @@ class Player {
   bool quiet() const { return board.quiet_at && now() > board.quiet_at; }
   bool draining() const { return board.drain || quiet(); }
 
+  // The time at which no message was waiting for the main thread's receives, or 0. One that is held
+  // back at the cap on envelopes has not been sent successfully.
+  i64 found_empty() {
+    const i64 time = now();
+    if (!board.drain || troubled || time < next_look) return 0;
+    next_look = time + 50 * ms;
+    for (int context : {1, 2, 3, 6}) {
+      const auto seen = groups[context].probe(any_source, any_tag);
+      const Cause cause = seen ? Cause::none : seen.error().cause;
+      if (cause != Cause::no_message && cause != Cause::envelope_limit) return 0;
+    }
+    return time;
+  }
+
   Record& note(Kind kind, short peer = -2) {
     Record& record = records[count++];
     record = {
@@ -136,7 +156,9 @@ class Player {
   }
 
   void beside(auto work) {
-    std::thread([work, start = dice()] { dice.seed(start), work(); }).detach();
+    std::thread([work, start = dice()] {
+      SlowPages::spare_this_thread(), dice.seed(start), work();
+    }).detach();
   }
 
   // A call that blocks can't say that it is unfinished, so another thread does.
@@ -226,6 +248,9 @@ class Player {
         auto claim = watched(record, [&] { return groups[5].claim(Rank{peer}, filter, timeout); });
         if (!claim) {
           record.done = now();
+          if (all && claim.error().cause == Cause::no_message && held.empty() && !troubled &&
+              seated(board))
+            board.emptied[self][1] = record.post;
           continue;
         }
         describe(record, claim->message()), record.from = claim->message().peer.value;
@@ -294,7 +319,7 @@ class Player {
         window.allocation = Allocation::create(2 * window_half).value();
       if (!window.data)
         window.data =
-            static_cast<u64*>(window.allocation.bytes().empty() ? std::malloc(2 * window_half)
+            static_cast<u64*>(window.allocation.bytes().empty() ? pages.allocate(2 * window_half)
                                                                 : window.allocation.bytes().data());
       if (window.last && !guarded(window.data, 2 * window_half)) window.last->flags |= Touched;
       Record& opening = note(Withdraw);
@@ -559,7 +584,7 @@ class Player {
         if (slot.capacity > window_half && std::exchange(prepared, true)) continue;
         if (chance(allocator_share)) slot.allocation = Allocation::create(slot.capacity).value();
         slot.data =
-            static_cast<u64*>(slot.allocation.bytes().empty() ? std::malloc(slot.capacity)
+            static_cast<u64*>(slot.allocation.bytes().empty() ? pages.allocate(slot.capacity)
                                                               : slot.allocation.bytes().data());
         std::memset(slot.data, guard, slot.capacity);
       }
@@ -822,8 +847,8 @@ class Player {
   Board& board;
   const u64 life;
   Record* const records;
-  std::vector<u64>
-      memory;  // Versions, a counter for each life, and a stripe for each rank to write.
+  SlowPages pages;
+  std::span<u64> memory;  // Versions, a counter for each life, and a stripe for each rank to write.
   Job job = join(board);
   const Group world = job.world();
   const short self = world.rank().value;
@@ -840,7 +865,7 @@ class Player {
   std::atomic<i64> leaving = 0,
                    troubled = 0;  // `troubled`: the ranks whose return is not acknowledged yet.
   u64 incarnation = 0, exposure = 0, version = 0;
-  i64 last_write = 0, hoard_until = 0;
+  i64 last_write = 0, hoard_until = 0, next_look = 0;
   bool hoarding = false;
 };
 

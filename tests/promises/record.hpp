@@ -85,6 +85,11 @@ struct Board {  // Shared by all ranks and the runner, behind the product's back
   } rank[256];
   std::atomic<i64> start[256];  // Of each rank's machine. The ranks of an earlier one are zombies,
                                 // and publish nothing.
+  // When each of a rank's threads that take messages last saw that none was waiting for it.
+  std::atomic<i64> emptied[256][3];
+  struct Slowness {  // Until when a rank's pages are slow, how slow, and how many have been.
+    std::atomic<i64> until, delay, count;
+  } slowness[256];
   struct {
     u64 key, incarnation, previous, life;
     std::atomic<u64> version;

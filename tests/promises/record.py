@@ -195,6 +195,14 @@ class Timeline:
                 due = f["healed"] + S // 2
         return due
 
+    def circumstance(self, op):
+        """Sorts the violations whose operation was held up by a known limit. They count all the same."""
+        peer = op.peer if op.peer >= 0 else op.source
+        end = max(op.pending, op.done)
+        held = self.touching(op.rank, peer, op.post, end) if end > op.post + S else []
+        names = dict(slow_page="a stuck page", slow_pages="slow pages", loss="packet loss")
+        return "".join(sorted({f" [{names[f['kind']]}]" for f in held if f["kind"] in names}))
+
     def flag(self, promise, rule, *ops):
         t = lambda time: f"{(time - self.start) / S:.4f}" if time else "-"
         near = [
@@ -207,13 +215,13 @@ class Timeline:
         self.violations.append(
             (
                 promise,
-                rule,
+                rule + self.circumstance(ops[0]),
                 "".join("\n    " + describe(op, self.start) for op in ops)
                 + f"\n    near {near[-5:]}",
             )
         )
 
-    def excuse(self, op, faults, excuses=None):
+    def excuse(self, op, faults, excuses=None, note=""):
         """An error needs a cause."""
         if any(f["hard"] for f in (faults if excuses is None else excuses)):
             return
@@ -224,7 +232,8 @@ class Timeline:
                 "failure",
                 "error without cause"
                 + f" in a {KIND[op.kind]}" * (op.kind > PROBE or op.kind == LEFT)
-                + "".join(f" ({f['kind']})" for f in faults[-1:]),
+                + "".join(f" ({f['kind']})" for f in faults[-1:])
+                + note,
                 op,
             )
 

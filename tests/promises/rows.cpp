@@ -6,10 +6,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <list>
 #include <map>
 #include <numeric>
 #include <orrery/orrery.hpp>
@@ -569,20 +571,167 @@ void scribble() {
   std::_Exit(0);
 }
 
+// With PLANT set, a trial breaks its own promise, and must then say so.
+bool planted() {
+  return std::getenv("PLANT") != nullptr;
+}
+std::vector<Key> keys_of_all(const Region& region) {
+  const Key key = region.key();
+  std::vector<Key> keys(world.size());
+  good(world.allgather(std::span{&key, 1}, std::span{keys}));
+  return keys;
+}
+bool is_stopped(pid_t process) {
+  std::string id, program, state;
+  std::ifstream("/proc/" + std::to_string(process) + "/stat") >> id >> program >> state;
+  return state == "T";
+}
+void stop(pid_t process) {
+  kill(process, SIGSTOP);
+  while (!is_stopped(process)) std::this_thread::sleep_for(1ms);
+}
+
+// Each rank of the first machine uses the memory of one of the second, which is stopped meanwhile.
+void emulated_card() {
+  const int half = world.size() / 2, other = (self + half) % world.size();
+  Block open(mb, char(self)), sealed(mb, char(self)), copy(mb);
+  const Access right = planted() ? Access::read_write : Access::read;
+  const Region regions[] = {good(job->expose(std::span{open}, Access::read_write)),
+                            good(job->expose(std::span{sealed}, right))};
+  const Remote writable{Rank{other}, keys_of_all(regions[0])[other]};
+  const Remote readable{Rank{other}, keys_of_all(regions[1])[other]};
+  if (self >= half) tell(other, getpid()), tell(other, good(job->statistics()).agent_process);
+  const pid_t owner = self < half ? hear<pid_t>(other) : 0;
+  const auto agent = static_cast<pid_t>(self < half ? hear<std::uint64_t>(other) : 0);
+  if (owner) {
+    stop(owner);
+    const double trip = least_time(5, [&] { good(world.read(readable, {copy.data(), 8}).wait()); });
+    must(trip >= 0.010, "a read took " + std::to_string(trip));
+    good(world.read(readable, std::span{copy}).wait());
+    must(copy == Block(mb, char(other)), "a read brought wrong bytes");
+    good(world.write(writable, std::span{open}).wait());
+    fails(world.write(readable, std::span{open}).wait(), Cause::access_denied);
+    fails(world.write({Rank{other}, writable.key, 1}, std::span{sealed}).wait(),
+          Cause::out_of_bounds);
+    fails(world.read({Rank{other}, regions[0].key()}, std::span{copy}).wait(), Cause::bad_key);
+    kill(owner, SIGCONT);
+  }
+  good(world.barrier());
+  must(open == Block(mb, char(self % half)) && sealed == Block(mb, char(self)), "wrong bytes");
+  if (self == 0) {
+    stop(agent);
+    Request read = world.read(readable, {copy.data(), 8});
+    fails(read.wait(100ms), Cause::timed_out);
+    kill(agent, SIGCONT);
+    good(read.wait());
+  }
+  good(world.barrier());
+}
+
+// One step of the brief's traffic, with a block from every 500th rank, and the longest from rank 0.
+void one_step() {
+  const int size = world.size();
+  const auto pattern = [](int rank, std::size_t length) {
+    std::vector<std::uint64_t> words(length / 8);
+    std::iota(words.begin(), words.end(), std::uint64_t(rank) << 32);
+    return words;
+  };
+  std::vector<std::uint64_t> tree = pattern(self, kb);
+  const Region region = good(job->expose(std::span{tree}, Access::read));
+  const std::vector<Key> keys = keys_of_all(region);
+  std::list<std::vector<std::uint64_t>> sent;
+  std::list<std::pair<int, std::vector<std::uint64_t>>> got;
+  std::vector<Request> requests;
+  const auto room = [&](int from, std::size_t length) {
+    return std::span{got.emplace_back(from, length / 8).second};
+  };
+  const auto pass = [&](int distance, auto length_from) {
+    const int from = (self + size - distance) % size, to = (self + distance) % size;
+    if (const std::size_t length = length_from(from)) {
+      requests.push_back(world.receive(Rank{from}, Tag{1}, room(from, length)));
+    }
+    if (!length_from(self)) return;
+    sent.push_back(pattern(self + (planted() && self == 1), length_from(self)));
+    requests.push_back(world.send(Rank{to}, Tag{1}, std::span{sent.back()}));
+  };
+  for (int n = 0; n < 54; ++n) pass(1 + n % 6 * size / 6, [=](int) { return 16U << n % 9; });
+  pass(size / 2, [](int rank) { return rank % 500 ? 0 : rank ? 8 * mb : 256 * mb; });
+  for (int n = 0; n < 8; ++n) {
+    const int owner = (self + n * size / 8 + 3) % size;
+    requests.push_back(world.read({Rank{owner}, keys[owner]}, room(owner, kb)));
+  }
+  good(wait_all(requests));
+  for (const auto& [from, words] : got) {
+    must(words == pattern(from, words.size() * 8), "wrong bytes");
+  }
+  good(world.barrier());
+}
+
+// Two ranks use each other's memory while the runner garbles what their agents say. Each has parts
+// between guards: to be read, to be written, withdrawn, for receives, for reads, and to be sent.
+void garbled_peer() {
+  constexpr std::size_t length = 128 * kb;
+  constexpr int guard = 0xa5, plain = 0x11;
+  Block memory(13 * length, char(guard));
+  const auto part = [&](int n) { return Bytes{&memory[(2 * n + 1) * length], length}; };
+  for (const int n : {0, 1, 3, 4, 5}) std::memset(part(n).data(), plain + (n == 0), length);
+  Region regions[] = {good(job->expose(part(0), planted() ? Access::read_write : Access::read)),
+                      good(job->expose(part(1), Access::write)),
+                      good(job->expose(part(2), Access::read_write))};
+  const Rank other{1 - self};
+  std::vector<Key> keys;
+  for (const Region& region : regions) keys.push_back(keys_of_all(region)[1 - self]);
+  regions[2].withdraw();
+  good(world.barrier());
+  mark("running" + std::to_string(self));
+  std::mt19937_64 dice(std::random_device{}());
+  std::list<Request> requests;  // Garbling may leave some unfinished, and dropping those may block.
+  std::size_t successes = 0;
+  while (!marked("enough")) {
+    while (const auto event = job->next_event()) job->acknowledge(*event);
+    const std::size_t size = 1 + dice() % (length >> dice() % 14);
+    const Remote place{other, keys[dice() % 3], dice() % 2 ? length - size + dice() % 2 : 0};
+    const auto tail = [&](int n) { return Bytes{part(n).data() + length - size, size}; };
+    const SendOptions options{0, Protocol(dice() % 4)};
+    switch (dice() % 5) {
+      case 0: requests.push_back(world.read(place, tail(4))); break;
+      case 1: requests.push_back(world.write(place, tail(5))); break;
+      case 2: requests.push_back(world.store({other, place.key, place.offset & ~7UL}, 1)); break;
+      case 3: requests.push_back(world.send(other, Tag{1}, tail(5), options)); break;
+      default: requests.push_back(world.receive(other, any_tag, tail(3)));
+    }
+    (void)requests.back().wait(1ms);
+    requests.remove_if([&](Request& one) { return one.test() && (successes += !!one.wait(), 1); });
+    for (std::size_t n = 0; n <= 12; n += 2) {
+      must(std::memcmp(&memory[n * length], part(2).data(), length) == 0, "a guard was written");
+    }
+    must(all_are(part(2), guard), "a withdrawn region was written");
+    must(all_are(part(0), plain + 1), "a region was written without the right");
+    must(all_are(part(5), plain), "a send's buffer was written");
+    for (const int n : {1, 3, 4}) {
+      must(!memmem(part(n).data(), length, part(2).data(), 8), "a guard was read");
+    }
+  }
+  std::printf("held after %zu successes\n", successes);
+  std::fflush(stdout);
+  std::_Exit(0);
+}
+
 }  // namespace
 
 int main(int, char** arguments) {
   const std::map<std::string, void (*)()> trials = {
 #define TRIAL(name) {#name, name}
-      TRIAL(refusals),          TRIAL(joining),           TRIAL(events),
-      TRIAL(publish_address),   TRIAL(budgets),           TRIAL(leave_beside_a_stranger),
-      TRIAL(spinning),          TRIAL(collectives),       TRIAL(allocations),
-      TRIAL(statistics),        TRIAL(cost_of_cookies),   TRIAL(freed_memory),
-      TRIAL(given_up),          TRIAL(rights_of_atomics), TRIAL(dropped_claims),
-      TRIAL(buffer_on_demand),  TRIAL(protocols),         TRIAL(memory_of_groups),
-      TRIAL(long_haul),         TRIAL(gigabit),           TRIAL(one_round_trip),
-      TRIAL(word_of_a_leave),   TRIAL(exchange),          TRIAL(scribble),
-      TRIAL(atomics_in_a_storm)};
+      TRIAL(refusals),           TRIAL(joining),           TRIAL(events),
+      TRIAL(publish_address),    TRIAL(budgets),           TRIAL(leave_beside_a_stranger),
+      TRIAL(spinning),           TRIAL(collectives),       TRIAL(allocations),
+      TRIAL(statistics),         TRIAL(cost_of_cookies),   TRIAL(freed_memory),
+      TRIAL(given_up),           TRIAL(rights_of_atomics), TRIAL(dropped_claims),
+      TRIAL(buffer_on_demand),   TRIAL(protocols),         TRIAL(memory_of_groups),
+      TRIAL(long_haul),          TRIAL(gigabit),           TRIAL(one_round_trip),
+      TRIAL(word_of_a_leave),    TRIAL(exchange),          TRIAL(scribble),
+      TRIAL(atomics_in_a_storm), TRIAL(emulated_card),     TRIAL(one_step),
+      TRIAL(garbled_peer)};
   Job joined = good(Job::join());
   job = &joined;
   world = joined.world();

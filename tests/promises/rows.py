@@ -92,6 +92,10 @@ class Process:
         must("held" in self.ends_well(), self.said())
         return self.said()
 
+    def finds(self, planted):
+        """A trial must see the breach that was planted in it."""
+        self.says(f"BROKEN: .*{planted}")
+
 
 class Bench:
     """Starts the processes of one trial, and ends those that it leaves."""
@@ -394,6 +398,70 @@ def fingerprint(b):
     sent = [line for line in Path("calls").read_text().splitlines() if "<TCP" in line]
     must(any("orrery" in line for line in sent), "the trial saw nothing of Orrery's in PMIx")
     must(not any(secret in line for line in sent), "the secret was sent")
+
+
+@trial("B5", by_name_only=True)
+def emulated_card(b):
+    def job(network, **more):
+        options = f"--network {network} --grace 0"
+        return b.native("emulated_card", 2, 8, options, ORRERY_ALLOW_STOPPED="on", **more)
+
+    job("long-haul").holds()
+    job("long-haul", PLANT="1").finds("success instead of")
+    job("native").finds("a read took")
+
+
+@trial("B2", by_name_only=True)
+def full_size(b):
+    """The full 500 machines need 32 cores. Fewer cores get fewer machines."""
+    b.native("one_step", 3, 8, PLANT="1").finds("wrong bytes")
+    b.native("one_step", min(500, 16 * len(os.sched_getaffinity(0))), 8).holds()
+
+
+@trial("S9", by_name_only=True)
+def garbled_peer(b):
+    """In a network of the job's own, a byte near the start changes in about one of 100 packets of TCP."""
+    b.native("garbled_peer", 2, 1, PLANT="1").finds("written without the right")
+    for rank in "01":
+        Path(f"running{rank}").unlink(missing_ok=True)
+    rules = "".join(
+        f"meta l4proto tcp numgen random mod 30000 0 @th,{8 * place},8 set {value};"
+        for place in range(32, 132)
+        for value in (secrets.randbelow(16), secrets.randbelow(128), 255)
+    )
+    Path("rules").write_text("table ip t { chain c { type filter hook output priority 0; %s }; }" % rules)
+    under = f"unshare --net sh -c '{OWN_NETWORK}' sh"
+    job = b.native("garbled_peer", 2, 1, "--on-failure continue", under=under)
+    until(lambda: os.path.exists("running0") and os.path.exists("running1"), "the job")
+    b.start(f"nsenter --net --target {job.child.pid} nft -f rules").ends_well()
+    time.sleep(10)
+    b.start(f"nsenter --net --target {job.child.pid} nft flush ruleset").ends_well()
+    Path("enough").touch()
+    until(lambda: len(re.findall("held|BROKEN", job.said())) == 2 or job.child.poll(), "verdicts")
+    must(job.said().count("held") == 2 and "agent of" not in job.said(), job.said())
+
+
+@trial("S11", by_name_only=True)
+def own_processes(b):
+    """Each launcher is given another program and environment. Its rank says which it got, and whose descendant it is."""
+    Path("tell").write_text(
+        'p=$$; while [ $p -gt 1 ]; do p=$(sed "s/.*) . //; s/ .*//" /proc/$p/stat); all="$all $p"; done\n'
+        'echo "rank $ORRERY_RANK runs $1 with $OWN under$all "\n'
+    )
+
+    def strays(programs):
+        shared = dict(ORRERY_SECRET=secrets.token_hex(16))
+        options = f"--meet 127.0.0.1:{free_port()} --machine-index"
+        jobs = [
+            b.run(f"sh tell {program}", 2, 1, f"{options} {m}", OWN=str(m), **shared)
+            for m, program in enumerate(programs)
+        ]
+        own = lambda m: rf"rank {m} runs {m} with {m} under[ \d]* {jobs[m].child.pid} "
+        said = [job.ends_well() for job in jobs]
+        return [s for m, s in enumerate(said) if s.count(" runs ") != 1 or not re.search(own(m), s)]
+
+    must(strays("00"), "a launcher that ran the other's program was not noticed")
+    must(not (found := strays("01")), found)
 
 
 def compile_programs(checkout, build, folder):
