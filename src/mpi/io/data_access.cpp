@@ -34,7 +34,7 @@ bool needs_lock(const ompio_file_t& state) {
 }
 
 FileLock lock_for(const ompio_file_t& state, short type) {
-  FileLock lock{state.fd, type};
+  FileLock lock{.descriptor = state.fd, .type = type, .belongs_to_handle = state.f_atomicity != 0};
   if ((state.f_flags & OMPIO_LOCK_ENTIRE_FILE) != 0) return lock;
   std::swap(lock.start, lock.end);
   for (const auto& piece : pieces_of(state)) {
@@ -47,13 +47,16 @@ FileLock lock_for(const ompio_file_t& state, short type) {
 
 template <auto entry>
 ssize_t under_lock(ompio_file_t* state, const FileLock& lock) {
-  error_of_access = take_lock(lock, state->f_comm);
-  if (error_of_access != MPI_SUCCESS) return OMPI_ERROR;
+  const auto taken = take_lock(lock, state->f_comm);
+  if (!taken) {
+    error_of_access = taken.error();
+    return OMPI_ERROR;
+  }
   const std::int32_t flags = state->f_flags;
   state->f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
   const ssize_t length = (own_calls.load()->*entry)(state);
   state->f_flags = flags;
-  return release_lock(lock) ? length : ssize_t{OMPI_ERROR};
+  return release_lock(lock, *taken) ? length : ssize_t{OMPI_ERROR};
 }
 
 /// A read may be cut short by the end of the file. A write that is cut short has failed.

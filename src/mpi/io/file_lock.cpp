@@ -1,6 +1,9 @@
 #include "mpi/io/file_lock.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <optional>
 #include <thread>
 
 #include "mpi/pml/messenger.hpp"
@@ -10,6 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
+using Taken = tl::expected<RaisedLocks, int>;
 
 /// A lost rank that still runs has this long to give up its lock.
 constexpr auto patience = 2s;
@@ -58,9 +62,60 @@ int set(const FileLock& lock, int command, short type) {
   return errno == EAGAIN || errno == EACCES || errno == EINTR ? busy : MPI_ERR_IO;
 }
 
-bool would_block(const FileLock& lock, short type) {
-  struct flock request = request_for(lock, type);
-  return ::fcntl(lock.descriptor, F_OFD_GETLK, &request) == 0 && request.l_type != F_UNLCK;
+/// F_GETLK leaves out the process's own locks, and F_OFD_GETLK the handle's.
+std::optional<struct flock> find_obstacle(const FileLock& lock, int command, short type) {
+  struct flock found = request_for(lock, type);
+  if (::fcntl(lock.descriptor, command, &found) != 0 || found.l_type == F_UNLCK) return {};
+  return found;
+}
+
+/// A program's lock on a whole file covers the signs and marks too.
+bool is_a_programs(const struct flock& found) {
+  return found.l_start < FileLock::end_of_data || found.l_len == 0;
+}
+
+bool meets_a_sign(const FileLock& lock) {
+  const auto found = find_obstacle(sign_of_waiters(lock), F_GETLK, F_WRLCK);
+  return found && !is_a_programs(*found);
+}
+
+/// Whether another handle has the same mark. Where no mark can be set, the lock does without one.
+bool is_mark_refused(const FileLock& lock) {
+  if (set(own_mark(lock), F_OFD_SETLK, lock.type) != busy) return false;
+  const auto found = find_obstacle(own_mark(lock), F_OFD_GETLK, lock.type);
+  return !found || !is_a_programs(*found);
+}
+
+/// The part of the lock that one of this process's own locks is in the way of.
+std::optional<FileLock> find_own_obstacle(const FileLock& lock) {
+  const auto found = find_obstacle(lock, F_OFD_GETLK, lock.type);
+  if (!found || found->l_pid != ::getpid()) return {};
+  const off_t end = found->l_len == 0 ? lock.end : found->l_start + found->l_len;
+  return FileLock{lock.descriptor, found->l_type, std::max(lock.start, found->l_start),
+                  std::min(lock.end, end)};
+}
+
+/// The system would refuse the bytes that the program has locked itself. There the program's lock
+/// keeps the others out instead.
+int set_around_own_locks(const FileLock& lock, RaisedLocks& raised) {
+  if (lock.start == lock.end) return MPI_SUCCESS;
+  if (const int outcome = set(lock, F_OFD_SETLK, lock.type); outcome != busy) return outcome;
+  const auto own = find_own_obstacle(lock);
+  if (!own) return busy;
+  if (own->type == F_RDLCK) {
+    if (const int outcome = set(*own, F_SETLK, F_WRLCK)) return outcome;
+    raised.push_back(*own);
+  }
+  const int outcome =
+      set_around_own_locks({lock.descriptor, lock.type, lock.start, own->start}, raised);
+  if (outcome != MPI_SUCCESS) return outcome;
+  return set_around_own_locks({lock.descriptor, lock.type, own->end, lock.end}, raised);
+}
+
+/// Another thread may have given it up meanwhile.
+bool lower(const FileLock& raised) {
+  const auto left = find_own_obstacle(raised);
+  return !left || set(*left, F_SETLK, F_RDLCK) == MPI_SUCCESS;
 }
 
 /// The default path sees no losses, so it waits as Open MPI would.
@@ -70,8 +125,9 @@ std::vector<Rank> lost_ranks() {
 }
 
 bool is_a_lost_ranks(const FileLock& lock) {
-  return std::ranges::any_of(
-      lost_ranks(), [&](Rank rank) { return would_block(mark_of(rank, lock), lock.type); });
+  return std::ranges::any_of(lost_ranks(), [&](Rank rank) {
+    return find_obstacle(mark_of(rank, lock), F_GETLK, lock.type).has_value();
+  });
 }
 
 void pause() {
@@ -82,45 +138,54 @@ void pause() {
 /// After a loss, both the waiter and the holder may be stopped.
 void give_way(const FileLock& lock, Clock::time_point doubtful_from) {
   for (int chances = 0; chances < chances_of_a_waiter; pause()) {
-    if (!would_block(sign_of_waiters(lock), F_WRLCK)) return;
+    if (!meets_a_sign(lock)) return;
     if (Clock::now() >= doubtful_from && !lost_ranks().empty()) return;
-    if (!would_block(lock, F_WRLCK)) ++chances;
+    if (!find_obstacle(lock, F_GETLK, F_WRLCK)) ++chances;
   }
 }
 
-/// A system that has no marks still gives the lock.
-int try_lock(const FileLock& lock) {
-  if (set(own_mark(lock), F_OFD_SETLK, lock.type) == busy) return busy;
-  const int outcome = set(lock, F_SETLK, lock.type);
-  if (outcome != MPI_SUCCESS) set(own_mark(lock), F_OFD_SETLK, F_UNLCK);
-  return outcome;
+Taken try_lock(const FileLock& lock) {
+  if (is_mark_refused(lock)) return tl::unexpected(busy);
+  RaisedLocks raised;
+  const int outcome =
+      lock.belongs_to_handle ? set_around_own_locks(lock, raised) : set(lock, F_SETLK, lock.type);
+  if (outcome == MPI_SUCCESS) return raised;
+  if (lock.belongs_to_handle) release_lock(lock, raised);
+  set(own_mark(lock), F_OFD_SETLK, F_UNLCK);
+  return tl::unexpected(outcome);
 }
 
-int await_lock(const FileLock& lock, MPI_Comm comm, Clock::time_point doubtful_from) {
+bool is_busy(const Taken& taken) {
+  return !taken && taken.error() == busy;
+}
+
+Taken await_lock(const FileLock& lock, MPI_Comm comm, Clock::time_point doubtful_from) {
   for (;;) {
     set(sign_of_waiters(lock), F_OFD_SETLK, F_RDLCK);
     pause();
-    if (const int outcome = try_lock(lock); outcome != busy) return outcome;
+    if (Taken taken = try_lock(lock); !is_busy(taken)) return taken;
     if (Clock::now() >= doubtful_from && is_a_lost_ranks(lock)) {
       pml::Messenger::instance->note_report(comm, MPI_PROC_NULL, pml::some_collective_tag);
-      return pml::error_of_loss;
+      return tl::unexpected(pml::error_of_loss);
     }
   }
 }
 
 }  // namespace
 
-int take_lock(const FileLock& lock, MPI_Comm comm) {
+Taken take_lock(const FileLock& lock, MPI_Comm comm) {
   const auto doubtful_from = Clock::now() + patience;
   give_way(lock, doubtful_from);
-  if (const int outcome = try_lock(lock); outcome != busy) return outcome;
-  const int outcome = await_lock(lock, comm, doubtful_from);
+  if (Taken taken = try_lock(lock); !is_busy(taken)) return taken;
+  Taken taken = await_lock(lock, comm, doubtful_from);
   set(sign_of_waiters(lock), F_OFD_SETLK, F_UNLCK);
-  return outcome;
+  return taken;
 }
 
-bool release_lock(const FileLock& lock) {
-  const bool released = set(lock, F_SETLK, F_UNLCK) == MPI_SUCCESS;
+bool release_lock(const FileLock& lock, const RaisedLocks& raised) {
+  const int command = lock.belongs_to_handle ? F_OFD_SETLK : F_SETLK;
+  bool released = set(lock, command, F_UNLCK) == MPI_SUCCESS;
+  for (const FileLock& own : raised) released &= lower(own);
   set(own_mark(lock), F_OFD_SETLK, F_UNLCK);
   return released;
 }

@@ -7,6 +7,9 @@
 
 #include <fcntl.h>
 
+#include <tl/expected.hpp>
+#include <vector>
+
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::io {
@@ -20,10 +23,17 @@ struct FileLock {
   short type = F_WRLCK;
   off_t start = 0;
   off_t end = end_of_data;
+
+  /// Otherwise it is the process's lock, like Open MPI's. That replaces the program's own on those
+  /// bytes, and is lost when any descriptor of the file is closed.
+  bool belongs_to_handle = false;
 };
 
-/// Returns one of MPI's errors. A loss counts as reported on that communicator.
-int take_lock(const FileLock& lock, MPI_Comm comm);
-bool release_lock(const FileLock& lock);
+/// The program's own locks for reading, which are locks for writing while ours is held.
+using RaisedLocks = std::vector<FileLock>;
+
+/// Fails with one of MPI's errors. A loss counts as reported on that communicator.
+tl::expected<RaisedLocks, int> take_lock(const FileLock& lock, MPI_Comm comm);
+bool release_lock(const FileLock& lock, const RaisedLocks& raised);
 
 }  // namespace orrery::mpi::io

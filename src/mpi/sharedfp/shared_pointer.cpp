@@ -79,12 +79,13 @@ void SharedPointer::close() {
 Position SharedPointer::change_in_side_file(const auto& change) {
   if (!exists()) return tl::unexpected(MPI_ERR_IO);
   const io::FileLock lock{descriptor_};
-  if (const int error = io::take_lock(lock, comm_)) return tl::unexpected(error);
+  const auto taken = io::take_lock(lock, comm_);
+  if (!taken) return tl::unexpected(taken.error());
   MPI_Offset before = 0;
   const bool read = ::pread(descriptor_, &before, length, 0) == length;
   const MPI_Offset after = change(before);
   const bool written = read && ::pwrite(descriptor_, &after, length, 0) == length;
-  if (!io::release_lock(lock) || !written) return tl::unexpected(MPI_ERR_IO);
+  if (!io::release_lock(lock, *taken) || !written) return tl::unexpected(MPI_ERR_IO);
   return before;
 }
 
