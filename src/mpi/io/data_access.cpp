@@ -1,10 +1,9 @@
 #include "mpi/io/data_access.hpp"
 
 #include <algorithm>
-#include <span>
 
 #include "mpi/io/file_lock.hpp"
-#include "mpi/io/ompio.hpp"
+#include "mpi/io/portions.hpp"
 #include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::io {
@@ -17,9 +16,9 @@ thread_local int error_of_access = MPI_SUCCESS;
 /// Those of the component 'posix'.
 std::atomic<Table*> own_calls = nullptr;
 
-auto pieces_of(const ompio_file_t& state) {
-  return std::span(state.f_io_array, state.f_num_of_io_entries);
-}
+/// Those of 'ompio'.
+std::atomic<mca_io_base_module_file_set_atomicity_fn_t> own_set_atomicity = nullptr;
+std::atomic<mca_common_ompio_get_mca_parameter_value_fn_t> own_get_parameter = nullptr;
 
 ssize_t length_of_pieces(const ompio_file_t& state) {
   std::size_t length = 0;
@@ -54,7 +53,7 @@ ssize_t under_lock(ompio_file_t* state, const FileLock& lock) {
   }
   const std::int32_t flags = state->f_flags;
   state->f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
-  const ssize_t length = (own_calls.load()->*entry)(state);
+  const ssize_t length = transfer_in_portions(*state, own_calls.load()->*entry);
   state->f_flags = flags;
   return release_lock(lock, *taken) ? length : ssize_t{OMPI_ERROR};
 }
@@ -65,11 +64,29 @@ ssize_t access(ompio_file_t* state) {
   const ssize_t whole = length_of_pieces(*state);
   if (whole == 0) return 0;
   if (error_of_access != MPI_SUCCESS) return OMPI_ERROR;
-  const ssize_t length = needs_lock(*state) ? under_lock<entry>(state, lock_for(*state, type))
-                                            : (own_calls.load()->*entry)(state);
+  const ssize_t length = needs_lock(*state)
+                             ? under_lock<entry>(state, lock_for(*state, type))
+                             : transfer_in_portions(*state, own_calls.load()->*entry);
   const ssize_t least = type == F_WRLCK ? whole : 0;
   if (length < least && error_of_access == MPI_SUCCESS) error_of_access = MPI_ERR_IO;
   return length;
+}
+
+int get_parameter_for_one_cycle(char* name, int length) {
+  constexpr int unlimited = -1;
+  return std::string_view(name) == "cycle_buffer_size" ? unlimited
+                                                       : own_get_parameter.load()(name, length);
+}
+
+/// Open MPI would divide a large access into cycles, and each would have a lock of its own.
+int set_atomicity(MPI_File file, int flag) {
+  const int error = own_set_atomicity.load()(file, flag);
+  OPAL_THREAD_LOCK(&file->f_lock);
+  ompio_file_t& state = state_of(file);
+  state.f_get_mca_parameter_value =
+      state.f_atomicity != 0 ? get_parameter_for_one_cycle : own_get_parameter.load();
+  OPAL_THREAD_UNLOCK(&file->f_lock);
+  return error;
 }
 
 }  // namespace
@@ -83,6 +100,9 @@ void take_over_data_access(MPI_File file) {
                      .fbtl_preadv = access<&Table::fbtl_preadv, F_RDLCK>,
                      .fbtl_pwritev = access<&Table::fbtl_pwritev, F_WRLCK>};
   state.f_fbtl = &calls;
+  own_get_parameter = state.f_get_mca_parameter_value;
+  own_set_atomicity =
+      std::exchange(file->f_io_selected_module.v2_0_0.io_module_file_set_atomicity, set_atomicity);
 }
 
 int take_error_of_data_access() {
