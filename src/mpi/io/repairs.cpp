@@ -9,6 +9,7 @@ namespace orrery::mpi::io {
 namespace {
 
 std::atomic<mca_io_base_module_file_seek_fn_t> own_seek = nullptr;
+std::atomic<mca_io_base_module_file_close_fn_t> own_close = nullptr;
 
 int under_mutex(MPI_File file, const auto& call) {
   OPAL_THREAD_LOCK(&file->f_lock);
@@ -52,6 +53,22 @@ int preallocate(MPI_File file, MPI_Offset size) {
   return error != OMPI_SUCCESS ? error : outcome;
 }
 
+/// If its barrier fails, Open MPI's own forgets the shared pointer without closing it. So Orrery's
+/// is kept from it, and closed afterwards.
+int close(MPI_File file) {
+  ompio_file_t& state = state_of(file);
+  const auto close_pointer = state.f_sharedfp->sharedfp_file_close;
+  ompio_file_t remains{.f_sharedfp_data = std::exchange(state.f_sharedfp_data, nullptr)};
+  const int error = own_close.load()(file);
+  close_pointer(&remains);
+  return error;
+}
+
+bool has_orrerys_pointer(const ompio_file_t& state) {
+  return state.f_sharedfp != nullptr &&
+         std::string_view(state.f_sharedfp_component->mca_component_name) == "orrery";
+}
+
 }  // namespace
 
 void repair_calls(MPI_File file) {
@@ -59,6 +76,8 @@ void repair_calls(MPI_File file) {
   mca_io_base_module_2_0_0_t& table = file->f_io_selected_module.v2_0_0;
   table.io_module_file_read_all = read_all;
   own_seek = std::exchange(table.io_module_file_seek, seek);
+  if (has_orrerys_pointer(state_of(file)))
+    own_close = std::exchange(table.io_module_file_close, close);
   if (has_descriptor(file)) table.io_module_file_preallocate = preallocate;
 }
 

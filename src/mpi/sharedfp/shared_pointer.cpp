@@ -17,6 +17,15 @@ constexpr ssize_t length = sizeof(MPI_Offset);
 /// The system fills in the end, so that no other handle of any job has the same name.
 constexpr std::string_view pattern = "/.orrery-pointer-XXXXXX";
 
+/// Each member that has the side file open shares a lock on the byte after the pointer.
+short sign(int descriptor, int command, short type) {
+  struct flock request {};
+  request.l_type = type;
+  request.l_start = length;
+  request.l_len = 1;
+  return ::fcntl(descriptor, command, &request) == 0 ? request.l_type : short{F_UNLCK};
+}
+
 }  // namespace
 
 SharedPointer::~SharedPointer() {
@@ -38,7 +47,7 @@ int SharedPointer::open(MPI_Comm members, const std::string& file) {
   int error = calls.coll_bcast(&path[start_of_name], pattern.size(), MPI_CHAR, 0, members,
                                calls.coll_bcast_module);
   if (error != OMPI_SUCCESS) return error;
-  if (!is_root) descriptor_ = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+  if (!is_root) adopt(::open(path.c_str(), O_RDWR | O_CLOEXEC), path);
   int all_have_it = exists() && (!mapped || map()) ? 1 : 0;
   error = calls.coll_allreduce(MPI_IN_PLACE, &all_have_it, 1, MPI_INT, MPI_MIN, members,
                                calls.coll_allreduce_module);
@@ -57,11 +66,16 @@ Position SharedPointer::move_to(MPI_Offset position) {
 }
 
 void SharedPointer::create(std::string& path) {
-  descriptor_ = ::mkostemp(path.data(), O_CLOEXEC);
+  adopt(::mkostemp(path.data(), O_CLOEXEC), path);
   if (!exists()) return;
-  own_path_ = path;
   const MPI_Offset start = 0;
   if (::pwrite(descriptor_, &start, length, 0) != length) close();
+}
+
+void SharedPointer::adopt(int descriptor, const std::string& path) {
+  descriptor_ = descriptor;
+  path_ = path;
+  if (exists()) sign(descriptor_, F_OFD_SETLK, F_RDLCK);
 }
 
 bool SharedPointer::map() {
@@ -70,15 +84,20 @@ bool SharedPointer::map() {
   return mapping_ != nullptr;
 }
 
+/// After a loss the members close at different times. The last removes the side file, as on NFS
+/// that would take it from the others. Those include a lost one that still runs.
 void SharedPointer::close() {
   if (mapping_ != nullptr) ::munmap(std::exchange(mapping_, nullptr), length);
-  if (exists()) ::close(std::exchange(descriptor_, -1));
-  if (!own_path_.empty()) ::unlink(std::exchange(own_path_, {}).c_str());
+  if (!exists()) return;
+  sign(descriptor_, F_OFD_SETLK, F_UNLCK);
+  const bool is_last = sign(descriptor_, F_OFD_GETLK, F_WRLCK) == F_UNLCK;
+  ::close(std::exchange(descriptor_, -1));
+  if (is_last) ::unlink(path_.c_str());
 }
 
 Position SharedPointer::change_in_side_file(const auto& change) {
   if (!exists()) return tl::unexpected(MPI_ERR_IO);
-  const io::FileLock lock{descriptor_};
+  const io::FileLock lock{descriptor_, F_WRLCK, 0, length};
   const auto taken = io::take_lock(lock, comm_);
   if (!taken) return tl::unexpected(taken.error());
   MPI_Offset before = 0;

@@ -34,6 +34,7 @@ class SharedPointer {
 
  private:
   void create(std::string& path);
+  void adopt(int descriptor, const std::string& path);
   bool map();
   void close();
   Position change_in_side_file(const auto& change);
@@ -41,7 +42,7 @@ class SharedPointer {
   MPI_Comm comm_;
   int descriptor_ = -1;
   MPI_Offset* mapping_ = nullptr;
-  std::string own_path_;  ///< Only the root has one, while the side file is there to be removed.
+  std::string path_;
 };
 
 }  // namespace orrery::mpi::sharedfp
