@@ -13,4 +13,4 @@ can still meet in it.
 
 **Cost.** One removal for each rank and opening. That was not timed.
 
-**Test.** `tests/cases/mpi-opening-hangs-behind-a-rank-stopped-in-an-opening`.
+**Test.** `tests/cases/mpi-opening-hangs-behind-a-rank-stopped-in-an-opening`. Both survivors must succeed.

@@ -8,5 +8,5 @@
 mpicc.openmpi -O1 -w -rdynamic "$here/opening.c" -o "$work/opening" || cannot "opening.c does not compile"
 said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --on-failure continue --machines 3 --ranks-per-machine 1 \
   -- "$work/opening" "$work/file" ${CONTROL:+control} 2> "$work/job" < /dev/null | xargs)
-[[ $said =~ ^(succeeded\ succeeded|failed\ failed)$ ]] || broken "the survivors said: $said"
+[ "$said" = "succeeded succeeded" ] || broken "the survivors said: $said"
 held "the survivors said: $said"
