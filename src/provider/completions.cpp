@@ -49,7 +49,7 @@ ssize_t Endpoint::track(const Transfer& transfer, Request request, std::unique_p
   request.announce(index);
   pending_[index] = {std::move(copy), std::move(request), transfer.context, transfer.flags,
                      transfer.buffer};
-  if (contexts_are_ours_ && (transfer.flags & FI_RECV) != 0 && transfer.context != nullptr) {
+  if (keeps_notes() && (transfer.flags & FI_RECV) != 0 && transfer.context != nullptr) {
     note_in(transfer.context) = reinterpret_cast<void*>(std::uintptr_t{index});
   }
   return 0;
@@ -71,7 +71,7 @@ ssize_t Endpoint::cancel(void* context) {
   if (context == nullptr) return -FI_EINVAL;
   const Domain::Lock held = domain_->lock();
   std::span candidates{pending_};
-  if (contexts_are_ours_) {
+  if (keeps_notes()) {
     const auto index = reinterpret_cast<std::uintptr_t>(note_in(context));
     candidates = index < pending_.size() ? candidates.subspan(index, 1) : candidates.first(0);
   }
