@@ -164,9 +164,10 @@ inline std::uint64_t immediate_of(const Transfer& transfer) {
   return has_remote_data | static_cast<RemoteData>(transfer.data);
 }
 
-/// Whether a send with these flags ends only once a receive has matched it.
+/// Whether a send with these flags ends only once a receive has matched it. Every send meets
+/// FI_DELIVERY_COMPLETE, as it succeeds only when the target's agent has its bytes.
 inline bool is_synchronous(std::uint64_t flags) {
-  return (flags & FI_SEND) != 0 && (flags & (FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE)) != 0;
+  return (flags & FI_SEND) != 0 && (flags & FI_MATCH_COMPLETE) != 0;
 }
 
 /// The cookie of the receive that waits for a peer's fi_writedata.
