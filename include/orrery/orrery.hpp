@@ -220,7 +220,9 @@ enum class Element : std::uint8_t { int32, uint32, int64, uint64, float32, float
 /// left cleanly is reported as `restarted` with the cause `peer_left`, and no `lost` comes first.
 struct PeerEvent {
   PeerChange change{};
-  Cause cause{};        ///< Why it was lost.
+  Cause cause{};  ///< Why it was lost.
+  /// For the return of a peer that is no rank: no message of it has ever reached this endpoint.
+  bool never_heard = false;
   Rank rank = no_rank;  ///< In the job's world.
   Incarnation incarnation;
   std::uint32_t peer = 0;    ///< Opaque.

@@ -95,6 +95,7 @@ void Endpoint::deliver_injections() {
 }
 
 bool Endpoint::collect_finished() {
+  if (peers_) peers_->take_events();
   std::array<std::uint64_t, batch_length> cookies;
   const std::size_t count = native_->take_finished(cookies);
   if (count > 1) prefetch_pending(std::span{cookies}.first(count));

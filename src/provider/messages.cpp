@@ -42,7 +42,10 @@ ssize_t Endpoint::receive(Transfer transfer, TagFilter filter) {
   const bool directed = transfer.peer != FI_ADDR_UNSPEC && (capabilities_ & FI_DIRECTED_RECV) != 0;
   const Rank from = directed ? peers_->rank_of(transfer.peer) : any_source;
   if (from == no_rank) return -FI_EINVAL;
-  if (from == any_source) transfer.flags |= wildcard;
+  if (from == any_source) {
+    transfer.flags |= wildcard;
+    peers_->take_events();
+  }
   if (from == any_source && peers_->untold_loss() != nullptr) [[unlikely]] {
     return tell_of_loss(transfer);
   }

@@ -17,6 +17,7 @@ bool is_loss_of_peer(Cause cause) {
 }  // namespace
 
 void Peers::meet(std::span<const Address> addresses) {
+  take_events();
   std::vector<Address> strangers;
   for (const Address& address : addresses) {
     if (known_.emplace(address.bytes, no_rank).second) strangers.push_back(address);
@@ -86,9 +87,18 @@ bool Peers::acknowledge_silently(const Error& failure) {
 }
 
 void Peers::take(const PeerEvent& event) {
-  if (event.change != PeerChange::lost) return;
+  if (event.change != PeerChange::lost) return take_return(event);
   if (!mark_lost(event)) lost_strangers_.push_back(event);
   if (is_loss_of_peer(event.cause)) unacknowledged_.push_back(event);
+}
+
+void Peers::take_return(const PeerEvent& event) {
+  const bool is_stranger = event.never_heard && group_.rank_of(event) == no_rank;
+  if (event.change != PeerChange::resumed || !is_stranger) return;
+  endpoint_.acknowledge(event);
+  const auto is_its_loss = [&](const PeerEvent& loss) { return loss.peer == event.peer; };
+  std::erase_if(lost_strangers_, is_its_loss);
+  std::erase_if(unacknowledged_, is_its_loss);
 }
 
 bool Peers::mark_lost(const PeerEvent& loss) {

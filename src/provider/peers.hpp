@@ -1,8 +1,12 @@
 // One endpoint's view of an address vector, and what it does about losses.
 //
 // libfabric has no call to acknowledge a loss, so this does, once an operation has told the
-// application of it. A wildcard receive therefore fails once and then works again. A return is
-// never acknowledged: messages may have been lost, so whatever names the peer keeps failing.
+// application of it. A wildcard receive therefore fails once and then works again.
+//
+// Whatever names a member that was lost keeps failing, as messages may have been lost with it. Only
+// the return of a stranger is acknowledged, which has neither been inserted nor been heard from.
+// That leaves no hole: if it has sent something that never arrived, it has this endpoint as a lost
+// member, and sends nothing more.
 #pragma once
 
 #include <rdma/fabric.h>
@@ -36,6 +40,10 @@ class Peers {
     return rank.value >= 0 ? members_[rank.value].position : FI_ADDR_NOTAVAIL;
   }
 
+  /// A stranger's messages match only once this has seen its return.
+  void take_events() {
+    while (const auto event = endpoint_.next_event()) take(*event);
+  }
   /// Why the member was lost, by all that the agent has reported so far.
   Cause loss_of(Rank rank) {
     take_events();
@@ -61,10 +69,8 @@ class Peers {
   };
 
   bool try_to_meet(std::span<const Address> strangers);
-  void take_events() {
-    while (const auto event = endpoint_.next_event()) take(*event);
-  }
   void take(const PeerEvent& event);
+  void take_return(const PeerEvent& event);
   /// False if the loss is not of a member.
   bool mark_lost(const PeerEvent& loss);
 

@@ -140,6 +140,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
   }
   peers_.record({.change = report.change,
                  .cause = report.cause,
+                 .never_heard = report.never_heard != 0,
                  .rank = world_->table.rank_of(report.peer),
                  .incarnation = report.incarnation,
                  .peer = report.peer.packed(),

@@ -37,7 +37,8 @@ struct PeerReport {
   std::uint8_t black_hole = 0;  ///< Not 0 if it is unreachable because large packets are dropped.
   PeerId peer;
   std::uint32_t serial = 0;
-  std::uint32_t own_absence = 0;  ///< Not 0 if this endpoint's own stop or pause caused the loss.
+  std::uint16_t own_absence = 0;  ///< Not 0 if this endpoint's own stop or pause caused the loss.
+  std::uint16_t never_heard = 0;  ///< As in a PeerEvent.
   Incarnation incarnation;
 };
 

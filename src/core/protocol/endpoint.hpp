@@ -73,7 +73,7 @@ struct Estrangement {
   /// Messages past this were sent after the return, so giving up on the loss leaves them alone.
   wire::Ticket returned_at{UINT64_MAX};
   bool follows_failure = false;  ///< It is the successor of a peer that left, and then failed.
-  std::uint32_t ticks_unacknowledged = 0;  ///< Counted only for such a one.
+  std::uint32_t ticks_unacknowledged = 0;  ///< Counted only for a return that may be neglected.
 };
 
 struct Endpoint {
@@ -214,7 +214,10 @@ struct Endpoint {
   /// Those that had left when it attached to a new agent, so that their messages went with the old
   /// one. No event tells of them, so they count as lost until it has acknowledged its own loss.
   std::set<wire::PeerId> bygone_leavers;
-  bool may_neglect_successor = false;  ///< False unless a peer that left has one among `estranged`.
+  /// The peers that have sent it a message, as far as those are no ranks.
+  std::set<wire::PeerId> heard_from;
+  /// False unless one among `estranged` has returned, and the application may have had no error.
+  bool may_neglect_return = false;
   std::uint32_t last_serial = 0;
 };
 

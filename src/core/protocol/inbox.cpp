@@ -13,13 +13,20 @@ constexpr std::size_t contexts_in_a_sweep = 1024;
 /// Members of one context.
 constexpr std::size_t member_limit = std::size_t{1} << 22;
 
-/// A leaver's successor comes without a loss, so nothing has made the application look at its
-/// events. One that does so anyway gets this long, and then sees no wildcard fail.
+/// A leaver's successor comes without a loss, and the loss of a peer that is in no group fails no
+/// operation. So nothing has made the application look at its events. One that does so anyway gets
+/// this long, and then sees no wildcard fail.
 constexpr std::uint32_t ticks_to_acknowledge = 3s / tick_interval;
 constexpr std::uint32_t ticks_between_searches = 5;
 
+bool may_be_neglected(const Estrangement& estrangement, bool is_rank) {
+  if (estrangement.lost_serial == 0) return estrangement.follows_failure;
+  return !is_rank && estrangement.returned_serial != 0 && !estrangement.acknowledged;
+}
+
 bool is_neglected(const Estrangement& estrangement) {
-  return estrangement.lost_serial == 0 && estrangement.ticks_unacknowledged >= ticks_to_acknowledge;
+  return (estrangement.lost_serial == 0 || !estrangement.acknowledged) &&
+         estrangement.ticks_unacknowledged >= ticks_to_acknowledge;
 }
 
 /// Only the library knows which groups a loss has broken, and it may not say so until it
@@ -288,6 +295,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     return true;
   }
   Endpoint& endpoint = **target;
+  note_sender(endpoint, envelope.source);
   Hold* hold = endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
   if (const auto closed = endpoint.breakage(frame.context, {frame.tag.value >> wire::round_bits})) {
     links_.reply(machine,
@@ -337,8 +345,13 @@ bool Inbox::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelo
   PostedQueue& posted = endpoint.queues(context).posted;
   const PoolIndex found = posted.find(envelope.source, envelope.tag);
   if (found == no_index || posted[found].mode != wire::ReceiveMode::take) return false;
+  note_sender(endpoint, envelope.source);
   deliver(endpoint, posted.take(found), envelope, payload);
   return true;
+}
+
+void Inbox::note_sender(Endpoint& endpoint, wire::PeerId source) const {
+  if (!directory_.is_rank(source)) endpoint.heard_from.insert(source);
 }
 
 void Inbox::present(Endpoint& endpoint, const Kept& message) {
@@ -540,7 +553,7 @@ void Inbox::close(Endpoint& endpoint, Cause cause) {
 void Inbox::tick() {
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (!endpoint.held.empty()) admission_.offer_room(endpoint);
-    if (endpoint.may_neglect_successor) watch_successors(endpoint);
+    if (endpoint.may_neglect_return) watch_returns(endpoint);
     endpoint.forget_dismissed();
     if (endpoint.contexts.size() > idle_contexts_kept) forget_idle_contexts(endpoint);
   });
@@ -567,10 +580,11 @@ bool Inbox::is_member(const Endpoint& endpoint, Context context, std::uint64_t o
   return found != endpoint.members.end() ? found->second.has(peer, is_rank, order) : is_rank;
 }
 
-/// A neglected successor that has a message for this wildcard, or may have one at its own machine.
+/// A peer whose return is neglected, and that has a message for this wildcard, or may have one at
+/// its own machine.
 std::optional<wire::PeerId> Inbox::neglected_sender(Endpoint& endpoint, Context context,
                                                     const Pattern& pattern) {
-  if (!endpoint.may_neglect_successor || !pattern.any_source()) return std::nullopt;
+  if (!endpoint.may_neglect_return || !pattern.any_source()) return std::nullopt;
   const auto accepted = [&](const Kept& message) {
     return message.context == context &&
            pattern.accepts(message.envelope.source, message.envelope.tag);
@@ -584,11 +598,11 @@ std::optional<wire::PeerId> Inbox::neglected_sender(Endpoint& endpoint, Context 
   return std::nullopt;
 }
 
-void Inbox::watch_successors(Endpoint& endpoint) {
-  endpoint.may_neglect_successor = false;
+void Inbox::watch_returns(Endpoint& endpoint) {
+  endpoint.may_neglect_return = false;
   for (auto& [peer, estrangement] : endpoint.estranged) {
-    if (estrangement.lost_serial != 0 || !estrangement.follows_failure) continue;
-    endpoint.may_neglect_successor = true;
+    if (!may_be_neglected(estrangement, directory_.is_rank(peer))) continue;
+    endpoint.may_neglect_return = true;
     // A rank that has yet to attach has not been told.
     if (endpoint.session) ++estrangement.ticks_unacknowledged;
     if (is_neglected(estrangement) &&
@@ -600,8 +614,8 @@ void Inbox::watch_successors(Endpoint& endpoint) {
 
 /// Fails the receives that `neglected_sender` would. None that names the peer is waiting.
 void Inbox::fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer,
-                               const Estrangement& successor) {
-  for (const Kept& message : successor.set_aside) {
+                               const Estrangement& estrangement) {
+  for (const Kept& message : estrangement.set_aside) {
     const Envelope& envelope = message.envelope;
     PostedQueue& posted = endpoint.queues(message.context).posted;
     for (PoolIndex found = posted.find(peer, envelope.tag); found != no_index;

@@ -82,8 +82,9 @@ class Inbox {
                                wire::PeerId peer) const;
   std::optional<wire::PeerId> neglected_sender(Endpoint& endpoint, Context context,
                                                const Pattern& pattern);
-  void watch_successors(Endpoint& endpoint);
-  void fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer, const Estrangement& successor);
+  void note_sender(Endpoint& endpoint, wire::PeerId source) const;
+  void watch_returns(Endpoint& endpoint);
+  void fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer, const Estrangement& estrangement);
   void watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   bool meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message, ByteView payload);

@@ -261,7 +261,7 @@ void Losses::succeed_leaver(wire::PeerId peer, const Member& successor) {
     estrangement.returned_serial = 0;
     estrangement.returned_at = {UINT64_MAX};
     estrangement.follows_failure |= has_failed;
-    endpoint.may_neglect_successor |= has_failed;
+    endpoint.may_neglect_return |= has_failed;
   });
   // A slice that is refused from now on would wait for news of a death for ever.
   puller_.abort(peer, Cause::peer_left);
@@ -381,7 +381,7 @@ void Losses::brief(Endpoint& endpoint) {
                           .cause = estrangement.cause,
                           .peer = peer,
                           .serial = estrangement.lost_serial,
-                          .own_absence = estrangement.own_absence ? 1U : 0U,
+                          .own_absence = estrangement.own_absence,
                           .incarnation = estrangement.incarnation});
     }
     if (std::exchange(estrangement.returned_serial, 0) != 0)
@@ -413,7 +413,11 @@ void Losses::estrange_from_all(Endpoint& endpoint, Cause cause) {
   directory_.meet_whole_job();
   std::vector<wire::PeerId> peers;
   for (const Machine* machine : directory_.met()) collect(*machine, peers, &Member::can_be_lost);
-  if (cause == Cause::agent_lost) note_bygone_leavers(endpoint);
+  if (cause == Cause::agent_lost) {
+    note_bygone_leavers(endpoint);
+    // Only the last agent knew which of them have sent to it.
+    endpoint.heard_from.insert(peers.begin(), peers.end());
+  }
   estrange(endpoint, peers, cause);
 }
 
@@ -496,6 +500,7 @@ void Losses::estrange(Endpoint& endpoint, std::span<const wire::PeerId> peers, C
     estrangement.own_absence = comes_of_own_absence(cause, directory_[peer.machine], environment_);
     estrangement.lost_serial = ++endpoint.last_serial;
     estrangement.returned_serial = 0;
+    estrangement.ticks_unacknowledged = 0;
     // All that a survivor's new agent holds was sent after the loss.
     estrangement.returned_at = {cause == Cause::agent_lost ? 0 : UINT64_MAX};
     announce_loss(endpoint, peer, estrangement);
@@ -530,7 +535,7 @@ void Losses::announce_loss(Endpoint& endpoint, wire::PeerId peer,
                       .cause = estrangement.cause,
                       .peer = peer,
                       .serial = estrangement.lost_serial,
-                      .own_absence = estrangement.own_absence ? 1U : 0U,
+                      .own_absence = estrangement.own_absence,
                       .incarnation = lost});
 }
 
@@ -574,12 +579,15 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
   estrangement.returned_serial = ++endpoint.last_serial;
   estrangement.returned_at =
       std::min(estrangement.returned_at, {directory_[peer.machine].link.received});
+  const bool is_rank = directory_.is_rank(peer);
+  endpoint.may_neglect_return |= !is_rank;
   // Measured against the last incarnation that the application was in good standing with.
   const bool same = incarnation == estrangement.incarnation;
   announce(endpoint, {.change = same ? PeerChange::resumed : PeerChange::restarted,
                       .cause = follows_leave ? Cause::peer_left : estrangement.cause,
                       .peer = peer,
                       .serial = estrangement.returned_serial,
+                      .never_heard = !is_rank && !endpoint.heard_from.contains(peer),
                       .incarnation = incarnation});
 }
 

@@ -41,6 +41,7 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
   }
   endpoint.later_starts.erase(from);
   if (endpoint.bygone_leavers.erase(from) > 0) endpoint.bygone_leavers.insert(to);
+  if (endpoint.heard_from.erase(from) > 0) endpoint.heard_from.insert(to);
   if (auto entry = endpoint.estranged.extract(from)) {
     for (Kept& message : entry.mapped().set_aside) message.envelope.source = to;
     entry.key() = to;

@@ -40,6 +40,47 @@ TEST(Losses, ARosterThatIsOlderThanAnAddressAccusesNobodyAndLendsItNoMessage) {
   EXPECT_TRUE(receiver.reports.empty());
 }
 
+/// A cut has healed between a server and a client that the server has in no group.
+struct HealedStranger {
+  explicit HealedStranger(bool has_sent) {
+    const wire::PeerId name = client.resolve(server).report->peer;
+    const wire::PeerId bystander =
+        client.resolve(*world.agent(0).attach(wire::no_slot)).report->peer;
+    EXPECT_EQ(world.outcome(client.send(has_sent ? name : bystander, {.tag = {1}})), Cause::none);
+    Outage& cut = world.cut({0});
+    world.run_for(7s);
+    world.heal(cut);
+    EXPECT_TRUE(world.run_until([&] { return has_return(client) && has_return(server); }, 5s));
+    catch_up(client);
+    EXPECT_EQ(world.outcome(client.send(name, {})), Cause::none);
+  }
+
+  static bool has_return(const Process& process) {
+    return !process.reports.empty() && process.reports.back().change == PeerChange::resumed;
+  }
+
+  Simulated world{{.machines = 1, .strangers = 1}};
+  Process& server = world.rank(0);
+  Process& client = world.rank(1);
+};
+
+TEST(Losses, AReturnSaysWhetherTheStrangerWasEverHeard) {
+  for (const bool has_sent : {false, true}) {
+    const HealedStranger scene(has_sent);
+    EXPECT_EQ(scene.server.reports.back().never_heard == 0, has_sent);
+  }
+}
+
+TEST(Losses, AWildcardDoesNotWaitForEverBesideTheMessageOfAReturnedStranger) {
+  HealedStranger scene(false);
+  auto& [world, server, client] = scene;
+  const Operation& other = server.receive(wire::any_peer, {.tag = {2}});
+  EXPECT_EQ(world.outcome(server.receive(wire::any_peer, {})), Cause::peer_returned);
+  EXPECT_FALSE(other.done());
+  catch_up(server);
+  EXPECT_EQ(world.outcome(server.receive(wire::any_peer, {})), Cause::none);
+}
+
 TEST(Losses, GivingUpADeadPeerLateSparesItsSuccessorsMessages) {
   Simulated world({.machines = 2});
   Process& receiver = world.rank(0);
