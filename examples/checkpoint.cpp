@@ -25,23 +25,26 @@ using Cells = std::array<double, 256>;
   std::_Exit(1);  // Without leaving the job, so that this rank can be restarted.
 }
 
-/// One rank's checkpoints. A file gets its name only once it is whole.
+/// The file gets its name only once it is whole.
+void save(const std::string& path, const std::string& draft, const auto& value) {
+  std::ofstream file(draft, std::ios::binary);
+  if (!file.write(reinterpret_cast<const char*>(&value), sizeof(value)).flush()) {
+    fail("cannot write " + path);
+  }
+  std::filesystem::rename(draft, path);
+}
+
+void load(const std::string& path, auto& value) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file.read(reinterpret_cast<char*>(&value), sizeof(value))) fail("lost " + path);
+}
+
+/// One rank's checkpoints.
 struct Checkpoints {
   std::string prefix;
 
   [[nodiscard]] std::string path(int step) const { return prefix + std::to_string(step); }
-
-  void save(int step, const Cells& cells) const {
-    std::ofstream file(path(step) + ".partial", std::ios::binary);
-    if (!file.write(reinterpret_cast<const char*>(&cells), sizeof(cells)).flush()) {
-      fail("cannot write " + path(step));
-    }
-    std::filesystem::rename(path(step) + ".partial", path(step));
-  }
-  void load(int step, Cells& cells) const {
-    std::ifstream file(path(step), std::ios::binary);
-    if (!file.read(reinterpret_cast<char*>(&cells), sizeof(cells))) fail("lost " + path(step));
-  }
+  [[nodiscard]] std::string draft(int step) const { return path(step) + ".partial"; }
   [[nodiscard]] int newest() const {
     int step = 0;
     while (std::filesystem::exists(path(step + checkpoint_interval))) step += checkpoint_interval;
@@ -72,10 +75,12 @@ orrery::Result<double> attempt(const orrery::Group& ring, const Checkpoints& che
   if (ring.rank() == Rank{0}) std::printf("starting from step %d\n", step);
 
   Cells cells{1000.0 * (ring.rank().value + 1)};
-  if (step > 0) checkpoints.load(step, cells);
+  if (step > 0) load(checkpoints.path(step), cells);
   while (step < step_count) {
     if (auto taken = take_step(ring, cells); !taken) return tl::unexpected(taken.error());
-    if (++step % checkpoint_interval == 0) checkpoints.save(step, cells);
+    if (++step % checkpoint_interval == 0) {
+      save(checkpoints.path(step), checkpoints.draft(step), cells);
+    }
   }
   double answer = std::inner_product(cells.begin(), cells.end(), cells.begin(), 0.0);
   return ring.allreduce(std::span{&answer, 1}, orrery::Reduction::sum).map([&] { return answer; });
@@ -83,38 +88,54 @@ orrery::Result<double> attempt(const orrery::Group& ring, const Checkpoints& che
 
 /// Waits until every rank is there. Each attempt needs a context of its own, so that no message of
 /// an earlier one can match. Ranks that see the same incarnations arrive at the same context.
-orrery::Context roll_call(const orrery::Job& job) {
+/// There is none if a rank is missing and the answer is in its file, since that rank may have left.
+std::optional<orrery::Context> roll_call(const orrery::Job& job, const std::string& answer_file) {
   std::uint64_t digest = 0;
   for (Rank rank{0}; rank.value < job.world().size();) {
     if (const auto sent = job.world().send(rank, Tag{0}, {}).wait()) {
       digest = (digest + sent->incarnation.value) * 0x9e3779b97f4a7c15;
       ++rank.value;
     } else {
+      if (std::filesystem::exists(answer_file)) return std::nullopt;
       const auto event = job.next_event(1min);
       if (!event) fail(sent.error().message());
       job.acknowledge(*event);
       digest = rank.value = 0;
     }
   }
-  return {static_cast<std::uint32_t>(digest >> 33 | 1)};
+  return orrery::Context{static_cast<std::uint32_t>(digest >> 33 | 1)};
+}
+
+/// The last allreduce can succeed at some ranks and fail at others. So a rank saves the answer
+/// before it leaves, for those that can't make another attempt without it.
+double solve(const orrery::Job& job, const std::string& folder) {
+  const int self = job.world().rank().value;
+  const Checkpoints checkpoints{folder + "/rank-" + std::to_string(self) + "-step-"};
+  const std::string answer_file = folder + "/answer";
+
+  orrery::Context previous;
+  while (const auto context = roll_call(job, answer_file)) {
+    // After a cut that has healed, nobody is new. Being restarted is the simplest way on.
+    if (std::exchange(previous, *context) == *context) fail("a peer was lost, and has come back");
+    const auto answer = attempt(job.world().with_context(*context).value(), checkpoints);
+    if (answer) {
+      save(answer_file, answer_file + ".from-" + std::to_string(self), *answer);
+      return *answer;
+    }
+    std::printf("rank %d rolls back: %s\n", self, answer.error().message().c_str());
+  }
+  double answer = 0;
+  load(answer_file, answer);
+  return answer;
 }
 
 int main(int argument_count, char** arguments) {
   if (argument_count != 2) fail("usage: checkpoint FOLDER");
   const auto job = orrery::Job::join();
   if (!job) fail(job.error().message());
-  const Rank self = job->world().rank();
-  const Checkpoints checkpoints{arguments[1] + ("/rank-" + std::to_string(self.value) + "-step-")};
-
-  for (orrery::Context context, previous;; previous = context) {
-    context = roll_call(*job);
-    // After a cut that has healed, nobody is new. Being restarted is the simplest way on.
-    if (context == previous) fail("a peer was lost, and has come back");
-    const auto answer = attempt(job->world().with_context(context).value(), checkpoints);
-    if (answer) {
-      if (self == Rank{0}) std::printf("the answer is %.17g\n", *answer);
-      return 0;
-    }
-    std::printf("rank %d rolls back: %s\n", self.value, answer.error().message().c_str());
+  const double answer = solve(*job, arguments[1]);
+  if (job->world().rank() == Rank{0}) {
+    std::printf("the answer is %.17g\n", answer);
+    std::fflush(stdout);
   }
 }
