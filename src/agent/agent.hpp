@@ -120,6 +120,7 @@ class Agent final : core::Host {
   void release(core::SessionId session) override {
     sessions_[session].endpoint = nullptr;
     sessions_[session].reporter.keep_order();
+    instruments_.note_release();
   }
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
     network_.send_datagram(address, datagram);

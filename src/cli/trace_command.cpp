@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/trace/perfetto.hpp"
+#include "cli/trace/writers.hpp"
 #include "cli/wording.hpp"
 #include "launch/job_plan.hpp"
 #include "launch/output.hpp"
@@ -54,6 +55,10 @@ Command add_trace_command(CLI::App& orrery) {
       ->required();
   parser->add_option("file", names->second, "The timeline to write")->required();
   return {parser, [names] {
+            for (const auto& path : await_writers(names->first)) {
+              launch::report(fmt::format(
+                  "{} may lack its end, as its agent is behind in writing it", path.string()));
+            }
             const bool merged = merge(names->first, names->second);
             return merged ? 0 : launch::exit_status::failed;
           }};

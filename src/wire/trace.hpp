@@ -1,5 +1,6 @@
 // The file in which one agent records its transfers: a TraceHeader, the encoded JobTable, and then
 // TraceEvents in the order that they happened. It may end in mid-event, if the agent was killed.
+// The agent holds a lock on the file for as long as it may add to it.
 #pragma once
 
 #include <string_view>

@@ -16,6 +16,10 @@ class Instruments {
   void tick() {
     if (trace_) trace_->tick();
   }
+  /// Once an endpoint has gone, its launcher may kill the agent at any time.
+  void note_release() {
+    if (trace_) trace_->flush();
+  }
 
  private:
   std::unique_ptr<TraceFile> trace_;

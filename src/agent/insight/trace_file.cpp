@@ -44,6 +44,11 @@ Outcome<std::unique_ptr<TraceFile>> TraceFile::create(const Settings& settings,
   const std::string path = fmt::format("{}/{}-{:016x}{}", settings.trace_folder, self.value,
                                        card.incarnation.value, wire::trace_suffix);
   Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  // A file system without locks only keeps a reader from waiting for the latest events.
+  const struct flock whole {
+    .l_type = F_WRLCK
+  };
+  if (file) ::fcntl(file.get(), F_OFD_SETLK, &whole);
 
   const Duration offset =
       std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();

@@ -30,13 +30,13 @@ class TraceFile final : public core::Recorder {
   ~TraceFile() override;
 
   void record(wire::TraceEvent event) override;
-  /// Hands what has been recorded to the writer. The rest is lost if the agent is killed.
   void tick();
+  /// Hands what has been recorded to the writer. The rest is lost if the agent is killed.
+  void flush();
 
  private:
   using Batch = std::vector<wire::TraceEvent>;
 
-  void flush();
   void write_until_closed();
 
   const Descriptor file_;
