@@ -48,18 +48,17 @@ int coordinate(const JobPlan& plan, Descriptor guard) {
   return status;
 }
 
-Ending forward_signals_until_end(pid_t coordinator) {
-  const sigset_t signals = handled_signals();
+Ending forward_signals_until_end(pid_t coordinator, const GuardSignals& signals) {
   std::optional<Instant> interrupted_at;
   while (true) {
     if (const auto ending = reap(coordinator)) return *ending;
-    const int number = ::sigwaitinfo(&signals, nullptr);
+    const int number = signals.await();
     if (number < 0 || number == SIGCHLD) continue;
     if (ends_job(number) && !interrupted_at) interrupted_at = Clock::now();
     const bool second = ends_job(number) && Clock::now() - *interrupted_at >= echo_time;
     ::kill(coordinator, number);
     if (second) ::kill(coordinator, no_more_grace());
-    if (number == SIGTSTP) ::raise(SIGSTOP);
+    if (number == SIGTSTP) GuardSignals::suspend();
   }
 }
 
@@ -74,7 +73,7 @@ tl::expected<int, Failure> guard(const JobPlan& plan) {
       fork_process("orrery-job", SIGCONT, [&] { return coordinate(plan, std::move(*self)); });
   if (!coordinator) return tl::unexpected(Failure{.reason = coordinator.error()});
 
-  const Ending ending = forward_signals_until_end(*coordinator);
+  const Ending ending = forward_signals_until_end(*coordinator, GuardSignals{});
   if (ending.signal == 0) return ending.status();
   clean_up(plan, inherited);
   return tl::unexpected(Failure{ending.status(), "the job's coordinator " + ending.describe()});

@@ -1,5 +1,6 @@
 #include "launch/signals.hpp"
 
+#include <poll.h>
 #include <sys/signalfd.h>
 
 #include <algorithm>
@@ -50,6 +51,32 @@ SignalWatcher::SignalWatcher(EventLoop& loop, std::function<void(int)> on_signal
       on_signal(static_cast<int>(taken.ssi_signo));
     }
   });
+}
+
+GuardSignals::GuardSignals() {
+  const sigset_t set = handled_signals();
+  pending_ = Descriptor(::signalfd(-1, &set, SFD_CLOEXEC));
+  ::signal(SIGTSTP, SIG_DFL);
+}
+
+int GuardSignals::await() const {
+  constexpr int milliseconds_without_descriptor = 10;
+  pollfd watched{pending_.get(), POLLIN};
+  ::poll(&watched, 1, pending_ ? -1 : milliseconds_without_descriptor);
+  sigset_t set = handled_signals();
+  ::sigdelset(&set, SIGTSTP);
+  const timespec at_once{};
+  if (const int number = ::sigtimedwait(&set, nullptr, &at_once); number > 0) return number;
+  ::sigpending(&set);
+  return ::sigismember(&set, SIGTSTP) == 1 ? SIGTSTP : -1;
+}
+
+void GuardSignals::suspend() {
+  sigset_t set;
+  ::sigemptyset(&set);
+  ::sigaddset(&set, SIGTSTP);
+  ::pthread_sigmask(SIG_UNBLOCK, &set, nullptr);
+  ::pthread_sigmask(SIG_BLOCK, &set, nullptr);
 }
 
 Interruptible::Interruptible() {

@@ -35,6 +35,21 @@ class SignalWatcher {
   Descriptor signals_;
 };
 
+/// How the guard takes its signals. It leaves SIGTSTP pending and is stopped by that very signal,
+/// which a SIGCONT in between cancels. A stop that it raised itself would discard the SIGCONT.
+class GuardSignals {
+ public:
+  GuardSignals();
+
+  /// Negative if the signal has gone again. After SIGTSTP, `suspend` must follow.
+  [[nodiscard]] int await() const;
+  /// Like any program, the guard runs on if its process group has no shell to continue it.
+  static void suspend();
+
+ private:
+  Descriptor pending_;
+};
+
 /// While it lives, a signal that ends the job ends this process. For waits during start-up,
 /// when there is nothing to clean up yet.
 class Interruptible {
