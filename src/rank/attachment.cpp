@@ -90,7 +90,9 @@ class Attempt {
     // Connecting can't be interrupted, so a caller that may want to gets a short wait.
     const Duration patience = options_.interrupt < 0 ? attach_patience : Duration{100ms};
     auto socket = transport::connect_locally(placement_.agent_name, patience);
-    if (!socket) return passing(socket.error());
+    if (!socket) {
+      return passing(socket.error() + "; has the agent ended, or is it from another version?");
+    }
     made_.socket = std::move(*socket);
     return {};
   }
