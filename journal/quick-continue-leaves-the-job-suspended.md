@@ -10,4 +10,4 @@
 
 **Cost.** In an orphaned process group, the kernel stops no process for SIGTSTP. The job is suspended there as before, but the guard only waits for the SIGCONT.
 
-**Test.** The case of the same name.
+**Test.** The case of the same name, in which a preloaded library sends the SIGCONT at that very moment.
