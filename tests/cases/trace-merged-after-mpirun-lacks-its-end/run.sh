@@ -8,10 +8,13 @@
 . "$(dirname "$0")/../lib.sh"
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 count() { "$orrery" trace "$1" "$work/trace.json" 2>&1 | sed -n 's/.* has \([0-9]*\) operation.*/\1/p'; }
+gcc -shared -fPIC "$here/slow_disk.c" -o "$work/slow_disk.so" || cannot "slow_disk.c does not compile"
 short=0
-for run in {1..20}; do
-  ORRERY_TRACE_FOLDER=$work/$run mpirun.openmpi --oversubscribe --bind-to none -n 4 "$build/examples/hello" > /dev/null || cannot "the job failed"
+for run in {1..6}; do
+  preload=$( ((run % 2)) || echo "$work/slow_disk.so")
+  LD_PRELOAD=$preload ORRERY_TRACE_FOLDER=$work/$run mpirun.openmpi --oversubscribe --bind-to none -n 4 "$build/examples/hello" > /dev/null ||
+    cannot "the job failed"
   [ "$(count "$work/$run")" = 8 ] || ((++short))
 done
-((short == 0)) || broken "$short of 20 traces that were merged just after mpirun lacked operations"
-held "20 of 20 traces were whole"
+((short == 0)) || broken "$short of 6 traces that were merged just after mpirun lacked operations"
+held "6 of 6 traces were whole"
