@@ -41,7 +41,7 @@ bool Window::is_checked() const {
 }
 
 bool Window::has_epoch_with(int rank) const {
-  return fenced_ || locks_all_ || locks_.contains(rank) ||
+  return locks_all_ || locks_.contains(rank) ||
          (targets_ && std::ranges::binary_search(*targets_, rank));
 }
 
@@ -52,8 +52,8 @@ int Window::access(const Access& access) {
   if (!transfer) return transfer.error();
   Lock held = service_.lock();
   if (!has_epoch_with(rank)) {
-    if (is_checked()) return MPI_ERR_RMA_SYNC;
-    // No call would end that epoch, so its error would stay for all later ones.
+    if (is_checked() && !fenced_) return MPI_ERR_RMA_SYNC;
+    // Only a fence, which fails anyway, would take the error away. It would spoil later epochs.
     if (roster_[rank].lost) return outcome(error_of_loss);
   }
   do {

@@ -62,6 +62,7 @@ class Window {
   };
 
   [[nodiscard]] bool is_checked() const;
+  /// That of a fence doesn't count.
   [[nodiscard]] bool has_epoch_with(int rank) const;
   [[nodiscard]] bool is_passive() const { return locks_all_ || !locks_.empty(); }
   /// Waits for the answers, and returns the first error.
