@@ -7,6 +7,7 @@
 #include <ompi/mca/coll/base/base.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdio>
 
 #include "mpi/io/checks.hpp"
@@ -96,21 +97,44 @@ struct Introduction {
 /// With such a tag the leaders' messages fail like a collective's, so neither waits for one that
 /// has heard of a loss and doesn't come. Open MPI's own collectives use the upper half of these
 /// tags.
-int collective_tag_for(int tag) {
-  return INT32_MIN + (tag & (INT32_MAX >> 2));
+int collective_tag_for(std::uint32_t meeting) {
+  return INT32_MIN + static_cast<int>(meeting & (INT32_MAX >> 2));
+}
+
+struct MeetingTags {
+  int inward;
+  int outward;
+};
+
+/// The program's tag is too long for a collective's. So each leader numbers its own meetings, and
+/// the two tell each other those numbers.
+std::optional<MeetingTags> agree_on_tags(MPI_Comm bridge, int leader, int tag) {
+  static std::atomic<std::uint32_t> meetings = 0;
+  const std::uint32_t own = meetings++;
+  const std::vector<Rank> ranks = ranks_in_world(bridge->c_local_group);
+  const Assembly leaders({ranks[bridge->c_my_rank], ranks[leader]}, purpose_of(bridge, tag), ranks);
+  const std::optional<Assembly::Range> both = leaders.compare(own);
+  if (!both) {
+    Messenger::instance->note_report(bridge, MPI_PROC_NULL, some_collective_tag);
+    return std::nullopt;
+  }
+  const std::uint32_t others = both->lowest == own ? both->highest : both->lowest;
+  return MeetingTags{collective_tag_for(own), collective_tag_for(others)};
 }
 
 Introduction meet_leader(MPI_Comm local, MPI_Comm bridge, int leader, int tag) {
+  const std::optional<MeetingTags> tags = agree_on_tags(bridge, leader, tag);
+  if (!tags) return {};
   const std::vector<Rank> own = ranks_in_world(local->c_local_group);
   std::vector<Rank> others(ompi_comm_size(MPI_COMM_WORLD));
   MPI_Request sending = nullptr;
-  if (begin_send(own.data(), own.size(), MPI_INT32_T, leader, collective_tag_for(tag),
+  if (begin_send(own.data(), own.size(), MPI_INT32_T, leader, tags->outward,
                  MCA_PML_BASE_SEND_STANDARD, bridge, &sending) != OMPI_SUCCESS) {
     return {};
   }
   MPI_Status status{};
-  const int error = receive(others.data(), others.size(), MPI_INT32_T, leader,
-                            collective_tag_for(tag), bridge, &status);
+  const int error =
+      receive(others.data(), others.size(), MPI_INT32_T, leader, tags->inward, bridge, &status);
   if (finish(sending, MPI_STATUS_IGNORE) != MPI_SUCCESS || error != MPI_SUCCESS) return {};
   others.resize(status._ucount / sizeof(Rank));
   const auto [first, second] = std::minmax(bridge->c_my_rank, leader);
