@@ -7,8 +7,16 @@ goes wrong under a plain `mpirun` too. [docs/mpi.md](../docs/mpi.md#what-open-mp
 
 **Cause.** Open MPI 4.1.4's collectives, operators, datatypes and files, and for the three its component `ob1`.
 
-**Fix.** [`read_all_past_end` is fixed](mpi-collective-read-counts-past-the-end.md). None for the other 15, which no choice of messaging component changes. It would take collectives and datatypes of our own, or a later Open MPI.
-`--mpi-transport orrery` avoids the three.
+**Fix.** [A choice of algorithms](mpi-gather-of-columns-gives-wrong-values.md) cures four of the 16, and [`read_all_past_end` is fixed](mpi-collective-read-counts-past-the-end.md) too. The rest would take collectives and datatypes of our own, or a later Open MPI.
+`--mpi-transport orrery` avoids the three. These choices were tried for the silent ones that remain:
+
+| Case | Choice | Outcome |
+|---|---|---|
+| `alltoallw_alone` | `coll=^self` | Right, but `MPI_Exscan` on one rank then crashes. |
+| `inter_unlike_types` | `coll=^inter` | It crashes in the other component's scatter. |
+| `local_copy`, `inter_ibarrier` | `coll=^self,inter,tuned` | Still wrong. |
+| `unsigned_max`, `real16_sum` | `op=avx`, the only other arithmetic | Still wrong. |
+| `ialltoallv_in_place`, `stride_minus_one` | None | Only `libnbc` has the first, and no parameter chooses its algorithm. The datatype engine has no parameters. |
 
 **Cost.** None.
 

@@ -93,6 +93,16 @@ void do_without_tcp(Environment& environment) {
   set_parameter(environment, "btl", "self,vader");
 }
 
+/// Open MPI's other algorithms for these mishandle some datatypes, and it would pick them by the
+/// sizes of the data and of the communicator.
+void select_sound_algorithms(Environment& environment) {
+  set_parameter(environment, "coll_tuned_use_dynamic_rules", "1");
+  set_parameter(environment, "coll_tuned_gather_algorithm", "basic_linear");
+  set_parameter(environment, "coll_tuned_allgatherv_algorithm", "ring");
+  set_parameter(environment, "coll_tuned_allreduce_algorithm", "recursive_doubling");
+  set_parameter(environment, "coll_libnbc_ireduce_algorithm", "binomial");
+}
+
 bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
   if (!machine.cores.ranks.empty()) return machine.cores.spare.empty();
   cpu_set_t allowed;
@@ -125,6 +135,7 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   // The others gather a file's data at some ranks. They mix overlapping writes in atomic mode, hide
   // the end of the file from a read, and go on with unset values after a loss.
   set_parameter(environment, "fcoll", "individual");
+  select_sound_algorithms(environment);
   // It would fill the holes of a write by reading them first, which can fail without an error.
   set_parameter(environment, "fbtl_posix_write_datasieving", "0");
   // The PMIx server can't start or connect jobs.
