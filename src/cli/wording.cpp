@@ -28,8 +28,7 @@ Label mpi_label(Tag tag, std::uint64_t ignore) {
 }  // namespace
 
 Label Label::of(Context context, Tag tag, std::uint64_t ignore) {
-  if (context.value - wire::first_mpi_context < wire::mpi_context_count)
-    return mpi_label(tag, ignore);
+  if (wire::is_of_mpi(context)) return mpi_label(tag, ignore);
   Label label{fmt::format("context {}", context.value & ~wire::private_contexts),
               std::to_string(tag.value)};
   if (context.value >= wire::private_contexts) {

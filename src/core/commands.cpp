@@ -119,8 +119,9 @@ void Engine::start_held_operations() {
   for (const Resolver::Held& held : resolver_.settle()) {
     const auto start = [&](const auto& command) {
       execute(*held.endpoint, command);
-      if (held.abandoned)
-        execute(*held.endpoint, wire::CancelCommand{.abandon = 1, .request = command.request});
+      if (!held.abandoned && !held.cancelled) return;
+      execute(*held.endpoint,
+              wire::CancelCommand{.abandon = held.abandoned, .request = command.request});
     };
     std::visit(start, held.command);
   }
@@ -203,12 +204,15 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& comm
 
 bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
   if (command.request.value >= endpoint.requests.size()) return true;
+  using Place = RequestRecord::Place;
   const RequestRecord record = endpoint.requests[command.request.value];
-  if (record.place == RequestRecord::Place::posted) inbox_.cancel(endpoint, record);
-  if (record.place == RequestRecord::Place::outbox && command.abandon != 0)
-    outbox_.abandon(record.index);
-  if (record.place == RequestRecord::Place::held && command.abandon != 0)
-    endpoint.requests[command.request.value].place = RequestRecord::Place::abandoned;
+  if (record.place == Place::posted) inbox_.cancel(endpoint, record);
+  if (record.place == Place::outbox)
+    command.abandon != 0 ? outbox_.abandon(record.index) : outbox_.recall(record.index);
+  if (record.place == Place::held || record.place == Place::cancelled) {
+    endpoint.requests[command.request.value].place =
+        command.abandon != 0 ? Place::abandoned : Place::cancelled;
+  }
   return true;
 }
 

@@ -46,10 +46,12 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   return offered - bytes.size();
 }
 
-/// News of a member has every endpoint and operation here looked at.
+/// News of a member has every endpoint and operation here looked at, and a recall may have every
+/// message of its sender.
 bool Engine::admits_frame(Stint& stint, ByteView bytes) {
-  const bool is_news = static_cast<wire::FrameKind>(bytes.front()) == wire::FrameKind::member;
-  return is_news ? stint.admits_long_item() : stint.admits();
+  const auto kind = static_cast<wire::FrameKind>(bytes.front());
+  const bool is_long = kind == wire::FrameKind::member || kind == wire::FrameKind::recall;
+  return is_long ? stint.admits_long_item() : stint.admits();
 }
 
 /// Reads which endpoints here the machine has evicted. True if that list is complete.
@@ -108,6 +110,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     case FrameKind::envelope:
       return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(inbox_));
     case FrameKind::verdict: return read<VerdictFrame>(machine, bytes, Urgency::idle, to(outbox_));
+    case FrameKind::recall: return read<RecallFrame>(machine, bytes, Urgency::idle, to(inbox_));
     case FrameKind::invitation:
       return read<InvitationFrame>(machine, bytes, Urgency::idle,
                                    [&](const InvitationFrame& frame, ByteView) {

@@ -35,7 +35,9 @@ Result<Completion> Request::wait(Timeout timeout) {
 
 void Request::cancel() {
   if (!valid() || state_->finished()) return;
-  if (state_->operation == Operation::receive) state_->session->cancel(*state_);
+  // The agent ignores this for any send but one of MPI's.
+  if (state_->operation == Operation::receive || state_->operation == Operation::send)
+    state_->session->cancel(*state_);
 }
 
 void Request::announce(std::uint64_t cookie) {

@@ -73,7 +73,8 @@ struct ReceiveClaimedCommand {
   Extent buffer;
 };
 
-/// Ends a receive that has not matched. Ignored if the request has completed meanwhile.
+/// Ends a receive that has not matched, or such a send in one of MPI's contexts. Ignored if the
+/// request has completed meanwhile.
 struct CancelCommand {
   CommandKind kind = CommandKind::cancel;
   std::uint8_t abandon = 0;  ///< Also end a send that would wait for its receive.

@@ -18,6 +18,11 @@ inline constexpr std::uint32_t first_mpi_context = 0x7e000000;
 inline constexpr std::uint32_t mpi_context_count = 0x1000000;
 inline constexpr int mpi_communicator_shift = 32;
 
+/// Only there can a send be cancelled, as MPI demands.
+constexpr bool is_of_mpi(Context context) {
+  return context.value - first_mpi_context < mpi_context_count;
+}
+
 /// Where the libfabric provider puts its clients' messages.
 inline constexpr Context fabric_tagged_context{0x7fab0001};
 inline constexpr Context fabric_untagged_context{0x7fab0002};

@@ -32,6 +32,7 @@ enum class FrameKind : std::uint8_t {
   roster,
   receipt,
   obituary,
+  recall,
 };
 
 /// Everything up to `position` has taken effect, except what a verdict has said otherwise of.
@@ -73,6 +74,18 @@ struct VerdictFrame {
   FrameKind kind = FrameKind::verdict;
   Verdict verdict{};
   std::array<std::uint8_t, 6> unused{};
+  Ticket ticket;
+};
+
+/// Asks that a message whose payload is still with its sender be dropped, unless it has matched.
+/// If it is, a FinishFrame says `cancelled`. Otherwise there is no answer.
+struct RecallFrame {
+  FrameKind kind = FrameKind::recall;
+  std::array<std::uint8_t, 7> unused{};
+  Slot source;
+  Slot target;
+  Context context;
+  Tag tag;
   Ticket ticket;
 };
 

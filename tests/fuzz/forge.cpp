@@ -247,7 +247,7 @@ Forge::Asked& Forge::overhear(MachineId machine) {
   };
   while (take_frame<AcknowledgementFrame, EnvelopeFrame, VerdictFrame, InvitationFrame, AccessFrame,
                     FetchFrame, ReceiptFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
-                    ObituaryFrame>(bytes, hear)) {
+                    ObituaryFrame, RecallFrame>(bytes, hear)) {
   }
   transmitted.drop_front(transmitted.size() - bytes.size());
   return asked;

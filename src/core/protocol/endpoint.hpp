@@ -23,8 +23,17 @@ namespace orrery::core {
 
 /// Where to find a request, should the rank cancel it.
 struct RequestRecord {
-  /// The Resolver has those that are `held`, and `abandoned` ones, which were dropped there.
-  enum class Place : std::uint8_t { none, posted, outbox, elsewhere, claimed, held, abandoned };
+  /// The Resolver has those that are `held`, and those `cancelled` or `abandoned` there.
+  enum class Place : std::uint8_t {
+    none,
+    posted,
+    outbox,
+    elsewhere,
+    claimed,
+    held,
+    cancelled,
+    abandoned
+  };
   Place place = Place::none;
   PoolIndex index = no_index;
   Context context;

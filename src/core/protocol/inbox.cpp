@@ -320,6 +320,28 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   return true;
 }
 
+/// A message that has been claimed counts as matched.
+bool Inbox::receive(Machine& machine, const wire::RecallFrame& frame) {
+  const wire::PeerId source{machine.id, frame.source};
+  if (directory_.find(source) == nullptr) return false;
+  if (endpoints_.in(frame.target) == nullptr) return true;
+  Endpoint& endpoint = *endpoints_.seats()[frame.target.value].endpoint;
+  const auto queues = endpoint.contexts.find(frame.context);
+  if (queues == endpoint.contexts.end()) return true;
+  UnexpectedQueue& unexpected = queues->second.unexpected;
+  const auto is_it = [&](const Envelope& envelope) {
+    return envelope.source == source && envelope.ticket == frame.ticket && envelope.at_sender &&
+           !envelope.orphaned;
+  };
+  const PoolIndex first = unexpected.find({source, frame.tag});
+  if (first == no_index) return true;
+  const std::vector<Envelope> taken = is_it(unexpected[first])
+                                          ? std::vector{unexpected.take(first)}
+                                          : unexpected.take_from({&source, 1}, is_it);
+  for (const Envelope& envelope : taken) admission_.drop(endpoint, envelope, Cause::cancelled);
+  return true;
+}
+
 /// For a message that has just arrived. False if none has taken it, or a claim is next.
 bool Inbox::meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message,
                           ByteView payload) {

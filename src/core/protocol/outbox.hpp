@@ -15,6 +15,9 @@
 // Nobody is told of a send that is abandoned, so its envelope must arrive all the same, or its
 // receive would take the next message. If it is queued, or comes back, it goes on as a stand-in:
 // with no request and no payload. Any other abort, of which the receiver does hear, ends that too.
+//
+// A send that is recalled leaves no such trace, as its sender learns the outcome. It ends here if
+// it is queued, or comes back. Once it is parked, the receiver's agent is asked to drop it.
 #pragma once
 
 #include <deque>
@@ -53,7 +56,9 @@ class Outbox {
   bool is_clear(wire::PeerId peer);
   /// Stops a send from waiting for its receive.
   void abandon(PoolIndex index);
-  /// How many such sends of that endpoint have yet to arrive.
+  /// Ends a send of MPI's with `cancelled`, unless it has matched or its bytes are delivered.
+  void recall(PoolIndex index);
+  /// How many abandoned or recalled sends of that endpoint still take up a place here.
   [[nodiscard]] std::uint32_t abandoned_by(wire::Slot slot) const {
     return slot.value < abandoned_.size() ? abandoned_[slot.value] : 0;
   }
@@ -145,6 +150,7 @@ class Outbox {
     bool carried = false;  ///< Whether the payload went with the envelope.
     bool unreadable = false;
     bool abandoned = false;  ///< And not aborted otherwise.
+    bool recalled = false;
     bool lent = false;       ///< Until finished.
     bool automatic = false;  ///< Whether the choice of protocol was left to Orrery.
     bool timed = false;      ///< For the selector.
@@ -243,6 +249,7 @@ class Outbox {
   PoolIndex take_answered(Machine& machine, Route& route, wire::Ticket ticket);
   PoolIndex take_oldest_sent(Machine& machine, Route& route);
   void park(Route& route, PoolIndex index);
+  void ask_to_drop(const Outgoing& operation);
   void end_request(Outgoing& operation, Cause cause);
   void set_abandoned(Outgoing& operation, bool abandoned);
   void abort_one(PoolIndex index, Cause cause);

@@ -1,5 +1,6 @@
 // How an operation that has left ends: by the peer's answer, or by an abort.
 #include "core/protocol/outbox.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::core {
 
@@ -27,6 +28,8 @@ bool Outbox::receive(Machine& machine, const wire::VerdictFrame& frame) {
   line.gate.refused(frame.verdict);
   if (operation.doom != Cause::none && !operation.abandoned) {
     finish(index, operation.doom);
+  } else if (operation.recalled && !operation.abandoned) {
+    finish(index, Cause::cancelled);
   } else {
     if (operation.abandoned) end_request(operation, operation.doom);
     operation.stage = Stage::queued;
@@ -142,6 +145,18 @@ void Outbox::abandon(PoolIndex index) {
   set_abandoned(operation, true);
   operation.doom = Cause::cancelled;
   if (operation.stage == Stage::queued) end_request(operation, operation.doom);
+}
+
+void Outbox::recall(PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
+  if (envelope == nullptr || !wire::is_of_mpi(envelope->context)) return;
+  if (operation.doom != Cause::none || std::exchange(operation.recalled, true)) return;
+  if (operation.stage == Stage::parked) return ask_to_drop(operation);
+  if (operation.stage != Stage::queued) return;
+  abort_one(index, Cause::cancelled);
+  // No request bounds the husks in a line that is held, so they count among the dropped sends.
+  set_abandoned(operation, true);
 }
 
 void Outbox::abort(const Endpoint& endpoint, Cause cause) {
@@ -280,6 +295,17 @@ void Outbox::park(Route& route, PoolIndex index) {
   operation.stage = Stage::parked;
   trace(wire::Milestone::parked, operation);
   route.parked.emplace(operation.ticket.value, index);
+  if (operation.recalled) ask_to_drop(operation);
+}
+
+void Outbox::ask_to_drop(const Outgoing& operation) {
+  const auto& envelope = std::get<wire::EnvelopeFrame>(operation.frame);
+  links_.reply(directory_[operation.report.peer.machine],
+               wire::RecallFrame{.source = envelope.source,
+                                 .target = envelope.target,
+                                 .context = envelope.context,
+                                 .tag = envelope.tag,
+                                 .ticket = operation.ticket});
 }
 
 /// Its buffer is not touched from here on.
@@ -343,6 +369,7 @@ void Outbox::finish(PoolIndex index, Cause cause, ByteView payload) {
 }
 
 void Outbox::remove(PoolIndex index) {
+  set_abandoned(operations_[index], false);
   by_machine_.remove(operations_[index].report.peer.machine, index);
   late_reads_.forget(index);
   operations_.remove(index);

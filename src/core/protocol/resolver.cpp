@@ -142,6 +142,7 @@ void Resolver::release(wire::PeerId name, Foretold& foretold, std::vector<Held>&
   for (Held& held : std::exchange(foretold.held, {})) {
     const RequestRecord record = std::exchange(held.endpoint->requests[request_of(held).value], {});
     held.abandoned = record.place == RequestRecord::Place::abandoned;
+    held.cancelled = record.place == RequestRecord::Place::cancelled;
     --held.endpoint->unfinished;
     std::visit([&](auto& command) { command.peer = peer; }, held.command);
     released.push_back(held);

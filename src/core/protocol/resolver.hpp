@@ -23,6 +23,7 @@ class Resolver {
     Endpoint* endpoint;
     std::variant<wire::SendCommand, wire::AccessCommand> command;
     bool abandoned = false;  ///< It starts all the same, as a send must keep its place.
+    bool cancelled = false;  ///< It is recalled once it has started.
   };
 
   Resolver(Environment& environment, Directory& directory, Detector& detector, Endpoints& endpoints,

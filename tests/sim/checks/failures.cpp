@@ -431,7 +431,8 @@ bool FailureCheck::is_explained(const Operation& operation) {
       return !operation.waits && world_.history.size() > world_.settings.envelope_limit / 2;
     case Cause::peer_left: return peer_was([](const Process& other) { return !other.receiving; });
     case Cause::cancelled:
-      return (operation.kind == Kind::send ? operation.abandoned : operation.cancelled) ||
+      return (operation.kind == Kind::send ? operation.abandoned || operation.recalled
+                                           : operation.cancelled) ||
              peer_was([&](const Process& other) {
                return gave_up_on(other, process, operation.posted.step);
              }) ||

@@ -52,7 +52,8 @@ struct Operation {
   wire::Extent buffer;
   bool unmapped = false;  ///< Whether the buffer is a bad one on purpose.
   bool cancelled = false;
-  bool abandoned = false;  ///< Only that cancels a send.
+  bool abandoned = false;
+  bool recalled = false;  ///< Only that and the above cancel a send.
 
   Context context;
   Tag tag;
