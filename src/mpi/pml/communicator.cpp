@@ -37,15 +37,6 @@ void discard_messages(Mailbox mailbox, Peers& peers) {
   if (everybody) discard(*everybody, mailbox.number, peers, std::identity{});
 }
 
-/// A group of all ranks would make the context's wildcards fail for losses outside of it.
-void discard_messages(const Recall& recall, Peers& peers) {
-  const auto sender = peers.world().subgroup(recall.context, std::span(&recall.sender_in_world, 1));
-  if (!sender) return;
-  while (auto claim = sender->claim(Rank{0}, recall.tag)) {
-    peers.reject(recall.sender_in_world, std::move(*claim));
-  }
-}
-
 std::vector<Rank> ranks_in_world(ompi_group_t* group) {
   std::vector<Rank> ranks;
   for (int rank = 0; rank < ompi_group_size(group); ++rank) {
@@ -92,11 +83,6 @@ Tag Communicator::tag_for(int tag) const {
 
 TagFilter Communicator::filter_for(int tag) const {
   return tag == MPI_ANY_TAG ? TagFilter(tag_for(0), INT32_MAX) : TagFilter(tag_for(tag));
-}
-
-bool Communicator::is_home_of(const Recall& recall) const {
-  return recall.context == group_.context() &&
-         recall.tag.value == tag_for(static_cast<std::int32_t>(recall.tag.value)).value;
 }
 
 void Communicator::discard_messages(Peers& peers) const {

@@ -37,8 +37,6 @@ struct Mailbox {
 
 /// As `Communicator::discard_messages`, once the communicator is gone.
 void discard_messages(Mailbox mailbox, Peers& peers);
-/// The same, for those with the sender and the tag of a recall.
-void discard_messages(const Recall& recall, Peers& peers);
 
 class Communicator {
  public:
@@ -59,8 +57,6 @@ class Communicator {
   [[nodiscard]] Tag tag_for(int tag) const;
   /// MPI_ANY_TAG doesn't match the collectives' messages.
   [[nodiscard]] TagFilter filter_for(int tag) const;
-  /// Another communicator may have had this one's number.
-  [[nodiscard]] bool is_home_of(const Recall& recall) const;
 
   // The rest need the messenger's lock.
 

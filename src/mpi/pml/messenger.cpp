@@ -139,6 +139,7 @@ Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
     end(transfer);
   } else {
     under_way_.insert(&transfer);
+    if (transfer.sends_to_itself()) unclaimed_.insert(transfer.serial());
   }
   return posted;
 }
@@ -148,20 +149,21 @@ Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
 void Messenger::cancel(Transfer& transfer) {
   transfer.hold();
   begin_cancel(transfer);
-  while (transfer.sends_to_itself() && is_being_recalled(transfer)) opal_progress();
+  while (transfer.sends_to_itself() && may_yet_be_cancelled(transfer)) opal_progress();
   transfer.let_go();
 }
 
 void Messenger::begin_cancel(Transfer& transfer) {
   const Visit visit(*this);
-  if (under_way_.contains(&transfer)) return transfer.cancel(*peers_);
+  if (under_way_.contains(&transfer)) return transfer.cancel();
   transfer.cancel_if_rejected();
 }
 
 /// Another thread may have ended the transfer, and have yet to complete it.
-bool Messenger::is_being_recalled(Transfer& transfer) {
+bool Messenger::may_yet_be_cancelled(Transfer& transfer) {
   const Visit visit(*this);
-  return under_way_.contains(&transfer) ? transfer.recall_may_succeed() : !has_ended(&transfer);
+  return under_way_.contains(&transfer) ? unclaimed_.contains(transfer.serial())
+                                        : !has_ended(&transfer);
 }
 
 int Messenger::progress() {
@@ -187,14 +189,16 @@ void Messenger::note_report(MPI_Comm comm, int rank, int tag) {
   ++failures_;
 }
 
-/// This is under the lock so that it can't come between the two steps of `serve`. Only a claim that
-/// waits can see past the cap on envelopes.
+/// Only a claim that waits can see past the cap on envelopes.
 Result<Claim> Messenger::claim(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
   const Communicator& home = *Communicator::of(comm);
   auto claim = home.group().claim(source_of(rank), home.filter_for(tag));
-  if (claim || claim.error().cause != Cause::envelope_limit) return claim;
-  return home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
+  if (!claim && claim.error().cause == Cause::envelope_limit)
+    claim = home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
+  if (claim && claim->message().peer == home.group().rank())
+    unclaimed_.erase(claim->message().immediate);
+  return claim;
 }
 
 std::vector<Rank> Messenger::lost_ranks() {
@@ -221,7 +225,7 @@ bool Messenger::wind_down() {
   }
   if (under_way_.empty() && !peers_->notifying()) return false;
   for (Transfer* transfer : under_way_) {
-    if (!transfer->sending()) transfer->cancel(*peers_);
+    if (!transfer->sending()) transfer->cancel();
   }
   for (const auto& [comm, communicator] : communicators_) communicator->discard_messages(*peers_);
   return true;
@@ -257,26 +261,10 @@ bool Messenger::collect() {
 
 void Messenger::take_news() {
   const Peers::News news = peers_->take_news();
-  for (const Recall& recall : news.recalls) serve(recall);
   for (const Rejection& rejection : news.rejections) serve(rejection);
   if (!news.losses) return;
   for (const auto& [comm, communicator] : communicators_) communicator->review(*peers_);
   abandon_broken_collectives();
-}
-
-/// Only the first in line of a sender's messages with one tag can be taken out of matching, unless
-/// none of them will ever be received.
-void Messenger::serve(const Recall& recall) {
-  const Communicator* home = find(recall.communicator);
-  const bool gone = home == nullptr || !home->is_home_of(recall);
-  if (gone) discard_messages(recall, *peers_);
-  const bool rejected = peers_->is_rejecting(recall);
-  if (gone || rejected) return peers_->answer(recall, rejected);
-  const Group& group = home->group();
-  const Result<Completion> first = group.probe(recall.sender, recall.tag);
-  const bool is_first = first && first->immediate == recall.serial &&
-                        home->in_world(recall.sender.value) == recall.sender_in_world;
-  peers_->answer(recall, is_first && group.claim(recall.sender, recall.tag));
 }
 
 /// Unless a loss has sent the receiver to MPI_Finalize, it has freed the communicator.
@@ -294,6 +282,7 @@ void Messenger::serve(const Rejection& rejection) {
 /// end first.
 void Messenger::end(Transfer& transfer) {
   under_way_.erase(&transfer);
+  if (transfer.sends_to_itself()) unclaimed_.erase(transfer.serial());
   if (transfer.failed_for_loss()) {
     Communicator& home = transfer.communicator();
     if (is_collective(transfer.call().tag) && !home.broken()) {

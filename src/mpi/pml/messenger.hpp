@@ -61,7 +61,7 @@ class Messenger {
   Transfer::Posted try_to_post(Transfer& transfer);
   void start_carrier(Transfer& transfer);
   void begin_cancel(Transfer& transfer);
-  bool is_being_recalled(Transfer& transfer);
+  bool may_yet_be_cancelled(Transfer& transfer);
 
   // These are called under the lock.
   [[nodiscard]] const Communicator* find(std::uint32_t number) const;
@@ -69,7 +69,6 @@ class Messenger {
   /// batch was full.
   bool collect();
   void take_news();
-  void serve(const Recall& recall);
   void serve(const Rejection& rejection);
   void end(Transfer& transfer);
   void abandon_broken_collectives();
@@ -81,6 +80,8 @@ class Messenger {
   std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
   std::set<Mailbox> freed_;
   std::unordered_set<Transfer*> under_way_;
+  /// The serials of those that are sends to this rank itself, until a matched probe takes them.
+  std::unordered_set<std::uint64_t> unclaimed_;
   std::vector<Transfer*> ended_;  ///< Open MPI has yet to be told.
   std::uint64_t last_serial_ = 0;
   std::atomic<std::uint64_t> failures_ = 0;

@@ -6,7 +6,6 @@
 namespace orrery::mpi::pml {
 namespace {
 
-/// The answer to a recall has the message's serial as its tag, and serials start at 1.
 constexpr Tag notice_tag{0};
 /// The confirmation of a rejection has this bit beside the serial.
 constexpr std::uint64_t confirmation_bit = std::uint64_t{1} << 61;
@@ -14,8 +13,7 @@ constexpr std::uint64_t confirmation_bit = std::uint64_t{1} << 61;
 constexpr std::uint64_t assembly_bit = std::uint64_t{1} << 63;
 /// The immediate of a notice. One of a cut lists the ranks that its sender has lost.
 constexpr std::uint64_t notice_of_cut = 0;
-constexpr std::uint64_t notice_of_recall = 1;
-constexpr std::uint64_t notice_of_rejection = 2;
+constexpr std::uint64_t notice_of_rejection = 1;
 
 bool is_own_loss(Cause cause) {
   return cause == Cause::self_stopped || cause == Cause::agent_lost;
@@ -32,7 +30,7 @@ Peers::Peers(const Endpoint& endpoint, Group world)
     : endpoint_(endpoint),
       world_(std::move(world)),
       lost_(world_.size()),
-      incoming_(std::max(sizeof(Recall), lost_.size() * sizeof(Rank))) {
+      incoming_(std::max(sizeof(Rejection::serial), lost_.size() * sizeof(Rank))) {
   listen();
 }
 
@@ -59,27 +57,11 @@ bool Peers::divided(std::span<const Rank> ranks) const {
          std::ranges::any_of(cuts_, [&](auto cut) { return has(cut.first) && has(cut.second); });
 }
 
-Request Peers::recall(Rank receiver, const Recall& recall) {
-  notify(receiver, notice_tag, std::span(&recall, 1), notice_of_recall);
-  return world_.receive(receiver, Tag{recall.serial}, {});
-}
-
-void Peers::answer(const Recall& recall, bool granted) {
-  notify(recall.sender_in_world, Tag{recall.serial}, {}, granted ? 1 : 0);
-}
-
 void Peers::reject(Rank sender, Claim claim) {
   const std::uint64_t serial = claim.message().immediate;
   notify(sender, notice_tag, std::span(&serial, 1), notice_of_rejection);
   rejected_.push_back(
-      {sender, std::move(claim), world_.receive(sender, Tag{serial | confirmation_bit}, {})});
-}
-
-bool Peers::is_rejecting(const Recall& recall) const {
-  return std::ranges::any_of(rejected_, [&](const Rejected& rejected) {
-    return rejected.sender == recall.sender_in_world &&
-           rejected.claim.message().immediate == recall.serial;
-  });
+      {std::move(claim), world_.receive(sender, Tag{serial | confirmation_bit}, {})});
 }
 
 void Peers::confirm(const Rejection& rejection) {
@@ -104,8 +86,6 @@ void Peers::take_notice(News& news) {
   const Result<Completion> notice = listening_.wait();
   if (!notice) {
     if (is_own_loss(notice.error().cause)) lose_all(news);
-  } else if (notice->immediate == notice_of_recall) {
-    std::memcpy(&news.recalls.emplace_back(), incoming_.data(), sizeof(Recall));
   } else if (notice->immediate == notice_of_rejection) {
     Rejection& rejection = news.rejections.emplace_back(Rejection{notice->peer, 0});
     std::memcpy(&rejection.serial, incoming_.data(), sizeof(rejection.serial));

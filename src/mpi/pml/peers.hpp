@@ -26,21 +26,10 @@ struct Rejection {
   std::uint64_t serial;
 };
 
-/// A sender's wish to take a message back. It finds the message even if the communicator is gone.
-struct Recall {
-  std::uint32_t communicator;
-  Context context;
-  Tag tag;
-  Rank sender;
-  Rank sender_in_world;
-  std::uint64_t serial;
-};
-
 class Peers {
  public:
   struct News {
     bool losses = false;
-    std::vector<Recall> recalls;
     std::vector<Rejection> rejections;
   };
 
@@ -57,14 +46,9 @@ class Peers {
   /// Whether one of these ranks, which are in order, is lost to this one or to another of them.
   [[nodiscard]] bool divided(std::span<const Rank> ranks) const;
 
-  /// The request ends with the answer, whose immediate is 1 if the message was taken back.
-  Request recall(Rank receiver, const Recall& recall);
-  void answer(const Recall& recall, bool granted);
   /// Dropping the claim would let its send succeed. So it is kept until the sender has confirmed
   /// that the send has ended, or until the endpoint has left.
   void reject(Rank sender, Claim claim);
-  /// Whether the recall's message is rejected, and its sender has yet to confirm that.
-  [[nodiscard]] bool is_rejecting(const Recall& recall) const;
   void confirm(const Rejection& rejection);
   /// For an `Assembly`. The request ends with the other's value as its immediate.
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
@@ -88,7 +72,6 @@ class Peers {
   };
 
   struct Rejected {
-    Rank sender;
     Claim claim;
     Request confirmation;
   };

@@ -65,7 +65,7 @@ bool Transfer::needs_carrier() const {
 void Transfer::activate() {
   static_cast<void>(__atomic_exchange_n(&req_complete, REQUEST_PENDING, __ATOMIC_ACQUIRE));
   req_state = OMPI_REQUEST_ACTIVE;
-  rejected_ = false;
+  cancelling_ = rejected_ = false;
   req_status = {sending() ? call_.comm->c_my_rank : call_.peer, call_.tag, MPI_SUCCESS, 0,
                 sending() ? payload_.length() : 0};
 }
@@ -142,39 +142,19 @@ bool Transfer::post_send() {
   return false;
 }
 
-void Transfer::cancel(Peers& peers) {
-  if (!sending()) return native_.cancel();
-  if (recall_.valid()) return;
-  recall_ = peers.recall(communicator().in_world(call_.peer),
-                         {.communicator = call_.comm->c_contextid,
-                          .context = communicator().mailbox().context,
-                          .tag = communicator().tag_for(call_.tag),
-                          .sender = {call_.comm->c_my_rank},
-                          .sender_in_world = peers.world().rank(),
-                          .serial = serial_});
-  recall_.announce(cookie());
-}
-
-bool Transfer::recall_may_succeed() {
-  if (!recall_.test()) return true;
-  const Result<Completion> answer = recall_.wait();
-  return answer && answer->immediate == 1;
+void Transfer::cancel() {
+  cancelling_ = true;
+  native_.cancel();
 }
 
 bool Transfer::settle() {
-  if (!native_.test() || !recall_.test()) return false;
+  if (!native_.test()) return false;
   const Result<Completion> outcome = std::exchange(native_, {}).wait();
   const Cause cause = outcome ? Cause::none : outcome.error().cause;
-  // Only a recall cancels a send. Otherwise its message was dropped at the other end.
-  const bool dropped = cause == Cause::cancelled && sending() && !recall_.valid();
+  // A send also ends so if its message is dropped at the other end.
+  const bool dropped = cause == Cause::cancelled && sending() && !cancelling_;
   req_status.MPI_ERROR = dropped ? error_of_loss : error_for(cause);
   req_status._cancelled = cause == Cause::cancelled && !dropped ? 1 : 0;
-  if (recall_.valid()) {
-    // Without an answer, nobody knows whether the message was received.
-    const Result<Completion> answer = std::exchange(recall_, {}).wait();
-    if (!answer) req_status.MPI_ERROR = error_for(answer.error().cause);
-    req_status._cancelled = answer && answer->immediate == 1 ? 1 : 0;
-  }
   if (sending() || (!outcome && cause != Cause::truncated)) return true;
   Completion message = outcome ? *outcome : outcome.error().matched;
   message.length = std::min<std::uint64_t>(message.length, payload_.length());
@@ -184,10 +164,9 @@ bool Transfer::settle() {
 }
 
 void Transfer::take_rejection(int error) {
-  const bool recalled = recall_.valid();
-  abandon(call_.kind == Call::Kind::synchronous_send && !recalled ? error : MPI_SUCCESS);
+  abandon(call_.kind == Call::Kind::synchronous_send && !cancelling_ ? error : MPI_SUCCESS);
   rejected_ = true;
-  if (recalled) cancel_if_rejected();
+  if (cancelling_) cancel_if_rejected();
 }
 
 /// A loss counts as reported by then, so it must be.
@@ -199,7 +178,6 @@ void Transfer::cancel_if_rejected() {
 
 void Transfer::abandon(int error) {
   native_ = {};
-  recall_ = {};
   claim_.reset();
   req_status.MPI_ERROR = error;
 }

@@ -70,12 +70,11 @@ class Transfer : public ompi_request_t {
   // Under the messenger's lock.
 
   enum class Posted : std::uint8_t { under_way, ended, no_room };
-  /// `serial` names a send, should it be cancelled. `take_finished` gives this one's address.
+  /// `serial` names a send, should it be rejected. `take_finished` gives this one's address.
   Posted post(std::uint64_t serial);
   [[nodiscard]] std::uint64_t serial() const { return serial_; }
-  void cancel(Peers& peers);
-  /// Whether the receiver has been asked to give up the message, and has not refused.
-  bool recall_may_succeed();
+  /// The agents decide whether it succeeds, with no call of the other rank's.
+  void cancel();
   /// Takes the outcome, if there is one yet.
   bool settle();
   /// Ends it with an error, once nothing can touch its buffer.
@@ -99,7 +98,7 @@ class Transfer : public ompi_request_t {
   std::optional<Claim> claim_;
   std::uint64_t serial_ = 0;
   Request native_;
-  Request recall_;  ///< Valid once the receiver has been asked to give up the message.
+  bool cancelling_ = false;
   bool rejected_ = false;
   std::atomic<int> holders_ = 1;
   std::atomic<bool> owned_ = true;

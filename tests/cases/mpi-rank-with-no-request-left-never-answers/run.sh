@@ -1,7 +1,7 @@
 #!/bin/bash
 # Bug: Over Orrery, a rank posts receives until it is refused one. Another rank then cancels sends to it, and waits for ever.
 #   MPI_Finalize also took minutes to drop those receives.
-# Promise: docs/mpi.md: "MPI_Cancel of a send asks the receiver, which answers in its next MPI call".
+# Promise: MPI: a wait for a request that is marked for cancellation returns.
 # Cause: The program could take the endpoint's last request, and `Peers::notify` (src/mpi/pml/peers.cpp) ignored a refusal.
 # Fix: Keep some requests from the program, and try a refused notice again.
 . "$(dirname "$0")/../lib.sh"
