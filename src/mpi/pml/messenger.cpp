@@ -83,8 +83,10 @@ bool Messenger::has_communicator(std::uint32_t number) {
   return find(number) != nullptr;
 }
 
+/// Open MPI passes MPI_PROC_NULL on only from a blocking collective among a graph's neighbours.
 void Messenger::start(Transfer& transfer) {
   transfer.activate();
+  if (transfer.call().peer == MPI_PROC_NULL) return transfer.complete();
   if (transfer.needs_carrier()) return start_carrier(transfer);
   if (!transfer.prepare()) return transfer.complete();
   post(transfer);
