@@ -15,10 +15,9 @@ bool has_bytes(const Operation& receive) {
   return receive.succeeded() || receive.ended_with(Cause::truncated);
 }
 
-/// Its sender knows that nobody will get it. One that is abandoned later must keep its place only
-/// if the recall has come too late.
+/// Its sender has been told that nobody will get it.
 bool was_taken_back(const Operation& send) {
-  return send.recalled && send.ended_with(Cause::cancelled);
+  return send.recalled && !send.abandoned && send.ended_with(Cause::cancelled);
 }
 
 }  // namespace
@@ -193,7 +192,7 @@ void MessageCheck::conclude(bool drained) {
     if (!operation.done()) continue;
     if (operation.kind == Kind::receive && operation.report->matched != 0) check_order(operation);
     if (operation.kind == Kind::send && operation.succeeded()) check_kept(operation, drained);
-    if (operation.kind == Kind::send && was_taken_back(operation) && !operation.abandoned) {
+    if (operation.kind == Kind::send && was_taken_back(operation)) {
       const Operation* consumer = fates_[operation.number].consumer;
       world_.timeline.require(consumer == nullptr || consumer->unmapped,
                               "promise 1: {} was taken back, and matched a receive", operation);
@@ -223,7 +222,8 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
                                   const Operation& receive) {
   const Standing& at_receiver = receive.owner->standings[receive.report->peer];
   if (may_have_matched(lost, *receive.owner, receive.posted.step)) return true;
-  if (was_taken_back(lost)) return true;
+  // Its sender may have gone before it could be told that the recall had succeeded.
+  if (lost.recalled && !lost.succeeded()) return true;
   if (lost.succeeded()) {
     return lost.report->incarnation != receive.owner->incarnation() ||
            at_receiver.gave_up > lost.posted.step;
