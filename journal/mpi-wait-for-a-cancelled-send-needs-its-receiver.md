@@ -20,3 +20,4 @@ A thread in each rank that answers would have to claim all earlier messages of t
 A standard send whose bytes have already left is no longer cancelled, even if the rank has yet to see that it has finished.
 
 **Test.** The case of the same name, and `Recalling.*`. The simulation's checks require that no receive gets a message that was taken back.
+`MpiSurvivors` counted on a refusal of the second in line. Its cancel that races a loss must now fail or take effect, and one after the loss must fail.

@@ -52,9 +52,8 @@ static void rooted(int root) {
 
   fill(), MPI_Gather(rank == root ? MPI_IN_PLACE : out, length, MPI_INT, out, length, MPI_INT, root,
                      comm);
-  if (rank == root)
-    EACH(r, size)
-    EXPECT("gather in place", out[r * length] == value(r, r == root ? r * length : 0));
+  if (rank == root) EACH(r, size)
+  EXPECT("gather in place", out[r * length] == value(r, r == root ? r * length : 0));
   fill(), MPI_Scatter(out, length, MPI_INT, rank == root ? MPI_IN_PLACE : in, length, MPI_INT, root,
                       comm);
   EXPECT("scatter in place", in[0] == (rank == root ? -1 : value(root, rank * length)));
@@ -77,8 +76,7 @@ static void among_all(int in_place) {
   MPI_Datatype types[most_ranks], whole;
   MPI_Type_contiguous(length, MPI_INT, &whole), whole = ready(whole);
   EACH(r, size)
-  bytes[r] = (r * length + 1) * sizeof(int),
-  types[r] = MPI_INT, wholes[r] = 1, steps[r] = r;
+  bytes[r] = (r * length + 1) * sizeof(int), types[r] = MPI_INT, wholes[r] = 1, steps[r] = r;
 
   fill(), MPI_Alltoallw(source, counts, bytes, types, result, counts, bytes, types, comm);
   // On one rank that is an open bug of Open MPI's.

@@ -111,6 +111,15 @@ void fail_collectives(MPI_Comm comm, std::size_t first, int count) {
   recover();
 }
 
+/// The victim's agent may take the message back before it knows of the loss.
+bool fails_or_is_cancelled(MPI_Request& send) {
+  MPI_Status status;
+  if (MPI_Wait(&send, &status) != MPI_SUCCESS) return true;
+  int cancelled = 0;
+  MPI_Test_cancelled(&status, &cancelled);
+  return cancelled != 0;
+}
+
 void messages() {
   MPI_Comm without;
   MPI_Comm with;
@@ -126,9 +135,13 @@ void messages() {
 
   MPI_Isend(out.data(), large, MPI_INT, victim, 0, world, &requests[0]);
   MPI_Issend(nullptr, 0, MPI_INT, victim, 0, world, &requests[1]);
-  // A send that is not the first in line is never taken back, so this fails whoever is faster.
-  MPI_Cancel(&requests[1]);
+  MPI_Request racing = MPI_REQUEST_NULL;
+  MPI_Issend(nullptr, 0, MPI_INT, victim, 0, world, &racing);
+  MPI_Cancel(&racing);
   CHECK(MPI_Probe(victim, 0, world, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  CHECK(fails_or_is_cancelled(racing));
+  // After the loss, nobody knows whether the message was received.
+  MPI_Cancel(&requests[1]);
   for (MPI_Request& request : requests) CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
   CHECK(MPI_Send(nullptr, 0, MPI_INT, victim, 0, world) != MPI_SUCCESS);
   CHECK(MPI_Bsend(nullptr, 0, MPI_INT, victim, 0, world) != MPI_SUCCESS);
