@@ -130,7 +130,7 @@ const Outbox::Route* Outbox::find_route(const Machine& machine) const {
 Outbox::Route Outbox::fresh_route(wire::MachineId machine) const {
   const std::size_t sharers = machine == directory_.self().id ? 1 : directory_.job_size();
   // A halo may wait for its own window to come back, and then behind the others' next ones.
-  return Route(std::min(Route::least_window_bytes, unasked_share(sharers) / 2));
+  return Route(unasked_share(sharers) / 2);
 }
 
 Outbox::Route& Outbox::route_to(wire::MachineId machine) {

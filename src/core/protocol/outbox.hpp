@@ -185,13 +185,15 @@ class Outbox {
   struct Route {
     static constexpr std::uint64_t least_window_bytes = 80 * kibibyte;
 
-    explicit Route(std::uint64_t first_bytes)
-        : narrow(first_bytes < always_eager_limit),
-          window({.least_bytes = first_bytes,
-                  .first_bytes = first_bytes,
+    /// The share is what may be sent before anything is known of the other machine's port.
+    explicit Route(std::uint64_t share)
+        : narrow(share < always_eager_limit),
+          window({.least_bytes = std::min(share, least_window_bytes),
+                  .first_bytes = std::min(share, least_window_bytes),
                   .most_bytes = 2 * mebibyte,
                   .queueing = 15ms,
-                  .least_bytes_if_overloaded = least_window_bytes}) {}
+                  .least_bytes_if_overloaded = least_window_bytes,
+                  .most_first_bytes = share}) {}
 
     bool narrow;  ///< Whether the job is so large that one small payload may overfill the first
                   ///< window.

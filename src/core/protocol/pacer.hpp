@@ -25,6 +25,8 @@ class Pacer {
     /// the smaller so grows while the larger shrinks. Otherwise a latecomer would never catch up.
     Duration leeway{};
     std::uint64_t least_bytes_if_overloaded = 0;  ///< If that is more.
+    /// What `first_bytes` may grow to on a link that is not long, where a window soon opens anyway.
+    std::uint64_t most_first_bytes = UINT64_MAX;
   };
 
   explicit constexpr Pacer(Limits limits) : limits_(limits) {}
@@ -136,7 +138,9 @@ class Pacer {
     return std::min<std::uint64_t>(round_trip / 1us * 2500, 64 * mebibyte);
   }
   [[nodiscard]] std::uint64_t fresh_window(Duration round_trip) const {
-    return limits_.first_bytes + std::min(on_the_wire(round_trip) / 12, most_on_trust);
+    const std::uint64_t bytes =
+        limits_.first_bytes + std::min(on_the_wire(round_trip) / 12, most_on_trust);
+    return round_trip > long_round_trip ? bytes : std::min(bytes, limits_.most_first_bytes);
   }
   /// It tails off as the queue nears what is allowed, or the window would keep overshooting.
   [[nodiscard]] static std::uint64_t growth(std::uint64_t bytes, Duration queued,
