@@ -204,7 +204,7 @@ std::span<const epoll_event> Agent::sleep() {
   movers_.board().control_asleep = true;
   const bool may_sleep =
       !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
-  Instant until = sessions_.next_visit(now_, engine_.next_tick() + suspended_);
+  Instant until = sessions_.next_visit(now_, engine_.next_flush() + suspended_);
   if (movers_.workers().are_at_work() || movers_.watch().has_turns())
     until = std::min(until, movers_.watch().next_look());
   const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);

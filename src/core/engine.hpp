@@ -51,7 +51,12 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
   /// If so, the host must `flush` again soon, with or without an event.
   [[nodiscard]] bool has_more_to_flush() const {
-    return !own_frames_.empty() || outbox_.waits_for_next_round();
+    return !own_frames_.empty() || outbox_.waits_for_next_round() || server_.waits_for_next_round();
+  }
+  /// After a `flush`: when the next is due, if no event comes.
+  [[nodiscard]] Instant next_flush() const {
+    if (!outlet_.has_slices()) return next_tick();
+    return std::min(next_tick(), environment_.now - environment_.clock.skipped() + look_interval);
   }
 
   // Ranks.
@@ -229,15 +234,15 @@ class Engine final : LinkObserver {
   PinCache pins_{environment_};
   Regions regions_{environment_, endpoints_, pins_};
   Outbox outbox_{environment_, directory_, links_, endpoints_, pins_};
-  Outlet outlet_{environment_, directory_, outbox_};
+  Outlet outlet_{environment_, directory_, links_, outbox_};
   Rota rota_{environment_, directory_, links_};
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_, rota_};
 
   Admission admission_{environment_, directory_, links_, endpoints_};
   Collector collector_{environment_, directory_, links_, endpoints_};
   Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_, collector_};
-  Server server_{environment_, links_,  endpoints_, pins_,  regions_,
-                 outbox_,      outlet_, puller_,    inbox_, rota_};
+  Server server_{environment_, directory_, links_,  endpoints_, pins_, regions_,
+                 outbox_,      outlet_,    puller_, inbox_,     rota_};
   Losses losses_{environment_, directory_, endpoints_, admission_,
                  inbox_,       outbox_,    puller_,    ledger_};
   Resolver resolver_{environment_, directory_, detector_, endpoints_, losses_};

@@ -11,6 +11,8 @@ namespace orrery::core {
 
 /// Timers are looked at this often.
 inline constexpr Duration tick_interval = 50ms;
+/// How often a port that has slices waiting is looked at for machines that have gone silent.
+inline constexpr Duration look_interval = 4ms;
 
 /// What every part of the core shares.
 struct Environment {

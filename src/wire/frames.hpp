@@ -144,10 +144,14 @@ struct FetchFrame {
   std::uint64_t reach = 0;
 };
 
+/// A source's probe stands in for a slice, and is answered at once.
+enum class Probe : std::uint8_t { none, question, answer };
+
 /// A slice has landed. This only paces the source, which must not count on getting it.
 struct ReceiptFrame {
   FrameKind kind = FrameKind::receipt;
-  std::array<std::uint8_t, 7> unused{};
+  Probe probe{};
+  std::array<std::uint8_t, 6> unused{};
   SliceId slice;
 };
 

@@ -20,9 +20,18 @@ void Outlet::offer(Machine& machine, const SliceJob& job, const wire::FetchFrame
 }
 
 bool Outlet::receive(Machine& machine, const wire::ReceiptFrame& frame) {
+  if (frame.probe > wire::Probe::answer) return false;
+  if (frame.probe == wire::Probe::question) {
+    links_.reply(machine, wire::ReceiptFrame{.probe = wire::Probe::answer});
+    return true;
+  }
   const auto found = routes_.find(machine.id);
   if (found == routes_.end()) return true;
   Route& route = found->second;
+  if (frame.probe == wire::Probe::answer) {
+    port_.probe_answered(route.user, environment_.now);
+    return true;
+  }
   const auto slice = std::ranges::find(route.under_way, frame.slice, &Departure::slice);
   if (slice == route.under_way.end()) return true;
   const Instant forgotten_before =
@@ -39,16 +48,9 @@ bool Outlet::receive(Machine& machine, const wire::ReceiptFrame& frame) {
 void Outlet::flush() {
   if (listed_.empty()) return;
   port_.expire(environment_.now);
-  while (true) {
-    Route* next = nullptr;
-    for (Route* route : listed_) {
-      if (may_send(*route) &&
-          (next == nullptr || route->user.place_in_line() < next->user.place_in_line())) {
-        next = route;
-      }
-    }
-    if (next == nullptr) return;
-    send(*next);
+  while (Route* next = next_to_send()) send(*next);
+  for (Route* route : listed_) {
+    if (port_.needs_probe(route->user)) probe(*route);
   }
 }
 
@@ -65,11 +67,23 @@ bool Outlet::may_send(const Route& route) const {
   // A slice that was asked for before a reset is thrown away, and gets no receipt. So a silence
   // must hold nothing up. The receiver's own window limits what this lets through.
   if (route.user.is_silent()) return true;
+  if (port_.is_unheard(route.user)) return false;
   // The kernel takes from each connection in turn, so one that is ahead is never late, and the
   // window alone would let it take its turns at the others' cost.
   return port_.has_room(route.user) && !port_.is_ahead(route.user) &&
          (!route.left_behind.empty() ||
           route.user.under_way_bytes() < outbox_.room_beside_stream(*route.machine));
+}
+
+Outlet::Route* Outlet::next_to_send() {
+  Route* next = nullptr;
+  for (Route* route : listed_) {
+    if (may_send(*route) &&
+        (next == nullptr || route->user.place_in_line() < next->user.place_in_line())) {
+      next = route;
+    }
+  }
+  return next;
 }
 
 void Outlet::send(Route& route) {
@@ -87,6 +101,11 @@ void Outlet::send(Route& route) {
   // Those that are ahead still keep one connection busy each.
   if (port_.is_behind(route.user)) job.lanes_due = route.transfers;
   environment_.host.send_slice(route.machine->id, job);
+}
+
+void Outlet::probe(Route& route) {
+  PortWindow::probed(route.user, environment_.now, outbox_.round_trip_to(*route.machine));
+  links_.reply(*route.machine, wire::ReceiptFrame{.probe = wire::Probe::question});
 }
 
 void Outlet::forget_oldest(Route& route) {

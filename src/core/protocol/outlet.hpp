@@ -6,6 +6,10 @@
 //
 // Receivers pace what they ask for, but know nothing of each other. Left to the kernel, this port
 // would be shared by connection: not by transfer, and with no regard for the control streams.
+//
+// Machines that have been cut off would each hold the window until they are taken for silent. So
+// once a receipt is overdue, those that wait are probed. One that answers on time passes the
+// holders, and one that doesn't answer then takes no turn until it has.
 #pragma once
 
 #include <deque>
@@ -18,14 +22,16 @@ namespace orrery::core {
 
 class Outlet {
  public:
-  Outlet(Environment& environment, Directory& directory, const Outbox& outbox)
-      : environment_(environment), directory_(directory), outbox_(outbox) {}
+  Outlet(Environment& environment, Directory& directory, Links& links, const Outbox& outbox)
+      : environment_(environment), directory_(directory), links_(links), outbox_(outbox) {}
 
   /// `Server::slice_limit` bounds what waits.
   void offer(Machine& machine, const SliceJob& job, const wire::FetchFrame& fetch);
   bool receive(Machine& machine, const wire::ReceiptFrame& frame);
   /// Hands the host what there is now room for.
   void flush();
+  /// If so, it must be flushed now and then, as a silence brings no event.
+  [[nodiscard]] bool has_slices() const { return !listed_.empty(); }
   /// Drops this machine's slices, as the host has done.
   void interrupt(wire::MachineId machine);
 
@@ -54,11 +60,14 @@ class Outlet {
   };
 
   [[nodiscard]] bool may_send(const Route& route) const;
+  Route* next_to_send();
   void send(Route& route);
+  void probe(Route& route);
   void forget_oldest(Route& route);
 
   Environment& environment_;
   Directory& directory_;
+  Links& links_;
   const Outbox& outbox_;
   PortWindow port_;
   std::map<wire::MachineId, Route> routes_;

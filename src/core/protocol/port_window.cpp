@@ -5,6 +5,8 @@ namespace {
 
 /// Beyond four round trips, which cover the opening of a lane.
 constexpr Duration silence_allowed = 25ms;
+/// Beyond a round trip and a half. No queue that the window makes at a fast port is this long.
+constexpr Duration overdue_after = 10ms;
 /// A user with a small share holds nothing between its turns, and has not gone for that.
 constexpr Duration sharing_remembered = 25ms;
 /// On a link this short, one slice at a time is enough to use a port that is otherwise idle.
@@ -15,6 +17,8 @@ constexpr Duration short_round_trip = 2ms;
 void PortWindow::expire(Instant now) {
   for (std::size_t index = holders_.size(); index-- > 0;) {
     User& user = *holders_[index];
+    const Instant due = user.heard_at_ + overdue_after + user.round_trip_ * 3 / 2;
+    if (due <= now) doubted_at_ = std::max(doubted_at_, due);
     if (now - user.heard_at_ < silence_allowed + 4 * user.round_trip_) continue;
     user.silent_ = true;
     let_go(user, user.held_bytes_);
@@ -58,6 +62,11 @@ bool PortWindow::is_ahead(const User& user) const {
 
 bool PortWindow::is_behind(const User& user) const {
   return neediest_ == &user && shared_ && user.round_trip_ < short_round_trip;
+}
+
+bool PortWindow::needs_probe(const User& user) const {
+  return user.is_idle() && !user.awaits_answer_ && user.heard_at_ < doubted_at_ &&
+         now_ - user.probed_at_ >= silence_allowed;
 }
 
 void PortWindow::wake(User& user, Instant now, Duration round_trip) {
@@ -108,6 +117,19 @@ void PortWindow::give_back(User& user, std::uint64_t bytes) {
   if (user.held_bytes_ > user.under_way_bytes_) {
     let_go(user, user.held_bytes_ - user.under_way_bytes_);
   }
+}
+
+void PortWindow::probed(User& user, Instant now, Duration round_trip) {
+  user.round_trip_ = round_trip;
+  user.probed_at_ = now;
+  user.awaits_answer_ = true;
+}
+
+void PortWindow::probe_answered(User& user, Instant now) {
+  if (!std::exchange(user.awaits_answer_, false) || !user.is_idle()) return;
+  user.heard_at_ = user.landed_at_ = now;
+  user.landed_on_time_ = !pacer_.is_late(now - user.probed_at_, user.round_trip_);
+  if (user.landed_on_time_) overtaken_until_ = std::max(overtaken_until_, user.probed_at_);
 }
 
 void PortWindow::let_go(User& user, std::uint64_t bytes) {

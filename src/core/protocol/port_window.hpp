@@ -38,6 +38,8 @@ class PortWindow {
     Instant heard_at_;
     Instant landed_at_{-1h};
     bool landed_on_time_ = false;
+    Instant probed_at_{-1h};
+    bool awaits_answer_ = false;  ///< To that probe.
   };
 
   /// Before each round of turns. Takes back what silent users hold, so that a dead or paused peer
@@ -52,6 +54,13 @@ class PortWindow {
   [[nodiscard]] bool is_ahead(const User& user) const;
   /// Whether it is that late user, and others share the port.
   [[nodiscard]] bool is_behind(const User& user) const;
+  /// For the sending port, which can't cut a probe from a slice: whether a user that has to wait
+  /// should show that it is alive, since a holder may not be.
+  [[nodiscard]] bool needs_probe(const User& user) const;
+  /// Whether others have been heard on time, while its probe has had no answer.
+  [[nodiscard]] bool is_unheard(const User& user) const {
+    return user.awaits_answer_ && user.probed_at_ <= overtaken_until_;
+  }
   [[nodiscard]] std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
 
   void note_overload(bool host_overloaded) { pacer_.note_overload(host_overloaded); }
@@ -62,6 +71,9 @@ class PortWindow {
   void landed(User& user, std::uint64_t bytes, Instant taken_at, Instant now);
   /// The slice is no longer under way, for whatever reason.
   void give_back(User& user, std::uint64_t bytes);
+  /// Such a probe takes nothing of the window.
+  static void probed(User& user, Instant now, Duration round_trip);
+  void probe_answered(User& user, Instant now);
 
  private:
   [[nodiscard]] bool has_just_landed(const User& user) const;
@@ -81,6 +93,7 @@ class PortWindow {
   /// since is not in this port's queue, and a user whose slices do land need not wait for it.
   Instant overtaken_until_{-1h};
   std::uint64_t overtaken_bytes_ = 0;
+  Instant doubted_at_{-1h};  ///< When a holder last became overdue.
   Instant shared_at_{-1h};
   bool shared_ = false;
 };

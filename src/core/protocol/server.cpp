@@ -19,10 +19,11 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
 
 }  // namespace
 
-Server::Server(Environment& environment, Links& links, Endpoints& endpoints, PinCache& pins,
-               Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox,
-               Rota& rota)
+Server::Server(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+               PinCache& pins, Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller,
+               Inbox& inbox, Rota& rota)
     : environment_(environment),
+      directory_(directory),
       links_(links),
       endpoints_(endpoints),
       pins_(pins),
@@ -42,6 +43,8 @@ bool Server::receive(Machine& machine, const wire::FetchFrame& frame) {
   }
   if (in_stream && frame.transfers == wire::collecting)
     return collections_.offer({&machine, frame});
+  if (in_stream && frame.length > 0 && !directory_.is_self(machine))
+    return answer_in_turn(machine, frame);
   serve(machine, frame);
   return true;
 }
@@ -50,6 +53,52 @@ void Server::flush() {
   collections_.flush(environment_.now, [&](Machine& machine, const wire::FetchFrame& frame) {
     serve(machine, frame);
   });
+  Stint stint(environment_.host);
+  while (!listed_.empty()) {
+    // Only by offering a connection what has been written is it known whether it takes more.
+    links_.flush(false);
+    if (!answer_waiting(stint)) break;
+  }
+  out_of_time_ = stint.is_over();
+}
+
+void Server::abort(const Machine& machine) {
+  collections_.abort(machine);
+  answers_.erase(machine.id);
+  std::erase(listed_, &machine);
+}
+
+bool Server::answer_in_turn(Machine& machine, const wire::FetchFrame& frame) {
+  AnswerQueue& queue = answers_[machine.id];
+  if (!queue.empty()) return queue.push(frame);
+  if (!queue.has_room_in(machine.link.stream)) {
+    listed_.push_back(&machine);
+    return queue.push(frame);
+  }
+  answer(machine, queue, frame);
+  return true;
+}
+
+/// Gives each machine one turn. False if nothing could be answered.
+bool Server::answer_waiting(Stint& stint) {
+  bool answered = false;
+  for (std::size_t turns = listed_.size(); turns > 0 && !stint.is_over(); --turns) {
+    Machine& machine = *listed_.front();
+    listed_.pop_front();
+    AnswerQueue& queue = answers_.at(machine.id);
+    while (!queue.empty() && queue.has_room_in(machine.link.stream) && stint.admits()) {
+      answer(machine, queue, queue.pop());
+      answered = true;
+    }
+    if (!queue.empty()) listed_.push_back(&machine);
+  }
+  return answered;
+}
+
+void Server::answer(Machine& machine, AnswerQueue& queue, const wire::FetchFrame& frame) {
+  const std::uint64_t start = machine.link.stream.end();
+  serve(machine, frame);
+  queue.note_written(start, machine.link.stream.end());
 }
 
 void Server::serve(Machine& machine, const wire::FetchFrame& frame) {

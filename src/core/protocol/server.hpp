@@ -5,10 +5,12 @@
 // holdup is answered late.
 #pragma once
 
+#include "core/protocol/answer_queue.hpp"
 #include "core/protocol/collection_window.hpp"
 #include "core/protocol/inbox.hpp"
 #include "core/protocol/outlet.hpp"
 #include "core/protocol/puller.hpp"
+#include "core/stint.hpp"
 
 namespace orrery::core {
 
@@ -18,18 +20,20 @@ class Server {
   /// so passing it breaks the protocol.
   static constexpr std::size_t slice_limit = std::size_t{1} << 20;
 
-  Server(Environment& environment, Links& links, Endpoints& endpoints, PinCache& pins,
-         Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller, Inbox& inbox,
-         Rota& rota);
+  Server(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+         PinCache& pins, Regions& regions, Outbox& outbox, Outlet& outlet, Puller& puller,
+         Inbox& inbox, Rota& rota);
 
   /// Each is false if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::FetchFrame& frame);
   bool receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
 
-  /// Answers the collectors that there is now room for.
+  /// Answers the fetches that there is now room for.
   void flush();
+  /// Whether `flush` has left some of those for want of time.
+  [[nodiscard]] bool waits_for_next_round() const { return out_of_time_; }
   /// The link to this machine is lost.
-  void abort(const Machine& machine) { collections_.abort(machine); }
+  void abort(const Machine& machine);
 
   void sent(wire::MachineId machine, std::uint64_t receipt);
   /// The session's holdup has ended.
@@ -58,6 +62,9 @@ class Server {
     std::optional<std::uint64_t> atomic_address;
   };
 
+  bool answer_in_turn(Machine& machine, const wire::FetchFrame& frame);
+  bool answer_waiting(Stint& stint);
+  void answer(Machine& machine, AnswerQueue& queue, const wire::FetchFrame& frame);
   void serve(Machine& machine, const wire::FetchFrame& frame);
   tl::expected<Source, Cause> borrow(Machine& machine, const wire::FetchFrame& frame);
   void give_back(const Source& source);
@@ -77,6 +84,7 @@ class Server {
   [[nodiscard]] bool may_overlap_late_atomic(SessionId session, std::uint64_t address) const;
 
   Environment& environment_;
+  Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
   PinCache& pins_;
@@ -89,6 +97,9 @@ class Server {
   std::map<wire::MachineId, std::map<std::uint64_t, Source>> on_lanes_;  ///< By receipt.
   std::map<SessionId, LateAnswer> late_answers_;
   CollectionWindow collections_;
+  std::map<wire::MachineId, AnswerQueue> answers_;
+  std::deque<Machine*> listed_;  ///< Those with fetches in `answers_`, in the order of their turns.
+  bool out_of_time_ = false;
   std::uint64_t last_receipt_ = 0;
 };
 

@@ -479,6 +479,9 @@ void Agent::flush(bool bare_acknowledgements) {
   engine_->flush(bare_acknowledgements);
   if (world_.after_flush) world_.after_flush(*this);
   if (engine_->has_more_to_flush()) handle([] {});
+  if (engine_->next_flush() == engine_->next_tick() || std::exchange(alarm_set_, true)) return;
+  world_.timeline.at(engine_->next_flush() - clock_offset_,
+                     [this] { when_awake([this] { handle([this] { alarm_set_ = false; }); }); });
 }
 
 /// Events come in batches of any size, as they do in a real loop.

@@ -216,6 +216,7 @@ class Agent final : core::Host, Station {
   Instant job_began_at_;  ///< As its launcher has it, on the machine's clock.
   State state_ = State::running;
   bool flush_scheduled_ = false;
+  bool alarm_set_ = false;
   bool finished_ = false;
   std::unique_ptr<core::Engine> engine_;
   std::vector<wire::LedgerLine> ledger_;
