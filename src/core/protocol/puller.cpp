@@ -15,6 +15,11 @@ constexpr Duration stall_limit = 15s;
 constexpr std::uint64_t least_confirmed_bytes = mebibyte;
 constexpr Duration longest_confirmation = 2ms;
 
+/// A link whose first pings were lost has no round trip yet, and may be a long one.
+constexpr bool is_worth_confirming(Duration round_trip) {
+  return round_trip > 0ns && round_trip <= longest_confirmation;
+}
+
 }  // namespace
 
 Puller::Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
@@ -38,7 +43,7 @@ void Puller::start(const Pull& pull) {
                             pull.target.length <= std::min(eager_limit, unasked_share(sharers));
   if (pull.purpose == Pull::Purpose::receive && pull.proposal == Protocol::pull &&
       pull.target.length >= least_confirmed_bytes && !directory_.is_self(source) &&
-      source.lease.round_trip() <= longest_confirmation) {
+      is_worth_confirming(source.lease.round_trip())) {
     transfers_[index].confirmation = Confirmation::owed;
   }
   links_.want(source);
