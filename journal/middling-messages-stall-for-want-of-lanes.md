@@ -8,6 +8,6 @@
 
 **Fix.** That change is undone, since [the lateness that it cured](fetch-waits-behind-payloads-in-the-stream.md) is the lesser bug.
 
-**Cost.** That lateness is back.
+**Cost.** That lateness came back, and has since been fixed in another way.
 
 **Test.** `tests/cases/middling-messages-stall-for-want-of-lanes`.

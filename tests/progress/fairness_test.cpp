@@ -147,6 +147,16 @@ TEST(Fairness, HalosPassSeveralSmallMessagesOfEachOfManyMachines) {
   }
 }
 
+/// A first window that grew with the round trip would let all of these go at once.
+TEST(Fairness, HalosPassTheBurstsOfManyMachinesOnLinksOfAFewMilliseconds) {
+  Ports world(33, 1, gigabit, 1500us);
+  for (std::size_t other = 1; other <= 32; ++other) {
+    for (int count = 0; count < 48; ++count) world.transfer(other, 0, 8 * kibibyte);
+  }
+  world.send_halos(32, 0);
+  world.expect_all_to_end();
+}
+
 TEST(Fairness, HalosPassTheWritesOfManyMachines) {
   Ports world(121);
   Region* region = world.expose(0, 120 * 64 * kibibyte);
@@ -171,6 +181,22 @@ TEST(Fairness, LiveSendersPassThoseThatAreCutOff) {
   world.receive(1, 0, 300'000);
   EXPECT_EQ(world.outcome(world.receive(2, 0, 300'000), 20ms), Cause::none);
   world.run_for(5s);
+}
+
+/// The fetches of the rack arrive just before the cut.
+TEST(Fairness, LiveReceiversPassThoseThatAreCutOff) {
+  for (const Duration latency : {50us, 5000us}) {
+    Ports world(52, 1, 25 * gigabit, latency);
+    std::vector<Site> rack;
+    for (Site site = 2; site < world.sites(); ++site) rack.push_back(site);
+    for (const Site site : rack) world.send(0, site, mebibyte);
+    world.run_for(200ms);
+    for (const Site site : rack) world.receive(0, site, mebibyte);
+    world.run_for(latency + 10us);
+    world.cut(rack);
+    EXPECT_EQ(world.outcome(world.transfer(0, 1, 300'000), 60ms), Cause::none);
+    world.run_for(5s);
+  }
 }
 
 }  // namespace

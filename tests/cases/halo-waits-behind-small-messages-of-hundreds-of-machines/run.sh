@@ -2,7 +2,7 @@
 # Bug: At 1 Gbit/s, 499 machines each send eight messages of 8 KB to the same machine, or one machine sends eight to each of them. Halos that
 #   follow are late. This case runs on the simulation.
 # Promise: docs/contract.md 5: "twice its wire time plus 50 ms", where each overlapping transfer counts with min(S_j, S).
-# Cause: The first small message on each link goes eagerly, which is 4 MB outside the ports' windows, and the slices of the others queue on top.
+# Cause: The first window grew with the round trip, so three messages on each link went eagerly, which is 12 MB outside the ports' windows.
 . "$(dirname "$0")/../lib.sh"
 g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout/tests" -I"$checkout/src" -I"$checkout/include" "$here/scenario.cpp" \
   "$build/tests/sim/liborrery_sim.a" "$build"/src/{core,wire,base}/liborrery_*.a -lsodium \

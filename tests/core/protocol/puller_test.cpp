@@ -211,5 +211,60 @@ TEST(Puller, AReadEndsIfItsSourceIsKilledWithItsLeavingStillUnread) {
   }
 }
 
+/// Blocks keep a queue at the port, so a stream whose socket is small carries little. The small
+/// message needs that stream for its payload, or else for its fetch and its finish. The others are
+/// longer in coming than their bound allows, so this world has no checks.
+void fetch_behind_others(std::uint64_t length, bool same_way) {
+  SCOPED_TRACE(fmt::format("behind messages of {} B, the same way {}", length, same_way));
+  World world(
+      {.machines = 5,
+       .network = {.latency = 2us, .bytes_per_microsecond = 125, .socket_bytes = 16 * kibibyte}});
+  Process& busy = world.rank(0);
+  Process& partner = world.rank(1);
+  Process& sender = same_way ? busy : partner;
+  Process& receiver = same_way ? partner : busy;
+  const Operation& small =
+      sender.send(receiver.id(), {.length = kibibyte, .tag = {1}, .protocol = Protocol::pipeline});
+  for (std::uint64_t sent = 0; sent < mebibyte; sent += length)
+    busy.send(partner.id(), {.length = length, .protocol = Protocol::pipeline});
+  for (std::size_t rank = 2; rank < 5; ++rank)
+    busy.send(world.rank(rank).id(), {.length = 8 * mebibyte});
+  world.run_for(1s);
+  for (std::size_t rank = 2; rank < 5; ++rank)
+    world.rank(rank).receive(busy.id(), {.length = 8 * mebibyte});
+  world.run_for(20ms);
+  for (std::uint64_t posted = 0; posted < mebibyte; posted += length)
+    partner.receive(busy.id(), {.length = length});
+  world.run_for(100us);
+  receiver.receive(sender.id(), {.length = kibibyte, .tag = {1}});
+  world.run_for(40ms);
+  EXPECT_TRUE(small.succeeded());
+  world.run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(world.history, &Operation::succeeded));
+}
+
+TEST(FetchesInTheStream, ASmallOneDoesNotWaitForAllTheAnswersToOthers) {
+  for (const bool same_way : {false, true}) {
+    fetch_behind_others(8 * kibibyte, same_way);
+    fetch_behind_others(core::eager_limit, same_way);
+  }
+}
+
+/// The machines are no neighbours, so the ping that is lost is their first.
+TEST(Confirmation, IsNotOwedOnALongLinkWhoseRoundTripIsUnknown) {
+  Simulated world({.machines = 24, .network = {.latency = 5ms}});
+  world.run_for(1s);
+  Process& sender = world.rank(11);
+  Process& receiver = world.rank(21);
+  world.network.shape.loss = 100;
+  world.talk(receiver, sender);
+  const Operation& send = sender.send(receiver.id(), {.length = mebibyte});
+  receiver.receive(sender.id(), {.length = mebibyte});
+  world.run_for(6ms);
+  world.network.shape.loss = 0;
+  // A confirmation would add a round trip to the 75 ms that it takes.
+  EXPECT_EQ(world.outcome(send, 80ms), Cause::none);
+}
+
 }  // namespace
 }  // namespace orrery::sim
