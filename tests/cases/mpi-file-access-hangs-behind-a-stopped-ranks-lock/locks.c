@@ -16,6 +16,14 @@ static int rank, armed, slow, holder;
 static char sign[4096];
 static double since;
 
+static int is_stopped(int process) {
+  char path[64], state = 0;
+  sprintf(path, "/proc/%d/stat", process);
+  FILE* file = fopen(path, "r");
+  if (file) fscanf(file, "%*d %*s %c", &state), fclose(file);
+  return state == 'T';
+}
+
 // Every library's calls come here. Rank 0 asks for its lock only once rank 1 has it.
 int fcntl(int descriptor, int command, ...) {
   va_list list;
@@ -23,7 +31,7 @@ int fcntl(int descriptor, int command, ...) {
   struct flock* lock = va_arg(list, struct flock*);
   const int first = armed && (command == F_SETLK || command == F_SETLKW) && lock->l_type != F_UNLCK;
   if (first && rank == 0) {
-    while (access(sign, F_OK) != 0) usleep(1000);
+    while (access(sign, F_OK) != 0 || !(slow || is_stopped(holder))) usleep(1000);
     armed = 0, since = MPI_Wtime(), alarm(20);
   }
   const int result = syscall(SYS_fcntl, descriptor, command, lock);
@@ -71,7 +79,7 @@ int main(int argc, char** argv) {
   armed = 1;
   const int error = call(file, argv[2]);
   if (rank == 0) {
-    printf("%s after %.1f s\n", error ? "failed" : "succeeded", MPI_Wtime() - since);
+    printf("%s after %.3f s\n", error ? "failed" : "succeeded", MPI_Wtime() - since);
     fflush(stdout);
     if (!slow) kill(holder, SIGKILL);
   }
