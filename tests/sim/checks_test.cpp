@@ -268,7 +268,8 @@ std::string verdict_on_report_of_short_stop(bool clock_runs, Duration gap, Durat
 }
 
 TEST(StopChecks, APauseFromBeforeTheRankAttachedCountsOnlyIfItStoppedTheClockAndAdjoins) {
-  EXPECT_EQ(verdict_on_report_of_short_stop(false, 10us, 1s), "");
+  EXPECT_EQ(verdict_on_report_of_short_stop(false, 10us, 0s), "");
+  EXPECT_THAT(verdict_on_report_of_short_stop(false, 10us, 1s), HasSubstr("falsely told"));
   EXPECT_THAT(verdict_on_report_of_short_stop(false, 500ms, 1s), HasSubstr("falsely told"));
   EXPECT_THAT(verdict_on_report_of_short_stop(true, 10us, 1s), HasSubstr("falsely told"));
   EXPECT_THAT(verdict_on_report_of_short_stop(true, 10us, 0s), HasSubstr("falsely told"));

@@ -26,5 +26,5 @@ int main(int count, char**) {
   world.resume(newcomer);
   world.run_for(5s);
   const std::string& verdict = world.verdict();
-  fmt::print("{}\n", verdict.empty() ? "held: each error had a reason" : "broken: " + verdict);
+  fmt::print("{}\n", verdict.empty() ? "held: the stop caused no error" : "broken: " + verdict);
 }

@@ -551,8 +551,7 @@ bool FailureCheck::is_a_lull(Site one, Site other, Instant start, Instant end) c
 }
 
 /// A rank doesn't run while its machine is paused, so a pause that adjoins a stop is part of it.
-/// So is one that leads up to it through other pauses, but only if it stopped the clock, as nothing
-/// can then tell which came first. One that was seen to end before the rank attached never is.
+/// One that was seen to end before the rank attached never is.
 bool FailureCheck::was_stopped_for_long(const Process& process) {
   std::vector stops = process.stops;
   if (process.state == State::stopped) stops.emplace_back(process.changed_at, world_.now());
@@ -564,9 +563,6 @@ bool FailureCheck::was_stopped_for_long(const Process& process) {
     };
     for (const Agent::Pause& pause : process.agent().pauses()) {
       if (!pause.clock_runs || pause.end > process.attached_at) join(pause);
-    }
-    for (const Agent::Pause& pause : process.agent().pauses() | std::views::reverse) {
-      if (!pause.clock_runs) join(pause);
     }
     return stop.second - stop.first > harmless_silence;
   });
