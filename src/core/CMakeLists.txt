@@ -1,1 +1,1 @@
-orrery_layer(core orrery_wire absl::flat_hash_map absl::flat_hash_set)
+orrery_layer(core orrery_wire absl::btree absl::function_ref absl::flat_hash_map absl::flat_hash_set)

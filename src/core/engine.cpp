@@ -20,8 +20,10 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
 
 void Engine::flush(bool bare_acknowledgements) {
   outbox_.begin_round();
+  searcher_.begin_round();
   Stint stint(environment_.host);
   do {
+    searcher_.flush();
     outbox_.flush();
     puller_.flush();
     collector_.flush();

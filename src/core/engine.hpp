@@ -51,7 +51,8 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
   /// If so, the host must `flush` again soon, with or without an event.
   [[nodiscard]] bool has_more_to_flush() const {
-    return !own_frames_.empty() || outbox_.waits_for_next_round() || server_.waits_for_next_round();
+    return !own_frames_.empty() || outbox_.waits_for_next_round() ||
+           server_.waits_for_next_round() || searcher_.waits_for_next_round();
   }
   /// After a `flush`: when the next is due, if no event comes.
   [[nodiscard]] Instant next_flush() const {
@@ -238,9 +239,11 @@ class Engine final : LinkObserver {
   Rota rota_{environment_, directory_, links_};
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_, rota_};
 
-  Admission admission_{environment_, directory_, links_, endpoints_};
+  Searcher searcher_{directory_, links_, endpoints_};
+  Admission admission_{environment_, directory_, links_, endpoints_, searcher_};
   Collector collector_{environment_, directory_, links_, endpoints_};
-  Inbox inbox_{environment_, directory_, links_, endpoints_, admission_, puller_, collector_};
+  Inbox inbox_{environment_, directory_, links_,  endpoints_,
+               admission_,   searcher_,  puller_, collector_};
   Server server_{environment_, directory_, links_,  endpoints_, pins_, regions_,
                  outbox_,      outlet_,    puller_, inbox_,     rota_};
   Losses losses_{environment_, directory_, endpoints_, admission_,

@@ -119,6 +119,8 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
                                      try_again();
                                      return true;
                                    });
+    case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(outbox_));
+    case FrameKind::pass: return read<PassFrame>(machine, bytes, Urgency::idle, to(searcher_));
     case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(server_));
     case FrameKind::receipt: return read<ReceiptFrame>(machine, bytes, Urgency::idle, to(outlet_));

@@ -33,6 +33,8 @@ enum class FrameKind : std::uint8_t {
   receipt,
   obituary,
   recall,
+  search,
+  pass,
 };
 
 /// Everything up to `position` has taken effect, except what a verdict has said otherwise of.
@@ -48,7 +50,8 @@ struct EnvelopeFrame {
   FrameKind kind = FrameKind::envelope;
   Protocol proposal{};
   std::uint8_t synchronous = 0;
-  std::uint8_t resumes = 0;  ///< The first since `Invitation::envelopes`.
+  /// Older messages are held back, so it is only for a receive that the last PassFrame covers.
+  std::uint8_t overtakes = 0;
   Slot source;
   Slot target;
   Life life;
@@ -64,8 +67,7 @@ struct EnvelopeFrame {
 enum class Verdict : std::uint8_t {
   deferred,     ///< The envelope is kept, and the payload will be fetched after the match.
   declined,     ///< The same, for lack of room: send this target no more payloads until invited.
-  held,         ///< Nothing is kept: send this target no more envelopes until invited.
-  passed,       ///< Nothing is kept, but a receive waits: show this target the later envelopes.
+  held,         ///< Nothing is kept: send this target only what it searches for, until invited.
   uncollected,  ///< Not for an envelope, but for a collected payload: it has not been kept.
 };
 
@@ -91,8 +93,7 @@ struct RecallFrame {
 
 enum class Invitation : std::uint8_t {
   payloads,   ///< Lifts `declined`.
-  envelopes,  ///< Lifts `held` and `passed`: start over from the oldest.
-  rest,       ///< Turns `held` into `passed`.
+  envelopes,  ///< Lifts `held`: start over from the oldest.
   retries,    ///< Ask again now for what was refused with `try_again`. It has no target.
 };
 
@@ -100,6 +101,42 @@ struct InvitationFrame {
   FrameKind kind = FrameKind::invitation;
   Invitation invitation{};
   Slot target;
+};
+
+enum class SearchStep : std::uint8_t {
+  begin,    ///< A series, whose number is in `serial`. The earlier ones are forgotten.
+  shun,     ///< No wildcard of this series wants a message of `source`.
+  pattern,  ///< Of one receive.
+};
+
+/// The most frames in one series.
+inline constexpr std::uint64_t series_limit = 3 * std::uint64_t{request_limit};
+
+/// From a rank that has said `held`: what its receives wait for, in the order of posting.
+struct SearchFrame {
+  FrameKind kind = FrameKind::search;
+  SearchStep step{};
+  std::uint8_t with_payload = 0;  ///< Whether the message may be sent eagerly.
+  std::uint8_t unused = 0;
+  Slot source;  ///< `no_slot` for any.
+  Slot target;
+  Context context;
+  std::uint32_t unused_too = 0;
+  Tag tag;
+  std::uint64_t ignore = 0;
+  std::uint64_t serial = 0;
+};
+
+/// The messages that the searches have picked follow, in the order of sending.
+struct PassFrame {
+  FrameKind kind = FrameKind::pass;
+  std::uint8_t resumes = 0;          ///< The answer to `Invitation::envelopes`.
+  std::uint8_t asks_for_series = 0;  ///< A message was aborted after it had been picked.
+  std::uint8_t ends = 0;  ///< Nothing is held back any more, and the searches are forgotten.
+  Slot target;
+  std::uint16_t unused = 0;
+  std::uint64_t series = 0;
+  std::uint64_t covers = 0;  ///< The searches with lower serials.
 };
 
 /// A one-sided operation, answered by a FinishFrame. The payload of an eager write follows. Any

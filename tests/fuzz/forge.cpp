@@ -128,7 +128,23 @@ Record Forge::frame(MachineId machine) {
 Record Forge::question(MachineId machine) {
   const Slot source{input_.below<std::uint16_t>(2)};
   const Slot target{input_.below<std::uint16_t>(3)};
-  switch (input_.below(6)) {
+  switch (input_.below(8)) {
+    case 6:
+      return frame_of(SearchFrame{.step = input_.below<SearchStep>(3),
+                                  .with_payload = input_.one_in(2),
+                                  .source = input_.one_in(2) ? no_slot : target,
+                                  .target = source,
+                                  .context = {input_.one_in(8)},
+                                  .tag = {input_.below(2)},
+                                  .ignore = input_.below(4),
+                                  .serial = input_.below(8)});
+    case 7:
+      return frame_of(PassFrame{.resumes = input_.one_in(2),
+                                .asks_for_series = input_.one_in(8),
+                                .ends = input_.one_in(8),
+                                .target = target,
+                                .series = input_.below(4),
+                                .covers = input_.below(32)});
     case 1:
       return frame_of(AccessFrame{.mode = input_.below<AccessMode>(5),
                                   .proposal = input_.below<Protocol>(4),
@@ -161,7 +177,7 @@ Record Forge::question(MachineId machine) {
       return frame_of(EnvelopeFrame{
           .proposal = input_.among({Protocol::eager, Protocol::pull, Protocol::pipeline}),
           .synchronous = input_.one_in(4),
-          .resumes = input_.one_in(2),
+          .overtakes = input_.one_in(8),
           .source = source,
           .target = target,
           .life = life_of(target),
@@ -247,7 +263,7 @@ Forge::Asked& Forge::overhear(MachineId machine) {
   };
   while (take_frame<AcknowledgementFrame, EnvelopeFrame, VerdictFrame, InvitationFrame, AccessFrame,
                     FetchFrame, ReceiptFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
-                    ObituaryFrame, RecallFrame>(bytes, hear)) {
+                    ObituaryFrame, RecallFrame, SearchFrame, PassFrame>(bytes, hear)) {
   }
   transmitted.drop_front(transmitted.size() - bytes.size());
   return asked;

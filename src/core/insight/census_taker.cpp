@@ -181,7 +181,8 @@ wire::Wait CensusTaker::wait_of(const Outbox::Outgoing& operation) {
   switch (operation.stage) {
     case Outbox::Stage::queued: {
       Outbox::Route& route = outbox_.route_to(operation.report.peer.machine);
-      return Outbox::line_of(route, operation).gate.is_shut() ? Wait::envelope_room : Wait::turn;
+      const auto& held = Outbox::line_of(route, operation).held;
+      return held && held->is_shut() ? Wait::envelope_room : Wait::turn;
     }
     case Outbox::Stage::sent: return Wait::answer;
     case Outbox::Stage::parked: {

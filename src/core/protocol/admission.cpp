@@ -12,33 +12,38 @@ std::uint64_t reserve_count(Directory& directory) {
   return std::max<std::uint64_t>(fewest_reserves, directory.ranks_on(directory.self().id));
 }
 
+void count_all_as_late(Endpoint& endpoint, wire::MachineId machine) {
+  const auto hold = endpoint.held.find(machine);
+  if (hold != endpoint.held.end()) hold->second.first_late_serial = 0;
+}
+
 }  // namespace
 
 Admission::Admission(Environment& environment, Directory& directory, Links& links,
-                     Endpoints& endpoints)
+                     Endpoints& endpoints, Searcher& searcher)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
+      searcher_(searcher),
       reserve_(std::max<std::uint64_t>(
           1, environment.settings.envelope_limit / 8 / reserve_count(directory))) {}
 
-Hold* Admission::hold_before(Endpoint& endpoint, const Machine& machine,
-                             const wire::EnvelopeFrame& frame) {
-  const auto found = endpoint.held.find(machine.id);
-  if (found == endpoint.held.end()) return nullptr;
-  if (!found->second.invited || frame.resumes == 0) return &found->second;
-  endpoint.held.erase(found);
-  return nullptr;
+bool Admission::may_take(Endpoint& endpoint, const Machine& machine, const PostedReceive& receive,
+                         bool overtakes) {
+  if (Searcher::covers(endpoint, machine.id, receive)) return true;
+  if (overtakes) return false;
+  const auto hold = endpoint.held.find(machine.id);
+  return hold == endpoint.held.end() ||
+         endpoint.searches.serial_of(receive.request) < hold->second.first_late_serial;
 }
 
-void Admission::send_back(Endpoint& endpoint, Machine& machine, Context context, Tag tag) {
-  Hold& hold = endpoint.held.try_emplace(machine.id, endpoint.next_order).first->second;
-  hold.note_sent_back(context, tag);
-  hold.stopped = std::ranges::none_of(endpoint.contexts, [&](const auto& entry) {
-    return entry.second.posted.may_await(machine.id);
-  });
-  pronounce(machine, hold.stopped ? wire::Verdict::held : wire::Verdict::passed);
+void Admission::send_back(Endpoint& endpoint, Machine& machine, bool overtakes) {
+  Hold& hold =
+      endpoint.held.try_emplace(machine.id, Hold{endpoint.searches.next_serial()}).first->second;
+  if (overtakes) hold.first_late_serial = 0;
+  pronounce(machine, wire::Verdict::held);
+  searcher_.begin(endpoint, machine);
 }
 
 void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
@@ -134,24 +139,14 @@ void Admission::offer_room(Endpoint& endpoint) {
   }
 }
 
-void Admission::look_for(Endpoint& endpoint, Context context, const PostedReceive& receive) {
-  const auto [first, last] = receive.pattern.any_source()
-                                 ? std::pair{endpoint.held.begin(), endpoint.held.end()}
-                                 : endpoint.held.equal_range(receive.pattern.source.machine);
-  for (auto& [machine, hold] : std::ranges::subrange(first, last)) {
-    if (hold.may_have_missed(context, receive)) {
-      invite(endpoint, machine, hold);
-    } else if (!hold.invited && std::exchange(hold.stopped, false)) {
-      send(endpoint, machine, wire::Invitation::rest);
-    }
-  }
+void Admission::note_resumption(Endpoint& endpoint, wire::PeerId source) {
+  count_all_as_late(endpoint, source.machine);
+  searcher_.stop_shunning(endpoint, source);
 }
 
-void Admission::look_again(Endpoint& endpoint, wire::PeerId source) {
-  const auto found = endpoint.held.find(source.machine);
-  if (found == endpoint.held.end()) return;
-  found->second.count_all_as_late();
-  invite(endpoint, source.machine, found->second);
+void Admission::note_renaming(Endpoint& endpoint, wire::MachineId machine) {
+  count_all_as_late(endpoint, machine);
+  searcher_.look_again(endpoint, machine);
 }
 
 void Admission::send(const Endpoint& endpoint, wire::MachineId machine,

@@ -2,28 +2,35 @@
 // neither needs credit or a handshake until it runs out:
 //
 //   payloads:   kept --budget full--> declined --half free--> invited, and kept again
-//   envelopes:  kept --cap reached--> held --room, or a waiting receive--> invited, and kept again
+//   envelopes:  kept --cap reached--> held --room--> invited, and kept again
 //
-// The stream is always read to its end. What is not kept is still with its sender, who goes on
-// showing envelopes during a hold for as long as a receive might want one of them.
+// The stream is always read to its end. What is not kept is still with its sender, and the
+// Searcher finds it there for any receive that waits.
 #pragma once
 
 #include "core/membership/links.hpp"
 #include "core/protocol/endpoints.hpp"
+#include "core/protocol/searcher.hpp"
 
 namespace orrery::core {
 
 class Admission {
  public:
-  Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints);
+  Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+            Searcher& searcher);
 
-  /// Null, unless an earlier envelope of that machine went back. This one then can't be kept for a
-  /// later receive, which would get it out of order.
-  static Hold* hold_before(Endpoint& endpoint, const Machine& machine,
-                           const wire::EnvelopeFrame& frame);
+  /// Whether an earlier message of that machine is still with its sender. This one then can't be
+  /// kept for a later receive, which would get it out of order.
+  static bool is_out_of_order(const Endpoint& endpoint, const Machine& machine,
+                              const wire::EnvelopeFrame& frame) {
+    return frame.overtakes != 0 || (!endpoint.held.empty() && endpoint.held.contains(machine.id));
+  }
+  /// Whether the receive, as the oldest that accepts the envelope, wants none that it has passed.
+  static bool may_take(Endpoint& endpoint, const Machine& machine, const PostedReceive& receive,
+                       bool overtakes);
   [[nodiscard]] bool has_room(const Endpoint& endpoint) const { return room_for(endpoint) > 0; }
   /// Leaves the envelope just read with its sender.
-  void send_back(Endpoint& endpoint, Machine& machine, Context context, Tag tag);
+  void send_back(Endpoint& endpoint, Machine& machine, bool overtakes);
 
   /// Counts the envelope, and stores the payload or leaves it with the sender. Only one that a
   /// claim takes may be kept without room.
@@ -41,18 +48,17 @@ class Admission {
     return envelope.orphaned || directory_.find(envelope.source)->state == wire::MemberState::left;
   }
 
-  /// Lets a held machine start over.
-  void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
-  /// The same for all of the endpoint's.
+  /// Lets each machine that is held start over.
   void invite_envelopes(Endpoint& endpoint);
   /// At each tick. The same for as many as will fit, in turn. Other ranks may have made the room.
   void offer_room(Endpoint& endpoint);
-  /// Sees to it that the receive is shown all that the machines which it names hold back.
-  void look_for(Endpoint& endpoint, Context context, const PostedReceive& receive);
   /// The source's envelopes could not match so far, so none may overtake those that went back.
-  void look_again(Endpoint& endpoint, wire::PeerId source);
+  void note_resumption(Endpoint& endpoint, wire::PeerId source);
+  /// The same if receives have come to name an endpoint of that machine.
+  void note_renaming(Endpoint& endpoint, wire::MachineId machine);
 
  private:
+  void invite(const Endpoint& endpoint, wire::MachineId machine, Hold& hold);
   void count(Endpoint& endpoint);
   void uncount(Endpoint& endpoint);
   std::uint64_t& in_reserves_of_its_kind(const Endpoint& endpoint);
@@ -67,6 +73,7 @@ class Admission {
   Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
+  Searcher& searcher_;
   std::uint64_t reserve_;  ///< Envelopes that each rank may have, whatever the others do.
   std::uint64_t in_ranks_reserves_ = 0;
   std::uint64_t in_other_reserves_ = 0;

@@ -15,6 +15,7 @@
 #include "core/protocol/context_index.hpp"
 #include "core/protocol/hold.hpp"
 #include "core/protocol/leave_deadline.hpp"
+#include "core/protocol/searches.hpp"
 #include "wire/broken_groups.hpp"
 #include "wire/census.hpp"
 #include "wire/closed_contexts.hpp"
@@ -215,6 +216,7 @@ struct Endpoint {
   std::set<wire::MachineId> declined;    ///< Machines that were told to send no payloads.
   std::map<wire::MachineId, Hold> held;  ///< The same for envelopes.
   wire::MachineId last_offered;          ///< Of those.
+  Searches searches;
 
   std::map<wire::PeerId, Estrangement> estranged;
   /// The starts under which it has been given peers' addresses, before those were met.

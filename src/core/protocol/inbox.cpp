@@ -41,6 +41,18 @@ bool needs_copy(const Envelope& envelope, wire::Extent buffer) {
          std::min<std::uint64_t>(envelope.length, buffer.length) > wire::inline_limit;
 }
 
+/// The end of a send that no receive may get, if this is one.
+std::optional<wire::FinishFrame> refusal_of(const tl::expected<Endpoint*, Cause>& target,
+                                            const Member& source, const wire::EnvelopeFrame& frame,
+                                            wire::Ticket ticket) {
+  if (source.stream_is_behind) return {{.cause = Cause::peer_died, .ticket = ticket}};
+  if (!target) return {{.cause = target.error(), .ticket = ticket}};
+  if (!(*target)->receiving) return {{.cause = Cause::peer_left, .ticket = ticket}};
+  const auto closed = (*target)->breakage(frame.context, {frame.tag.value >> wire::round_bits});
+  if (!closed) return std::nullopt;
+  return {{.cause = Cause::group_broken, .ticket = ticket, .value = *closed}};
+}
+
 /// Looks at a few in turn, and at more while new ones come, so that those can't outrun it.
 void forget_idle_contexts(Endpoint& endpoint) {
   auto& contexts = endpoint.contexts;
@@ -61,12 +73,13 @@ void forget_idle_contexts(Endpoint& endpoint) {
 }  // namespace
 
 Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-             Admission& admission, Puller& puller, Collector& collector)
+             Admission& admission, Searcher& searcher, Puller& puller, Collector& collector)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
       admission_(admission),
+      searcher_(searcher),
       puller_(puller),
       collector_(collector) {}
 
@@ -105,7 +118,7 @@ void Inbox::post(Endpoint& endpoint, Context context, const PostedReceive& recei
   endpoint.requests[receive.request.value] = {RequestRecord::Place::posted,
                                               queues.posted.push(receive), context};
   endpoint.list(context, receive);
-  if (!endpoint.held.empty()) admission_.look_for(endpoint, context, receive);
+  searcher_.look_for(endpoint, receive);
 }
 
 /// Fails a receive that may not even look at what has arrived.
@@ -221,7 +234,6 @@ void Inbox::holdup_ended(SessionId session, bool succeeded) {
   while (!endpoint.postponed.empty() && !environment_.host.is_held_up(session)) {
     const Postponed next = endpoint.postponed.front();
     endpoint.postponed.pop_front();
-    for (auto& [machine, hold] : endpoint.held) hold.count_all_as_late();
     post(endpoint, next.context, next.receive, true);
   }
   if (!endpoint.postponed.empty()) held_up_[session] = &endpoint;
@@ -287,24 +299,20 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   if (envelope.length != frame.length || envelope.proposal != frame.proposal) return false;
   const Member* source = directory_.find(envelope.source);
   if (source == nullptr) return false;
-  const auto target = source->stream_is_behind ? tl::unexpected(Cause::peer_died)
-                                               : endpoints_.addressed(frame.target, frame.life);
-  if (!target || !(*target)->receiving) {
-    links_.reply(machine, wire::FinishFrame{.cause = target ? Cause::peer_left : target.error(),
-                                            .ticket = envelope.ticket});
+  const auto target = endpoints_.addressed(frame.target, frame.life);
+  if (const auto refusal = refusal_of(target, *source, frame, envelope.ticket)) {
+    links_.reply(machine, *refusal);
+    if (refusal->cause == Cause::group_broken) note_sender(**target, envelope.source);
+    if (target) searcher_.note_bypass(**target, frame.context, envelope);
     return true;
   }
   Endpoint& endpoint = **target;
   note_sender(endpoint, envelope.source);
-  Hold* hold = endpoint.held.empty() ? nullptr : Admission::hold_before(endpoint, machine, frame);
-  if (const auto closed = endpoint.breakage(frame.context, {frame.tag.value >> wire::round_bits})) {
-    links_.reply(machine,
-                 wire::FinishFrame{
-                     .cause = Cause::group_broken, .ticket = envelope.ticket, .value = *closed});
-    return true;
-  }
-  if (hold != nullptr) {
-    match_without_keeping(endpoint, machine, hold, {envelope, frame.context}, payload);
+  if (endpoint.estrangement(envelope.source) != nullptr)
+    searcher_.note_bypass(endpoint, frame.context, envelope);
+  if (Admission::is_out_of_order(endpoint, machine, frame)) {
+    match_without_keeping(endpoint, machine, {envelope, frame.context}, payload,
+                          frame.overtakes != 0);
     return true;
   }
 
@@ -315,7 +323,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
     admission_.keep(endpoint, machine, envelope, frame.synchronous != 0 || in_doubt, payload);
     present(endpoint, {envelope, frame.context});
   } else {
-    match_without_keeping(endpoint, machine, nullptr, {envelope, frame.context}, payload);
+    match_without_keeping(endpoint, machine, {envelope, frame.context}, payload, false);
   }
   return true;
 }
@@ -770,19 +778,15 @@ void Inbox::deliver(Endpoint& endpoint, const PostedReceive& receive, const Enve
 }
 
 /// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even
-/// if a probe has seen it. `hold` is null unless earlier ones from that machine have gone back.
-void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,
-                                  ByteView payload) {
+/// if a probe has seen it.
+void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Kept message,
+                                  ByteView payload, bool overtakes) {
   Envelope& envelope = message.envelope;
   PostedQueue& posted = endpoint.queues(message.context).posted;
   while (endpoint.estrangement(envelope.source) == nullptr) {
     const PoolIndex found = posted.find(envelope.source, envelope.tag);
-    if (found == no_index) break;
-    if (hold != nullptr && hold->may_have_missed(message.context, posted[found])) {
-      // It may have come to seem so only since it was posted.
-      admission_.invite(endpoint, machine.id, *hold);
+    if (found == no_index || !Admission::may_take(endpoint, machine, posted[found], overtakes))
       break;
-    }
     const PostedReceive receive = posted.take(found);
     switch (receive.mode) {
       case wire::ReceiveMode::take:
@@ -799,7 +803,7 @@ void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* ho
         return;
     }
   }
-  admission_.send_back(endpoint, machine, message.context, envelope.tag);
+  admission_.send_back(endpoint, machine, overtakes);
 }
 
 }  // namespace orrery::core

@@ -3,7 +3,7 @@
 //   envelope --> a receive waits? --yes--> bytes here? --yes--> done
 //                     | no                      | no
 //                  admitted?                    +--> Puller
-//                   |     | no --> held at the sender, and shown again to later receives
+//                   |     | no --> held at the sender, who is told what receives wait for
 //          unexpected, or set aside while its sender is estranged
 #pragma once
 
@@ -16,7 +16,7 @@ namespace orrery::core {
 class Inbox {
  public:
   Inbox(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-        Admission& admission, Puller& puller, Collector& collector);
+        Admission& admission, Searcher& searcher, Puller& puller, Collector& collector);
 
   void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
   void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
@@ -106,14 +106,15 @@ class Inbox {
                                                        std::span<const wire::PeerId> peers) const;
   void break_collectives(Endpoint& endpoint, const std::set<Context>& broken, wire::PeerId culprit);
   void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);
-  void match_without_keeping(Endpoint& endpoint, Machine& machine, Hold* hold, Kept message,
-                             ByteView payload);
+  void match_without_keeping(Endpoint& endpoint, Machine& machine, Kept message, ByteView payload,
+                             bool overtakes);
 
   Environment& environment_;
   Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
   Admission& admission_;
+  Searcher& searcher_;
   Puller& puller_;
   Collector& collector_;
   ByteQueue gathered_;

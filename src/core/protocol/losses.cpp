@@ -316,6 +316,7 @@ void Losses::lose(std::span<Machine* const> machines, Cause cause) {
     for (const Machine* machine : machines) {
       endpoint.declined.erase(machine->id);
       endpoint.held.erase(machine->id);
+      endpoint.searches.end(machine->id);
     }
     estrange(endpoint, peers, cause);
   });
@@ -470,7 +471,7 @@ void Losses::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& com
   // Unless the peer resumes, all but the orphans are set aside again.
   sort_into_send_order(messages);
   for (const Kept& message : messages) inbox_.present(endpoint, message);
-  if (resumes) admission_.look_again(endpoint, command.peer);
+  if (resumes) admission_.note_resumption(endpoint, command.peer);
 }
 
 /// The link is alive, so whatever the peer's agent was asked, it will answer.

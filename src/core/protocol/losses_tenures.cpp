@@ -77,6 +77,7 @@ void Losses::move_in(Machine& machine, wire::PeerId foretold) {
   ledger_.note_member(record, slot, {.state = MemberState::left});
   endpoints_.for_each([&](Endpoint& endpoint) {
     rename(endpoint, foretold, {machine.id, slot}, Stamp(environment_.now));
+    admission_.note_renaming(endpoint, machine.id);
   });
 }
 
@@ -148,6 +149,7 @@ void Losses::end_tenure(Machine& machine, wire::Slot slot, bool has_left) {
       drop_all_set_aside(endpoint, *estrangement, Cause::peer_died);
     }
     rename(endpoint, peer, gone, Stamp(environment_.now));
+    admission_.note_resumption(endpoint, peer);
   });
   Machine& record = directory_[gone.machine];
   if (member.state == MemberState::dead) ledger_.note_member(record, slot, member);

@@ -88,10 +88,11 @@ void Outbox::access(Endpoint& endpoint, const wire::AccessCommand& command, Prot
 bool Outbox::is_clear(wire::PeerId peer) {
   if (operations_.empty()) return true;
   const Line& line = line_to(route_to(peer.machine), peer.slot);
-  return line.sent == 0 && line.waiting.empty() && line.returned.empty();
+  return line.sent == 0 && line.waiting.empty() && !line.held;
 }
 
 void Outbox::flush() {
+  tend_held_lines();
   std::erase_if(listed_, [&](Machine* machine) {
     Route& route = route_to(machine->id);
     take_turns(*machine, route);
@@ -151,7 +152,8 @@ Outbox::Line& Outbox::line_of(Route& route, const Outgoing& operation) {
   return message ? line_to(route, operation.report.peer.slot) : route.lines.front();
 }
 
-bool Outbox::has_room(const Machine& machine, const Route& route, const Outgoing& operation) const {
+bool Outbox::has_room(const Machine& machine, const Route& route, const Outgoing& operation,
+                      bool with_payload) const {
   if (machine.link.state != LinkState::open) return false;
   const std::uint64_t length = operation.buffer.length;
   if (route.narrow && operation.automatic && !route.window.has_room()) {
@@ -165,7 +167,7 @@ bool Outbox::has_room(const Machine& machine, const Route& route, const Outgoing
     const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
     if (envelope == nullptr) return operation.proposal() != Protocol::eager;
     const Line& line = route.lines[operation.report.peer.slot.value + 1];
-    if (line.declined || line.gate.is_showing() || operation.abandoned) return true;
+    if (line.declined || !with_payload || operation.abandoned) return true;
     if (!operation.automatic) return envelope->proposal != Protocol::eager;
     return route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size());
   };
@@ -180,37 +182,42 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
     return endpoints_.fail(endpoint, operation.report.request, cause, peer);
   }
   const PoolIndex index = operations_.add(operation);
+  operations_[index].place = next_place_++;
   by_machine_.add(peer.machine, index);
   endpoint.requests[operation.report.request.value] = {RequestRecord::Place::outbox, index};
 
   Machine& machine = directory_[peer.machine];
   Route& route = route_to(peer.machine);
   Line& line = line_of(route, operation);
-  if (route.turns.empty() && line.may_send() && has_room(machine, route, operation))
+  if (route.turns.empty() && !line.held && has_room(machine, route, operation))
     return transmit(machine, route, line, index, copy);
   if (&line == &route.lines.front()) {
     route.accesses.push(index, operation.buffer.length);
     bring_up_access(route);
   } else {
-    enqueue(line, line.waiting, index);
+    enqueue(route, line, index);
   }
   give_turn(machine, route, line);
   links_.want(machine);
 }
 
-void Outbox::enqueue(Line& line, PoolQueue& queue, PoolIndex index) {
-  queue.push(operations_, index);
-  const Outgoing& operation = operations_[index];
-  Route& route = route_to(operation.report.peer.machine);
-  if (&line != &route.lines.front()) route.lengths.add(operation.buffer.length);
+/// For a message.
+void Outbox::enqueue(Route& route, Line& line, PoolIndex index) {
+  const bool is_next_to_file = line.held && line.waiting.empty();
+  line.waiting.push(operations_, index);
+  route.lengths.add(operations_[index].buffer.length);
+  // This is part of its command, so that a flood can't outrun the filing.
+  if (Effort effort; is_next_to_file) file_next(route, line, effort);
 }
 
-PoolIndex Outbox::dequeue(Line& line) {
+void Outbox::send_waiting(Machine& machine, Route& route, Line& line) {
   const PoolIndex index = line.waiting.pop(operations_);
-  const Outgoing& operation = operations_[index];
-  Route& route = route_to(operation.report.peer.machine);
-  if (&line != &route.lines.front()) route.lengths.remove(operation.buffer.length);
-  return index;
+  if (&line != &route.lines.front()) route.lengths.remove(operations_[index].buffer.length);
+  if (operations_[index].stage == Stage::ended) {
+    remove(index);
+  } else {
+    transmit(machine, route, line, index, {});
+  }
 }
 
 /// One-sided operations are unordered, so a short one need not wait for long ones.
@@ -250,23 +257,16 @@ void Outbox::take_turns(Machine& machine, Route& route) {
       route.turns.push_back(&line);
       continue;
     }
-    if (line.is_ready()) {
-      if (!line.gate.is_showing()) line.waiting.prepend(operations_, line.returned);
-      if (!has_room(machine, route, operations_[line.waiting.front()])) break;
-      if (line.gate.is_showing() && directory_.is_self(machine) && ++shown_here_ > shown_here_limit)
-        break;
+    const HeldLine::Next next = line.next();
+    if (next.operation != no_index) {
+      if (!has_room(machine, route, operations_[next.operation], next.manner.with_payload)) break;
+      if (line.held && effort_.is_spent()) break;
     }
     route.turns.pop_front();
     line.has_turn = false;
-    if (!line.is_ready()) continue;
+    if (next.operation == no_index) continue;
     const std::uint64_t used_before = route.window.used_bytes();
-    const PoolIndex index = dequeue(line);
-    if (operations_[index].stage == Stage::ended) {
-      remove(index);
-    } else {
-      transmit(machine, route, line, index, {});
-    }
-    line.gate.left(index, environment_.now);
+    line.held ? send_held(machine, route, line, next) : send_waiting(machine, route, line);
     bring_up_access(route);
     line.credit -= static_cast<std::int64_t>(route.window.used_bytes() - used_before);
     if (line.is_ready() && !std::exchange(line.has_turn, true)) route.turns.push_front(&line);
@@ -302,7 +302,8 @@ bool Outbox::append(Machine& machine, PoolIndex index, Frame frame, ByteView cop
   });
 }
 
-void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy) {
+void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy,
+                      HeldLine::Manner manner) {
   Outgoing& operation = operations_[index];
   operation.stage = Stage::sent;
   const Stream& stream = links_.stream_to(machine);
@@ -316,7 +317,7 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
     if (access->mode == wire::AccessMode::read) reply_bytes = access->length;
     if (takes_lanes(access->proposal, access->length)) prepare_lanes(machine);
   } else {
-    append_envelope(machine, route, line, index, copy);
+    append_envelope(machine, route, line, index, copy, manner);
   }
   operation.report.incarnation = machine.members[operation.report.peer.slot.value].incarnation;
   operation.ticket = {stream.end()};
@@ -330,8 +331,8 @@ void Outbox::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   trace(wire::Milestone::sent, operation);
 }
 
-void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, PoolIndex index,
-                             ByteView copy) {
+void Outbox::append_envelope(Machine& machine, const Route& route, const Line& line,
+                             PoolIndex index, ByteView copy, HeldLine::Manner manner) {
   Outgoing& operation = operations_[index];
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
   bool collectable = false;
@@ -350,13 +351,12 @@ void Outbox::append_envelope(Machine& machine, const Route& route, Line& line, P
     collectable = true;
   }
   operation.chosen = envelope.proposal;
-  const bool unwanted = line.declined || line.gate.is_showing();
+  const bool unwanted = line.declined || !manner.with_payload;
   envelope.collectable = collectable && !unwanted && envelope.synchronous == 0 ? 1 : 0;
   if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
   }
-  const std::uint64_t payload_bytes = envelope.proposal == Protocol::eager ? envelope.length : 0;
-  envelope.resumes = line.gate.count_envelope(payload_bytes, line.waiting.empty()) ? 1 : 0;
+  envelope.overtakes = manner.overtakes ? 1 : 0;
   if (!append(machine, index, envelope, copy)) {
     const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
     // Its process may just have died, so it keeps its place, or later messages would hide the

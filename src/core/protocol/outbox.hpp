@@ -2,7 +2,7 @@
 //
 //            window has room         acknowledged, and the bytes went with it
 //   queued ------------------> sent ------------------------------------------> done
-//     ^        held, passed     | |  acknowledged as a request, or declined      ^
+//     ^            held         | |  acknowledged as a request, or declined      ^
 //     +-------------------------+ +---------> parked ---------> draining --------+
 //                                                     finished     slices let go
 //
@@ -26,7 +26,7 @@
 #include "core/membership/links.hpp"
 #include "core/protocol/endpoints.hpp"
 #include "core/protocol/fair_queue.hpp"
-#include "core/protocol/gate.hpp"
+#include "core/protocol/held_line.hpp"
 #include "core/protocol/late_reads.hpp"
 #include "core/protocol/length_tally.hpp"
 #include "core/protocol/machine_lists.hpp"
@@ -67,6 +67,7 @@ class Outbox {
   bool receive(Machine& machine, const wire::AcknowledgementFrame& frame);
   bool receive(Machine& machine, const wire::VerdictFrame& frame);
   bool receive(Machine& machine, const wire::InvitationFrame& frame);
+  bool receive(Machine& machine, const wire::SearchFrame& frame);
   bool receive(Machine& machine, const wire::FinishFrame& frame, ByteView payload);
 
   /// Nothing if the operation has ended. A loan `until_finished` may be read by the kernel even
@@ -90,10 +91,11 @@ class Outbox {
   void take_late_read(SessionId session, bool succeeded, ByteView bytes_read) {
     late_reads_.holdup_ended(session, succeeded, bytes_read);
   }
-  /// No window holds up a line that is showing to a rank of this machine, as the answers come at
-  /// once. So it stops after `shown_here_limit` envelopes, until the next round.
-  void begin_round() { shown_here_ = 0; }
-  [[nodiscard]] bool waits_for_next_round() const { return shown_here_ > shown_here_limit; }
+  /// The work on held lines is limited in each round.
+  void begin_round() { effort_ = {}; }
+  [[nodiscard]] bool waits_for_next_round() const {
+    return effort_.is_spent() || !held_lines_.empty();
+  }
 
   /// Dials lanes ahead of the fetches, if the link is long.
   void prepare_lanes(const Machine& machine);
@@ -129,8 +131,6 @@ class Outbox {
  private:
   friend class CensusTaker;
 
-  static constexpr std::size_t shown_here_limit = 1024;
-
   enum class Stage : std::uint8_t { queued, sent, parked, draining, ended };
 
   struct Outgoing {
@@ -139,6 +139,7 @@ class Outbox {
     wire::CompletionReport report;
     wire::Extent buffer;
     wire::Ticket ticket;
+    Place place = 0;
     Instant sent_at;
     Instant fetched_at{};  ///< For the first time, if it is `timed`.
     PoolIndex next = no_index;
@@ -165,19 +166,18 @@ class Outbox {
 
   /// The operations that wait for one endpoint, in order. The rank's `request_limit` bounds them.
   struct Line {
-    PoolQueue waiting;
-    PoolQueue returned;
+    std::unique_ptr<HeldLine> held;  ///< Null, unless messages have come back.
+    PoolQueue waiting;               ///< Behind those, and yet to be filed there.
     PoolQueue put_off;  ///< Accesses to this line's endpoint, until they are tried again.
     std::uint32_t sent = 0;
     std::int64_t credit = 0;  ///< The bytes that are left of its turn, or that it has overdrawn.
     bool has_turn = false;    ///< Whether it is in the route's `turns`.
     bool declined = false;
-    Gate gate;
 
-    [[nodiscard]] bool may_send() const { return gate.may_send(sent); }
-    [[nodiscard]] bool is_ready() const {
-      return may_send() && (!waiting.empty() || (!returned.empty() && !gate.is_showing()));
+    [[nodiscard]] HeldLine::Next next() const {
+      return held ? held->next(sent) : HeldLine::Next{waiting.empty() ? no_index : waiting.front()};
     }
+    [[nodiscard]] bool is_ready() const { return next().operation != no_index; }
   };
 
   /// Lines take turns of equal bytes, so a flood towards one rank delays neither its neighbours nor
@@ -224,26 +224,39 @@ class Outbox {
   [[nodiscard]] Duration queueing_in(const Route& route) const;
   static Line& line_to(Route& route, wire::Slot slot);
   static Line& line_of(Route& route, const Outgoing& operation);
-  [[nodiscard]] bool has_room(const Machine& machine, const Route& route,
-                              const Outgoing& operation) const;
+  [[nodiscard]] bool has_room(const Machine& machine, const Route& route, const Outgoing& operation,
+                              bool with_payload = true) const;
 
   void start(const Outgoing& operation, ByteView copy);
-  void enqueue(Line& line, PoolQueue& queue, PoolIndex index);
-  PoolIndex dequeue(Line& line);
+  void enqueue(Route& route, Line& line, PoolIndex index);
+  void send_waiting(Machine& machine, Route& route, Line& line);
   void bring_up_access(Route& route);
   [[nodiscard]] bool is_one_too_many(const Route& route, std::uint64_t length) const;
   [[nodiscard]] bool is_in_the_way(const Route& route, std::uint64_t length) const;
   void give_turn(Machine& machine, Route& route, Line& line);
   void take_turns(Machine& machine, Route& route);
   Choice choose(const Machine& machine, const Route& route, const Outgoing& operation);
-  void transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy);
-  void append_envelope(Machine& machine, const Route& route, Line& line, PoolIndex index,
-                       ByteView copy);
+  void transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy,
+                HeldLine::Manner manner = {});
+  void append_envelope(Machine& machine, const Route& route, const Line& line, PoolIndex index,
+                       ByteView copy, HeldLine::Manner manner);
   template <typename Frame>
   bool append(Machine& machine, PoolIndex index, Frame frame, ByteView copy);
   void put_off(Route& route, PoolIndex index);
   void take_up(Machine& machine, Route& route, Line& line);
   void trace(wire::Milestone milestone, const Outgoing& operation) const;
+
+  // In outbox_holds.cpp.
+  void hold(Line& line, PoolIndex index);
+  [[nodiscard]] HeldMessage as_held(PoolIndex index) const;
+  void list_held(wire::PeerId target, Line& line);
+  void tend_held_lines();
+  void file_next(Route& route, Line& line, Effort& effort);
+  bool drop_if_ended(Route& route, PoolIndex index);
+  void look(Machine& machine, Route& route, Line& line, wire::Slot target);
+  void send_held(Machine& machine, Route& route, Line& line, const HeldLine::Next& next);
+  void end_hold_if_over(Machine& machine, Line& line, wire::Slot target);
+  void drop_hold(Route& route, Line& line);
 
   // In outbox_answers.cpp.
   bool acknowledge(Machine& machine, Route& route, std::uint64_t position);
@@ -269,9 +282,11 @@ class Outbox {
   Pool<Outgoing> operations_;
   MachineLists by_machine_;
   std::vector<std::unique_ptr<Route>> routes_;
-  std::vector<Machine*> listed_;       ///< Those with lines that wait for their turn.
-  std::set<wire::MachineId> held_up_;  ///< Those with accesses put off.
-  std::size_t shown_here_ = 0;
+  std::vector<Machine*> listed_;         ///< Those with lines that wait for their turn.
+  std::set<wire::MachineId> held_up_;    ///< Those with accesses put off.
+  std::deque<wire::PeerId> held_lines_;  ///< Those that may have something to do.
+  Effort effort_;
+  Place next_place_ = 0;
   std::vector<std::uint32_t> abandoned_;  ///< By the sender's slot.
 };
 

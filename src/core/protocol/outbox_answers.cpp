@@ -25,17 +25,11 @@ bool Outbox::receive(Machine& machine, const wire::VerdictFrame& frame) {
     park(route, index);
     return true;
   }
-  line.gate.refused(frame.verdict);
-  if (operation.doom != Cause::none && !operation.abandoned) {
-    finish(index, operation.doom);
-  } else if (operation.recalled && !operation.abandoned) {
-    finish(index, Cause::cancelled);
-  } else {
-    if (operation.abandoned) end_request(operation, operation.doom);
-    operation.stage = Stage::queued;
-    enqueue(line, line.returned, index);
+  if (frame.verdict != wire::Verdict::held || &line == &route.lines.front()) {
+    finish(index, Cause::peer_unreachable);
+    return false;
   }
-  give_turn(machine, route, line);
+  hold(line, index);
   return true;
 }
 
@@ -46,9 +40,10 @@ bool Outbox::receive(Machine& machine, const wire::InvitationFrame& frame) {
   switch (frame.invitation) {
     case wire::Invitation::payloads: line.declined = false; break;
     case wire::Invitation::envelopes:
-      line.gate.invited(line.waiting.back(), environment_.now);
+      if (!line.held) break;
+      line.held->invited();
+      list_held({machine.id, frame.target}, line);
       break;
-    case wire::Invitation::rest: line.gate.asked_for_rest(); break;
     default: return false;
   }
   give_turn(machine, route, line);
@@ -175,7 +170,7 @@ void Outbox::abort(wire::PeerId peer, Cause cause) {
   Route& route = route_to(peer.machine);
   Line& line = line_to(route, peer.slot);
   line.declined = false;
-  line.gate.open();
+  drop_hold(route, line);
   give_turn(directory_[peer.machine], route, line);
 }
 
@@ -226,7 +221,7 @@ void Outbox::abort(Machine& machine, Cause cause) {
   for (const PoolIndex index : by_machine_.of(machine.id)) abort_one(index, cause);
   while (!route.sent.empty()) finish(route.sent.pop(operations_), cause);
   for (Line& line : route.lines) {
-    line.waiting.prepend(operations_, line.returned);
+    drop_hold(route, line);
     line.waiting.prepend(operations_, line.put_off);
     while (!line.waiting.empty()) remove(line.waiting.pop(operations_));
   }
@@ -284,7 +279,12 @@ PoolIndex Outbox::take_oldest_sent(Machine& machine, Route& route) {
   route.window.give_back(operation.window_share);
   Line& line = line_of(route, operation);
   --line.sent;
-  if (!line.waiting.empty() || !line.returned.empty()) give_turn(machine, route, line);
+  if (line.held) {
+    line.held->note_answer();
+    list_held(operation.report.peer, line);
+  } else if (!line.waiting.empty()) {
+    give_turn(machine, route, line);
+  }
   return index;
 }
 

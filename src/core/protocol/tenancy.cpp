@@ -375,6 +375,7 @@ void Tenancy::abort_transfers(Endpoint& endpoint, Cause cause) {
   // Senders forget what they were told when they hear of the change.
   endpoint.declined.clear();
   endpoint.held.clear();
+  endpoint.searches.end_all();
   holders_.outbox.abort(endpoint, cause);
   holders_.puller.abort(endpoint, cause);
 }
