@@ -19,6 +19,7 @@ int main(int count, char** arguments) {
   app.add_flag("--leavers", plan.leavers, "favour ranks that leave, fail and are restarted");
   app.add_flag("--holdups", plan.holdups, "favour copies of ranks' memory that take long");
   app.add_flag("--stints", plan.stints, "have agents read only a few frames at a time");
+  app.add_flag("--piles", plan.piles, "favour long lines at a small cap on envelopes");
   app.add_flag("--verbose", plan.verbose, "print every event");
   CLI11_PARSE(app, count, arguments);
 
@@ -30,12 +31,14 @@ int main(int count, char** arguments) {
   std::uint64_t failures = 0;
   std::uint64_t by_open_bugs = 0;
   std::uint64_t late_seeds = 0;
+  std::uint64_t at_cap = 0;
   for (const std::uint64_t end = plan.seed + seeds; plan.seed < end; ++plan.seed) {
     const sim::TrialResult result = sim::run_trial(plan);
     total.operations += result.operations;
     total.faults += result.faults;
     total.slowest_error = std::max(total.slowest_error, result.slowest_error);
     total.timings += result.timings;
+    if (result.reached_cap) ++at_cap;
     if (result.violation.empty()) continue;
     ++failures;
     if (result.only_open_bugs) ++by_open_bugs;
@@ -49,6 +52,7 @@ int main(int count, char** arguments) {
   fmt::print("{} apart, {} of them over it\n", timings.apart, timings.slow_apart);
   fmt::print("{} seeds, {} operations, {} faults, slowest error {} ms, {} failed\n", seeds,
              total.operations, total.faults, total.slowest_error / 1ms, failures);
+  if (plan.piles) fmt::print("{} seeds reached the cap on envelopes\n", at_cap);
   if (by_open_bugs > 0) fmt::print("{} of those failed only by open bugs\n", by_open_bugs);
   return failures == 0 ? 0 : 1;
 }

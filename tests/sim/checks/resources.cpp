@@ -65,6 +65,7 @@ void ResourceCheck::check_budgets(Agent& agent) {
     world_.timeline.require(process->endpoint().payloads.peak_bytes() <= settings.unexpected_bytes,
                             "limits: {} passed its budget of unexpected bytes", *process);
     check_claims_past_cap(*process);
+    reached_cap_ |= !process->endpoint().held.empty();
   }
 }
 

@@ -17,6 +17,9 @@ class ResourceCheck final : public Observer {
   /// Its ranks have all gone, so it must hold nothing.
   void exiting(Agent& agent) override;
 
+  /// Whether a sender has been held back.
+  [[nodiscard]] bool reached_cap() const { return reached_cap_; }
+
  private:
   void check_budgets(Agent& agent);
   void check_claims_past_cap(const Process& process);
@@ -24,6 +27,7 @@ class ResourceCheck final : public Observer {
   World& world_;
   /// Those that are posted, and not yet received.
   std::unordered_map<const Process*, std::set<const Operation*>> claims_;
+  bool reached_cap_ = false;
 };
 
 }  // namespace orrery::sim

@@ -22,10 +22,11 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}\n", plan.seed,
-                           plan.machines, plan.stops ? " --stops" : "",
-                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
-                           plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "");
+  crash_note =
+      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}\n", plan.seed,
+                  plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
+                  plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
+                  plan.stints ? " --stints" : "", plan.piles ? " --piles" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -66,15 +67,17 @@ Layout some_layout(const TrialPlan& plan) {
   Random random(~plan.seed);
   const std::size_t most = random.one_in(100) ? 40 : random.one_of({3, 5, 12});
   const std::size_t machines = random.between(2, most);
-  return {.machines = plan.machines != 0 ? plan.machines : machines,
-          .ranks_per_machine = static_cast<std::uint16_t>(random.between(1, 3)),
-          .strangers = random.one_in(4) ? random.between(1, 2) : 0,
-          .settings = some_settings(random),
-          .network = some_network(random),
-          .loop_time = random.one_of<Duration>({1us, 20us, 200us}),
-          .attached = false,
-          .seed = plan.seed,
-          .verbose = plan.verbose};
+  Layout layout{.machines = plan.machines != 0 ? plan.machines : machines,
+                .ranks_per_machine = static_cast<std::uint16_t>(random.between(1, 3)),
+                .strangers = random.one_in(4) ? random.between(1, 2) : 0,
+                .settings = some_settings(random),
+                .network = some_network(random),
+                .loop_time = random.one_of<Duration>({1us, 20us, 200us}),
+                .attached = false,
+                .seed = plan.seed,
+                .verbose = plan.verbose};
+  if (plan.piles) layout.settings.envelope_limit = 16 + random.up_to(64);
+  return layout;
 }
 
 Temper some_temper(const TrialPlan& plan, Random& random) {
@@ -91,6 +94,7 @@ class Trial {
   explicit Trial(const TrialPlan& plan)
       : world_(some_layout(plan)), mischief_(world_, workload_, some_temper(plan, random_)) {
     world_.observers.push_back(&workload_);
+    workload_.makes_piles = plan.piles;
     if (plan.stints) world_.work_between_looks = core::Stint::length;
   }
 
@@ -109,7 +113,8 @@ class Trial {
             world_.history.size(),
             mischief_.faults(),
             world_.failures.slowest_error(),
-            world_.progress.timings()};
+            world_.progress.timings(),
+            world_.resources.reached_cap()};
   }
 
  private:

@@ -18,6 +18,7 @@ struct TrialPlan {
   bool leavers = false;      ///< Favours ranks that leave, fail and are restarted.
   bool holdups = false;      ///< Favours copies that the agent has to leave behind.
   bool stints = false;       ///< Whether every stint ends as early as it can.
+  bool piles = false;        ///< Favours long lines at a small cap on envelopes.
   bool verbose = false;
 };
 
@@ -29,6 +30,7 @@ struct TrialResult {
   std::size_t faults = 0;
   Duration slowest_error{};
   Timings timings;
+  bool reached_cap = false;
 };
 
 /// Should the process crash meanwhile, it prints the seed first.

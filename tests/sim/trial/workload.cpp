@@ -181,6 +181,7 @@ void Workload::later(Process& process, Duration delay, Action action) {
 
 void Workload::act(Process& process, Process& other) {
   if (calm_) return;
+  if (makes_piles && random_.one_in(12)) return pile_up(process, other);
   const std::uint64_t choice = random_.below(100);
   if (choice < 50) return exchange(process, other, some_message());
   if (choice < 75) return access(process, other);
@@ -193,6 +194,29 @@ void Workload::act(Process& process, Process& other) {
   for (std::size_t count = random_.between(4, 30); count > 0; --count) {
     if (random_.one_in(3)) message.tag = {random_.below(tags_)};
     exchange(process, other, message);
+  }
+}
+
+/// Many receives pick at it within a few round trips, and some are cancelled meanwhile.
+void Workload::pile_up(Process& sender, Process& receiver) {
+  const auto target = name_for(sender, receiver);
+  if (!target) return;
+  const Duration start = random_.up_to(2s);
+  for (std::size_t count = random_.between(20, 100); count > 0; --count) {
+    Message message = some_message();
+    message.length = std::min(message.length, kibibyte);
+    message.unmapped = false;
+    sender.send(*target, message);
+    const auto pick = [this, &sender, &receiver, wanted = receive_for(message)] {
+      const auto source = random_.one_in(2) ? wire::any_peer : name_for(receiver, sender);
+      if (!source || calm_) return;
+      Operation& receive = receiver.receive(*source, wanted);
+      if (!random_.one_in(3)) return;
+      later(receiver, random_.up_to(20ms), [&receiver, &receive] {
+        if (!receive.done()) receiver.cancel(receive);
+      });
+    };
+    if (!random_.one_in(3)) later(receiver, start + random_.up_to(50ms), pick);
   }
 }
 

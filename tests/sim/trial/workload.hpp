@@ -26,6 +26,8 @@ class Workload final : public Observer {
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
 
+  bool makes_piles = false;
+
  private:
   /// Has every process take what has come for it. False if nothing had.
   bool drain();
@@ -39,6 +41,7 @@ class Workload final : public Observer {
 
   void hold(Operation& claim);
   void act(Process& process, Process& other);
+  void pile_up(Process& sender, Process& receiver);
   void exchange(Process& sender, Process& receiver, const Message& message);
   void access(Process& process, Process& target);
   void tend_regions(Process& process);
