@@ -47,6 +47,7 @@ class Backlog {
 
   [[nodiscard]] Place oldest() const { return empty() ? no_place : messages_.begin()->first; }
   [[nodiscard]] PoolIndex oldest_operation() const { return messages_.begin()->second.operation; }
+  [[nodiscard]] bool has(Place place) const { return messages_.contains(place); }
   [[nodiscard]] bool empty() const { return messages_.empty(); }
   template <typename Visit>
   void for_each(Visit visit) const {

@@ -18,6 +18,12 @@ void HeldLine::file(Place place, const HeldMessage& message, Effort& effort) {
   }
 }
 
+bool HeldLine::take_unless_picked(Place place) {
+  if (!backlog_.has(place)) return false;
+  backlog_.take(place);
+  return true;
+}
+
 void HeldLine::invited() {
   invited_ = true;
   has_grace_ = false;

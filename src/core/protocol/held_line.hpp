@@ -43,6 +43,8 @@ class HeldLine {
   /// The verdict `held`. The message is put back next, unless it has ended.
   void refused() { gate_.shut(); }
   void put_back(Place place, const HeldMessage& message) { backlog_.add(place, message); }
+  /// Takes a message out. False if it has been picked, or has yet to be filed.
+  bool take_unless_picked(Place place);
   void invited();
   /// False if the peer has broken the protocol.
   bool receive(const wire::SearchFrame& frame);

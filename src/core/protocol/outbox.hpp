@@ -249,6 +249,7 @@ class Outbox {
   // In outbox_holds.cpp.
   void hold(Line& line, PoolIndex index);
   [[nodiscard]] HeldMessage as_held(PoolIndex index) const;
+  bool drop_from_hold(PoolIndex index);
   void list_held(wire::PeerId target, Line& line);
   void tend_held_lines();
   void file_next(Route& route, Line& line, Effort& effort);

@@ -150,8 +150,8 @@ void Outbox::recall(PoolIndex index) {
   if (operation.stage == Stage::parked) return ask_to_drop(operation);
   if (operation.stage != Stage::queued) return;
   abort_one(index, Cause::cancelled);
-  // No request bounds the husks in a line that is held, so they count among the dropped sends.
-  set_abandoned(operation, true);
+  // No request bounds the husks in a line, so they count among the dropped sends.
+  if (!drop_from_hold(index)) set_abandoned(operation, true);
 }
 
 void Outbox::abort(const Endpoint& endpoint, Cause cause) {

@@ -38,6 +38,16 @@ HeldMessage Outbox::as_held(PoolIndex index) const {
   return {envelope.tag, envelope.context, index, envelope.source};
 }
 
+/// For a message that has ended, as no search may ever come by it. False if it waits for its turn.
+bool Outbox::drop_from_hold(PoolIndex index) {
+  const wire::PeerId target = operations_[index].report.peer;
+  Route& route = route_to(target.machine);
+  Line& line = line_to(route, target.slot);
+  if (!line.held || !line.held->take_unless_picked(operations_[index].place)) return false;
+  list_held(target, line);
+  return drop_if_ended(route, index);
+}
+
 /// Called whenever a held line may have got something to do.
 void Outbox::list_held(wire::PeerId target, Line& line) {
   if (!std::exchange(line.held->listed, true)) held_lines_.push_back(target);

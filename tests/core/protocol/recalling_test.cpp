@@ -28,6 +28,9 @@ class Recalling : public testing::TestWithParam<std::size_t> {
     EXPECT_EQ(next.report->value, send.number);
     EXPECT_EQ(world.outcome(send), Cause::none);
   }
+  std::uint32_t dropped_sends() {
+    return sender.agent().engine().dropped_sends(core::Endpoint(sender.id(), 0));
+  }
   void flood() {
     for (std::uint64_t count = 0; count < 2 * cap; ++count)
       sender.send(receiver.id(), {.tag = {1}});
@@ -60,16 +63,23 @@ TEST_P(Recalling, OnItsWayToAReceiverAtTheCap) {
   expect_next(send());
 }
 
-TEST_P(Recalling, InALineThatIsHeldItCountsAsDroppedUntilItsTurn) {
-  const auto count = [&] {
-    return sender.agent().engine().dropped_sends(core::Endpoint(sender.id(), 0));
-  };
+TEST_P(Recalling, InALineThatIsHeldItLeavesNothingBehind) {
   flood();
   world.run_for(200ms);
   EXPECT_EQ(recall(send()), Cause::cancelled);
-  EXPECT_EQ(count(), 1);
+  EXPECT_EQ(dropped_sends(), 0);
   expect_next(send());
-  EXPECT_EQ(count(), 0);
+  EXPECT_EQ(dropped_sends(), 0);
+}
+
+TEST_P(Recalling, BehindAFullWindowItCountsAsDroppedUntilItsTurn) {
+  world.talk(sender, receiver);
+  for (std::uint64_t count = 0; count < cap / 2; ++count)
+    sender.send(receiver.id(), {.length = 32 * kibibyte, .protocol = Protocol::eager});
+  sender.cancel(send());
+  EXPECT_EQ(dropped_sends(), 1);
+  expect_next(send());
+  EXPECT_EQ(dropped_sends(), 0);
 }
 
 TEST_P(Recalling, OneThatHasMatchedGoesOnAndTheNextIsNotTakenForIt) {
