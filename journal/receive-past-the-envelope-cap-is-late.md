@@ -15,7 +15,7 @@ get one message from each of ten machines in one round trip. Tying each pick to 
 Three things keep the order:
 
 - **A pass waits until each envelope has had its answer,** so no search misses a message that is on its way back. A pick is only for receives that its pass has looked for.
-- **A pick that its receive never sees voids the others.** That is one which is refused, which comes from a peer whose return has not been acknowledged, or whose send is aborted before it leaves. Every receive is then told again, and such a peer is left out.
+- **A pick that its receive never sees voids the others.** That is one which is refused, which comes from a peer whose return has not been acknowledged, or whose send is aborted or recalled before it leaves. Every receive is then told again, and such a peer is left out.
 - **A pick that has passed others is never kept** as an unexpected message.
 
 Each round spends a limited effort on telling, on looking and on sending. The index by whole tags also serves a mask that leaves few tags. Any other mask walks the line in steps, until it has earned an index of its own.
@@ -26,4 +26,4 @@ Each receive that waits is noted in a list, at the cap or not, which takes 16 B 
 **What remains.** The first searches with a new mask each walk the line, as they do in a deep queue below the cap. A search that comes while envelopes are on their way waits a round trip for them,
 and a wildcard's payload is fetched after the match. So on a link of 100 ms, a match past the cap can still pass the bound. That is read from the code, as the simulation's links have 20 ms at most.
 
-**Test.** `tests/cases/receive-past-the-envelope-cap-is-late`, `Searching.*` and `Backlog.*` in `tests/core`, and `simulate --piles`.
+**Test.** `tests/cases/receive-past-the-envelope-cap-is-late`, `Searching.*`, `SearchingAndRecalling.*` and `Backlog.*` in `tests/core`, and `simulate --piles`.

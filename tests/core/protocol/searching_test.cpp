@@ -1,6 +1,7 @@
 // Receives that reach into the lines which a rank at its cap holds back. The world's checks see to
 // the order, and to promise 5.
 #include "core/simulated.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -9,6 +10,7 @@ using wire::ReceiveMode;
 
 constexpr std::uint64_t any_tag = ~std::uint64_t{0};
 constexpr Tag filler{1000};
+constexpr Context of_mpi{wire::first_mpi_context};
 
 /// The receiver is at its cap, on a link of 1 Gbit/s.
 class Searching : public testing::Test {
@@ -194,6 +196,87 @@ TEST_F(Searching, ManyReceivesAreToldAFewInEachRound) {
   expect_to_get(last, send(sender, {1}), round_trip);
   EXPECT_LT(most_at_once, 100 * kibibyte);
   world.after_flush = {};
+}
+
+/// A recall meets a search.
+class SearchingAndRecalling : public Searching {
+ protected:
+  Operation& offer(Tag tag) {
+    return sender.send(receiver.id(), {.tag = tag, .context = of_mpi, .synchronous = true});
+  }
+  Operation& ask(Tag tag, std::uint64_t ignore = 0) {
+    return receiver.receive(sender.id(), {.tag = tag, .context = of_mpi, .ignore = ignore});
+  }
+  /// What is offered and asked for next is picked at once, but waits for the window.
+  void queue_many_picks() {
+    for (int count = 0; count < 500; ++count)
+      sender.send(receiver.id(), {.length = 8 * kibibyte, .protocol = Protocol::eager});
+    world.run_for(200ms);
+    for (int count = 0; count < 500; ++count)
+      receiver.receive(sender.id(), {.length = 8 * kibibyte});
+  }
+  void expect_recall_at_once(Operation& message) {
+    sender.cancel(message);
+    EXPECT_EQ(world.outcome(message, 1ms), Cause::cancelled);
+  }
+};
+
+TEST_F(SearchingAndRecalling, ASearchOnItsWayTakesTheNextMessage) {
+  Operation& recalled = offer({1});
+  const Operation& next = offer({1});
+  world.run_for(100ms);
+  const Operation& receive = ask({1});
+  world.run_for(round_trip / 4);
+  expect_recall_at_once(recalled);
+  expect_to_get(receive, next, round_trip);
+}
+
+TEST_F(SearchingAndRecalling, TheReceiveOfARecalledPickSkipsNoMessage) {
+  queue_many_picks();
+  Operation& recalled = offer({1});
+  const Operation& first = offer({2});
+  const Operation& second = offer({3});
+  const Operation& masked = ask({}, 3);
+  const Operation& exact = ask({3});
+  world.run_for(round_trip * 3 / 4);
+  expect_recall_at_once(recalled);
+  expect_to_get(masked, first, 1s);
+  expect_to_get(exact, second, round_trip);
+}
+
+TEST_F(SearchingAndRecalling, TheSearchOfARecalledPickStandsAgain) {
+  queue_many_picks();
+  Operation& recalled = offer({1});
+  const Operation& receive = ask({1});
+  world.run_for(round_trip * 3 / 4);
+  expect_recall_at_once(recalled);
+  world.run_for(500ms);
+  expect_to_get(receive, offer({1}), round_trip);
+}
+
+TEST_F(SearchingAndRecalling, APickOnItsWayToItsReceiveGoesOn) {
+  Operation& picked = offer({1});
+  const Operation& next = offer({1});
+  world.run_for(100ms);
+  const Operation& receive = ask({1});
+  world.run_for(round_trip * 3 / 4);
+  sender.cancel(picked);
+  expect_to_get(receive, picked, round_trip);
+  EXPECT_EQ(world.outcome(picked, round_trip), Cause::none);
+  expect_to_get(ask({1}), next, one_trip);
+}
+
+TEST_F(SearchingAndRecalling, APickThatComesBackEndsAndALaterReceiveTakesTheNext) {
+  Operation& picked = offer({1});
+  const Operation& next = offer({1});
+  world.run_for(100ms);
+  Operation& cancelled = ask({1});
+  world.run_for(round_trip * 3 / 4);
+  sender.cancel(picked);
+  receiver.cancel(cancelled);
+  const Operation& late = ask({1});
+  EXPECT_EQ(world.outcome(picked, round_trip), Cause::cancelled);
+  expect_to_get(late, next, round_trip);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/protocol/selector.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -13,6 +14,8 @@ using wire::ReceiveMode;
 
 /// The one context whose members are enrolled, rather than the job's ranks.
 constexpr Context enrolled_context{Workload::contexts - 1};
+/// Sends can be recalled there. Only piles use it.
+constexpr Context mpi_context{wire::first_mpi_context};
 /// Atomics keep to the start of a region, so that they meet.
 constexpr std::uint64_t counter_bytes = 16;
 constexpr Duration shortest_drain_interval = 2ms;
@@ -80,16 +83,22 @@ bool Workload::drain_until(const std::function<bool()>& done, Duration limit) {
 bool Workload::drain() {
   bool found = false;
   for (Process& process : world_.processes) {
-    for (Context context; context.value < contexts; ++context.value) {
-      Wanted anything{
-          .context = context, .ignore = ~0ULL, .mode = ReceiveMode::peek, .waits = false};
-      while (process.present() && process.receiving && world_.timeline.violation().empty()) {
-        const Operation& peek = process.receive(wire::any_peer, anything);
-        if (!peek.succeeded()) break;
-        process.receive(wire::any_peer, {peek.report->length, {}, context, ~0ULL});
-        found = true;
-      }
-    }
+    for (Context context; context.value < contexts; ++context.value)
+      found |= drain(process, context);
+    if (makes_piles) found |= drain(process, mpi_context);
+  }
+  return found;
+}
+
+bool Workload::drain(Process& process, Context context) {
+  const Wanted anything{
+      .context = context, .ignore = ~0ULL, .mode = ReceiveMode::peek, .waits = false};
+  bool found = false;
+  while (process.present() && process.receiving && world_.timeline.violation().empty()) {
+    const Operation& peek = process.receive(wire::any_peer, anything);
+    if (!peek.succeeded()) break;
+    process.receive(wire::any_peer, {peek.report->length, {}, context, ~0ULL});
+    found = true;
   }
   return found;
 }
@@ -197,16 +206,24 @@ void Workload::act(Process& process, Process& other) {
   }
 }
 
-/// Many receives pick at it within a few round trips, and some are cancelled meanwhile.
+/// Many receives pick at it within a few round trips, and some are cancelled meanwhile. In half of
+/// the piles, sends are recalled too: as they leave, or while they are searched for.
 void Workload::pile_up(Process& sender, Process& receiver) {
   const auto target = name_for(sender, receiver);
   if (!target) return;
   const Duration start = random_.up_to(2s);
+  const bool recalls = random_.one_in(2);
   for (std::size_t count = random_.between(20, 100); count > 0; --count) {
     Message message = some_message();
     message.length = std::min(message.length, kibibyte);
     message.unmapped = false;
-    sender.send(*target, message);
+    if (recalls) message.context = mpi_context;
+    Operation& send = sender.send(*target, message);
+    const Duration wanted_after = start + random_.up_to(50ms);
+    if (recalls && random_.one_in(2)) {
+      const Duration delay = (random_.one_in(4) ? 0s : wanted_after) + random_.up_to(20ms);
+      later(sender, delay, [&sender, &send] { sender.cancel(send); });
+    }
     const auto pick = [this, &sender, &receiver, wanted = receive_for(message)] {
       const auto source = random_.one_in(2) ? wire::any_peer : name_for(receiver, sender);
       if (!source || calm_) return;
@@ -216,7 +233,7 @@ void Workload::pile_up(Process& sender, Process& receiver) {
         if (!receive.done()) receiver.cancel(receive);
       });
     };
-    if (!random_.one_in(3)) later(receiver, start + random_.up_to(50ms), pick);
+    if (!random_.one_in(3)) later(receiver, wanted_after, pick);
   }
 }
 

@@ -31,6 +31,7 @@ class Workload final : public Observer {
  private:
   /// Has every process take what has come for it. False if nothing had.
   bool drain();
+  bool drain(Process& process, Context context);
   using Cast = std::vector<Process*>;
 
   std::uint64_t some_length();
