@@ -204,14 +204,14 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& comm
 
 bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
   if (command.request.value >= endpoint.requests.size()) return true;
-  using Place = RequestRecord::Place;
   const RequestRecord record = endpoint.requests[command.request.value];
-  if (record.place == Place::posted) inbox_.cancel(endpoint, record);
-  if (record.place == Place::outbox)
+  if (record.place == RequestRecord::Place::posted) inbox_.cancel(endpoint, record);
+  if (record.place == RequestRecord::Place::outbox)
     command.abandon != 0 ? outbox_.abandon(record.index) : outbox_.recall(record.index);
-  if (record.place == Place::held || record.place == Place::cancelled) {
+  if (record.place == RequestRecord::Place::held ||
+      record.place == RequestRecord::Place::cancelled) {
     endpoint.requests[command.request.value].place =
-        command.abandon != 0 ? Place::abandoned : Place::cancelled;
+        command.abandon != 0 ? RequestRecord::Place::abandoned : RequestRecord::Place::cancelled;
   }
   return true;
 }

@@ -71,16 +71,19 @@ void CensusTaker::list_links() {
 
 /// Request numbers are taken lowest first, so those that are listed tend to be the oldest.
 void CensusTaker::list_requests(Endpoint& endpoint) {
-  using Place = RequestRecord::Place;
   const std::size_t end = census_.operations.size() + share_;
   std::uint32_t count = 0;
   for (const RequestRecord& record : endpoint.requests) {
-    if (record.place == Place::none || record.place == Place::claimed) continue;
-    if (record.place == Place::posted && record.context == wire::fabric_notice_context) continue;
+    if (record.place == RequestRecord::Place::none || record.place == RequestRecord::Place::claimed)
+      continue;
+    if (record.place == RequestRecord::Place::posted &&
+        record.context == wire::fabric_notice_context)
+      continue;
     ++count;
     if (census_.operations.size() == end) continue;
-    if (record.place == Place::outbox) list(endpoint, record, describe_outgoing(record.index));
-    if (record.place == Place::posted) {
+    if (record.place == RequestRecord::Place::outbox)
+      list(endpoint, record, describe_outgoing(record.index));
+    if (record.place == RequestRecord::Place::posted) {
       const PostedReceive& receive = endpoint.queues(record.context).posted[record.index];
       list(endpoint, record, describe(receive, record.context));
     }
