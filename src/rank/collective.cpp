@@ -157,6 +157,8 @@ void Collective::fail_over(const Error& error, Rank partner) {
     // The partner may only have left because of a loss, which is the better answer.
     group_.consult_log();
     notice_breakage();
+    // A leave has only one end, so the leaver is its own witness, and nobody need doubt it.
+    if (error.cause == Cause::peer_left) group_.believe(group_.blame_in(partner.value, partner));
     fail(Cause::group_broken, partner, error.message());
   } else if (error.cause == Cause::truncated) {
     fail(Cause::bad_argument, partner, "the members' lengths differ");
