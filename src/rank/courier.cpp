@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <cstddef>
 #include <utility>
 
 #include "base/threads.hpp"
@@ -33,7 +34,7 @@ void Courier::run() {
       transport::sleep_on(errand_.asked, asked, 1h);
       continue;
     }
-    errand_.result.store(perform(), std::memory_order_relaxed);
+    errand_.result.store(perform(), std::memory_order_release);
     const Duration used_before = std::exchange(used, thread_cpu_time());
     errand_.cpu_time.store(used - used_before, std::memory_order_relaxed);
     errand_.answered.store(answered = asked, std::memory_order_release);
@@ -43,13 +44,15 @@ void Courier::run() {
 
 /// Raw system calls, because a sanitizer can't see that the agent orders them with the application.
 std::int64_t Courier::perform() {
-  const std::array<std::uint64_t, 2> memory{errand_.address.load(std::memory_order_relaxed),
-                                            errand_.length.load(std::memory_order_relaxed)};
-  static_assert(sizeof(memory) == sizeof(iovec));
-  if (errand_.kind.load(std::memory_order_relaxed) == transport::Errand::Kind::lend) {
-    return ::syscall(SYS_vmsplice, outward_.get(), memory.data(), 1, SPLICE_F_NONBLOCK);
+  using transport::Errand;
+  static_assert(offsetof(Errand, length) - offsetof(Errand, address) == offsetof(iovec, iov_len));
+  // Either the agent sees this, or the kernel sees that the agent has disarmed the call.
+  errand_.result.exchange(Errand::under_way);
+  if (errand_.length.load() == 0) return 0;
+  if (errand_.kind.load(std::memory_order_relaxed) == Errand::Kind::lend) {
+    return ::syscall(SYS_vmsplice, outward_.get(), &errand_.address, 1, SPLICE_F_NONBLOCK);
   }
-  return ::syscall(SYS_read, inward_.get(), memory[0], memory[1]);
+  return ::syscall(SYS_readv, inward_.get(), &errand_.address, 1);
 }
 
 }  // namespace orrery::rank

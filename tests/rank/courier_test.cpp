@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "transport/local/couriers.hpp"
@@ -131,6 +133,25 @@ TEST_F(Couriers, AStoppedOneDelaysNoSliceAndTouchesNothingWhenItWakes) {
   start_courier();
   while (channel->errands[0].answered != channel->errands[0].asked) continue;
   EXPECT_EQ(std::ranges::count(landed, std::byte{7}), length);
+}
+
+/// It has announced its call, so only its state shows that it doesn't hold the pipe's lock.
+TEST_F(Couriers, OneThatIsStoppedOnTheBrinkOfItsCallIsDisarmed) {
+  const pid_t child = ::fork();
+  if (child == 0) std::_Exit(::raise(SIGSTOP));
+  ASSERT_EQ(::waitpid(child, nullptr, WUNTRACED), child);
+  transport::Errand& errand = channel->errands[0];
+  errand.thread = child;
+  errand.result = transport::Errand::under_way;
+  line = CourierLine::open(errand, child, memory);
+
+  EXPECT_EQ(transport::send_some(sockets.near, data), length);
+  const auto moved = line->receive(sockets.far, extent(landed));
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+  EXPECT_TRUE(moved.value().placed);
+  EXPECT_EQ(landed, data);
+  EXPECT_EQ(errand.length, 0U);
 }
 
 TEST_F(Couriers, AStoppedRankIsWaitedForOnlyOnce) {

@@ -22,11 +22,14 @@ inline constexpr std::size_t courier_limit = 8;
 /// and each side sleeps on the other's count.
 struct alignas(2 * cache_line_bytes) Errand {
   enum class Kind : std::uint32_t { lend, take };
+  /// The result from just before the call until just after it. No call returns this.
+  static constexpr std::int64_t under_way = -2;
 
   std::atomic<std::int32_t> thread;  ///< The courier's id, once it runs.
   std::atomic<std::uint32_t> asked;
   std::atomic<std::uint32_t> answered;
   std::atomic<Kind> kind;
+  /// These two are the call's iovec, so a length of 0 disarms a call that has yet to begin.
   std::atomic<std::uint64_t> address;
   std::atomic<std::uint64_t> length;
   std::atomic<std::int64_t> result;

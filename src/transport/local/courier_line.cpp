@@ -1,6 +1,8 @@
 #include "transport/local/courier_line.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 
@@ -24,48 +26,72 @@ ssize_t splice_some(const Descriptor& from, const Descriptor& to, std::size_t le
 }
 
 /// A seccomp filter may refuse either call. Where they are allowed, an empty pipe gives EAGAIN.
-bool can_splice(const Descriptor& empty_pipe, const Descriptor& sink) {
+bool can_splice(const Descriptor& sink) {
+  const auto ends = create_pipe(O_NONBLOCK);
+  if (!ends) return false;
+  const Descriptor& empty_pipe = ends->read;
   std::byte byte{};
   const iovec place{&byte, 1};
   return splice_some(empty_pipe, sink, 1) < 0 && errno == EAGAIN &&
          ::vmsplice(empty_pipe.get(), &place, 1, SPLICE_F_NONBLOCK) < 0 && errno == EAGAIN;
 }
 
-/// Waits out a call in progress. What a courier says that it did is only a hint.
+/// Takes the pipe's lock. What a courier says that it did is only a hint.
 std::size_t bytes_in(const Descriptor& pipe) {
   int count = 0;
   ::ioctl(pipe.get(), FIONREAD, &count);
   return static_cast<std::size_t>(count);
 }
 
+/// Takes no lock. Bytes count until a read has copied them.
+bool is_empty(const Descriptor& pipe) {
+  pollfd watched{.fd = pipe.get(), .events = POLLIN, .revents = 0};
+  return ::poll(&watched, 1, 0) == 0;
+}
+
+/// Whether a thread is known to have stopped or ended. It does neither inside a system call.
+bool is_halted(pid_t process, pid_t thread) {
+  if (::tgkill(process, thread, 0) != 0) return true;
+  const std::string path = fmt::format("/proc/{}/task/{}/stat", process, thread);
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 64> start{};
+  const ssize_t length = ::read(file.get(), start.data(), start.size());
+  const std::string_view text(start.data(), std::max<ssize_t>(length, 0));
+  const std::size_t name_end = text.rfind(") ");
+  return name_end != std::string_view::npos &&
+         text.substr(name_end + 2, 1).find_first_of("TtZX") != std::string_view::npos;
+}
+
 }  // namespace
 
 bool CourierLine::Pipe::open() {
-  auto ends = create_pipe(O_NONBLOCK);
+  const auto ends = create_pipe();
   if (!ends) return false;
-  read = std::move(ends->read);
-  write = std::move(ends->write);
-  ::fcntl(read.get(), F_SETPIPE_SZ, page_bytes);
+  const std::string path = fmt::format("/proc/self/fd/{}", ends->read.get());
+  file = Descriptor(::open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return false;
+  ::fcntl(file.get(), F_SETPIPE_SZ, page_bytes);
   return true;
 }
 
 bool CourierLine::Pipe::enlarge() {
   used = true;
-  if (!large) large = ::fcntl(read.get(), F_SETPIPE_SZ, pipe_bytes) == pipe_bytes;
+  if (!large) large = ::fcntl(file.get(), F_SETPIPE_SZ, pipe_bytes) == pipe_bytes;
   return *large;
 }
 
 void CourierLine::Pipe::shrink_if_unused() {
   if (std::exchange(used, false) || !large) return;
-  if (!*large || ::fcntl(read.get(), F_SETPIPE_SZ, page_bytes) >= 0) large.reset();
+  if (!*large || ::fcntl(file.get(), F_SETPIPE_SZ, page_bytes) >= 0) large.reset();
 }
 
 std::unique_ptr<CourierLine> CourierLine::open(Errand& errand, pid_t process,
                                                const RankMemory& memory) {
   std::unique_ptr<CourierLine> line(new CourierLine(errand, process, memory));
   line->sink_ = Descriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC));
-  const bool opened = line->sink_ && line->outward_.open() && line->inward_.open();
-  return opened && can_splice(line->outward_.read, line->sink_) ? std::move(line) : nullptr;
+  const bool opened =
+      line->sink_ && can_splice(line->sink_) && line->outward_.open() && line->inward_.open();
+  return opened ? std::move(line) : nullptr;
 }
 
 std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn pass_on) {
@@ -76,11 +102,11 @@ std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn 
   memory.length = std::min<std::uint64_t>(memory.length, pipe_bytes);
   const std::int64_t lent = run(Errand::Kind::lend, memory).value_or(0);
   if (lent <= 0 || static_cast<std::uint64_t>(lent) > memory.length ||
-      bytes_in(outward_.read) != static_cast<std::size_t>(lent)) {
+      bytes_in(outward_.file) != static_cast<std::size_t>(lent)) {
     return std::nullopt;
   }
 
-  auto moved = pass_on(outward_.read, lent);
+  auto moved = pass_on(outward_.file, lent);
   // The pipe must not keep pages of a buffer whose send may end before the next call.
   if (!moved || moved->count != lent) discard_outward();
   outward_dirty_ = false;
@@ -102,13 +128,13 @@ std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
   const std::unique_lock lock(claim_, std::try_to_lock);
   if (!lock || !inward_.enlarge() || !summon()) return std::nullopt;
   const ssize_t count =
-      splice_some(socket, inward_.write, std::min<std::uint64_t>(memory.length, pipe_bytes));
+      splice_some(socket, inward_.file, std::min<std::uint64_t>(memory.length, pipe_bytes));
   if (count < 0 && errno == EAGAIN) return Moved{.count = 0, .exhausted = true};
   if (count <= 0) return Moved{};
 
   memory.length = count;
   const bool taken = memory.length >= least_bytes && run(Errand::Kind::take, memory) == count &&
-                     bytes_in(inward_.read) == 0;
+                     bytes_in(inward_.file) == 0;
   return Moved{.count = memory.length,
                .placed = taken || place_leftover(memory),
                .rank_cpu_time = taken ? cpu_time() : 0ns};
@@ -163,12 +189,26 @@ std::optional<std::int64_t> CourierLine::run(Errand::Kind kind, wire::Extent mem
   }
 }
 
-/// One call empties the pipe, and waits out a read in progress. So what it gets is the end of
-/// `memory`, and all before that is in place.
+/// Returns once no read is in a page fault, and none can start. A signal ends this wait. A read
+/// that has emptied the pipe is as good as over, though its thread may be frozen before it can say
+/// so.
+void CourierLine::call_off_take() {
+  errand_.length.store(0);
+  while (true) {
+    const std::uint32_t answered = errand_.answered.load(std::memory_order_acquire);
+    if (answered == asked_ || errand_.result.load() != Errand::under_way ||
+        is_empty(inward_.file) || is_halted(process_, errand_.thread.load())) {
+      return;
+    }
+    sleep_on(errand_.answered, answered, courier_patience);
+  }
+}
+
+/// One call empties the pipe. What it gets is the end of `memory`, and all before that is in place.
 bool CourierLine::place_leftover(wire::Extent memory) {
+  call_off_take();
   const auto leftover = std::make_unique_for_overwrite<std::byte[]>(memory.length);
-  const iovec all{leftover.get(), memory.length};
-  const ssize_t count = ::vmsplice(inward_.read.get(), &all, 1, SPLICE_F_NONBLOCK);
+  const ssize_t count = ::read(inward_.file.get(), leftover.get(), memory.length);
   if (count < 0) return errno == EAGAIN;
   const auto length = static_cast<std::size_t>(count);
   return memory_.write(memory.address + memory.length - length, {leftover.get(), length});
@@ -176,7 +216,7 @@ bool CourierLine::place_leftover(wire::Extent memory) {
 
 void CourierLine::discard_outward() {
   // With its 256 places, the pipe can hold more than `pipe_bytes` of large pages.
-  splice_some(outward_.read, sink_, gibibyte);
+  splice_some(outward_.file, sink_, gibibyte);
 }
 
 }  // namespace orrery::transport

@@ -9,6 +9,9 @@
 //
 // The rank never holds the socket, and what is in the pipe is the only truth. If a courier is slow
 // or stopped, the mover empties the pipe itself, after which the late call can touch nothing.
+//
+// A courier holds its pipe's lock for as long as a page fault lasts, and no signal ends a wait for
+// that lock. So the agent never asks for it while a call may be running, not even by exiting.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -25,7 +28,7 @@ class CourierLine {
   static constexpr std::size_t pipe_bytes = mebibyte;
   /// Less is cheaper to copy than to switch threads for.
   static constexpr std::size_t least_bytes = 48 * kibibyte;
-  /// Two pipes and a sink.
+  /// Two pipes and a sink, and two more while a pipe is being opened.
   static constexpr std::size_t descriptors = 5;
 
   struct Moved {
@@ -38,9 +41,9 @@ class CourierLine {
   /// Null if there are no descriptors left, or if this process may not splice.
   static std::unique_ptr<CourierLine> open(Errand& errand, pid_t process, const RankMemory& memory);
 
-  /// The ends to hand to the rank: the one that it writes, and the one that it reads.
+  /// The pipes to hand to the rank: the one that it writes, and the one that it reads.
   [[nodiscard]] std::array<int, 2> rank_ends() const {
-    return {outward_.write.get(), inward_.read.get()};
+    return {outward_.file.get(), inward_.file.get()};
   }
 
   /// Is given a pipe that holds the lent pages, and their length. What it leaves there is dropped.
@@ -69,8 +72,9 @@ class CourierLine {
     bool enlarge();
     void shrink_if_unused();
 
-    Descriptor read;
-    Descriptor write;
+    /// Both ends in one open file, which the rank shares. The last close of a file takes the lock,
+    /// and the agent's is never the last while a courier is in a call.
+    Descriptor file;
     std::optional<bool> large;
     bool used = false;
   };
@@ -90,6 +94,7 @@ class CourierLine {
 
   bool summon();
   std::optional<std::int64_t> run(Errand::Kind kind, wire::Extent memory);
+  void call_off_take();
   bool place_leftover(wire::Extent memory);
   void discard_outward();
 
