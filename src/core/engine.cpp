@@ -3,6 +3,20 @@
 #include "core/insight/census_taker.hpp"
 
 namespace orrery::core {
+namespace {
+
+/// Whether an earlier agent may have confirmed messages for the process that is about to join in
+/// this slot. It does so for a seat that nobody has taken yet, and for one whose join it has begun.
+bool was_stood_in_for(const wire::Card& agent, std::span<const Seat> seats, wire::Slot slot,
+                      wire::Owner owner) {
+  if (agent.replacements == 0 || slot.value >= seats.size()) return false;
+  const Seat& seat = seats[slot.value];
+  if (!seat.endpoint) return false;
+  if (!seat.former) return true;
+  return seat.awaited && owner.process != 0 && seat.endpoint->owner.process == owner.process;
+}
+
+}  // namespace
 
 Engine::Engine(Host& host, const Settings& settings, std::shared_ptr<const wire::JobTable> table,
                wire::MachineId self, Instant now)
@@ -46,6 +60,8 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                                                                    bool receiving) {
   // The predecessor's death and the arrival itself are no news to the newcomer.
   read_all_of_own_stream();
+  const wire::Card& card = directory_.self().card;
+  const bool has_lost_agent = survivor || was_stood_in_for(card, endpoints_.seats(), slot, owner);
   const auto seated = tenancy_.seat(slot, survivor, owner);
   if (!seated) return tl::unexpected(seated.error());
   tenancy_.set_receiving(**seated, receiving);
@@ -55,7 +71,7 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   endpoint.session = session;
   environment_.tracer.attached(endpoint.id, directory_.find(endpoint.id)->incarnation, owner);
   losses_.brief(endpoint);
-  if (survivor) {
+  if (has_lost_agent) {
     sweeper_.brief(endpoint);
     losses_.estrange_from_all(endpoint, Cause::agent_lost);
     // This agent's table may name incarnations that the survivor knows to be dead.
@@ -67,7 +83,6 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   }
   // It may also have been declared stopped before it attached.
   losses_.reconcile(endpoint);
-  const wire::Card& card = directory_.self().card;
   const Seat& seat = endpoints_.seat_of(endpoint);
   const std::uint16_t generation = seat.member.generation;
   return Attached{&endpoint,

@@ -257,7 +257,7 @@ TEST(Ledger, AnEndpointThatHasStoppedReceivingRefusesMessagesWhileItIsAwaited) {
   deaf.stop_receiving();
   world.run_for(10ms);
   replace(world, 0);
-  Process& newcomer = *replace(world, 0).attach({1});
+  Process& newcomer = *replace(world, 0).attach(wire::no_slot);
   EXPECT_EQ(world.outcome(newcomer.send(deaf.id(), {})), Cause::peer_left);
 }
 

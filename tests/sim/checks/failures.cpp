@@ -32,6 +32,16 @@ bool could_take(World& world, const Operation& receive, const Operation& send) {
          (receive.wildcard() || world.names(*receive.owner, receive.peer, *send.owner));
 }
 
+/// Whether it is a rank's first process, for which an agent that is gone has taken messages.
+bool joined_after_replacement(const World& world, Process& process) {
+  Agent& agent = process.agent();
+  const wire::Slot slot = process.id().slot;
+  const auto slot_of = [](const Process* other) { return other->id().slot; };
+  return agent.card().replacements > 0 && agent.is_rank(process.id()) &&
+         *std::ranges::find(agent.processes(), slot, slot_of) == &process &&
+         world.last_tenant_before(agent, slot) == nullptr;
+}
+
 std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other) {
   return {one.card().incarnation.value, other.card().incarnation.value};
 }
@@ -598,7 +608,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
            was_lately_absent(here, agent, report.peer.slot, made_at);
   };
   switch (report.cause) {
-    case Cause::agent_lost: return process.survivor();
+    case Cause::agent_lost: return process.survivor() || joined_after_replacement(world_, process);
     case Cause::self_stopped:
       return was_stopped(process) ||
              (process.survivor() && was_lately_absent(here, here, process.id().slot, made_at));
