@@ -116,6 +116,28 @@ TEST_F(Leaves, AWildcardIsOwedAnErrorWhereAFailedLeaveWasNotHeard) {
   EXPECT_FALSE(violates("wildcard"));
 }
 
+TEST_F(Leaves, AProbeShowsInTimeThatALeaveOutlivedItsAgent) {
+  wildcard(1, 0, 1, 1).state = State::unfinished;
+  leave(0, 10, 10.4, Cause::agent_lost);
+  fault("10.3 10.3 kill-agent 0");
+  call(1, Kind::probe, 0, 11, 11, Cause::no_message);
+  call(2, Kind::probe, 0, 11, 11, Cause::peer_left);
+  call(1, Kind::probe, 0, 16, 16, Cause::peer_left);
+  EXPECT_TRUE(violates("wildcard"));
+  call(1, Kind::probe, 0, 12, 12, Cause::peer_left);
+  EXPECT_FALSE(violates("wildcard"));
+}
+
+TEST_F(Leaves, ALeaveThatOutlivedItsAgentStillOwesItsMessages) {
+  send(0, 1, 9).lane = Lane::farewell;
+  leave(0, 10, 10.4, Cause::agent_lost);
+  fault("10.3 10.3 kill-agent 0");
+  call(1, Kind::probe, 0, 11, 11, Cause::peer_left);
+  EXPECT_FALSE(violates("undelivered"));
+  call(1, Kind::receive, 0, 12, 12, Cause::peer_left).lane = Lane::farewell;
+  EXPECT_TRUE(violates("undelivered"));
+}
+
 TEST_F(Leaves, AWildcardIsOwedAnErrorWhenALeaversSuccessorDies) {
   wildcard(1, 0, 1, 1).state = State::unfinished;
   fault("10 10.1 fail-rank 0");

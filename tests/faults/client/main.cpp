@@ -52,6 +52,8 @@ void describe_options(CLI::App& app, Options& options) {
                  "Every 20 ms, each neighbour gets a buffer-only send of this many bytes");
   add_seconds(app, "--late-farewell", options.late_farewell,
               "Odd ranks ask for the last messages this many seconds after the end (3)");
+  app.add_flag("--roll-call", options.roll_call,
+               "From the end until it leaves, each rank probes every other once a second");
   add_seconds(app, "--clock-error", options.clock_error,
               "How many seconds this machine's clock has been set ahead");
 }

@@ -26,6 +26,7 @@ struct Options {
   bool observed = false;
   std::size_t buffered_stream = 0;
   Time late_farewell = 3 * second;
+  bool roll_call = false;
   Time clock_error = 0;
 };
 

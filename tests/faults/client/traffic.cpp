@@ -80,6 +80,7 @@ void Traffic::run() {
     driver_.after(2 * second, [this] { driver_.compute(driver_.options.long_compute, true); });
   }
   driver_.run_until(driver_.options.until);
+  if (driver_.options.roll_call) driver_.after(0, [this] { keep_calling_the_roll(); });
   if (!told_to_fail) say_farewell();
   for (Neighbour& neighbour : neighbours_) neighbour.window.withdraw();
   driver_.leave();
@@ -230,12 +231,7 @@ void Traffic::keep_probing() {
   const Rank from = driver_.one_in(2) || neighbours_.empty()
                         ? any_source
                         : neighbours_[driver_.up_to(neighbours_.size() - 1)].rank;
-  if (driver_.one_in(2)) {
-    Entry& entry =
-        driver_.begin({.peer = from, .kind = Kind::probe, .lane = Lane::mail, .impatient = true});
-    describe(entry, mail_.probe(from, filter_of(Lane::mail)));
-    return driver_.recorder.finish(entry, entry.cause);
-  }
+  if (driver_.one_in(2)) return probe(from);
   Entry& entry = driver_.begin({.peer = from, .kind = Kind::receive, .lane = Lane::mail});
   auto claim = mail_.claim(from, filter_of(Lane::mail));
   if (!claim) {
@@ -248,6 +244,22 @@ void Traffic::keep_probing() {
       entry, driver_.buffers.take(entry.length),
       [&](Bytes bytes) { return std::move(*claim).receive(bytes); },
       [this](Entry& received, Bytes bytes) { read_message(received, bytes); });
+}
+
+void Traffic::probe(Rank from) {
+  Entry& entry =
+      driver_.begin({.peer = from, .kind = Kind::probe, .lane = Lane::mail, .impatient = true});
+  describe(entry, mail_.probe(from, filter_of(Lane::mail)));
+  driver_.recorder.finish(entry, entry.cause);
+}
+
+/// A leave brings no event, so the record shows that a rank has heard of one only if it names the
+/// leaver. The checker needs that to excuse a wildcard which outlives a leave that failed.
+void Traffic::keep_calling_the_roll() {
+  for (std::int32_t rank = 0; rank < mail_.size(); ++rank) {
+    if (Rank{rank} != mail_.rank()) probe(Rank{rank});
+  }
+  driver_.after(second, [this] { keep_calling_the_roll(); });
 }
 
 void Traffic::keep_writing_to_strangers() {

@@ -38,6 +38,8 @@ class Traffic {
   Entry& receive(Rank from, Lane lane, std::size_t capacity, const Done& done);
   void read_message(Entry& entry, Bytes bytes);
   void keep_probing();
+  void probe(Rank from);
+  void keep_calling_the_roll();
   void keep_writing_to_strangers();
   void keep_writing_to_everyone();
   void keep_streaming();

@@ -78,6 +78,8 @@ def inject(plan, job):
     if plan.ends_with_first_round:
         end = starts[0]
     client_options = [*plan.client_options, "--until", end]
+    if plan.ends_with_first_round:
+        client_options += ["--roll-call"]
     if plan.strangers_late:
         client_options += ["--strangers-from", starts[0] + 0.5]
     troubles = []
