@@ -8,6 +8,9 @@ namespace orrery::core {
 
 class ByteProgress {
  public:
+  /// So much passes even a path that drops every large packet. One full segment is more.
+  static constexpr std::uint64_t handshake_bytes = 1200;
+
   /// A new connection counts from zero, and has to carry again the part that had arrived.
   void start_over() {
     if (std::exchange(seen_, 0) > handshake_bytes) ++wasted_attempts_;
@@ -26,8 +29,6 @@ class ByteProgress {
   [[nodiscard]] bool trickles() const { return has_risen_ && rises_ > handshake_rises; }
 
  private:
-  /// So much passes even a path that drops every large packet.
-  static constexpr std::uint64_t handshake_bytes = 2400;
   static constexpr std::uint64_t handshake_rises = 2;
   /// A path that ends each connection before anything is whole must not be tried for ever.
   static constexpr std::uint32_t most_wasted_attempts = 8;

@@ -95,6 +95,7 @@ class Lease {
   [[nodiscard]] bool expired(Instant now) const { return age(now) >= lease_duration; }
   /// Zero until it has been measured.
   [[nodiscard]] Duration round_trip() const { return round_trip_.value(); }
+  [[nodiscard]] Duration round_trip_with_queues() const { return round_trip_.with_queues(); }
 
  private:
   static constexpr Duration silence_afforded = 1250ms;

@@ -33,6 +33,15 @@ bool has_stalled_too_long(const Machine& machine, const Environment& environment
          !(lease.expired(environment.now) && has_time_to_answer(lease, environment));
 }
 
+/// Whether the present dial or connection has had the round trips to show what it can do, whichever
+/// end asked for it. After a silence there is no time for that, and TCP has backed off.
+bool has_had_its_time(const Machine& machine, Instant now) {
+  const Link& link = machine.link;
+  const Duration age = now - std::max(link.dialled_at, link.connected_at);
+  return link.stall.had_silence ||
+         std::min(age, link.stall.length) >= machine.time_to_mend();
+}
+
 }  // namespace
 
 Links::Links(Environment& environment, Directory& directory, LinkObserver& observer)
@@ -69,7 +78,8 @@ void Links::reconnect(Machine& machine) {
 
 void Links::replace_stuck_lanes(Machine& machine) {
   Stall& stall = machine.link.stall;
-  stall.length = std::max(stall.length, Stall::first_redial);
+  stall.length =
+      std::max({stall.length, Stall::first_redial, machine.time_to_mend()});
   stall.next_redial = 2 * stall.length;
   reconnect(machine);
 }
@@ -285,6 +295,7 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   }
   link.evictions.connected(hello);
   link.connection = ConnectionState::up;
+  link.connected_at = environment_.now;
   link.prompt_redials_left = prompt_redials;
   link.black_hole.connected();
   link.outward.start_over();
@@ -339,7 +350,10 @@ bool Links::stream_crawls(Machine& machine) {
   const Carried carried = environment_.host.carried_in_stream(machine.id);
   const bool has_received = link.inward.rises_to(carried.received);
   const bool has_delivered = link.outward.rises_to(carried.delivered);
-  if (!carried.has_undelivered) return has_received;
+  // On a new connection, a few bytes may only be waiting for their first round trip.
+  const bool just_sent = environment_.now - link.connected_at < machine.time_to_mend() &&
+                         link.stream.end() - link.stream.acknowledged() <= ByteProgress::handshake_bytes;
+  if (!carried.has_undelivered || (just_sent && has_received)) return has_received;
   // Behind a full queue, an end that sends a little now and then always has some of it undelivered.
   return has_delivered || (has_received && link.outward.trickles());
 }
@@ -378,7 +392,7 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
   if (has_stalled_too_long(machine, environment_) || link.stream.overflows()) {
     give_up(machine);
   } else if ((machine.lease.fresh(environment_.now) &&
-              (link.stall.calls_for_redial() ||
+              ((has_had_its_time(machine, environment_.now) && link.stall.calls_for_redial()) ||
                (dialling && link.stall.calls_for_quick_try(machine.lease.round_trip())))) ||
              (dialling && dial_was_swallowed(machine))) {
     disconnect(machine);

@@ -75,6 +75,7 @@ struct Stall {
   Duration next_redial = first_redial;
   Duration dialled_at{};  ///< What `length` was at the latest dial.
   int quick_tries_left = 0;
+  bool had_silence = false;
 
   /// For a tick, whose gap has `elapsed` in which the agent ran and `paused` in which it didn't.
   void lengthen(Instant now, Duration elapsed, Duration paused) {
@@ -89,7 +90,10 @@ struct Stall {
     return true;
   }
   /// Either machine has been silent, so the usual redial might come too late.
-  void note_silence() { quick_tries_left = quick_tries; }
+  void note_silence() {
+    quick_tries_left = quick_tries;
+    had_silence = true;
+  }
   /// For an unanswered dial, which a cut too brief to be noticed may have swallowed. These tries
   /// are few, so that a host that is only slow still gets its time. A sound dial takes three trips.
   bool calls_for_quick_try(Duration round_trip) {
@@ -122,6 +126,7 @@ struct Link {
   ByteProgress outward;
   ByteProgress inward;
   Instant dialled_at;
+  Instant connected_at;
   Instant answered_at_tick;  ///< The machine's `Gossip::answered_for`, as the last tick saw it.
   BlackHoleWatch black_hole;
   std::optional<std::uint32_t> epoch_after_black_hole;
@@ -200,6 +205,11 @@ struct Machine {
   /// Only this machine's own errors wait for such a lease, and no news, so it is renewed less
   /// often.
   [[nodiscard]] bool leased_at_leisure() const { return !neighbour && link.wanted(); }
+  /// How long TCP gets to mend a loss by itself. Behind a full queue, a new connection would only
+  /// meet the same losses, and add its first flight to them.
+  [[nodiscard]] Duration time_to_mend() const {
+    return std::min<Duration>(10 * lease.round_trip_with_queues(), 2 * Stall::first_redial);
+  }
   [[nodiscard]] bool is_silent(Instant now) const {
     return link.state == LinkState::lost || lease.suspect(now);
   }

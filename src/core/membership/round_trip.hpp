@@ -14,6 +14,7 @@ class RoundTrip {
   void sample(Instant challenged_at, Instant now) {
     // A tick reads the clock once, and may both send a challenge and find its echo.
     if (now == challenged_at) return;
+    if (now - challenged_at <= longest_queue) last_sample_ = now - challenged_at;
     if (challenged_at >= sampled_at_) {
       // No path is so long, so not even a link's second sample may undo a drop with that.
       const bool held_up = now - challenged_at > longest_path;
@@ -27,11 +28,16 @@ class RoundTrip {
 
   /// Zero until it has been measured.
   [[nodiscard]] Duration value() const { return latest_ == unknown ? 0ns : latest_; }
+  /// With the queues that the last echo has met, which may have filled since the one before.
+  [[nodiscard]] Duration with_queues() const { return std::max(value(), last_sample_); }
 
  private:
   static constexpr Duration unknown = 1h;
   static constexpr Duration longest_path = 250ms;
+  /// An echo that takes longer has more likely waited for a paused agent.
+  static constexpr Duration longest_queue = 500ms;
 
+  Duration last_sample_{};
   Duration latest_ = unknown;
   Duration before_ = unknown;
   Instant sampled_at_ = Instant::min();

@@ -208,7 +208,9 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
   route.stall.length += elapsed;
   if (route.stall.length >= stall_limit) {
     links_.give_up(machine);
-  } else if (machine.lease.fresh(environment_.now) && route.stall.calls_for_redial()) {
+  } else if (machine.lease.fresh(environment_.now) &&
+             route.stall.length >= machine.time_to_mend() &&
+             route.stall.calls_for_redial()) {
     links_.replace_stuck_lanes(machine);
   }
 }
