@@ -42,7 +42,9 @@ struct Beat {
   std::uint8_t farewell = 0;
   /// Not 0 once the job must stop, with this exit status.
   std::uint8_t stop_status = 0;
-  std::array<std::uint8_t, 4> unused{};
+  /// Not 0 if the epoch before `epoch` ended because no connection got anything through.
+  std::uint8_t stalled = 0;
+  std::array<std::uint8_t, 3> unused{};
   Duration seated_over{};  ///< As in the sender's JobTable.
   /// How much the sender has had to move its job age forward. Its seat may be that much too early.
   Duration adopted_age{};

@@ -25,7 +25,8 @@ inline bool has_time_to_answer(const Lease& lease, const Environment& environmen
 
 /// Whether the loss of a peer on that machine, which is found now, comes of a stop of the endpoint
 /// or of a pause of its agent. It does not if the lease has run out on unanswered challenges, since
-/// a paused agent sends none.
+/// a paused agent sends none. Nor does a pause that is shorter than a lease make a machine deaf, or
+/// use up the time that connections get.
 inline bool comes_of_own_absence(Cause loss, const Machine& machine,
                                  const Environment& environment) {
   // By then, those who have given this machine up have said so.
@@ -36,8 +37,11 @@ inline bool comes_of_own_absence(Cause loss, const Machine& machine,
   // A sound machine may owe an answer from just before the pause, and one from the waking.
   const bool was_asked = was_borderline_pause(clock) || machine.lease.unanswered() > 2;
   const bool fell_silent = machine.gossip.expired_at == environment.now && was_asked;
+  const bool was_cut_off =
+      was_borderline_pause(clock) &&
+      (machine.gossip.found_deaf_at == environment.now || machine.link.ended_in_stall());
   return loss == Cause::self_stopped ||
-         (loss == Cause::peer_unreachable && has_just_woken && !fell_silent);
+         (loss == Cause::peer_unreachable && has_just_woken && !fell_silent && !was_cut_off);
 }
 
 }  // namespace orrery::core

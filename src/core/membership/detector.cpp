@@ -148,9 +148,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
   if (beat.epoch > link.epoch || (beat.stamp != 0 && beat.echo != 0)) {
     machine.gossip.doubted_us_at = environment_.now;
   }
-  if (beat.epoch > link.epoch && beat.black_hole != 0)
-    links_.give_up_in_black_hole(machine, beat.epoch);
-  if (beat.epoch > link.epoch) links_.give_up(machine, beat.epoch);
+  if (beat.epoch > link.epoch) follow_into_epoch(machine, beat);
   ending_.hear(machine, beat);
 
   if (beat.stamp != 0) {
@@ -181,6 +179,22 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
   links_.reconnect(machine);
   // The machine has dropped the connection, perhaps after waiting through a silence.
   link.stall.note_silence();
+}
+
+/// The machine has given this one up. If that may be for a pause here, only an echo tells a sound
+/// machine from one that hears nothing, so it gets the time for one.
+void Detector::follow_into_epoch(Machine& machine, const wire::Beat& beat) {
+  if (beat.black_hole != 0) return links_.give_up_in_black_hole(machine, beat.epoch);
+  if (beat.stalled != 0) return links_.give_up_stalled(machine, beat.epoch);
+  if (beat.echo == 0 && machine.link.state != LinkState::lost &&
+      machine.gossip.answered_for < environment_.clock.woke_at()) {
+    if (has_time_to_answer(machine.lease, environment_)) {
+      if (machine.lease.allows_extra_challenge(environment_.now)) herald_.challenge(machine);
+      return;
+    }
+    machine.gossip.found_deaf_at = environment_.now;
+  }
+  links_.give_up(machine, beat.epoch);
 }
 
 /// A restarted agent has missed the news of all earlier failures, and echoes no longer list them.

@@ -62,6 +62,7 @@ class Detector {
  private:
   void check_own_clock(const Machine& machine, const wire::Beat& beat);
   void hear(Machine& machine, const wire::Beat& beat, ByteView failures);
+  void follow_into_epoch(Machine& machine, const wire::Beat& beat);
   [[nodiscard]] Instant roster_wanted_since(const Machine& machine) const;
   void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo, ByteView failures);
   void note_lull(Link& link);

@@ -55,7 +55,8 @@ wire::Beat Herald::beat_for(const Machine& machine) const {
           .black_hole = link.ended_in_black_hole(),
           .job_status = tidings.job_status,
           .farewell = tidings.farewell,
-          .stop_status = tidings.stop_status};
+          .stop_status = tidings.stop_status,
+          .stalled = link.ended_in_stall()};
 }
 
 void Herald::send(const wire::NetworkAddress& address, const wire::Beat& beat,

@@ -122,9 +122,14 @@ void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   machine.lease.start(environment_.now);
 }
 
+void Links::give_up_stalled(Machine& machine, std::uint32_t next_epoch) {
+  machine.link.epoch_after_stall = next_epoch;
+  give_up(machine, next_epoch);
+}
+
 void Links::give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch) {
   machine.link.epoch_after_black_hole = next_epoch;
-  give_up(machine, next_epoch);
+  give_up_stalled(machine, next_epoch);
 }
 
 void Links::evict(Machine& machine, wire::Slot slot, Cause cause) {
@@ -389,7 +394,9 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
     link.stall.next_redial = dialling ? 0ns : Stall::first_redial;
     link.stall.note_silence();
   }
-  if (has_stalled_too_long(machine, environment_) || link.stream.overflows()) {
+  if (has_stalled_too_long(machine, environment_)) {
+    give_up_stalled(machine, link.epoch + 1);
+  } else if (link.stream.overflows()) {
     give_up(machine);
   } else if ((machine.lease.fresh(environment_.now) &&
               ((has_had_its_time(machine, environment_.now) && link.stall.calls_for_redial()) ||

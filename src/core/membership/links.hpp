@@ -64,6 +64,8 @@ class Links {
   void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }
   /// The same for many, which costs the endpoints here little more than one does.
   void give_up(std::span<Machine* const> machines);
+  /// The same, where either end has found that no connection gets anything through.
+  void give_up_stalled(Machine& machine, std::uint32_t next_epoch);
   /// The same, where either end has found that the path drops large packets.
   void give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch);
   /// Gives up one member alone. The next connection says so, before any frame can pass.

@@ -130,6 +130,7 @@ struct Link {
   Instant answered_at_tick;  ///< The machine's `Gossip::answered_for`, as the last tick saw it.
   BlackHoleWatch black_hole;
   std::optional<std::uint32_t> epoch_after_black_hole;
+  std::optional<std::uint32_t> epoch_after_stall;
   std::uint64_t acknowledged_at_tick = 0;
   std::uint32_t quiet_ticks = 0;
 
@@ -139,6 +140,8 @@ struct Link {
   }
   /// Whether the last epoch ended because the path drops large packets.
   [[nodiscard]] bool ended_in_black_hole() const { return epoch_after_black_hole == epoch; }
+  /// Whether it ended because no connection got anything through, for that or another reason.
+  [[nodiscard]] bool ended_in_stall() const { return epoch_after_stall == epoch; }
   [[nodiscard]] bool wanted() const {
     return state == LinkState::opening || state == LinkState::open;
   }
@@ -150,6 +153,7 @@ struct Gossip {
   std::uint32_t forwarded_version = 0;
   Instant raised_at{-1h};
   Instant expired_at{-1h};
+  Instant found_deaf_at{-1h};  ///< When it was given up for a later epoch, having answered nothing.
   Instant answered_for{-1h};    ///< When the latest challenge that it has echoed was sent.
   Instant doubted_us_at{-1h};   ///< When it last showed that it had been missing this machine.
   bool counted_silent = false;  ///< In the Neighbourhood.

@@ -207,7 +207,7 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
   if (route.progress.rises_to(environment_.host.received_on_lanes(machine.id))) route.stall = {};
   route.stall.length += elapsed;
   if (route.stall.length >= stall_limit) {
-    links_.give_up(machine);
+    links_.give_up_stalled(machine, machine.link.epoch + 1);
   } else if (machine.lease.fresh(environment_.now) &&
              route.stall.length >= machine.time_to_mend() &&
              route.stall.calls_for_redial()) {

@@ -215,6 +215,46 @@ TEST(Losses, APauseIsNotBlamedForASilentMachineThatOwesAnAcknowledgement) {
   }
 }
 
+TEST(Losses, APauseIsNotBlamedForAMachineThatCanSendButHearsNothing) {
+  for (Duration length = 2100ms; length < 2500ms; length += 300ms) {
+    for (Duration lead = 100ms; lead < 3s; lead += 100ms) {
+      Simulated world({.machines = 3});
+      world.run_for(1s);
+      world.cut({2}, {}, false, true);
+      world.run_for(lead);
+      world.pause(1);
+      world.run_for(length);
+      world.wake(world.agent(1));
+      world.run_for(6s);
+      ASSERT_EQ(world.rank(1).reports.size(), 1);
+      EXPECT_EQ(world.rank(1).reports.front().own_absence, 0) << length / 1ms << " " << lead / 1ms;
+    }
+  }
+}
+
+/// Either end may be the one that finds the stream stalled.
+TEST(Losses, APauseIsNotBlamedForACutOfTcpAlone) {
+  for (const int sender : {1, 2}) {
+    for (Duration lead = 1100ms; lead < 4s; lead += 100ms) {
+      CheckedWorld world({.machines = 3});
+      world.observers.clear();  // The checks know nothing of such a cut.
+      world.rank(1).send(world.rank(2).id(), {});
+      world.run_for(1s);
+      world.network.drops = [](const Socket& socket, const Segment&) {
+        return socket.site + socket.other->site == 3;
+      };
+      world.rank(sender).send(world.rank(3 - sender).id(), {});
+      world.run_for(lead);
+      world.pause(1);
+      world.run_for(2300ms);
+      world.wake(world.agent(1));
+      world.run_for(3s);
+      ASSERT_EQ(world.rank(1).reports.size(), 1);
+      EXPECT_EQ(world.rank(1).reports.front().own_absence, 0) << sender << " " << lead / 1ms;
+    }
+  }
+}
+
 /// Seed 7445383 found this. Only a roster can tell of the old death, and no connection brings one.
 TEST(Losses, AnAnswerAfterAPauseGivesARestartedAgentNoMoreTimeForARoster) {
   Simulated world({.machines = 3, .ranks_per_machine = 2});
