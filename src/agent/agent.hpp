@@ -156,6 +156,9 @@ class Agent final : core::Host {
   Instant register_region(std::uint64_t bytes) override {
     return network_.register_region(bytes) - suspended_;
   }
+  bool lacks_lanes(wire::MachineId machine) override {
+    return network_.lacks_lanes() && machine != engine_.directory().self().id;
+  }
   void open_lanes(wire::MachineId machine) override { network_.open_lanes(machine); }
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override {
     network_.send_slice(machine, end_of(job));

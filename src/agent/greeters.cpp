@@ -52,10 +52,8 @@ void Greeters::take_callers(Instant now) {
     // The kernel gives this error even if nobody is calling.
     const bool out_of_descriptors = !socket && errno == EMFILE && has_caller(listener_);
     if (!socket && !out_of_descriptors) return;
-    if (out_of_descriptors && callers_.empty()) {
-      lacks_descriptor_ = true;
-      return poller_.ignore(listener_);
-    }
+    lacks_descriptor_ |= out_of_descriptors;
+    if (out_of_descriptors && callers_.empty()) return poller_.ignore(listener_);
     if (callers_.size() == caller_limit || out_of_descriptors) {
       callers_.erase(callers_.begin());
     }

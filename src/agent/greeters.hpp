@@ -34,7 +34,7 @@ class Greeters {
   void cancel_dials(wire::MachineId machine);
   /// Of the control connection, as in core::Host.
   [[nodiscard]] bool dial_is_unheard(wire::MachineId machine) const;
-  /// Whether a caller waits for want of a descriptor. It is tried again at the next tick.
+  /// Whether a caller has found no descriptor since the last tick. One that waits is tried then.
   [[nodiscard]] bool lacks_descriptor() const { return lacks_descriptor_; }
 
   void take_callers(Instant now);

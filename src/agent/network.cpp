@@ -9,6 +9,10 @@ namespace {
 
 /// From one machine in one round, so that a flood from one delays no other.
 constexpr std::size_t read_bytes = 128 * kibibyte;
+/// For so many ticks of a shortage of descriptors, closing one machine's idle lanes may end it.
+constexpr int ticks_to_close_idle_lanes = 2;
+/// From the last shortage. Each new try that fails costs all transfers a few ticks.
+constexpr Duration time_without_lanes = 10s;
 
 static_assert(wire::beat_limit <= transport::Datagrams::length_limit);
 
@@ -55,16 +59,27 @@ void Network::tick(Instant now) {
   discovery_.receive([this](ByteView bytes) { on_datagram(bytes); });
   if (std::exchange(dial_lacked_descriptor_, false) || greeters_.lacks_descriptor()) {
     free_descriptors(now);
-  } else if (!spare_) {
-    spare_ = Descriptor(::eventfd(0, EFD_CLOEXEC));
+  } else {
+    ticks_without_descriptors_ = 0;
+    if (!spare_) spare_ = Descriptor(::eventfd(0, EFD_CLOEXEC));
+    if (lacks_lanes() && now >= *lanes_return_at_) lanes_return_at_.reset();
   }
   greeters_.tick(now);
 }
 
 /// Idle lanes end with their control connection, which is then replaced at no harm.
 void Network::free_descriptors(Instant now) {
-  if (const auto idle = movers_.find_idle_machine(now)) return broken_.push_back(*idle);
-  if (std::exchange(spare_, {})) return;
+  if (++ticks_without_descriptors_ <= ticks_to_close_idle_lanes) {
+    if (const auto idle = movers_.find_idle_machine(now)) return broken_.push_back(*idle);
+  }
+  spare_ = {};
+  give_up_lanes(now);
+}
+
+/// Control connections come first, as a machine that has none is lost, and they can carry it all.
+void Network::give_up_lanes(Instant now) {
+  if (!std::exchange(lanes_return_at_, now + time_without_lanes))
+    std::ranges::copy(movers_.users_of_lanes(), std::back_inserter(broken_));
   if (std::exchange(warned_of_descriptors_, true)) return;
   warn(
       "the agent has no descriptor left for a connection to another machine, so transfers may "
@@ -154,6 +169,7 @@ core::Carried Network::carried_in_stream(wire::MachineId machine) {
 }
 
 void Network::open_lanes(wire::MachineId machine) {
+  if (lacks_lanes()) return;
   const core::SliceJob largest{.memory = {.length = wire::slice_limit}};
   std::vector<std::uint64_t> lanes;
   // A lane that can't be dialled is forgotten at once, and would be added again without end.
@@ -277,6 +293,8 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
   }
   if (greeting.purpose != wire::Purpose::control && greeting.purpose != wire::Purpose::bulk) return;
   if (!has_equal_settings(greeting)) return;
+  // No slice has been asked for that could come on it.
+  if (greeting.purpose == wire::Purpose::bulk && lacks_lanes()) return;
   const auto accepted = engine_.accept(greeting);
   if (!accepted) return;
   if (greeting.purpose == wire::Purpose::bulk)

@@ -57,6 +57,7 @@ class Network {
   Instant register_region(std::uint64_t bytes) {
     return card_ ? card_->register_region(bytes) : Instant{};
   }
+  [[nodiscard]] bool lacks_lanes() const { return lanes_return_at_.has_value(); }
   void open_lanes(wire::MachineId machine);
   void send_slice(wire::MachineId machine, const SliceEnd& source);
   void expect_slice(wire::MachineId machine, const SliceEnd& target);
@@ -101,6 +102,7 @@ class Network {
                   Greeters::Errand errand);
   bool can_do_without(const Greeters::Errand& errand);
   void free_descriptors(Instant now);
+  void give_up_lanes(Instant now);
   Control& control_of(wire::MachineId machine);
   void install(wire::MachineId machine, Descriptor socket, bool awaits_hello);
   void on_greeted(Greeters::Ended ended);
@@ -127,6 +129,8 @@ class Network {
   std::vector<Control> controls_;  ///< By machine.
   std::uint64_t last_serial_ = 0;
   std::uint64_t arrivals_ = 0;
+  int ticks_without_descriptors_ = 0;       ///< In a row.
+  std::optional<Instant> lanes_return_at_;  ///< While they have been given up.
   bool warned_of_version_ = false;
   bool warned_of_settings_ = false;
   bool warned_of_descriptors_ = false;

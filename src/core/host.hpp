@@ -124,6 +124,9 @@ class Host {
     return {};
   }
 
+  /// Whether it can't afford lanes to or from that machine at present. Slices then travel in the
+  /// control stream. It is never so for this machine itself.
+  virtual bool lacks_lanes(wire::MachineId /*machine*/) { return false; }
   /// A hint that slices for this machine, which is connected, will soon follow.
   virtual void open_lanes(wire::MachineId /*machine*/) {}
   /// Leads to `Engine::slice_sent`. For this machine itself, the host copies straight into the

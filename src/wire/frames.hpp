@@ -196,7 +196,9 @@ struct ReceiptFrame {
 struct DataFrame {
   FrameKind kind = FrameKind::data;
   Cause cause{};
-  std::uint16_t unused = 0;
+  /// With `try_again`: not 0 if the source can't afford a lane, and would answer in the stream.
+  std::uint8_t lacks_lanes = 0;
+  std::uint8_t unused = 0;
   std::uint32_t length = 0;
   SliceId slice;
 };

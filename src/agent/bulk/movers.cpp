@@ -210,6 +210,14 @@ std::optional<wire::MachineId> Movers::find_idle_machine(Instant now) const {
   return std::nullopt;
 }
 
+std::vector<wire::MachineId> Movers::users_of_lanes() const {
+  std::vector<wire::MachineId> machines;
+  for (const auto& [machine, lanes] : by_machine_) {
+    if (machine != self_) machines.push_back(machine);
+  }
+  return machines;
+}
+
 void Movers::add(const std::shared_ptr<Lane>& lane) {
   const std::lock_guard lock(mutex_);
   by_number_.emplace(lane->number(), lane);

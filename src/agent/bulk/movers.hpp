@@ -46,6 +46,8 @@ class Movers {
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed);
   /// Another machine whose lanes hold descriptors, and have carried nothing for a while.
   [[nodiscard]] std::optional<wire::MachineId> find_idle_machine(Instant now) const;
+  /// The other machines that have lanes, or for which a slice has been expected.
+  [[nodiscard]] std::vector<wire::MachineId> users_of_lanes() const;
   void note_use(wire::MachineId machine) { by_machine_[machine].used_at = Clock::now(); }
 
   CopyWorkers& workers() { return workers_; }

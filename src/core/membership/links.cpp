@@ -38,8 +38,7 @@ bool has_stalled_too_long(const Machine& machine, const Environment& environment
 bool has_had_its_time(const Machine& machine, Instant now) {
   const Link& link = machine.link;
   const Duration age = now - std::max(link.dialled_at, link.connected_at);
-  return link.stall.had_silence ||
-         std::min(age, link.stall.length) >= machine.time_to_mend();
+  return link.stall.had_silence || std::min(age, link.stall.length) >= machine.time_to_mend();
 }
 
 }  // namespace
@@ -78,8 +77,7 @@ void Links::reconnect(Machine& machine) {
 
 void Links::replace_stuck_lanes(Machine& machine) {
   Stall& stall = machine.link.stall;
-  stall.length =
-      std::max({stall.length, Stall::first_redial, machine.time_to_mend()});
+  stall.length = std::max({stall.length, Stall::first_redial, machine.time_to_mend()});
   stall.next_redial = 2 * stall.length;
   reconnect(machine);
 }
@@ -356,8 +354,9 @@ bool Links::stream_crawls(Machine& machine) {
   const bool has_received = link.inward.rises_to(carried.received);
   const bool has_delivered = link.outward.rises_to(carried.delivered);
   // On a new connection, a few bytes may only be waiting for their first round trip.
-  const bool just_sent = environment_.now - link.connected_at < machine.time_to_mend() &&
-                         link.stream.end() - link.stream.acknowledged() <= ByteProgress::handshake_bytes;
+  const bool just_sent =
+      environment_.now - link.connected_at < machine.time_to_mend() &&
+      link.stream.end() - link.stream.acknowledged() <= ByteProgress::handshake_bytes;
   if (!carried.has_undelivered || (just_sent && has_received)) return has_received;
   // Behind a full queue, an end that sends a little now and then always has some of it undelivered.
   return has_delivered || (has_received && link.outward.trickles());

@@ -154,8 +154,8 @@ struct Gossip {
   Instant raised_at{-1h};
   Instant expired_at{-1h};
   Instant found_deaf_at{-1h};  ///< When it was given up for a later epoch, having answered nothing.
-  Instant answered_for{-1h};    ///< When the latest challenge that it has echoed was sent.
-  Instant doubted_us_at{-1h};   ///< When it last showed that it had been missing this machine.
+  Instant answered_for{-1h};   ///< When the latest challenge that it has echoed was sent.
+  Instant doubted_us_at{-1h};  ///< When it last showed that it had been missing this machine.
   bool counted_silent = false;  ///< In the Neighbourhood.
 };
 

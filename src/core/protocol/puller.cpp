@@ -67,8 +67,14 @@ bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView pa
   }
   if (!slice.in_stream) environment_.host.forget_slice(machine.id, frame.slice);
   if (route.awaited == slice.transfer) route.end_stall();
-  // A region's bytes can't be kept for the next try, as they may change. A lane waits for them.
   Transfer& transfer = transfers_[slice.transfer];
+  if (frame.lacks_lanes != 0) {
+    if (slice.in_stream) return false;
+    transfer.do_without_lanes();
+    ask_again(route, frame.slice);
+    return true;
+  }
+  // A region's bytes can't be kept for the next try, as they may change. A lane waits for them.
   if (frame.cause == Cause::try_again && transfer.pull.purpose == Pull::Purpose::read)
     transfer.small = false;
   frame.cause == Cause::try_again ? put_off(route, frame.slice)
@@ -209,8 +215,7 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
   if (route.stall.length >= stall_limit) {
     links_.give_up_stalled(machine, machine.link.epoch + 1);
   } else if (machine.lease.fresh(environment_.now) &&
-             route.stall.length >= machine.time_to_mend() &&
-             route.stall.calls_for_redial()) {
+             route.stall.length >= machine.time_to_mend() && route.stall.calls_for_redial()) {
     links_.replace_stuck_lanes(machine);
   }
 }

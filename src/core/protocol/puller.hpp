@@ -126,8 +126,12 @@ class Puller {
     Confirmation confirmation = Confirmation::needless;
     Cause failure = Cause::none;
 
-    /// The next to ask for. A gap is asked for whole.
+    /// The next to ask for. A gap is asked for whole, unless that is too much for the stream.
     Range take_range(std::uint64_t most);
+    void do_without_lanes() {
+      small = true;
+      all_registered = false;
+    }
     [[nodiscard]] bool comes_in_stream() const;
     /// Whether it would have gone eagerly, had the stream had room.
     [[nodiscard]] bool takes_one_turn() const;

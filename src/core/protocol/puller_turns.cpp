@@ -35,8 +35,11 @@ Puller::Range Puller::Transfer::take_range(std::uint64_t most) {
   if (!gaps.empty()) {
     const Range gap = gaps.back();
     gaps.pop_back();
-    return gap;
+    if (!comes_in_stream() || gap.length <= eager_limit) return gap;
+    gaps.push_back({gap.offset + eager_limit, gap.length - eager_limit});
+    return {gap.offset, eager_limit};
   }
+  if (comes_in_stream()) most = std::min(most, eager_limit);
   const bool whole = takes_one_turn() && most > Intake::probe_bytes;
   const Range next{asked, std::min(whole ? eager_limit : most, pull.target.length - asked)};
   asked += next.length;
@@ -67,6 +70,7 @@ void Puller::give_turn(PoolIndex index) {
   const std::uint64_t length = transfer.confirmation == Confirmation::asked
                                    ? 0
                                    : std::min(transfer.pull.target.length, eager_limit);
+  if (environment_.host.lacks_lanes(machine.id)) transfer.do_without_lanes();
   const bool in_stream = transfer.comes_in_stream();
   transfer.turn = {(in_stream ? route.small : route.large).push(index, length), in_stream};
   if (!in_stream && transfer.takes_one_turn()) ++route.short_turns;
@@ -148,7 +152,10 @@ void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64
   const PoolIndex index = turns.pop();
   Transfer& transfer = transfers_[index];
   end_turn(route, transfer);
-  if (transfer.pull.purpose == Pull::Purpose::write && !regions_.is_open(transfer.pull.key)) {
+  if (!transfer.comes_in_stream() && environment_.host.lacks_lanes(machine.id)) {
+    transfer.do_without_lanes();
+  } else if (transfer.pull.purpose == Pull::Purpose::write &&
+             !regions_.is_open(transfer.pull.key)) {
     transfer.failure = Cause::bad_key;
   } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session) ||
              would_get_stuck(route, transfer)) {

@@ -105,6 +105,11 @@ void Server::serve(Machine& machine, const wire::FetchFrame& frame) {
   const bool in_stream = frame.protocol == Protocol::eager;
   const Rota::Party party{in_stream ? Rota::Need::stream_fetches : Rota::Need::lane_fetches,
                           {machine.id}};
+  if (!in_stream && environment_.host.lacks_lanes(machine.id)) {
+    return links_.reply(
+        machine,
+        wire::DataFrame{.cause = Cause::try_again, .lacks_lanes = 1, .slice = frame.slice});
+  }
   const auto source = borrow(machine, frame);
   if (!source) {
     links_.reply(machine, wire::DataFrame{.cause = source.error(), .slice = frame.slice});

@@ -110,6 +110,29 @@ TEST(ConnectionProgress, AFrameOrSliceThatTakesSecondsIsNoStall) {
   }
 }
 
+TEST(ConnectionProgress, BlocksComeInTheStreamIfEitherEndLacksLanes) {
+  for (const Site site : {0, 1}) {
+    for (const Duration lead : {0ms, 1ms, 3ms}) {
+      Simulated world({.machines = 2});
+      Process& near = world.rank(0);
+      Process& far = world.rank(1);
+      world.talk(near, far);
+      constexpr std::uint64_t length = 4 * mebibyte;
+      Region* region = far.expose(length).region;
+      world.run_for(10ms);
+      const std::array operations{
+          &far.receive(near.id(), {.length = length}), &near.send(far.id(), {.length = length}),
+          &near.access(far.id(), region, {.length = length}),
+          &near.access(far.id(), region, {.mode = wire::AccessMode::write, .length = length})};
+      world.run_for(lead);
+      world.agent(site).do_without_lanes(true);
+      world.network.drops = [](const Socket&, const Segment& segment) { return is_piece(segment); };
+      for (const Operation* operation : operations)
+        EXPECT_EQ(world.outcome(*operation), Cause::none) << site << " " << lead / 1ms;
+    }
+  }
+}
+
 TEST(ConnectionProgress, LanesThatAllDieHalfWayEndInAnError) {
   Path world(1, {.segment_bytes = kibibyte});
   world.network.drops = [](const Socket& socket, const Segment& segment) {

@@ -49,6 +49,9 @@ class Agent final : core::Host, Station {
   /// No process will attach any more. The agent exits once the rest of its job has finished too.
   void finish();
 
+  /// As for want of descriptors. Lanes that are open stay so.
+  void do_without_lanes(bool lacks) { lacks_lanes_ = lacks; }
+
   /// Unless `clock_runs`, the agent can't tell afterwards that it was paused.
   void pause(bool clock_runs);
   /// From now until it wakes, a paused agent's datagrams are dropped.
@@ -183,6 +186,7 @@ class Agent final : core::Host, Station {
   core::Carried carried_in_stream(wire::MachineId machine) override;
   std::uint64_t received_on_lanes(wire::MachineId machine) override;
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override;
+  bool lacks_lanes(wire::MachineId machine) override;
   void open_lanes(wire::MachineId machine) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
@@ -238,6 +242,7 @@ class Agent final : core::Host, Station {
   std::map<wire::SliceId, std::uint64_t> stored_bytes_;  ///< Of guarded slices.
   std::uint64_t slices_asked_for_ = 0;
   std::uint64_t writes_ = 0;
+  bool lacks_lanes_ = false;
 };
 
 }  // namespace orrery::sim

@@ -230,6 +230,10 @@ void Agent::add_lane(wire::MachineId machine) {
   adopt(lane->socket, machine).lane = lane;
 }
 
+bool Agent::lacks_lanes(wire::MachineId machine) {
+  return lacks_lanes_ && machine != engine().directory().self().id;
+}
+
 void Agent::open_lanes(wire::MachineId machine) {
   while (wires_[machine].sending.size() < lanes_per_machine) add_lane(machine);
 }
