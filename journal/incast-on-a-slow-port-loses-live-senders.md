@@ -19,8 +19,18 @@ All drops are those of the port's full queue.
 
 A like program that slowed every port failed once with 47 senders at 30 Mbit/s, once with 47 at 100 Mbit/s, and once with 3 at 1 Mbit/s.
 
-**Cause.** Read from the code and the times, not traced. `Links::watch_progress` judges each connection alone. One whose dial or segments lose out at the full port is replaced after 1 s,
-and the new one must get its handshake through the same queue. The stall limit of 4.4 s, or the `BlackHoleWatch`, then gives the machine up. Neither time is that of a lease.
-9697db0 mends one pair of machines, and held for all the pairs that were tried. Whether this is a regression was not checked.
-
 **Found by.** A tester of the core.
+
+**Cause.** Traces showed three.
+
+1. With a round trip of 200 ms, each end replaced the connection at its own 1, 2 and 4 s, often one that the other end had just brought up. Each new one took three round trips, and added its first flight to the queue.
+   **This is fixed:** a dial or a connection gets ten round trips, up to 2 s, unless a machine has been silent. The round trip is that of the last echo, since the estimate lags behind a queue that fills.
+2. Bytes that had arrived did not count as progress: a new connection's first full segment, and all that came while a few bytes of the receiver's own were on their way. **This is fixed.**
+3. A queue that is full by bytes has room for small packets, and seldom for large ones. TCP backs off, so a sender gets only a few tries in 4.4 s, and all may be dropped.
+
+**Why it is open.** To both ends, the third looks just like [a path that drops large packets](a-path-that-drops-large-packets.md), which must give its error within 5 s. So more time is no fix. More tries would be, on several connections at once, and that was not built.
+With the first two fixes, the case failed in 3 runs of 19, and with WARM=1 in 1 of 13, where 3 of 3 failed without them. With a queue of 20 ms, which drops about 30%, they were not seen to help.
+
+**Cost.** Where an echo takes over 100 ms, a connection that is really dead is replaced after up to 2 s instead of 1. The time until an error is as before.
+
+**Test.** The case, which is expected to fail now and then, and `ConnectionProgress.AConnectionGetsTenRoundTripsToMendALoss`.

@@ -4,7 +4,7 @@
 # Promise: docs/contract.md 5: "Between live, connected peers, a posted transfer finishes within twice its wire time plus 50 ms". (B13)
 # Cause: A pull has no way but a lane, and an agent frees descriptors only at its ticks, by breaking the connections of a machine whose lanes have been
 #   idle for 0.5 s (Network::free_descriptors).
-# Control: LIMIT=1024 passes. LIMIT=40 gives errors.
+# Control: LIMIT=1024 passes. LIMIT=40 gave errors.
 . "$(dirname "$0")/../lib.sh"
 native case.cpp
 export ORRERY_SECRET=$(head -c 16 /dev/urandom | base64)

@@ -3,8 +3,8 @@
 #   tenth of the packets. After 4.5 s some sends fail with `peer_unreachable`. With a short queue they fail sooner, and the error blames the path's MTU.
 # Promise: docs/contract.md 5: "Between live, connected peers, a posted transfer finishes". (B13, A38) docs/limits.md excuses only links of under 64 kbit/s,
 #   queues of 2 s and 20% loss.
-# Cause: Links::watch_progress judges each connection alone. One that loses out at the full port is replaced after 1 s, and given up at the stall limit or
-#   by the BlackHoleWatch, though echoes come. A first contact is the likeliest to. With CONTROL=1 one machine sends all the bytes.
+# Cause: A sender whose large packets all lose out at the full port is given up at the stall limit or by the BlackHoleWatch, though echoes come.
+#   That was the rule while connections were replaced after 1 s, whatever the round trip, and is now rare. With CONTROL=1 one machine sends all the bytes.
 . "$(dirname "$0")/../lib.sh"
 native gather.cpp
 machines=${MACHINES:-24} kbit=${KBIT:-4000}

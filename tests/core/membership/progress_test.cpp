@@ -77,6 +77,35 @@ TEST(ConnectionProgress, ACutOfTcpAloneFailsABlockInTime) {
   }
 }
 
+TEST(ConnectionProgress, AReceiveFailsOnceItsSendMeetsACutOfTcpAlone) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Path world(seed);
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 1s));
+    world.run_for(1s);
+    world.network.drops = [](const Socket&, const Segment&) { return true; };
+    const Operation& receive = world.rank(1).receive(world.rank(0).id(), {});
+    world.run_for(2s + seed * 70ms);
+    world.rank(0).send(world.rank(1).id(), {});
+    ASSERT_TRUE(world.ends_within(receive, 5s)) << seed;
+    EXPECT_EQ(receive.report->cause, Cause::peer_unreachable);
+  }
+}
+
+TEST(ConnectionProgress, AConnectionGetsTenRoundTripsToMendALoss) {
+  Path world(1, {.latency = 100ms});
+  const auto dials = [&] {
+    return world.network.traffic(0).dials + world.network.traffic(1).dials;
+  };
+  ASSERT_TRUE(world.ends_within(world.transfer(8), 3s));
+  world.run_for(1s);
+  const std::uint64_t dials_at_first = dials();
+  world.network.drops = [](const Socket&, const Segment&) { return true; };
+  const Operation& send = world.transfer(8);
+  world.run_for(1700ms);
+  EXPECT_EQ(dials(), dials_at_first);
+  EXPECT_TRUE(world.ends_within(send, 3300ms) && !send.succeeded());
+}
+
 TEST(ConnectionProgress, AFirstMessageFindsTheLullsBetweenCuts) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     for (const Duration length : {100ms, 400ms}) {
@@ -126,7 +155,10 @@ TEST(ConnectionProgress, BlocksComeInTheStreamIfEitherEndLacksLanes) {
           &near.access(far.id(), region, {.mode = wire::AccessMode::write, .length = length})};
       world.run_for(lead);
       world.agent(site).do_without_lanes(true);
-      world.network.drops = [](const Socket&, const Segment& segment) { return is_piece(segment); };
+      // Slices that were asked for earlier still come on their lanes.
+      world.network.drops = [&](const Socket&, const Segment& segment) {
+        return lead == 0ms && is_piece(segment);
+      };
       for (const Operation* operation : operations)
         EXPECT_EQ(world.outcome(*operation), Cause::none) << site << " " << lead / 1ms;
     }
