@@ -26,4 +26,8 @@ Each receive that waits is noted in a list, at the cap or not, which takes 16 B 
 **What remains.** The first searches with a new mask each walk the line, as they do in a deep queue below the cap. A search that comes while envelopes are on their way waits a round trip for them,
 and a wildcard's payload is fetched after the match. So on a link of 100 ms, a match past the cap can still pass the bound. That is read from the code, as the simulation's links have 20 ms at most.
 
+The plan `piles` still has late transfers on four cores that other work shares. Three runs of `piles-at-6000` had 134 to 578, at up to 2.1 times the bound, and one run before the fix had 2,268, at up to 3.7.
+In one of the three, and in one of `piles-with-long-lines`, the scheduler's counters were read every 20 ms. Around each late transfer, an agent had waited for a core for longer than the transfer was over its bound.
+A ninth of the agents' samples in the latter were in the searches. Neither job has been run on idle cores.
+
 **Test.** `tests/cases/receive-past-the-envelope-cap-is-late`, `Searching.*`, `SearchingAndRecalling.*` and `Backlog.*` in `tests/core`, and `simulate --piles`.
