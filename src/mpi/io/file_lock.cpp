@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "mpi/io/open_file_locks.hpp"
 #include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::io {
@@ -86,36 +87,67 @@ bool is_mark_refused(const FileLock& lock) {
   return !found || !is_a_programs(*found);
 }
 
+int command_for(const FileLock& lock) {
+  return lock.belongs_to_handle ? F_OFD_SETLK : F_SETLK;
+}
+
 /// The part of the lock that one of this process's own locks is in the way of.
-std::optional<FileLock> find_own_obstacle(const FileLock& lock) {
+std::optional<FileLock> find_own_obstacle(const FileLock& lock, OpenFileLocks& open_file_locks) {
   const auto found = find_obstacle(lock, F_OFD_GETLK, lock.type);
-  if (!found || found->l_pid != ::getpid()) return {};
+  if (!found) return {};
+  if (found->l_pid != ::getpid()) {
+    const std::vector<FileLock> parts = open_file_locks.in_the_way_of(lock);
+    return parts.empty() ? std::nullopt : std::optional{parts.front()};
+  }
   const off_t end = found->l_len == 0 ? lock.end : found->l_start + found->l_len;
   return FileLock{lock.descriptor, found->l_type, std::max(lock.start, found->l_start),
                   std::min(lock.end, end)};
 }
 
+/// It fails if the program has two locks for reading there, as each keeps the other from rising.
+int raise(const FileLock& own, const FileLock& lock, OpenFileLocks& open_file_locks) {
+  const int outcome = set(own, command_for(own), F_WRLCK);
+  if (outcome != busy) return outcome;
+  const auto found = find_obstacle(own, own.belongs_to_handle ? F_OFD_GETLK : F_GETLK, F_WRLCK);
+  if (!found) return busy;
+  const auto parts = open_file_locks.in_the_way_of({lock.descriptor, F_WRLCK, own.start, own.end});
+  const bool has_second = std::ranges::any_of(
+      parts, [&](const FileLock& part) { return part.descriptor != own.descriptor; });
+  return has_second || found->l_pid == ::getpid() ? MPI_ERR_IO : busy;
+}
+
 /// The system would refuse the bytes that the program has locked itself. There the program's lock
 /// keeps the others out instead.
-int set_around_own_locks(const FileLock& lock, RaisedLocks& raised) {
+int set_around_own_locks(const FileLock& lock, OpenFileLocks& open_file_locks,
+                         RaisedLocks& raised) {
   if (lock.start == lock.end) return MPI_SUCCESS;
   if (const int outcome = set(lock, F_OFD_SETLK, lock.type); outcome != busy) return outcome;
-  const auto own = find_own_obstacle(lock);
+  const auto own = find_own_obstacle(lock, open_file_locks);
   if (!own) return busy;
   if (own->type == F_RDLCK) {
-    if (const int outcome = set(*own, F_SETLK, F_WRLCK)) return outcome;
+    if (const int outcome = raise(*own, lock, open_file_locks)) return outcome;
     raised.push_back(*own);
   }
-  const int outcome =
-      set_around_own_locks({lock.descriptor, lock.type, lock.start, own->start}, raised);
+  const int outcome = set_around_own_locks({lock.descriptor, lock.type, lock.start, own->start},
+                                           open_file_locks, raised);
   if (outcome != MPI_SUCCESS) return outcome;
-  return set_around_own_locks({lock.descriptor, lock.type, own->end, lock.end}, raised);
+  return set_around_own_locks({lock.descriptor, lock.type, own->end, lock.end}, open_file_locks,
+                              raised);
 }
 
 /// Another thread may have given it up meanwhile.
-bool lower(const FileLock& raised) {
-  const auto left = find_own_obstacle(raised);
-  return !left || set(*left, F_SETLK, F_RDLCK) == MPI_SUCCESS;
+bool lower(const FileLock& raised, const FileLock& lock) {
+  OpenFileLocks open_file_locks;
+  const auto left =
+      find_own_obstacle({lock.descriptor, F_RDLCK, raised.start, raised.end}, open_file_locks);
+  return !left || set(*left, command_for(*left), F_RDLCK) == MPI_SUCCESS;
+}
+
+bool unlock(const FileLock& lock, const RaisedLocks& raised) {
+  bool released = set(lock, command_for(lock), F_UNLCK) == MPI_SUCCESS;
+  for (const FileLock& own : raised) released &= lower(own, lock);
+  set(own_mark(lock), F_OFD_SETLK, F_UNLCK);
+  return released;
 }
 
 /// The default path sees no losses, so it waits as Open MPI would.
@@ -144,13 +176,13 @@ void give_way(const FileLock& lock, Clock::time_point doubtful_from) {
   }
 }
 
-Taken try_lock(const FileLock& lock) {
+Taken try_lock(const FileLock& lock, OpenFileLocks& open_file_locks) {
   if (is_mark_refused(lock)) return tl::unexpected(busy);
   RaisedLocks raised;
-  const int outcome =
-      lock.belongs_to_handle ? set_around_own_locks(lock, raised) : set(lock, F_SETLK, lock.type);
+  const int outcome = lock.belongs_to_handle ? set_around_own_locks(lock, open_file_locks, raised)
+                                             : set(lock, F_SETLK, lock.type);
   if (outcome == MPI_SUCCESS) return raised;
-  if (lock.belongs_to_handle) release_lock(lock, raised);
+  if (lock.belongs_to_handle) unlock(lock, raised);
   set(own_mark(lock), F_OFD_SETLK, F_UNLCK);
   return tl::unexpected(outcome);
 }
@@ -159,11 +191,12 @@ bool is_busy(const Taken& taken) {
   return !taken && taken.error() == busy;
 }
 
-Taken await_lock(const FileLock& lock, MPI_Comm comm, Clock::time_point doubtful_from) {
+Taken await_lock(const FileLock& lock, OpenFileLocks& open_file_locks, MPI_Comm comm,
+                 Clock::time_point doubtful_from) {
   for (;;) {
     set(sign_of_waiters(lock), F_OFD_SETLK, F_RDLCK);
     pause();
-    if (Taken taken = try_lock(lock); !is_busy(taken)) return taken;
+    if (Taken taken = try_lock(lock, open_file_locks); !is_busy(taken)) return taken;
     if (Clock::now() >= doubtful_from && is_a_lost_ranks(lock)) {
       pml::Messenger::instance->note_report(comm, MPI_PROC_NULL, pml::some_collective_tag);
       return tl::unexpected(pml::error_of_loss);
@@ -171,22 +204,28 @@ Taken await_lock(const FileLock& lock, MPI_Comm comm, Clock::time_point doubtful
   }
 }
 
-}  // namespace
-
-Taken take_lock(const FileLock& lock, MPI_Comm comm) {
+Taken lock_in_turn(const FileLock& lock, MPI_Comm comm) {
   const auto doubtful_from = Clock::now() + patience;
+  OpenFileLocks open_file_locks;
   give_way(lock, doubtful_from);
-  if (Taken taken = try_lock(lock); !is_busy(taken)) return taken;
-  Taken taken = await_lock(lock, comm, doubtful_from);
+  if (Taken taken = try_lock(lock, open_file_locks); !is_busy(taken)) return taken;
+  Taken taken = await_lock(lock, open_file_locks, comm, doubtful_from);
   set(sign_of_waiters(lock), F_OFD_SETLK, F_UNLCK);
   return taken;
 }
 
+}  // namespace
+
+Taken take_lock(const FileLock& lock, MPI_Comm comm) {
+  begin_use_of(lock.descriptor);
+  Taken taken = lock_in_turn(lock, comm);
+  if (!taken) end_use_of(lock.descriptor);
+  return taken;
+}
+
 bool release_lock(const FileLock& lock, const RaisedLocks& raised) {
-  const int command = lock.belongs_to_handle ? F_OFD_SETLK : F_SETLK;
-  bool released = set(lock, command, F_UNLCK) == MPI_SUCCESS;
-  for (const FileLock& own : raised) released &= lower(own);
-  set(own_mark(lock), F_OFD_SETLK, F_UNLCK);
+  const bool released = unlock(lock, raised);
+  end_use_of(lock.descriptor);
   return released;
 }
 
