@@ -49,6 +49,8 @@ ssize_t Endpoint::track(const Transfer& transfer, Request request, std::unique_p
   request.announce(index);
   pending_[index] = {std::move(copy), std::move(request), transfer.context, transfer.flags,
                      transfer.buffer};
+  if ((transfer.flags & (FI_RECV | FI_CLAIM | wildcard)) == FI_RECV)
+    pending_[index].source = peers_->rank_of(transfer.peer);
   if (keeps_notes() && (transfer.flags & FI_RECV) != 0 && transfer.context != nullptr) {
     note_in(transfer.context) = reinterpret_cast<void*>(std::uintptr_t{index});
   }
@@ -96,6 +98,7 @@ void Endpoint::deliver_injections() {
 
 bool Endpoint::collect_finished() {
   if (peers_) peers_->take_events();
+  if (peers_ && peers_->take_answers()) end_hopeless_receives();
   std::array<std::uint64_t, batch_length> cookies;
   const std::size_t count = native_->take_finished(cookies);
   if (count > 1) prefetch_pending(std::span{cookies}.first(count));
@@ -107,6 +110,12 @@ bool Endpoint::collect_finished() {
     }
   }
   return count == batch_length;
+}
+
+void Endpoint::end_hopeless_receives() {
+  for (Pending& pending : pending_) {
+    if (pending.request.valid() && peers_->is_lost_to(pending.source)) pending.request.cancel();
+  }
 }
 
 /// Operations that have waited long are out of the cache, and so are the caller's records of them,
@@ -122,7 +131,9 @@ void Endpoint::prefetch_pending(std::span<const std::uint64_t> cookies) const {
 
 void Endpoint::finish(PoolIndex index) {
   Pending& pending = pending_[index];
-  const Result<Completion> result = pending.request.wait();
+  Result<Completion> result = pending.request.wait();
+  if (!result && result.error().cause == Cause::cancelled && peers_->is_lost_to(pending.source))
+    result.error() = refusal_by(pending.source);
   if (result && (pending.flags & FI_ATOMIC) != 0 && !pending.buffer.empty()) {
     std::memcpy(pending.buffer.data(), &result->immediate, pending.buffer.size());
   }

@@ -86,7 +86,8 @@ class Endpoint : public Object<fid_ep> {
     Request request;
     void* context = nullptr;
     std::uint64_t flags = 0;
-    Bytes buffer;  ///< For an atomic: where its result goes.
+    Bytes buffer;           ///< For an atomic: where its result goes.
+    Rank source = no_rank;  ///< For a receive that names one.
   };
 
   // endpoint.cpp
@@ -109,6 +110,7 @@ class Endpoint : public Object<fid_ep> {
   void note_failure(const Transfer& transfer, const Error& error);
   ssize_t refuse(const Transfer& transfer, const Error& error);
   void prefetch_pending(std::span<const std::uint64_t> cookies) const;
+  void end_hopeless_receives();
   void finish(PoolIndex index);
   void report(const Transfer& transfer, const Result<Completion>& result);
   bool wants_success(std::uint64_t flags);
@@ -124,7 +126,7 @@ class Endpoint : public Object<fid_ep> {
   // messages.cpp
   ssize_t inject(const Group& group, Rank to, Tag tag, ConstBytes data, SendOptions options);
   ssize_t peek(const Transfer& transfer, Rank from, TagFilter filter, Domain::Lock& held);
-  ssize_t tell_of_loss(const Transfer& transfer);
+  ssize_t tell_of_loss(const Transfer& transfer, Error loss);
   ssize_t receive_claimed(const Transfer& transfer);
 
   // one_sided.cpp

@@ -47,15 +47,18 @@ ssize_t Endpoint::receive(Transfer transfer, TagFilter filter) {
     peers_->take_events();
   }
   if (from == any_source && peers_->untold_loss() != nullptr) [[unlikely]] {
-    return tell_of_loss(transfer);
+    return tell_of_loss(transfer, *peers_->untold_loss());
   }
+  if (peers_->is_lost_to(from)) [[unlikely]] {
+    return tell_of_loss(transfer, refusal_by(from));
+  }
+  if (from != any_source) peers_->ask(from);
   if ((transfer.flags & FI_PEEK) != 0) return peek(transfer, from, filter, held);
   return track(transfer, group_of(transfer).receive(from, filter, transfer.buffer));
 }
 
-/// Fails a wildcard as the agent would have, had the loss not been acknowledged already.
-ssize_t Endpoint::tell_of_loss(const Transfer& transfer) {
-  const Error loss = *peers_->untold_loss();
+/// Fails a receive as the agent would have, had the loss not been acknowledged already.
+ssize_t Endpoint::tell_of_loss(const Transfer& transfer, Error loss) {
   if ((transfer.flags & FI_PEEK) != 0) return refuse(transfer, loss);
   report(transfer, tl::unexpected(loss));
   return 0;

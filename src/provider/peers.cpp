@@ -41,6 +41,50 @@ bool Peers::try_to_meet(std::span<const Address> strangers) {
   }
   members_.resize(group_.size());
   std::erase_if(lost_strangers_, [&](const PeerEvent& loss) { return mark_lost(loss); });
+  ask_resumed_members();
+  return true;
+}
+
+/// It waits for the answers, so that even the first injection is refused.
+void Peers::ask_resumed_members() {
+  const std::size_t earlier = questions_.size();
+  std::erase_if(resumed_strangers_, [&](const PeerEvent& event) {
+    const Rank rank = group_.rank_of(event);
+    if (rank != no_rank) ask(rank);
+    return rank != no_rank;
+  });
+  for (; questions_.size() > earlier; questions_.pop_back()) take_answer(questions_.back());
+}
+
+/// An agent answers an access without a key with `bad_key`, unless its endpoint keeps this one
+/// lost.
+void Peers::ask(Rank rank) {
+  Member& member = members_[rank.value];
+  if (member.asked) return;
+  Request request = group_.load({rank, Key{}, 0}, Width::bits64);
+  member.asked = !request.refused();
+  if (member.asked) questions_.push_back({rank, std::move(request)});
+}
+
+bool Peers::take_answers() {
+  bool brings_loss = false;
+  std::erase_if(questions_, [&](Question& question) {
+    if (!question.request.test()) return false;
+    brings_loss |= take_answer(question);
+    return true;
+  });
+  return brings_loss;
+}
+
+bool Peers::take_answer(Question& question) {
+  const Rank rank = question.rank;
+  const auto answer = question.request.wait();
+  if (answer || answer.error().cause != Cause::peer_unreachable) return false;
+  // A loss that the agent here has seen is told in the usual way.
+  if (loss_of(rank) != Cause::none) return false;
+  members_[rank.value].loss = Cause::peer_unreachable;
+  members_[rank.value].keeps_us_lost = true;
+  untold_.push_back(refusal_by(rank));
   return true;
 }
 
@@ -96,9 +140,11 @@ void Peers::take_return(const PeerEvent& event) {
   const bool is_stranger = event.never_heard && group_.rank_of(event) == no_rank;
   if (event.change != PeerChange::resumed || !is_stranger) return;
   endpoint_.acknowledge(event);
-  const auto is_its_loss = [&](const PeerEvent& loss) { return loss.peer == event.peer; };
-  std::erase_if(lost_strangers_, is_its_loss);
-  std::erase_if(unacknowledged_, is_its_loss);
+  const auto is_of_it = [&](const PeerEvent& earlier) { return earlier.peer == event.peer; };
+  std::erase_if(lost_strangers_, is_of_it);
+  std::erase_if(unacknowledged_, is_of_it);
+  std::erase_if(resumed_strangers_, is_of_it);
+  resumed_strangers_.push_back(event);
 }
 
 bool Peers::mark_lost(const PeerEvent& loss) {

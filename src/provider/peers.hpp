@@ -6,7 +6,9 @@
 // Whatever names a member that was lost keeps failing, as messages may have been lost with it. Only
 // the return of a stranger is acknowledged, which has neither been inserted nor been heard from.
 // That leaves no hole: if it has sent something that never arrived, it has this endpoint as a lost
-// member, and sends nothing more.
+// member, and sends nothing more. Its agent then refuses this endpoint's messages. A receive would
+// hear nothing of that, so the agent is asked: when such a peer is inserted, and when a receive
+// first names any other, which may have lost this endpoint before the agent here knew of it.
 #pragma once
 
 #include <rdma/fabric.h>
@@ -17,6 +19,11 @@
 #include "orrery/orrery.hpp"
 
 namespace orrery::provider {
+
+/// The end of a receive that names a member which keeps this endpoint lost.
+inline Error refusal_by(Rank rank) {
+  return {.operation = Operation::receive, .cause = Cause::peer_unreachable, .peer = rank};
+}
 
 class Peers {
  public:
@@ -49,6 +56,14 @@ class Peers {
     take_events();
     return members_[rank.value].loss;
   }
+  /// Whether it is the member that keeps this endpoint lost, so that the agent here sees no loss.
+  [[nodiscard]] bool is_lost_to(Rank rank) const {
+    return rank.value >= 0 && members_[rank.value].keeps_us_lost;
+  }
+  /// Sets out to learn that, once for each member.
+  void ask(Rank rank);
+  /// True if `is_lost_to` has come to hold for another member.
+  bool take_answers();
   /// For a failure that the application is told of. A wildcard's stands for all losses so far, and
   /// any other only for that of the peer which it names.
   void acknowledge(const Error& failure, bool wildcard);
@@ -66,9 +81,18 @@ class Peers {
     fi_addr_t position = FI_ADDR_NOTAVAIL;  ///< The first, if it has several.
     int insertions = 0;                     ///< Those that have not been removed.
     Cause loss = Cause::none;
+    bool asked = false;
+    bool keeps_us_lost = false;
+  };
+
+  struct Question {
+    Rank rank;
+    Request request;
   };
 
   bool try_to_meet(std::span<const Address> strangers);
+  void ask_resumed_members();
+  bool take_answer(Question& question);
   void take(const PeerEvent& event);
   void take_return(const PeerEvent& event);
   /// False if the loss is not of a member.
@@ -82,6 +106,8 @@ class Peers {
   std::vector<PeerEvent> unacknowledged_;
   std::vector<Error> untold_;
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.
+  std::vector<PeerEvent> resumed_strangers_;
+  std::vector<Question> questions_;
 };
 
 }  // namespace orrery::provider

@@ -1,5 +1,6 @@
 #include "core/protocol/inbox.hpp"
 
+#include "core/protocol/lasting_loss.hpp"
 #include "core/protocol/selector.hpp"
 #include "wire/blame.hpp"
 #include "wire/contexts.hpp"
@@ -44,10 +45,13 @@ bool needs_copy(const Envelope& envelope, wire::Extent buffer) {
 /// The end of a send that no receive may get, if this is one.
 std::optional<wire::FinishFrame> refusal_of(const tl::expected<Endpoint*, Cause>& target,
                                             const Member& source, const wire::EnvelopeFrame& frame,
-                                            wire::Ticket ticket) {
+                                            const Envelope& envelope) {
+  const wire::Ticket ticket = envelope.ticket;
   if (source.stream_is_behind) return {{.cause = Cause::peer_died, .ticket = ticket}};
   if (!target) return {{.cause = target.error(), .ticket = ticket}};
   if (!(*target)->receiving) return {{.cause = Cause::peer_left, .ticket = ticket}};
+  if (keeps_lost(**target, envelope.source))
+    return {{.cause = Cause::peer_unreachable, .ticket = ticket}};
   const auto closed = (*target)->breakage(frame.context, {frame.tag.value >> wire::round_bits});
   if (!closed) return std::nullopt;
   return {{.cause = Cause::group_broken, .ticket = ticket, .value = *closed}};
@@ -300,7 +304,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   const Member* source = directory_.find(envelope.source);
   if (source == nullptr) return false;
   const auto target = endpoints_.addressed(frame.target, frame.life);
-  if (const auto refusal = refusal_of(target, *source, frame, envelope.ticket)) {
+  if (const auto refusal = refusal_of(target, *source, frame, envelope)) {
     links_.reply(machine, *refusal);
     if (refusal->cause == Cause::group_broken) note_sender(**target, envelope.source);
     if (target) searcher_.note_bypass(**target, frame.context, envelope);

@@ -1,5 +1,6 @@
 #include "core/protocol/server.hpp"
 
+#include "core/protocol/lasting_loss.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
@@ -248,6 +249,9 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
   const auto owner = endpoints_.addressed(frame.target, frame.life);
   if (!owner) return owner.error();
   if (frame.mode >= wire::AccessMode::close_context) return touch_context(machine, **owner, frame);
+  // No region has that key. The provider asks with it whether it is kept lost.
+  if (frame.key.value == 0 && keeps_lost(**owner, {machine.id, frame.source}))
+    return Cause::peer_unreachable;
   const auto memory =
       regions_.locate(**owner, frame.key, frame.offset, frame.length, needed_for(frame.mode));
   if (!memory) return memory.error();
