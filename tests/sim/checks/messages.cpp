@@ -20,6 +20,15 @@ bool was_taken_back(const Operation& send) {
   return send.recalled && !send.abandoned && send.ended_with(Cause::cancelled);
 }
 
+/// Its sender has gone, was cut off or dropped the request, before it heard how the recall ended.
+bool may_have_been_taken_back(const Operation& send) {
+  if (!send.recalled) return false;
+  if (!send.done()) return !send.owner->present();
+  const Cause cause = send.report->cause;
+  if (cause == Cause::cancelled) return send.abandoned;
+  return cause == Cause::closed || (cause >= Cause::peer_left && cause <= Cause::agent_lost);
+}
+
 }  // namespace
 
 void MessageCheck::posted(Operation& operation) {
@@ -193,8 +202,9 @@ void MessageCheck::conclude(bool drained) {
     if (operation.kind == Kind::receive && operation.report->matched != 0) check_order(operation);
     if (operation.kind == Kind::send && operation.succeeded()) check_kept(operation, drained);
     if (operation.kind == Kind::send && was_taken_back(operation)) {
+      const Operation* taker = fates_[operation.number].taker;
       const Operation* consumer = fates_[operation.number].consumer;
-      world_.timeline.require(consumer == nullptr || consumer->unmapped,
+      world_.timeline.require(taker == nullptr || (consumer != nullptr && consumer->unmapped),
                               "promise 1: {} was taken back, and matched a receive", operation);
     }
   }
@@ -222,8 +232,7 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
                                   const Operation& receive) {
   const Standing& at_receiver = receive.owner->standings[receive.report->peer];
   if (may_have_matched(lost, *receive.owner, receive.posted.step)) return true;
-  // Its sender may have gone before it could be told that the recall had succeeded.
-  if (lost.recalled && !lost.succeeded()) return true;
+  if (was_taken_back(lost) || may_have_been_taken_back(lost)) return true;
   if (lost.succeeded()) {
     return lost.report->incarnation != receive.owner->incarnation() ||
            at_receiver.gave_up > lost.posted.step;

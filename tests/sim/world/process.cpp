@@ -115,7 +115,7 @@ void Process::cancel(Operation& operation, bool abandon) {
   agent_.take_command(*this, bytes_of(command), [this, &operation, abandon, command] {
     operation.cancelled = true;
     operation.abandoned |= abandon;
-    operation.recalled |= !abandon && wire::is_of_mpi(operation.context);
+    operation.recalled |= !operation.abandoned && wire::is_of_mpi(operation.context);
     world_.timeline.trace("{} {}", operation, abandon ? "abandoned" : "cancelled");
     agent_.execute(*this, bytes_of(command));
   });
