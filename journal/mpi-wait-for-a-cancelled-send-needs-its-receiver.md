@@ -16,7 +16,7 @@ A thread in each rank that answers would have to claim all earlier messages of t
 
 **What remains.** A synchronous or large send whose message a matched probe has taken is past cancelling, and ends with `MPI_Mrecv`. MPI says so of the synchronous one.
 
-**Cost.** The control stream has a new frame, within wire version 7. Recalling any but the first in line walks that sender's unexpected messages in that context, so cancelling very many from the last to the first takes quadratic time.
+**Cost.** The control stream has a new frame, within wire version 7. The receiver [keeps an index by ticket](mpi-cancels-behind-a-kept-send-stall-other-ranks.md) once it has had a recall.
 A standard send whose bytes have already left is no longer cancelled, even if the rank has yet to see that it has finished.
 
 **Test.** The case of the same name, and `Recalling.*`. The simulation's checks require that no receive gets a message that was taken back.

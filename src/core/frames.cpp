@@ -46,8 +46,8 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   return offered - bytes.size();
 }
 
-/// News of a member has every endpoint and operation here looked at, and a recall may have every
-/// message of its sender.
+/// News of a member has every endpoint and operation here looked at, and a recall may have many
+/// messages indexed.
 bool Engine::admits_frame(Stint& stint, ByteView bytes) {
   const auto kind = static_cast<wire::FrameKind>(bytes.front());
   const bool is_long = kind == wire::FrameKind::member || kind == wire::FrameKind::recall;
@@ -110,7 +110,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     case FrameKind::envelope:
       return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(inbox_));
     case FrameKind::verdict: return read<VerdictFrame>(machine, bytes, Urgency::idle, to(outbox_));
-    case FrameKind::recall: return read<RecallFrame>(machine, bytes, Urgency::idle, to(inbox_));
+    case FrameKind::recall: return read<RecallFrame>(machine, bytes, Urgency::awaited, to(inbox_));
     case FrameKind::invitation:
       return read<InvitationFrame>(machine, bytes, Urgency::idle,
                                    [&](const InvitationFrame& frame, ByteView) {

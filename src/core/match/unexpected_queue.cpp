@@ -18,6 +18,7 @@ PoolIndex UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   arrivals_.append(index);
   stamps_[index] = arrived;
   for (View& view : views()) index_in(view, index);
+  if (tickets_) tickets_->add(envelopes_, index);
   if (walk_ && walk_->next == no_index) walk_->next = index;
   if (size_ == deep && views_used_ == 0 && !is_drafting()) start_draft(last_shape_);
   // More than one, so that a flood can't outrun the draft.
@@ -29,6 +30,12 @@ PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
   while (true) {
     if (const auto found = step_towards(pattern)) return *found;
   }
+}
+
+PoolIndex UnexpectedQueue::find_recalled(wire::PeerId source, wire::Ticket ticket) {
+  if (empty()) return no_index;
+  if (!tickets_) tickets_ = std::make_unique<TicketIndex>(envelopes_);
+  return tickets_->find(envelopes_, source, ticket);
 }
 
 bool UnexpectedQueue::prepare_for(const Pattern& pattern) {
@@ -88,6 +95,7 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
   for (View& view : views())
     view.lists.remove(index, view.shape.hash(envelope.source, envelope.tag));
   if (is_drafting()) remove_from_draft(index);
+  if (tickets_) tickets_->remove(envelopes_, index);
   arrivals_.remove(index);
   envelopes_[index].at_sender = false;
   envelopes_[index].payload = std::exchange(vacant_, index);
@@ -139,6 +147,7 @@ PoolIndex UnexpectedQueue::allocate() {
 void UnexpectedQueue::start_over() {
   vacant_ = no_index;
   views_used_ = 0;
+  tickets_.reset();
   walk_.reset();
   walked_ = 0;
   if (envelopes_.size() <= envelopes_kept) return;

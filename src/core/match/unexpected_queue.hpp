@@ -1,6 +1,7 @@
 // The messages of one context that no receive has matched yet.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
 #include "core/match/reach.hpp"
+#include "core/match/ticket_index.hpp"
 
 namespace orrery::core {
 
@@ -32,6 +34,8 @@ class UnexpectedQueue {
   PoolIndex push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
+  /// The envelope with that ticket if it lacks its payload, or else `no_index`.
+  PoolIndex find_recalled(wire::PeerId source, wire::Ticket ticket);
   Envelope take(PoolIndex index);
   /// Does a step of what `find` would have to do. True if no more are needed. Envelopes may come
   /// and go between the steps.
@@ -70,7 +74,11 @@ class UnexpectedQueue {
   /// At the same cost. The visitor may change anything but the source and the tag.
   template <typename Visit>
   void for_each_from(wire::PeerId source, Visit visit) {
-    for (const PoolIndex index : all_from(source)) visit(envelopes_[index]);
+    for (const PoolIndex index : all_from(source)) {
+      if (tickets_) tickets_->remove(envelopes_, index);
+      visit(envelopes_[index]);
+      if (tickets_) tickets_->add(envelopes_, index);
+    }
   }
 
   /// Visits envelopes with their stamps, oldest first, and no more than `most`, which is not 0.
@@ -133,7 +141,7 @@ class UnexpectedQueue {
 
   /// Not a `Pool`, whose list of vacancies would add 4 bytes to each. Here they are chained through
   /// `payload`, from `vacant_`.
-  ChunkedArray<Envelope, 64> envelopes_;
+  TicketIndex::Envelopes envelopes_;
   PoolIndex vacant_ = no_index;
   PoolIndex size_ = 0;
   IndexList arrivals_;
@@ -147,6 +155,7 @@ class UnexpectedQueue {
   std::size_t walked_ = 0;     ///< Envelopes, since a draft last began or ended.
   std::uint64_t searches_ = 0;
   Shape last_shape_;
+  std::unique_ptr<TicketIndex> tickets_;  ///< From the first recall until the queue is empty.
 };
 
 }  // namespace orrery::core

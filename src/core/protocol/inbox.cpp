@@ -341,16 +341,9 @@ bool Inbox::receive(Machine& machine, const wire::RecallFrame& frame) {
   const auto queues = endpoint.contexts.find(frame.context);
   if (queues == endpoint.contexts.end()) return true;
   UnexpectedQueue& unexpected = queues->second.unexpected;
-  const auto is_it = [&](const Envelope& envelope) {
-    return envelope.source == source && envelope.ticket == frame.ticket && envelope.at_sender &&
-           !envelope.orphaned;
-  };
-  const PoolIndex first = unexpected.find({source, frame.tag});
-  if (first == no_index) return true;
-  const std::vector<Envelope> taken = is_it(unexpected[first])
-                                          ? std::vector{unexpected.take(first)}
-                                          : unexpected.take_from({&source, 1}, is_it);
-  for (const Envelope& envelope : taken) admission_.drop(endpoint, envelope, Cause::cancelled);
+  const PoolIndex found = unexpected.find_recalled(source, frame.ticket);
+  if (found != no_index && unexpected[found].tag == frame.tag)
+    admission_.drop(endpoint, unexpected.take(found), Cause::cancelled);
   return true;
 }
 

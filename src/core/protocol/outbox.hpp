@@ -203,6 +203,9 @@ class Outbox {
     std::deque<Line*> turns;
     PoolQueue sent;
     absl::flat_hash_map<std::uint64_t, PoolIndex> parked;
+    std::deque<wire::Ticket> recalls;   ///< Those that wait for room in the stream.
+    std::size_t recalls_in_stream = 0;  ///< Since all were last acknowledged.
+    std::uint64_t recalls_end = 0;      ///< The stream's position after the last.
     /// Of unacknowledged requests and the replies that they ask for. Past it, operations wait in
     /// their lines, with the bytes still in the rank. It puts up with a longer queue than slices
     /// do, so that they are the ones to give way.
@@ -266,6 +269,7 @@ class Outbox {
   PoolIndex take_oldest_sent(Machine& machine, Route& route);
   void park(Route& route, PoolIndex index);
   void ask_to_drop(const Outgoing& operation);
+  void send_recalls(Machine& machine, Route& route);
   void end_request(Outgoing& operation, Cause cause);
   void set_abandoned(Outgoing& operation, bool abandoned);
   void abort_one(PoolIndex index, Cause cause);

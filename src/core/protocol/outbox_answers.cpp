@@ -3,6 +3,12 @@
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
+namespace {
+
+/// So many may be unacknowledged, since all that follows in the stream waits for them.
+constexpr std::size_t recall_window = 512;
+
+}  // namespace
 
 bool Outbox::receive(Machine& machine, const wire::AcknowledgementFrame& frame) {
   Route& route = route_to(machine.id);
@@ -243,6 +249,7 @@ bool Outbox::acknowledge(Machine& machine, Route& route, std::uint64_t position)
       park(route, index);
     }
   }
+  if (!route.recalls.empty()) send_recalls(machine, route);
   return true;
 }
 
@@ -299,13 +306,27 @@ void Outbox::park(Route& route, PoolIndex index) {
 }
 
 void Outbox::ask_to_drop(const Outgoing& operation) {
-  const auto& envelope = std::get<wire::EnvelopeFrame>(operation.frame);
-  links_.reply(directory_[operation.report.peer.machine],
-               wire::RecallFrame{.source = envelope.source,
-                                 .target = envelope.target,
-                                 .context = envelope.context,
-                                 .tag = envelope.tag,
-                                 .ticket = operation.ticket});
+  Machine& machine = directory_[operation.report.peer.machine];
+  Route& route = route_to(machine.id);
+  route.recalls.push_back(operation.ticket);
+  send_recalls(machine, route);
+}
+
+void Outbox::send_recalls(Machine& machine, Route& route) {
+  if (machine.link.stream.acknowledged() >= route.recalls_end) route.recalls_in_stream = 0;
+  for (; !route.recalls.empty() && route.recalls_in_stream < recall_window;
+       route.recalls.pop_front()) {
+    const auto parked = route.parked.find(route.recalls.front().value);
+    if (parked == route.parked.end()) continue;
+    const auto& envelope = std::get<wire::EnvelopeFrame>(operations_[parked->second].frame);
+    links_.reply(machine, wire::RecallFrame{.source = envelope.source,
+                                            .target = envelope.target,
+                                            .context = envelope.context,
+                                            .tag = envelope.tag,
+                                            .ticket = route.recalls.front()});
+    ++route.recalls_in_stream;
+    route.recalls_end = machine.link.stream.end();
+  }
 }
 
 /// Its buffer is not touched from here on.

@@ -56,6 +56,28 @@ TEST_P(Recalling, FromTheMiddleOfThoseThatWait) {
   expect_next(*sends[2]);
 }
 
+TEST(ManyRecalls, FewAreInTheStreamAtOnceAndEachTakesItsOwnMessage) {
+  constexpr std::size_t count = 6000;
+  Simulated world{{.machines = 2, .network = {.bytes_per_microsecond = 1}}};
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  std::vector<Operation*> sends;
+  for (std::size_t index = 0; index < count; ++index)
+    sends.push_back(&sender.send(receiver.id(), {.context = of_mpi, .synchronous = true}));
+  world.run_for(2s);
+  // That leaves the first, and takes the others in no order.
+  for (std::size_t index = 1; index < count; ++index) sender.cancel(*sends[index * 1237 % count]);
+  world.run_for(1ms);
+  receiver.receive(sender.id(), {});
+  const Operation& other = sender.send(receiver.id(), {});
+  ASSERT_EQ(world.outcome(other), Cause::none);
+  EXPECT_LT(other.took(), 50ms);
+  for (std::size_t index = 1; index < count; ++index)
+    ASSERT_EQ(world.outcome(*sends[index]), Cause::cancelled);
+  EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.context = of_mpi})), Cause::none);
+  EXPECT_EQ(world.outcome(*sends[0]), Cause::none);
+}
+
 TEST_P(Recalling, OnItsWayToAReceiverAtTheCap) {
   world.talk(sender, receiver);
   flood();

@@ -1,0 +1,50 @@
+#include "core/match/ticket_index.hpp"
+
+namespace orrery::core {
+namespace {
+
+std::uint32_t hash_of(wire::PeerId source, wire::Ticket ticket) {
+  return Shape{}.hash(source, Tag{ticket.value});
+}
+
+/// That is false of a vacant place too.
+bool may_be_recalled(const Envelope& envelope) {
+  return envelope.at_sender && !envelope.orphaned;
+}
+
+}  // namespace
+
+void TicketIndex::add(const Envelopes& envelopes, PoolIndex index) {
+  const Envelope& envelope = envelopes[index];
+  if (!may_be_recalled(envelope) || holds(index)) return;
+  if (index >= held_.size()) held_.resize(envelopes.size());
+  held_[index] = true;
+  lists_.append(index, hash_of(envelope.source, envelope.ticket), [&](PoolIndex other) {
+    return envelopes[other].source == envelope.source && envelopes[other].ticket == envelope.ticket;
+  });
+}
+
+void TicketIndex::remove(const Envelopes& envelopes, PoolIndex index) {
+  if (!holds(index)) return;
+  held_[index] = false;
+  lists_.remove(index, hash_of(envelopes[index].source, envelopes[index].ticket));
+}
+
+PoolIndex TicketIndex::find(const Envelopes& envelopes, wire::PeerId source, wire::Ticket ticket) {
+  const auto has_key = [&](PoolIndex index) {
+    return envelopes[index].source == source && envelopes[index].ticket == ticket;
+  };
+  const auto is_it = [&](PoolIndex index) {
+    return may_be_recalled(envelopes[index]) && has_key(index);
+  };
+  const PoolIndex head = lists_.find(hash_of(source, ticket), has_key);
+  if (head != no_index) return lists_.find_among(head, is_it);
+  for (bool from_front = true; unseen_begin_ < unseen_end_; from_front = !from_front) {
+    const PoolIndex index = from_front ? unseen_begin_++ : --unseen_end_;
+    add(envelopes, index);
+    if (is_it(index)) return index;
+  }
+  return no_index;
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,35 @@
+// Finds a waiting envelope by its sender and ticket, which is how a recall names it.
+#pragma once
+
+#include <vector>
+
+#include "core/match/keyed_lists.hpp"
+#include "core/match/pattern.hpp"
+
+namespace orrery::core {
+
+/// It holds only envelopes that lack their payloads, and takes in those that were there before it
+/// only as searches pass them. Those start at both ends, so recalls in either order stay short.
+class TicketIndex {
+ public:
+  using Envelopes = ChunkedArray<Envelope, 64>;
+
+  explicit TicketIndex(const Envelopes& envelopes)
+      : unseen_end_(static_cast<PoolIndex>(envelopes.size())) {}
+
+  void add(const Envelopes& envelopes, PoolIndex index);
+  /// Must come before the envelope is taken, or its ticket changes.
+  void remove(const Envelopes& envelopes, PoolIndex index);
+  /// `no_index` unless that envelope is there, and lacks its payload.
+  PoolIndex find(const Envelopes& envelopes, wire::PeerId source, wire::Ticket ticket);
+
+ private:
+  [[nodiscard]] bool holds(PoolIndex index) const { return index < held_.size() && held_[index]; }
+
+  KeyedLists lists_{66};
+  std::vector<bool> held_;
+  PoolIndex unseen_begin_ = 0;
+  PoolIndex unseen_end_;
+};
+
+}  // namespace orrery::core
