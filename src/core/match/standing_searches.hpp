@@ -4,42 +4,40 @@
 #include <absl/container/btree_map.h>
 
 #include "core/match/backlog.hpp"
+#include "core/match/posted_shapes.hpp"
 
 namespace orrery::core {
 
-/// A message costs three lookups for each mask that is in use in its context.
+/// As in a PostedQueue, a message costs at most one lookup for each shape that came into use in its
+/// context before its search did.
 class StandingSearches {
  public:
+  /// Searches come in the order of their serials.
   void add(const wire::SearchFrame& search) {
-    searches_.try_emplace({search.context, search.ignore, search.tag.value & ~search.ignore,
-                           search.source, search.serial},
-                          search.with_payload != 0);
+    const Key key{search.context, search.ignore, search.tag.value & ~search.ignore, search.source,
+                  search.serial};
+    if (searches_.try_emplace(key, search.with_payload != 0).second)
+      shapes_[key.context].add(key.pattern(), key.serial);
   }
 
   /// Ends the oldest search that accepts the message, if one does, and says whether it wants the
   /// payload.
   std::optional<bool> end_oldest_for(const HeldMessage& message, bool is_shunned, Effort& effort) {
-    auto oldest = searches_.end();
-    const auto look_for = [&](std::uint64_t ignore, wire::Slot source) {
-      const Key first{message.context, ignore, message.tag.value & ~ignore, source, 0};
-      const auto found = searches_.lower_bound(first);
-      if (found == searches_.end() || !found->first.is_alike(first)) return;
-      if (oldest == searches_.end() || found->first.serial < oldest->first.serial) oldest = found;
-    };
-    for (auto next = searches_.lower_bound({.context = message.context});
-         next != searches_.end() && next->first.context == message.context;
-         next = searches_.upper_bound(next->first.last_of_its_mask())) {
-      effort.spend(3);
-      look_for(next->first.ignore, message.source);
-      if (!is_shunned) look_for(next->first.ignore, wire::no_slot);
-    }
+    const auto shapes = shapes_.find(message.context);
+    if (shapes == shapes_.end()) return std::nullopt;
+    const auto oldest = oldest_for(message, is_shunned, shapes->second, effort);
     if (oldest == searches_.end()) return std::nullopt;
     const bool with_payload = oldest->second;
+    shapes->second.remove(oldest->first.pattern().shape());
+    if (shapes->second.in_order().empty()) shapes_.erase(shapes);
     searches_.erase(oldest);
     return with_payload;
   }
 
-  void clear() { searches_.clear(); }
+  void clear() {
+    searches_.clear();
+    shapes_.clear();
+  }
 
  private:
   struct Key {
@@ -52,13 +50,41 @@ class StandingSearches {
     [[nodiscard]] bool is_alike(const Key& other) const {
       return Key{context, ignore, tag, source, other.serial} == other;
     }
-    [[nodiscard]] Key last_of_its_mask() const {
-      return {context, ignore, UINT64_MAX, wire::no_slot, UINT64_MAX};
+    /// Of its source, this says only whether it is any.
+    [[nodiscard]] Pattern pattern() const {
+      return {source == wire::no_slot ? wire::any_peer : wire::PeerId{{}, source}, Tag{tag},
+              ignore};
     }
     friend auto operator<=>(const Key&, const Key&) = default;
   };
+  using Searches = absl::btree_map<Key, bool>;
 
-  absl::btree_map<Key, bool> searches_;
+  static constexpr std::size_t shapes_in_a_step = 64;
+
+  Searches::iterator oldest_for(const HeldMessage& message, bool is_shunned,
+                                const PostedShapes& shapes, Effort& effort) {
+    auto oldest = searches_.end();
+    std::uint64_t oldest_serial = UINT64_MAX;
+    std::size_t compared = 0;
+    for (const PostedShapes::Use& use : shapes.in_order()) {
+      if (use.first_order > oldest_serial) break;
+      ++compared;
+      if (!use.may_accept(message.tag) || (use.shape.any_source && is_shunned)) continue;
+      effort.spend();
+      const Key first{message.context, use.shape.ignore, message.tag.value & ~use.shape.ignore,
+                      use.shape.any_source ? wire::no_slot : message.source, 0};
+      const auto found = searches_.lower_bound(first);
+      if (found == searches_.end() || !found->first.is_alike(first)) continue;
+      if (found->first.serial >= oldest_serial) continue;
+      oldest = found;
+      oldest_serial = found->first.serial;
+    }
+    effort.spend(compared / shapes_in_a_step);
+    return oldest;
+  }
+
+  Searches searches_;
+  absl::btree_map<Context, PostedShapes> shapes_;
 };
 
 }  // namespace orrery::core
