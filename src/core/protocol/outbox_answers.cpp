@@ -167,7 +167,10 @@ void Outbox::abort(const Endpoint& endpoint, Cause cause) {
             std::get<wire::EnvelopeFrame>(operation.frame).source == endpoint.id.slot);
   };
   for (PoolIndex index = 0; index < operations_.extent(); ++index) {
-    if (is_its_own(operations_[index])) abort_one(index, cause);
+    if (!is_its_own(operations_[index])) continue;
+    const bool is_queued = operations_[index].stage == Stage::queued;
+    abort_one(index, cause);
+    if (is_queued) drop_from_hold(index);
   }
 }
 
