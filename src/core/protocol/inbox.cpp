@@ -287,6 +287,7 @@ void Inbox::end_claim(Endpoint& endpoint, wire::RequestId claim) {
 
 void Inbox::cancel(Endpoint& endpoint, const RequestRecord& record) {
   const PostedReceive receive = endpoint.queues(record.context).posted.take(record.index);
+  Searcher::note_cancel(endpoint, record.context, receive);
   endpoints_.fail(endpoint, receive.request, Cause::cancelled, receive.pattern.source);
 }
 
@@ -304,6 +305,7 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   const Member* source = directory_.find(envelope.source);
   if (source == nullptr) return false;
   const auto target = endpoints_.addressed(frame.target, frame.life);
+  if (target) Searcher::note_arrival(**target, frame.context, envelope);
   if (const auto refusal = refusal_of(target, *source, frame, envelope)) {
     links_.reply(machine, *refusal);
     if (refusal->cause == Cause::group_broken) note_sender(**target, envelope.source);

@@ -12,6 +12,14 @@ std::uint64_t longest_series(const Endpoint& endpoint) {
   return 2 * endpoint.requests.size() + 1024;
 }
 
+/// Those of the machines that may have a message for the pattern.
+auto searches_for(Endpoint& endpoint, const Pattern& pattern) {
+  auto& all = endpoint.searches.by_machine;
+  const auto [first, last] = pattern.any_source() ? std::pair{all.begin(), all.end()}
+                                                  : all.equal_range(pattern.source.machine);
+  return std::ranges::subrange(first, last);
+}
+
 }  // namespace
 
 void Searcher::begin(Endpoint& endpoint, Machine& machine) {
@@ -21,21 +29,33 @@ void Searcher::begin(Endpoint& endpoint, Machine& machine) {
 
 void Searcher::look_for(Endpoint& endpoint, const PostedReceive& receive) {
   endpoint.searches.note_posted(receive.request);
-  auto& all = endpoint.searches.by_machine;
-  if (all.empty()) return;
-  const auto [first, last] = receive.pattern.any_source()
-                                 ? std::pair{all.begin(), all.end()}
-                                 : all.equal_range(receive.pattern.source.machine);
-  for (auto& [machine, search] : std::ranges::subrange(first, last)) {
+  if (endpoint.searches.by_machine.empty()) return;
+  for (auto& [machine, search] : searches_for(endpoint, receive.pattern)) {
     if (search.next_request != no_index) continue;
     search.next_request = receive.request.value;
     list(endpoint, machine);
   }
 }
 
+void Searcher::note_cancel(Endpoint& endpoint, Context context, const PostedReceive& receive) {
+  const Searches& searches = endpoint.searches;
+  for (auto& [machine, search] : searches_for(endpoint, receive.pattern)) {
+    const std::uint64_t serial = searches.serial_of(receive.request);
+    const bool has_been_told = search.next_request == no_index ||
+                               serial < searches.serial_of(wire::RequestId{search.next_request});
+    if (has_been_told) search.lapsed.add(context, receive.pattern, serial);
+  }
+}
+
+void Searcher::note_arrival(Endpoint& endpoint, Context context, const Envelope& envelope) {
+  if (Search* search = endpoint.searches.find(envelope.source.machine))
+    search->lapsed.note_arrival(context, envelope, search->covers);
+}
+
 bool Searcher::covers(Endpoint& endpoint, wire::MachineId machine, const PostedReceive& receive) {
   const Search* search = endpoint.searches.find(machine);
-  return search != nullptr && endpoint.searches.serial_of(receive.request) < search->covers;
+  return search != nullptr && (endpoint.searches.serial_of(receive.request) < search->covers ||
+                               search->lapsed.vouch_for(receive.pattern));
 }
 
 void Searcher::note_bypass(Endpoint& endpoint, Context context, const Envelope& envelope) {
@@ -113,6 +133,7 @@ void Searcher::begin_series(Endpoint& endpoint, wire::MachineId machine, Search&
   };
   tell(wire::SearchStep::begin, {}, ++search.series);
   for (const wire::Slot source : search.shunned) tell(wire::SearchStep::shun, source, 0);
+  search.lapsed.clear();
   search.told_in_series = 0;
   search.next_request = endpoint.searches.oldest_request();
   list(endpoint, machine);

@@ -29,6 +29,10 @@ class Searcher {
   void begin(Endpoint& endpoint, Machine& machine);
   /// For each receive that begins to wait.
   void look_for(Endpoint& endpoint, const PostedReceive& receive);
+  /// For each receive that is cancelled while it waits.
+  static void note_cancel(Endpoint& endpoint, Context context, const PostedReceive& receive);
+  /// For each envelope, before anything else is done with it.
+  static void note_arrival(Endpoint& endpoint, Context context, const Envelope& envelope);
   /// Whether the receive may take an envelope that has passed others of that machine.
   static bool covers(Endpoint& endpoint, wire::MachineId machine, const PostedReceive& receive);
   /// For an envelope that is not offered to any receive.

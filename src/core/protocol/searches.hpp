@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/index_lists.hpp"
+#include "core/protocol/lapsed_searches.hpp"
 #include "wire/frames.hpp"
 
 namespace orrery::core {
@@ -19,6 +20,7 @@ struct Search {
   std::uint64_t told_in_burst = 0;
   std::uint64_t burst_end = 0;  ///< In the stream.
   std::set<wire::Slot> shunned;
+  LapsedSearches lapsed;  ///< Of this series.
 };
 
 class Searches {

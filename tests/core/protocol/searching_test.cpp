@@ -125,6 +125,30 @@ TEST_F(Searching, AReceiveDoesNotTakeThePickOfAnEarlierOneBehindAMessageThatItWa
   expect_to_get(receiver.receive(sender.id(), {.ignore = 3}), first, 2 * round_trip);
 }
 
+TEST_F(Searching, AReceiveTakesThePickOfACancelledOneThatWasAlike) {
+  const Operation& message = send(sender, {1});
+  world.run_for(100ms);
+  Operation& cancelled = receiver.receive(sender.id(), {.tag = {1}});
+  world.run_for(round_trip * 3 / 4);
+  receiver.cancel(cancelled);
+  expect_to_get(receiver.receive(sender.id(), {.tag = {1}}), message, round_trip / 2);
+}
+
+/// The first pick goes to the older receive, whose own lies behind what the heir must get.
+TEST_F(Searching, TheHeirOfACancelledReceiveSkipsNoMessage) {
+  const Operation& first = send(sender, {1});
+  const Operation& second = send(sender, {2});
+  send(sender, {1});
+  world.run_for(100ms);
+  Operation& cancelled = receiver.receive(sender.id(), {.ignore = 3});
+  const Operation& exact = receiver.receive(sender.id(), {.tag = {1}});
+  world.run_for(round_trip * 3 / 4);
+  receiver.cancel(cancelled);
+  const Operation& heir = receiver.receive(sender.id(), {.ignore = 3});
+  expect_to_get(exact, first, round_trip / 2);
+  expect_to_get(heir, second, 2 * round_trip);
+}
+
 TEST_F(Searching, TheLineOfAnEstrangedNeighbourHidesNoMessageFromAWildcard) {
   world.stop(neighbour);
   world.run_for(5s);
