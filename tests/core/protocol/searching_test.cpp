@@ -298,9 +298,23 @@ TEST_F(SearchingAndRecalling, APickThatComesBackEndsAndALaterReceiveTakesTheNext
   world.run_for(round_trip * 3 / 4);
   sender.cancel(picked);
   receiver.cancel(cancelled);
-  const Operation& late = ask({1});
+  // With the same pattern it would inherit the pick, which would then not come back.
+  const Operation& late = ask({1}, 2);
   EXPECT_EQ(world.outcome(picked, round_trip), Cause::cancelled);
   expect_to_get(late, next, round_trip);
+}
+
+TEST_F(SearchingAndRecalling, APickOnItsWayToAnHeirGoesOn) {
+  Operation& picked = offer({1});
+  const Operation& next = offer({1});
+  world.run_for(100ms);
+  Operation& cancelled = ask({1});
+  world.run_for(round_trip * 3 / 4);
+  sender.cancel(picked);
+  receiver.cancel(cancelled);
+  expect_to_get(ask({1}), picked, 2 * round_trip);
+  EXPECT_EQ(world.outcome(picked, round_trip), Cause::none);
+  expect_to_get(ask({1}), next, 3 * round_trip);
 }
 
 }  // namespace
