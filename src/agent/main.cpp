@@ -17,6 +17,7 @@ namespace {
 
 int main() {
   orrery::share_heap_if_address_space_is_short();
+  orrery::shrink_stacks_if_address_space_is_short();
   std::set_new_handler(end_for_want_of_memory);
   // A batch system sends its warnings to every process of a job. They are meant for the ranks.
   for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, SIG_IGN);
