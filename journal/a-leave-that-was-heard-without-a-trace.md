@@ -17,6 +17,7 @@ Only the jobs with faults as they end have the option: `ending-*`, `lost-leaver-
 The checker's rules are unchanged. To excuse every leave that ends in `agent_lost` would have been simpler, but would pass a witness that hears of neither a leave nor a loss.
 
 **Cost.** Five probes a second for each rank, in those jobs. A witness that hears of the leave only after its last probe within the 5 s would still be accused.
+A probe names its peer, so where a link is not open, it could hide a loss that is noticed only once the peer is named.
 
 **Test.** Without the probes, `ending-10` had the violation in 2 of 10 runs. With them it had none in 20. In 6 of those, the probes were rank 5's only evidence of the leave, and in the other 14
 it lost rank 2. Two tests in `tests/faults/checker/leaves_test.cpp` hold the checker to the rule: `AProbeShowsInTimeThatALeaveOutlivedItsAgent` and `ALeaveThatOutlivedItsAgentStillOwesItsMessages`.

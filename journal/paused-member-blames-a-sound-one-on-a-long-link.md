@@ -1,0 +1,22 @@
+# A paused member blames a sound one on a long link
+
+**Promise.** docs/api.md: `group_broken` names the member that was lost (A23, A38).
+
+**How it shows.** Three machines repeat a barrier. Machine 1 is behind a long link, and is paused for 2.8 to 3.1 s. There is no other fault.
+Rank 1's error names rank 0 or 2. In some runs the others name rank 1, so the members disagree, and in others all three name the sound member.
+
+| Round trip | Broken groups with a wrong name |
+|---|---|
+| 300 ms (the case) | 7 of 11, 7 of 14, 5 of 16 |
+| 250 ms | 6 of 16 |
+| 150 ms | 0 of 11 |
+| 100 ms (TRIP=100) | 0 of 5 |
+
+**Cause.** Read from the code, not traced. After a pause of 2 to 3.5 s, `has_time_to_answer` gives a machine a fixed 200 ms for an echo, however long the round trip is.
+A sound machine that takes longer counts as silent or, since b6682b4, as deaf. It is older than that commit: the agent of 6d3e986 had 7 of 15 at 300 ms.
+
+**Found by.** A tester of the links.
+
+**Still open.** No fix has been tried yet.
+
+**Test.** The case of this name, which is expected to fail.
