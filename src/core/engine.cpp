@@ -191,6 +191,7 @@ void Engine::link_opening(Machine& machine) {
 }
 
 void Engine::link_connected(Machine& machine) {
+  outbox_.void_frames_after_stop(machine);
   if (regions_.may_be_read_on_lanes()) return outbox_.prepare_lanes(machine);
   outbox_.reopen_lanes(machine);
 }
@@ -207,8 +208,13 @@ std::set<wire::Slot> Engine::members_with_unfinished_aborts(const Machine& machi
   return members;
 }
 
-bool Engine::lanes_outlast_a_stop(const Machine& machine) const {
-  return puller_.has_slices_after_stop(machine) || outbox_.has_loans_after_stop(machine);
+void Engine::replies_outlast_a_stop(const Machine& machine) {
+  outbox_.forsake_reads_after_stop(machine);
+  puller_.forsake_stream_after_stop(machine);
+}
+
+bool Engine::bytes_outlast_a_stop(const Machine& machine) const {
+  return puller_.has_slices_after_stop(machine) || outbox_.has_bytes_after_stop(machine);
 }
 
 void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {

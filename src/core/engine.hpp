@@ -217,7 +217,8 @@ class Engine final : LinkObserver {
   }
   void predecessors_forsaken(wire::PeerId member) override { losses_.forsake_predecessors(member); }
   void link_interrupted(Machine& machine) override;
-  [[nodiscard]] bool lanes_outlast_a_stop(const Machine& machine) const override;
+  void replies_outlast_a_stop(const Machine& machine) override;
+  [[nodiscard]] bool bytes_outlast_a_stop(const Machine& machine) const override;
   void links_lost(std::span<Machine* const> machines, Cause cause) override;
   void link_needs_challenge(Machine& machine) override { detector_.challenge(machine); }
   [[nodiscard]] std::set<wire::Slot> members_with_unfinished_aborts(

@@ -96,7 +96,7 @@ void Detector::tick() {
     if (machine.is_calm(environment_.now)) continue;
     if (machine.lease.held()) watch(machine);
     evict_failed(machine);
-    links_.replace_lanes_after_stop(machine, machine.failures.entries());
+    links_.hasten_errors_of_stop(machine, machine.failures.entries());
     if (machine.link.state == LinkState::lost) ++lost;
     if (!directory_.in_job(machine.id)) continue;
     stand_in_for(machine);

@@ -9,9 +9,9 @@ namespace {
 constexpr Duration stall_limit = 4400ms;
 /// Where this machine's own pause makes up the rest of that, the stream still gets this long.
 constexpr Duration least_stall = 300ms;
-/// A stopped rank's transfers wait for their lanes until this long after its last sign of life. The
+/// A stopped rank's transfers wait for a slow link until this long after its last sign of life. The
 /// rest of the deadline is for a new connection, and the answers that it has to bring.
-constexpr Duration patience_with_lanes = 4s;
+constexpr Duration patience_with_link = 4s;
 /// TCP answers a dial within a round trip, however busy the agent there is.
 constexpr Duration dial_patience = 100ms;
 /// A dial may have been reset, and a tick is all the time that a transfer has to spare.
@@ -82,16 +82,16 @@ void Links::replace_stuck_lanes(Machine& machine) {
   reconnect(machine);
 }
 
-void Links::replace_lanes_after_stop(Machine& machine,
-                                     std::span<const FailureList::Entry> failures) {
+void Links::hasten_errors_of_stop(Machine& machine, std::span<const FailureList::Entry> failures) {
   // The stream may have told of the stop of a rank that is still listed as overdue.
   const auto is_due = [&](const FailureList::Entry& entry) {
     return entry.failure.state != wire::MemberState::dead &&
-           environment_.now - entry.silent_since >= patience_with_lanes;
+           environment_.now - entry.silent_since >= patience_with_link;
   };
-  if (machine.link.connection == ConnectionState::up && std::ranges::any_of(failures, is_due) &&
-      observer_.lanes_outlast_a_stop(machine))
-    reconnect(machine);
+  if (machine.link.connection != ConnectionState::up || std::ranges::none_of(failures, is_due))
+    return;
+  observer_.replies_outlast_a_stop(machine);
+  if (observer_.bytes_outlast_a_stop(machine)) reconnect(machine);
 }
 
 void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {

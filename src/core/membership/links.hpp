@@ -37,8 +37,11 @@ class LinkObserver {
   /// The members with which an operation has failed, but still waits for a slice or an answer.
   [[nodiscard]] virtual std::set<wire::Slot> members_with_unfinished_aborts(
       const Machine& machine) const = 0;
-  /// Whether a transfer has failed for a stop at either end, but still has a slice on a lane.
-  [[nodiscard]] virtual bool lanes_outlast_a_stop(const Machine& machine) const = 0;
+  /// Transfers that have failed for a stop at either end no longer wait for what they have fetched
+  /// through the control stream.
+  virtual void replies_outlast_a_stop(const Machine& machine) = 0;
+  /// Whether such a transfer still has a slice on a lane, or a frame in the control stream.
+  [[nodiscard]] virtual bool bytes_outlast_a_stop(const Machine& machine) const = 0;
 };
 
 class Links {
@@ -56,9 +59,9 @@ class Links {
   void reconnect(Machine& machine);
   /// The same for lanes that have been stuck, which counts against the time for a new connection.
   void replace_stuck_lanes(Machine& machine);
-  /// The same if the errors of a stop among `failures` still wait for slow lanes. An eviction would
-  /// not do, as the rank may have resumed, or be of this machine.
-  void replace_lanes_after_stop(Machine& machine, std::span<const FailureList::Entry> failures);
+  /// The same if the errors of a stop among `failures` still wait for a slow link. An eviction
+  /// would not do, as the rank may have resumed, or be of this machine.
+  void hasten_errors_of_stop(Machine& machine, std::span<const FailureList::Entry> failures);
   /// Ends the epoch, and goes on to `next_epoch`.
   void give_up(Machine& machine, std::uint32_t next_epoch, Cause cause = Cause::peer_unreachable);
   void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }

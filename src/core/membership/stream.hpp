@@ -36,6 +36,17 @@ class Stream {
 
   [[nodiscard]] ByteView unsent() const { return kept_.bytes().last(end_ - sent_); }
   void mark_sent(std::size_t length) { sent_ += length; }
+  /// Changes the frame at that position, if this connection has sent none of it. False if it has.
+  template <Plain Frame, typename Change>
+  bool amend_unsent(std::uint64_t position, Change change) {
+    if (position < sent_) return false;
+    const ByteSpan room = kept_.bytes().subspan(position - start(), sizeof(Frame));
+    Frame frame;
+    std::memcpy(&frame, room.data(), sizeof(Frame));
+    change(frame);
+    std::memcpy(room.data(), &frame, sizeof(Frame));
+    return true;
+  }
   /// For the link to this machine itself, which never has to send anything again.
   void move_unsent_into(ByteQueue& empty_queue) {
     std::swap(kept_, empty_queue);

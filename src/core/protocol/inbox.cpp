@@ -309,7 +309,11 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   if (const auto refusal = refusal_of(target, *source, frame, envelope)) {
     links_.reply(machine, *refusal);
     if (refusal->cause == Cause::group_broken) note_sender(**target, envelope.source);
-    if (target) searcher_.note_bypass(**target, frame.context, envelope);
+    // A frame that its sender has made void may have answered a search of the present life.
+    if (endpoints_.in(frame.target) != nullptr) {
+      Endpoint& tenant = *endpoints_.seats()[frame.target.value].endpoint;
+      searcher_.note_bypass(tenant, frame.context, envelope);
+    }
     return true;
   }
   Endpoint& endpoint = **target;

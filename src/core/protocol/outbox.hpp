@@ -8,6 +8,8 @@
 //
 // Aborting a queued or parked operation ends it here. A sent one is only doomed: the peer's
 // answer, or the loss of the link, is on its way, and decides whether the bytes arrived.
+// If a stop has doomed it and the stream is slow, a new connection shows whether its frame has
+// arrived. If not, the frame is made one that the peer refuses, and the request ends at once.
 //
 // An access that meets a holdup at either end is queued again, but aside, so that others pass it. A
 // message keeps its place: it goes without its payload, which is collected later.
@@ -114,8 +116,14 @@ class Outbox {
   void collect_borrowers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// Adds the members with which an operation has failed, but waits for an answer or a lane.
   void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
-  /// Whether an operation has failed for a stop, but a lane has yet to read its buffer.
-  [[nodiscard]] bool has_loans_after_stop(const Machine& machine) const;
+  /// Whether an operation has failed for a stop, but a lane has yet to read its buffer, or its
+  /// frame may still be on its way.
+  [[nodiscard]] bool has_bytes_after_stop(const Machine& machine) const;
+  /// The reads that have failed for a stop end without their answers.
+  void forsake_reads_after_stop(const Machine& machine);
+  /// For a new connection that has sent nothing yet: ends the operations that have failed for a
+  /// stop and have not arrived, and sees to it that they never take effect.
+  void void_frames_after_stop(Machine& machine);
   /// No answer will come for anything sent to this machine.
   void abort(Machine& machine, Cause cause);
 
@@ -152,12 +160,17 @@ class Outbox {
     bool unreadable = false;
     bool abandoned = false;  ///< And not aborted otherwise.
     bool recalled = false;
+    bool voidable = false;   ///< A stop has doomed it while `sent`, since the last connection.
     bool lent = false;       ///< Until finished.
     bool automatic = false;  ///< Whether the choice of protocol was left to Orrery.
     bool timed = false;      ///< For the selector.
     Protocol chosen{};       ///< For a message that has been sent, before the receiver had its say.
     Cause doom = Cause::none;
 
+    [[nodiscard]] bool is_read() const {
+      const auto* access = std::get_if<wire::AccessFrame>(&frame);
+      return access != nullptr && access->mode == wire::AccessMode::read;
+    }
     [[nodiscard]] Protocol proposal() const {
       if (chosen != Protocol::automatic) return chosen;
       return std::visit([](const auto& request) { return request.proposal; }, frame);

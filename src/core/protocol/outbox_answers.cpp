@@ -7,6 +7,8 @@ namespace {
 
 /// So many may be unacknowledged, since all that follows in the stream waits for them.
 constexpr std::size_t recall_window = 512;
+/// Until a frame has had no answer for this long, its stream is not taken for slow.
+constexpr Duration patience_with_answers = 400ms;
 
 }  // namespace
 
@@ -217,11 +219,36 @@ void Outbox::collect_unfinished_aborts(const Machine& machine,
   }
 }
 
-bool Outbox::has_loans_after_stop(const Machine& machine) const {
+bool Outbox::has_bytes_after_stop(const Machine& machine) const {
   return std::ranges::any_of(by_machine_.of(machine.id), [&](PoolIndex index) {
     const Outgoing& operation = operations_[index];
+    if (operation.stage == Stage::sent && operation.voidable && operation.endpoint != nullptr)
+      return environment_.now - operation.sent_at >= patience_with_answers;
     return operation.loans > 0 && (is_stop(operation.doom) || is_stop(operation.report.cause));
   });
+}
+
+void Outbox::forsake_reads_after_stop(const Machine& machine) {
+  for (const PoolIndex index : by_machine_.of(machine.id)) {
+    Outgoing& operation = operations_[index];
+    if (operation.stage == Stage::sent && operation.is_read() && is_stop(operation.doom))
+      end_request(operation, operation.doom);
+  }
+}
+
+/// A stop dooms all that its rank has sent or been sent, so no later message passes a void one.
+void Outbox::void_frames_after_stop(Machine& machine) {
+  const Route* route = find_route(machine);
+  if (route == nullptr) return;
+  for (PoolIndex index = route->sent.front(); index != no_index; index = operations_[index].next) {
+    Outgoing& operation = operations_[index];
+    if (!std::exchange(operation.voidable, false)) continue;
+    const auto address_past_life = [&]<typename Frame>(const Frame&) {
+      return machine.link.stream.amend_unsent<Frame>(
+          operation.ticket.value - operation.window_share, [](Frame& kept) { --kept.life.value; });
+    };
+    if (std::visit(address_past_life, operation.frame)) end_request(operation, operation.doom);
+  }
 }
 
 void Outbox::abort(Machine& machine, Cause cause) {
@@ -357,6 +384,7 @@ void Outbox::abort_one(PoolIndex index, Cause cause) {
       return end_request(operation, cause);
     case Stage::sent:
       if (operation.doom == Cause::none) operation.doom = cause;
+      operation.voidable |= is_stop(cause) && !operation.is_read();
       return;
     case Stage::parked:
       route_to(operation.report.peer.machine).parked.erase(operation.ticket.value);

@@ -322,6 +322,17 @@ bool Puller::has_slices_after_stop(const Machine& machine) const {
          });
 }
 
+void Puller::forsake_stream_after_stop(const Machine& machine) {
+  const auto found = routes_.find(machine.id);
+  if (found == routes_.end()) return;
+  Route& route = found->second;
+  for (auto next = route.slices.begin(); next != route.slices.end();) {
+    const auto& [id, slice] = *next++;
+    const Cause failure = transfers_[slice.transfer].failure;
+    if (slice.in_stream && is_stop(failure)) settle(route, id, failure);
+  }
+}
+
 void Puller::end_writes(wire::PeerId origin, const Endpoint& target, Cause cause) {
   const std::vector<PoolIndex> writes = by_machine_.of(origin.machine, [&](PoolIndex index) {
     const Pull& pull = transfers_[index].pull;

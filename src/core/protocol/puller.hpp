@@ -77,6 +77,8 @@ class Puller {
   void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
   /// Whether a transfer has failed for a stop, but has a slice on one of the machine's lanes.
   [[nodiscard]] bool has_slices_after_stop(const Machine& machine) const;
+  /// Such transfers do without the slices that come in the control stream.
+  void forsake_stream_after_stop(const Machine& machine);
   /// Comes before the target is told that the origin is lost or has left. From then on, none of
   /// these writes stores anything, unless the target is held up and has it as a late origin.
   void end_writes(wire::PeerId origin, const Endpoint& target, Cause cause);

@@ -188,7 +188,7 @@ void Tenancy::tick(Duration gap) {
   if (std::erase_if(recent_failures_, expired) > 0) liveness_changed_ = true;
   if (!recent_failures_.empty()) {
     for (Machine* machine : directory_.met())
-      links_.replace_lanes_after_stop(*machine, recent_failures_);
+      links_.hasten_errors_of_stop(*machine, recent_failures_);
   }
   for (const auto& endpoint : departing_) keep_deadline(*endpoint);
 }
