@@ -1,5 +1,6 @@
 // Bytes go from rank 0 to rank 1, in `count` writes, reads or messages of `size`. After 2 s the
 // rank `victim` stops for `ms`. The other arguments: operation victim ms count size.
+// With "reply" they are writes, and rank 1 judges one message that it sends just before the stop.
 #include "common.hpp"
 
 int main(int, char** arguments) {
@@ -19,10 +20,11 @@ int main(int, char** arguments) {
   must(world.allgather(bytes(key), bytes(keys)));
   set("ready");
   await("shaped");
-  const bool judges = rank == (operation == "read" ? 1 : 0);
+  const bool judges = rank == (operation == "read" || operation == "reply" ? 1 : 0);
   std::vector<Request> requests;
   for (int left = count; left > 0; --left) {
-    if (operation == "write" && judges) requests.push_back(world.write({peer, keys[1]}, buffer));
+    if ((operation == "write" || operation == "reply") && rank == 0)
+      requests.push_back(world.write({peer, keys[1]}, buffer));
     if (operation == "read" && judges) requests.push_back(world.read({peer, keys[0]}, buffer));
     if (operation == "send")
       requests.push_back(judges ? world.send(peer, Tag{1}, buffer)
@@ -30,6 +32,7 @@ int main(int, char** arguments) {
   }
   if (rank == victim) {
     sleep_for(2s);
+    if (operation == "reply") requests.push_back(world.send(peer, Tag{1}, bytes(key)));
     set("fault");
   }
   await("fault");
@@ -48,7 +51,9 @@ int main(int, char** arguments) {
     const double limit = rank == victim ? std::max(5.0, stop_ms / 1000.0 + 0.5) : 5;
     const bool is_stop = !result && (result.error().cause == Cause::peer_stopped ||
                                      result.error().cause == Cause::self_stopped);
-    const char* verdict = !is_stop ? "cannot" : took > limit ? "broken" : "held";
+    const char* verdict = took > limit                      ? "broken"
+                          : is_stop || operation == "reply" ? "held"
+                                                            : "cannot";
     say("%s: the last ended %.1f s after the stop began, and they gave %s", verdict, took,
         outcome(result));
     set("done");

@@ -1,10 +1,14 @@
 #!/usr/bin/env bash
-# Bug: On a sound link of 1 Mbit/s, rank 0 has 200 writes of 60 KB outstanding, and their target is stopped for 3.9 s. The last fails with peer_stopped only after 10 s or more.
-#   OPERATION=read VICTIM=1 STOP=6000 shows the same for a reader that was stopped itself.
+# Bug: On a sound link of 1 Mbit/s, a rank has 200 writes or reads of 60 KB outstanding, and it or their target is stopped for some seconds. The last fails only after up to 20 s.
+#   Without OPERATION, three forms are run in turn.
 # Promise: docs/contract.md 4: "A lasting silence causes errors by 5 s".
-# Cause: The failed operations wait for bytes and answers in the control stream. Links::replace_lanes_after_stop looks only at lanes, and
-#   Detector::stop_waiting_for_answers passes over a member that has resumed. With CONTROL=1 the stop lasts 6 s, so that the member is evicted.
+# Cause: The failed operations waited for bytes and answers in the control stream. Only an eviction ended that wait, and neither a member that has resumed
+#   nor a rank of the same machine is evicted. With CONTROL=1 the target is stopped for 6 s, so that it is evicted.
 . "$(dirname "$0")/../lib.sh"
+if [ -z "${OPERATION:-}${CONTROL:-}" ]; then
+  OPERATION=write VICTIM=0 "$0" "$checkout" && OPERATION=write VICTIM=1 "$0" "$checkout" && OPERATION=read VICTIM=1 STOP=6000 "$0" "$checkout"
+  exit
+fi
 native case.cpp
 [ -n "${CONTROL:-}" ] && stop=6000 || stop=${STOP:-3900}
 hosts 2
