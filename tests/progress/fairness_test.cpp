@@ -199,5 +199,19 @@ TEST(Fairness, LiveReceiversPassThoseThatAreCutOff) {
   }
 }
 
+/// In each job, one such payload fills less than half of the first window, and two don't fit.
+TEST(Fairness, EagerPayloadsOpenTheWindowThatTheyWaitFor) {
+  for (const auto& [machines, length] :
+       {std::pair<std::size_t, std::uint64_t>{9, 65'536}, {11, 58'079}, {16, 36'000}}) {
+    Ports world(machines, 1, gigabit, 1500us);
+    for (int count = 0; count < 24; ++count) {
+      world.rank(0).send(world.rank(1).id(),
+                         {.length = length, .tag = late, .protocol = Protocol::eager});
+    }
+    EXPECT_EQ(world.outcome(world.transfer(0, 1, 16, halo), 40ms), Cause::none) << machines;
+    world.expect_all_to_end();
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim

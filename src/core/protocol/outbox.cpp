@@ -14,8 +14,6 @@ constexpr Duration crowded_after = 4ms;
 constexpr std::uint64_t clogging_bytes = 4 * eager_limit;
 constexpr Duration clogged_after = 3ms;
 constexpr int clogged_after_round_trips = 8;
-/// Of a window, what longer payloads leave for envelopes and halos to get past them with.
-constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
 /// Of the accesses to one peer that were put off, so many go again at each tick and each answer.
 constexpr std::size_t trial_accesses = 16;
 /// Of envelopes and halos, what may follow a payload that has filled a narrow window by itself.
@@ -172,7 +170,7 @@ bool Outbox::has_room(const Machine& machine, const Route& route, const Outgoing
     return route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size());
   };
   if (!middling || stays_behind()) return route.window.has_room();
-  return route.window.has_room_for(length + reserved_bytes);
+  return route.window.has_room_for(length + Route::reserved_bytes);
 }
 
 void Outbox::start(const Outgoing& operation, ByteView copy) {

@@ -197,6 +197,8 @@ class Outbox {
   /// any read.
   struct Route {
     static constexpr std::uint64_t least_window_bytes = 80 * kibibyte;
+    /// Of a window, what longer payloads leave for envelopes and halos to get past them with.
+    static constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
 
     /// The share is what may be sent before anything is known of the other machine's port.
     explicit Route(std::uint64_t share)

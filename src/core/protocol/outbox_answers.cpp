@@ -312,7 +312,9 @@ PoolIndex Outbox::take_oldest_sent(Machine& machine, Route& route) {
                       environment_.now);
   }
   route.window.note_overload(environment_.host_load.overloaded());
-  route.window.returned(operation.window_share, turnaround);
+  const bool left_reserve = operation.window_share > always_eager_limit;
+  route.window.returned(operation.window_share, turnaround,
+                        left_reserve ? Route::reserved_bytes : 0);
   route.window.give_back(operation.window_share);
   Line& line = line_of(route, operation);
   --line.sent;

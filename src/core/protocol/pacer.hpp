@@ -73,28 +73,31 @@ class Pacer {
     }
   }
 
-  /// For bytes that have come back, before they are given back.
-  void returned(std::uint64_t bytes, Duration turnaround) {
+  /// For bytes that have come back, before they are given back. The reserve is the part of the
+  /// window that they were not allowed to use.
+  void returned(std::uint64_t bytes, Duration turnaround, std::uint64_t reserve = 0) {
     // What was granted on the word of a round trip goes, if that turns out to be false.
     if (turnaround < round_trip_ / 2)
       window_bytes_ = std::min(window_bytes_, fresh_window(turnaround));
     round_trip_ = std::min(round_trip_, turnaround);
-    resize(bytes, turnaround, round_trip_);
+    resize(bytes, turnaround, round_trip_, reserve);
   }
 
   [[nodiscard]] bool is_late(Duration turnaround, Duration round_trip) const {
     return turnaround > target(round_trip);
   }
 
-  /// Over a window's worth of bytes, the window at most halves, or doubles.
-  void resize(std::uint64_t bytes, Duration turnaround, Duration round_trip) {
+  /// Over a window's worth of bytes, the window at most halves, or doubles. It grows only while
+  /// half of what may be used is in use.
+  void resize(std::uint64_t bytes, Duration turnaround, Duration round_trip,
+              std::uint64_t reserve = 0) {
     const Duration aim = target(round_trip);
     const Duration queued = turnaround - round_trip;
     average_in(bytes, queued);
     if (turnaround > aim) {
       const std::uint64_t excess = bytes * (turnaround - aim) / turnaround;
       window_bytes_ = std::max(window_bytes_ - std::min(excess, window_bytes_) / 2, floor_bytes());
-    } else if (2 * used_bytes_ >= window_bytes_ && usual_queue_ <= aim - round_trip) {
+    } else if (2 * used_bytes_ + reserve >= window_bytes_ && usual_queue_ <= aim - round_trip) {
       window_bytes_ =
           std::min(window_bytes_ + growth(bytes, std::max(queued, usual_queue_), aim - round_trip),
                    limits_.most_bytes + on_the_wire(round_trip));
