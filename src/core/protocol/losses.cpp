@@ -414,6 +414,11 @@ void Losses::estrange_from_all(Endpoint& endpoint, Cause cause) {
   directory_.meet_whole_job();
   std::vector<wire::PeerId> peers;
   for (const Machine* machine : directory_.met()) collect(*machine, peers, &Member::can_be_lost);
+  // What waits for a start that has not been met must not go ahead for a stopped endpoint.
+  for (const auto& [peer, start] : endpoint.later_starts) {
+    const Member* member = directory_.find(peer);
+    if (member != nullptr && member->foretold) peers.push_back(peer);
+  }
   if (cause == Cause::agent_lost) {
     note_bygone_leavers(endpoint);
     // Only the last agent knew which of them have sent to it.

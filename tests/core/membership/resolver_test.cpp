@@ -100,6 +100,25 @@ TEST_P(UnmetStart, BehindALastingCutItsEndpointIsLostAndThenResumes) {
   }
 }
 
+TEST_P(UnmetStart, ARankThatIsDeclaredStoppedLosesItsEndpointToo) {
+  Unmet scene(GetParam());
+  auto& [world, cut, newcomer] = scene;
+  Process& rank = world.rank(0);
+  const wire::PeerId name = scene.name_of(*newcomer);
+  const Operation& sent = rank.send(name, {});
+  world.run_for(1ms);
+  world.stop(rank);
+  world.run_for(3700ms);
+  world.heal(*cut);
+  world.run_for(2s);
+  world.resume(rank);
+  world.run_for(2s);
+  EXPECT_TRUE(sent.ended_with(Cause::self_stopped));
+  EXPECT_EQ(std::ranges::count(rank.reports, name, &wire::PeerReport::peer), 2);
+  catch_up(rank);
+  EXPECT_EQ(world.outcome(rank.send(name, {})), Cause::none);
+}
+
 TEST_P(UnmetStart, ALeaveEndsWhatWaitsForIt) {
   Unmet scene(GetParam());
   Process& rank = scene.world.rank(0);
