@@ -305,15 +305,16 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   const Member* source = directory_.find(envelope.source);
   if (source == nullptr) return false;
   const auto target = endpoints_.addressed(frame.target, frame.life);
-  if (target) Searcher::note_arrival(**target, frame.context, envelope);
+  // A frame that its sender has made void may have answered a search of the present life.
+  Endpoint* tenant = endpoints_.in(frame.target) != nullptr
+                         ? &*endpoints_.seats()[frame.target.value].endpoint
+                         : nullptr;
+  if (Endpoint* searching = target ? *target : tenant)
+    Searcher::note_arrival(*searching, frame.context, envelope);
   if (const auto refusal = refusal_of(target, *source, frame, envelope)) {
     links_.reply(machine, *refusal);
     if (refusal->cause == Cause::group_broken) note_sender(**target, envelope.source);
-    // A frame that its sender has made void may have answered a search of the present life.
-    if (endpoints_.in(frame.target) != nullptr) {
-      Endpoint& tenant = *endpoints_.seats()[frame.target.value].endpoint;
-      searcher_.note_bypass(tenant, frame.context, envelope);
-    }
+    if (tenant != nullptr) searcher_.note_bypass(*tenant, frame.context, envelope);
     return true;
   }
   Endpoint& endpoint = **target;
