@@ -10,12 +10,12 @@
 native polls.cpp
 # measure PILE MICROSECONDS: sets `said`.
 measure() {
-  said=$(timeout 60 "$orrery" run --network long-haul --envelope-limit 16 --machines 2 -- "$work/polls" "$1" "$2" 0 30 < /dev/null) || cannot "the job failed"
+  said=$(timeout 60 "$orrery" run --network long-haul --envelope-limit 16 --machines 2 -- "$work/polls" "$1" "$2" 0 5 < /dev/null) || cannot "the job failed"
 }
 for control in "5 5000" "100 1000000"; do
   measure $control
   [[ $said == found* ]] || cannot "a control ended with $said"
 done
 measure 100 5000
-[[ $said == found* ]] || broken "$said in 30 s, beside a message that fits"
+[[ $said == found* ]] || broken "$said in 5 s, beside a message that fits"
 held "$said"
