@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `tests/cases/ctrl-z-kills-a-job-of-many-machines`.
+
+**Still open.** The case has failed twice since that fix, with the same status, once while only other cases were running. One agent was killed, presumably by its ranks for 3.5 s of silence.
+That was not traced, so the case is marked as open again, unchanged. It holds in most runs.
