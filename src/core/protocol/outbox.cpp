@@ -21,6 +21,15 @@ constexpr std::uint64_t trailing_bytes = kibibyte;
 constexpr std::int64_t turn_bytes = 8 * kibibyte;
 /// How long the word lasts that messages find no receives.
 constexpr Duration unawaited_for = 50ms;
+/// How far the stream of a long link may run ahead of its connection.
+constexpr std::size_t most_unsent_bytes = 64 * kibibyte;
+
+/// A long link gets its first window on trust, though it may be a slow one. No answer or
+/// acknowledgement can pass what is in the stream, so operations wait in their lines instead.
+bool awaits_connection(const Machine& machine) {
+  return machine.link.stream.unsent().size() >= most_unsent_bytes &&
+         machine.lease.round_trip() > long_round_trip;
+}
 
 }  // namespace
 
@@ -187,8 +196,10 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
   Machine& machine = directory_[peer.machine];
   Route& route = route_to(peer.machine);
   Line& line = line_of(route, operation);
-  if (route.turns.empty() && !line.held && has_room(machine, route, operation))
+  if (route.turns.empty() && !line.held && has_room(machine, route, operation) &&
+      !awaits_connection(machine)) {
     return transmit(machine, route, line, index, copy);
+  }
   if (&line == &route.lines.front()) {
     route.accesses.push(index, operation.buffer.length);
     bring_up_access(route);
@@ -259,6 +270,9 @@ void Outbox::take_turns(Machine& machine, Route& route) {
     if (next.operation != no_index) {
       if (!has_room(machine, route, operations_[next.operation], next.manner.with_payload)) break;
       if (line.held && effort_.is_spent()) break;
+      // Only by offering the connection what has been written is it known whether it takes more.
+      if (awaits_connection(machine)) links_.flush(false);
+      if (awaits_connection(machine)) break;
     }
     route.turns.pop_front();
     line.has_turn = false;
