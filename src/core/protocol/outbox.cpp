@@ -26,9 +26,9 @@ constexpr std::size_t most_unsent_bytes = 64 * kibibyte;
 
 /// A long link gets its first window on trust, though it may be a slow one. No answer or
 /// acknowledgement can pass what is in the stream, so operations wait in their lines instead.
-bool awaits_connection(const Machine& machine) {
+bool awaits_connection(const Machine& machine, const Pacer& window) {
   return machine.link.stream.unsent().size() >= most_unsent_bytes &&
-         machine.lease.round_trip() > long_round_trip;
+         std::max(machine.lease.round_trip(), window.round_trip()) > long_round_trip;
 }
 
 }  // namespace
@@ -197,7 +197,7 @@ void Outbox::start(const Outgoing& operation, ByteView copy) {
   Route& route = route_to(peer.machine);
   Line& line = line_of(route, operation);
   if (route.turns.empty() && !line.held && has_room(machine, route, operation) &&
-      !awaits_connection(machine)) {
+      !awaits_connection(machine, route.window)) {
     return transmit(machine, route, line, index, copy);
   }
   if (&line == &route.lines.front()) {
@@ -271,8 +271,8 @@ void Outbox::take_turns(Machine& machine, Route& route) {
       if (!has_room(machine, route, operations_[next.operation], next.manner.with_payload)) break;
       if (line.held && effort_.is_spent()) break;
       // Only by offering the connection what has been written is it known whether it takes more.
-      if (awaits_connection(machine)) links_.flush(false);
-      if (awaits_connection(machine)) break;
+      if (awaits_connection(machine, route.window)) links_.flush(false);
+      if (awaits_connection(machine, route.window)) break;
     }
     route.turns.pop_front();
     line.has_turn = false;
