@@ -10,6 +10,6 @@ A plain `mpirun` does both.
 **Fix.** A program's lock is no longer taken for a mark or a sign, and a rank does without a mark that such a lock covers. In atomic mode, [the handle's lock](mpi-closing-another-handle-tears-atomic-reads.md) goes around the
 process's own, which keeps the others out there. An own lock for reading becomes one for writing while a write lasts.
 
-**Cost.** Another system call for each refused try. That was not timed. An access that needs a lock still waits for one that another process holds.
+**Cost.** Another system call for each refused try. That was not timed. [Another process's lock](mpi-atomic-write-waits-for-another-ranks-own-lock.md) was still waited for.
 
 **Test.** `tests/cases/mpi-write-hangs-behind-the-ranks-own-lock`. It also looks at each byte's lock during and after a write.

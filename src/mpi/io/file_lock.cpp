@@ -39,13 +39,31 @@ FileLock sign_of_waiters(const FileLock& lock) {
   return image_of(lock, 0);
 }
 
+/// A handle has this one from before it gets its lock until after it has given that up. So whatever
+/// lock is in its way meanwhile is a program's.
+FileLock turn_of(const FileLock& lock) {
+  return image_of(lock, 1);
+}
+
 /// A rank has this one from before it gets the lock until after it has given that up.
 FileLock mark_of(Rank holder, const FileLock& lock) {
-  return image_of(lock, off_t{1} + holder.value);
+  return image_of(lock, off_t{2} + holder.value);
 }
 
 FileLock own_mark(const FileLock& lock) {
   return mark_of(Rank(ompi_comm_rank(&ompi_mpi_comm_world.comm)), lock);
+}
+
+FileLock in_side_file(const FileLock& lock) {
+  const auto shifted = [](off_t offset) { return FileLock::start_in_side_file + offset; };
+  return {lock.side_descriptor, lock.type, shifted(lock.start),
+          std::min(shifted(lock.end), FileLock::end_of_data)};
+}
+
+FileLock part_of(FileLock lock, off_t start, off_t end) {
+  lock.start = start;
+  lock.end = end;
+  return lock;
 }
 
 struct flock request_for(const FileLock& lock, short type) {
@@ -80,15 +98,21 @@ bool meets_a_sign(const FileLock& lock) {
   return found && !is_a_programs(*found);
 }
 
-/// Whether another handle has the same mark. Where no mark can be set, the lock does without one.
-bool is_mark_refused(const FileLock& lock) {
-  if (set(own_mark(lock), F_OFD_SETLK, lock.type) != busy) return false;
-  const auto found = find_obstacle(own_mark(lock), F_OFD_GETLK, lock.type);
+/// Whether another handle has the same mark or turn. Where none can be set, the lock does without.
+bool is_refused(const FileLock& image) {
+  if (set(image, F_OFD_SETLK, image.type) != busy) return false;
+  const auto found = find_obstacle(image, F_OFD_GETLK, image.type);
   return !found || !is_a_programs(*found);
 }
 
 int command_for(const FileLock& lock) {
   return lock.belongs_to_handle ? F_OFD_SETLK : F_SETLK;
+}
+
+FileLock overlap_of(const FileLock& lock, const struct flock& found) {
+  const off_t end = found.l_len == 0 ? lock.end : found.l_start + found.l_len;
+  return {lock.descriptor, found.l_type, std::max(lock.start, found.l_start),
+          std::min(lock.end, end)};
 }
 
 /// The part of the lock that one of this process's own locks is in the way of.
@@ -99,9 +123,7 @@ std::optional<FileLock> find_own_obstacle(const FileLock& lock, OpenFileLocks& o
     const std::vector<FileLock> parts = open_file_locks.in_the_way_of(lock);
     return parts.empty() ? std::nullopt : std::optional{parts.front()};
   }
-  const off_t end = found->l_len == 0 ? lock.end : found->l_start + found->l_len;
-  return FileLock{lock.descriptor, found->l_type, std::max(lock.start, found->l_start),
-                  std::min(lock.end, end)};
+  return overlap_of(lock, *found);
 }
 
 /// It fails if the program has two locks for reading there, as each keeps the other from rising.
@@ -116,23 +138,38 @@ int raise(const FileLock& own, const FileLock& lock, OpenFileLocks& open_file_lo
   return has_second || found->l_pid == ::getpid() ? MPI_ERR_IO : busy;
 }
 
-/// The system would refuse the bytes that the program has locked itself. There the program's lock
-/// keeps the others out instead.
-int set_around_own_locks(const FileLock& lock, OpenFileLocks& open_file_locks,
+/// A part of the lock that is refused, and that it can do without. A lock of the process's own
+/// keeps the others out there instead, or else the one in the side file does.
+tl::expected<FileLock, int> excuse_a_part(const FileLock& lock, OpenFileLocks& open_file_locks,
+                                          RaisedLocks& raised) {
+  if (const auto own = find_own_obstacle(lock, open_file_locks)) {
+    if (own->type != F_RDLCK) return *own;
+    const int outcome = raise(*own, lock, open_file_locks);
+    if (outcome == MPI_SUCCESS) return raised.emplace_back(*own);
+    if (outcome == busy && lock.passes_programs_locks) return *own;
+    return tl::unexpected(outcome);
+  }
+  if (!lock.passes_programs_locks) return tl::unexpected(busy);
+  const auto found = find_obstacle(lock, F_OFD_GETLK, lock.type);
+  if (!found) return tl::unexpected(busy);
+  return overlap_of(lock, *found);
+}
+
+/// The system would refuse the bytes that a program has locked.
+int set_around_obstacles(const FileLock& lock, OpenFileLocks& open_file_locks,
                          RaisedLocks& raised) {
   if (lock.start == lock.end) return MPI_SUCCESS;
   if (const int outcome = set(lock, F_OFD_SETLK, lock.type); outcome != busy) return outcome;
-  const auto own = find_own_obstacle(lock, open_file_locks);
-  if (!own) return busy;
-  if (own->type == F_RDLCK) {
-    if (const int outcome = raise(*own, lock, open_file_locks)) return outcome;
-    raised.push_back(*own);
-  }
-  const int outcome = set_around_own_locks({lock.descriptor, lock.type, lock.start, own->start},
-                                           open_file_locks, raised);
+  const auto gap = excuse_a_part(lock, open_file_locks, raised);
+  if (!gap) return gap.error();
+  const int outcome =
+      set_around_obstacles(part_of(lock, lock.start, gap->start), open_file_locks, raised);
   if (outcome != MPI_SUCCESS) return outcome;
-  return set_around_own_locks({lock.descriptor, lock.type, own->end, lock.end}, open_file_locks,
-                              raised);
+  return set_around_obstacles(part_of(lock, gap->end, lock.end), open_file_locks, raised);
+}
+
+int set_for_handle(const FileLock& lock, OpenFileLocks& open_file_locks, RaisedLocks& raised) {
+  return is_refused(turn_of(lock)) ? busy : set_around_obstacles(lock, open_file_locks, raised);
 }
 
 /// Another thread may have given it up meanwhile.
@@ -146,6 +183,7 @@ bool lower(const FileLock& raised, const FileLock& lock) {
 bool unlock(const FileLock& lock, const RaisedLocks& raised) {
   bool released = set(lock, command_for(lock), F_UNLCK) == MPI_SUCCESS;
   for (const FileLock& own : raised) released &= lower(own, lock);
+  if (lock.belongs_to_handle) set(turn_of(lock), F_OFD_SETLK, F_UNLCK);
   set(own_mark(lock), F_OFD_SETLK, F_UNLCK);
   return released;
 }
@@ -177,9 +215,9 @@ void give_way(const FileLock& lock, Clock::time_point doubtful_from) {
 }
 
 Taken try_lock(const FileLock& lock, OpenFileLocks& open_file_locks) {
-  if (is_mark_refused(lock)) return tl::unexpected(busy);
+  if (is_refused(own_mark(lock))) return tl::unexpected(busy);
   RaisedLocks raised;
-  const int outcome = lock.belongs_to_handle ? set_around_own_locks(lock, open_file_locks, raised)
+  const int outcome = lock.belongs_to_handle ? set_for_handle(lock, open_file_locks, raised)
                                              : set(lock, F_SETLK, lock.type);
   if (outcome == MPI_SUCCESS) return raised;
   if (lock.belongs_to_handle) unlock(lock, raised);
@@ -204,8 +242,7 @@ Taken await_lock(const FileLock& lock, OpenFileLocks& open_file_locks, MPI_Comm 
   }
 }
 
-Taken lock_in_turn(const FileLock& lock, MPI_Comm comm) {
-  const auto doubtful_from = Clock::now() + patience;
+Taken lock_in_turn(const FileLock& lock, MPI_Comm comm, Clock::time_point doubtful_from) {
   OpenFileLocks open_file_locks;
   give_way(lock, doubtful_from);
   if (Taken taken = try_lock(lock, open_file_locks); !is_busy(taken)) return taken;
@@ -214,19 +251,29 @@ Taken lock_in_turn(const FileLock& lock, MPI_Comm comm) {
   return taken;
 }
 
+bool unlock_side_file(const FileLock& lock) {
+  return lock.side_descriptor < 0 || unlock(in_side_file(lock), {});
+}
+
 }  // namespace
 
 Taken take_lock(const FileLock& lock, MPI_Comm comm) {
+  const auto doubtful_from = Clock::now() + patience;
+  if (lock.side_descriptor >= 0) {
+    if (Taken first = lock_in_turn(in_side_file(lock), comm, doubtful_from); !first) return first;
+  }
   begin_use_of(lock.descriptor);
-  Taken taken = lock_in_turn(lock, comm);
-  if (!taken) end_use_of(lock.descriptor);
+  Taken taken = lock_in_turn(lock, comm, doubtful_from);
+  if (taken) return taken;
+  end_use_of(lock.descriptor);
+  unlock_side_file(lock);
   return taken;
 }
 
 bool release_lock(const FileLock& lock, const RaisedLocks& raised) {
   const bool released = unlock(lock, raised);
   end_use_of(lock.descriptor);
-  return released;
+  return unlock_side_file(lock) && released;
 }
 
 }  // namespace orrery::mpi::io

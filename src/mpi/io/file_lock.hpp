@@ -18,6 +18,8 @@ namespace orrery::mpi::io {
 struct FileLock {
   /// The bytes from here on are not for data.
   static constexpr off_t end_of_data = off_t{1} << 62;
+  /// The bytes of a side file that come before this are the shared pointer's.
+  static constexpr off_t start_in_side_file = 16;
 
   int descriptor = -1;
   short type = F_WRLCK;
@@ -27,6 +29,14 @@ struct FileLock {
   /// Otherwise it is the process's lock, like Open MPI's. That replaces the program's own on those
   /// bytes, and is lost when any descriptor of the file is closed.
   bool belongs_to_handle = false;
+
+  /// A file that only the members of the handle know, if they have one. The same range is locked
+  /// there first, where no lock of the program's can be in the way.
+  int side_descriptor = -1;
+
+  /// Whether it goes around other processes' locks, unless those are of another handle of MPI's.
+  /// That needs the side file, which alone keeps the members apart on those bytes.
+  bool passes_programs_locks = false;
 };
 
 /// The program's own locks for reading, which are locks for writing while ours is held.

@@ -32,4 +32,9 @@ inline bool has_descriptor(MPI_File file) {
          std::string_view(state_of(file).f_fbtl_component->mca_component_name) == "posix";
 }
 
+inline bool has_orrerys_pointer(const ompio_file_t& state) {
+  return state.f_sharedfp != nullptr &&
+         std::string_view(state.f_sharedfp_component->mca_component_name) == "orrery";
+}
+
 }  // namespace orrery::mpi::io

@@ -64,11 +64,6 @@ int close(MPI_File file) {
   return error;
 }
 
-bool has_orrerys_pointer(const ompio_file_t& state) {
-  return state.f_sharedfp != nullptr &&
-         std::string_view(state.f_sharedfp_component->mca_component_name) == "orrery";
-}
-
 }  // namespace
 
 void repair_calls(MPI_File file) {

@@ -28,6 +28,9 @@ class SharedPointer {
   /// Not if any member has no side file, as in a folder that can only be read. Each use then fails.
   [[nodiscard]] bool exists() const { return descriptor_ >= 0; }
 
+  /// Of the side file, in which atomic mode has its locks too. -1 if there is none.
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+
   /// Both return where the pointer was.
   Position advance(MPI_Offset bytes);
   Position move_to(MPI_Offset position);

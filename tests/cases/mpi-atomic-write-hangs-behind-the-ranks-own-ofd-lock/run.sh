@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: A rank locks a file with fcntl(F_OFD_SETLK), and then writes to it in atomic mode. The write never ends. Under plain mpirun it does.
-# Promise: docs/mpi.md, Files: the lock of atomic mode "leaves the rank's own `fcntl` locks as they were, and waits for those of other processes". (P1, P14)
+# Promise: docs/mpi.md, Files: the lock of atomic mode "leaves the rank's own `fcntl` locks as they were". (P1, P14)
 # Cause: find_own_obstacle in src/mpi/io/file_lock.cpp knew the rank's locks by l_pid, which is -1 for this kind.
 #   With CONTROL=1 the rank uses F_SETLK.
 . "$(dirname "$0")/../lib.sh"
