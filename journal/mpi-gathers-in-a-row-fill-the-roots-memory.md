@@ -8,7 +8,6 @@
 
 **Fix.** On that path the launcher chooses `linear_sync`, in which the root asks each rank for its part. It too is right for the gather of columns. Over Orrery the caps on envelopes and payloads bound what the root keeps, so the plain one stays.
 
-**Cost.** A gather takes a round trip for each rank, and no rank leaves it before the root has come. MPI allows that. If a part is too long and errors return, the root gets `MPI_ERR_TRUNCATE` and asks no later rank, so those wait until the job ends.
-Open MPI's own choice gave no error at all for that mistake.
+**Cost.** A gather takes a round trip for each rank, and no rank leaves it before the root has come. MPI allows that. A part that was too long [made the later ranks wait for ever](mpi-gather-that-truncates-hangs-or-spoils-the-next.md), which has since been mended.
 
 **Test.** The case of the same name.

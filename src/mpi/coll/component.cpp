@@ -1,6 +1,7 @@
-// A component for collectives that has none of its own. Open MPI calls such a component at the
-// moments that are needed to guard its ports, and to check the collectives of the others.
+// A component for collectives that offers none of its own. Open MPI calls such a component at the
+// moments that are needed to guard its ports, and to mend and check the collectives of the others.
 #include "mpi/coll/checks.hpp"
+#include "mpi/coll/gather.hpp"
 #include "mpi/coll/ports.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
@@ -35,12 +36,15 @@ void refuse_other_jobs() {
 int initialize(bool /*progress_threads*/, bool /*threads*/) {
   refuse_other_jobs();
   open_ports_to_job();
-  return pml::Messenger::instance != nullptr ? OMPI_SUCCESS : OMPI_ERR_NOT_AVAILABLE;
+  const bool has_work = is_gather_linear() || pml::Messenger::instance != nullptr;
+  return has_work ? OMPI_SUCCESS : OMPI_ERR_NOT_AVAILABLE;
 }
 
 mca_coll_base_module_t* offer_module(MPI_Comm /*comm*/, int* priority) {
   mca_coll_base_module_t* module = OBJ_NEW(mca_coll_base_module_t);
   module->coll_module_enable = [](mca_coll_base_module_t* /*module*/, MPI_Comm comm) -> int {
+    mend_gather(comm);
+    if (pml::Messenger::instance == nullptr) return OMPI_SUCCESS;
     // This is the last step in the making of a communicator.
     pml::Communicator::of(comm)->failures_after_making = pml::Messenger::instance->failures();
     check_collectives(comm);

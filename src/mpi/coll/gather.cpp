@@ -1,0 +1,85 @@
+#include "mpi/coll/gather.hpp"
+
+// This needs the configuration that the header above has brought in.
+#include <ompi/mca/coll/base/coll_tags.h>
+
+#include <cstdlib>
+#include <string_view>
+
+namespace orrery::mpi {
+namespace {
+
+constexpr int tag = MCA_COLL_BASE_TAG_GATHER;
+
+int send(const void* buffer, int count, MPI_Datatype type, int to, MPI_Comm comm) {
+  return mca_pml.pml_send(buffer, count, type, to, tag, MCA_PML_BASE_SEND_STANDARD, comm);
+}
+
+int receive(void* buffer, int count, MPI_Datatype type, int from, MPI_Comm comm) {
+  return mca_pml.pml_recv(buffer, count, type, from, tag, comm, MPI_STATUS_IGNORE);
+}
+
+template <bool root_asks>
+int give_part(const void* part, int count, MPI_Datatype type, int root, MPI_Comm comm) {
+  const int error = root_asks ? receive(nullptr, 0, MPI_BYTE, root, comm) : OMPI_SUCCESS;
+  return error != OMPI_SUCCESS ? error : send(part, count, type, root, comm);
+}
+
+template <bool root_asks>
+int take_part(void* place, int count, MPI_Datatype type, int rank, MPI_Comm comm) {
+  const int error = root_asks ? send(nullptr, 0, MPI_BYTE, rank, comm) : OMPI_SUCCESS;
+  return error != OMPI_SUCCESS ? error : receive(place, count, type, rank, comm);
+}
+
+/// If the root asks for each part, no rank runs ahead of it.
+template <bool root_asks>
+int gather(const void* part, int part_count, MPI_Datatype part_type, void* all, int count,
+           MPI_Datatype type, int root, MPI_Comm comm, mca_coll_base_module_t* /*module*/) {
+  if (ompi_comm_rank(comm) != root)
+    return give_part<root_asks>(part, part_count, part_type, root, comm);
+  const std::ptrdiff_t stride = (type->super.ub - type->super.lb) * count;
+  const auto place_of = [&](int rank) { return static_cast<char*>(all) + rank * stride; };
+  int outcome = OMPI_SUCCESS;
+  for (int rank = 0; rank < ompi_comm_size(comm); ++rank) {
+    if (rank == root && part == MPI_IN_PLACE) continue;
+    const int error = rank == root ? ompi_datatype_sndrcv(part, part_count, part_type,
+                                                          place_of(rank), count, type)
+                                   : take_part<root_asks>(place_of(rank), count, type, rank, comm);
+    if (error == MPI_ERR_TRUNCATE) {
+      outcome = error;
+    } else if (error != OMPI_SUCCESS) {
+      return error;
+    }
+  }
+  return outcome;
+}
+
+bool is_set(const char* name, std::string_view value) {
+  const char* setting = std::getenv(name);
+  return setting != nullptr && setting == value;
+}
+
+mca_coll_base_module_gather_fn_t read_choice() {
+  if (!is_set("OMPI_MCA_coll_tuned_use_dynamic_rules", "1")) return nullptr;
+  if (is_set("OMPI_MCA_coll_tuned_gather_algorithm", "linear_sync")) return gather<true>;
+  if (is_set("OMPI_MCA_coll_tuned_gather_algorithm", "basic_linear")) return gather<false>;
+  return nullptr;
+}
+
+/// It is read once, as a rank may change its environment later.
+mca_coll_base_module_gather_fn_t chosen_gather() {
+  static const auto chosen = read_choice();
+  return chosen;
+}
+
+}  // namespace
+
+bool is_gather_linear() {
+  return chosen_gather() != nullptr;
+}
+
+void mend_gather(MPI_Comm comm) {
+  if (is_gather_linear() && OMPI_COMM_IS_INTRA(comm)) comm->c_coll->coll_gather = chosen_gather();
+}
+
+}  // namespace orrery::mpi
