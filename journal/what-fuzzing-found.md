@@ -39,3 +39,8 @@ lines that need a larger job, a long stall, or 65,535 endpoints. Each other targ
 
 **A wrong guess:** that the engine was why the fuzzer ran only 180 inputs a second. A profile of loading the corpus put half of the time in libFuzzer's
 entropic schedule, which is now off. Without instrumentation the same target runs 4,000 a second, so long generated runs are worth making too.
+
+## A false alarm of the `session` target
+
+On a starved host the target once said that the honest neighbour was not served, and its input passed when it was replayed. The neighbour's copy is made by a porter, in real time, and the target gave it
+three turns of the agent with no wait. With each `pread` delayed by 30 ms, it failed at once. It now waits for that copy after each turn, while the agent's clock stands still. The three turns and their 9 ms are as before.

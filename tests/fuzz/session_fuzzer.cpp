@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <thread>
+
 #include "agent/sessions.hpp"
 #include "fuzz/input.hpp"
 #include "fuzz/pretended_memory.hpp"
@@ -38,6 +40,15 @@ class LocalAgent final : core::Host {
     cores_.set_waiting(sessions_.waiting_cores());
     sessions_.prepare_to_sleep();
     sessions_.wake();
+  }
+
+  /// A porter runs in real time, and is left behind if it gets no core. No time passes for the
+  /// agent until the first rank's copy has ended.
+  void await_porter() {
+    while (is_held_up(Id{0})) {
+      std::this_thread::sleep_for(1ms);
+      turn();
+    }
   }
 
   const std::string name;
@@ -183,7 +194,10 @@ void run(Input input) {
   }
 
   neighbour.exchange(0, page_bytes, 8);
-  for (int turn = 0; turn < 3; ++turn) agent.turn(3ms);
+  for (int turn = 0; turn < 3; ++turn) {
+    agent.turn(3ms);
+    agent.await_porter();
+  }
   int successes = 0;
   for (ByteView record; !(record = neighbour.reports.read()).empty();) {
     const auto report = take<wire::CompletionReport>(record);
