@@ -1,5 +1,7 @@
 #include "core/engine.hpp"
 
+#include <ranges>
+
 #include "core/insight/census_taker.hpp"
 
 namespace orrery::core {
@@ -14,6 +16,15 @@ bool was_stood_in_for(const wire::Card& agent, std::span<const Seat> seats, wire
   if (!seat.endpoint) return false;
   if (!seat.former) return true;
   return seat.awaited && owner.process != 0 && seat.endpoint->owner.process == owner.process;
+}
+
+/// False only if no receive accepts anything from there. Many contexts are not looked through.
+bool may_await(const Endpoint& endpoint, wire::MachineId machine) {
+  if (endpoint.unfinished == 0) return false;
+  if (endpoint.contexts.size() > ContextIndex::most_unlisted || !endpoint.postponed.empty())
+    return true;
+  return std::ranges::any_of(endpoint.contexts | std::views::values,
+                             [&](const auto& queues) { return queues.posted.may_await(machine); });
 }
 
 }  // namespace
@@ -199,6 +210,14 @@ void Engine::link_connected(Machine& machine) {
 void Engine::link_interrupted(Machine& machine) {
   server_.interrupt(machine.id);
   puller_.interrupt(machine);
+}
+
+bool Engine::is_awaited(const Machine& machine) {
+  if (!machine.has_live_members()) return false;
+  return outbox_.has_operations_with(machine) ||
+         std::ranges::any_of(endpoints_.seats(), [&](const Seat& seat) {
+           return seat.endpoint && may_await(*seat.endpoint, machine.id);
+         });
 }
 
 std::set<wire::Slot> Engine::members_with_unfinished_aborts(const Machine& machine) const {

@@ -217,6 +217,7 @@ class Engine final : LinkObserver {
   }
   void predecessors_forsaken(wire::PeerId member) override { losses_.forsake_predecessors(member); }
   void link_interrupted(Machine& machine) override;
+  [[nodiscard]] bool is_awaited(const Machine& machine) override;
   void replies_outlast_a_stop(const Machine& machine) override;
   [[nodiscard]] bool bytes_outlast_a_stop(const Machine& machine) const override;
   void links_lost(std::span<Machine* const> machines, Cause cause) override;

@@ -19,11 +19,19 @@ constexpr std::uint8_t prompt_redials = 3;
 constexpr std::uint32_t ticks_before_trim = 40;
 /// So few can all be told at once.
 constexpr std::size_t few_machines = 64;
+/// On a longer link, a harmless cut needs all the time that a stall may last.
+constexpr Duration longest_trip_for_rare_probes = 100ms;
 /// Deferred links get this many turns in a tick, or more if it would take too many ticks.
 constexpr std::size_t least_turns = 16;
 constexpr std::size_t ticks_for_all_turns = 32;
 /// In a job that ends all at once, nobody is left in its last barrier by then.
 constexpr std::size_t ticks_before_turns = 30;
+
+/// Whether the stream waits for the other agent.
+bool is_timed(const Link& link) {
+  return link.state == LinkState::opening || link.connection != ConnectionState::up ||
+         link.evictions.awaits_peer() || (link.stream.awaits_acknowledgement() && !link.deferred);
+}
 
 /// A stall doesn't cut short the time to answer, in which the lease shows whose fault the loss is.
 bool has_stalled_too_long(const Machine& machine, const Environment& environment) {
@@ -110,6 +118,7 @@ void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   disconnect(machine);
   link.epoch = next_epoch;
   link.greeted = false;
+  link.probe = {};
   link.black_hole = {};
   link.outward = link.inward = {};
   link.unacknowledged_for = {};
@@ -233,6 +242,7 @@ void Links::tick(Duration elapsed, Duration missed) {
     watch_progress(machine, elapsed, missed);
     if (link.connection == ConnectionState::up) watch_for_black_hole(machine, elapsed);
     if (link.connection == ConnectionState::up) watch_lanes(machine, elapsed);
+    if (link.connection == ConnectionState::up) probe_if_idle(machine, elapsed + missed);
   }
 }
 
@@ -344,6 +354,25 @@ bool Links::dial_was_swallowed(Machine& machine) {
   return false;
 }
 
+void Links::probe_if_idle(Machine& machine, Duration gap) {
+  Link& link = machine.link;
+  const bool rarely = directory_.met().size() > few_machines &&
+                      machine.lease.round_trip() <= longest_trip_for_rare_probes;
+  const auto overdue =
+      link.probe.falls_due(link.received, gap, rarely ? Probe::long_interval : Probe::interval);
+  if (!overdue || link.probe.is_under_way || is_timed(link) || !observer_.is_awaited(machine))
+    return;
+  link.probe.is_under_way = true;
+  link.stall = {.missed = *overdue, .began_at = environment_.now};
+  owe_acknowledgement(machine, Urgency::awaited);
+}
+
+bool Links::probe_is_undelivered(Machine& machine) {
+  const Link& link = machine.link;
+  return link.connection != ConnectionState::up || !link.stream.unsent().empty() ||
+         environment_.host.carried_in_stream(machine.id).has_undelivered;
+}
+
 /// Whether part of a frame has been delivered, or of one that the acknowledgement may be behind.
 /// Once all has been delivered, only the way back matters, which may be in TCP's back-off by
 /// itself.
@@ -366,10 +395,12 @@ void Links::time_stall(Machine& machine, Duration elapsed, Duration missed) {
   Link& link = machine.link;
   const std::uint64_t acknowledged = link.stream.acknowledged();
   const bool advanced = std::exchange(link.acknowledged_at_tick, acknowledged) != acknowledged;
-  const bool waiting = link.state == LinkState::opening || link.connection != ConnectionState::up ||
-                       link.evictions.awaits_peer() ||
-                       (link.stream.awaits_acknowledgement() && !link.deferred);
-  if (advanced || !waiting) {
+  if (link.probe.is_under_way && (advanced || !probe_is_undelivered(machine))) {
+    // What has been sent behind the probe does not share its early start.
+    link.probe.is_under_way = false;
+    link.stall.missed = {};
+  }
+  if (advanced || !(is_timed(link) || link.probe.is_under_way)) {
     link.stall = {};
     link.unacknowledged_for = {};
     link.outward.note_success();

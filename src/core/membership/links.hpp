@@ -34,6 +34,8 @@ class LinkObserver {
   virtual void links_lost(std::span<Machine* const> machines, Cause cause) = 0;
   /// The machine should be challenged: to ask it to dial, or to see whether the path is open.
   virtual void link_needs_challenge(Machine& machine) = 0;
+  /// False only if no operation waits for the machine.
+  [[nodiscard]] virtual bool is_awaited(const Machine& machine) = 0;
   /// The members with which an operation has failed, but still waits for a slice or an answer.
   [[nodiscard]] virtual std::set<wire::Slot> members_with_unfinished_aborts(
       const Machine& machine) const = 0;
@@ -140,6 +142,8 @@ class Links {
   void watch_for_black_hole(Machine& machine, Duration elapsed);
   void ask_for_echo(Machine& machine);
   bool dial_was_swallowed(Machine& machine);
+  void probe_if_idle(Machine& machine, Duration gap);
+  bool probe_is_undelivered(Machine& machine);
   bool stream_crawls(Machine& machine);
   void time_stall(Machine& machine, Duration elapsed, Duration missed);
   void watch_lanes(Machine& machine, Duration elapsed);

@@ -14,6 +14,7 @@
 #include "core/membership/failure_list.hpp"
 #include "core/membership/lease.hpp"
 #include "core/membership/peer_clock.hpp"
+#include "core/membership/probe.hpp"
 #include "core/membership/stream.hpp"
 
 namespace orrery::core {
@@ -122,6 +123,7 @@ struct Link {
   Evictions evictions;
 
   Stall stall;
+  Probe probe;
   Duration unacknowledged_for{};  ///< Unlike the stall, this goes on while a long frame crawls.
   ByteProgress outward;
   ByteProgress inward;

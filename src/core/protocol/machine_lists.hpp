@@ -21,6 +21,9 @@ class MachineLists {
     if (heads_[machine.value] == index) heads_[machine.value] = next;
   }
 
+  [[nodiscard]] bool has(wire::MachineId machine) const {
+    return machine.value < heads_.size() && heads_[machine.value] != no_index;
+  }
   /// Those that are `wanted`, oldest first.
   template <typename Wanted>
   [[nodiscard]] std::vector<PoolIndex> of(wire::MachineId machine, Wanted wanted) const {

@@ -133,6 +133,9 @@ class Outbox {
   /// The lease's, unless the stream knows better.
   [[nodiscard]] Duration round_trip_to(const Machine& machine) const;
 
+  [[nodiscard]] bool has_operations_with(const Machine& machine) const {
+    return by_machine_.has(machine.id);
+  }
   [[nodiscard]] std::size_t size() const { return operations_.size(); }
   [[nodiscard]] bool empty() const { return operations_.empty(); }
 

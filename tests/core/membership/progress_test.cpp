@@ -91,6 +91,43 @@ TEST(ConnectionProgress, AReceiveFailsOnceItsSendMeetsACutOfTcpAlone) {
   }
 }
 
+TEST(ConnectionProgress, ACutOfTcpAloneFailsWhatWaitsOnAnIdleLink) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    Path world(seed);
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 1s));
+    const Operation& waiting = seed % 3 == 0
+                                   ? world.rank(0).send(world.rank(1).id(), {.length = mebibyte})
+                               : seed % 3 == 1 ? world.rank(1).receive(world.rank(0).id(), {})
+                                               : world.rank(1).receive(wire::any_peer, {});
+    world.run_for(1s + seed * 20ms);
+    world.network.drops = [](const Socket&, const Segment&) { return true; };
+    ASSERT_TRUE(world.ends_within(waiting, 4900ms)) << seed;
+    EXPECT_EQ(waiting.report->cause, Cause::peer_unreachable);
+  }
+}
+
+TEST(ConnectionProgress, AnIdleLinkIsProbedWithinTheDeadlineInALargeJob) {
+  constexpr std::uint16_t machines = 70;
+  Simulated world({.machines = machines});
+  world.observers.clear();
+  std::vector<const Operation*> receives;
+  for (std::uint16_t sender = 1; sender < machines; ++sender) {
+    receives.push_back(&world.rank(0).receive(world.rank(sender).id(), {}));
+    world.run_for(20ms);
+  }
+  const auto have_ended = [&] { return std::ranges::count_if(receives, &Operation::done); };
+  const auto cut = [](const Socket&, const Segment&) { return true; };
+  world.run_for(1s);
+  world.network.drops = cut;
+  world.run_for(2s);
+  world.network.drops = {};
+  world.run_for(5s);
+  EXPECT_EQ(have_ended(), 0);
+  world.network.drops = cut;
+  world.run_for(4900ms);
+  EXPECT_EQ(have_ended(), std::ssize(receives));
+}
+
 TEST(ConnectionProgress, AConnectionGetsTenRoundTripsToMendALoss) {
   Path world(1, {.latency = 100ms});
   const auto dials = [&] {

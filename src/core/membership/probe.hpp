@@ -1,0 +1,36 @@
+// Finds a cut of TCP alone on an idle link, for the operations that wait for the other machine.
+//
+// A lease is kept by datagrams, and an idle stream has nothing to time. So it is given something: a
+// repeated acknowledgement. Only TCP has to answer that, so a slow agent does no harm.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "base/time.hpp"
+
+namespace orrery::core {
+
+class Probe {
+ public:
+  /// This and the longest stall together are within the deadline.
+  static constexpr Duration interval = 300ms;
+  /// For an agent with many links. The stall that may follow is shorter by the difference.
+  static constexpr Duration long_interval = 1200ms;
+
+  /// For each tick. After every `period` in which nothing has come, gives how overdue a probe is.
+  std::optional<Duration> falls_due(std::uint64_t received, Duration gap, Duration period) {
+    quiet_for_ = std::exchange(received_, received) == received ? quiet_for_ + gap : 0ns;
+    if (quiet_for_ < period) return std::nullopt;
+    return std::exchange(quiet_for_, {}) - interval;
+  }
+
+  bool is_under_way = false;
+
+ private:
+  std::uint64_t received_ = 0;
+  Duration quiet_for_{};
+};
+
+}  // namespace orrery::core
