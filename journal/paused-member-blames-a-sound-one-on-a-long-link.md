@@ -2,7 +2,7 @@
 
 **Promise.** docs/api.md: `group_broken` names the member that was lost (A23, A38).
 
-**How it shows.** Three machines repeat a barrier. Machine 1 is behind a long link, and is paused for 2.8 to 3.1 s. There is no other fault.
+**How it showed.** Three machines repeat a barrier. Machine 1 is behind a long link, and is paused for 2.8 to 3.1 s. There is no other fault.
 Rank 1's error names rank 0 or 2. In some runs the others name rank 1, so the members disagree, and in others all three name the sound member.
 
 | Round trip | Broken groups with a wrong name |
@@ -12,11 +12,16 @@ Rank 1's error names rank 0 or 2. In some runs the others name rank 1, so the me
 | 150 ms | 0 of 11 |
 | 100 ms (TRIP=100) | 0 of 5 |
 
-**Cause.** Read from the code, not traced. After a pause of 2 to 3.5 s, `has_time_to_answer` gives a machine a fixed 200 ms for an echo, however long the round trip is.
+**Cause.** Read from the code, not traced. After a pause of 2 to 3.5 s, `has_time_to_answer` gave a machine a fixed 200 ms for an echo, however long the round trip is.
 A sound machine that takes longer counts as silent or, since b6682b4, as deaf. It is older than that commit: the agent of 6d3e986 had 7 of 15 at 300 ms.
 
 **Found by.** A tester of the links.
 
-**Still open.** No fix has been tried yet.
+**Fix.** The machine gets 200 ms and a round trip. If that has never been measured, the longest to any machine stands in for it.
+The wait ends with the deadline: 0.4 s after waking, or 4.4 s after the last challenge that was answered, whichever is later.
 
-**Test.** The case of this name, which is expected to fail.
+**What no fix can do.** An error may be due half a second after waking, and only an echo tells a deaf machine from a sound one. So with a round trip of over 0.4 s, a sound member can still be named.
+
+**Cost.** After such a pause, the error for a machine that is really gone comes up to a round trip later.
+
+**Test.** The case, `Losses.APauseIsBlamedAndNotASoundMachineBehindALongLink` and `Losses.TheTimeToAnswerOnALongLinkKeepsToTheDeadline`.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/environment.hpp"
-#include "core/membership/machine.hpp"
+#include "core/membership/directory.hpp"
 
 namespace orrery::core {
 
@@ -14,13 +14,35 @@ inline bool was_borderline_pause(const AgentClock& clock) {
   return length > harmless_pause && length < lease_duration;
 }
 
-/// A lease that such a pause has used up ends only once its machine has had time to answer. Nothing
-/// else tells a machine that was cut off meanwhile from a sound one.
-inline bool has_time_to_answer(const Lease& lease, const Environment& environment) {
+/// The round trip to the machine or, if that has never been measured, the longest to any other.
+inline Duration likely_round_trip(const Machine& machine, const Directory& directory) {
+  Duration longest = machine.lease.round_trip();
+  if (longest > 0ns) return longest;
+  for (const Machine* other : directory.met())
+    longest = std::max(longest, other->lease.round_trip());
+  return longest;
+}
+
+/// When an error must be on its way, if the machine has failed during the latest pause or before.
+inline Instant last_moment_to_answer(const Machine& machine, const AgentClock& clock) {
+  constexpr Duration after_waking = 400ms;
+  // A rank there may have stopped half a second before the last echo, which would not say so.
+  constexpr Duration after_last_echo = 4400ms;
+  const Instant soonest = clock.woke_at() + after_waking;
+  if (machine.has_silent_member || machine.gossip.answered_for > clock.paused_at()) return soonest;
+  return std::max(soonest, machine.gossip.answered_for + after_last_echo);
+}
+
+/// A lease that such a pause has used up ends only once its machine has had time to answer, as far
+/// as the deadline allows. Nothing else tells a machine that was cut off meanwhile from a sound
+/// one.
+inline bool has_time_to_answer(const Machine& machine, const Directory& directory,
+                               const Environment& environment) {
   constexpr Duration time_to_answer = 200ms;
   const AgentClock& clock = environment.clock;
-  return was_borderline_pause(clock) && environment.now - clock.woke_at() < time_to_answer &&
-         !lease.expired(clock.paused_at());
+  return was_borderline_pause(clock) && !machine.lease.expired(clock.paused_at()) &&
+         environment.now < last_moment_to_answer(machine, clock) &&
+         environment.now - clock.woke_at() < time_to_answer + likely_round_trip(machine, directory);
 }
 
 /// Whether the loss of a peer on that machine, which is found now, comes of a stop of the endpoint

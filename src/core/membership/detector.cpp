@@ -188,7 +188,7 @@ void Detector::follow_into_epoch(Machine& machine, const wire::Beat& beat) {
   if (beat.stalled != 0) return links_.give_up_stalled(machine, beat.epoch);
   if (beat.echo == 0 && machine.link.state != LinkState::lost &&
       machine.gossip.answered_for < environment_.clock.woke_at()) {
-    if (has_time_to_answer(machine.lease, environment_)) {
+    if (has_time_to_answer(machine, directory_, environment_)) {
       if (machine.lease.allows_extra_challenge(environment_.now)) herald_.challenge(machine);
       return;
     }
@@ -378,7 +378,7 @@ void Detector::give_up_expired() {
   for (Machine* machine : directory_.met()) {
     const Lease& lease = machine->lease;
     if (!lease.held() || !lease.expired(now) || machine->link.state == LinkState::lost) continue;
-    if (has_time_to_answer(lease, environment_)) continue;
+    if (has_time_to_answer(*machine, directory_, environment_)) continue;
     machine->gossip.expired_at = now;
     expired.push_back(machine);
   }

@@ -34,11 +34,12 @@ bool is_timed(const Link& link) {
 }
 
 /// A stall doesn't cut short the time to answer, in which the lease shows whose fault the loss is.
-bool has_stalled_too_long(const Machine& machine, const Environment& environment) {
+bool has_stalled_too_long(const Machine& machine, const Directory& directory,
+                          const Environment& environment) {
   const Stall& stall = machine.link.stall;
-  const Lease& lease = machine.lease;
   return stall.length >= std::max(stall_limit - stall.missed, least_stall) &&
-         !(lease.expired(environment.now) && has_time_to_answer(lease, environment));
+         !(machine.lease.expired(environment.now) &&
+           has_time_to_answer(machine, directory, environment));
 }
 
 /// Whether the present dial or connection has had the round trips to show what it can do, whichever
@@ -424,7 +425,7 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
     link.stall.next_redial = dialling ? 0ns : Stall::first_redial;
     link.stall.note_silence();
   }
-  if (has_stalled_too_long(machine, environment_)) {
+  if (has_stalled_too_long(machine, directory_, environment_)) {
     give_up_stalled(machine, link.epoch + 1);
   } else if (link.stream.overflows()) {
     give_up(machine);

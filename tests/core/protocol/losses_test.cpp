@@ -232,6 +232,39 @@ TEST(Losses, APauseIsNotBlamedForAMachineThatCanSendButHearsNothing) {
   }
 }
 
+TEST(Losses, APauseIsBlamedAndNotASoundMachineBehindALongLink) {
+  for (const Duration latency : {125ms, 150ms, 200ms}) {
+    for (Duration length = 2500ms; length < 3200ms; length += 70ms) {
+      Simulated world({.machines = 3, .network = {.latency = latency}});
+      world.run_for(length);
+      world.pause(1);
+      world.run_for(length);
+      world.wake(world.agent(1));
+      world.run_for(3s);
+      for (const auto& report : world.rank(1).reports) {
+        if (report.change != PeerChange::lost) continue;
+        EXPECT_EQ(report.own_absence, 1) << latency / 1ms << " " << length / 1ms;
+      }
+    }
+  }
+}
+
+TEST(Losses, TheTimeToAnswerOnALongLinkKeepsToTheDeadline) {
+  for (Duration lead = 100ms; lead < 3s; lead += 100ms) {
+    Simulated world({.machines = 3, .network = {.latency = 200ms}});
+    world.run_for(2s);
+    world.crash(2, false);
+    world.run_for(lead);
+    world.pause(1);
+    world.run_for(2100ms);
+    world.wake(world.agent(1));
+    world.run_for(std::max<Duration>(5s - lead - 2100ms, 500ms));
+    const auto& reports = world.rank(1).reports;
+    EXPECT_EQ(std::ranges::count(reports, world.rank(2).id(), &wire::PeerReport::peer), 1)
+        << lead / 1ms;
+  }
+}
+
 /// Either end may be the one that finds the stream stalled.
 TEST(Losses, APauseIsNotBlamedForACutOfTcpAlone) {
   for (const int sender : {1, 2}) {
