@@ -57,7 +57,7 @@ struct EnvelopeFrame {
   Life life;
   /// The payload has stayed behind only to let others pass, so it needs no receive to be fetched.
   std::uint8_t collectable = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t repeats = 0;  ///< It has been sent before, and came back as `held`.
   Context context;
   Tag tag;
   std::uint64_t immediate = 0;
@@ -134,7 +134,8 @@ struct PassFrame {
   std::uint8_t asks_for_series = 0;  ///< A message was aborted after it had been picked.
   std::uint8_t ends = 0;  ///< Nothing is held back any more, and the searches are forgotten.
   Slot target;
-  std::uint16_t unused = 0;
+  std::uint8_t is_complete = 0;  ///< No more picks follow. If some do, the frame comes again.
+  std::uint8_t unused = 0;
   std::uint64_t series = 0;
   std::uint64_t covers = 0;  ///< The searches with lower serials.
 };

@@ -102,6 +102,7 @@ void HeldLine::forget_searches() {
   shunned_.clear();
   covers_ = 0;
   returns_picks_ = true;
+  pass_end_ = 0;
 }
 
 wire::PassFrame HeldLine::begin_pass() {
@@ -111,8 +112,15 @@ wire::PassFrame HeldLine::begin_pass() {
   if (invited_) gate_.open();
   return {.resumes = std::exchange(invited_, false),
           .target = wire::no_slot,
+          .is_complete = picks_.empty(),
           .series = series_,
           .covers = covers_};
+}
+
+std::optional<wire::PassFrame> HeldLine::complete_pass(wire::Slot target) {
+  if (pass_end_ == 0 || (!picks_.empty() && picks_.begin()->first < pass_end_)) return std::nullopt;
+  pass_end_ = 0;
+  return {{.target = target, .is_complete = 1, .series = series_, .covers = covers_}};
 }
 
 bool HeldLine::may_send_pick() const {

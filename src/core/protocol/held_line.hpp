@@ -60,6 +60,8 @@ class HeldLine {
   /// Takes that out of the line. False if it was a pick that has ended, as its receive would take
   /// the next that it accepts, which need not be the oldest. That calls for a new series.
   [[nodiscard]] bool take_next(bool has_ended);
+  /// Gives the pass's frame again, once, when the last of its picks has left.
+  std::optional<wire::PassFrame> complete_pass(wire::Slot target);
   void count_envelope(std::uint64_t payload_bytes) { gate_.count_envelope(payload_bytes); }
 
   [[nodiscard]] bool is_shut() const { return gate_.is_shut(); }

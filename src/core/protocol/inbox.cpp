@@ -177,6 +177,8 @@ void Inbox::note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::Reques
 
 /// So that none takes a message, or a later one, before it is known who gets the one that is tried.
 void Inbox::postpone_receives(Endpoint& endpoint, Context context) {
+  // A receive that is posted again would have lost its cancel.
+  searcher_.finish_all_cancels(endpoint);
   PostedQueue& posted = endpoint.queues(context).posted;
   for (const PoolIndex index : posted.all()) {
     const PostedReceive receive = posted.take(index);
@@ -285,12 +287,6 @@ void Inbox::end_claim(Endpoint& endpoint, wire::RequestId claim) {
   set_aside.erase(std::prev(found.base()));
 }
 
-void Inbox::cancel(Endpoint& endpoint, const RequestRecord& record) {
-  const PostedReceive receive = endpoint.queues(record.context).posted.take(record.index);
-  Searcher::note_cancel(endpoint, record.context, receive);
-  endpoints_.fail(endpoint, receive.request, Cause::cancelled, receive.pattern.source);
-}
-
 bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload) {
   Envelope envelope{.tag = frame.tag,
                     .immediate = frame.immediate,
@@ -305,20 +301,18 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   const Member* source = directory_.find(envelope.source);
   if (source == nullptr) return false;
   const auto target = endpoints_.addressed(frame.target, frame.life);
-  // A frame that its sender has made void may have answered a search of the present life.
-  Endpoint* tenant = endpoints_.in(frame.target) != nullptr
-                         ? &*endpoints_.seats()[frame.target.value].endpoint
-                         : nullptr;
-  if (Endpoint* searching = target ? *target : tenant)
-    Searcher::note_arrival(*searching, frame.context, envelope);
   if (const auto refusal = refusal_of(target, *source, frame, envelope)) {
     links_.reply(machine, *refusal);
     if (refusal->cause == Cause::group_broken) note_sender(**target, envelope.source);
-    if (tenant != nullptr) searcher_.note_bypass(*tenant, frame.context, envelope);
+    // A frame that its sender has made void may have answered a search of the present life.
+    if (endpoints_.in(frame.target) != nullptr)
+      searcher_.note_bypass(*endpoints_.seats()[frame.target.value].endpoint, frame.context,
+                            envelope);
     return true;
   }
   Endpoint& endpoint = **target;
   note_sender(endpoint, envelope.source);
+  if (frame.repeats == 0) searcher_.finish_cancels_before(endpoint, frame.context, envelope);
   if (endpoint.estrangement(envelope.source) != nullptr)
     searcher_.note_bypass(endpoint, frame.context, envelope);
   if (Admission::is_out_of_order(endpoint, machine, frame)) {
@@ -376,6 +370,7 @@ bool Inbox::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelo
                                ByteView payload) {
   // No receive waits in a context that is closed, nor at an endpoint that has stopped receiving.
   if (!endpoint.held.empty() || endpoint.estrangement(envelope.source) != nullptr) return false;
+  if (!endpoint.searches.cancels.empty()) return false;
   PostedQueue& posted = endpoint.queues(context).posted;
   const PoolIndex found = posted.find(envelope.source, envelope.tag);
   if (found == no_index || posted[found].mode != wire::ReceiveMode::take) return false;
@@ -400,6 +395,7 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
     endpoint.claims.at(*message.claim) = {.message = {envelope, message.context}};
     return collector_.note(endpoint, message, no_index);
   }
+  searcher_.finish_cancels_before(endpoint, message.context, envelope);
   ContextQueues& queues = endpoint.queues(message.context);
   while (true) {
     const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
@@ -587,6 +583,7 @@ void Inbox::close(Endpoint& endpoint, Cause cause) {
 void Inbox::tick() {
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (!endpoint.held.empty()) admission_.offer_room(endpoint);
+    searcher_.tick(endpoint);
     if (endpoint.may_neglect_return) watch_returns(endpoint);
     endpoint.forget_dismissed();
     if (endpoint.contexts.size() > idle_contexts_kept) forget_idle_contexts(endpoint);

@@ -26,7 +26,6 @@ class Inbox {
                                  const wire::ReceiveClaimedCommand& command);
   /// Drops the claim's message, if that is still here.
   void end_claim(Endpoint& endpoint, wire::RequestId claim);
-  void cancel(Endpoint& endpoint, const RequestRecord& record);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);

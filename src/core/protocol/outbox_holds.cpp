@@ -29,6 +29,7 @@ void Outbox::hold(Line& line, PoolIndex index) {
   if (operation.recalled && !operation.abandoned) return finish(index, Cause::cancelled);
   if (operation.abandoned) end_request(operation, operation.doom);
   operation.stage = Stage::queued;
+  std::get<wire::EnvelopeFrame>(operation.frame).repeats = 1;
   route_to(operation.report.peer.machine).lengths.add(operation.buffer.length);
   line.held->put_back(operation.place, as_held(index));
 }
@@ -108,6 +109,7 @@ void Outbox::send_held(Machine& machine, Route& route, Line& line, const HeldLin
     transmit(machine, route, line, next.operation, {}, next.manner);
     line.held->count_envelope(operation.carried ? operation.buffer.length : 0);
   }
+  if (const auto pass = line.held->complete_pass(target.slot)) links_.reply(machine, *pass);
   if (line.held->has_to_look(line.sent)) list_held(target, line);
   end_hold_if_over(machine, line, target.slot);
 }

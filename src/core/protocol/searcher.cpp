@@ -6,6 +6,10 @@ namespace {
 /// So many searches must have left the stream before more are written.
 constexpr std::uint64_t burst = 1024;
 constexpr std::size_t requests_in_a_turn = 256;
+/// Of one endpoint. Any further cancel takes effect at once.
+constexpr std::size_t pending_cancel_limit = 256;
+/// A machine that has not looked by then may be paused or cut off.
+constexpr std::uint32_t ticks_for_a_cancel = 500ms / tick_interval;
 
 /// A series may be twice as long as a new one would be, so that repeating costs no more than that.
 std::uint64_t longest_series(const Endpoint& endpoint) {
@@ -18,6 +22,20 @@ auto searches_for(Endpoint& endpoint, const Pattern& pattern) {
   const auto [first, last] = pattern.any_source() ? std::pair{all.begin(), all.end()}
                                                   : all.equal_range(pattern.source.machine);
   return std::ranges::subrange(first, last);
+}
+
+const PostedReceive& posted_as(Endpoint& endpoint, wire::RequestId request) {
+  const RequestRecord& record = endpoint.requests[request.value];
+  return endpoint.queues(record.context).posted[record.index];
+}
+
+/// One that may yet bring the receive a message that was held back when it was posted, or null.
+Search* search_awaited_by(Endpoint& endpoint, wire::RequestId request) {
+  const std::uint64_t serial = endpoint.searches.serial_of(request);
+  for (auto& [machine, search] : searches_for(endpoint, posted_as(endpoint, request).pattern)) {
+    if (serial >= search.answered && !search.is_overdue) return &search;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -37,25 +55,61 @@ void Searcher::look_for(Endpoint& endpoint, const PostedReceive& receive) {
   }
 }
 
-void Searcher::note_cancel(Endpoint& endpoint, Context context, const PostedReceive& receive) {
-  const Searches& searches = endpoint.searches;
-  for (auto& [machine, search] : searches_for(endpoint, receive.pattern)) {
-    const std::uint64_t serial = searches.serial_of(receive.request);
-    const bool has_been_told = search.next_request == no_index ||
-                               serial < searches.serial_of(wire::RequestId{search.next_request});
-    if (has_been_told) search.lapsed.add(context, receive.pattern, serial);
-  }
+void Searcher::cancel(Endpoint& endpoint, wire::RequestId request) {
+  std::vector<PendingCancel>& cancels = endpoint.searches.cancels;
+  if (search_awaited_by(endpoint, request) == nullptr) return cancel_at_once(endpoint, request);
+  const std::uint64_t serial = endpoint.searches.serial_of(request);
+  if (std::ranges::find(cancels, serial, &PendingCancel::serial) != cancels.end()) return;
+  if (cancels.size() == pending_cancel_limit) return cancel_at_once(endpoint, request);
+  cancels.push_back({.request = request, .serial = serial});
 }
 
-void Searcher::note_arrival(Endpoint& endpoint, Context context, const Envelope& envelope) {
-  if (Search* search = endpoint.searches.find(envelope.source.machine))
-    search->lapsed.note_arrival(context, envelope, search->covers);
+void Searcher::cancel_at_once(Endpoint& endpoint, wire::RequestId request) {
+  const RequestRecord& record = endpoint.requests[request.value];
+  const PostedReceive receive = endpoint.queues(record.context).posted.take(record.index);
+  endpoints_.fail(endpoint, request, Cause::cancelled, receive.pattern.source);
+}
+
+template <typename IsDue>
+void Searcher::finish_cancels(Endpoint& endpoint, IsDue is_due) {
+  std::erase_if(endpoint.searches.cancels, [&](const PendingCancel& cancel) {
+    const bool waits =
+        endpoint.requests[cancel.request.value].place == RequestRecord::Place::posted &&
+        endpoint.searches.serial_of(cancel.request) == cancel.serial;
+    if (waits && !is_due(cancel)) return false;
+    if (waits) cancel_at_once(endpoint, cancel.request);
+    return true;
+  });
+}
+
+void Searcher::finish_cancels_before(Endpoint& endpoint, Context context,
+                                     const Envelope& envelope) {
+  finish_cancels(endpoint, [&](const PendingCancel& cancel) {
+    if (endpoint.requests[cancel.request.value].context != context) return false;
+    const PostedReceive& receive = posted_as(endpoint, cancel.request);
+    return receive.mode == wire::ReceiveMode::take &&
+           receive.pattern.accepts(envelope.source, envelope.tag);
+  });
+}
+
+void Searcher::finish_all_cancels(Endpoint& endpoint) {
+  finish_cancels(endpoint, [](const PendingCancel&) { return true; });
+}
+
+void Searcher::tick(Endpoint& endpoint) {
+  for (PendingCancel& cancel : endpoint.searches.cancels) ++cancel.ticks;
+  finish_cancels(endpoint, [&](const PendingCancel& cancel) {
+    while (Search* search = search_awaited_by(endpoint, cancel.request)) {
+      if (cancel.ticks < ticks_for_a_cancel) return false;
+      search->is_overdue = true;
+    }
+    return true;
+  });
 }
 
 bool Searcher::covers(Endpoint& endpoint, wire::MachineId machine, const PostedReceive& receive) {
   const Search* search = endpoint.searches.find(machine);
-  return search != nullptr && (endpoint.searches.serial_of(receive.request) < search->covers ||
-                               search->lapsed.vouch_for(receive.pattern));
+  return search != nullptr && endpoint.searches.serial_of(receive.request) < search->covers;
 }
 
 void Searcher::note_bypass(Endpoint& endpoint, Context context, const Envelope& envelope) {
@@ -95,11 +149,16 @@ bool Searcher::receive(Machine& machine, const wire::PassFrame& frame) {
   if (search == nullptr) return true;
   if (frame.resumes != 0) endpoint->held.erase(machine.id);
   search->covers = frame.series >= search->first_trusted_series ? frame.covers : 0;
+  search->is_overdue = false;
+  if (frame.is_complete != 0) search->answered = std::max(search->answered, search->covers);
   if (frame.ends != 0 && !endpoint->held.contains(machine.id)) {
     endpoint->searches.end(machine.id);
   } else if (frame.ends != 0 || frame.asks_for_series != 0) {
     look_again(*endpoint, machine.id);
   }
+  finish_cancels(*endpoint, [&](const PendingCancel& cancel) {
+    return search_awaited_by(*endpoint, cancel.request) == nullptr;
+  });
   return true;
 }
 
@@ -133,7 +192,6 @@ void Searcher::begin_series(Endpoint& endpoint, wire::MachineId machine, Search&
   };
   tell(wire::SearchStep::begin, {}, ++search.series);
   for (const wire::Slot source : search.shunned) tell(wire::SearchStep::shun, source, 0);
-  search.lapsed.clear();
   search.told_in_series = 0;
   search.next_request = endpoint.searches.oldest_request();
   list(endpoint, machine);
@@ -164,7 +222,7 @@ void Searcher::tell_next(Endpoint& endpoint, Machine& machine, Search& search) {
   search.next_request = endpoint.searches.request_after(request.value);
   const RequestRecord& record = endpoint.requests[request.value];
   if (record.place != RequestRecord::Place::posted) return;
-  const PostedReceive& receive = endpoint.queues(record.context).posted[record.index];
+  const PostedReceive& receive = posted_as(endpoint, request);
   const Pattern& pattern = receive.pattern;
   if (!pattern.any_source() && pattern.source.machine != machine.id) return;
   // Many machines may have a message for a wildcard, and all but one would send theirs in vain.

@@ -10,6 +10,10 @@
 // The sender is not told when a receive ends, so a new series begins once many may have. One also
 // begins if a pick was not offered to the receive that it was for. That receive would take a later
 // pick, so until the new series none is trusted.
+//
+// A receive that is cancelled before the machines have looked for it stays posted until they have,
+// or a loop of short probes would never find what is held back. It keeps its place, so it needs no
+// rule of its own for the order.
 #pragma once
 
 #include <deque>
@@ -29,10 +33,13 @@ class Searcher {
   void begin(Endpoint& endpoint, Machine& machine);
   /// For each receive that begins to wait.
   void look_for(Endpoint& endpoint, const PostedReceive& receive);
-  /// For each receive that is cancelled while it waits.
-  static void note_cancel(Endpoint& endpoint, Context context, const PostedReceive& receive);
-  /// For each envelope, before anything else is done with it.
-  static void note_arrival(Endpoint& endpoint, Context context, const Envelope& envelope);
+  /// Ends a receive that waits, now or once the machines have looked for it.
+  void cancel(Endpoint& endpoint, wire::RequestId request);
+  void cancel_at_once(Endpoint& endpoint, wire::RequestId request);
+  /// Comes before a message is matched that may have been sent after a cancel. A probe or claim is
+  /// cancelled within its own call, so it may still have that message.
+  void finish_cancels_before(Endpoint& endpoint, Context context, const Envelope& envelope);
+  void finish_all_cancels(Endpoint& endpoint);
   /// Whether the receive may take an envelope that has passed others of that machine.
   static bool covers(Endpoint& endpoint, wire::MachineId machine, const PostedReceive& receive);
   /// For an envelope that is not offered to any receive.
@@ -47,9 +54,12 @@ class Searcher {
 
   void begin_round() { effort_ = {}; }
   void flush();
+  void tick(Endpoint& endpoint);
   [[nodiscard]] bool waits_for_next_round() const { return effort_.is_spent(); }
 
  private:
+  template <typename IsDue>
+  void finish_cancels(Endpoint& endpoint, IsDue is_due);
   Endpoint* endpoint_in(wire::Slot slot);
   void begin_series(Endpoint& endpoint, wire::MachineId machine, Search& search);
   void list(Endpoint& endpoint, wire::MachineId machine);

@@ -3,9 +3,9 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "base/index_lists.hpp"
-#include "core/protocol/lapsed_searches.hpp"
 #include "wire/frames.hpp"
 
 namespace orrery::core {
@@ -15,12 +15,20 @@ struct Search {
   PoolIndex next_request = no_index;  ///< In the order of posting. None if all have been told.
   std::uint64_t series = 0;
   std::uint64_t first_trusted_series = 0;
-  std::uint64_t covers = 0;  ///< The receives with lower serials may take a pick.
+  std::uint64_t covers = 0;    ///< The receives with lower serials may take a pick.
+  std::uint64_t answered = 0;  ///< The picks for those with lower serials have all come.
   std::uint64_t told_in_series = 0;
   std::uint64_t told_in_burst = 0;
   std::uint64_t burst_end = 0;  ///< In the stream.
   std::set<wire::Slot> shunned;
-  LapsedSearches lapsed;  ///< Of this series.
+  bool is_overdue = false;  ///< A cancel has waited for it in vain, and no pass has come since.
+};
+
+/// The cancel of a receive that some machine has yet to look for.
+struct PendingCancel {
+  wire::RequestId request;
+  std::uint32_t ticks = 0;
+  std::uint64_t serial = 0;
 };
 
 class Searches {
@@ -52,7 +60,8 @@ class Searches {
   }
 
   std::map<wire::MachineId, Search> by_machine;
-  std::set<wire::MachineId> behind;  ///< Those that the Searcher has listed. No other has a next.
+  std::set<wire::MachineId> behind;    ///< Those that the Searcher has listed. No other has a next.
+  std::vector<PendingCancel> cancels;  ///< Their receives may have ended otherwise.
 
  private:
   void forget(PoolIndex request) {

@@ -125,13 +125,13 @@ TEST_F(Searching, AReceiveDoesNotTakeThePickOfAnEarlierOneBehindAMessageThatItWa
   expect_to_get(receiver.receive(sender.id(), {.ignore = 3}), first, 2 * round_trip);
 }
 
-TEST_F(Searching, AReceiveTakesThePickOfACancelledOneThatWasAlike) {
+TEST_F(Searching, AReceiveGetsThePickOfACancelledOneThatWasAlike) {
   const Operation& message = send(sender, {1});
   world.run_for(100ms);
   Operation& cancelled = receiver.receive(sender.id(), {.tag = {1}});
   world.run_for(round_trip * 3 / 4);
   receiver.cancel(cancelled);
-  expect_to_get(receiver.receive(sender.id(), {.tag = {1}}), message, round_trip / 2);
+  expect_to_get(receiver.receive(sender.id(), {.tag = {1}}), message, one_trip + round_trip / 4);
 }
 
 /// The first pick goes to the older receive, whose own lies behind what the heir must get.
@@ -298,23 +298,9 @@ TEST_F(SearchingAndRecalling, APickThatComesBackEndsAndALaterReceiveTakesTheNext
   world.run_for(round_trip * 3 / 4);
   sender.cancel(picked);
   receiver.cancel(cancelled);
-  // With the same pattern it would inherit the pick, which would then not come back.
-  const Operation& late = ask({1}, 2);
+  const Operation& late = ask({1});
   EXPECT_EQ(world.outcome(picked, round_trip), Cause::cancelled);
   expect_to_get(late, next, round_trip);
-}
-
-TEST_F(SearchingAndRecalling, APickOnItsWayToAnHeirGoesOn) {
-  Operation& picked = offer({1});
-  const Operation& next = offer({1});
-  world.run_for(100ms);
-  Operation& cancelled = ask({1});
-  world.run_for(round_trip * 3 / 4);
-  sender.cancel(picked);
-  receiver.cancel(cancelled);
-  expect_to_get(ask({1}), picked, 2 * round_trip);
-  EXPECT_EQ(world.outcome(picked, round_trip), Cause::none);
-  expect_to_get(ask({1}), next, 3 * round_trip);
 }
 
 }  // namespace
