@@ -123,6 +123,20 @@ TEST_P(Recalling, OneThatIsClaimedStays) {
   EXPECT_EQ(world.outcome(claimed), Cause::none);
 }
 
+TEST_P(Recalling, OneThatIsSetAsideUntilItsSendersReturnIsAcknowledged) {
+  world.talk(sender, receiver);
+  world.stop(sender);
+  world.run_for(5s);
+  world.resume(sender);
+  world.run_for(3s);
+  catch_up(sender);
+  const std::array sends{&send(), &send()};
+  world.run_for(200ms);
+  EXPECT_EQ(recall(*sends[0]), Cause::cancelled);
+  catch_up(receiver);
+  expect_next(*sends[1]);
+}
+
 TEST_P(Recalling, ASendOfAnotherContextGoesOn) {
   Operation& native = sender.send(receiver.id(), {.synchronous = true});
   EXPECT_EQ(recall(native), Cause::timed_out);
