@@ -5,7 +5,7 @@
 #   made at the sender or a clear error that names the setting, never a silent stall".
 # Cause: A pick is only for receives that its pass has looked for (Searcher::covers). When it comes, its probe has timed out, and the next one,
 #   though it is alike, is not covered. So the pick goes back each time.
-# Fix: A receive inherits the search of a cancelled one with the same pattern (LapsedSearches).
+# Fix: A cancel waits until the held machines have looked for its receive (Searcher::cancel).
 . "$(dirname "$0")/../lib.sh"
 native polls.cpp
 # measure PILE MICROSECONDS: sets `said`.

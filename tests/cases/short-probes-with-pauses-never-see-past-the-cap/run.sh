@@ -3,6 +3,7 @@
 #   10 ms. The message was sent a second before. Every probe says no_message, and nothing names the cap.
 # Promise: docs/memory.md: "A receive, probe, claim or collective that waits is never blocked by the cap".
 # Cause: The pick comes while no probe waits, and one that has passed others can't be kept.
+# Fix: A cancel waits until the held machines have looked for its receive (Searcher::cancel).
 . "$(dirname "$0")/../lib.sh"
 here=$here/../short-probes-never-see-past-the-cap
 native polls.cpp
