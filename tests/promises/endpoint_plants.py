@@ -1,16 +1,15 @@
 """Violations for a record of endpoints.cpp or mpi.cpp, which show that each rule can fail."""
-import copy
-
-from endpoint_rules import FIRST_FURTHER_SEAT, takes
+from endpoint_rules import FIRST_FURTHER_SEAT, OUTSIDER, takes
 from record import ADD, CANCELLED, CAUSE, COLLECTIVE, COOKIE, CORRUPT, DROPPED, EVENT, EXCHANGE
 from record import GROWN, LEFT, LOST, MS, NEVER, Planter, READ, RECEIVE, S, SEND, SENTINEL, STALE
-from record import SWAP, SYNC, UNSEEN, change
+from record import PROBE, SWAP, SYNC, UNSEEN
 
 
 def selftest(run, ops, stalls, before):
-    """Plants violations in the real record, as far as it has the stuff for them. Each must bring its own rule's count up."""
+    """Plants violations in the real record, as far as it has the stuff for them. Each must be named by a violation of its own rule."""
     planter = Planter()
-    plant, used = planter.plant, set()
+    plant, change, add, remove = planter.plant, planter.change, planter.add, planter.remove
+    used = set()
 
     def calm(op):
         return not any(
@@ -31,18 +30,18 @@ def selftest(run, ops, stalls, before):
         )
         return used.add(op.place) or op
 
-    def added(kind, **fields):
-        ops.append(op := copy.copy(pick(SEND)))
-        change(op, kind=kind, **fields)
-
     sent = lambda r: before.sends[r.id]
     plain = (
         lambda r: before.got.get(r.id) is r
         and sent(r).ok
         and sent(r).theirs == r.mine
-        and sent(r).life != r.life
+        and before.seat[sent(r).life] != before.seat[r.life]
         and r.mine in before.born
-        and before.last[sent(r).mine] > before.end - S < before.last[r.mine]
+    )
+    owed = (
+        lambda r: plain(r)
+        and sent(r).done < before.end - 3 * S
+        and before.last[sent(r).mine] > before.end - S // 5 < before.last[r.mine]
     )
     with plant("wrong bytes"):
         change(pick(RECEIVE, plain), flags=CORRUPT)
@@ -55,7 +54,7 @@ def selftest(run, ops, stalls, before):
     with plant("the tag does not fit"):
         change(r := pick(RECEIVE, plain), tag=r.got_tag ^ 16)
     with plant("delivered twice"):
-        ops.append(copy.copy(pick(RECEIVE, plain)))
+        add(pick(RECEIVE, plain))
     with plant("reached another"):
         change(pick(RECEIVE, plain), mine=-1)
     with plant("synchronous send before"):
@@ -64,43 +63,43 @@ def selftest(run, ops, stalls, before):
         )
 
     def followed(r):
-        later = (
-            x
-            for x in before.got.values()
-            if x.life == r.life and x.id > r.id and x.id >> 32 == r.id >> 32 and x.place > r.place
-        )
-        return next(
-            (
-                x
-                for x in later
-                if takes(x, r.got_tag) and calm(x) and x.done < r.done + S and x.place not in used
-            ),
-            None,
+        """The receive of the next message that would have passed this one, if nothing can excuse that."""
+        s = sent(r)
+        for place in range(s.place + 1, s.place + 2000):
+            x = before.got.get(place)
+            if x and sent(x).peer == s.peer and takes(x, s.tag):
+                clear = (
+                    (sent(x).mine, x.mine) == (s.mine, s.theirs)
+                    and x.place > r.place
+                    and x.place not in used
+                    and not any(
+                        u.place < x.place and (u.done or NEVER) > s.post
+                        for u in before.unseen[r.life]
+                    )
+                )
+                return x if clear else None
+
+    def unannounced(r):
+        seats = [before.seat[sent(r).life], before.seat[r.life], OUTSIDER]
+        return sent(r).post > before.born[r.mine].post and not before.acked(
+            r.life, seats, sent(r).post, followed(r).done
         )
 
     with plant("overtaken"):
         b = followed(a := pick(RECEIVE, lambda r: plain(r) and followed(r)))
-        a.place, b.place = b.place, a.place
-        used.update([a.place, b.place])
+        change(a, place=b.place), change(b, place=a.place), used.add(b.place)
     with plant("skipped a successful"):
-        ops.remove(pick(RECEIVE, lambda r: plain(r) and followed(r)))
+        remove(pick(RECEIVE, lambda r: plain(r) and followed(r)))
     with plant("successful send never delivered"):
-        ops.remove(pick(RECEIVE, plain))
+        remove(pick(RECEIVE, owed))
     with plant("silent hole"):
-        ops.remove(
-            r := pick(
-                RECEIVE,
-                lambda r: plain(r)
-                and followed(r)
-                and not before.acked(r.life, [r.source, -2], r.post - S, r.done + 2 * S),
-            )
-        )
+        remove(r := pick(RECEIVE, lambda r: plain(r) and followed(r) and unannounced(r)))
         change(sent(r), theirs=-1)
     with plant("a later receive was matched first"):
         r = pick(RECEIVE, plain)
-        ops.insert(ops.index(r), x := copy.copy(r))
-        change(
-            x,
+        add(
+            r,
+            ahead_of=r,
             id=0,
             cause=CAUSE.index("cancelled"),
             flags=CANCELLED,
@@ -112,7 +111,7 @@ def selftest(run, ops, stalls, before):
         r = pick(
             RECEIVE,
             lambda r: plain(r)
-            and r.done < min([f["begin"] for f in before.faults], default=NEVER) - 2 * S,
+            and not before.unsettled(r.rank, sent(r).rank, r.post, r.done + 2 * S),
         )
         change(r, pending=r.done + S + 1)
     with plant("error without cause"):
@@ -134,19 +133,20 @@ def selftest(run, ops, stalls, before):
         )
         change(op, pending=before.deadline(op.rank, f["applied"]) + MS)
     if run["workload"] == "mpi":
-        plant_in_mpi(plant, pick, before)
+        plant_in_mpi(planter, pick, before)
     else:
-        plant_in_endpoints(plant, pick, added, before)
-    return planter.outcome(before, type(before)(run, ops, stalls))
+        plant_in_endpoints(planter, pick, before), plant_in_probes(planter, pick, before)
+    return planter.outcome(before, ops, stalls)
 
 
-def plant_in_mpi(plant, pick, before):
+def plant_in_mpi(planter, pick, before):
+    plant, change = planter.plant, planter.change
     with plant("a send that was received never"):
         change(
             s := pick(
                 SEND,
                 lambda s: s.place in before.got
-                and not before.unsettled(s.rank, s.peer, s.post, s.post + 7 * S),
+                and not before.unsettled(s.rank, s.peer, s.post, before.got[s.place].done + 6 * S),
             ),
             pending=before.got[s.place].done + 5 * S + 1,
         )
@@ -162,7 +162,23 @@ def plant_in_mpi(plant, pick, before):
         change(op := pick(COLLECTIVE), pending=op.post + 1000 * S)
 
 
-def plant_in_endpoints(plant, pick, added, before):
+def plant_in_probes(planter, pick, before):
+    plant, change = planter.plant, planter.change
+    taker = lambda p: before.got.get(p.id)
+    with plant("a probe saw what was not sent"):
+        change(pick(PROBE), length=-1)
+    with plant("a probe saw a message that an earlier"):
+        change(p := pick(PROBE, taker), place=taker(p).place + 1)
+    with plant("a probe passed"):
+        change(p := pick(PROBE, lambda p: taker(p) and before.sends[p.id].post < p.post), id=p.id + 1)
+    with plant("waited for a second"):
+        p = pick(PROBE, lambda p: taker(p) and before.sends[p.id].post < p.post)
+        change(p, id=0, cause=CAUSE.index("no_message"), aux=S + MS)
+
+
+def plant_in_endpoints(planter, pick, before):
+    plant, change = planter.plant, planter.change
+    added = lambda kind, **fields: planter.add(pick(SEND), kind=kind, **fields)
     unchained = None  # A swap that found this value would break another rule first.
     with plant("an old key"):
         change(op := pick(SWAP), theirs=1)
@@ -223,7 +239,9 @@ def plant_in_endpoints(plant, pick, added, before):
     leaver = lambda op: before.leaves.get(op.peer - FIRST_FURTHER_SEAT)
     saw_leave = lambda op: CAUSE[op.cause] == "peer_left" and leaver(op) and leaver(op).ok
     with plant("an endpoint that left was taken"):
-        change(pick(RECEIVE, saw_leave, ok=False), cause=CAUSE.index("peer_died"))
+        undisturbed = lambda op: not before.around(op, op.peer, leaver(op).post, op.done)
+        op = pick(RECEIVE, lambda op: saw_leave(op) and undisturbed(op), ok=False)
+        change(op, cause=CAUSE.index("peer_died"))
     with plant("no error in 5 s from an endpoint"):
         change(
             op := pick(

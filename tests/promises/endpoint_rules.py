@@ -3,11 +3,12 @@ import bisect
 
 from record import ACK, ADD, BORN, CANCELLED, CAUSE, COOKIE, CORRUPT, ENDED, EVENT, EXCHANGE, EXITED
 from record import GROWN, LEFT, LOSSES, LOST, MS, NEVER, READ, RECEIVE, S, SEND, SENTINEL, STALE
-from record import SWAP, SYNC, Timeline, UNSEEN, is_leave, table
+from record import CLAIMED, DROPPED, PROBE, SWAP, SYNC, Timeline, UNSEEN, WAITS, is_leave, table
 
 FIRST_FURTHER_SEAT, OUTSIDER, TAGS = 256, -2, range(32)
 accepted = lambda r: [tag for tag in TAGS if not (tag ^ r.tag) & 31 & ~(r.tag >> 5)]
 takes = lambda r, tag: not (tag ^ r.tag) & 31 & ~(r.tag >> 5)
+waited = lambda x: x.aux if x.kind == PROBE else min(x.aux, x.pending) - x.post  # Until it gave up.
 
 
 class EndpointRules(Timeline):
@@ -29,7 +30,7 @@ class EndpointRules(Timeline):
         self.end = min([op.post for op in self.of[ENDED]], default=NEVER)
         self.sends, self.got, self.spoilt = {op.place: op for op in self.of[SEND]}, {}, set()
         self.ops = [
-            op for kind in (SEND, RECEIVE, SWAP, EXCHANGE, READ, ADD) for op in self.of[kind]
+            op for kind in (SEND, RECEIVE, PROBE, SWAP, EXCHANGE, READ, ADD) for op in self.of[kind]
         ]
         for f in self.faults:
             if is_leave(f) or f["kind"] == "exit":  # The rank chose the moment.
@@ -44,6 +45,7 @@ class EndpointRules(Timeline):
     def apply(self):
         self.delivery(), self.kept(), self.order(), self.receive_order(), self.swaps(), self.exchanges()
         self.cookies(), self.causes(), self.deadlines(), self.events(), self.progress()
+        self.probes(), self.held()
 
     def over(self, op):
         return (op.done or NEVER) >= min(self.end, getattr(self.leaves.get(op.life), "post", NEVER))
@@ -130,12 +132,13 @@ class EndpointRules(Timeline):
         """A successful send is owed if its receiver lived through a drain, and its sender did too, or left."""
         drains = self.run["drains"] + [(self.end - 3 * S, self.end)]
         starts = [begin for begin, _ in drains]
+        discarded = {r.id for r in self.of[RECEIVE] if r.flags & CLAIMED and r.cause in LOSSES}
         for s in self.of[SEND]:
             at = bisect.bisect(starts, s.done)
             if not s.ok or s.place in self.got or at == len(drains) or s.theirs not in self.born:
                 continue
             end, left = drains[at][1] - S // 5, self.leaves.get(s.life)
-            if self.last[s.theirs] < end or self.excused_loss(s, end):
+            if self.last[s.theirs] < end or self.excused_loss(s, end) or s.place in discarded:
                 continue
             if self.last.get(s.mine, 0) >= end:
                 self.flag("failure", "successful send never delivered", s)
@@ -148,6 +151,7 @@ class EndpointRules(Timeline):
 
     def order(self):
         latest, holes, unseen = {}, table(), table()
+        self.unseen = unseen
         for r in self.of[
             RECEIVE
         ]:  # An endpoint that died, left or lost its agent may have had matches that it never saw.
@@ -157,6 +161,9 @@ class EndpointRules(Timeline):
                 and (not r.done or CAUSE[r.cause] == "agent_lost" or r.cause and self.over(r))
             ):
                 unseen[r.life].append(r)
+        for p in self.of[PROBE]:
+            if p.flags & CLAIMED and CAUSE[p.cause] == "agent_lost":
+                unseen[p.life].append(p)
         for s in self.of[SEND]:
             stream, r = (s.life, s.peer), self.got.get(s.place)
             if not r:
@@ -227,6 +234,41 @@ class EndpointRules(Timeline):
                     and not self.unsettled(r.rank, s.rank, x.post, r.done)
                 ):
                     self.flag("order", "a later receive was matched first", r, s, x)
+
+    def probes(self):
+        for p in self.of[PROBE]:
+            if not p.ok:
+                continue
+            s, r = self.sends.get(p.id), self.got.get(p.id)
+            if (
+                not s
+                or (s.peer, s.tag, s.length) != (self.seat[p.life], p.got_tag, p.length)
+                or p.peer not in (-1, self.seat[s.life])
+                or not takes(p, s.tag)
+            ):
+                self.flag("delivery", "a probe saw what was not sent", p, s or p)
+            elif r and r.place < p.place:
+                self.flag("order", "a probe saw a message that an earlier receive got", p, s, r)
+
+    def held(self):
+        """Holds each message against the receives and probes that were posted before the one that got it, and fit it."""
+        others = table()
+        for x in sorted(self.of[RECEIVE] + self.of[PROBE], key=lambda x: x.place):
+            in_vain = CAUSE[x.cause] in ("cancelled", "no_message") and not x.id
+            if x.context != SENTINEL and (x.kind == PROBE and x.ok or in_vain and waited(x) > S):
+                others[x.life].append(x)
+        posts = {life: [x.post for x in ops] for life, ops in others.items()}
+        for r in self.got.values():
+            s, times = self.sends[r.id], posts.get(r.life, [])
+            for x in others[r.life][bisect.bisect(times, s.post - 3 * S) : bisect.bisect(times, r.post)]:
+                if x.place > r.place or x.peer not in (-1, self.seat[s.life]) or not takes(x, s.tag):
+                    continue
+                if x.ok:
+                    if x.id >> 32 == s.life and x.id > s.place:
+                        self.flag("order", "a probe passed an earlier message", x, s, r)
+                elif x.post + waited(x) > s.post + S:
+                    if not self.unsettled(r.rank, s.rank, max(x.post, s.post), x.done):
+                        self.flag("progress", "waited for a second beside a message", x, s, r)
 
     def by_target(self, kind):
         targets = table()
@@ -317,6 +359,15 @@ class EndpointRules(Timeline):
             cause, seat = CAUSE[op.cause], op.peer if op.peer >= 0 else op.source
             if not op.cause or self.over(op) or cause == "cancelled" and op.flags & CANCELLED:
                 continue
+            if cause == "message_withdrawn" and getattr(self.sends.get(op.id), "flags", 0) & DROPPED:
+                continue
+            if op.kind == PROBE and (
+                cause == "no_message"
+                or cause == "envelope_limit"
+                and self.run["envelopes"]
+                and not op.flags & WAITS
+            ):
+                continue
             if op.cause not in LOSSES and not (cause == "bad_key" and op.kind in (SWAP, EXCHANGE)):
                 if cause != "message_withdrawn" or not op.id:
                     self.flag("failure", f"strange error ({cause})", op)
@@ -352,7 +403,7 @@ class EndpointRules(Timeline):
                     [
                         f["applied"]
                         for f in self.around(op, op.peer, last, last + S)
-                        if f["dead"] and f["applied"] > last - S
+                        if f["dead"] and last - S < f["applied"] < NEVER
                     ],
                     default=last,
                 )

@@ -55,6 +55,8 @@ struct Process {
   short first_rank = std::atoi(std::getenv("FAULTS_FIRST_RANK")),
         size = std::atoi(std::getenv("FAULTS_RANKS"));
   short rank = first_rank + std::atoi(std::getenv("ORRERY_RANK"));
+  // Long lines of sends, of which some are dropped, meet probes, claims and short-lived receives.
+  bool piles = std::getenv("FAULTS_PILES");
 
   bool quiet() const { return board.quiet_at && now() > board.quiet_at; }
   bool draining() const { return board.drain || quiet(); }
@@ -92,6 +94,7 @@ class Party {
       follow_events(), publish(), grow();
       if (now() > hoard_until) hoarding = !hoarding, hoard_until = now() + dice() % (1500 * ms);
       post_receives();
+      if (process.piles && !process.draining() && now() > next_receive && chance(.3)) look();
       if (!process.quiet()) post_traffic();
       const i64 time = found_empty();
       collect();
@@ -274,18 +277,61 @@ class Party {
     for (; receiving < (all ? 16 : 8); ++receiving) {
       short peer = all || chance(.6) ? -1 : seats[dice() % seats.size()];
       if (peer >= 0 && !worth_trying(peer, members[peer])) peer = -1;
-      const u64 wanted = dice() % 32, ignored = all || (!hoarding && chance(.5))
-                                                    ? 31
-                                                    : dice() % 32 & (hoarding ? dice() : 31);
+      const u64 wanted = dice() % 32,
+                ignored = all || (!hoarding && chance(process.piles ? .1 : .5))
+                              ? 31
+                              : dice() % 32 & (hoarding ? dice() : 31);
       const u64 unused = chance(.5) ? dice() & ~spread(31) : 0;  // No sender sets these bits.
       Posted& posted = start(Receive, peer, traffic);
       posted.buffer = spare_buffer();
       posted.record->tag = wanted | ignored << 5,
-      posted.cancel_at = now() + dice() % ((all ? 1000 : 400) * ms);
+      posted.cancel_at = now() + (all              ? dice() % (1000 * ms)
+                                  : !process.piles ? dice() % (400 * ms)
+                                  : chance(.01)    ? 2000 * ms
+                                                   : any_size(100 * ms));
       announce(posted, orrery_receive(group, peer < 0 ? ORRERY_ANY_SOURCE : members[peer].place,
                                       spread(wanted) | (dice() & unused), spread(ignored) | unused,
                                       posted.buffer.data(), longest));
+      if (!all && process.piles && chance(.2)) usleep(any_size(300)), cancel(posted);
     }
+  }
+  void cancel(Posted& posted) {
+    posted.record->flags |= Cancelled, posted.record->aux = now(), orrery_cancel(posted.request);
+  }
+
+  // A probe or a claim. One that finds nothing has its timeout in `aux`.
+  void look() {
+    short peer = chance(.6) ? -1 : seats[dice() % seats.size()];
+    if (peer >= 0 && !worth_trying(peer, members[peer])) peer = -1;
+    const int from = peer < 0 ? ORRERY_ANY_SOURCE : members[peer].place;
+    const u64 wanted = dice() % 32, ignored = dice() % 32;
+    const i64 timeout = chance(.2) ? 0 : chance(.003) ? 1200 * ms : any_size(10 * ms);
+    const bool claims = chance(.5);
+    Record& record = note(claims ? Receive : Probe, peer);
+    record.context = traffic, record.tag = wanted | ignored << 5,
+    record.flags = (claims ? Claimed : 0) | (timeout ? Waits : 0);
+    orrery_claim* claim = nullptr;
+    orrery_completion got{};
+    orrery_error error{};
+    const orrery_cause cause =
+        claims ? orrery_probe_and_claim(group, from, spread(wanted), spread(ignored), timeout,
+                                        &claim, &got, &error)
+               : orrery_probe(group, from, spread(wanted), spread(ignored), timeout, &got, &error);
+    if (orrery_endpoint_incarnation(endpoint) != record.mine) record.mine = 0;
+    record.from = seat_at(cause ? error.peer : got.peer);
+    if (cause)
+      record.aux = timeout;
+    else
+      record.theirs = got.incarnation, record.id = got.immediate, record.length = got.length,
+      record.got_tag = gather(got.tag);
+    if (!claim) {
+      record.cause = cause, record.done = now();
+      if (cause >= ORRERY_PEER_LEFT) rest_after_error(peer);
+      return;
+    }
+    Posted& posted = open[&record - records] = {&record, nullptr, spare_buffer()};
+    ++receiving, record.aux = now();
+    announce(posted, orrery_receive_claimed(claim, posted.buffer.data(), longest));
   }
   std::vector<u64> spare_buffer() {
     if (spares.empty()) return std::vector<u64>(longest / 8 + 2);
@@ -296,14 +342,15 @@ class Party {
   void post_traffic() {
     if (now() < next_traffic) return;
     next_traffic = now() + dice() % i64(process.size * 3 * ms / process.pace);
+    const bool piling = process.piles && !process.draining();  // Else no queue might ever be empty.
     std::vector<short> choice;
     for (auto& [peer, member] : members)
-      if (member.entry && member.unfinished < 8 && worth_trying(peer, member))
+      if (member.entry && member.unfinished < (piling ? 40 : 8) && worth_trying(peer, member))
         choice.push_back(peer);
     if (choice.empty()) return;
     const short peer = choice[dice() % choice.size()];
-    for (int left = 1 + dice() % 4; left; --left, ++members[peer].unfinished)
-      chance(.7) ? send(peer) : swap(peer);
+    for (int left = 1 + dice() % (piling ? 16 : 4); left; --left, ++members[peer].unfinished)
+      chance(piling ? .95 : .7) ? send(peer) : swap(peer);
   }
 
   // A message belongs to a context and not to a group, so ranks also send to each other by the
@@ -315,6 +362,7 @@ class Party {
     record.id = life << 32 | (&record - records), record.length = length, record.tag = dice() % 32,
     record.flags = chance(.05) ? Sync : 0;
     fill(posted.buffer.data(), record.id, length);
+    if (process.piles && chance(.03)) posted.cancel_at = now() + any_size(1000 * ms);
     const orrery_send_options options{record.id, orrery_protocol(chance(.1) ? 1 + dice() % 3 : 0)};
     const int in_world = peer - process.first_rank;
     const bool by_world =
@@ -351,7 +399,8 @@ class Party {
         note(Cookie).flags = cookie & doomed ? Dropped : found == open.end() ? Stale : Unseen;
     }
     if (before > next_scan)
-      next_scan = before + 20 * ms, scan(taken < std::size(cookies) ? before : 0);
+      next_scan = before + (process.piles ? 3 : 20) * ms,
+      scan(taken < std::size(cookies) ? before : 0);
     if (std::atomic_ref(words.beside).load() != fence)
       note(Cookie).flags = Corrupt, words.beside = fence;
   }
@@ -369,9 +418,8 @@ class Party {
         posted.record->pending = before;
         const bool due =
             posted.cancel_at && before > posted.cancel_at && !(posted.record->flags & Cancelled);
-        if (due)
-          posted.record->flags |= Cancelled, posted.record->aux = now(),
-                                             orrery_cancel(posted.request);
+        if (due && posted.record->kind == Send) return drop(posted), true;
+        if (due) cancel(posted);
         return false;
       }
       if (!posted.finished_since) posted.finished_since = now();
@@ -381,6 +429,13 @@ class Party {
     });
   }
 
+  void drop(Posted& posted) {
+    Record& record = *posted.record;
+    record.flags |= Cancelled | Dropped, orrery_request_free(posted.request);
+    std::ranges::fill(posted.buffer, poison), --members[record.peer].unfinished;
+    record.cause = ORRERY_CANCELLED, record.done = now();
+  }
+
   void finish(Posted& posted) {
     Record& record = *posted.record;
     orrery_completion got{};
@@ -388,10 +443,14 @@ class Party {
     const orrery_cause cause = orrery_finish(posted.request, &got, &error);
     if (cause) got = error.matched;
     if (cause && (error.cause != cause || !error.message[0])) record.flags |= Corrupt;
-    record.theirs = got.incarnation;
+    const bool claimed = record.flags & Claimed;  // Then the record has what the claim said.
+    if (!claimed) record.theirs = got.incarnation;
     if (record.kind == Receive) {
-      record.from = seat_at(cause ? error.peer : got.peer, record.context);
-      record.id = got.immediate, record.length = got.length, record.got_tag = gather(got.tag);
+      if (!claimed)
+        record.from = seat_at(cause ? error.peer : got.peer, record.context),
+        record.id = got.immediate, record.length = got.length, record.got_tag = gather(got.tag);
+      else if (!cause && (record.id != got.immediate || record.length != got.length))
+        record.flags |= Corrupt;
       if (!cause && !intact(posted.buffer.data(), got.immediate, got.length, longest))
         record.flags |= Corrupt;
       if (record.context == traffic)
@@ -410,7 +469,9 @@ class Party {
         member.counter = got.immediate + (got.immediate == record.id);
     }
     record.cause = cause, record.done = now();
-    if (cause >= ORRERY_PEER_LEFT) rest_after_error(record.peer);
+    // What a further endpoint's own leave ends is no sign of a fault, and must not prolong a drain.
+    if (cause >= ORRERY_PEER_LEFT && !(cause == ORRERY_CLOSED && leaving))
+      rest_after_error(record.peer);
   }
 
   void rest_after_error(short peer) {
@@ -436,6 +497,7 @@ class Party {
   void leave() {
     const i64 agent = board.rank[process.rank].agent;
     if (!is_rank()) directory.gone_at[seat] = now();
+    leaving = !is_rank();
     Record& record = note(Left);
     if (command == LeaveAndBeKilled) be_killed_soon();
     std::atomic<bool> returned = false;
@@ -479,7 +541,7 @@ class Party {
   i64 command = 0, hoard_until = 0, next_scan = 0, next_receive = 0, next_traffic = 0,
       next_growth = 0, next_look = 0;
   int receiving = 0;
-  bool hoarding = false, watching_all = false;
+  bool hoarding = false, watching_all = false, leaving = false;
 };
 
 void play_further(Process& process, bool lasting) {
@@ -499,6 +561,7 @@ int main(int, char** arguments) {  // FOLDER SEED LARGEST_MB ALLOCATOR_SHARE PAC
   dice.seed(now());
   Process process{arguments[1], std::atof(arguments[5])};
   process.board.rank[process.rank].starting = getpid();
+  if (process.piles && chance(.3)) usleep(dice() % 1'000'000);  // A late joiner.
   orrery_endpoint* job = nullptr;
   orrery_error error;
   if (orrery_join(&job, &error)) return std::puts(error.message), 1;

@@ -232,6 +232,7 @@ class Job:
                 "FAULTS_START": str(start),
                 "FAULTS_RANKS": str(o.machines * self.per),
                 "FAULTS_FIRST_RANK": str(m * self.per * o.separate_jobs),
+                **({"FAULTS_PILES": "1"} if o.piles else {}),
                 **({"FAULTS_SLOW_PAGES": "1"} if set(SLOW) & set(o.kinds) else {}),
             },
             start_new_session=True,

@@ -1,17 +1,15 @@
 """Violations for a record of ranks.cpp, which show that each rule can fail."""
-import copy
-
-from rank_rules import RankRules
 from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLECTIVE, CORRUPT
 from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
 from record import RECEIVE, RESTARTED, RESUMED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW
-from record import LOSSES, REMADE, TWIN, change, is_leave
+from record import LOSSES, REMADE, TWIN, is_leave, table
 
 
 def selftest(run, ops, stalls, before):
-    """Plants violations in the real record, as far as it has the stuff for them. Each must bring its own rule's count up."""
+    """Plants violations in the real record, as far as it has the stuff for them. Each must be named by a violation of its own rule."""
     planter = Planter()
-    plant, used = planter.plant, set()
+    plant, change, add, remove = planter.plant, planter.change, planter.add, planter.remove
+    used = set()
     calm = lambda op: not any(
         f["begin"] - 9 * S < (op.done or op.post)
         and op.post < max(f["settled"], f["healed"] + 6 * S)
@@ -32,11 +30,11 @@ def selftest(run, ops, stalls, before):
         )
         return used.add(op.place) or op
 
-    def fault(*kinds, test=lambda f: True):
+    def fault(*kinds):
         return next(
             f
             for f in before.faults
-            if f["kind"] in kinds and not f["several"] and not f.get("at_start") and test(f)
+            if f["kind"] in kinds and f["must"] and not f["several"] and f["applied"] < NEVER
         )
 
     sent = lambda r: before.sends[r.id]
@@ -47,6 +45,25 @@ def selftest(run, ops, stalls, before):
         and sent(r).ok
         and not before.forfeited(sent(r), r.life)
     )
+    no_hard_fault = lambda *window: not any(f["hard"] for f in before.unsettled(*window))
+
+    def leaves_a_hole(r):
+        """The next receive that could have had its message is calm too, and no unseen one can have taken it."""
+        s = sent(r)
+        for place in range(s.place + 1, s.place + 2000):
+            later, x = before.sends.get(place), before.got.get(place)
+            if x and (later.peer, later.context) == (s.peer, s.context) and x.tag in (-1, s.tag):
+                return (
+                    (later.mine, x.mine) == (s.mine, s.theirs)
+                    and calm(x)
+                    and not before.forfeited(s, x.life)
+                    and not any(
+                        u.place < x.place and (u.done or NEVER) > s.post
+                        for u in before.unseen[x.life, x.context]
+                    )
+                )
+        return False
+
     with plant("overtaken"):
         a = pick(RECEIVE, lambda r: r.context == 2)
         b = pick(
@@ -54,7 +71,7 @@ def selftest(run, ops, stalls, before):
             lambda r: r.place > a.place
             and (r.life, r.theirs, r.context, r.got_tag) == (a.life, a.theirs, 2, a.got_tag),
         )
-        a.place, b.place = b.place, a.place
+        change(a, place=b.place), change(b, place=a.place)
     with plant("wrong bytes"):
         change(pick(RECEIVE, plain), flags=CORRUPT)
     with plant("not what was sent"):
@@ -62,11 +79,11 @@ def selftest(run, ops, stalls, before):
     with plant("written after completion"):
         change(pick(RECEIVE, plain), flags=TOUCHED)
     with plant("delivered twice"):
-        ops.append(copy.copy(pick(RECEIVE, plain)))
+        add(pick(RECEIVE, plain))
     with plant("reached another"):
         change(pick(RECEIVE, plain), mine=1)
     with plant("skipped a successful"):
-        ops.remove(pick(RECEIVE, plain))
+        remove(pick(RECEIVE, lambda r: plain(r) and leaves_a_hole(r)))
     with plant("synchronous send before"):
         change(
             sent(r := pick(RECEIVE, lambda r: plain(r) and sent(r).flags & SYNC)), done=r.post - 1
@@ -78,7 +95,11 @@ def selftest(run, ops, stalls, before):
     with plant("error without cause"):
         change(pick(READ), cause=CAUSE.index("peer_died"))
     with plant("atomic lost"):
-        change(pick(ADD, lambda op: op.length > 9 and not op.context), length=10**9)
+        own = table()  # The first to reach a counter may find anything there.
+        for op in before.of[ADD]:
+            own[op.life, op.aux] += [op.place] * bool(op.ok and not op.context)
+        bounded = lambda op: not op.context and op.place > min(own[op.life, op.aux])
+        change(pick(ADD, bounded), length=10**9)
     with plant("two atomics"):
         change(
             op := pick(ADD, lambda op: op.length > 9 and op.context),
@@ -93,21 +114,23 @@ def selftest(run, ops, stalls, before):
     with plant("over the budget"):
         change(pick(BUDGET, ok=False, quiet=False), length=1 << 40)
     with plant("skipped a successful send (buffer-only)"):
-        ops.remove(
+        remove(
             pick(
                 RECEIVE,
                 lambda r: r.context == 2
                 and sent(r).flags & BUFFERED
                 and sent(r).ok
-                and sent(r).theirs
-                and not before.forfeited(sent(r), r.life),
+                and leaves_a_hole(r),
             )
         )
     with plant("a probe described"):
         change(
             p := pick(PROBE, lambda p: p.aux in {r.place for r in [before.got.get(p.id)] if r}),
             aux=pick(
-                RECEIVE, lambda r: r.context == PROBED and r.id != p.id and r.life == p.life
+                RECEIVE,
+                lambda r: (r.context, r.life) == (PROBED, p.life)
+                and r.id != p.id
+                and no_hard_fault(sent(p).rank, p.rank, p.post, r.done),
             ).place,
         )
     if not run["envelopes"]:
@@ -118,12 +141,13 @@ def selftest(run, ops, stalls, before):
                 and sent(p).done < p.post
                 and p.id in before.got
                 and p.id not in before.again
+                and p.post < before.got[p.id].post
+                and no_hard_fault(sent(p).rank, p.rank, sent(p).post, p.done)
                 and before.got[p.id].place not in used,
             )
             change(p, cause=CAUSE.index("no_message")), used.add(before.got[p.id].place)
     with plant("a claimed or discarded"):
-        ops.append(r := copy.copy(pick(RECEIVE, lambda r: r.flags & CLAIMED)))
-        change(r, flags=CLAIMED | DROPPED, cause=CAUSE.index("cancelled"))
+        add(pick(RECEIVE, lambda r: r.flags & CLAIMED), flags=CLAIMED | DROPPED, cause=CAUSE.index("cancelled"))
     with plant("a cancel was ignored"):
         change(
             r := pick(
@@ -133,12 +157,23 @@ def selftest(run, ops, stalls, before):
             aux=sent(r).post - 2 * S,
         )
     early = lambda op: op.done < min([f["begin"] for f in before.faults], default=NEVER) - S
+    steps = table()
+    for op in before.of[COLLECTIVE]:
+        steps[op.id].append(op)
+    agreed = lambda op: early(op) and len(steps[op.id]) > 1 and all(
+        x.ok and before.whole(x) for x in steps[op.id]
+    )
+    no_zombie = lambda op: not any(
+        f["kind"] == "stop_and_replace" and f["begin"] < x.length < f["healed"]
+        for f in before.faults
+        for x in steps[op.id]
+    )
     with plant("wrong result of a collective"):
-        change(pick(COLLECTIVE, quiet=False), flags=CORRUPT)
+        change(pick(COLLECTIVE, no_zombie, quiet=False), flags=CORRUPT)
     with plant("members of a collective"):
-        change(pick(COLLECTIVE, lambda op: op.tag == 4 and early(op), quiet=False), theirs=1)
+        change(pick(COLLECTIVE, lambda op: op.tag == 4 and agreed(op), quiet=False), theirs=1)
     with plant("a collective succeeded before"):
-        ops.remove(pick(COLLECTIVE, lambda op: op.tag == 0 and early(op), quiet=False))
+        remove(pick(COLLECTIVE, lambda op: op.tag == 0 and agreed(op), quiet=False))
     with plant("error without cause in a collective"):
         change(
             pick(COLLECTIVE, lambda op: op.tag == 1 and early(op), quiet=False),
@@ -150,9 +185,13 @@ def selftest(run, ops, stalls, before):
         change(pick(COLLECTIVE, refused, ok=False, quiet=False), cause=0)
     with plant("a collective worked after a loss (made again)"):
         losses = lambda op: before.losses.get((op.life, op.id >> 16))
+        opens = lambda op: op.id & 0xFFFF == 0xFFFE or not any(
+            x.ok and x.place < op.place and (x.life, x.id >> 16) == (op.life, op.id >> 16)
+            for x in before.of[COLLECTIVE]
+        )
         op = pick(
             COLLECTIVE,
-            lambda op: op.context == REMADE and op.cause and losses(op),
+            lambda op: op.context == REMADE and op.cause and losses(op) and not opens(op),
             ok=False,
             quiet=False,
         )
@@ -168,6 +207,7 @@ def selftest(run, ops, stalls, before):
                 COLLECTIVE,
                 lambda op: op.context == TWIN
                 and CAUSE[op.cause] == "group_broken"
+                and not op.flags & OLD_KEY
                 and [f["kind"] for f in near(op)] == ["kill_rank"]
                 and near(op)[0]["ranks"] == [op.source] != [op.rank],
                 ok=False,
@@ -197,7 +237,7 @@ def selftest(run, ops, stalls, before):
         )
         sends = before.of[SEND]
         s = next(s for s, last in zip(sends[1:], sends) if raced(s, last))
-        change(s, cause=0, aux=s.done)
+        change(s, cause=0, aux=s.done, done=0, theirs=0)
     with plant("no error in 5 s from a collective"):
         f = fault("kill_rank", "kill_machine", "power_off", "exit")
         op = pick(
@@ -205,6 +245,7 @@ def selftest(run, ops, stalls, before):
             lambda op: op.cause
             and op.post < f["applied"] < op.done
             and op.length < f["begin"]
+            and no_zombie(op)
             and op.rank not in f["ranks"]
             and op.aux >> f["ranks"][0] & 1,
             ok=False,
@@ -224,16 +265,17 @@ def selftest(run, ops, stalls, before):
             and any(before.touches(f, x.rank, p) for p in before.ranks)
         )
         for s in before.buffered[x.life]:
-            s.aux = 0
-        change(x, pending=before.deadline(x.rank, x.post) + MS), f.update(healing=NEVER)
-        next(g for g in run["faults"] if g["begin"] == f["begin"])["healing"] = x.pending + MS
+            change(s, aux=0)
+        due = before.deadline(x.rank, x.post)
+        change(x, pending=due + MS)
+        change(run["faults"][before.faults.index(f)], healing=due + 2 * MS)
     with plant("successful send never delivered after a leave"):
         left = (
             lambda r: r.theirs in before.leaves
             and before.leaves[r.theirs].ok
             and r.post > before.leaves[r.theirs].done
         )
-        ops.remove(
+        remove(
             pick(
                 RECEIVE,
                 lambda r: left(r)
@@ -245,22 +287,23 @@ def selftest(run, ops, stalls, before):
             )
         )
     with plant("a rank that left was reported lost"):
-        change(
-            e := pick(
-                EVENT,
-                lambda e: e.tag == RESTARTED
-                and CAUSE[e.cause] == "peer_left"
-                and before.born.get(e.mine, e).post < e.post - 9 * S
-                and all(
-                    is_leave(f) for f in before.unsettled(e.rank, e.peer, e.post - 5 * S, e.post)
-                )
-                and [x for x in before.of[LEFT] if x.rank == e.peer and x.post < e.post][-1].ok,
-                ok=False,
-                quiet=False,
-            ),
-            tag=LOST,
-            theirs=[x for x in before.of[LEFT] if x.rank == e.peer and x.post < e.post][-1].mine,
+        leave = lambda e: max(
+            (x for x in before.of[LEFT] if x.rank == e.peer and x.post < e.post),
+            key=lambda x: x.post,
+            default=None,
         )
+        e = pick(
+            EVENT,
+            lambda e: e.tag == RESTARTED
+            and CAUSE[e.cause] == "peer_left"
+            and (x := leave(e))
+            and x.ok
+            and before.born.get(e.mine, e).post < x.post
+            and all(is_leave(f) for f in before.unsettled(e.rank, e.peer, x.post, e.post)),
+            ok=False,
+            quiet=False,
+        )
+        change(e, tag=LOST, theirs=leave(e).mine)
     with plant("restarted for an incarnation"):
         dealt = lambda e: any(
             s.ok and (s.life, s.theirs) == (e.life, e.theirs) and s.done < e.post
@@ -269,7 +312,10 @@ def selftest(run, ops, stalls, before):
         change(
             pick(
                 EVENT,
-                lambda e: e.tag == RESUMED and e.rank != e.peer and dealt(e),
+                lambda e: e.tag == RESUMED
+                and e.rank != e.peer
+                and e.theirs in before.born
+                and dealt(e),
                 ok=False,
                 quiet=False,
             ),
@@ -277,8 +323,8 @@ def selftest(run, ops, stalls, before):
         )
     with plant("a successor came with no loss"):
         lasting = lambda e: {e.mine, e.theirs} <= before.survivors and e.tag != LOST
-        ops.append(e := copy.copy(next(t[-1] for t in before.told.values() if t and lasting(t[-1]))))
-        change(e, tag=RESTARTED, theirs=1, post=before.end + S, place=e.place | 1 << 31)
+        e = next(t[-1] for t in before.told.values() if t and lasting(t[-1]))
+        add(e, tag=RESTARTED, theirs=1, post=before.end + S, place=e.place | 1 << 31)
     kept = (
         lambda r: r.id in before.sends
         and r.id not in before.again
@@ -310,11 +356,12 @@ def selftest(run, ops, stalls, before):
                     [f["begin"] for f in before.unsettled(r.rank, r.source, a.post, a.post)],
                     default=0,
                 )
-                and sum(
-                    e.tag == LOST and abs(e.post - a.post) < S
+                and [
+                    e.id
                     for e in before.told[r.life, r.source]
-                )
-                == 1
+                    if e.tag == LOST and abs(e.post - a.post) < S
+                ]
+                == [a.id]
             ]
 
         change(
@@ -350,38 +397,45 @@ def selftest(run, ops, stalls, before):
             and op.peer in f["ranks"]
             and op.post < f["begin"] < op.done
             and op.peer != op.rank
+            and op.mine in before.born
+            and before.born[op.mine].post < f["begin"]
             and not op.flags & CLAIMED,
             ok=False,
             quiet=False,
         )
         change(op, pending=before.deadline(op.rank, f["applied"]) + MS, done=f["applied"] + 6 * S)
-    with plant("from an incarnation"):
+
+    def last_from_a_victim():
+        """A kill, and a message from that incarnation to a rank that was then told of its successor."""
         f = fault("kill_rank")
-        old = next(
+        return f, next(
             r
             for r in reversed(before.of[RECEIVE])
             if r.ok
             and r.source in f["ranks"]
             and r.rank != r.source
             and r.done < f["begin"]
+            and r.theirs in before.born
             and r.theirs not in before.leaves
-            and any(
-                f["begin"] < e.post < f["settled"] and e.tag == RESTARTED
-                for e in before.told[r.life, r.source]
-            )
+            and (e := before.news(r.life, r.source, f["settled"]))
+            and f["begin"] < e.post
+            and e.tag == RESTARTED
+            and e.theirs in before.born
         )
+
+    with plant("from an incarnation"):
+        f, old = last_from_a_victim()
         change(old, pending=f["settled"], done=f["settled"])
-        with plant("success with a dead"):
-            change(
-                pick(
-                    SEND,
-                    lambda s: s.cause
-                    and not s.flags & BUFFERED
-                    and s.post > f["applied"] + 251 * MS,
-                    ok=False,
-                    quiet=False,
-                ),
-                cause=0,
-                theirs=old.theirs,
-            )
-    return planter.outcome(before, RankRules(run, ops, stalls))
+    with plant("success with a dead"):
+        f, old = last_from_a_victim()
+        change(
+            pick(
+                SEND,
+                lambda s: s.cause and not s.flags & BUFFERED and s.post > f["applied"] + 251 * MS,
+                ok=False,
+                quiet=False,
+            ),
+            cause=0,
+            theirs=old.theirs,
+        )
+    return planter.outcome(before, ops, stalls)

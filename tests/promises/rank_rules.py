@@ -257,6 +257,7 @@ class RankRules(Timeline):
 
     def order(self):
         latest, holes, unseen = {}, table(), table()
+        self.unseen = unseen
         for r in self.of[
             RECEIVE
         ]:  # A rank that died, left or lost its agent may have had matches that it never saw.

@@ -148,6 +148,7 @@ class Timeline:
             collections.Counter(),
             table(),
         )
+        self.findings = []  # The rule and the operations of each violation that has any.
         self.ranks = range(run["machines"] * run["ranks_per_machine"])
         for f in self.faults:
             f["links"] = {frozenset(link) for link in f["links"]}
@@ -212,6 +213,7 @@ class Timeline:
             < max(ops[0].done, ops[0].pending, ops[0].post) + 9 * S * (ops[0].kind == SEND)
             and ops[0].post < f["settled"]
         ]
+        self.findings.append((rule, ops))
         self.violations.append(
             (
                 promise,
@@ -238,28 +240,86 @@ class Timeline:
             )
 
 
-def change(op, **fields):
-    for name, value in fields.items():
-        setattr(op, name, value)
+class Plant:
+    """The edits that make one violation. They wait until `applied`, so each is chosen from the true record."""
+
+    def __init__(self, rule):
+        self.rule, self.changes, self.added, self.removed = rule, [], [], []
+
+    def is_named_by(self, ops):
+        """Whether a violation is about an edited operation, or about the message or step of a removed one."""
+        edited = [op for op, _ in self.changes if isinstance(op, Op)]
+        edited += [op for op, _ in self.added] + self.removed
+        return any(op is x for op in ops for x in edited) or any(
+            op.id == x.id for op in ops for x in self.removed
+        )
+
+
+@contextlib.contextmanager
+def applied(plants, ops):
+    """Gives the record with those plants in it, and restores it afterwards."""
+    undo, ahead = [], table()
+    for target, fields in (change for plant in plants for change in plant.changes):
+        is_op = isinstance(target, Op)
+        put = target.__setattr__ if is_op else target.__setitem__
+        for name, value in fields.items():
+            undo.append((put, name, getattr(target, name) if is_op else target[name]))
+            put(name, value)
+    for op, successor in (added for plant in plants for added in plant.added):
+        ahead[successor].append(op)
+    removed, edited = {op for plant in plants for op in plant.removed}, []
+    for op in ops:
+        edited += ahead.get(op, ())
+        if op not in removed:
+            edited.append(op)
+    yield edited + ahead[None]
+    for put, name, value in reversed(undo):
+        put(name, value)
 
 
 class Planter:
-    """Keeps the rules for which a violation could be planted."""
+    """Collects the plants that a record has the stuff for, and tries the rules on them."""
 
     def __init__(self):
-        self.wanted = []
+        self.plants, self.current = [], None
 
     @contextlib.contextmanager
     def plant(self, rule):
-        try:
+        self.current = Plant(rule)
+        with contextlib.suppress(StopIteration):
             yield
-        except StopIteration:
-            return
-        self.wanted.append(rule)
+            self.plants.append(self.current)
 
-    def outcome(self, before, after):
-        """The rules that were tried, and those of them that missed their violation."""
-        count = lambda check, rule: sum(v[1].startswith(rule) for v in check.violations)
-        return self.wanted, [
-            rule for rule in self.wanted if count(after, rule) <= count(before, rule)
+    def change(self, target, **fields):
+        """Of an operation or a fault."""
+        self.current.changes.append((target, fields))
+
+    def add(self, original, ahead_of=None, **fields):
+        """A copy, by default at the record's end."""
+        self.current.added.append((op := copy.copy(original), ahead_of))
+        self.change(op, **fields)
+
+    def remove(self, op):
+        self.current.removed.append(op)
+
+    def outcome(self, before, ops, stalls):
+        """The rules that were tried, and those of them that missed their violation.
+        One plant can take away what another rests on, so one that isn't found among all is judged alone."""
+        key = lambda rule, named: (rule, *map(id, named))
+        old = {key(*finding) for finding in before.findings}
+
+        def missed(plants):
+            with applied(plants, ops) as edited:
+                after = type(before)(before.run, edited, stalls)
+            new = [finding for finding in after.findings if key(*finding) not in old]
+            return [
+                plant
+                for plant in plants
+                if not any(
+                    rule.startswith(plant.rule) and plant.is_named_by(named) for rule, named in new
+                )
+            ]
+
+        return [plant.rule for plant in self.plants], [
+            plant.rule for plant in missed(self.plants) if missed([plant])
         ]
