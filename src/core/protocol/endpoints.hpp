@@ -1,6 +1,7 @@
 // This machine's endpoints, and the one way in which their requests complete.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <tl/expected.hpp>
 
@@ -15,7 +16,7 @@ namespace orrery::core {
 /// A slot: the truth that MemberFrames spread.
 struct Seat {
   wire::MemberFrame member;
-  std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left.
+  std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left. `Endpoints` sets it.
   bool restart_expected = false;       ///< The launcher has announced a successor, yet to attach.
   /// The processes that have left and have a successor here, oldest first. Those that followed one
   /// another share a frame, so only a stop or a death adds one.
@@ -72,10 +73,25 @@ class Endpoints {
     return slot.value < seats_.size() ? seats_[slot.value].endpoint.get() : nullptr;
   }
 
+  /// Gives an empty seat a new endpoint.
+  void fill(Seat& seat) {
+    const wire::Slot slot = seat.member.slot;
+    seat.endpoint = std::make_unique<Endpoint>(wire::PeerId{directory_.self().id, slot},
+                                               environment_.settings.unexpected_bytes);
+    filled_.insert(std::ranges::upper_bound(filled_, slot), slot);
+  }
+  std::unique_ptr<Endpoint> vacate(Seat& seat) {
+    std::erase(filled_, seat.member.slot);
+    return std::move(seat.endpoint);
+  }
+
+  /// In the order of their slots. A visit may fill and vacate seats.
   template <typename Visit>
   void for_each(Visit visit) {
-    for (Seat& seat : seats_) {
-      if (seat.endpoint) visit(*seat.endpoint);
+    for (auto next = filled_.begin(); next != filled_.end();) {
+      const wire::Slot slot = *next;
+      visit(*seats_[slot.value].endpoint);
+      next = std::ranges::upper_bound(filled_, slot);
     }
   }
 
@@ -183,6 +199,8 @@ class Endpoints {
   Environment& environment_;
   Directory& directory_;
   std::vector<Seat> seats_;
+  /// The slots that have an endpoint, in order. Tens of thousands of others may have been left.
+  std::vector<wire::Slot> filled_;
 };
 
 }  // namespace orrery::core

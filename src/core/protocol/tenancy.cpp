@@ -72,7 +72,7 @@ void Tenancy::inherit(const wire::LedgerLine& line) {
   holders_.losses.begin_tenure(directory_.self(), slot, line.generation);
   if (line.state == MemberState::left || line.state == MemberState::dead) {
     seat.member.state = line.state;
-    seat.endpoint.reset();
+    endpoints_.vacate(seat);
     // The launcher may have announced a restart to the agent that died.
     seat.restart_expected = seat.left_under_predecessor = line.state == MemberState::left;
   } else {
@@ -117,7 +117,7 @@ tl::expected<Endpoint*, wire::AttachRefusal> Tenancy::seat(wire::Slot slot, bool
     if (wire::first_of_tenure(generation + 1) != wire::first_of_tenure(generation))
       return tl::unexpected(AttachRefusal::too_many_endpoints);
     if (seat.member.state == MemberState::left) remember_leaver(seat);
-    seat.endpoint = std::make_unique<Endpoint>(id, environment_.settings.unexpected_bytes);
+    endpoints_.fill(seat);
     ++seat.member.generation;
     ++seat.member.life.value;
   }
@@ -177,11 +177,12 @@ void Tenancy::stop_if_was_overdue(Endpoint& endpoint) {
 }
 
 void Tenancy::tick(Duration gap) {
-  for (Seat& seat : endpoints_.seats()) {
-    if (!seat.absence) continue;
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    Seat& seat = endpoints_.seat_of(endpoint);
+    if (!seat.absence) return;
     seat.halted || seat.awaited ? seat.absence->continues(gap) : seat.absence->begins(gap, 0ns);
-    watch(*seat.endpoint, *seat.absence);
-  }
+    watch(endpoint, *seat.absence);
+  });
   const auto expired = [&](const FailureList::Entry& entry) {
     return environment_.now - entry.silent_since >= failure_lifetime;
   };
@@ -286,10 +287,9 @@ void Tenancy::holdup_ended(SessionId session) {
 
 Seat& Tenancy::add_seat() {
   const wire::Slot slot{static_cast<std::uint16_t>(endpoints_.seats().size())};
-  return endpoints_.seats().emplace_back(
-      Seat{{.state = MemberState::present, .slot = slot},
-           std::make_unique<Endpoint>(wire::PeerId{directory_.self().id, slot},
-                                      environment_.settings.unexpected_bytes)});
+  Seat& seat = endpoints_.seats().emplace_back(Seat{{.state = MemberState::present, .slot = slot}});
+  endpoints_.fill(seat);
+  return seat;
 }
 
 /// Slots take turns, so that news of one tenant is long past before the next comes. That of an
@@ -306,8 +306,8 @@ Seat* Tenancy::reuse_seat() {
       continue;
     const auto generation = static_cast<std::uint16_t>(next);
     if (!directory_.alias_for(directory_.self(), id.slot, generation)) return nullptr;
-    seat = {{.slot = id.slot, .generation = generation, .life = {generation}},
-            std::make_unique<Endpoint>(id, environment_.settings.unexpected_bytes)};
+    seat = {{.slot = id.slot, .generation = generation, .life = {generation}}};
+    endpoints_.fill(seat);
     return &seat;
   }
   return nullptr;
@@ -330,15 +330,16 @@ void Tenancy::note_failure(const Seat& seat, MemberState state) {
 void Tenancy::tell_of_endpoints() {
   std::vector<FailureList::Entry> failures = recent_failures_;
   std::optional<Instant> oldest_pulse;
-  for (const Seat& seat : endpoints_.seats()) {
+  endpoints_.for_each([&](const Endpoint& endpoint) {
+    const Seat& seat = endpoints_.seat_of(endpoint);
     const std::optional<Instant> pulse_at = seat.liveness.pulse_at();
-    if (seat.member.state != MemberState::present || !pulse_at) continue;
+    if (seat.member.state != MemberState::present || !pulse_at) return;
     if (seat.liveness.overdue()) {
       failures.push_back(failure_of(seat, MemberState::present, *pulse_at));
     } else {
       oldest_pulse = std::min(oldest_pulse.value_or(*pulse_at), *pulse_at);
     }
-  }
+  });
   detector_.tell_of_endpoints(std::move(failures), oldest_pulse);
 }
 
@@ -395,7 +396,7 @@ void Tenancy::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   abort_transfers(endpoint, cause);
   holders_.inbox.close(endpoint, cause);
   holders_.regions.withdraw_all(endpoint);
-  departing_.push_back(std::move(seat.endpoint));
+  departing_.push_back(endpoints_.vacate(seat));
 }
 
 void Tenancy::note_untold(Endpoint& leaver, const Machine& machine) const {
