@@ -16,4 +16,7 @@ A fence in the library, which refused old members once their slot was filled, wa
 **Cost.** Generations from 32,768 up mark reuse, so one agent takes half as many restarts of a rank as before. An address that overtakes the news of its slot's last leave is refused with `try_again`.
 The slots of endpoints that died are still not used again.
 
+**The case was slow.** It took about 200 s, which is its limit. Each open and close made the agent walk all the seats that it had ever had, several times, so the work grew with the square of their number.
+`Endpoints` now lists the seats that are filled. The unmapper also made 1,024 calls for each arena, a quarter of all the CPU time, and now makes one if the agent has few page tables.
+
 **Test.** `Aliases.*`, and the case. The simulation's checks now look for a further endpoint under its own launcher, not under the machine's latest.

@@ -1,7 +1,12 @@
 #include "agent/unmapper.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+
+#include <array>
+#include <cstdlib>
+#include <cstring>
 
 namespace orrery::agent {
 namespace {
@@ -9,6 +14,18 @@ namespace {
 /// The kernel locks this process's address space while it clears page tables, and the control
 /// thread needs that lock to map memory. Clearing this much takes about a millisecond.
 constexpr std::size_t piece_bytes = 64 * mebibyte;
+
+/// Whether all of this process's page tables together map no more than a few pieces. If so, an arena
+/// can go in one call. In pieces it takes a thousand, however little of it has been used.
+bool has_few_page_tables() {
+  constexpr std::string_view label = "\nVmPTE:";
+  constexpr std::uint64_t few_kibibytes = 512;
+  std::array<char, page_bytes> text{};
+  const Descriptor status(::open("/proc/self/status", O_RDONLY | O_CLOEXEC));
+  if (::read(status.get(), text.data(), text.size() - 1) <= 0) return false;
+  const char* line = std::strstr(text.data(), label.data());
+  return line != nullptr && std::strtoull(line + label.size(), nullptr, 10) <= few_kibibytes;
+}
 
 /// The contents stay in the shared file, for any process that still uses it.
 void clear_page_tables(ByteSpan bytes) {
@@ -38,7 +55,7 @@ void Unmapper::run(const std::stop_token& stop) {
   while (true) {
     const Mapping arena = take_next(stop);
     if (arena.bytes().empty()) return;
-    clear_page_tables(arena.bytes());
+    if (!has_few_page_tables()) clear_page_tables(arena.bytes());
   }
 }
 
