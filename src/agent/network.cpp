@@ -207,7 +207,10 @@ void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
 }
 
 void Network::take_datagrams(const transport::Datagrams& from) {
-  const auto refused = from.receive([&](ByteView bytes) { on_datagram(bytes); });
+  // On a crowded host they may come as fast as they are read, and the ranks must get their pulse.
+  constexpr Duration longest_visit = 100ms;
+  const auto refused =
+      from.receive([&](ByteView bytes) { on_datagram(bytes); }, Clock::now() + longest_visit);
   if (!refused || std::exchange(warned_of_version_, true)) return;
   warn(
       fmt::format("refusing an agent that speaks wire version {}, as this one speaks {}; "

@@ -29,10 +29,12 @@ void Datagrams::send(const wire::NetworkAddress& address, ByteView datagram) con
   if (const Descriptor spare = open_beside(socket_)) ::sendmsg(spare.get(), &message, MSG_DONTWAIT);
 }
 
-std::optional<std::uint32_t> Datagrams::receive(const std::function<void(ByteView)>& accept) const {
+std::optional<std::uint32_t> Datagrams::receive(const std::function<void(ByteView)>& accept,
+                                                Instant until) const {
   std::optional<std::uint32_t> refused;
-  std::size_t taken = 0;
-  while (taken < receive_limit && receive_batch(accept, refused)) taken += batch_size;
+  for (std::size_t taken = 0; taken < receive_limit; taken += batch_size) {
+    if (!receive_batch(accept, refused) || Clock::now() >= until) break;
+  }
   return refused;
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/secret.hpp"
+#include "base/time.hpp"
 #include "transport/tcp/socket.hpp"
 
 namespace orrery::transport {
@@ -22,8 +23,10 @@ class Datagrams {
   void send(const wire::NetworkAddress& address, ByteView datagram) const;
   /// Passes on those of this version with a valid proof, and returns the version of one that had a
   /// valid proof and was refused. It reads all that wait: a busy agent comes by seldom, and beats
-  /// left for next time would draw further challenges until the leases ran out.
-  std::optional<std::uint32_t> receive(const std::function<void(ByteView)>& accept) const;
+  /// left for next time would draw further challenges until the leases ran out. But once `until`
+  /// has passed, it ends with the batch that it is in.
+  std::optional<std::uint32_t> receive(const std::function<void(ByteView)>& accept,
+                                       Instant until = Instant::max()) const;
 
   /// From now on, datagrams whose byte at `mark` is not 0 arrive there instead, so that they can be
   /// read without being waited for. Where the kernel can't do that, nothing changes.
