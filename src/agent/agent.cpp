@@ -256,9 +256,13 @@ bool Agent::resume_reading() {
 void Agent::advance_clock() {
   const Duration gap = Clock::now() - now_;
   now_ += gap;
-  // To the engine it is a pause that has stopped the machine's clock. If any machine has run
-  // meanwhile, such as one of another job, its heartbeats show that.
-  if (gap >= least_suspension) suspended_ += std::min(gap, take_suspension());
+  if (gap >= least_suspension) {
+    // To the engine it is a pause that has stopped the machine's clock. If any machine has run
+    // meanwhile, such as one of another job, its heartbeats show that.
+    suspended_ += std::min(gap, take_suspension());
+    // The keepers' clocks have run on, and the next suspension may come before the next tick.
+    sessions_.beat(now_);
+  }
   if (engine_.advance(engine_time())) tick();
   network_.watch_lanes(now_);
 }

@@ -174,10 +174,10 @@ bool Sessions::lift_holdups(Instant now) {
 
 void Sessions::tick(Instant now) {
   porters_.renew();
+  beat(now);
   for (auto& session : std::exchange(lingering_, {})) destroy(std::move(session));
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];
-    transport::beat(session.channel.agent_pulse, now);
     session.couriers.trim();
     if (session.reporter.overflows() || session.memory.was_found_gone() || session.has_died())
       end(session);
@@ -188,6 +188,10 @@ void Sessions::tick(Instant now) {
     if (settings_.allow_stopped) continue;
     engine_.rank_watched(*session.endpoint, session.pulse.feel(session.channel.rank_pulse, now));
   }
+}
+
+void Sessions::beat(Instant now) {
+  for (const core::SessionId id : active_) transport::beat((*this)[id].channel.agent_pulse, now);
 }
 
 bool Sessions::prepare_to_sleep() {

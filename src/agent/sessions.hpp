@@ -63,6 +63,7 @@ class Sessions {
   bool lift_holdups(Instant now);
   /// Beats the agent's pulse, and feels each rank's.
   void tick(Instant now);
+  void beat(Instant now);
 
   /// Asks the ranks to ring. False if one has written meanwhile. `wake` undoes it either way.
   bool prepare_to_sleep();
