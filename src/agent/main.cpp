@@ -22,8 +22,6 @@ int main() {
   // A batch system sends its warnings to every process of a job. They are meant for the ranks.
   for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, SIG_IGN);
   orrery::keep_news_of_suspensions();
-  // If it were ignored, it could not mark a suspension.
-  std::signal(SIGTSTP, SIG_DFL);
   auto inheritance = orrery::agent::Inheritance::collect();
   if (!inheritance) {
     std::fprintf(stderr, "orrery-agent: %s\n", inheritance.error().c_str());

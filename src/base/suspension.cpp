@@ -36,7 +36,7 @@ bool is_suspended(const Descriptor& agent) {
   *fmt::format_to(path.data(), "/proc/thread-self/fdinfo/{}", agent.get()) = '\0';
   const std::uint64_t process = read_field(path.data(), "\nPid:\t", 10);
   *fmt::format_to(path.data(), "/proc/{}/status", process) = '\0';
-  return (read_field(path.data(), "\nShdPnd:\t", 16) >> (SIGTSTP - 1) & 1) != 0;
+  return (read_field(path.data(), "\nShdPnd:\t", 16) >> (suspension_mark - 1) & 1) != 0;
 }
 
 }  // namespace orrery

@@ -19,11 +19,14 @@ inline sigset_t waking_signal() {
   return set;
 }
 
-/// The second signal is the mark. It stays pending in a stopped process, and any SIGCONT discards
-/// it.
+/// The agent blocks this signal, so it stays pending until any SIGCONT discards it. Nobody else
+/// sends it, as an agent has a process group of its own and reads no terminal.
+inline constexpr int suspension_mark = SIGTTIN;
+
+/// The mark comes first, as any time may pass between the two.
 inline void begin_suspension(pid_t agent) {
+  ::kill(agent, suspension_mark);
   ::kill(agent, SIGSTOP);
-  ::kill(agent, SIGTSTP);
 }
 
 /// Whether the process with that handle bears the mark. It takes no memory from the heap.
@@ -36,7 +39,8 @@ inline void end_suspension(pid_t agent, Duration length) {
 
 /// Before the agent starts any thread. A blocked SIGCONT still wakes it.
 inline void keep_news_of_suspensions() {
-  const sigset_t set = waking_signal();
+  sigset_t set = waking_signal();
+  ::sigaddset(&set, suspension_mark);
   ::pthread_sigmask(SIG_BLOCK, &set, nullptr);
 }
 
