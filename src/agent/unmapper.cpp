@@ -15,8 +15,8 @@ namespace {
 /// thread needs that lock to map memory. Clearing this much takes about a millisecond.
 constexpr std::size_t piece_bytes = 64 * mebibyte;
 
-/// Whether all of this process's page tables together map no more than a few pieces. If so, an arena
-/// can go in one call. In pieces it takes a thousand, however little of it has been used.
+/// Whether all of this process's page tables together map no more than a few pieces. If so, an
+/// arena can go in one call. In pieces it takes a thousand, however little of it has been used.
 bool has_few_page_tables() {
   constexpr std::string_view label = "\nVmPTE:";
   constexpr std::uint64_t few_kibibytes = 512;
