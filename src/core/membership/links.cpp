@@ -21,6 +21,12 @@ constexpr std::uint32_t ticks_before_trim = 40;
 constexpr std::size_t few_machines = 64;
 /// On a longer link, a harmless cut needs all the time that a stall may last.
 constexpr Duration longest_trip_for_rare_probes = 100ms;
+/// On a shorter link, several sets of lanes can be tried within the deadline.
+constexpr Duration shortest_trip_for_padding = 40ms;
+/// So much takes a packet of full size, also with jumbo frames.
+constexpr std::size_t padding_bytes = 9000;
+/// A lane gets at most this, and four round trips, to mend a loss by itself.
+constexpr Duration stuck_before_padding = 250ms;
 /// Deferred links get this many turns in a tick, or more if it would take too many ticks.
 constexpr std::size_t least_turns = 16;
 constexpr std::size_t ticks_for_all_turns = 32;
@@ -31,6 +37,26 @@ constexpr std::size_t ticks_before_turns = 30;
 bool is_timed(const Link& link) {
   return link.state == LinkState::opening || link.connection != ConnectionState::up ||
          link.evictions.awaits_peer() || (link.stream.awaits_acknowledgement() && !link.deferred);
+}
+
+/// True at one tick of a lane's stall, before the other end would replace the lane.
+bool calls_for_padding(const Machine& machine, Duration stuck_for, Duration elapsed) {
+  const Duration round_trip = machine.lease.round_trip();
+  const Duration patience = std::clamp<Duration>(1s - 3 * round_trip, 1ms, stuck_before_padding);
+  return round_trip >= shortest_trip_for_padding && stuck_for >= patience &&
+         stuck_for - elapsed < patience;
+}
+
+/// The stream then shows whether large packets pass, also on its next connection, which needs no
+/// lanes for that. Its stall counts from `since` ago.
+void pad_stream(Link& link, Duration since) {
+  for (const std::uint64_t end = link.stream.end() + padding_bytes; link.stream.end() < end;) {
+    link.acknowledgement = Urgency::awaited;
+    Links::write_acknowledgement(link);
+  }
+  // This frame is waited for, and does no harm.
+  link.stream.append(wire::InvitationFrame{.invitation = wire::Invitation::retries});
+  link.stall.length = std::max(link.stall.length, since);
 }
 
 /// A stall doesn't cut short the time to answer, in which the lease shows whose fault the loss is.
@@ -335,6 +361,10 @@ void Links::watch_for_black_hole(Machine& machine, Duration elapsed) {
 void Links::watch_lanes(Machine& machine, Duration elapsed) {
   const Duration stuck_for = environment_.host.time_stuck_lanes(machine.id, elapsed);
   machine.link.black_hole.note_stall(std::max(stuck_for, machine.link.stall.length));
+  if (calls_for_padding(machine, stuck_for, elapsed)) {
+    pad_stream(machine.link, stuck_for + std::min<Duration>(5 * machine.lease.round_trip(), 2s));
+    list(machine);
+  }
   if (stuck_for >= Stall::first_redial && machine.lease.fresh(environment_.now))
     replace_stuck_lanes(machine);
 }
