@@ -10,6 +10,10 @@ namespace orrery::agent {
 namespace {
 
 constexpr int callers_per_round = 16;
+/// A further try has had its round trip by then. The first is left to TCP.
+constexpr Duration life_of_further_try = 600ms;
+/// With so many under way, dials no longer insist, as each try takes a descriptor.
+constexpr std::size_t most_dials_to_insist = 256;
 
 bool has_caller(const Descriptor& listener) {
   pollfd asked{.fd = listener.get(), .events = POLLIN};
@@ -29,6 +33,7 @@ bool Greeters::dial(const wire::NetworkAddress& address, const wire::Greeting& g
   auto socket = transport::dial(address);
   if (!socket) return false;
   Greeter greeter{std::move(*socket), transport::Handshake::as_dialler(secret_, greeting), errand};
+  if (errand.insists) greeter.insists_on = address;
   watch(++last_number_, greeter);
   dials_.emplace(last_number_, std::move(greeter));
   return true;
@@ -41,8 +46,8 @@ void Greeters::cancel_dials(wire::MachineId machine) {
 bool Greeters::dial_is_unheard(wire::MachineId machine) const {
   return std::ranges::any_of(dials_, [&](const auto& entry) {
     const Greeter& greeter = entry.second;
-    return greeter.errand->machine == machine && !greeter.errand->lane &&
-           transport::Flow::of(greeter.socket).is_unheard;
+    return greeter.errand->machine == machine && !greeter.errand->lane && !greeter.insists_on &&
+           !greeter.is_further_try && transport::Flow::of(greeter.socket).is_unheard;
   });
 }
 
@@ -69,6 +74,8 @@ std::optional<Greeters::Ended> Greeters::advance(std::uint64_t number) {
   const auto found = greeters.find(number);
   if (found == greeters.end()) return std::nullopt;
   Greeter& greeter = found->second;
+  if (greeter.errand && std::exchange(greeter.errand->insists, false))
+    end_other_tries(number, greeter);
   const auto done = greeter.handshake.advance(greeter.socket);
   if (done && !*done) {
     watch(number, greeter);
@@ -88,6 +95,32 @@ void Greeters::tick(Instant now) {
   while (!callers_.empty() && now - callers_.begin()->second.started_at > caller_patience) {
     callers_.erase(callers_.begin());
   }
+  insist(now);
+}
+
+void Greeters::insist(Instant now) {
+  std::erase_if(dials_, [&](const auto& entry) {
+    return entry.second.is_further_try && now - entry.second.started_at > life_of_further_try;
+  });
+  for (auto& [number, first] : dials_) {
+    if (dials_.size() >= most_dials_to_insist) first.insists_on.reset();
+    if (!first.insists_on) continue;
+    auto socket = transport::dial(*first.insists_on);
+    if (!socket) continue;
+    Greeter further{std::move(*socket), first.handshake, first.errand, now, std::nullopt, true};
+    watch(++last_number_, further);
+    dials_.emplace(last_number_, std::move(further));
+  }
+}
+
+/// No try has sent anything yet, so the nonce that they share is used once.
+void Greeters::end_other_tries(std::uint64_t number, Greeter& heard) {
+  heard.insists_on.reset();
+  heard.is_further_try = false;
+  std::erase_if(dials_, [&](const auto& entry) {
+    const Errand& errand = *entry.second.errand;
+    return entry.first != number && errand.machine == heard.errand->machine && !errand.lane;
+  });
 }
 
 void Greeters::watch(std::uint64_t number, const Greeter& greeter) {

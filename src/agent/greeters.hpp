@@ -19,6 +19,8 @@ class Greeters {
   struct Errand {
     wire::MachineId machine;
     std::optional<std::uint64_t> lane;
+    /// If so, it is dialled again at each tick until one try is heard, and that one goes on.
+    bool insists = false;
   };
 
   struct Ended {
@@ -48,8 +50,12 @@ class Greeters {
     transport::Handshake handshake;
     std::optional<Errand> errand;
     Instant started_at;
+    std::optional<wire::NetworkAddress> insists_on;  ///< In the first try, while none is heard.
+    bool is_further_try = false;
   };
 
+  void insist(Instant now);
+  void end_other_tries(std::uint64_t number, Greeter& heard);
   void watch(std::uint64_t number, const Greeter& greeter);
 
   Secret secret_;

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "agent/warnings.hpp"
+#include "core/membership/long_link.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -127,7 +128,8 @@ bool Network::prepare_to_sleep() const {
 
 void Network::dial(wire::MachineId machine, const wire::NetworkAddress& address,
                    const wire::Greeting& greeting) {
-  start_dial(address, greeting, {machine});
+  start_dial(address, greeting,
+             {.machine = machine, .insists = core::has_long_link(engine_.directory()[machine])});
 }
 
 std::size_t Network::transmit(wire::MachineId machine, ByteView bytes) {

@@ -1,6 +1,7 @@
 #include "core/membership/links.hpp"
 
 #include "core/membership/absence.hpp"
+#include "core/membership/long_link.hpp"
 
 namespace orrery::core {
 namespace {
@@ -73,7 +74,18 @@ bool has_stalled_too_long(const Machine& machine, const Directory& directory,
 bool has_had_its_time(const Machine& machine, Instant now) {
   const Link& link = machine.link;
   const Duration age = now - std::max(link.dialled_at, link.connected_at);
-  return link.stall.had_silence || std::min(age, link.stall.length) >= machine.time_to_mend();
+  return (link.stall.had_silence && !has_long_link(machine)) ||
+         std::min(age, link.stall.length) >= machine.time_to_mend();
+}
+
+/// True each time that the stall calls for a fresh connection.
+bool is_due_for_redial(Machine& machine, Instant now) {
+  Stall& stall = machine.link.stall;
+  if (has_long_link(machine)) return has_had_its_time(machine, now) && stall.calls_for_redial();
+  const bool dialling = machine.link.connection == ConnectionState::dialling;
+  return machine.lease.fresh(now) &&
+         ((has_had_its_time(machine, now) && stall.calls_for_redial()) ||
+          (dialling && stall.calls_for_quick_try(machine.lease.round_trip())));
 }
 
 }  // namespace
@@ -459,9 +471,7 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
     give_up_stalled(machine, link.epoch + 1);
   } else if (link.stream.overflows()) {
     give_up(machine);
-  } else if ((machine.lease.fresh(environment_.now) &&
-              ((has_had_its_time(machine, environment_.now) && link.stall.calls_for_redial()) ||
-               (dialling && link.stall.calls_for_quick_try(machine.lease.round_trip())))) ||
+  } else if (is_due_for_redial(machine, environment_.now) ||
              (dialling && dial_was_swallowed(machine))) {
     disconnect(machine);
     connect(machine);
