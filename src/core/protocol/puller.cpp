@@ -212,10 +212,13 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
   if (!route.awaited) route.awaited = oldest->second.transfer;
   if (route.progress.rises_to(environment_.host.received_on_lanes(machine.id))) route.stall = {};
   route.stall.length += elapsed;
+  // The stall may be older than the connection, which must get its own round trips.
+  const Duration tried_for =
+      std::min(route.stall.length, environment_.now - machine.link.connected_at);
   if (route.stall.length >= stall_limit) {
     links_.give_up_stalled(machine, machine.link.epoch + 1);
-  } else if (machine.lease.fresh(environment_.now) &&
-             route.stall.length >= machine.time_to_mend() && route.stall.calls_for_redial()) {
+  } else if (machine.lease.fresh(environment_.now) && tried_for >= machine.time_to_mend() &&
+             route.stall.calls_for_redial()) {
     links_.replace_stuck_lanes(machine);
   }
 }
