@@ -143,6 +143,18 @@ TEST(ConnectionProgress, AConnectionGetsTenRoundTripsToMendALoss) {
   EXPECT_TRUE(world.ends_within(send, 3300ms) && !send.succeeded());
 }
 
+TEST(ConnectionProgress, ABlockOnALongLinkSurvivesAHarmlessCut) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    Path world(seed, {.latency = 100ms + seed % 3 * 25ms});
+    const Operation& send = world.transfer(8 * mebibyte);
+    world.run_for(1500ms + seed * 30ms);
+    world.network.drops = [](const Socket&, const Segment&) { return true; };
+    world.run_for(2s);
+    world.network.drops = {};
+    EXPECT_TRUE(world.ends_within(send, 30s) && send.succeeded()) << seed;
+  }
+}
+
 TEST(ConnectionProgress, AFirstMessageFindsTheLullsBetweenCuts) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     for (const Duration length : {100ms, 400ms}) {
