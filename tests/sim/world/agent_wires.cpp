@@ -107,7 +107,8 @@ Duration Agent::time_stuck_lanes(wire::MachineId machine, Duration elapsed) {
     lane->stuck_for = lane->socket->back_off > 0ns ? lane->stuck_for + elapsed : 0ns;
     longest = std::max(longest, lane->stuck_for);
   }
-  return longest;
+  // Like the real agent, this leaves out four round trips.
+  return std::max(longest - std::min<Duration>(8 * world_.network.shape.latency, 2s), Duration{});
 }
 
 std::optional<Site> Agent::reset_a_connection() {
