@@ -20,7 +20,7 @@ A sound machine that takes longer counts as silent or, since b6682b4, as deaf. I
 **Fix.** The machine gets 200 ms and a round trip. If that has never been measured, the longest to any machine stands in for it.
 The wait ends with the deadline: 0.4 s after waking, or 4.4 s after the last challenge that was answered, whichever is later.
 
-**What no fix can do.** An error may be due half a second after waking, and only an echo tells a deaf machine from a sound one. So with a round trip of over 0.4 s, a sound member can still be named.
+**What no fix can do.** An error may be due half a second after waking, and only an echo tells a deaf machine from a sound one. So with a round trip of over 0.4 s, a sound member [can still be named](paused-member-blames-a-sound-one-on-a-very-long-link.md).
 
 **Cost.** After such a pause, the error for a machine that is really gone comes up to a round trip later.
 
