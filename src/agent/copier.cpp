@@ -6,13 +6,15 @@ namespace orrery::agent {
 
 /// False if the job has been left behind.
 template <typename Job>
-bool Copier::run(Job job) {
+bool Copier::run(Job job, Porters::Size size) {
   holdup_.enter();
   const auto work = [this, job] {
     succeeded_ = job();
     holdup_.leave();
   };
-  if (porters_.run(work, [&] { return memory_.has_died(); })) return true;
+  if (porters_.run(
+          work, [&] { return memory_.has_died(); }, size))
+    return true;
   holdup_.begin();
   return false;
 }
@@ -25,7 +27,7 @@ bool Copier::copy(wire::Extent extent, Job job) {
     if (found_part_.length > 0) found_part_ = memory_.shared_part();
     return job();
   };
-  if (!run(look_and_copy)) {
+  if (!run(look_and_copy, Porters::Size::small)) {
     holdup_.cover(extent);
     return false;
   }

@@ -52,7 +52,7 @@ class Copier {
 
  private:
   template <typename Job>
-  bool run(Job job);
+  bool run(Job job, Porters::Size size = Porters::Size::any);
   template <typename Job>
   bool copy(wire::Extent extent, Job job);
   [[nodiscard]] std::byte* direct(wire::Extent extent) const {

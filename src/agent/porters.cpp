@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <system_error>
+#include <utility>
 
 #include "agent/sleepers.hpp"
 #include "base/threads.hpp"
@@ -25,18 +26,22 @@ void wake(std::atomic<State>& word) {
 
 }  // namespace
 
-bool Porters::run(std::function<void()> job, absl::FunctionRef<bool()> is_hopeless) {
+bool Porters::run(std::function<void()> job, absl::FunctionRef<bool()> is_hopeless, Size size) {
   Porter* porter = find_free();
   if (porter == nullptr) {
     job();
     return true;
   }
   porter->start(std::move(job));
+  Duration used{};
   for (int looks = 1; !porter->await(look_interval); ++looks) {
-    if (looks >= patience_.looks || is_hopeless() ||
-        (porter->is_asleep() && ++sleep_seen_ >= patience_.looks_at_sleep)) {
+    if (looks >= patience_.looks || is_hopeless()) return porter->is_free();
+    const Duration before = std::exchange(used, porter->cpu_time());
+    const bool faults = size == Size::small && looks > 1 && used - before >= look_interval / 2;
+    // The first look has had nothing to compare with.
+    if (faults && looks == 2) ++sleep_seen_;
+    if ((faults || porter->is_asleep()) && ++sleep_seen_ >= patience_.looks_at_sleep)
       return porter->is_free();
-    }
   }
   return true;
 }
@@ -91,6 +96,13 @@ bool Porters::Porter::await(Duration patience) {
 /// As opposed to running, or ready to. If that can't be found out, it counts as asleep.
 bool Porters::Porter::is_asleep() const {
   return id_ != 0 && agent::is_asleep(id_).value_or(true);
+}
+
+Duration Porters::Porter::cpu_time() {
+  clockid_t clock{};
+  timespec used{};
+  if (::pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) ::clock_gettime(clock, &used);
+  return used.tv_sec * 1s + used.tv_nsec * 1ns;
 }
 
 void Porters::Porter::run() {

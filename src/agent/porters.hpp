@@ -28,6 +28,9 @@ class Porters {
     int looks = 0;           ///< For one job. A porter may only be waiting for the core.
     int looks_at_sleep = 0;  ///< For all jobs between two calls of `renew`.
   };
+  /// A small job computes for long only in a page fault, such as the first touch of a huge page.
+  /// That counts as sleep.
+  enum class Size : std::uint8_t { small, any };
 
   explicit Porters(Patience patience) : patience_(patience) {}
 
@@ -36,7 +39,7 @@ class Porters {
   /// Whether all have been left behind, and no other is to be had.
   bool are_all_stuck() { return find_free() == nullptr && !porters_.empty(); }
   /// False if the job is still under way. It is left at once if `is_hopeless`.
-  bool run(std::function<void()> job, absl::FunctionRef<bool()> is_hopeless);
+  bool run(std::function<void()> job, absl::FunctionRef<bool()> is_hopeless, Size size = Size::any);
   void renew() { sleep_seen_ = 0; }
 
  private:
@@ -50,6 +53,7 @@ class Porters {
     bool await(Duration patience);
     [[nodiscard]] bool is_free() const { return state_ == State::free; }
     [[nodiscard]] bool is_asleep() const;
+    Duration cpu_time();
 
    private:
     enum class State : std::uint32_t { free, working, awaited, stopped };
