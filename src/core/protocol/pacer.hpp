@@ -64,7 +64,8 @@ class Pacer {
   /// or is great and outlasts a rest. A clock that stood still will have made a long link look
   /// short.
   void note_round_trip(Instant now, Duration measured) {
-    if (has_rested(now) && measured > std::max(2 * round_trip_, long_round_trip)) {
+    const bool was_idle = has_rested(now) && now - returned_at_ >= rest;
+    if (was_idle && measured > std::max(2 * round_trip_, long_round_trip)) {
       round_trip_ = measured;
       has_run_ = false;
     }
@@ -76,6 +77,7 @@ class Pacer {
   /// For bytes that have come back, before they are given back. The reserve is the part of the
   /// window that they were not allowed to use.
   void returned(std::uint64_t bytes, Duration turnaround, std::uint64_t reserve = 0) {
+    returned_at_ = woken_at_ + turnaround;
     // What was granted on the word of a round trip goes, if that turns out to be false.
     if (turnaround < round_trip_ / 2)
       window_bytes_ = std::min(window_bytes_, fresh_window(turnaround));
@@ -165,6 +167,9 @@ class Pacer {
   Duration usual_queue_{};
   RateMeter rate_;
   Instant woken_at_{-1h};
+  /// When the last bytes came back, once none is under way. On a slow link a single payload takes
+  /// longer than a rest.
+  Instant returned_at_{-1h};
   bool has_run_ = false;
   bool host_overloaded_ = false;
 };

@@ -42,5 +42,24 @@ TEST(Pacer, SlicesThatOvertakeOthersDoNotLengthenTheQueue) {
   EXPECT_LT(turnaround, queueing + 2 * round_trip);
 }
 
+TEST(Pacer, TheTimeThatOnePayloadTakesOnASlowLinkIsNoRest) {
+  constexpr std::uint64_t least = 80 * kibibyte;
+  constexpr std::uint64_t payload = 60 * kibibyte;
+  Pacer pacer({.least_bytes = least,
+               .first_bytes = least,
+               .most_bytes = 2 * mebibyte,
+               .queueing = queueing});
+  Instant now{};
+  for (const Duration probed : {Duration{100us}, Duration{100ms}, Duration{100ms}}) {
+    pacer.note_round_trip(now, probed);
+    pacer.wake(now, pacer.round_trip());
+    EXPECT_LT(pacer.window_bytes(), 2 * least);
+    pacer.take(payload);
+    now += 500ms;
+    pacer.returned(payload, 500ms);
+    pacer.give_back(payload);
+  }
+}
+
 }  // namespace
 }  // namespace orrery::core
