@@ -144,13 +144,15 @@ TEST(ConnectionProgress, AConnectionGetsTenRoundTripsToMendALoss) {
 }
 
 TEST(ConnectionProgress, ABlockOnALongLinkSurvivesAHarmlessCut) {
-  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
     Path world(seed, {.latency = 100ms + seed % 3 * 25ms});
     const Operation& send = world.transfer(8 * mebibyte);
     world.run_for(1500ms + seed * 30ms);
+    Outage* cut = seed % 2 == 0 ? &world.cut({0}) : nullptr;
     world.network.drops = [](const Socket&, const Segment&) { return true; };
     world.run_for(2s);
     world.network.drops = {};
+    if (cut != nullptr) world.heal(*cut);
     EXPECT_TRUE(world.ends_within(send, 30s) && send.succeeded()) << seed;
   }
 }
