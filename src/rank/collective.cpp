@@ -142,6 +142,16 @@ bool Collective::answers(Rank member) {
          (question->cause == Cause::none || question->cause == Cause::group_broken);
 }
 
+/// A member that leaves after a failure has bidden farewell first, which only the agent here knows.
+void Collective::look_for_farewell(Rank leaver) {
+  if (failed()) return;
+  const Question question(&group_.try_context(context_, group_.self()));
+  group_.session().wait_until([&] { return question->finished(); }, Deadline(time_to_answer));
+  if (!question->finished() || question->cause != Cause::group_broken) return;
+  fail_as_told(question->completion.immediate, group_.self(),
+               fmt::format("a member failed before rank {} left", leaver.value));
+}
+
 void Collective::fail(Cause cause, Rank culprit, std::string_view detail) {
   if (failed()) return;
   failure_ = error(operation_, cause, detail, culprit).value();
@@ -157,8 +167,11 @@ void Collective::fail_over(const Error& error, Rank partner) {
     // The partner may only have left because of a loss, which is the better answer.
     group_.consult_log();
     notice_breakage();
-    // A leave has only one end, so the leaver is its own witness, and nobody need doubt it.
-    if (error.cause == Cause::peer_left) group_.believe(group_.blame_in(partner.value, partner));
+    if (error.cause == Cause::peer_left) {
+      look_for_farewell(partner);
+      // A leave has only one end, so the leaver is its own witness, and nobody need doubt it.
+      group_.believe(group_.blame_in(partner.value, partner));
+    }
     fail(Cause::group_broken, partner, error.message());
   } else if (error.cause == Cause::truncated) {
     fail(Cause::bad_argument, partner, "the members' lengths differ");

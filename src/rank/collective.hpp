@@ -57,6 +57,7 @@ class Collective {
   void fail_as_told(std::uint64_t value, Rank closed_at, std::string_view detail);
   /// Whether that member can be reached now.
   bool answers(Rank member);
+  void look_for_farewell(Rank leaver);
   void fail(Cause cause, Rank culprit, std::string_view detail);
   void fail_over(const Error& error, Rank partner);
 
