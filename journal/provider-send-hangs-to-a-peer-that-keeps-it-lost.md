@@ -12,7 +12,7 @@ inserted nor heard from. And it never loses one that its agent first hears of af
 It refuses an access with the key 0 likewise, and B's provider asks with one: when it inserts a peer that it has resumed with, and when a receive first names any other.
 After a refusal, receives that name A fail, injections are refused, and the next wildcard fails once.
 
-If A's insertion of B overlaps both B's return and B's first operation, that operation can still get through before A's agent knows of the insertion. This is from reading the code, and was not seen.
+That left [a race with A's insertion of B](provider-insertion-races-with-a-return.md), whose fix also ended the wait that is named below.
 
 **Cost.** `fi_av_insert` of a peer that was lost and has returned waits for a round trip. The first receive that names a member sends one access to it, and does not wait. None of that was measured.
 

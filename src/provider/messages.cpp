@@ -26,8 +26,13 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
 }
 
 /// A buffer-only send claims no delivery. But once its peer is known to be lost, it is refused.
+/// So it can't be taken while that is in doubt.
 ssize_t Endpoint::inject(const Group& group, Rank to, Tag tag, ConstBytes data,
                          SendOptions options) {
+  if (peers_->is_in_doubt(to)) [[unlikely]] {
+    if (peers_->take_answers()) end_hopeless_receives();
+    if (peers_->is_in_doubt(to)) return -FI_EAGAIN;
+  }
   if (const Cause loss = peers_->loss_of(to); loss != Cause::none) [[unlikely]] {
     return refuse({}, {.operation = Operation::send, .cause = loss, .peer = to});
   }

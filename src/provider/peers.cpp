@@ -1,6 +1,7 @@
 #include "provider/peers.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "provider/provider.hpp"
 
@@ -40,20 +41,28 @@ bool Peers::try_to_meet(std::span<const Address> strangers) {
     ++rank.value;
   }
   members_.resize(group_.size());
+  settle_new_members();
   std::erase_if(lost_strangers_, [&](const PeerEvent& loss) { return mark_lost(loss); });
   ask_resumed_members();
   return true;
 }
 
-/// It waits for the answers, so that even the first injection is refused.
+/// One of them may have returned just before the agent heard of its insertion, and may have been
+/// told that it is welcome. The answer to any call comes after the report of that return.
+void Peers::settle_new_members() {
+  std::ignore = endpoint_.statistics();
+  take_events();
+  settled_members_ = group_.size();
+}
+
 void Peers::ask_resumed_members() {
-  const std::size_t earlier = questions_.size();
   std::erase_if(resumed_strangers_, [&](const PeerEvent& event) {
     const Rank rank = group_.rank_of(event);
-    if (rank != no_rank) ask(rank);
-    return rank != no_rank;
+    if (rank == no_rank) return false;
+    ask(rank);
+    members_[rank.value].in_doubt = members_[rank.value].asked;
+    return true;
   });
-  for (; questions_.size() > earlier; questions_.pop_back()) take_answer(questions_.back());
 }
 
 /// An agent answers an access without a key with `bad_key`, unless its endpoint keeps this one
@@ -78,6 +87,7 @@ bool Peers::take_answers() {
 
 bool Peers::take_answer(Question& question) {
   const Rank rank = question.rank;
+  members_[rank.value].in_doubt = false;
   const auto answer = question.request.wait();
   if (answer || answer.error().cause != Cause::peer_unreachable) return false;
   // A loss that the agent here has seen is told in the usual way.
@@ -137,8 +147,11 @@ void Peers::take(const PeerEvent& event) {
 }
 
 void Peers::take_return(const PeerEvent& event) {
-  const bool is_stranger = event.never_heard && group_.rank_of(event) == no_rank;
-  if (event.change != PeerChange::resumed || !is_stranger) return;
+  if (event.change != PeerChange::resumed || !event.never_heard) return;
+  if (const Rank rank = group_.rank_of(event); rank != no_rank) {
+    if (rank.value < settled_members_) return;
+    members_[rank.value].loss = Cause::none;
+  }
   endpoint_.acknowledge(event);
   const auto is_of_it = [&](const PeerEvent& earlier) { return earlier.peer == event.peer; };
   std::erase_if(lost_strangers_, is_of_it);

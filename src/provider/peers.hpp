@@ -60,6 +60,8 @@ class Peers {
   [[nodiscard]] bool is_lost_to(Rank rank) const {
     return rank.value >= 0 && members_[rank.value].keeps_us_lost;
   }
+  /// Whether it has been lost and resumed with, and `take_answers` has yet to settle that.
+  [[nodiscard]] bool is_in_doubt(Rank rank) const { return members_[rank.value].in_doubt; }
   /// Sets out to learn that, once for each member.
   void ask(Rank rank);
   /// True if `is_lost_to` has come to hold for another member.
@@ -82,6 +84,7 @@ class Peers {
     int insertions = 0;                     ///< Those that have not been removed.
     Cause loss = Cause::none;
     bool asked = false;
+    bool in_doubt = false;
     bool keeps_us_lost = false;
   };
 
@@ -91,6 +94,7 @@ class Peers {
   };
 
   bool try_to_meet(std::span<const Address> strangers);
+  void settle_new_members();
   void ask_resumed_members();
   bool take_answer(Question& question);
   void take(const PeerEvent& event);
@@ -103,6 +107,7 @@ class Peers {
   std::map<decltype(Address::bytes), Rank> known_;
   std::vector<Rank> ranks_;      ///< By position.
   std::vector<Member> members_;  ///< By rank.
+  int settled_members_ = 0;  ///< The later ranks are being inserted, and nothing has named them.
   std::vector<PeerEvent> unacknowledged_;
   std::vector<Error> untold_;
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.

@@ -79,6 +79,8 @@ struct Estrangement {
   std::uint32_t returned_serial = 0;  ///< 0 until it has.
   bool acknowledged = false;          ///< The loss.
   bool own_absence = false;           ///< The loss came of this endpoint's stop or pause.
+  bool returned_as_stranger =
+      false;  ///< So the provider resumes, even if it enrols the peer first.
   std::vector<Kept> set_aside;
   /// Messages past this were sent after the return, so giving up on the loss leaves them alone.
   wire::Ticket returned_at{UINT64_MAX};

@@ -1,6 +1,7 @@
 #include "core/protocol/losses.hpp"
 
 #include "core/membership/absence.hpp"
+#include "core/protocol/lasting_loss.hpp"
 
 namespace orrery::core {
 namespace {
@@ -589,11 +590,16 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
   endpoint.may_neglect_return |= !is_rank;
   // Measured against the last incarnation that the application was in good standing with.
   const bool same = incarnation == estrangement.incarnation;
+  const bool is_stranger =
+      !is_rank && !endpoint.heard_from.contains(peer) && !is_providers_member(endpoint, peer);
+  // A new agent may not have been told of the members yet.
+  estrangement.returned_as_stranger =
+      is_stranger && same && estrangement.cause != Cause::agent_lost;
   announce(endpoint, {.change = same ? PeerChange::resumed : PeerChange::restarted,
                       .cause = follows_leave ? Cause::peer_left : estrangement.cause,
                       .peer = peer,
                       .serial = estrangement.returned_serial,
-                      .never_heard = !is_rank && !endpoint.heard_from.contains(peer),
+                      .never_heard = is_stranger,
                       .incarnation = incarnation});
 }
 
