@@ -8,6 +8,6 @@
 
 **Fix.** A queue's first recall gives it a `TicketIndex`. That takes in the envelopes that were there before only as searches pass them, from both ends, so each is passed once. At most 512 recalls to a machine are unacknowledged, and the others wait at the sender.
 
-**Cost.** The index takes up to 23 B for each envelope in it, until the queue is empty. Each 512 recalls take a round trip. The first recall from the middle of a deep queue, or of a message that has matched meanwhile, indexes up to the whole queue in one step, which [is still open](mpi-cancel-amid-a-million-sends-delays-other-ranks.md).
+**Cost.** The index takes up to 23 B for each envelope in it, until the queue is empty. Each 512 recalls take a round trip. The first recall from the middle of a deep queue, or of a message that has matched meanwhile, indexed up to the whole queue in one step, which [has since been mended](mpi-cancel-amid-a-million-sends-delays-other-ranks.md).
 
 **Test.** The case of the same name, and `ManyRecalls.*` for the window and for recalls in no order.

@@ -46,6 +46,7 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
 void Engine::flush(bool bare_acknowledgements) {
   outbox_.begin_round();
   searcher_.begin_round();
+  recaller_.flush();
   Stint stint(environment_.host);
   do {
     searcher_.flush();
@@ -242,6 +243,7 @@ void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
     server_.forget_late_answers(*machine);
     server_.abort(*machine);
     collector_.abort(*machine);
+    recaller_.abort(*machine);
   }
   losses_.lose(machines, cause);
   for (const Machine* machine : machines) tenancy_.note_loss(*machine, cause);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/protocol/lookahead.hpp"
+#include "core/protocol/recaller.hpp"
 #include "core/protocol/resolver.hpp"
 #include "core/protocol/server.hpp"
 #include "core/protocol/sweeper.hpp"
@@ -52,7 +53,8 @@ class Engine final : LinkObserver {
   /// If so, the host must `flush` again soon, with or without an event.
   [[nodiscard]] bool has_more_to_flush() const {
     return !own_frames_.empty() || outbox_.waits_for_next_round() ||
-           server_.waits_for_next_round() || searcher_.waits_for_next_round();
+           server_.waits_for_next_round() || searcher_.waits_for_next_round() ||
+           recaller_.waits_for_next_round();
   }
   /// After a `flush`: when the next is due, if no event comes.
   [[nodiscard]] Instant next_flush() const {
@@ -243,6 +245,7 @@ class Engine final : LinkObserver {
 
   Searcher searcher_{directory_, links_, endpoints_};
   Admission admission_{environment_, directory_, links_, endpoints_, searcher_};
+  Recaller recaller_{environment_, directory_, endpoints_, admission_};
   Collector collector_{environment_, directory_, links_, endpoints_};
   Inbox inbox_{environment_, directory_, links_,  endpoints_,
                admission_,   searcher_,  puller_, collector_};

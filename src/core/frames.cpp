@@ -110,7 +110,8 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     case FrameKind::envelope:
       return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(inbox_));
     case FrameKind::verdict: return read<VerdictFrame>(machine, bytes, Urgency::idle, to(outbox_));
-    case FrameKind::recall: return read<RecallFrame>(machine, bytes, Urgency::awaited, to(inbox_));
+    case FrameKind::recall:
+      return read<RecallFrame>(machine, bytes, Urgency::awaited, to(recaller_));
     case FrameKind::invitation:
       return read<InvitationFrame>(machine, bytes, Urgency::idle,
                                    [&](const InvitationFrame& frame, ByteView) {

@@ -30,7 +30,8 @@ void TicketIndex::remove(const Envelopes& envelopes, PoolIndex index) {
   lists_.remove(index, hash_of(envelopes[index].source, envelopes[index].ticket));
 }
 
-PoolIndex TicketIndex::find(const Envelopes& envelopes, wire::PeerId source, wire::Ticket ticket) {
+std::optional<PoolIndex> TicketIndex::step_towards(const Envelopes& envelopes, wire::PeerId source,
+                                                   wire::Ticket ticket) {
   const auto has_key = [&](PoolIndex index) {
     return envelopes[index].source == source && envelopes[index].ticket == ticket;
   };
@@ -39,8 +40,9 @@ PoolIndex TicketIndex::find(const Envelopes& envelopes, wire::PeerId source, wir
   };
   const PoolIndex head = lists_.find(hash_of(source, ticket), has_key);
   if (head != no_index) return lists_.find_among(head, is_it);
-  for (bool from_front = true; unseen_begin_ < unseen_end_; from_front = !from_front) {
-    const PoolIndex index = from_front ? unseen_begin_++ : --unseen_end_;
+  for (std::size_t passed = 0; unseen_begin_ < unseen_end_; ++passed) {
+    if (passed == step) return std::nullopt;
+    const PoolIndex index = passed % 2 == 0 ? unseen_begin_++ : --unseen_end_;
     add(envelopes, index);
     if (is_it(index)) return index;
   }

@@ -1,6 +1,7 @@
 // Finds a waiting envelope by its sender and ticket, which is how a recall names it.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/match/keyed_lists.hpp"
@@ -14,14 +15,19 @@ class TicketIndex {
  public:
   using Envelopes = ChunkedArray<Envelope, 64>;
 
+  /// In places of envelopes, vacant or not.
+  static constexpr std::size_t step = 64;
+
   explicit TicketIndex(const Envelopes& envelopes)
       : unseen_end_(static_cast<PoolIndex>(envelopes.size())) {}
 
   void add(const Envelopes& envelopes, PoolIndex index);
   /// Must come before the envelope is taken, or its ticket changes.
   void remove(const Envelopes& envelopes, PoolIndex index);
-  /// `no_index` unless that envelope is there, and lacks its payload.
-  PoolIndex find(const Envelopes& envelopes, wire::PeerId source, wire::Ticket ticket);
+  /// `no_index` unless that envelope is there, and lacks its payload. Nothing if it takes more
+  /// steps.
+  std::optional<PoolIndex> step_towards(const Envelopes& envelopes, wire::PeerId source,
+                                        wire::Ticket ticket);
 
  private:
   [[nodiscard]] bool holds(PoolIndex index) const { return index < held_.size() && held_[index]; }

@@ -32,10 +32,11 @@ PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
   }
 }
 
-PoolIndex UnexpectedQueue::find_recalled(wire::PeerId source, wire::Ticket ticket) {
+std::optional<PoolIndex> UnexpectedQueue::step_towards_recalled(wire::PeerId source,
+                                                                wire::Ticket ticket) {
   if (empty()) return no_index;
   if (!tickets_) tickets_ = std::make_unique<TicketIndex>(envelopes_);
-  return tickets_->find(envelopes_, source, ticket);
+  return tickets_->step_towards(envelopes_, source, ticket);
 }
 
 bool UnexpectedQueue::prepare_for(const Pattern& pattern) {

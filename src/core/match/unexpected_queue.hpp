@@ -34,8 +34,9 @@ class UnexpectedQueue {
   PoolIndex push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
-  /// The envelope with that ticket if it lacks its payload, or else `no_index`.
-  PoolIndex find_recalled(wire::PeerId source, wire::Ticket ticket);
+  /// The envelope with that ticket if it lacks its payload, or else `no_index`. Nothing if it takes
+  /// more steps.
+  std::optional<PoolIndex> step_towards_recalled(wire::PeerId source, wire::Ticket ticket);
   Envelope take(PoolIndex index);
   /// Does a step of what `find` would have to do. True if no more are needed. Envelopes may come
   /// and go between the steps.

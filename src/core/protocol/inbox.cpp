@@ -57,23 +57,6 @@ std::optional<wire::FinishFrame> refusal_of(const tl::expected<Endpoint*, Cause>
   return {{.cause = Cause::group_broken, .ticket = ticket, .value = *closed}};
 }
 
-/// A sender that has returned goes on sending, whether or not its return has been acknowledged.
-std::optional<Envelope> take_recalled_from_set_aside(Endpoint& endpoint, wire::PeerId source,
-                                                     const wire::RecallFrame& frame) {
-  Estrangement* estrangement = endpoint.estrangement(source);
-  if (estrangement == nullptr) return std::nullopt;
-  std::vector<Kept>& set_aside = estrangement->set_aside;
-  const auto found = std::ranges::find_if(set_aside, [&](const Kept& message) {
-    const Envelope& envelope = message.envelope;
-    return envelope.ticket == frame.ticket && envelope.at_sender && !envelope.orphaned &&
-           !message.claim && message.context == frame.context && envelope.tag == frame.tag;
-  });
-  if (found == set_aside.end()) return std::nullopt;
-  const Envelope envelope = found->envelope;
-  set_aside.erase(found);
-  return envelope;
-}
-
 /// Looks at a few in turn, and at more while new ones come, so that those can't outrun it.
 void forget_idle_contexts(Endpoint& endpoint) {
   auto& contexts = endpoint.contexts;
@@ -347,25 +330,6 @@ bool Inbox::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView
   } else {
     match_without_keeping(endpoint, machine, {envelope, frame.context}, payload, false);
   }
-  return true;
-}
-
-/// A message that has been claimed counts as matched.
-bool Inbox::receive(Machine& machine, const wire::RecallFrame& frame) {
-  const wire::PeerId source{machine.id, frame.source};
-  if (directory_.find(source) == nullptr) return false;
-  if (endpoints_.in(frame.target) == nullptr) return true;
-  Endpoint& endpoint = *endpoints_.seats()[frame.target.value].endpoint;
-  if (const auto envelope = take_recalled_from_set_aside(endpoint, source, frame)) {
-    admission_.drop(endpoint, *envelope, Cause::cancelled);
-    return true;
-  }
-  const auto queues = endpoint.contexts.find(frame.context);
-  if (queues == endpoint.contexts.end()) return true;
-  UnexpectedQueue& unexpected = queues->second.unexpected;
-  const PoolIndex found = unexpected.find_recalled(source, frame.ticket);
-  if (found != no_index && unexpected[found].tag == frame.tag)
-    admission_.drop(endpoint, unexpected.take(found), Cause::cancelled);
   return true;
 }
 

@@ -29,7 +29,6 @@ class Inbox {
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);
-  bool receive(Machine& machine, const wire::RecallFrame& frame);
   /// The usual case of an envelope alone. False, with nothing changed, in any other.
   bool deliver_if_awaited(Endpoint& endpoint, Context context, const Envelope& envelope,
                           ByteView payload);

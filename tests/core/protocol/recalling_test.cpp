@@ -78,6 +78,24 @@ TEST(ManyRecalls, FewAreInTheStreamAtOnceAndEachTakesItsOwnMessage) {
   EXPECT_EQ(world.outcome(*sends[0]), Cause::none);
 }
 
+TEST(ManyRecalls, OneFromTheMiddleTakesManyRoundsAndNothingWaitsForIt) {
+  constexpr std::size_t count = 20000;
+  Simulated world{{.machines = 2, .loop_time = core::Stint::length}};
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  std::vector<Operation*> sends;
+  for (std::size_t index = 0; index < count; ++index)
+    sends.push_back(&sender.send(receiver.id(), {.context = of_mpi, .synchronous = true}));
+  receiver.receive(sender.id(), {});
+  world.run_for(2s);
+  world.work_between_looks = core::Stint::length;
+  Operation& middle = *sends[count / 2];
+  sender.cancel(middle);
+  ASSERT_EQ(world.outcome(sender.send(receiver.id(), {})), Cause::none);
+  EXPECT_FALSE(middle.done());
+  EXPECT_EQ(world.outcome(middle), Cause::cancelled);
+}
+
 TEST_P(Recalling, OnItsWayToAReceiverAtTheCap) {
   world.talk(sender, receiver);
   flood();
