@@ -14,4 +14,4 @@ The same goes for a process that joins again because the agent died in the midst
 
 **Cost.** Such a rank must acknowledge its events before it can talk to anybody, even if nothing had been sent to it. The world's collectives failed in it already.
 
-**Test.** `tests/cases/late-joiner-is-not-told-of-messages-lost-with-its-agent`, in both forms. The simulation's check of false losses now allows `agent_lost` for such a rank.
+**Test.** `tests/cases/late-joiner-is-not-told-of-messages-lost-with-its-agent`, in both forms. The simulation's check of false losses now allows `agent_lost` for such a rank, [once for each peer](comparing-the-checks-with-99c9612.md).

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/simulated.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -273,6 +274,83 @@ TEST(StopChecks, APauseFromBeforeTheRankAttachedCountsOnlyIfItStoppedTheClockAnd
   EXPECT_THAT(verdict_on_report_of_short_stop(false, 500ms, 1s), HasSubstr("falsely told"));
   EXPECT_THAT(verdict_on_report_of_short_stop(true, 10us, 1s), HasSubstr("falsely told"));
   EXPECT_THAT(verdict_on_report_of_short_stop(true, 10us, 0s), HasSubstr("falsely told"));
+}
+
+/// Rank 1 joins only after its agent was replaced, and rank 2 has left by then.
+class LateJoinerChecks : public testing::Test {
+ protected:
+  LateJoinerChecks() {
+    world.agent(0).attach({0});
+    world.agent(2).attach({0})->leave();
+    world.run_for(1s);
+    world.crash(1, true);
+    Agent& agent = world.replace_agent(1);
+    world.run_for(1s);
+    joiner = agent.attach({0});
+    world.run_for(1s);
+  }
+  const std::string& verdict_on_loss_of(std::size_t rank) {
+    world.failures.announced(
+        *joiner,
+        {.change = PeerChange::lost, .cause = Cause::agent_lost, .peer = world.rank(rank).id()});
+    return world.timeline.violation();
+  }
+
+  CheckedWorld world{{.machines = 3, .attached = false}};
+  Process* joiner = nullptr;
+};
+
+TEST_F(LateJoinerChecks, ALivePeerGoesWithTheAgentOnlyAtTheJoin) {
+  EXPECT_EQ(world.verdict(), "");
+  EXPECT_THAT(verdict_on_loss_of(0), HasSubstr("falsely told"));
+}
+
+TEST_F(LateJoinerChecks, ALeaverGoesWithItOnce) {
+  EXPECT_EQ(verdict_on_loss_of(2), "");
+  EXPECT_THAT(verdict_on_loss_of(2), HasSubstr("told twice"));
+}
+
+TEST_F(LateJoinerChecks, NothingDoesOnceTheLossIsAcknowledged) {
+  catch_up(*joiner);
+  EXPECT_THAT(verdict_on_loss_of(2), HasSubstr("falsely told"));
+}
+
+TEST_F(LateJoinerChecks, NorDoesAnOperationFailForItThen) {
+  catch_up(*joiner);
+  Operation& send = joiner->send(world.rank(2).id(), {});
+  ASSERT_TRUE(send.ended_with(Cause::peer_left));
+  send.report->cause = Cause::agent_lost;
+  world.failures.completed(send);
+  EXPECT_THAT(world.verdict(), HasSubstr("agent_lost for no reason"));
+}
+
+/// Of two messages that have arrived, the first is recalled, and its sender never hears the answer.
+/// If the recall doesn't arrive either, the receiver's agent is made to lose that message earlier.
+std::string verdict_on_unanswered_recall(bool arrives) {
+  constexpr Context of_mpi{wire::first_mpi_context};
+  CheckedWorld world({.machines = 2, .network = {.latency = 1ms}});
+  Process& sender = world.rank(0);
+  Process& receiver = world.rank(1);
+  Operation& first = sender.send(receiver.id(), {.context = of_mpi, .synchronous = true});
+  sender.send(receiver.id(), {.context = of_mpi});
+  world.run_for(1s);
+  if (!arrives) {
+    core::UnexpectedQueue& queue = receiver.endpoint().queues(of_mpi).unexpected;
+    queue.take(queue.find({sender.id(), {}}));
+    world.run_for(1s);
+    world.cut({0});
+  }
+  sender.cancel(first);
+  world.run_for(1500us);
+  world.crash(0, false);
+  EXPECT_FALSE(first.done());
+  EXPECT_TRUE(receiver.receive(sender.id(), {.context = of_mpi}).succeeded());
+  return world.verdict();
+}
+
+TEST(RecallChecks, OneOfUnknownOutcomeAllowsAHoleOnlyIfItTookTheMessage) {
+  EXPECT_EQ(verdict_on_unanswered_recall(true), "");
+  EXPECT_THAT(verdict_on_unanswered_recall(false), HasSubstr("silently skipped"));
 }
 
 /// While a write is stuck, its target is refused the address of the writer, or of its predecessor.

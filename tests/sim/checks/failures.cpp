@@ -24,6 +24,10 @@ bool is_loss(Cause cause) {
   return cause >= Cause::peer_died && cause <= Cause::agent_lost;
 }
 
+bool has_begun_to_leave(const Process& process) {
+  return process.leave_operation != nullptr;
+}
+
 /// Whether the receive could have matched the message, for all that their ranks know.
 bool could_take(World& world, const Operation& receive, const Operation& send) {
   if (receive.kind == Kind::receive_claimed) return receive.claim->report->value == send.number;
@@ -40,6 +44,14 @@ bool joined_after_replacement(const World& world, Process& process) {
   return agent.card().replacements > 0 && agent.is_rank(process.id()) &&
          *std::ranges::find(agent.processes(), slot, slot_of) == &process &&
          world.last_tenant_before(agent, slot) == nullptr;
+}
+
+/// Whether the process had yet to acknowledge the loss of its last agent when the report was made.
+bool still_mourns_agent(const World& world, Process& process) {
+  if (!process.survivor() && !joined_after_replacement(world, process)) return false;
+  const std::vector<Moment>& acknowledged = process.standings[process.id()].loss_acknowledgements;
+  return acknowledged.empty() ||
+         (process.late_report_made && process.late_report_made->step < acknowledged.front().step);
 }
 
 std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other) {
@@ -113,6 +125,9 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
   }
   world_.timeline.require(is_justified(process, report), "promise 4: {} was falsely told of {}: {}",
                           process, report.peer, report.cause);
+  world_.timeline.require(
+      report.cause != Cause::agent_lost || lost_with_agent_.emplace(&process, report.peer).second,
+      "promise 4: {} was told twice that {} went with its agent", process, report.peer);
   for (const Operation* operation : process.pending | std::views::values) {
     if (operation->wildcard() && process.is_member(report.peer, operation->context)) {
       doomed_.emplace(operation, world_.moment());
@@ -277,12 +292,11 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
   if (listener.state() != Agent::State::running || listener.card().job != lost.card().job) return;
   if (&addressee(listener, {lost.card().machine, wire::no_slot}) != &lost) return;
   const bool succeeded = only != nullptr && lost.occupant(only->id().slot) != only;
-  const auto has_left = [](const Process& other) { return other.leave_operation != nullptr; };
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
     if (only != nullptr && only->id().slot != slot) continue;
     const wire::PeerId peer{lost.card().machine, slot};
     const Process* occupant = only != nullptr ? only : lost.occupant(slot);
-    if (occupant != nullptr && has_left(*occupant)) continue;
+    if (occupant != nullptr && has_begun_to_leave(*occupant)) continue;
     for (Process* process : listener.processes()) {
       if (!process->present() || process->id() == peer) continue;
       const Standing& standing = process->standings[peer];
@@ -608,7 +622,10 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
            was_lately_absent(here, agent, report.peer.slot, made_at);
   };
   switch (report.cause) {
-    case Cause::agent_lost: return process.survivor() || joined_after_replacement(world_, process);
+    case Cause::agent_lost:
+      // All such news comes as it attaches, but for that of a leaver's messages.
+      return still_mourns_agent(world_, process) &&
+             (process.is_attaching() || any_occupant(process, report.peer, has_begun_to_leave));
     case Cause::self_stopped:
       return was_stopped(process) ||
              (process.survivor() && was_lately_absent(here, here, process.id().slot, made_at));

@@ -82,6 +82,7 @@ class FailureCheck final : public Observer {
   /// The starts under which lay the addresses for which an agent has given a name.
   std::map<std::pair<const Agent*, wire::PeerId>, std::vector<Agent*>> addresses_;
   std::vector<const Operation*> spoilt_sends_;  ///< By receives that had not been told.
+  std::set<std::pair<const Process*, wire::PeerId>> lost_with_agent_;
 };
 
 }  // namespace orrery::sim

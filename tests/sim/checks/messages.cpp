@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "wire/contexts.hpp"
+
 namespace orrery::sim {
 namespace {
 
@@ -15,18 +17,26 @@ bool has_bytes(const Operation& receive) {
   return receive.succeeded() || receive.ended_with(Cause::truncated);
 }
 
-/// Its sender has been told that nobody will get it.
+/// Its sender has been told that nobody will get it, or would have been but for a holdup.
 bool was_taken_back(const Operation& send) {
+  if (send.taken_back_in_holdup) return true;
   return send.recalled && !send.abandoned && send.ended_with(Cause::cancelled);
 }
 
-/// Its sender has gone, was cut off or dropped the request, before it heard how the recall ended.
-bool may_have_been_taken_back(const Operation& send) {
-  if (!send.recalled) return false;
-  if (!send.done()) return !send.owner->present();
-  const Cause cause = send.report->cause;
-  if (cause == Cause::cancelled) return send.abandoned;
-  return cause == Cause::closed || (cause >= Cause::peer_left && cause <= Cause::agent_lost);
+/// The numbers of MPI's messages that wait for a receive at the agent, in order.
+std::vector<std::uint64_t> recallable_at(Agent& agent) {
+  std::vector<std::uint64_t> numbers;
+  for (const core::Seat& seat : agent.engine().endpoints().seats()) {
+    if (!seat.endpoint) continue;
+    for (const auto& [context, queues] : seat.endpoint->contexts) {
+      if (!wire::is_of_mpi(context)) continue;
+      queues.unexpected.for_oldest(SIZE_MAX, [&](const core::Envelope& envelope, auto) {
+        numbers.push_back(envelope.immediate);
+      });
+    }
+  }
+  if (!std::ranges::is_sorted(numbers)) std::ranges::sort(numbers);
+  return numbers;
 }
 
 }  // namespace
@@ -37,6 +47,32 @@ void MessageCheck::posted(Operation& operation) {
   fates_[operation.number] = {.addressed = operation.owner->standings[operation.peer].known,
                               .earlier = way.size()};
   way.push_back(&operation);
+  has_recallable_sends_ |= wire::is_of_mpi(operation.context);
+}
+
+/// A sender may never learn how its recall has ended, so this watches the receiver's agent.
+void MessageCheck::stepped(Agent& agent) {
+  if (!has_recallable_sends_) return;
+  Sighting now{recallable_at(agent), world_.timeline.step()};
+  Sighting& last = sightings_[&agent];
+  std::vector<std::uint64_t> gone;
+  std::ranges::set_difference(last.messages, now.messages, std::back_inserter(gone));
+  for (const std::uint64_t number : gone) {
+    const Operation& message = world_.history[number];
+    if (message.recalled && !has_lost_sender(agent, message))
+      fates_[number].recalled_after = last.step;
+  }
+  last = std::move(now);
+}
+
+/// Whether the message's receiver is gone, or has a loss of the sender to answer for the message.
+bool MessageCheck::has_lost_sender(Agent& agent, const Operation& message) {
+  const auto& endpoint = agent.engine().endpoints().seats()[message.peer.slot.value].endpoint;
+  return !endpoint ||
+         std::ranges::any_of(endpoint->estranged | std::views::keys, [&](wire::PeerId peer) {
+           return peer.slot == message.owner->id().slot &&
+                  world_.agent_named(agent, peer.machine).site() == message.owner->agent().site();
+         });
 }
 
 void MessageCheck::completed(Operation& operation) {
@@ -232,11 +268,13 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
                                   const Operation& receive) {
   const Standing& at_receiver = receive.owner->standings[receive.report->peer];
   if (may_have_matched(lost, *receive.owner, receive.posted.step)) return true;
-  if (was_taken_back(lost) || may_have_been_taken_back(lost)) return true;
   if (lost.succeeded()) {
     return lost.report->incarnation != receive.owner->incarnation() ||
            at_receiver.gave_up > lost.posted.step;
   }
+  const std::optional<Step> recalled_after = fates_[lost.number].recalled_after;
+  if (was_taken_back(lost) || (recalled_after && *recalled_after < receive.completed.step))
+    return true;
   // A leaver's messages wait only for its loss to be acknowledged, as it will never resume.
   const bool acknowledged =
       outlives_its_slot(later, *receive.owner) &&

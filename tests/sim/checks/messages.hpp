@@ -12,6 +12,7 @@ class MessageCheck final : public Observer {
   void posted(Operation& operation) override;
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
+  void stepped(Agent& agent) override;
   void conclude(bool drained) override;
 
  private:
@@ -22,6 +23,13 @@ class MessageCheck final : public Observer {
     const Operation* consumer = nullptr;
     std::optional<Step> sender_stopped;  ///< If that is why its send failed.
     std::size_t earlier = 0;             ///< How many messages went the same way before it.
+    /// When it was last seen waiting, if it then went by its sender's wish and with no loss.
+    std::optional<Step> recalled_after;
+  };
+  /// What could be recalled from an agent when the check last looked.
+  struct Sighting {
+    std::vector<std::uint64_t> messages;
+    Step step = 0;
   };
   using Way = std::pair<std::size_t, wire::PeerId>;  ///< A sender, and its name for the receiver.
 
@@ -33,6 +41,7 @@ class MessageCheck final : public Observer {
   void check_claim_in_vain(const Operation& receive);
   void check_order(const Operation& receive);
   void check_kept(const Operation& message, bool drained);
+  bool has_lost_sender(Agent& agent, const Operation& message);
   bool has_successor(const Process& sender);
   bool left_within_earshot(const Process& sender, const Agent& listener);
   bool counts_as_dead(const Process& sender, const Agent& listener);
@@ -48,6 +57,8 @@ class MessageCheck final : public Observer {
   std::unordered_map<const Process*, Step> last_stops_;
   std::map<Way, std::vector<const Operation*>> ways_;
   std::unordered_map<const Process*, std::vector<const Operation*>> matches_;  ///< As they ended.
+  std::unordered_map<const Agent*, Sighting> sightings_;
+  bool has_recallable_sends_ = false;
 };
 
 }  // namespace orrery::sim

@@ -225,6 +225,11 @@ void Agent::complete_after_holdup(core::SessionId session, const wire::Completio
                                   ByteView payload) {
   Process& process = process_of(session);
   holdups_.at(&process).holdback.note(report);
+  if (const auto found = process.pending.find(report.request); found != process.pending.end()) {
+    Operation& operation = *found->second;
+    operation.taken_back_in_holdup =
+        operation.recalled && !operation.abandoned && report.cause == Cause::cancelled;
+  }
   hold_back(process, [&process, report, kept = std::vector(payload.begin(), payload.end())] {
     process.on_completion(report, kept);
   });
@@ -477,6 +482,7 @@ void Agent::keep_ticking() {
 void Agent::flush(bool bare_acknowledgements) {
   take_waiting_commands();
   engine_->flush(bare_acknowledgements);
+  for (Observer* observer : world_.observers) observer->stepped(*this);
   if (world_.after_flush) world_.after_flush(*this);
   if (engine_->has_more_to_flush()) handle([] {});
   if (engine_->next_flush() == engine_->next_tick() || std::exchange(alarm_set_, true)) return;
@@ -488,6 +494,7 @@ void Agent::flush(bool bare_acknowledgements) {
 void Agent::handle(const Action& event) {
   advance();
   event();
+  for (Observer* observer : world_.observers) observer->stepped(*this);
   if (world_.after_step) world_.after_step(*this);
   if (std::exchange(flush_scheduled_, true)) return;
   world_.timeline.after(world_.random().up_to(world_.loop_time), [this] {

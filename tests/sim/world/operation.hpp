@@ -54,6 +54,8 @@ struct Operation {
   bool cancelled = false;
   bool abandoned = false;
   bool recalled = false;  ///< Only that and the above cancel a send.
+  /// Its agent has answered the recall with `cancelled`, in a report that a holdup keeps back.
+  bool taken_back_in_holdup = false;
 
   Context context;
   Tag tag;
@@ -136,6 +138,8 @@ class Observer {
   virtual void announced(Process&, const wire::PeerReport&) {}
   /// Comes before the bytes change. Either the agent or the owner itself is storing them.
   virtual void storing(Region&, std::uint64_t /*offset*/, ByteView, bool /*by_agent*/) {}
+  /// The agent has handled an event, or has flushed.
+  virtual void stepped(Agent&) {}
   /// The agent is about to forget the process's endpoint.
   virtual void releasing(Process&) {}
   virtual void exiting(Agent&) {}

@@ -114,8 +114,11 @@ void Process::cancel(Operation& operation, bool abandon) {
   const wire::CancelCommand command{.abandon = abandon, .request = operation.request};
   agent_.take_command(*this, bytes_of(command), [this, &operation, abandon, command] {
     operation.cancelled = true;
-    operation.abandoned |= abandon;
-    operation.recalled |= !operation.abandoned && wire::is_of_mpi(operation.context);
+    // The command may have waited for a paused agent, behind one that has ended the operation.
+    if (!operation.done()) {
+      operation.abandoned |= abandon;
+      operation.recalled |= !operation.abandoned && wire::is_of_mpi(operation.context);
+    }
     world_.timeline.trace("{} {}", operation, abandon ? "abandoned" : "cancelled");
     agent_.execute(*this, bytes_of(command));
   });
