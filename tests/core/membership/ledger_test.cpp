@@ -257,7 +257,14 @@ TEST(Ledger, AnEndpointThatHasStoppedReceivingRefusesMessagesWhileItIsAwaited) {
   deaf.stop_receiving();
   world.run_for(10ms);
   replace(world, 0);
-  Process& newcomer = *replace(world, 0).attach(wire::no_slot);
+  Agent& agent = replace(world, 0);
+  Process& newcomer = *agent.attach({1});
+  // To the rank, `peer_left` would hide the loss of what was sent to it before it joined.
+  catch_up(newcomer);
+  EXPECT_EQ(world.outcome(newcomer.send(deaf.id(), {})), Cause::agent_lost);
+  EXPECT_EQ(world.outcome(agent.attach(wire::no_slot)->send(deaf.id(), {})), Cause::peer_left);
+  agent.attach({0}, true, false);
+  catch_up(newcomer);
   EXPECT_EQ(world.outcome(newcomer.send(deaf.id(), {})), Cause::peer_left);
 }
 

@@ -257,6 +257,24 @@ TEST(Tenancy, ALeaversSlotIsTakenOnlyOnceForEachRestartThatTheLauncherAnnounces)
   EXPECT_EQ(agent.attach({0}), nullptr);
 }
 
+/// The first leave waits for the neighbour for longer than a harmless cut, so a loss is reported.
+TEST(Tenancy, ANeighbourThatMissedSeveralLeavesInOneSlotTakesNoneForADeath) {
+  Simulated world({.machines = 2});
+  Outage& cut = world.cut({0});
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_EQ(world.outcome(world.rank(0).leave()), Cause::none);
+    ASSERT_GT(world.now() - cut.start, 2500ms);
+    ASSERT_NE(world.restart_leaver(world.rank(0)), nullptr);
+  }
+  world.heal(cut);
+  world.run_for(2s);
+  std::vector<wire::PeerReport> reports = world.rank(1).reports;
+  std::erase_if(reports, [](const auto& one) { return one.cause == Cause::peer_unreachable; });
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_EQ(reports[0].cause, Cause::peer_left);
+  EXPECT_EQ(reports[0].incarnation, world.rank(0).incarnation());
+}
+
 /// Machine 5 is no neighbour of machine 0, so no leave waits for it.
 TEST(Tenancy, AMachineThatMissedSeveralLeavesInOneSlotTakesNoneForADeath) {
   Simulated world({.machines = 12});
