@@ -12,7 +12,7 @@ The checker accepts the second only if an operation that names the leaver has en
 so it never named it after the end. The record lacked the evidence. [api.md](../docs/api.md#leaving) was wrong too: it said that all peers drop such a leaver's messages.
 
 **Fix.** With `--roll-call`, each rank of the client probes every other once a second, from the job's end until it leaves. The probes don't wait, take no message and draw no random number.
-Only the jobs with faults as they end have the option: `ending-*`, `lost-leaver-*`, and `lost-leaver` in the plan `short`. Their three machines are all linked already, so it adds no first contact.
+Only the four jobs `ending-*` that kill an agent have the option. Their three machines are all linked already, so it adds no first contact.
 
 The checker's rules are unchanged. To excuse every leave that ends in `agent_lost` would have been simpler, but would pass a witness that hears of neither a leave nor a loss.
 

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import plans
 import schedule
+from faults import KillAgent
 from host import Host
 from job import Job
 
@@ -78,7 +79,8 @@ def inject(plan, job):
     if plan.ends_with_first_round:
         end = starts[0]
     client_options = [*plan.client_options, "--until", end]
-    if plan.ends_with_first_round:
+    # Only a leave that has lost its agent needs this evidence, and a probe could hide a late loss.
+    if plan.ends_with_first_round and any(isinstance(fault, KillAgent) for fault in rounds[0]):
         client_options += ["--roll-call"]
     if plan.strangers_late:
         client_options += ["--strangers-from", starts[0] + 0.5]

@@ -38,8 +38,8 @@ class Plan:
     least_seconds: float = 0
     # No rank writes to a stranger until the first fault has begun.
     strangers_late: bool = False
-    # The ranks begin to wind down as the first round begins. From then on each probes all others,
-    # so this is not for a job with machines that should stay strangers.
+    # The ranks begin to wind down as the first round begins. If that round kills an agent, each
+    # then probes all others, so no two machines stay strangers.
     ends_with_first_round: bool = False
     # It wants the whole host, so it runs after the others.
     alone: bool = False
