@@ -118,11 +118,20 @@ int run_command(int argument_count, char** arguments) {
   return launch::exit_status::bad_usage;
 }
 
+/// Threads and hwloc's plugins that could be done without take their room first, if it is there. So
+/// the PMIx server would fail under some limits that are higher than one that it runs under.
+void leave_room_for_pmix() {
+  if (orrery::address_space_limit() >= 256 * orrery::mebibyte) return;
+  orrery::shrink_stacks_if_address_space_is_short();
+  ::setenv("HWLOC_PLUGINS_PATH", "/dev/null", 0);
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) try {
   survive_file_size_limit();
   orrery::share_heap_if_address_space_is_short();
+  leave_room_for_pmix();
   const int status = run_command(argument_count, arguments);
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
   orrery::launch::report("cannot write to standard output");
