@@ -69,7 +69,7 @@ Ranks without spare cores then gave way by ten steps of niceness, and [now do by
 Raw TCP took 13.9, 9.63 and 13.5 us for a round trip, and moved 3.19, 2.48 and 3.09 GB/s at 0.49, 0.55 and 0.47 CPU s per GB.
 
 - **Bursts between machines may have lost a third.** The baseline's one run beat all three of ours. It has itself ranged from 1.99 to 3.97 M/s, so one run doesn't settle it.
-  On an idle Xeon, five alternating runs gave 4.22 to 4.47 M/s at b860d93, before this round's changes, and 4.22 to 4.94 at 07dec1c. So if there is a loss, it is older.
+  On an idle Xeon, five alternating runs gave 4.22 to 4.47 M/s at b860d93, before these changes, and 4.22 to 4.94 at 07dec1c. So if there is a loss, it is older.
 - **The latencies and the lone read are no clearer than their spread.** MPI over Orrery can't really be quicker than Orrery, yet its median between machines is. The host
   [moves the cores about](a-direct-path-between-ranks.md#why-runs-differ), so the two targets that are met at 1.29 of 1.3 and 1.45 of 1.5 could as well have been missed.
 - **Matching among receives misses the ratio that the baseline met.** A deep match is quicker than it was, but a shallow one has gained more: from 0.50 us to about 0.2.

@@ -1,7 +1,9 @@
 # Equal groups gave one collective the value of another
 
-**How it showed.** Found by reading. A root made its group anew before the third broadcast, and the other member before the second, which then succeeded with the third's value. Two more ways led to a wrong value: groups that differed only
+**How it showed.** A root made its group anew before the third broadcast, and the other member before the second, which then succeeded with the third's value. Two more ways led to a wrong value: groups that differed only
 in which endpoint had a reused slot had the same fingerprint, and a leaver's part of a collective could be taken for its successor's.
+
+**Found by.** A reading of the code.
 
 **Cause.** Each copy that was made counted its collectives from 0, and the count was in the tag. The fingerprint named slots, and nothing named incarnations.
 

@@ -90,7 +90,7 @@ def grid(header, lines):
 
 
 def summary(results):
-    """The README's table. A multiple is of the best peer's figure, or else of raw TCP's."""
+    """The comparison's table. A multiple is of the best peer's figure, or else of raw TCP's."""
     ours = [c for c in results.contenders if not c.peer]
     lines = []
     for row in results.rows:
