@@ -53,15 +53,12 @@ int preallocate(MPI_File file, MPI_Offset size) {
   return error != OMPI_SUCCESS ? error : outcome;
 }
 
-/// If its barrier fails, Open MPI's own forgets the shared pointer without closing it. So Orrery's
-/// is kept from it, and closed afterwards.
+/// The shared pointer is closed before Open MPI's barrier, so that its side file is gone when any
+/// member returns. Open MPI's own closes it afterwards, and not at all if that barrier fails.
 int close(MPI_File file) {
   ompio_file_t& state = state_of(file);
-  const auto close_pointer = state.f_sharedfp->sharedfp_file_close;
-  ompio_file_t remains{.f_sharedfp_data = std::exchange(state.f_sharedfp_data, nullptr)};
-  const int error = own_close.load()(file);
-  close_pointer(&remains);
-  return error;
+  state.f_sharedfp->sharedfp_file_close(&state);
+  return own_close.load()(file);
 }
 
 }  // namespace

@@ -130,7 +130,7 @@ int open(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints
   return OMPI_SUCCESS;
 }
 
-/// This is called also if the opening has failed.
+/// This is called also if the opening has failed, and again for a pointer that is closed.
 int close(ompio_file_t* state) {
   const std::unique_ptr<SharedPointer> closing(
       static_cast<SharedPointer*>(std::exchange(state->f_sharedfp_data, nullptr)));

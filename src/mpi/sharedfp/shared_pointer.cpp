@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <filesystem>
 #include <utility>
 
 #include "mpi/io/file_lock.hpp"
@@ -24,6 +25,12 @@ short sign(int descriptor, int command, short type) {
   request.l_start = length;
   request.l_len = 1;
   return ::fcntl(descriptor, command, &request) == 0 ? request.l_type : short{F_UNLCK};
+}
+
+/// The program may have renamed the folder since. The system says nothing where /proc is missing.
+std::string present_path_of(int descriptor) {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
 }
 
 }  // namespace
@@ -91,8 +98,9 @@ void SharedPointer::close() {
   if (!exists()) return;
   sign(descriptor_, F_OFD_SETLK, F_UNLCK);
   const bool is_last = sign(descriptor_, F_OFD_GETLK, F_WRLCK) == F_UNLCK;
+  const std::string present_path = present_path_of(descriptor_);
   ::close(std::exchange(descriptor_, -1));
-  if (is_last) ::unlink(path_.c_str());
+  if (is_last && ::unlink(path_.c_str()) != 0) ::unlink(present_path.c_str());
 }
 
 Position SharedPointer::change_in_side_file(const auto& change) {
