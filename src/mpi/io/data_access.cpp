@@ -35,14 +35,12 @@ bool needs_lock(const ompio_file_t& state) {
 
 int side_descriptor_of(const ompio_file_t& state) {
   if (!has_orrerys_pointer(state) || state.f_sharedfp_data == nullptr) return -1;
-  return static_cast<const sharedfp::SharedPointer*>(state.f_sharedfp_data)->descriptor();
+  return static_cast<const sharedfp::SharedPointer*>(state.f_sharedfp_data)->descriptor_for_locks();
 }
 
 FileLock lock_for(const ompio_file_t& state, short type) {
   FileLock lock{.descriptor = state.fd, .type = type, .belongs_to_handle = state.f_atomicity != 0};
   if (state.f_atomicity != 0) lock.side_descriptor = side_descriptor_of(state);
-  // Where Open MPI takes a lock, as on NFS, it waits too, and the caches depend on that lock.
-  lock.passes_programs_locks = lock.side_descriptor >= 0 && (state.f_flags & OMPIO_LOCK_NEVER) != 0;
   if ((state.f_flags & OMPIO_LOCK_ENTIRE_FILE) != 0) return lock;
   std::swap(lock.start, lock.end);
   for (const auto& piece : pieces_of(state)) {

@@ -138,6 +138,10 @@ int raise(const FileLock& own, const FileLock& lock, OpenFileLocks& open_file_lo
   return has_second || found->l_pid == ::getpid() ? MPI_ERR_IO : busy;
 }
 
+bool passes_programs_locks(const FileLock& lock) {
+  return lock.side_descriptor >= 0;
+}
+
 /// A part of the lock that is refused, and that it can do without. A lock of the process's own
 /// keeps the others out there instead, or else the one in the side file does.
 tl::expected<FileLock, int> excuse_a_part(const FileLock& lock, OpenFileLocks& open_file_locks,
@@ -146,10 +150,10 @@ tl::expected<FileLock, int> excuse_a_part(const FileLock& lock, OpenFileLocks& o
     if (own->type != F_RDLCK) return *own;
     const int outcome = raise(*own, lock, open_file_locks);
     if (outcome == MPI_SUCCESS) return raised.emplace_back(*own);
-    if (outcome == busy && lock.passes_programs_locks) return *own;
+    if (outcome == busy && passes_programs_locks(lock)) return *own;
     return tl::unexpected(outcome);
   }
-  if (!lock.passes_programs_locks) return tl::unexpected(busy);
+  if (!passes_programs_locks(lock)) return tl::unexpected(busy);
   const auto found = find_obstacle(lock, F_OFD_GETLK, lock.type);
   if (!found) return tl::unexpected(busy);
   return overlap_of(lock, *found);
@@ -205,12 +209,18 @@ void pause() {
   std::this_thread::sleep_for(100us);
 }
 
+/// A program's lock doesn't count against a handle, as it may be this rank's own that is awaited.
+bool is_held(const FileLock& lock) {
+  const auto found = find_obstacle(lock.belongs_to_handle ? turn_of(lock) : lock, F_GETLK, F_WRLCK);
+  return found && !(lock.belongs_to_handle && is_a_programs(*found));
+}
+
 /// After a loss, both the waiter and the holder may be stopped.
 void give_way(const FileLock& lock, Clock::time_point doubtful_from) {
   for (int chances = 0; chances < chances_of_a_waiter; pause()) {
     if (!meets_a_sign(lock)) return;
     if (Clock::now() >= doubtful_from && !lost_ranks().empty()) return;
-    if (!find_obstacle(lock, F_GETLK, F_WRLCK)) ++chances;
+    if (!is_held(lock)) ++chances;
   }
 }
 

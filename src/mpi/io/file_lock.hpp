@@ -31,12 +31,9 @@ struct FileLock {
   bool belongs_to_handle = false;
 
   /// A file that only the members of the handle know, if they have one. The same range is locked
-  /// there first, where no lock of the program's can be in the way.
+  /// there first, where no lock of the program's can be in the way. The lock then goes around other
+  /// processes' locks, unless those are of another handle of MPI's.
   int side_descriptor = -1;
-
-  /// Whether it goes around other processes' locks, unless those are of another handle of MPI's.
-  /// That needs the side file, which alone keeps the members apart on those bytes.
-  bool passes_programs_locks = false;
 };
 
 /// The program's own locks for reading, which are locks for writing while ours is held.

@@ -125,7 +125,9 @@ int prepare(ompio_file_t* state) {
 int open(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
          ompio_file_t* state) {
   auto pointer = std::make_unique<SharedPointer>(comm);
-  if (const int error = pointer->open(state->f_comm, state->f_fullfilename)) return error;
+  const bool needs_locks = (state->f_flags & OMPIO_LOCK_NEVER) == 0;
+  if (const int error = pointer->open(state->f_comm, state->f_fullfilename, needs_locks))
+    return error;
   state->f_sharedfp_data = pointer.release();
   return OMPI_SUCCESS;
 }

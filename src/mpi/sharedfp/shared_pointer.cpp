@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cstdlib>
 #include <filesystem>
@@ -39,7 +40,7 @@ SharedPointer::~SharedPointer() {
   close();
 }
 
-int SharedPointer::open(MPI_Comm members, const std::string& file) {
+int SharedPointer::open(MPI_Comm members, const std::string& file, bool needs_locks) {
   const char* local_folder = ompi_process_info.job_session_dir;
   const bool mapped =
       local_folder != nullptr && !ompi_group_have_remote_peers(members->c_local_group);
@@ -55,9 +56,11 @@ int SharedPointer::open(MPI_Comm members, const std::string& file) {
                                calls.coll_bcast_module);
   if (error != OMPI_SUCCESS) return error;
   if (!is_root) adopt(::open(path.c_str(), O_RDWR | O_CLOEXEC), path);
-  int all_have_it = exists() && (!mapped || map()) ? 1 : 0;
-  error = calls.coll_allreduce(MPI_IN_PLACE, &all_have_it, 1, MPI_INT, MPI_MIN, members,
+  std::array votes{exists() && (!mapped || map()) ? 1 : 0, needs_locks ? 0 : 1};
+  error = calls.coll_allreduce(MPI_IN_PLACE, votes.data(), votes.size(), MPI_INT, MPI_MIN, members,
                                calls.coll_allreduce_module);
+  const auto [all_have_it, none_needs_locks] = votes;
+  takes_locks_ = none_needs_locks != 0;
   if (all_have_it == 0) close();
   return error;
 }

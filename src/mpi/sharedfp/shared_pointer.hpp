@@ -22,14 +22,16 @@ class SharedPointer {
   SharedPointer& operator=(const SharedPointer&) = delete;
   ~SharedPointer();
 
-  /// This is collective, and fails only if a message does.
-  int open(MPI_Comm members, const std::string& file);
+  /// This is collective, and fails only if a message does. The file needs locks where Open MPI
+  /// takes them for each access, as on NFS.
+  int open(MPI_Comm members, const std::string& file, bool needs_locks);
 
   /// Not if any member has no side file, as in a folder that can only be read. Each use then fails.
   [[nodiscard]] bool exists() const { return descriptor_ >= 0; }
 
-  /// Of the side file, in which atomic mode has its locks too. -1 if there is none.
-  [[nodiscard]] int descriptor() const { return descriptor_; }
+  /// Of the side file, in which atomic mode has its locks too. -1 if there is none, or if the file
+  /// needs locks at any member. That one waits for a program's lock, and must hold none meanwhile.
+  [[nodiscard]] int descriptor_for_locks() const { return takes_locks_ ? descriptor_ : -1; }
 
   /// Both return where the pointer was.
   Position advance(MPI_Offset bytes);
@@ -46,6 +48,7 @@ class SharedPointer {
   int descriptor_ = -1;
   MPI_Offset* mapping_ = nullptr;
   std::string path_;
+  bool takes_locks_ = false;
 };
 
 }  // namespace orrery::mpi::sharedfp
