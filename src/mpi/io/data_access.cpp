@@ -33,14 +33,14 @@ bool needs_lock(const ompio_file_t& state) {
   return state.f_atomicity != 0 || (over_orrery && (state.f_flags & OMPIO_LOCK_NEVER) == 0);
 }
 
-int side_descriptor_of(const ompio_file_t& state) {
-  if (!has_orrerys_pointer(state) || state.f_sharedfp_data == nullptr) return -1;
-  return static_cast<const sharedfp::SharedPointer*>(state.f_sharedfp_data)->descriptor_for_locks();
+tl::expected<sharedfp::SideFile, int> side_file_of(const ompio_file_t& state) {
+  if (state.f_atomicity == 0 || !has_orrerys_pointer(state) || state.f_sharedfp_data == nullptr)
+    return {};
+  return static_cast<const sharedfp::SharedPointer*>(state.f_sharedfp_data)->side_file_for_locks();
 }
 
 FileLock lock_for(const ompio_file_t& state, short type) {
   FileLock lock{.descriptor = state.fd, .type = type, .belongs_to_handle = state.f_atomicity != 0};
-  if (state.f_atomicity != 0) lock.side_descriptor = side_descriptor_of(state);
   if ((state.f_flags & OMPIO_LOCK_ENTIRE_FILE) != 0) return lock;
   std::swap(lock.start, lock.end);
   for (const auto& piece : pieces_of(state)) {
@@ -52,8 +52,10 @@ FileLock lock_for(const ompio_file_t& state, short type) {
 }
 
 template <auto entry>
-ssize_t under_lock(ompio_file_t* state, const FileLock& lock) {
-  const auto taken = take_lock(lock, state->f_comm);
+ssize_t under_lock(ompio_file_t* state, FileLock lock) {
+  const auto side_file = side_file_of(*state);
+  if (side_file) lock.side_descriptor = side_file->descriptor;
+  const auto taken = side_file ? take_lock(lock, state->f_comm) : tl::unexpected(side_file.error());
   if (!taken) {
     error_of_access = taken.error();
     return OMPI_ERROR;

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <filesystem>
 #include <utility>
@@ -65,21 +66,30 @@ int SharedPointer::open(MPI_Comm members, const std::string& file, bool needs_lo
   return error;
 }
 
+tl::expected<SideFile, int> SharedPointer::side_file_for_locks() const {
+  if (!takes_locks_) return {};
+  if (mapping_ == nullptr) return SideFile{descriptor_, {}};
+  const int descriptor = ::open(path_.c_str(), O_RDWR | O_CLOEXEC);
+  // Only if the side file has been removed do the other members go without it too.
+  if (descriptor < 0 && errno != ENOENT) return tl::unexpected(MPI_ERR_IO);
+  return SideFile{descriptor, Descriptor(descriptor)};
+}
+
 Position SharedPointer::advance(MPI_Offset bytes) {
-  if (mapping_ != nullptr) return std::atomic_ref(*mapping_).fetch_add(bytes);
+  if (mapping_ != nullptr) return std::atomic_ref(mapping_->position).fetch_add(bytes);
   return change_in_side_file([&](MPI_Offset before) { return before + bytes; });
 }
 
 Position SharedPointer::move_to(MPI_Offset position) {
-  if (mapping_ != nullptr) return std::atomic_ref(*mapping_).exchange(position);
+  if (mapping_ != nullptr) return std::atomic_ref(mapping_->position).exchange(position);
   return change_in_side_file([&](MPI_Offset /*before*/) { return position; });
 }
 
 void SharedPointer::create(std::string& path) {
   adopt(::mkostemp(path.data(), O_CLOEXEC), path);
   if (!exists()) return;
-  const MPI_Offset start = 0;
-  if (::pwrite(descriptor_, &start, length, 0) != length) close();
+  const Content start;
+  if (::pwrite(descriptor_, &start, sizeof(start), 0) != sizeof(start)) close();
 }
 
 void SharedPointer::adopt(int descriptor, const std::string& path) {
@@ -89,15 +99,24 @@ void SharedPointer::adopt(int descriptor, const std::string& path) {
 }
 
 bool SharedPointer::map() {
-  void* address = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
-  if (address != MAP_FAILED) mapping_ = static_cast<MPI_Offset*>(address);
-  return mapping_ != nullptr;
+  void* address = ::mmap(nullptr, sizeof(Content), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  if (address == MAP_FAILED) return false;
+  mapping_ = static_cast<Content*>(address);
+  ++std::atomic_ref(mapping_->users);
+  ::close(std::exchange(descriptor_, -1));
+  return true;
+}
+
+/// If a member was killed, the side file goes with the job's folder.
+void SharedPointer::unmap() {
+  if (--std::atomic_ref(mapping_->users) == 0) ::unlink(path_.c_str());
+  ::munmap(std::exchange(mapping_, nullptr), sizeof(Content));
 }
 
 /// After a loss the members close at different times. The last removes the side file, as on NFS
 /// that would take it from the others. Those include a lost one that still runs.
 void SharedPointer::close() {
-  if (mapping_ != nullptr) ::munmap(std::exchange(mapping_, nullptr), length);
+  if (mapping_ != nullptr) unmap();
   if (!exists()) return;
   sign(descriptor_, F_OFD_SETLK, F_UNLCK);
   const bool is_last = sign(descriptor_, F_OFD_GETLK, F_WRLCK) == F_UNLCK;

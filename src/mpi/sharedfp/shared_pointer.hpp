@@ -4,6 +4,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "base/descriptor.hpp"
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::sharedfp {
@@ -11,9 +12,17 @@ namespace orrery::mpi::sharedfp {
 /// In bytes of the view, or else one of MPI's errors.
 using Position = tl::expected<MPI_Offset, int>;
 
-/// It is kept in a side file with a new name. The members map that if they are on one machine.
-/// Otherwise it is in the file's folder, and each use takes a lock. Callers keep their threads
-/// apart.
+/// The side file, for the time of one access in atomic mode.
+struct SideFile {
+  /// -1 if the access does without.
+  int descriptor = -1;
+  /// The same, if it was opened for this access.
+  Descriptor opened;
+};
+
+/// It is kept in a side file with a new name. The members map that if they are on one machine, and
+/// keep no descriptor. Otherwise it is in the file's folder, and each use takes a lock. Callers
+/// keep their threads apart.
 class SharedPointer {
  public:
   /// A lost rank's lock counts as a loss reported on that communicator.
@@ -27,26 +36,33 @@ class SharedPointer {
   int open(MPI_Comm members, const std::string& file, bool needs_locks);
 
   /// Not if any member has no side file, as in a folder that can only be read. Each use then fails.
-  [[nodiscard]] bool exists() const { return descriptor_ >= 0; }
+  [[nodiscard]] bool exists() const { return descriptor_ >= 0 || mapping_ != nullptr; }
 
-  /// Of the side file, in which atomic mode has its locks too. -1 if there is none, or if the file
-  /// needs locks at any member. That one waits for a program's lock, and must hold none meanwhile.
-  [[nodiscard]] int descriptor_for_locks() const { return takes_locks_ ? descriptor_ : -1; }
+  /// Atomic mode has its locks in the side file too, unless the file needs locks at any member.
+  /// That one waits for a program's lock, and must hold none meanwhile.
+  [[nodiscard]] tl::expected<SideFile, int> side_file_for_locks() const;
 
   /// Both return where the pointer was.
   Position advance(MPI_Offset bytes);
   Position move_to(MPI_Offset position);
 
  private:
+  struct Content {
+    MPI_Offset position = 0;
+    /// Those that have it mapped.
+    MPI_Offset users = 0;
+  };
+
   void create(std::string& path);
   void adopt(int descriptor, const std::string& path);
   bool map();
+  void unmap();
   void close();
   Position change_in_side_file(const auto& change);
 
   MPI_Comm comm_;
   int descriptor_ = -1;
-  MPI_Offset* mapping_ = nullptr;
+  Content* mapping_ = nullptr;
   std::string path_;
   bool takes_locks_ = false;
 };
