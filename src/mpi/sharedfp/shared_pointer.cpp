@@ -99,7 +99,8 @@ void SharedPointer::adopt(int descriptor, const std::string& path) {
 }
 
 bool SharedPointer::map() {
-  void* address = ::mmap(nullptr, sizeof(Content), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  void* address =
+      ::mmap(nullptr, sizeof(Content), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
   if (address == MAP_FAILED) return false;
   mapping_ = static_cast<Content*>(address);
   ++std::atomic_ref(mapping_->users);

@@ -1,6 +1,7 @@
 // usage: case FOLDER [control]
-// Each round writes a file in a folder of its own, with no use of the shared pointer, and closes it.
-// Rank 0 then removes the file and the folder, or first renames the folder, as for a checkpoint.
+// Each round writes a file in a folder of its own, with no use of the shared pointer, and closes
+// it. Rank 0 then removes the file and the folder, or first renames the folder, as for a
+// checkpoint.
 #include <mpi.h>
 #include <stdio.h>
 #include <sys/stat.h>

@@ -11,7 +11,9 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   for (; count < atoi(argv[2]); ++count) {
     sprintf(path, "%s/variable-%d", argv[1], count);
-    if (MPI_File_open(MPI_COMM_WORLD, path, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &files[count]) != MPI_SUCCESS) break;
+    if (MPI_File_open(MPI_COMM_WORLD, path, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL,
+                      &files[count]) != MPI_SUCCESS)
+      break;
   }
   printf("%d\n", count);
   while (count > 0) MPI_File_close(&files[--count]);
