@@ -12,6 +12,6 @@ It must not go around that of another handle. So each first locks an image of it
 Where Open MPI locks too, as on NFS, an access still waits, as it does under `mpirun`. It also waits [if there is no side file](mpi-atomic-write-waits-where-no-side-file-can-be-made.md).
 
 **Cost.** Seven more system calls for each access in atomic mode, which was not timed. Accesses past the first terabyte share one turn.
-Handles that were opened separately are not kept apart while a program's lock reaches to the end of all offsets, and so covers the turns. MPI asks for atomicity only among the members of one opening.
+Handles that were opened separately are [not kept apart](mpi-separate-openings-tear-reads-under-a-lock-on-the-whole-file.md) while a program's lock reaches to the end of all offsets, and so covers the turns. MPI asks for atomicity only among the members of one opening.
 
 **Test.** The case of this name. It also reads in the middle of a write, under several kinds of lock.
