@@ -539,6 +539,7 @@ void Inbox::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std
 }
 
 void Inbox::close(Endpoint& endpoint, Cause cause) {
+  searcher_.finish_all_cancels(endpoint);
   endpoint.receiving = false;
   for (const auto& entry : endpoint.contexts) {
     fail_receives(endpoint, entry.first, [&](const PostedReceive& receive) {

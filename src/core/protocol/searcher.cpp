@@ -124,6 +124,10 @@ void Searcher::note_bypass(Endpoint& endpoint, Context context, const Envelope& 
 }
 
 void Searcher::stop_shunning(Endpoint& endpoint, wire::PeerId source) {
+  // No receive could have matched that source's messages at the time of its cancel.
+  finish_cancels(endpoint, [&](const PendingCancel& cancel) {
+    return posted_as(endpoint, cancel.request).mode == wire::ReceiveMode::take;
+  });
   const Search* search = endpoint.searches.find(source.machine);
   if (search != nullptr && search->shunned.contains(source.slot))
     look_again(endpoint, source.machine);
