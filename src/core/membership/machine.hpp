@@ -33,6 +33,9 @@ struct Member {
   bool failed_for_good = false;  ///< After it left. Only a rejoin of its machine fills the slot.
   /// The stream still speaks of a predecessor, which has ended, so its messages are refused.
   bool stream_is_behind = false;
+  /// Its loss has been reported ahead of the stream, which has yet to tell of the end of that life.
+  /// Until then its messages and accesses are refused, as they are from before the loss.
+  bool evicted = false;
   /// An address has named it under a start that has yet to be met, so it shares no earlier one's
   /// loss.
   bool foretold = false;

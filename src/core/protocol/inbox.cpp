@@ -47,7 +47,8 @@ std::optional<wire::FinishFrame> refusal_of(const tl::expected<Endpoint*, Cause>
                                             const Member& source, const wire::EnvelopeFrame& frame,
                                             const Envelope& envelope) {
   const wire::Ticket ticket = envelope.ticket;
-  if (source.stream_is_behind) return {{.cause = Cause::peer_died, .ticket = ticket}};
+  if (source.stream_is_behind || source.evicted)
+    return {{.cause = Cause::peer_died, .ticket = ticket}};
   if (!target) return {{.cause = target.error(), .ticket = ticket}};
   if (!(*target)->receiving) return {{.cause = Cause::peer_left, .ticket = ticket}};
   if (keeps_lost(**target, envelope.source))

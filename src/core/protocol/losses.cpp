@@ -33,6 +33,13 @@ void note_last_leaver(Machine& machine, wire::Slot slot, std::uint16_t generatio
   }
 }
 
+/// A roster may have been written before its agent heard of the eviction. That agent will yet tell
+/// of the end of this life.
+bool predates_eviction(const Member& member, const Member& news) {
+  return member.evicted && news.state == MemberState::present &&
+         news.incarnation == member.incarnation && news.life == member.life;
+}
+
 /// Orphans come first, and keep their order, as their senders came before the present one.
 void sort_into_send_order(std::vector<Kept>& messages) {
   std::ranges::stable_sort(messages, {}, [](const Kept& message) {
@@ -124,6 +131,10 @@ void Losses::update(Machine& machine, wire::Slot slot, Member now) {
   if (member.state == MemberState::left && now.state == MemberState::left)
     return expect_successor(peer, now.successor_due);
   ledger_.note_member(machine, slot, now);
+  if (predates_eviction(member, now)) {
+    member.vouched = true;
+    return;
+  }
   // An address doesn't tell the life, and nothing goes out on that guess before the first roster.
   if (!member.vouched && machine.link.state == LinkState::opening && !directory_.is_rank(peer))
     member.life = now.life;
@@ -330,6 +341,8 @@ void Losses::lose(std::span<Machine* const> machines, Cause cause) {
 /// Returns the members that are lost with the machine.
 std::vector<wire::PeerId> Losses::mark_as_lost(Machine& machine, Cause cause) {
   believe_departures(machine);
+  // The epoch's end fences their frames, and their agent may never hear of the evictions.
+  for (Member& member : machine.members) member.evicted = false;
   std::vector<wire::PeerId> peers;
   collect(machine, peers,
           [](const Member& member) { return member.successor_due && member.lost == Cause::none; });
@@ -341,6 +354,9 @@ std::vector<wire::PeerId> Losses::mark_as_lost(Machine& machine, Cause cause) {
 }
 
 void Losses::forsake(wire::PeerId peer, Cause cause) {
+  // Once the stream has told of the loss, all that follows in it is from after a return.
+  Member& member = *directory_.find(peer);
+  member.evicted = member.state == MemberState::present;
   lose(peer, cause);
   outbox_.forsake(peer, cause);
   puller_.forsake(peer, cause);

@@ -249,6 +249,11 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
   const auto owner = endpoints_.addressed(frame.target, frame.life);
   if (!owner) return owner.error();
   if (frame.mode >= wire::AccessMode::close_context) return touch_context(machine, **owner, frame);
+  // Its agent has aborted the access by now, and ends it with the cause of that.
+  if (const Member* source = directory_.find({machine.id, frame.source});
+      source != nullptr && source->evicted) {
+    return Cause::peer_died;
+  }
   // No region has that key. The provider asks with it whether it is kept lost.
   if (frame.key.value == 0 && keeps_lost(**owner, {machine.id, frame.source}))
     return Cause::peer_unreachable;

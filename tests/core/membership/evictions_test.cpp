@@ -205,5 +205,92 @@ TEST(Evictions, AStopJustBeforeTheClockStoodStillIsReportedSoonAfterWaking) {
   EXPECT_EQ(world.outcome(receive, 500ms), Cause::peer_stopped);
 }
 
+/// Rank 0 is overdue when a cut begins. It then runs again and posts, but rank 1 evicts it.
+void expect_posts_before_an_eviction_to_fail(Simulated& world, bool give_up) {
+  Process& origin = world.rank(0);
+  Process& target = world.rank(1);
+  Operation& exposure = target.expose(16);
+  ASSERT_EQ(world.outcome(exposure), Cause::none);
+  world.run_for(2s);
+  world.stop(origin);
+  world.run_for(2900ms);
+  Outage& cut = world.cut({0});
+  world.resume(origin);
+  const std::array posted{
+      &origin.send(target.id(), {}),
+      &origin.access(target.id(), exposure.region, {.mode = wire::AccessMode::write}),
+      &origin.access(target.id(), exposure.region,
+                     {.mode = wire::AccessMode::fetch_add, .offset = 8})};
+  ASSERT_TRUE(world.run_until([&] { return !target.reports.empty(); }, 1500ms));
+  target.acknowledge(target.reports.front(), give_up);
+  world.heal(cut);
+  for (const Operation* operation : posted)
+    EXPECT_EQ(world.outcome(*operation), Cause::self_stopped);
+
+  world.run_for(1s);
+  EXPECT_EQ(target.reports.size(), 2);
+  catch_up(origin);
+  catch_up(target);
+  EXPECT_EQ(world.outcome(target.receive(origin.id(), {.waits = false})), Cause::no_message);
+  world.talk(origin, target);
+}
+
+TEST(Evictions, WhatAnEvictedRankHadPostedFailsAndTakesNoEffect) {
+  for (const bool give_up : {false, true}) {
+    Simulated world({.machines = 2});
+    world.talk(world.rank(0), world.rank(1));
+    expect_posts_before_an_eviction_to_fail(world, give_up);
+  }
+}
+
+TEST(Evictions, ARosterFromBeforeTheEvictionDoesNotBringTheRankBack) {
+  Simulated world({.machines = 2});
+  expect_posts_before_an_eviction_to_fail(world, true);
+}
+
+/// The eviction has gone with its epoch, so the rank's agent never declares it stopped.
+TEST(Evictions, AnEvictedRankResumesInTheSameLifeAfterItsLinkWasLost) {
+  Simulated world({.machines = 2});
+  Process& origin = world.rank(0);
+  Process& target = world.rank(1);
+  world.talk(origin, target);
+  world.stop(origin);
+  world.run_for(2900ms);
+  Outage& cut = world.cut({0});
+  world.resume(origin);
+  world.run_for(6s);
+  ASSERT_EQ(target.reports.at(0).cause, Cause::peer_stopped);
+  world.heal(cut);
+  world.run_for(2s);
+  catch_up(origin);
+  catch_up(target);
+  world.talk(origin, target);
+}
+
+/// The stream crawls, so the news of the death is behind the writes for longer than it may take.
+/// The world checks that none lands once the target has been told.
+TEST(Evictions, ADeadRanksWritesAndAtomicsDoNotLandAfterItsEviction) {
+  Simulated world({.machines = 2, .network = {.segment_bytes = 1024}});
+  Process& origin = world.rank(0);
+  Process& target = world.rank(1);
+  world.talk(origin, target);
+  Operation& exposure = target.expose(kibibyte);
+  ASSERT_EQ(world.outcome(exposure), Cause::none);
+  world.network.drops = [](const Socket& socket, const Segment& segment) {
+    return socket.site == 0 && segment.kind == Segment::Kind::frames && socket.back_off == 0s;
+  };
+  for (int pair = 0; pair < 40; ++pair) {
+    origin.access(target.id(), exposure.region, {.mode = wire::AccessMode::write, .length = 800});
+    origin.access(target.id(), exposure.region, {.mode = wire::AccessMode::fetch_add});
+  }
+  world.run_for(1ms);
+  world.kill(origin);
+  ASSERT_TRUE(world.run_until([&] { return !target.reports.empty(); }, 5s));
+  EXPECT_EQ(target.reports.front().cause, Cause::peer_died);
+  world.network.drops = {};
+  world.run_for(2s);
+  EXPECT_TRUE(origin.released);
+}
+
 }  // namespace
 }  // namespace orrery::sim

@@ -106,6 +106,7 @@ void AccessCheck::storing(Region& region, std::uint64_t offset, ByteView bytes, 
     explained = true;
     check_applicable(effect, {offset, bytes.size()});
     check_late_store(operation);
+    check_origin_is_not_lost(operation);
     effect.stored.push_back({offset, bytes.size()});
   }
   world_.timeline.require(explained,
@@ -190,6 +191,20 @@ void AccessCheck::check_late_store(const Operation& operation) {
   world_.timeline.require(
       !has_heard_of_end(target, origin, target.late_copy_began->step),
       "promise 3: {} was stuck, and took effect after the news of its origin's end", operation);
+}
+
+/// The same for a store that was not stuck, but on its way when the target was told.
+void AccessCheck::check_origin_is_not_lost(const Operation& operation) {
+  Process& target = *operation.region->owner;
+  const Process& origin = *operation.owner;
+  for (const wire::PeerReport& report : target.reports) {
+    if (report.change != PeerChange::lost || report.incarnation != origin.incarnation()) continue;
+    const Standing& standing = target.standings[report.peer];
+    world_.timeline.require(
+        standing.state != Standing::State::lost || standing.lost_serial != report.serial ||
+            standing.lost_at <= operation.posted.time,
+        "promise 3: {} took effect after the news of its origin's loss", operation);
+  }
 }
 
 bool AccessCheck::has_heard_of_end(const Process& target, const Process& origin, Step since) {

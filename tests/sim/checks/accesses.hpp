@@ -37,6 +37,7 @@ class AccessCheck final : public Observer {
   void check_applicable(const Effect& effect, wire::Extent range);
   void note_news(const Operation& operation);
   void check_late_store(const Operation& operation);
+  void check_origin_is_not_lost(const Operation& operation);
   bool has_heard_of_end(const Process& target, const Process& origin, Step since);
   void check_success(const Effect& effect);
   void check_refusal(const Operation& operation);
