@@ -183,14 +183,15 @@ void Tenancy::tick(Duration gap) {
     seat.halted || seat.awaited ? seat.absence->continues(gap) : seat.absence->begins(gap, 0ns);
     watch(endpoint, *seat.absence);
   });
-  const auto expired = [&](const FailureList::Entry& entry) {
-    return environment_.now - entry.silent_since >= failure_lifetime;
-  };
-  if (std::erase_if(recent_failures_, expired) > 0) liveness_changed_ = true;
+  // This comes first, since after a pause a stop may fall due and expire at the same tick.
   if (!recent_failures_.empty()) {
     for (Machine* machine : directory_.met())
       links_.hasten_errors_of_stop(*machine, recent_failures_);
   }
+  const auto expired = [&](const FailureList::Entry& entry) {
+    return environment_.now - entry.silent_since >= failure_lifetime;
+  };
+  if (std::erase_if(recent_failures_, expired) > 0) liveness_changed_ = true;
   for (const auto& endpoint : departing_) keep_deadline(*endpoint);
 }
 

@@ -1,5 +1,6 @@
 // Rank 0 posts writes of ones to rank 1's region, and is killed. Once rank 1 has been told of that
-// death and has given rank 0 up, it repairs the region with twos. Nobody alive writes it afterwards.
+// death and has given rank 0 up, it repairs the region with twos. Nobody alive writes it
+// afterwards.
 #include <algorithm>
 #include <atomic>
 

@@ -292,5 +292,30 @@ TEST(Evictions, ADeadRanksWritesAndAtomicsDoNotLandAfterItsEviction) {
   EXPECT_TRUE(origin.released);
 }
 
+/// The pause covers all the time in which the stop is both due and listed.
+TEST(Evictions, AStoppedRanksReadEndsSoonAfterItsMachineWakesThoughItsAnswerCrawls) {
+  constexpr std::uint64_t length = 50 * kibibyte;
+  for (Duration start = 3300ms; start < 3900ms; start += 100ms) {
+    Simulated world({.machines = 2, .network = {.segment_bytes = 1024}});
+    Process& reader = world.rank(0);
+    Process& owner = world.rank(1);
+    world.talk(reader, owner);
+    Operation& exposure = owner.expose(length);
+    ASSERT_EQ(world.outcome(exposure), Cause::none);
+    world.network.drops = [](const Socket& socket, const Segment& segment) {
+      return socket.site == 1 && segment.kind == Segment::Kind::frames && socket.back_off == 0s;
+    };
+    const Operation& read = reader.access(owner.id(), exposure.region, {.length = length});
+    world.run_for(1ms);
+    world.stop(reader);
+    world.run_for(start);
+    world.pause(0);
+    world.run_for(6050ms - start);
+    world.wake(world.agent(0));
+    EXPECT_EQ(world.outcome(read, 500ms), Cause::self_stopped) << start / 1ms;
+    world.network.drops = {};
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
