@@ -98,9 +98,10 @@ void Endpoint::deliver_injections() {
 
 bool Endpoint::collect_finished() {
   if (peers_) peers_->take_events();
-  if (peers_ && peers_->take_answers()) end_hopeless_receives();
   std::array<std::uint64_t, batch_length> cookies;
   const std::size_t count = native_->take_finished(cookies);
+  // A send that was refused comes after the answer, and its failure tells of that loss.
+  if (peers_) end_hopeless_receives();
   if (count > 1) prefetch_pending(std::span{cookies}.first(count));
   for (const std::uint64_t cookie : std::span{cookies}.first(count)) {
     if (cookie == write_notice_cookie) [[unlikely]] {
@@ -112,9 +113,14 @@ bool Endpoint::collect_finished() {
   return count == batch_length;
 }
 
+/// Takes the answers, and does what the agent would have done if it had seen those losses.
 void Endpoint::end_hopeless_receives() {
+  const Rank refuser = peers_->take_answers();
+  if (refuser == no_rank) return;
   for (Pending& pending : pending_) {
-    if (pending.request.valid() && peers_->is_lost_to(pending.source)) pending.request.cancel();
+    if (!pending.request.valid()) continue;
+    if ((pending.flags & wildcard) != 0) pending.source = refuser;
+    if (peers_->is_lost_to(pending.source)) pending.request.cancel();
   }
 }
 

@@ -87,7 +87,7 @@ class Endpoint : public Object<fid_ep> {
     void* context = nullptr;
     std::uint64_t flags = 0;
     Bytes buffer;           ///< For an atomic: where its result goes.
-    Rank source = no_rank;  ///< For a receive that names one.
+    Rank source = no_rank;  ///< What a receive names, or the member that a wildcard is ended for.
   };
 
   // endpoint.cpp

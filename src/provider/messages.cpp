@@ -10,6 +10,7 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
   const Group& group = group_of(transfer);
   const Rank to = peers_->rank_of(transfer.peer);
   if (to == no_rank) return -FI_EINVAL;
+  peers_->ask(to);
   const SendOptions options{.immediate = immediate_of(transfer)};
   const bool synchronous = is_synchronous(transfer.flags);
 
@@ -29,9 +30,9 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
 /// So it can't be taken while that is in doubt.
 ssize_t Endpoint::inject(const Group& group, Rank to, Tag tag, ConstBytes data,
                          SendOptions options) {
+  end_hopeless_receives();
   if (peers_->is_in_doubt(to)) [[unlikely]] {
-    if (peers_->take_answers()) end_hopeless_receives();
-    if (peers_->is_in_doubt(to)) return -FI_EAGAIN;
+    return -FI_EAGAIN;
   }
   if (const Cause loss = peers_->loss_of(to); loss != Cause::none) [[unlikely]] {
     return refuse({}, {.operation = Operation::send, .cause = loss, .peer = to});
@@ -50,7 +51,9 @@ ssize_t Endpoint::receive(Transfer transfer, TagFilter filter) {
   if (from == any_source) {
     transfer.flags |= wildcard;
     peers_->take_events();
+    peers_->ask_all();
   }
+  end_hopeless_receives();
   if (from == any_source && peers_->untold_loss() != nullptr) [[unlikely]] {
     return tell_of_loss(transfer, *peers_->untold_loss());
   }

@@ -67,22 +67,32 @@ void Peers::ask_resumed_members() {
 
 /// An agent answers an access without a key with `bad_key`, unless its endpoint keeps this one
 /// lost.
-void Peers::ask(Rank rank) {
+bool Peers::ask(Rank rank) {
   Member& member = members_[rank.value];
-  if (member.asked) return;
+  if (member.asked || member.loss != Cause::none) return true;
   Request request = group_.load({rank, Key{}, 0}, Width::bits64);
-  member.asked = !request.refused();
-  if (member.asked) questions_.push_back({rank, std::move(request)});
+  if (request.refused()) return request.wait().error().cause != Cause::try_again;
+  member.asked = true;
+  questions_.push_back({rank, std::move(request)});
+  return true;
 }
 
-bool Peers::take_answers() {
-  bool brings_loss = false;
+/// A question that finds no room is put again the next time.
+void Peers::ask_remaining_members() {
+  for (; next_to_ask_.value < std::ssize(members_); ++next_to_ask_.value) {
+    if (!ask(next_to_ask_)) return;
+  }
+}
+
+Rank Peers::take_answers() {
+  if (asks_all_) ask_remaining_members();
+  Rank refuser = no_rank;
   std::erase_if(questions_, [&](Question& question) {
     if (!question.request.test()) return false;
-    brings_loss |= take_answer(question);
+    if (take_answer(question)) refuser = question.rank;
     return true;
   });
-  return brings_loss;
+  return refuser;
 }
 
 bool Peers::take_answer(Question& question) {

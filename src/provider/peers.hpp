@@ -6,9 +6,10 @@
 // Whatever names a member that was lost keeps failing, as messages may have been lost with it. Only
 // the return of a stranger is acknowledged, which has neither been inserted nor been heard from.
 // That leaves no hole: if it has sent something that never arrived, it has this endpoint as a lost
-// member, and sends nothing more. Its agent then refuses this endpoint's messages. A receive would
-// hear nothing of that, so the agent is asked: when such a peer is inserted, and when a receive
-// first names any other, which may have lost this endpoint before the agent here knew of it.
+// member, and sends nothing more. Its agent then refuses this endpoint's messages. A receive or an
+// injection would hear nothing of that, so the agent is asked when such a peer is inserted. Any
+// other member may have lost this endpoint before the agent here knew of it, so it is asked before
+// the first send or receive that involves it. A wildcard involves them all.
 #pragma once
 
 #include <rdma/fabric.h>
@@ -62,10 +63,12 @@ class Peers {
   }
   /// Whether it has been lost and resumed with, and `take_answers` has yet to settle that.
   [[nodiscard]] bool is_in_doubt(Rank rank) const { return members_[rank.value].in_doubt; }
-  /// Sets out to learn that, once for each member.
-  void ask(Rank rank);
-  /// True if `is_lost_to` has come to hold for another member.
-  bool take_answers();
+  /// Sets out to learn that, once for each member. False if there is no room for that now.
+  bool ask(Rank rank);
+  /// Has `take_answers` do that for every member, those to come included.
+  void ask_all() { asks_all_ = true; }
+  /// A member for which `is_lost_to` has come to hold, or `no_rank`.
+  Rank take_answers();
   /// For a failure that the application is told of. A wildcard's stands for all losses so far, and
   /// any other only for that of the peer which it names.
   void acknowledge(const Error& failure, bool wildcard);
@@ -96,6 +99,7 @@ class Peers {
   bool try_to_meet(std::span<const Address> strangers);
   void settle_new_members();
   void ask_resumed_members();
+  void ask_remaining_members();
   bool take_answer(Question& question);
   void take(const PeerEvent& event);
   void take_return(const PeerEvent& event);
@@ -113,6 +117,8 @@ class Peers {
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.
   std::vector<PeerEvent> resumed_strangers_;
   std::vector<Question> questions_;
+  bool asks_all_ = false;
+  Rank next_to_ask_{0};  ///< For `ask_all`.
 };
 
 }  // namespace orrery::provider
