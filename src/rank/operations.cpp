@@ -122,7 +122,7 @@ Request GroupState::send(Context context, Rank to, Tag tag, ByteView data, SendO
 void GroupState::close_context(Context context, Rank at, std::uint64_t value) {
   const wire::AccessCommand command{
       .mode = wire::AccessMode::close_context, .key = {context.value}, .operand = value};
-  session_->detach(session_->post(intent_in(context, Operation::send, at), command));
+  session_->detach(session_->post(intent_in(context, Operation::send, at), command), Owner::leave);
 }
 
 RequestState& GroupState::try_context(Context context, Rank at) {

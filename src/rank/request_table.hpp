@@ -16,6 +16,7 @@ enum class Owner : std::uint8_t {
   handle,  ///< The Request, when it is dropped.
   flush,   ///< Its completion, which also frees the copy and notes an error for the next flush.
   nobody,  ///< Its completion.
+  leave,   ///< Its completion, for which a leave waits a moment.
 };
 
 /// Changes under the session's lock. Once it is finished, its handle reads the outcome without.

@@ -183,8 +183,12 @@ Result<> Session::leave() {
   const std::lock_guard only_one(leave_mutex_);
   if (phase() == Phase::closed) return leave_result_;
   takes_copies_ = false;
-  stop_receiving();
   const Instant called_at = Clock::now();
+  // A broken group's word of the culprit may still be waiting for a link. A partner that heard of
+  // this leave first would blame the leaver. The wait fits into what a leave has left of its 5 s.
+  constexpr Duration time_to_pass_on_blame = 250ms;
+  wait_until([&] { return awaited_by_leave_ == 0; }, Deadline(time_to_pass_on_blame));
+  stop_receiving();
   // The farewell cancels what is unfinished, so no loss may cut the other sends short.
   Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
   Result<> left = say_farewell(Clock::now() - called_at, !flushed);

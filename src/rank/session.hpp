@@ -116,7 +116,7 @@ class Session {
   /// Ends a handle's ownership, once nothing can touch the buffer. May destroy the session.
   void drop(RequestState& request);
   /// The same without waiting or cancelling, for a request that has no buffer.
-  void detach(RequestState& request);
+  void detach(RequestState& request, Owner heir = Owner::nobody);
   void acknowledge(const PeerEvent& event, bool give_up);
 
   // Regions (session_regions.cpp).
@@ -299,6 +299,7 @@ class Session {
   transport::RingReader reports_;
   RequestTable requests_;
   std::size_t handle_count_ = 0;
+  std::atomic<std::size_t> awaited_by_leave_ = 0;
   bool disowned_ = false;
 
   // What waiting threads poll, apart from what every post writes.

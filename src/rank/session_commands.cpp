@@ -217,13 +217,14 @@ void Session::take_back_cookie(RequestState& request) {
   has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
 }
 
-void Session::detach(RequestState& request) {
+void Session::detach(RequestState& request, Owner heir) {
   Lock held(lock_);
   if (request.claims) [[unlikely]] {
     await_room(held, sizeof(wire::ReceiveClaimedCommand));
     if (request.claims && phase() == Phase::attached) end_claim(request);
   }
-  request.owner = Owner::nobody;
+  request.owner = heir;
+  if (heir == Owner::leave && !request.finished()) ++awaited_by_leave_;
   if (request.finished()) release(request);
   --handle_count_;
   unlock_or_destroy(std::move(held));

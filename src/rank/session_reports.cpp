@@ -166,6 +166,7 @@ void Session::finish(RequestState& request, Cause cause) {
       if (request.announced) list_finished(request);
       return;
     case Owner::flush: finish_buffered(request); return release(request);
+    case Owner::leave: --awaited_by_leave_; return release(request);
     case Owner::nobody: return release(request);
   }
 }
