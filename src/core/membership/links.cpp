@@ -352,6 +352,7 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   link.black_hole.connected();
   link.outward.start_over();
   link.inward.start_over();
+  link.probe.start_over();
   ++environment_.statistics.connected_machines;
   list(machine);
   observer_.link_connected(machine);
@@ -406,14 +407,18 @@ void Links::probe_if_idle(Machine& machine, Duration gap) {
   if (!overdue || link.probe.is_under_way || is_timed(link) || !observer_.is_awaited(machine))
     return;
   link.probe.is_under_way = true;
+  link.probe.start_over();
   link.stall = {.missed = *overdue, .began_at = environment_.now};
   owe_acknowledgement(machine, Urgency::awaited);
 }
 
+/// Acknowledgements may follow it so closely that one of them is always under way.
 bool Links::probe_is_undelivered(Machine& machine) {
-  const Link& link = machine.link;
-  return link.connection != ConnectionState::up || !link.stream.unsent().empty() ||
-         environment_.host.carried_in_stream(machine.id).has_undelivered;
+  Link& link = machine.link;
+  if (link.connection != ConnectionState::up) return true;
+  const Carried carried = environment_.host.carried_in_stream(machine.id);
+  return !link.probe.sees_delivery(carried.delivered) &&
+         (carried.has_undelivered || !link.stream.unsent().empty());
 }
 
 /// Whether part of a frame has been delivered, or of one that the acknowledgement may be behind.

@@ -26,9 +26,17 @@ class Probe {
     return std::exchange(quiet_for_, {}) - interval;
   }
 
+  /// Whether TCP has delivered more on the present connection than at the last look.
+  bool sees_delivery(std::uint64_t delivered) {
+    return std::exchange(delivered_, delivered) < delivered;
+  }
+  /// For a new probe or connection, whose first look has nothing to compare with.
+  void start_over() { delivered_ = UINT64_MAX; }
+
   bool is_under_way = false;
 
  private:
+  std::uint64_t delivered_ = UINT64_MAX;
   std::uint64_t received_ = 0;
   Duration quiet_for_{};
 };
