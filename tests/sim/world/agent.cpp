@@ -201,6 +201,11 @@ Process& Agent::process_of(core::SessionId session) {
 void Agent::complete(core::SessionId session, const wire::CompletionReport& report,
                      ByteView payload) {
   Process& process = process_of(session);
+  if (const auto found = process.pending.find(report.request); found != process.pending.end()) {
+    Operation& operation = *found->second;
+    operation.taken_back =
+        operation.recalled && !operation.abandoned && report.cause == Cause::cancelled;
+  }
   const wire::Extent place{report.address, payload.size()};
   if (!payload.empty() && is_slow(process))
     begin_holdup(session, place, [](ByteQueue&) { return true; });
@@ -225,11 +230,6 @@ void Agent::complete_after_holdup(core::SessionId session, const wire::Completio
                                   ByteView payload) {
   Process& process = process_of(session);
   holdups_.at(&process).holdback.note(report);
-  if (const auto found = process.pending.find(report.request); found != process.pending.end()) {
-    Operation& operation = *found->second;
-    operation.taken_back_in_holdup =
-        operation.recalled && !operation.abandoned && report.cause == Cause::cancelled;
-  }
   hold_back(process, [&process, report, kept = std::vector(payload.begin(), payload.end())] {
     process.on_completion(report, kept);
   });
