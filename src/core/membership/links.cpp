@@ -78,6 +78,16 @@ bool has_had_its_time(const Machine& machine, Instant now) {
          std::min(age, link.stall.length) >= machine.time_to_mend();
 }
 
+/// The two ways of a connection back off by themselves. So after a silence, an acknowledgement from
+/// before it doesn't show that what has been sent since will come in time.
+Duration patience_after_progress(const Machine& machine, Instant now) {
+  const Link& link = machine.link;
+  const bool is_in_doubt =
+      link.stall.had_silence && is_timed(link) && now - link.connected_at > link.stall.length;
+  if (!is_in_doubt) return Stall::first_redial;
+  return std::min<Duration>(100ms + 2 * machine.lease.round_trip(), Stall::first_redial);
+}
+
 /// True each time that the stall calls for a fresh connection.
 bool is_due_for_redial(Machine& machine, Instant now) {
   Stall& stall = machine.link.stall;
@@ -449,7 +459,7 @@ void Links::time_stall(Machine& machine, Duration elapsed, Duration missed) {
     link.stall.missed = {};
   }
   if (advanced || !(is_timed(link) || link.probe.is_under_way)) {
-    link.stall = {};
+    link.stall = {.next_redial = patience_after_progress(machine, environment_.now)};
     link.unacknowledged_for = {};
     link.outward.note_success();
     link.inward.note_success();
@@ -469,7 +479,9 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
   // the silence has backed off, and the other side may have waited for much longer than this one.
   const bool dialling = link.connection == ConnectionState::dialling;
   if (machine.lease.suspect(environment_.now)) {
-    link.stall.next_redial = dialling ? 0ns : Stall::first_redial;
+    Duration& next = link.stall.next_redial;
+    const bool is_brought_forward = next > 0ns && next < Stall::first_redial;
+    if (dialling || !is_brought_forward) next = dialling ? 0ns : Stall::first_redial;
     link.stall.note_silence();
   }
   if (has_stalled_too_long(machine, directory_, environment_)) {

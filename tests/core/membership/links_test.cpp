@@ -108,6 +108,28 @@ TEST(Links, ADialFromTheEndOfACutIsRepeatedWithinTheLull) {
   }
 }
 
+/// The two ways of a connection back off by themselves, so one may come back long before the other.
+TEST(Links, AnOldAcknowledgementDoesNotWasteTheLull) {
+  for (Duration delay = 0ms; delay < 1400ms; delay += 100ms) {
+    for (const Duration rest : {1350ms, 1390ms, 1400ms}) {
+      Simulated world({.machines = 2, .network = {.latency = 5ms}});
+      world.talk(world.rank(0), world.rank(1));
+      world.pause(1);
+      world.rank(0).send(world.rank(1).id(), {});
+      world.run_for(10ms);
+      Outage& cut = world.cut({0});
+      world.run_for(550ms);
+      world.wake(world.agent(1));
+      world.run_for(delay);
+      const Operation& send = world.rank(0).send(world.rank(1).id(), {});
+      world.run_for(rest - delay);
+      world.heal(cut);
+      world.run_for(least_gap);
+      EXPECT_TRUE(send.succeeded()) << delay / 1ms << " ms into " << rest / 1ms << " ms";
+    }
+  }
+}
+
 TEST(Links, ARedialThatABriefCutSwallowsIsRepeatedWithinTheLull) {
   for (Duration gap = 0ms; gap < 500ms; gap += 10ms) {
     for (const auto& [site, brief] : {std::pair{0U, 170ms}, {1, 170ms}, {0, 400ms}, {1, 400ms}}) {
