@@ -17,7 +17,8 @@ bool has_bytes(const Operation& receive) {
   return receive.succeeded() || receive.ended_with(Cause::truncated);
 }
 
-/// Its sender has been told that nobody will get it, or would have been but for a holdup or its death.
+/// Its sender has been told that nobody will get it, or would have been but for a holdup or its
+/// death.
 bool was_taken_back(const Operation& send) {
   if (send.taken_back) return true;
   return send.recalled && !send.abandoned && send.ended_with(Cause::cancelled);
