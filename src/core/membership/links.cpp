@@ -145,10 +145,12 @@ void Links::hasten_errors_of_stop(Machine& machine, std::span<const FailureList:
     return entry.failure.state != wire::MemberState::dead &&
            environment_.now - entry.silent_since >= patience_with_link;
   };
-  if (machine.link.connection != ConnectionState::up || std::ranges::none_of(failures, is_due))
-    return;
+  if (directory_.is_self(machine) || !machine.link.wanted()) return;
+  if (std::ranges::none_of(failures, is_due)) return;
+  // This needs no connection, and the stop may be forgotten before there is one again.
   observer_.replies_outlast_a_stop(machine);
-  if (observer_.bytes_outlast_a_stop(machine)) reconnect(machine);
+  if (machine.link.connection == ConnectionState::up && observer_.bytes_outlast_a_stop(machine))
+    reconnect(machine);
 }
 
 void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {

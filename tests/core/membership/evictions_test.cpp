@@ -293,7 +293,7 @@ TEST(Evictions, ADeadRanksWritesAndAtomicsDoNotLandAfterItsEviction) {
 }
 
 /// The pause covers all the time in which the stop is both due and listed.
-TEST(Evictions, AStoppedRanksReadEndsSoonAfterItsMachineWakesThoughItsAnswerCrawls) {
+void expect_a_stopped_ranks_read_to_end_after_a_pause(bool reset) {
   constexpr std::uint64_t length = 50 * kibibyte;
   for (Duration start = 3300ms; start < 3900ms; start += 100ms) {
     Simulated world({.machines = 2, .network = {.segment_bytes = 1024}});
@@ -309,12 +309,21 @@ TEST(Evictions, AStoppedRanksReadEndsSoonAfterItsMachineWakesThoughItsAnswerCraw
     world.run_for(1ms);
     world.stop(reader);
     world.run_for(start);
+    if (reset) world.reset_a_connection(0);
     world.pause(0);
     world.run_for(6050ms - start);
     world.wake(world.agent(0));
     EXPECT_EQ(world.outcome(read, 500ms), Cause::self_stopped) << start / 1ms;
     world.network.drops = {};
   }
+}
+
+TEST(Evictions, AStoppedRanksReadEndsSoonAfterItsMachineWakesThoughItsAnswerCrawls) {
+  expect_a_stopped_ranks_read_to_end_after_a_pause(false);
+}
+
+TEST(Evictions, AStoppedRanksReadEndsSoonAfterItsMachineWakesWithoutAConnection) {
+  expect_a_stopped_ranks_read_to_end_after_a_pause(true);
 }
 
 }  // namespace
