@@ -379,6 +379,51 @@ TEST(StuckStoreChecks, OnlyTheWritersOwnAddressIsNewsOfItsEnd) {
   EXPECT_EQ(verdict_on_refused_address(false), "");
 }
 
+/// A successor's write is stuck, and a wildcard fails for the unacknowledged death before it.
+class RepeatedLossChecks : public testing::Test {
+ protected:
+  RepeatedLossChecks() {
+    world.kill(world.rank(1));
+    world.run_for(1s);
+    writer = world.agent(1).attach({0});
+    const Operation& exposing = target.expose(page_bytes);
+    world.run_for(1s);
+    target.agent().hold_up(target, 1s);
+    writer->access(target.id(), exposing.region, {wire::AccessMode::write});
+    world.run_for(100ms);
+    wildcard = &target.receive(wire::any_peer, {});
+    world.run_for(100ms);
+    EXPECT_TRUE(target.stuck_at && wildcard->ended_with(Cause::peer_died));
+  }
+  const std::string& verdict() {
+    world.run_for(2s);
+    return world.timeline.violation();
+  }
+
+  CheckedWorld world{{.machines = 2}};
+  Process& target = world.rank(0);
+  Process* writer = nullptr;
+  Operation* wildcard = nullptr;
+};
+
+TEST_F(RepeatedLossChecks, ItIsNoNewsOfTheSuccessorsEnd) {
+  world.kill(*writer);
+  EXPECT_EQ(verdict(), "");
+}
+
+TEST_F(RepeatedLossChecks, TheSameErrorIsOnceTheSuccessorHasDied) {
+  world.kill(*writer);
+  world.run_for(100ms);
+  world.accesses.completed(*wildcard);
+  EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
+}
+
+TEST_F(RepeatedLossChecks, SoIsOneWithAnotherCause) {
+  wildcard->report->cause = Cause::peer_unreachable;
+  world.accesses.completed(*wildcard);
+  EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
+}
+
 TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
   IdealLink link(1);
   const Instant start;

@@ -50,6 +50,24 @@ std::uint64_t stored_bytes(const std::vector<wire::Extent>& ranges) {
   return sum;
 }
 
+/// A wildcard fails for a loss until that is acknowledged, even if the peer is back. True if the
+/// peer was reported back before a store got stuck, and the agent has not lost it again.
+bool repeats_old_loss(const Operation& operation) {
+  Process& process = *operation.owner;
+  if (!process.stuck_at || !process.present() || !operation.wildcard()) return false;
+  if (operation.report->matched != 0 || operation.ended_with(Cause::peer_left)) return false;
+  const auto found = process.standings.find(operation.report->peer);
+  if (found == process.standings.end()) return false;
+  const Standing& standing = found->second;
+  const auto is_that_loss = [&](const auto& entry) {
+    return entry.second.lost_serial == standing.lost_serial &&
+           entry.second.cause == operation.report->cause;
+  };
+  return standing.state == Standing::State::returned && !standing.loss_acknowledged &&
+         standing.returns.at(standing.returned_as.value) < process.stuck_at->step &&
+         std::ranges::any_of(process.endpoint().estranged, is_that_loss);
+}
+
 }  // namespace
 
 void AccessCheck::posted(Operation& operation) {
@@ -74,6 +92,9 @@ void AccessCheck::note_news(const Operation& operation) {
     refuted_[{operation.owner, &world_.processes[operation.operand]}] = now;
   } else if (operation.kind == Operation::Kind::send && cause == Cause::peer_left) {
     refusals_[{operation.owner, operation.report->peer}].emplace_back(operation.posted.step, now);
+  } else if (repeats_old_loss(operation)) {
+    const wire::PeerId peer = operation.report->peer;
+    repeats_[{operation.owner, peer}] = {now, operation.owner->standings[peer].returned_as};
   } else {
     news_[{operation.owner, operation.report->peer}] = now;
   }
@@ -222,6 +243,10 @@ bool AccessCheck::has_heard_of_end(const Process& target, const Process& origin,
   };
   for (const auto& [told, step] : news_) {
     if (step > since && is_about_origin(told)) return true;
+  }
+  for (const auto& [told, repeat] : repeats_) {
+    if (repeat.step > since && repeat.spared != origin.incarnation() && is_about_origin(told))
+      return true;
   }
   for (const auto& [told, sends] : refusals_) {
     if (is_about_origin(told) && std::ranges::any_of(sends, follows_leave)) return true;

@@ -30,6 +30,12 @@ class AccessCheck final : public Observer {
     std::vector<Version> versions;
   };
 
+  /// A wildcard's error that repeats an old loss.
+  struct Repeat {
+    Step step = 0;
+    Incarnation spared;  ///< The one that has been reported back since.
+  };
+
   static bool explain(Effect& effect, Region& region, std::uint64_t offset, ByteView bytes);
   static void note_version(Effect& effect, std::uint64_t offset, ByteView bytes);
   /// Whether each byte is one that its place held while the operation was under way.
@@ -48,6 +54,7 @@ class AccessCheck final : public Observer {
   std::map<std::pair<const Process*, wire::PeerId>, std::uint64_t> news_;
   /// The same for the failure to resolve another's address.
   std::map<std::pair<const Process*, const Process*>, Step> refuted_;
+  std::map<std::pair<const Process*, wire::PeerId>, Repeat> repeats_;
   /// The steps at which each send began and ended that has failed with `peer_left`.
   std::map<std::pair<const Process*, wire::PeerId>, std::vector<std::pair<Step, Step>>> refusals_;
 };
