@@ -36,8 +36,9 @@ The contract, the checker's rules and the plans' faults and limits are unchanged
 
 The cases and `tests/promises` are newer than 99c9612, and their own histories were only sampled.
 
-## Seeds that still fail
+## Seeds that failed
 
-`--piles` together with `--holdups` is in no test. Three of 1,000 seeds fail there by no open bug, under the looser checks too.
-In two, a wildcard repeats an unacknowledged loss of a peer that is back, and the check of stuck stores takes that for news of the peer's end.
-In the third, a message at the cap to a rank itself arrived 0.18 s after its holdup had ended, which is later than [the open bug](slow-page-delays-its-ranks-other-transfers.md) explains. Its cause is not known.
+`--piles` together with `--holdups` is in no test. Three of 1,000 seeds failed there by no open bug, under the looser checks too. One was [a bug of the `Rota`](a-near-party-was-awaited-as-long-as-a-far-one.md).
+
+In the other two, the check of stuck stores was wrong. A peer had been reported lost and then back, and only after that did its atomic get stuck. A wildcard then repeated the unacknowledged loss, and the check took that for news of the peer's end.
+It now passes such an error only for the incarnation that was reported back before the store got stuck, with the old cause, and while the agent has not lost the peer again. `RepeatedLossChecks` holds it to that.

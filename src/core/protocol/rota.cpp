@@ -1,5 +1,7 @@
 #include "core/protocol/rota.hpp"
 
+#include <ranges>
+
 namespace orrery::core {
 namespace {
 
@@ -9,6 +11,10 @@ constexpr int most_invitations = 8;
 /// Whoever is put off asks again at each tick, so nobody waits in a line that has been idle so
 /// long.
 constexpr Duration idle_lifetime = 2s;
+
+Duration time_to_come(const Machine& machine) {
+  return 2 * machine.lease.round_trip() + patience;
+}
 
 }  // namespace
 
@@ -36,8 +42,18 @@ void Rota::note_served(SessionId session, Party party) {
   const auto found = lines_.find(session);
   if (found == lines_.end()) return;
   Line& line = found->second;
-  line.waiting.erase(party);
+  const bool was_waiting = line.waiting.erase(party) > 0;
   if (environment_.host.is_held_up(session)) return;
+  if (was_waiting) {
+    // The long round trip of one that has come is no reason to wait for the rest.
+    Instant needed = environment_.now;
+    for (const Party& other : line.waiting | std::views::keys) {
+      if (needed >= line.open_until) break;
+      if (line.slow.contains(other)) continue;
+      needed = std::max(needed, environment_.now + time_to_come(directory_[other.peer.machine]));
+    }
+    line.open_until = std::min(line.open_until, needed);
+  }
   if (!line.owes_a_turn() || environment_.now >= line.open_until) dissolve(session);
 }
 
@@ -52,15 +68,15 @@ void Rota::holdup_ended(SessionId session) {
   std::erase_if(line.waiting, [](const auto& entry) { return entry.second >= most_invitations; });
   if (!line.owes_a_turn()) return dissolve(session);
   std::vector<Party> next;
-  Duration round_trip{};
+  Duration longest{};
   for (auto& [party, invitations] : line.waiting) {
     if (line.slow.contains(party)) continue;
     ++invitations;
     next.push_back(party);
-    round_trip = std::max<Duration>(round_trip, directory_[party.peer.machine].lease.round_trip());
+    longest = std::max(longest, time_to_come(directory_[party.peer.machine]));
   }
   line.used_at = environment_.now;
-  line.open_until = environment_.now + 2 * round_trip + patience;
+  line.open_until = environment_.now + longest;
   invite(next);
 }
 

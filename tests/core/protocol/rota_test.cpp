@@ -61,5 +61,33 @@ TEST_P(SlowPages, OthersAccessesAreServed) {
 
 INSTANTIATE_TEST_SUITE_P(Rota, SlowPages, testing::Values(1, 3));
 
+/// Two are invited. The one with a long round trip comes, and the near one doesn't.
+TEST(Invitations, EachPartyIsAwaitedForItsOwnRoundTrips) {
+  Simulated world{{.machines = 4}};
+  world.meets = {late_transfers_in_holdups};
+  Process& owner = world.rank(0);
+  for (std::size_t other = 1; other < 4; ++other) world.talk(owner, world.rank(other));
+  Operation& exposing = owner.expose(page_bytes);
+  ASSERT_EQ(world.outcome(exposing), Cause::none);
+  const auto write_from = [&](std::size_t rank) -> Operation& {
+    return world.rank(rank).access(owner.id(), exposing.region,
+                                   {wire::AccessMode::write, 8 * rank});
+  };
+  owner.agent().hold_up(owner, 100ms);
+  const Operation& slow = write_from(1);
+  world.run_for(10ms);
+  const Operation& far = write_from(2);
+  write_from(3);
+  world.run_for(10ms);
+  world.kill(world.rank(3));
+  world.run_for(79ms);
+  core::Lease& lease = owner.agent().engine().directory()[{2}].lease;
+  for (Instant at = Instant::max() - 1h; lease.round_trip() < 200ms; at += 200ms)
+    lease.note_round_trip(at, at + 200ms);
+  ASSERT_EQ(world.outcome(slow, 10ms), Cause::none);
+  ASSERT_EQ(world.outcome(far, 10ms), Cause::none);
+  EXPECT_EQ(world.outcome(write_from(1), 2 * core::tick_interval), Cause::none);
+}
+
 }  // namespace
 }  // namespace orrery::sim
