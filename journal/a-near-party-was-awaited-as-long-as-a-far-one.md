@@ -12,3 +12,5 @@ One machine's was taken to be 77 ms. That one came at once, and a near one didn'
 **Cost.** A pass over the waiting parties for each that is served.
 
 **Test.** `Invitations.EachPartyIsAwaitedForItsOwnRoundTrips`.
+
+**Left over.** With `--holdups`, the seed 41580653 has a write of a rank to itself end 0.19 s after its holdup, with and without this fix. It has not been traced.
