@@ -585,6 +585,13 @@ void Losses::set_messages_aside(Endpoint& endpoint, std::span<const wire::PeerId
     inbox_.present(endpoint, {claimed.message.envelope, claimed.message.context, request});
     claimed.voided = cause;
   }
+  // Only after this loss do messages stay that lack their payloads. They are found by their
+  // tickets.
+  if (cause != Cause::agent_lost) return;
+  for (const wire::PeerId peer : peers) {
+    if (Estrangement* estrangement = endpoint.estrangement(peer))
+      sort_into_send_order(estrangement->set_aside);
+  }
 }
 
 /// A leave is the cause even if a cut had hidden it, as that says that the leaver's messages

@@ -1,25 +1,38 @@
 #include "core/protocol/recaller.hpp"
 
+#include <map>
+#include <set>
+
 #include "core/stint.hpp"
 
 namespace orrery::core {
 namespace {
 
 /// A sender that has returned goes on sending, whether or not its return has been acknowledged.
-std::optional<Envelope> take_recalled_from_set_aside(Endpoint& endpoint, wire::PeerId source,
-                                                     const wire::RecallFrame& frame) {
-  Estrangement* estrangement = endpoint.estrangement(source);
-  if (estrangement == nullptr) return std::nullopt;
-  std::vector<Kept>& set_aside = estrangement->set_aside;
-  const auto found = std::ranges::find_if(set_aside, [&](const Kept& message) {
-    const Envelope& envelope = message.envelope;
-    return envelope.ticket == frame.ticket && envelope.at_sender && !envelope.orphaned &&
-           !message.claim && message.context == frame.context && envelope.tag == frame.tag;
+/// Messages that lack their payloads follow all that have lower tickets.
+std::optional<std::size_t> place_of_recalled(const std::vector<Kept>& set_aside,
+                                             const wire::RecallFrame& frame) {
+  const auto found = std::ranges::lower_bound(set_aside, frame.ticket, {}, [](const Kept& message) {
+    return message.envelope.orphaned ? wire::Ticket{} : message.envelope.ticket;
   });
   if (found == set_aside.end()) return std::nullopt;
-  const Envelope envelope = found->envelope;
-  set_aside.erase(found);
-  return envelope;
+  const Envelope& envelope = found->envelope;
+  const bool is_it = envelope.ticket == frame.ticket && envelope.at_sender && !envelope.orphaned &&
+                     !found->claim && found->context == frame.context && envelope.tag == frame.tag;
+  return is_it ? std::optional<std::size_t>(found - set_aside.begin()) : std::nullopt;
+}
+
+/// Moves each of the others at most once.
+void erase_places(std::vector<Kept>& messages, const std::set<std::size_t>& places) {
+  const auto at = [&](std::size_t place) {
+    return messages.begin() + static_cast<std::ptrdiff_t>(place);
+  };
+  auto end = at(*places.begin());
+  for (auto place = places.begin(); place != places.end();) {
+    const auto first = at(*place++ + 1);
+    end = std::move(first, place != places.end() ? at(*place) : messages.end(), end);
+  }
+  messages.erase(end, messages.end());
 }
 
 }  // namespace
@@ -27,11 +40,13 @@ std::optional<Envelope> take_recalled_from_set_aside(Endpoint& endpoint, wire::P
 bool Recaller::receive(Machine& machine, const wire::RecallFrame& frame) {
   const Recall recall{{machine.id, frame.source}, frame};
   if (directory_.find(recall.source) == nullptr) return false;
-  if (!take_step(recall)) waiting_.push_back(recall);
+  if (find_set_aside(recall) || !take_step(recall)) waiting_.push_back(recall);
   return true;
 }
 
 void Recaller::flush() {
+  if (waiting_.empty()) return;
+  drop_set_aside();
   for (Stint stint(environment_.host); !waiting_.empty() && stint.admits();) {
     if (take_step(waiting_.front())) waiting_.pop_front();
   }
@@ -40,6 +55,28 @@ void Recaller::flush() {
 void Recaller::abort(const Machine& machine) {
   std::erase_if(waiting_,
                 [&](const Recall& recall) { return recall.source.machine == machine.id; });
+}
+
+std::optional<Recaller::SetAside> Recaller::find_set_aside(const Recall& recall) {
+  if (endpoints_.in(recall.frame.target) == nullptr) return std::nullopt;
+  Endpoint& endpoint = *endpoints_.seats()[recall.frame.target.value].endpoint;
+  Estrangement* estrangement = endpoint.estrangement(recall.source);
+  if (estrangement == nullptr) return std::nullopt;
+  const auto place = place_of_recalled(estrangement->set_aside, recall.frame);
+  if (!place) return std::nullopt;
+  return SetAside{&endpoint, &estrangement->set_aside, *place};
+}
+
+void Recaller::drop_set_aside() {
+  std::map<std::vector<Kept>*, std::set<std::size_t>> dropped;
+  std::erase_if(waiting_, [&](const Recall& recall) {
+    const auto found = find_set_aside(recall);
+    if (found && dropped[found->messages].insert(found->place).second)
+      admission_.drop(*found->endpoint, (*found->messages)[found->place].envelope,
+                      Cause::cancelled);
+    return found.has_value();
+  });
+  for (const auto& [messages, places] : dropped) erase_places(*messages, places);
 }
 
 /// A message that has been claimed counts as matched.
@@ -55,8 +92,6 @@ bool Recaller::take_step(const Recall& recall) {
     if (*found != no_index && unexpected[*found].tag == frame.tag)
       admission_.drop(endpoint, unexpected.take(*found), Cause::cancelled);
   }
-  if (const auto envelope = take_recalled_from_set_aside(endpoint, recall.source, frame))
-    admission_.drop(endpoint, *envelope, Cause::cancelled);
   return true;
 }
 

@@ -2,7 +2,8 @@
 //
 // The first recall in a deep queue has it indexed. That is done in steps, and the recall waits
 // outside its stream meanwhile, so that neither the agent's round nor the frames behind it are
-// late.
+// late. Recalls of messages that are set aside wait for the end of the round, so that the gaps
+// which they leave are closed together.
 #pragma once
 
 #include <deque>
@@ -33,6 +34,14 @@ class Recaller {
     wire::RecallFrame frame;
   };
 
+  struct SetAside {
+    Endpoint* endpoint = nullptr;
+    std::vector<Kept>* messages = nullptr;
+    std::size_t place = 0;
+  };
+
+  std::optional<SetAside> find_set_aside(const Recall& recall);
+  void drop_set_aside();
   /// False if it takes more.
   bool take_step(const Recall& recall);
 
@@ -40,7 +49,8 @@ class Recaller {
   Directory& directory_;
   Endpoints& endpoints_;
   Admission& admission_;
-  /// Each has indexed a `TicketIndex::step` of envelopes, so the cap on those limits these too.
+  /// Each that outlasts its round has indexed a `TicketIndex::step` of envelopes, so the cap on
+  /// those limits these too.
   std::deque<Recall> waiting_;
 };
 

@@ -155,6 +155,22 @@ TEST_P(Recalling, OneThatIsSetAsideUntilItsSendersReturnIsAcknowledged) {
   expect_next(*sends[1]);
 }
 
+TEST_P(Recalling, SeveralThatAreSetAsideLeaveTheOthersInOrder) {
+  world.talk(sender, receiver);
+  world.stop(sender);
+  world.run_for(5s);
+  world.resume(sender);
+  world.run_for(3s);
+  catch_up(sender);
+  const std::array sends{&send(), &send(), &send(), &send(), &send(), &send(), &send(), &send()};
+  world.run_for(200ms);
+  const std::array recalled{sends[4], sends[1], sends[7], sends[3]};
+  for (Operation* send : recalled) sender.cancel(*send);
+  for (Operation* send : recalled) EXPECT_EQ(world.outcome(*send), Cause::cancelled);
+  catch_up(receiver);
+  for (const std::size_t kept : {0, 2, 5, 6}) expect_next(*sends.at(kept));
+}
+
 TEST_P(Recalling, ASendOfAnotherContextGoesOn) {
   Operation& native = sender.send(receiver.id(), {.synchronous = true});
   EXPECT_EQ(recall(native), Cause::timed_out);
