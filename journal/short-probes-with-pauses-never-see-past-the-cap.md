@@ -17,7 +17,6 @@ Two other ways were argued. A remembered answer would go stale, and can't serve 
 **Cost.** At the cap, a probe or claim that finds nothing, and the cancel of a receive that is younger than a round trip, take until the pass has come: one round trip in the simulation. A machine that is silent is waited for
 for half a second, and then not again until it has answered. The envelope and the pass each have a new flag, and a pass with picks is sent twice, at 24 B.
 
-**What remains.** A receive that is dropped ends at once, as nobody would see what it took. So a loop that drops each receive within a round trip finds nothing that is held back, which it did with heirs if it never paused.
-Such a loop loses messages below the cap too. A cancel also takes effect at once while 256 others wait, and a pass that takes over half a second is missed.
+**What remains.** Receives that are dropped needed [a fix of their own](dropped-receives-never-see-past-the-cap.md). A cancel takes effect at once while 256 others wait, and a pass that takes over half a second is missed.
 
 **Test.** The case of this name, and `Polling.*` in `tests/core`. `RandomPolling.*` mixes short probes, claims, cancels, drops and recalls with a sender's stop or death, under the simulation's check of the order.

@@ -206,8 +206,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
   if (command.request.value >= endpoint.requests.size()) return true;
   const RequestRecord record = endpoint.requests[command.request.value];
   if (record.place == RequestRecord::Place::posted) {
-    // Nobody would see the message that a dropped receive took.
-    command.abandon != 0 ? searcher_.cancel_at_once(endpoint, command.request)
+    command.abandon != 0 ? searcher_.drop(endpoint, command.request)
                          : searcher_.cancel(endpoint, command.request);
   }
   if (record.place == RequestRecord::Place::outbox)

@@ -23,7 +23,7 @@ bool Request::test() {
 
 Result<Completion> Request::wait(Timeout timeout) {
   if (!valid()) return rank::error(Operation::wait, Cause::bad_argument, "the request is empty");
-  if (!state_->finished() && !state_->session->wait(*state_, Deadline(timeout))) {
+  if (!state_->finished() && !rank::wait_for(*state_, Deadline(timeout))) {
     return rank::error(state_->operation, Cause::timed_out, {},
                        state_->peer == any_source ? no_rank : state_->peer);
   }

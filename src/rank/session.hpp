@@ -20,6 +20,7 @@
 #include "rank/keeper.hpp"
 #include "rank/peer_log.hpp"
 #include "rank/request_table.hpp"
+#include "rank/sightings.hpp"
 #include "rank/spin_lock.hpp"
 #include "transport/local/memory_map.hpp"
 #include "wire/closed_contexts.hpp"
@@ -52,6 +53,7 @@ class Session {
   static constexpr Duration longest_nap = 100ms;
   /// The sends to one lost peer end within moments of each other, and should fail only one flush.
   static constexpr Duration patience_after_loss = 200ms;
+  static constexpr Duration patience_after_sighting = 500ms;
 
   // Its life (session.cpp).
 
@@ -144,6 +146,9 @@ class Session {
   bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
     return wait_until([&] { return request.finished(); }, deadline);
   }
+  /// Follows a wait that has timed out. It goes on, once, for a receive whose message is known to
+  /// be held back at the cap on envelopes. Returns whether that has then finished.
+  bool linger(RequestState& request, const Deadline& missed);
   /// Changes whenever a request may have finished.
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
 
@@ -244,6 +249,7 @@ class Session {
     } else if constexpr (requires { command.peer; }) {
       command.peer = intent.members->table.peer_of(intent.peer);
     }
+    if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) sightings_.note_posted(command);
     if constexpr (std::is_same_v<Command, wire::SendCommand>) {
       if (!payload.empty() && !commands_.backlog_below(inline_backlog_limit))
         payload = divert(intent, request, command, payload);
@@ -328,6 +334,7 @@ class Session {
   const transport::MemoryMap memory_map_ = transport::MemoryMap::of_this_process();
 
   std::uint32_t sleep_ticket_ = 0;
+  Sightings sightings_;
   PeerLog peers_;
   wire::ClosedContexts closed_;
   std::optional<Context> untold_from_;  ///< The keeper has yet to tell those from here up.

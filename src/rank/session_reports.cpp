@@ -127,7 +127,18 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
     if (request.operation == Operation::group && !is_rank(report.peer))
       peers_.acquaint(report.peer, report.incarnation);
   }
+  const auto sighting = wire::Sighting::in(report);
+  if (sighting && request.operation == Operation::receive)
+    found_memory_for([&] { sightings_.add(*sighting); });
   finish(request, cause);
+}
+
+bool Session::linger(RequestState& request, const Deadline& missed) {
+  if (missed.immediate()) return false;
+  Lock held(lock_);
+  if (!sightings_.take(request.id)) return request.finished();
+  held.unlock();
+  return wait(request, Deadline(patience_after_sighting));
 }
 
 void Session::take_peer_report(const wire::PeerReport& report) {
@@ -157,6 +168,7 @@ void Session::finish(RequestState& request, Cause cause) {
   request.cause = cause;
   if (cause != Cause::none) request.claims = false;
   holds_.end(request.id);
+  if (!sightings_.empty()) sightings_.take(request.id);
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
   if (request.owner != Owner::flush && !request.copy.empty())
     bounce_buffers_.give_back(std::exchange(request.copy, {}));

@@ -8,6 +8,10 @@
 
 namespace orrery::rank {
 
+inline bool wait_for(RequestState& state, const Deadline& deadline) {
+  return state.session->wait(state, deadline) || state.session->linger(state, deadline);
+}
+
 template <typename Handle, typename StateOf>
 Result<std::size_t> wait_for_any(std::span<Handle> handles, StateOf state_of,
                                  const Deadline& deadline) {
@@ -39,8 +43,12 @@ Result<std::size_t> wait_for_any(std::span<Handle> handles, StateOf state_of,
   };
   // A thread can sleep on one session only, so it looks at the others between short naps.
   if (!session->wait_until(any_finished, deadline, one_session ? Session::longest_nap : 200us)) {
-    return error(Operation::wait, Cause::timed_out);
+    const auto ends_late = [&](RequestState* state) {
+      return state != nullptr && state->session->linger(*state, deadline);
+    };
+    found = std::ranges::find_if(handles, ends_late, state_of);
   }
+  if (found == handles.end()) return error(Operation::wait, Cause::timed_out);
   return found - handles.begin();
 }
 
@@ -50,7 +58,7 @@ Result<> wait_for_all(std::span<Handle> handles, StateOf state_of, const Deadlin
   for (const Handle& handle : handles) {
     RequestState* state = state_of(handle);
     if (state == nullptr) continue;
-    if (!state->session->wait(*state, deadline)) return error(Operation::wait, Cause::timed_out);
+    if (!wait_for(*state, deadline)) return error(Operation::wait, Cause::timed_out);
     if (failed == nullptr && state->cause != Cause::none) failed = state;
   }
   if (failed != nullptr) return tl::unexpected(failed->error());

@@ -13,6 +13,7 @@ struct PostedReceive {
   wire::Extent buffer;
   wire::RequestId request;
   wire::ReceiveMode mode{};
+  bool is_dropped = false;  ///< It only peeks, until the machines that are held have looked for it.
   std::uint64_t order = 0;  ///< Greater for each that is pushed.
 };
 
@@ -24,6 +25,11 @@ class PostedQueue {
   /// The oldest receive that accepts such a message, or `no_index`.
   [[nodiscard]] PoolIndex find(wire::PeerId source, Tag tag) const;
   PostedReceive take(PoolIndex index);
+  /// It keeps its place, but takes no message any more.
+  void note_dropped(PoolIndex index) {
+    receives_[index].mode = wire::ReceiveMode::peek;
+    receives_[index].is_dropped = true;
+  }
   /// Prepares for a `find` and `take`. At the last reach, gives a receive that they may come to.
   const PostedReceive* prefetch(wire::PeerId source, Tag tag, Reach reach) const;
   void prefetch_for_push(const Pattern& pattern) const { lists_.prefetch_place(pattern.hash()); }

@@ -4,6 +4,7 @@
 #include "core/protocol/selector.hpp"
 #include "wire/blame.hpp"
 #include "wire/contexts.hpp"
+#include "wire/sighting.hpp"
 
 namespace orrery::core {
 namespace {
@@ -91,7 +92,7 @@ Inbox::Inbox(Environment& environment, Directory& directory, Links& links, Endpo
 void Inbox::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
   const Pattern pattern{command.source, command.tag, command.ignore};
   post(endpoint, command.context,
-       {pattern, command.buffer, command.request, command.mode, endpoint.next_order++},
+       {pattern, command.buffer, command.request, command.mode, false, endpoint.next_order++},
        command.waits != 0);
 }
 
@@ -102,8 +103,7 @@ void Inbox::post(Endpoint& endpoint, Context context, const PostedReceive& recei
   // A lost source's messages are set aside, so only those of a predecessor that left are found.
   if (const PoolIndex found = queues.unexpected.find(pattern); found != no_index) {
     const Kept message{queues.unexpected[found], context};
-    if (receive.mode == wire::ReceiveMode::peek)
-      return endpoints_.complete(endpoint, describe(receive, message.envelope));
+    if (receive.mode == wire::ReceiveMode::peek) return show(endpoint, receive, message.envelope);
     if (hand_over(endpoint, receive, message) == Placing::done) queues.unexpected.take(found);
     return;
   }
@@ -345,7 +345,7 @@ bool Inbox::meets_receive(Endpoint& endpoint, Machine& machine, const Kept& mess
     if (found == no_index || posted[found].mode == wire::ReceiveMode::claim) return false;
     const PostedReceive receive = posted.take(found);
     if (receive.mode == wire::ReceiveMode::peek) {
-      endpoints_.complete(endpoint, describe(receive, envelope));
+      show(endpoint, receive, envelope);
     } else if (deliver_arrival(endpoint, machine, receive, envelope, payload)) {
       return true;
     }
@@ -397,7 +397,7 @@ void Inbox::present(Endpoint& endpoint, const Kept& message) {
     }
     const PostedReceive receive = queues.posted.take(found);
     if (receive.mode == wire::ReceiveMode::peek) {
-      endpoints_.complete(endpoint, describe(receive, envelope));
+      show(endpoint, receive, envelope);
       continue;
     }
     const Placing placing = hand_over(endpoint, receive, message);
@@ -679,6 +679,13 @@ wire::CompletionReport Inbox::describe(const PostedReceive& receive, const Envel
           .value = envelope.immediate};
 }
 
+void Inbox::show(Endpoint& endpoint, const PostedReceive& peek, const Envelope& envelope) {
+  if (!peek.is_dropped) return endpoints_.complete(endpoint, describe(peek, envelope));
+  const wire::Sighting sighting{endpoint.requests[peek.request.value].context, envelope.source,
+                                envelope.tag};
+  endpoints_.complete(endpoint, sighting.as_end_of(peek.request));
+}
+
 /// Gives a kept message to a receive or a claim. A copy that is held up becomes the trial, so no
 /// receive may be given one in a holdup.
 Inbox::Placing Inbox::hand_over(Endpoint& endpoint, const PostedReceive& receive,
@@ -780,9 +787,7 @@ void Inbox::match_without_keeping(Endpoint& endpoint, Machine& machine, Kept mes
       case wire::ReceiveMode::take:
         if (deliver_arrival(endpoint, machine, receive, envelope, payload)) return;
         break;
-      case wire::ReceiveMode::peek:
-        endpoints_.complete(endpoint, describe(receive, envelope));
-        break;
+      case wire::ReceiveMode::peek: show(endpoint, receive, envelope); break;
       case wire::ReceiveMode::claim:
         // The payload stays with the sender, like that of all messages past the cap.
         envelope.collectable = false;

@@ -87,6 +87,7 @@ class Inbox {
   void watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
   bool meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message, ByteView payload);
+  void show(Endpoint& endpoint, const PostedReceive& peek, const Envelope& envelope);
   Placing hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
   void deliver_kept(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                     ByteView payload = {});

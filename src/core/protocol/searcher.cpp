@@ -1,5 +1,7 @@
 #include "core/protocol/searcher.hpp"
 
+#include "wire/contexts.hpp"
+
 namespace orrery::core {
 namespace {
 
@@ -62,6 +64,17 @@ void Searcher::cancel(Endpoint& endpoint, wire::RequestId request) {
   if (std::ranges::find(cancels, serial, &PendingCancel::serial) != cancels.end()) return;
   if (cancels.size() == pending_cancel_limit) return cancel_at_once(endpoint, request);
   cancels.push_back({.request = request, .serial = serial});
+}
+
+/// Nobody polls for a part of a collective.
+void Searcher::drop(Endpoint& endpoint, wire::RequestId request) {
+  const RequestRecord& record = endpoint.requests[request.value];
+  if (record.context.value >= wire::private_contexts ||
+      posted_as(endpoint, request).mode != wire::ReceiveMode::take) {
+    return cancel_at_once(endpoint, request);
+  }
+  endpoint.queues(record.context).posted.note_dropped(record.index);
+  cancel(endpoint, request);
 }
 
 void Searcher::cancel_at_once(Endpoint& endpoint, wire::RequestId request) {

@@ -13,7 +13,8 @@
 //
 // A receive that is cancelled before the machines have looked for it stays posted until they have,
 // or a loop of short probes would never find what is held back. It keeps its place, so it needs no
-// rule of its own for the order.
+// rule of its own for the order. One that is dropped does so as a probe, since nobody would see
+// what it took.
 #pragma once
 
 #include <deque>
@@ -35,7 +36,8 @@ class Searcher {
   void look_for(Endpoint& endpoint, const PostedReceive& receive);
   /// Ends a receive that waits, now or once the machines have looked for it.
   void cancel(Endpoint& endpoint, wire::RequestId request);
-  void cancel_at_once(Endpoint& endpoint, wire::RequestId request);
+  /// The same for one that must take no message meanwhile.
+  void drop(Endpoint& endpoint, wire::RequestId request);
   /// Comes before a message is matched that may have been sent after a cancel. A probe or claim is
   /// cancelled within its own call, so it may still have that message.
   void finish_cancels_before(Endpoint& endpoint, Context context, const Envelope& envelope);
@@ -58,6 +60,7 @@ class Searcher {
   [[nodiscard]] bool waits_for_next_round() const { return effort_.is_spent(); }
 
  private:
+  void cancel_at_once(Endpoint& endpoint, wire::RequestId request);
   template <typename IsDue>
   void finish_cancels(Endpoint& endpoint, IsDue is_due);
   Endpoint* endpoint_in(wire::Slot slot);

@@ -1,6 +1,7 @@
-// Two machines with two ranks each. Rank 2 is stopped and lost, comes back, starts COUNT synchronous
-// sends to rank 0 in one of MPI's contexts, and cancels them. Rank 0 acknowledges its return only if
-// ACKNOWLEDGES is 1. Ranks 1 and 3 meanwhile trade empty messages, and print the longest trade.
+// Two machines with two ranks each. Rank 2 is stopped and lost, comes back, starts COUNT
+// synchronous sends to rank 0 in one of MPI's contexts, and cancels them. Rank 0 acknowledges its
+// return only if ACKNOWLEDGES is 1. Ranks 1 and 3 meanwhile trade empty messages, and print the
+// longest trade.
 //
 //     aside COUNT ACKNOWLEDGES
 #include <unistd.h>

@@ -2,6 +2,7 @@
 // world's checks see to the order.
 #include "core/simulated.hpp"
 #include "wire/contexts.hpp"
+#include "wire/sighting.hpp"
 
 namespace orrery::sim {
 namespace {
@@ -81,6 +82,31 @@ TEST_F(Polling, AReceiveTakesNoMessageThatIsSentAfterItsCancel) {
     world.rank(rank).send(receiver.id(), {.tag = {rank}});
     EXPECT_EQ(world.outcome(receive), Cause::cancelled);
   }
+}
+
+TEST_F(Polling, ADroppedReceiveTellsOfItsMessageAndLeavesIt) {
+  const Wanted wanted{.tag = {1}, .context = of_mpi};
+  for (const wire::PeerId source : {sender.id(), wire::any_peer}) {
+    const Operation& send = sender.send(receiver.id(), {.tag = {1}, .context = of_mpi});
+    world.run_for(100ms);
+    for (int count = 0; count < 3; ++count) {
+      Operation& dropped = receiver.receive(source, wanted);
+      receiver.cancel(dropped, true);
+      ASSERT_EQ(world.outcome(dropped), Cause::cancelled);
+      EXPECT_EQ(wire::Sighting::in(*dropped.report), (wire::Sighting{of_mpi, sender.id(), {1}}));
+    }
+    Operation& kept = receiver.receive(source, wanted);
+    ASSERT_EQ(world.outcome(kept), Cause::none);
+    EXPECT_EQ(kept.report->value, send.number);
+  }
+}
+
+TEST_F(Polling, ADropInVainTakesOneRoundTrip) {
+  Operation& dropped = receiver.receive(wire::any_peer, {.tag = {1}});
+  receiver.cancel(dropped, true);
+  ASSERT_EQ(world.outcome(dropped), Cause::cancelled);
+  EXPECT_FALSE(wire::Sighting::in(*dropped.report));
+  EXPECT_LT(dropped.took(), round_trip + 2ms);
 }
 
 TEST_F(Polling, APausedMachineDelaysOnlyOneProbe) {
