@@ -8,7 +8,26 @@ On a busy machine, amid messages both ways, a dozen or so cuts of up to 1.8 s wi
 
 **Cause.** Read from the code. A stream that has stalled in one cut gets a new connection once an echo shows a lull. The echo, the dial and a first delivery take five round trips or more. If the next cut comes sooner, the stall runs on to its 4.4 s.
 
-**Why it is open.** No fix has been tried. A probe could be dropped while the machine is silent, which would spare idle links only, and would put off the error if TCP stays cut after the silence.
+**What was tried.** Silence is for the lease to judge, so `Links::watch_progress` held a stall at 2 s while the lease was suspect, if the stream awaited no acknowledgement and the round trip was 50 ms or more.
+
+That cured the idle form. The case held in 12 runs of 12 at 200 ms, and once each at 100, 150 and 300 ms. So did six cuts of 1.9 s with lulls of 0.55, 0.8 and 1 s. 2,000 seeds passed, and 2,000 with `--flaps`.
+Amid small messages the peer was still lost, as such a stall was left alone.
+
+But it made errors late. At 200 ms, TCP was cut for good, and the heartbeats for 1.9 s as well, in one run each:
+
+| The heartbeats are cut | The receive fails after |
+|---|---|
+| never | 4.4 s |
+| with TCP | 4.7 s |
+| 1 s later | 5.7 s |
+| 2 s later | 6.6 s |
+| 3 s later | 7.6 s |
+
+By the code, cuts that go on in a row would put that error off for as long as they last.
+
+**Why it is open.** The attempt traded a false loss for a breach of the 5 s, under fewer faults than the loss needs, so it was not kept.
+Sparing only a stall that began in a silence should mend the last rows of the table, but not a lasting cut of TCP that begins with cuts in a row. That was not tried.
+To keep both promises, something must pass through TCP within one lull, which takes a new connection in fewer round trips.
 
 **Found by.** A tester of the probes.
 
