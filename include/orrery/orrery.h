@@ -1,4 +1,5 @@
-/* Orrery for C: all that orrery.hpp offers, which also has the contract of each call.
+/* Orrery for C. orrery.hpp has the contract of each call. Only its `stop_receiving`, `refused` and
+ * `never_heard` have no counterpart here.
  *
  * A call that can fail returns its cause, which is ORRERY_OK if it didn't, and only then fills its
  * results. Pointers to an orrery_error, an orrery_completion or options may always be NULL. Each
