@@ -218,9 +218,6 @@ void AccessCheck::check_late_store(const Operation& operation) {
 void AccessCheck::check_origin_is_not_lost(const Operation& operation) {
   Process& target = *operation.region->owner;
   const Process& origin = *operation.owner;
-  // A real agent recalls the slices that it copies within its machine, and a simulated one can't.
-  if (&origin.agent() == &target.agent() && operation.buffer.length > core::always_eager_limit)
-    return;
   for (const wire::PeerReport& report : target.reports) {
     if (report.change != PeerChange::lost || report.incarnation != origin.incarnation()) continue;
     const Standing& standing = target.standings[report.peer];

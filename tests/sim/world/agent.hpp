@@ -192,6 +192,7 @@ class Agent final : core::Host, Station {
   void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
   bool discard_slice(wire::MachineId machine, wire::SliceId slice) override;
+  bool recall_slice(wire::SliceId slice) override;
   std::uint64_t take_stored_bytes(wire::SliceId slice) override;
   void on_segment(const SocketHandle& socket, const Segment& segment) override;
   void on_room(const SocketHandle& socket) override;
@@ -240,6 +241,7 @@ class Agent final : core::Host, Station {
   Connection own_lane_;
   std::set<Incarnation> leaves_heard_;                   ///< From other machines.
   std::map<wire::SliceId, std::uint64_t> stored_bytes_;  ///< Of guarded slices.
+  std::set<wire::SliceId> recalled_slices_;              ///< Before their first piece.
   std::uint64_t slices_asked_for_ = 0;
   std::uint64_t writes_ = 0;
   bool lacks_lanes_ = false;

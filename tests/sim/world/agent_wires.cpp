@@ -216,6 +216,13 @@ bool Agent::discard_slice(wire::MachineId machine, wire::SliceId slice) {
   return wires_[machine].expected.erase(slice) == 1;
 }
 
+/// Its source is still read, and the pieces go nowhere.
+bool Agent::recall_slice(wire::SliceId slice) {
+  if (discard_slice(self_, slice)) recalled_slices_.insert(slice);
+  if (own_lane_.landing && own_lane_.landing->slice == slice) own_lane_.landing.reset();
+  return true;
+}
+
 std::uint64_t Agent::take_stored_bytes(wire::SliceId slice) {
   const auto stored = stored_bytes_.extract(slice);
   return stored ? stored.mapped() : 0;
@@ -298,8 +305,9 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
     connection.landing = expected ? std::optional{expected.mapped()} : std::nullopt;
     connection.outcome = Cause::none;
     connection.held.clear();
+    const bool may_be_given_up = machine != self_ || recalled_slices_.erase(piece.slice.slice) == 1;
     world_.timeline.require(
-        expected ? expected.mapped().memory.length == piece.slice.length : machine != self_,
+        expected ? expected.mapped().memory.length == piece.slice.length : may_be_given_up,
         "contract: site {} got a slice unlike what it expected", site_);
   }
   if (!connection.landing) return;
