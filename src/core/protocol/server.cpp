@@ -18,6 +18,13 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
   return frame.confirms == machine.link.connection_mark();
 }
 
+/// Whether the address of a later start has made the owner lose a peer of the start in this stream.
+bool is_lost_to_later_start(Endpoint& owner, const Machine& machine, wire::PeerId peer) {
+  const auto later = owner.later_starts.find(peer);
+  return later != owner.later_starts.end() && later->second.succeeds(machine.card) &&
+         owner.estrangement(peer) != nullptr;
+}
+
 }  // namespace
 
 Server::Server(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
@@ -251,9 +258,11 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
   if (frame.mode >= wire::AccessMode::close_context) return touch_context(machine, **owner, frame);
   // Its agent has aborted the access by now, and ends it with the cause of that.
   if (const Member* source = directory_.find({machine.id, frame.source});
-      source != nullptr && source->evicted) {
+      source != nullptr && (source->evicted || source->stream_is_behind)) {
     return Cause::peer_died;
   }
+  // A zombie may wait for the answer, and no event would explain an error that blames its peer.
+  if (is_lost_to_later_start(**owner, machine, {machine.id, frame.source})) return Cause::bad_key;
   // No region has that key. The provider asks with it whether it is kept lost.
   if (frame.key.value == 0 && keeps_lost(**owner, {machine.id, frame.source}))
     return Cause::peer_unreachable;

@@ -74,6 +74,88 @@ TEST(Resolver, NoMessageIsDeliveredOnceAnAddressHasToldOfItsSendersDeath) {
   EXPECT_EQ(world.outcome(receive), Cause::peer_died);
 }
 
+/// A short write, a long one and an atomic.
+std::array<const Operation*, 3> post_stores(Process& origin, wire::PeerId target, Region* region) {
+  using enum wire::AccessMode;
+  return {&origin.access(target, region, {.mode = write}),
+          &origin.access(target, region, {.mode = fetch_add, .offset = 8}),
+          &origin.access(target, region, {.mode = write, .offset = 16, .length = mebibyte})};
+}
+
+bool is_untouched(const Region& region, const std::vector<std::byte>& before) {
+  return std::ranges::equal(region.owner->memory.bytes(region.memory), before);
+}
+
+std::vector<std::byte> copy_of(const Region& region) {
+  const ByteView bytes = region.owner->memory.bytes(region.memory);
+  return {bytes.begin(), bytes.end()};
+}
+
+TEST(Resolver, NoStoreLandsOnceAnAddressHasToldOfItsOriginsDeath) {
+  Simulated world({.machines = 2, .network = {.latency = 10ms}});
+  Process& target = world.rank(0);
+  Process& origin = world.rank(1);
+  world.talk(origin, target);
+  Operation& exposure = target.expose(2 * mebibyte);
+  ASSERT_EQ(world.outcome(exposure), Cause::none);
+  const auto before = copy_of(*exposure.region);
+  post_stores(origin, target.id(), exposure.region);
+  world.run_for(2ms);
+  // The stores are on their way.
+  world.crash(1, false);
+  Process& survivor = *world.replace_agent(1).attach({0}, true);
+  target.resolve(survivor);
+  ASSERT_EQ(target.reports.size(), 1U);
+  world.run_for(2s);
+  EXPECT_TRUE(is_untouched(*exposure.region, before));
+  catch_up(survivor);
+  for (const Operation* store : post_stores(survivor, target.id(), exposure.region))
+    EXPECT_EQ(world.outcome(*store), Cause::none);
+}
+
+TEST(Resolver, AZombiesStoresFailOnceAnAddressHasToldOfItsSuccessor) {
+  Simulated world({.machines = 3});
+  Process& target = world.rank(0);
+  Process& zombie = world.rank(2);
+  world.talk(zombie, target);
+  Operation& exposure = target.expose(2 * mebibyte);
+  ASSERT_EQ(world.outcome(exposure), Cause::none);
+  const auto before = copy_of(*exposure.region);
+  // The later start is heard by nobody.
+  world.pause(2);
+  const Process& successor = *world.rejoin(2, 1).occupant({0});
+  world.crash(2, false);
+  world.wake(zombie.agent());
+  ASSERT_EQ(world.outcome(target.resolve(successor), 1ms), Cause::none);
+  for (const Operation* store : post_stores(zombie, target.id(), exposure.region))
+    EXPECT_EQ(world.outcome(*store), Cause::bad_key);
+  EXPECT_TRUE(is_untouched(*exposure.region, before));
+}
+
+TEST(Resolver, NoStoreLandsFromAPredecessorOfTheFirstIncarnationThatIsKnown) {
+  Simulated world({.machines = 1, .strangers = 1});
+  Process& target = world.rank(0);
+  Process& origin = world.rank(1);
+  Operation& exposure = target.expose(2 * mebibyte);
+  const Operation& resolved = origin.resolve(target);
+  ASSERT_EQ(world.outcome(exposure), Cause::none);
+  ASSERT_EQ(world.outcome(resolved), Cause::none);
+  const auto before = copy_of(*exposure.region);
+  // The origin's roster is held up too, so the address is the first that is heard of its slot.
+  world.network.drops = [](const Socket& socket, const Segment& segment) {
+    return socket.site == 1 && segment.kind == Segment::Kind::frames;
+  };
+  post_stores(origin, resolved.report->peer, exposure.region);
+  world.run_for(100ms);
+  world.kill(origin);
+  world.run_for(10ms);
+  ASSERT_EQ(world.outcome(target.resolve(*world.agent(1).attach({0}))), Cause::none);
+  ASSERT_EQ(world.outcome(target.resolve(origin)), Cause::peer_died);
+  world.network.drops = {};
+  world.run_for(3s);
+  EXPECT_TRUE(is_untouched(*exposure.region, before));
+}
+
 TEST_P(UnmetStart, BehindALastingCutItsEndpointIsLostAndThenResumes) {
   for (const bool agent_is_replaced : {false, true}) {
     Unmet scene(GetParam());
