@@ -146,9 +146,9 @@ class Session {
   bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
     return wait_until([&] { return request.finished(); }, deadline);
   }
-  /// Follows a wait that has timed out. It goes on, once, for a receive whose message is known to
-  /// be held back at the cap on envelopes. Returns whether that has then finished.
-  bool linger(RequestState& request, const Deadline& missed);
+  /// Whether a wait that has timed out should go on, as the receive's message is known to be held
+  /// back at the cap on envelopes. True only once.
+  bool take_sighting(RequestState& request, const Deadline& missed);
   /// Changes whenever a request may have finished.
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
 

@@ -133,12 +133,10 @@ void Session::take_completion(const wire::CompletionReport& report, ByteView pay
   finish(request, cause);
 }
 
-bool Session::linger(RequestState& request, const Deadline& missed) {
+bool Session::take_sighting(RequestState& request, const Deadline& missed) {
   if (missed.immediate()) return false;
-  Lock held(lock_);
-  if (!sightings_.take(request.id)) return request.finished();
-  held.unlock();
-  return wait(request, Deadline(patience_after_sighting));
+  const Lock held(lock_);
+  return sightings_.take(request.id);
 }
 
 void Session::take_peer_report(const wire::PeerReport& report) {

@@ -9,7 +9,10 @@
 namespace orrery::rank {
 
 inline bool wait_for(RequestState& state, const Deadline& deadline) {
-  return state.session->wait(state, deadline) || state.session->linger(state, deadline);
+  Session& session = *state.session;
+  if (session.wait(state, deadline)) return true;
+  if (!session.take_sighting(state, deadline)) return state.finished();
+  return session.wait(state, Deadline(Session::patience_after_sighting));
 }
 
 template <typename Handle, typename StateOf>
@@ -42,11 +45,14 @@ Result<std::size_t> wait_for_any(std::span<Handle> handles, StateOf state_of,
     return found != handles.end();
   };
   // A thread can sleep on one session only, so it looks at the others between short naps.
-  if (!session->wait_until(any_finished, deadline, one_session ? Session::longest_nap : 200us)) {
-    const auto ends_late = [&](RequestState* state) {
-      return state != nullptr && state->session->linger(*state, deadline);
-    };
-    found = std::ranges::find_if(handles, ends_late, state_of);
+  const Duration nap = one_session ? Session::longest_nap : 200us;
+  if (!session->wait_until(any_finished, deadline, nap)) {
+    bool lingers = false;
+    for (const Handle& handle : handles) {
+      RequestState* state = state_of(handle);
+      if (state != nullptr && state->session->take_sighting(*state, deadline)) lingers = true;
+    }
+    if (lingers) session->wait_until(any_finished, Deadline(Session::patience_after_sighting), nap);
   }
   if (found == handles.end()) return error(Operation::wait, Cause::timed_out);
   return found - handles.begin();

@@ -3,7 +3,7 @@
 #   of 10 ms. The message was sent a second before. Every wait times out, and nothing names the cap.
 # Promise: M3: "A receive, probe, claim or collective that waits is never blocked by the cap". C36: "never a silent stall".
 # Cause: A dropped receive ends at once, so its pick goes back. No later receive inherits its search any more.
-# Fix: It goes on as a probe (Searcher::drop), and the next receive for what it has seen is waited for until that has come (Session::linger).
+# Fix: It goes on as a probe (Searcher::drop), and the next receive for what it has seen is waited for until that has come (rank::wait_for).
 . "$(dirname "$0")/../lib.sh"
 native drops.cpp
 # measure PILE MICROSECONDS: sets `said`.
