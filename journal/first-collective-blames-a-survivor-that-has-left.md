@@ -6,7 +6,7 @@
 
 **Cause.** The farewell that names the culprit is an operation like any other. At first contact it waits for its link, and the leave cancelled it.
 
-**Fix.** A leave first waits for the farewells that are unfinished, for up to 250 ms. None of 240 jobs then named a survivor. [A slower farewell is still lost](collective-blames-a-leaver-whose-farewell-is-slow.md).
+**Fix.** A leave first waits for the farewells that are unfinished, for up to 250 ms. None of 240 jobs then named a survivor. [A slower farewell took another fix](collective-blames-a-leaver-whose-farewell-is-slow.md).
 
 **Cost.** A leave just after a failed collective takes up to 250 ms longer, the whole of that if a partner is silent. The time counts like that of its flush.
 

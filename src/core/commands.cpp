@@ -221,6 +221,8 @@ bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
 
 bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   if (command.mode > wire::AccessMode::try_context) return false;
+  if (command.mode == wire::AccessMode::try_context && command.expected != 0)
+    return report_last_word(endpoint, command);
   if (resolver_.holds_operations(endpoint, command.peer))
     return resolver_.hold(command.peer, command.request, {&endpoint, command});
   if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
@@ -248,6 +250,17 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   } else {
     outbox_.access(endpoint, command, proposal);
   }
+  return true;
+}
+
+bool Engine::report_last_word(Endpoint& endpoint, const wire::AccessCommand& command) {
+  if (!Endpoints::begin(endpoint, command.request)) return false;
+  const Context context{static_cast<std::uint32_t>(command.key.value)};
+  const auto blame = losses_.last_word_of(command.peer, context);
+  endpoints_.complete(endpoint, {.cause = blame ? Cause::group_broken : Cause::none,
+                                 .request = command.request,
+                                 .peer = command.peer,
+                                 .value = blame.value_or(0)});
   return true;
 }
 

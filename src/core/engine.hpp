@@ -184,6 +184,7 @@ class Engine final : LinkObserver {
   bool decode(Endpoint& endpoint, ByteView record);
   void start_held_operations();
   bool execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy = {});
+  bool report_last_word(Endpoint& endpoint, const wire::AccessCommand& command);
   bool take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy);
   bool execute(Endpoint& endpoint, const wire::ReceiveCommand& command);
   bool execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);

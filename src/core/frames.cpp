@@ -91,8 +91,8 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
   using namespace wire;
   const auto kind = static_cast<FrameKind>(bytes.front());
   const bool opening = machine.link.state == LinkState::opening;
-  const bool is_of_roster =
-      kind == FrameKind::member || kind == FrameKind::obituary || kind == FrameKind::roster;
+  const bool is_of_roster = kind == FrameKind::member || kind == FrameKind::obituary ||
+                            kind == FrameKind::last_word || kind == FrameKind::roster;
   if (opening && !is_of_roster) return Reading::malformed;
 
   const auto to = [&](auto& part) {
@@ -135,6 +135,8 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     case FrameKind::member: return read<MemberFrame>(machine, bytes, Urgency::awaited, to(losses_));
     case FrameKind::obituary:
       return read<ObituaryFrame>(machine, bytes, Urgency::awaited, to(losses_));
+    case FrameKind::last_word:
+      return read<LastWordFrame>(machine, bytes, Urgency::idle, to(losses_));
     case FrameKind::roster:
       return read<RosterFrame>(machine, bytes, Urgency::awaited, [&](RosterFrame, ByteView) {
         machine.link.state = LinkState::open;

@@ -143,13 +143,18 @@ bool Collective::answers(Rank member) {
 }
 
 /// A member that leaves after a failure has bidden farewell first, which only the agent here knows.
+/// If the farewell was too slow, the news of the leave has brought its blame.
 void Collective::look_for_farewell(Rank leaver) {
   if (failed()) return;
-  const Question question(&group_.try_context(context_, group_.self()));
-  group_.session().wait_until([&] { return question->finished(); }, Deadline(time_to_answer));
-  if (!question->finished() || question->cause != Cause::group_broken) return;
-  fail_as_told(question->completion.immediate, group_.self(),
-               fmt::format("a member failed before rank {} left", leaver.value));
+  const Question farewell(&group_.try_context(context_, group_.self()));
+  const Question last_word(&group_.ask_for_last_word(context_, leaver));
+  group_.session().wait_until([&] { return farewell->finished() && last_word->finished(); },
+                              Deadline(time_to_answer));
+  for (const RequestState* question : {farewell.get(), last_word.get()}) {
+    if (!question->finished() || question->cause != Cause::group_broken) continue;
+    fail_as_told(question->completion.immediate, group_.self(),
+                 fmt::format("a member failed before rank {} left", leaver.value));
+  }
 }
 
 void Collective::fail(Cause cause, Rank culprit, std::string_view detail) {

@@ -72,6 +72,8 @@ class GroupState {
   /// Fails with `group_broken` if the context is closed at that member. Only `Session::detach`
   /// ends it without waiting for the answer.
   RequestState& try_context(Context context, Rank at);
+  /// The same for a member that has left. The agent here answers, by what that leave has told it.
+  RequestState& ask_for_last_word(Context context, Rank leaver);
 
   /// For a member, between collectives.
   void begin_collective();

@@ -132,6 +132,12 @@ RequestState& GroupState::try_context(Context context, Rank at) {
   return session_->post(intent_in(context, Operation::probe, at), command);
 }
 
+RequestState& GroupState::ask_for_last_word(Context context, Rank leaver) {
+  const wire::AccessCommand command{
+      .mode = wire::AccessMode::try_context, .key = {context.value}, .expected = 1};
+  return session_->post(intent_in(context, Operation::probe, leaver), command);
+}
+
 Request GroupState::receive(Context context, Rank from, TagFilter filter, ByteSpan buffer) {
   const Refusal refusal = check_source(*this, from);
   return post_unless(refusal ? refusal : check_buffer(*session_, buffer), *session_,

@@ -96,7 +96,7 @@ enum class AccessMode : std::uint8_t {
   /// with `group_broken` and the operand as their value. Unlike a message, it takes no envelope.
   close_context,
   /// Fails as a receive in that context would at the target, if it is closed there, or if the
-  /// group whose fingerprint is the operand is broken there.
+  /// group whose fingerprint is the operand is broken there. With `expected`, see LastWordFrame.
   try_context,
 };
 

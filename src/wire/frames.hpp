@@ -35,6 +35,7 @@ enum class FrameKind : std::uint8_t {
   recall,
   search,
   pass,
+  last_word,
 };
 
 /// Everything up to `position` has taken effect, except what a verdict has said otherwise of.
@@ -269,6 +270,18 @@ struct ObituaryFrame {
   std::uint32_t unused_too = 0;
   Incarnation incarnation;
   Seniority seniority;
+};
+
+/// Before the MemberFrame of a leaver that was still closing this context at some member. It closes
+/// nothing. It only answers a `try_context` whose `expected` is not 0, which never leaves its
+/// agent.
+struct LastWordFrame {
+  FrameKind kind = FrameKind::last_word;
+  std::uint8_t unused = 0;
+  Slot slot;
+  Context context;
+  Incarnation leaver;
+  std::uint64_t blame = 0;
 };
 
 /// Every epoch's stream starts with a MemberFrame for each endpoint, and then this. The frame of

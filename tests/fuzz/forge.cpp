@@ -261,9 +261,10 @@ Forge::Asked& Forge::overhear(MachineId machine) {
       asked.tickets.emplace_back(Ticket{asked.position - bytes.size()}, frame.length);
     }
   };
-  while (take_frame<AcknowledgementFrame, EnvelopeFrame, VerdictFrame, InvitationFrame, AccessFrame,
-                    FetchFrame, ReceiptFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
-                    ObituaryFrame, RecallFrame, SearchFrame, PassFrame>(bytes, hear)) {
+  while (
+      take_frame<AcknowledgementFrame, EnvelopeFrame, VerdictFrame, InvitationFrame, AccessFrame,
+                 FetchFrame, ReceiptFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
+                 ObituaryFrame, RecallFrame, SearchFrame, PassFrame, LastWordFrame>(bytes, hear)) {
   }
   transmitted.drop_front(transmitted.size() - bytes.size());
   return asked;

@@ -22,6 +22,7 @@ struct Seat {
   /// another share a frame, so only a stop or a death adds one.
   std::vector<wire::MemberFrame> earlier_leavers;
   std::optional<wire::ObituaryFrame> obituary;  ///< Of the last rank to die here, under any agent.
+  std::vector<wire::LastWordFrame> last_words;  ///< Of the last process to leave.
   RankLiveness liveness;
 
   /// The incarnation that had the slot under an earlier agent, if any did.

@@ -115,6 +115,16 @@ bool Losses::receive(Machine& machine, const wire::ObituaryFrame& frame) {
   return true;
 }
 
+bool Losses::receive(Machine& machine, const wire::LastWordFrame& frame) {
+  last_words_.add({machine.id, frame.slot}, frame.leaver, frame.context, frame.blame);
+  return true;
+}
+
+std::optional<std::uint64_t> Losses::last_word_of(wire::PeerId peer, Context context) {
+  const Member* member = directory_.find(peer);
+  return member != nullptr ? last_words_.find(peer, member->incarnation, context) : std::nullopt;
+}
+
 void Losses::update(Machine& machine, wire::Slot slot, Member now) {
   if (now.state == MemberState::left)
     now.seniority = wire::seniority_of(machine.card, now.incarnation);

@@ -15,6 +15,7 @@
 
 #include "core/membership/ledger.hpp"
 #include "core/protocol/inbox.hpp"
+#include "core/protocol/last_words.hpp"
 #include "core/protocol/outbox.hpp"
 
 namespace orrery::core {
@@ -27,6 +28,9 @@ class Losses {
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
   bool receive(Machine& machine, const wire::ObituaryFrame& frame);
+  bool receive(Machine& machine, const wire::LastWordFrame& frame);
+  /// Whom the peer has blamed in that context, if its leave has brought that word.
+  std::optional<std::uint64_t> last_word_of(wire::PeerId peer, Context context);
   /// An address has named an endpoint before any roster has.
   /// False if the slot's last tenant has yet to be heard out, or there is no name left.
   bool presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
@@ -108,6 +112,7 @@ class Losses {
   Outbox& outbox_;
   Puller& puller_;
   Ledger& ledger_;
+  LastWords last_words_;
 };
 
 }  // namespace orrery::core

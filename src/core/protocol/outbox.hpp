@@ -112,6 +112,9 @@ class Outbox {
   void forsake(wire::PeerId peer, Cause cause, Incarnation spared = {});
   /// The same for an endpoint's own operations, once the lanes of its borrowers are closed.
   void forsake(const Endpoint& endpoint, Cause cause);
+  /// The contexts that the endpoint is still closing at other members, each with its blame.
+  [[nodiscard]] std::map<Context, std::uint64_t> unfinished_farewells(
+      const Endpoint& endpoint) const;
   /// Adds the machines to which the kernel may still be sending the endpoint's pages.
   void collect_borrowers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// Adds the members with which an operation has failed, but waits for an answer or a lane.

@@ -203,6 +203,7 @@ void Tenancy::leave(Endpoint& endpoint, const wire::LeaveCommand& command) {
     if (machine->link.state == LinkState::lost && endpoint.message_holders.contains(machine->id))
       note_untold(endpoint, *machine);
   }
+  tell_last_words(endpoint);
   depart(endpoint, MemberState::left, Cause::closed);
 }
 
@@ -263,6 +264,7 @@ void Tenancy::write_roster(Machine& machine) {
       stream.append(*seat.obituary);
     if (seat.awaited && seat.member.state == MemberState::present) continue;
     const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
+    for (const wire::LastWordFrame& word : seat.last_words) stream.append(word);
     // A machine that had no link when a rank left would take its successor for news of a death.
     std::ranges::for_each(seat.earlier_leavers, tell);
     if (seat.member.state == MemberState::present &&
@@ -350,6 +352,22 @@ void Tenancy::change(Seat& seat, MemberState state) {
   seat.member.successor_due = state == MemberState::left && seat.restart_expected ? 1 : 0;
   if (state == MemberState::left) tell_of_leave(seat);
   if (state != MemberState::left || seat.restart_expected) tell_of_change(seat);
+}
+
+/// The leave cancels the farewells of the leaver's broken groups. Without their word of the
+/// culprit, a partner that heard of the leave would blame the leaver.
+void Tenancy::tell_last_words(const Endpoint& leaver) {
+  Seat& seat = endpoints_.seat_of(leaver);
+  const wire::Slot slot = seat.member.slot;
+  const Incarnation incarnation =
+      wire::incarnation_of(directory_.self().card, slot, seat.member.generation);
+  seat.last_words.clear();
+  for (const auto& [context, blame] : holders_.outbox.unfinished_farewells(leaver)) {
+    if (seat.last_words.size() == LastWords::context_limit) return;
+    seat.last_words.push_back(
+        {.slot = slot, .context = context, .leaver = incarnation, .blame = blame});
+    links_.tell_all_at_leisure(seat.last_words.back());
+  }
 }
 
 /// Leaving fails no wildcard, so it is told without haste. But should this machine fall silent,

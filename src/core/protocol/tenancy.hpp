@@ -84,6 +84,7 @@ class Tenancy {
   void note_failure(const Seat& seat, wire::MemberState state);
   void tell_of_endpoints();
   void change(Seat& seat, wire::MemberState state);
+  void tell_last_words(const Endpoint& leaver);
   void tell_of_leave(Seat& seat);
   void tell_of_change(const Seat& seat);
   void abort_transfers(Endpoint& endpoint, Cause cause);

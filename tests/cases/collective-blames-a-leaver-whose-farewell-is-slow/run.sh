@@ -1,7 +1,7 @@
 #!/bin/bash
 # Bug: One rank of seven is gone before the job's first collective, and another's agent is paused for 1 s. Errors name a survivor that has left meanwhile.
 # Promise: docs/api.md, Collectives: `group_broken` "names that member". (A23)
-# Cause: A leave waits only 250 ms for the farewell that names the culprit, and cancels it if it still has no link. With CONTROL=1 nothing is paused, and the survivors stay.
+# Cause: A leave waits only 250 ms for the farewell that names the culprit, and cancels it if it still has no link. The news of the leave did not carry the blame. With CONTROL=1 nothing is paused, and the survivors stay.
 . "$(dirname "$0")/../lib.sh"
 here=$here/../first-collective-blames-a-survivor-that-has-left
 native case.cpp
