@@ -1,4 +1,5 @@
 // Which of a machine's first ranks are said to have left, for machines that have no link to it.
+// For a machine of another job, any first endpoint counts.
 //
 //   unknown --> left --> refilled
 //

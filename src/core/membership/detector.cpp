@@ -23,6 +23,9 @@ constexpr std::uint8_t hop_limit = 40;
 constexpr std::size_t introducers = 3;
 /// In a larger job, floods for the leaves of all ranks at its end would drown the beats.
 constexpr std::size_t machines_told_of_each_departure = 64;
+/// So many fit into one datagram. A leaver in a later slot is left out.
+constexpr std::size_t slots_told_to_strangers =
+    wire::notices_per_beat * wire::departures_per_notice;
 constexpr Duration lost_retry_interval = 250ms;
 constexpr Duration restart_retry_interval = 1s;
 constexpr std::size_t ticks_in_a_second = 1s / tick_interval;
@@ -37,6 +40,17 @@ bool has_overdue_member(const Machine& machine) {
   return std::ranges::any_of(machine.failures.entries(), [](const FailureList::Entry& entry) {
     return entry.failure.state == wire::MemberState::present;
   });
+}
+
+std::vector<wire::Notice> notices_of(const Departures& departures, const wire::Card& subject) {
+  std::vector<wire::Notice> notices;
+  const std::vector<std::uint32_t>& words = departures.words();
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if (words[index] == 0) continue;
+    notices.push_back({wire::NoticeKind::departures, 0, static_cast<std::uint16_t>(index),
+                       words[index], subject});
+  }
+  return notices;
 }
 
 }  // namespace
@@ -66,6 +80,7 @@ void Detector::receive(ByteView datagram) {
   datagram = datagram.subspan(failure_bytes);
   const wire::Card& own = directory_.self().card;
   if (beat->sender.job != own.job && !directory_.is_of_this_post(beat->wanted)) return;
+  if (beat->sender.job != own.job && hear_departures_of_stranger(beat->sender, datagram)) return;
   if (beat->sender.job == own.job) {
     herald_.hear_job_age(beat->job_age);
     succession_.look_for_successor(*beat, datagram);
@@ -133,6 +148,11 @@ void Detector::ask_to_be_looked_at(bool overdue) {
 void Detector::announce_departure(wire::Slot slot, bool refilled) {
   directory_.self().departures.note(slot, refilled);
   pass_on_new_departures(directory_.self());
+}
+
+void Detector::finish() {
+  tell_strangers_of_departures();
+  ending_.finish();
 }
 
 void Detector::check_own_clock(const Machine& machine, const wire::Beat& beat) {
@@ -458,6 +478,44 @@ void Detector::hear_of_departures(Machine& subject, const wire::Notice& notice) 
   pass_on_new_departures(subject);
 }
 
+/// A machine of another job may have addresses from here and yet no link. Once this agent has
+/// ended, it would take the leavers for lost. It may as well have ended itself, so no answer is
+/// awaited.
+void Detector::tell_strangers_of_departures() {
+  const Machine& self = directory_.self();
+  Departures departures;
+  const std::size_t slots = std::min(self.members.size(), slots_told_to_strangers);
+  for (wire::Slot slot; slot.value < slots; ++slot.value) {
+    const Member& member = self.members[slot.value];
+    const bool is_first = member.incarnation == wire::incarnation_of(self.card, slot, 0);
+    if (member.state == wire::MemberState::left && is_first)
+      departures.note(slot, member.successor_due);
+  }
+  const std::vector<wire::Notice> notices = notices_of(departures, self.card);
+  if (notices.empty()) return;
+  for (const Machine* machine : directory_.met()) {
+    const LinkState state = machine->link.state;
+    if (directory_.stranger_with(machine->card) != machine) continue;
+    if (state == LinkState::dormant || state == LinkState::opening)
+      herald_.send(machine->card.address, herald_.beat_for(*machine), notices);
+  }
+}
+
+/// True if that is what the beat is for. It then has no other effect, and earns its sender no name,
+/// since that of a machine which never gets a link would not be used again.
+bool Detector::hear_departures_of_stranger(const wire::Card& sender, ByteView notices) {
+  auto notice = take<wire::Notice>(notices);
+  if (!notice || notice->kind != wire::NoticeKind::departures) return false;
+  Machine* machine = directory_.stranger_with(sender);
+  for (; machine != nullptr && notice; notice = take<wire::Notice>(notices)) {
+    if (notice->kind == wire::NoticeKind::departures && notice->subject == sender &&
+        notice->overdue < wire::notices_per_beat) {
+      machine->departures.merge(notice->overdue, notice->version);
+    }
+  }
+  return true;
+}
+
 /// Its neighbours might fall silent with it, and then no suspicion would bring the news.
 void Detector::pass_on_new_departures(Machine& subject) {
   if (directory_.job_size() <= machines_told_of_each_departure && subject.departures.take_change())
@@ -465,11 +523,7 @@ void Detector::pass_on_new_departures(Machine& subject) {
 }
 
 void Detector::tell_of_departures(const Machine& subject) {
-  const std::vector<std::uint32_t>& words = subject.departures.words();
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    if (words[index] == 0) continue;
-    const wire::Notice notice{wire::NoticeKind::departures, 0, static_cast<std::uint16_t>(index),
-                              words[index], subject.card};
+  for (const wire::Notice& notice : notices_of(subject.departures, subject.card)) {
     for (const Machine* neighbour : neighbours_) {
       if (neighbour != &subject) herald_.tell(neighbour->id, notice);
     }

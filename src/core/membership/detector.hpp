@@ -50,7 +50,7 @@ class Detector {
   [[nodiscard]] bool must_rejoin() const { return succession_.must_rejoin(); }
   [[nodiscard]] bool is_doubted() const { return succession_.is_doubted(); }
 
-  void finish() { ending_.finish(); }
+  void finish();
   [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }
   bool exchange_farewells() { return ending_.exchange_farewells(); }
   void note_status(std::uint8_t status) { ending_.note_status(status); }
@@ -82,6 +82,8 @@ class Detector {
   void raise_suspicion(Machine& machine);
   void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue = false);
   void hear_of_departures(Machine& subject, const wire::Notice& notice);
+  void tell_strangers_of_departures();
+  bool hear_departures_of_stranger(const wire::Card& sender, ByteView notices);
   void pass_on_new_departures(Machine& subject);
   void tell_of_departures(const Machine& subject);
   void tell_some_neighbours(const wire::Notice& notice, std::size_t count);

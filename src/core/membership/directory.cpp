@@ -33,6 +33,13 @@ Machine* Directory::place_of(const wire::Card& card) {
   return &make_record(id, card);
 }
 
+Machine* Directory::stranger_with(const wire::Card& card) {
+  const auto known = strangers_.find(post_of(card));
+  if (known == strangers_.end()) return nullptr;
+  Machine& machine = (*this)[known->second];
+  return machine.card == card ? &machine : nullptr;
+}
+
 void Directory::restore(wire::MachineId id, const wire::Card& card) {
   if (!in_job(id)) {
     if (id.value >= machines_.size()) machines_.resize(id.value + 1);

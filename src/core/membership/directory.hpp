@@ -28,6 +28,8 @@ class Directory {
   /// gets a place of its own, for all the agents of one launcher. Null if the card is impossible or
   /// `machine_limit` is reached.
   Machine* place_of(const wire::Card& card);
+  /// The machine of another job that is known by this very card, or null.
+  Machine* stranger_with(const wire::Card& card);
   /// Takes over an earlier agent's name for a machine, and its card unless the table's is later.
   void restore(wire::MachineId id, const wire::Card& card);
   /// Forgets a machine of another job, whose name and record go to a later one. See Sweeper.

@@ -250,9 +250,11 @@ void Losses::note_departure(wire::PeerId leaver, bool refilled) {
   machine.departures.note(leaver.slot, refilled || directory_.find(leaver)->incarnation != first);
 }
 
-/// The machine has never spoken for its ranks here, so this one holds nothing of theirs.
+/// The machine has never spoken for its endpoints here, so this one holds nothing of theirs.
 void Losses::believe_departures(Machine& machine) {
-  for (wire::Slot slot; slot.value < directory_.ranks_on(machine.id); ++slot.value) {
+  const std::size_t slots =
+      directory_.in_job(machine.id) ? directory_.ranks_on(machine.id) : machine.members.size();
+  for (wire::Slot slot; slot.value < slots; ++slot.value) {
     const Member& member = machine.members[slot.value];
     if (member.vouched || !member.can_be_lost() || !machine.departures.has_left(slot)) continue;
     if (member.incarnation != wire::incarnation_of(machine.card, slot, 0)) continue;

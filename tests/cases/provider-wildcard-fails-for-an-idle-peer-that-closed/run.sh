@@ -2,7 +2,7 @@
 # Bug: No fault. A libfabric master has inserted a worker on another host, which has nothing to send, closes its endpoint and exits.
 #   The master's next receive from any source fails with FI_EHOSTUNREACH.
 # Promise: docs/contract.md: "A sender that leaves cleanly has not died", and "nobody's wildcard fails".
-# Cause: An insertion makes no link, and the worker's agent ends with its last endpoint. So nobody is left to tell of the leave.
+# Cause: An insertion makes no link, and the worker's agent ends with its last endpoint. It ended without telling of the leave.
 #   With CONTROL=1 the worker sends a message first.
 . "$(dirname "$0")/../lib.sh"
 gcc -O1 -w "$here/talk.c" -lfabric -o "$work/talk" || cannot "talk.c does not compile"

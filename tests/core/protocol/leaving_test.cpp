@@ -480,6 +480,59 @@ TEST(LeavingAtTheEnd, NorDoesOneThatEndsSoonAfterTheFirstContact) {
   }
 }
 
+/// Ranks 2 and 3 are of another job, which has the address of rank 0, but never a link to it.
+class IdleStrangers : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(world.outcome(leaver.resolve(server)), Cause::none); }
+
+  wire::PeerId introduce(const Process& stranger) {
+    const Operation& resolution = server.resolve(stranger);
+    EXPECT_EQ(world.outcome(resolution), Cause::none);
+    server.enroll(resolution.report->peer, context);
+    return resolution.report->peer;
+  }
+
+  void end_their_job() {
+    for (Process* process : {&leaver, &other}) {
+      if (process->present()) ASSERT_EQ(world.outcome(process->leave()), Cause::none);
+    }
+    world.agent(1).finish();
+    world.run_for(10s);
+  }
+
+  static constexpr Context context{1};
+  Simulated world{{.machines = 1, .ranks_per_machine = 2, .strangers = 1}};
+  Process& server = world.rank(0);
+  Process& leaver = world.rank(2);
+  Process& other = world.rank(3);
+};
+
+TEST_F(IdleStrangers, FailNoWildcardOnceTheyHaveLeftAndTheirAgentHasEnded) {
+  const wire::PeerId name = introduce(leaver);
+  end_their_job();
+  Operation& wildcard = server.receive(wire::any_peer, {.context = context});
+  EXPECT_EQ(world.outcome(server.send(name, {})), Cause::peer_left);
+  EXPECT_EQ(world.outcome(wildcard), Cause::timed_out);
+  EXPECT_TRUE(server.reports.empty());
+}
+
+TEST_F(IdleStrangers, OneThatDiedIsLostThoughAnotherHasLeft) {
+  introduce(leaver);
+  const wire::PeerId name = introduce(other);
+  world.kill(other);
+  end_their_job();
+  world.crash(1, false);
+  const Operation& wildcard = server.receive(wire::any_peer, {.context = context});
+  ASSERT_EQ(world.outcome(wildcard), Cause::peer_unreachable);
+  EXPECT_EQ(wildcard.report->peer, name);
+  EXPECT_EQ(server.reports.size(), 1);
+}
+
+TEST_F(IdleStrangers, UseUpNoNameWhereTheyAreUnknown) {
+  end_their_job();
+  EXPECT_EQ(world.agent(0).engine().directory().names(), 1);
+}
+
 TEST(TwoLeaves, ALaterOneOnTheSameMachineDoesNotHoldUpTheFirst) {
   Simulated world({.machines = 3, .ranks_per_machine = 2});
   for (const std::size_t other : {2, 4}) world.rank(0).send(world.rank(other).id(), {});
