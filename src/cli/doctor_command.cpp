@@ -20,7 +20,8 @@ bool any_is_broken(const std::vector<Diagnosis>& diagnoses) {
 int print_diagnoses(const JobShape& job) {
   const HostFacts host = HostFacts::probe(Settings::from_environment().value());
   auto diagnoses = examine(host, job);
-  if (!any_is_broken(diagnoses) && needs_trial(host, job)) diagnoses.push_back(try_job(job));
+  if (!any_is_broken(diagnoses))
+    diagnoses.push_back(needs_trial(host, job) ? try_job(job) : try_one_rank());
   Table table;
   for (const Diagnosis& diagnosis : diagnoses) {
     table.add({name(diagnosis.health), diagnosis.subject, diagnosis.finding});

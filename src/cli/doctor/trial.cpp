@@ -113,6 +113,14 @@ Diagnosis try_job(const JobShape& job) {
           "machine."};
 }
 
+Diagnosis try_one_rank() {
+  const char* subject = "one rank";
+  const auto ran = run(1, 1);
+  if (ran) return {subject, Diagnosis::Health::good, "a job of one rank ran"};
+  return {subject, Diagnosis::Health::broken, "a job of one rank failed: " + ran.error(),
+          "See that the agent is of this version, and check ORRERY_SECRET and `ulimit -a`."};
+}
+
 int play_trial_rank() {
   const auto done = Job::join().and_then(exchange);
   if (!done) fmt::print(stderr, "{}\n", done.error().message());

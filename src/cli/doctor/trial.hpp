@@ -11,6 +11,9 @@ inline constexpr const char* trial_rank_option = "--as-trial-rank";
 
 Diagnosis try_job(const JobShape& job);
 
+/// Far from any limit, this still finds what fails every job, such as an agent of another version.
+Diagnosis try_one_rank();
+
 /// Returns the rank's exit status.
 int play_trial_rank();
 
