@@ -89,6 +89,7 @@ int run(const Options& options) {
     return plan.error().status;
   }
   wait_for_stopped_mpi_ranks(*plan);
+  give_pmix_a_home(*plan);
   std::fflush(nullptr);
   ::signal(SIGCHLD, SIG_DFL);
   const sigset_t signals = handled_signals();

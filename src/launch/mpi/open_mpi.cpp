@@ -1,5 +1,6 @@
 #include "launch/mpi/open_mpi.hpp"
 
+#include <pwd.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -168,6 +169,11 @@ void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank, Environme
 void wait_for_stopped_mpi_ranks(const JobPlan& plan) {
   if (runs_over_orrery(plan) || bootstrap::read_variable("OMPI_MCA_pml")) return;
   if (uses_only_mpi(plan.program)) ::setenv("ORRERY_ALLOW_STOPPED", "on", 0);
+}
+
+void give_pmix_a_home(const JobPlan& plan) {
+  if (plan.folder.empty() || std::getenv("HOME") != nullptr) return;
+  if (::getpwuid(::geteuid()) == nullptr) ::setenv("HOME", "/", 0);
 }
 
 std::string describe_mpi_transport(const JobPlan& plan) {

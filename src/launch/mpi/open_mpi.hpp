@@ -20,6 +20,10 @@ void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank,
 /// Orrery's promises. It changes this process's environment, so it must come before any thread.
 void wait_for_stopped_mpi_ranks(const JobPlan& plan);
 
+/// PMIx crashes for a user who has neither `HOME` nor an account. This too must come before any
+/// thread.
+void give_pmix_a_home(const JobPlan& plan);
+
 /// A line that tells the user what carries the job's MPI messages.
 std::string describe_mpi_transport(const JobPlan& plan);
 
