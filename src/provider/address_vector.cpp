@@ -53,7 +53,13 @@ void AddressVector::detach(Peers& peers) {
   std::erase(attached_, &peers);
 }
 
-/// Only an agent can judge an address, so none is refused before an endpoint is enabled.
+/// Only an agent can judge an address, so none is refused before an endpoint is enabled. An
+/// endpoint that has lost its agent refuses every new one, so it is enough that any knows it.
+bool AddressVector::is_good(const Address& address) const {
+  const auto knows_it = [&](const Peers* peers) { return peers->knows(address); };
+  return attached_.empty() || std::ranges::any_of(attached_, knows_it);
+}
+
 int AddressVector::insert(const void* addresses, std::size_t count, fi_addr_t* positions,
                           std::uint64_t flags, void* context) {
   if ((flags & ~(FI_MORE | FI_SYNC_ERR)) != 0) return -FI_EBADFLAGS;
@@ -63,7 +69,7 @@ int AddressVector::insert(const void* addresses, std::size_t count, fi_addr_t* p
 
   int accepted = 0;
   for (std::size_t index = 0; index < count; ++index) {
-    const bool good = attached_.empty() || attached_.front()->knows(added[index]);
+    const bool good = is_good(added[index]);
     const fi_addr_t position = good ? place(added[index]) : FI_ADDR_NOTAVAIL;
     if (positions != nullptr) positions[index] = position;
     if ((flags & FI_SYNC_ERR) != 0) static_cast<int*>(context)[index] = good ? 0 : FI_EINVAL;

@@ -23,6 +23,7 @@ class AddressVector : public Object<fid_av> {
              void* context);
   int remove(const fi_addr_t* positions, std::size_t count, std::uint64_t flags);
   int look_up(fi_addr_t position, void* address, std::size_t* length);
+  [[nodiscard]] bool is_good(const Address& address) const;
   fi_addr_t place(const Address& address);
 
   Dependency<Domain> domain_;
