@@ -111,17 +111,16 @@ void Server::answer(Machine& machine, AnswerQueue& queue, const wire::FetchFrame
 
 void Server::serve(Machine& machine, const wire::FetchFrame& frame) {
   const bool in_stream = frame.protocol == Protocol::eager;
-  const Rota::Party party{in_stream ? Rota::Need::stream_fetches : Rota::Need::lane_fetches,
-                          {machine.id}};
   if (!in_stream && environment_.host.lacks_lanes(machine.id)) {
     return links_.reply(
         machine,
         wire::DataFrame{.cause = Cause::try_again, .lacks_lanes = 1, .slice = frame.slice});
   }
   const auto source = borrow(machine, frame);
-  if (!source) {
-    links_.reply(machine, wire::DataFrame{.cause = source.error(), .slice = frame.slice});
-  } else if (frame.length > 0 && !rota_.admits(source->session, party)) {
+  if (!source)
+    return links_.reply(machine, wire::DataFrame{.cause = source.error(), .slice = frame.slice});
+  const Rota::Party party = party_of(machine, frame, source->session);
+  if (frame.length > 0 && !rota_.admits(source->session, party)) {
     links_.reply(machine, wire::DataFrame{.cause = Cause::try_again, .slice = frame.slice});
     give_back(*source);
   } else if (in_stream) {
@@ -147,6 +146,16 @@ void Server::serve(Machine& machine, const wire::FetchFrame& frame) {
   } else {
     send_on_lane(machine, frame, *source);
   }
+}
+
+/// A read that a holdup refuses in the stream comes back for a lane, so that is whom to wait for.
+Rota::Party Server::party_of(const Machine& machine, const wire::FetchFrame& frame,
+                             SessionId session) const {
+  Host& host = environment_.host;
+  const bool needs_lane =
+      frame.protocol != Protocol::eager ||
+      (frame.owner != wire::no_slot && host.is_held_up(session) && !host.lacks_lanes(machine.id));
+  return {needs_lane ? Rota::Need::lane_fetches : Rota::Need::stream_fetches, {machine.id}};
 }
 
 bool Server::receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload) {

@@ -66,6 +66,8 @@ class Server {
   bool answer_waiting(Stint& stint);
   void answer(Machine& machine, AnswerQueue& queue, const wire::FetchFrame& frame);
   void serve(Machine& machine, const wire::FetchFrame& frame);
+  [[nodiscard]] Rota::Party party_of(const Machine& machine, const wire::FetchFrame& frame,
+                                     SessionId session) const;
   tl::expected<Source, Cause> borrow(Machine& machine, const wire::FetchFrame& frame);
   void give_back(const Source& source);
   void send_on_lane(Machine& machine, const wire::FetchFrame& frame, Source source);
