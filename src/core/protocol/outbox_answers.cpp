@@ -76,7 +76,10 @@ bool Outbox::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
     return true;
   }
   const auto* access = std::get_if<wire::AccessFrame>(&operation.frame);
-  if (access != nullptr && frame.cause == Cause::try_again && operation.stage == Stage::sent) {
+  // A small access may have waited at its target, and so have been acknowledged, before its
+  // refusal.
+  if (access != nullptr && frame.cause == Cause::try_again &&
+      (operation.stage == Stage::sent || access->proposal == Protocol::eager)) {
     // One that has been aborted meanwhile must not be sent again.
     if (operation.doom != Cause::none || operation.endpoint == nullptr) {
       finish(index, operation.doom);

@@ -25,6 +25,10 @@ bool is_lost_to_later_start(Endpoint& owner, const Machine& machine, wire::PeerI
          owner.estrangement(peer) != nullptr;
 }
 
+Rota::Party accessor(const Machine& machine, const wire::AccessFrame& frame) {
+  return {Rota::Need::accesses, {machine.id, frame.source}};
+}
+
 }  // namespace
 
 Server::Server(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
@@ -67,11 +71,16 @@ void Server::flush() {
     links_.flush(false);
     if (!answer_waiting(stint)) break;
   }
-  out_of_time_ = stint.is_over();
+  Stint for_waiters(environment_.host);
+  waiting_room_.offer(for_waiters, [&](wire::MachineId machine, const WaitingRoom::Waiter& waiter) {
+    return resume(directory_[machine], waiter);
+  });
+  out_of_time_ = stint.is_over() || for_waiters.is_over();
 }
 
 void Server::abort(const Machine& machine) {
   collections_.abort(machine);
+  waiting_room_.drop(machine.id);
   answers_.erase(machine.id);
   std::erase(listed_, &machine);
 }
@@ -165,12 +174,14 @@ bool Server::receive(Machine& machine, const wire::AccessFrame& frame, ByteView 
   }
   if (frame.proposal == Protocol::eager && frame.mode < wire::AccessMode::close_context)
     environment_.accessed_at = environment_.now;
-  if (const auto cause = perform(machine, frame, payload)) {
-    links_.reply(machine, wire::FinishFrame{.cause = *cause,
-                                            .protocol = Protocol::eager,
-                                            .ticket = {machine.link.received}});
-  }
+  finish(machine, {machine.link.received}, perform(machine, frame, payload));
   return true;
+}
+
+void Server::finish(Machine& machine, wire::Ticket ticket, std::optional<Cause> cause) {
+  if (!cause) return;
+  links_.reply(machine,
+               wire::FinishFrame{.cause = *cause, .protocol = Protocol::eager, .ticket = ticket});
 }
 
 void Server::sent(wire::MachineId machine, std::uint64_t receipt) {
@@ -265,24 +276,76 @@ std::optional<Cause> Server::perform(Machine& machine, const wire::AccessFrame& 
   const auto owner = endpoints_.addressed(frame.target, frame.life);
   if (!owner) return owner.error();
   if (frame.mode >= wire::AccessMode::close_context) return touch_context(machine, **owner, frame);
+  const auto memory = locate(machine, **owner, frame);
+  if (!memory) return memory.error();
+  if (!rota_.admits(*(*owner)->session, accessor(machine, frame)))
+    return keep(machine, **owner, frame, payload) ? std::nullopt : std::optional{Cause::try_again};
+  return take_turn(machine, **owner, *memory, {frame, payload, {machine.link.received}});
+}
+
+/// The memory of an access, if it is allowed.
+tl::expected<wire::Extent, Cause> Server::locate(const Machine& machine, Endpoint& owner,
+                                                 const wire::AccessFrame& frame) {
+  const wire::PeerId origin{machine.id, frame.source};
   // Its agent has aborted the access by now, and ends it with the cause of that.
-  if (const Member* source = directory_.find({machine.id, frame.source});
+  if (const Member* source = directory_.find(origin);
       source != nullptr && (source->evicted || source->stream_is_behind)) {
-    return Cause::peer_died;
+    return tl::unexpected(Cause::peer_died);
   }
   // A zombie may wait for the answer, and no event would explain an error that blames its peer.
-  if (is_lost_to_later_start(**owner, machine, {machine.id, frame.source})) return Cause::bad_key;
+  if (is_lost_to_later_start(owner, machine, origin)) return tl::unexpected(Cause::bad_key);
   // No region has that key. The provider asks with it whether it is kept lost.
-  if (frame.key.value == 0 && keeps_lost(**owner, {machine.id, frame.source}))
-    return Cause::peer_unreachable;
-  const auto memory =
-      regions_.locate(**owner, frame.key, frame.offset, frame.length, needed_for(frame.mode));
-  if (!memory) return memory.error();
-  const SessionId session = *(*owner)->session;
-  const Rota::Party party{Rota::Need::accesses, {machine.id, frame.source}};
-  if (!rota_.admits(session, party)) return Cause::try_again;
-  const std::optional<Cause> cause = touch(machine, **owner, *memory, frame, payload);
-  if (environment_.host.is_held_up(session)) rota_.note_slow(session, party);
+  if (frame.key.value == 0 && keeps_lost(owner, origin))
+    return tl::unexpected(Cause::peer_unreachable);
+  return regions_.locate(owner, frame.key, frame.offset, frame.length, needed_for(frame.mode));
+}
+
+/// For an access that has been put off. False if it must be refused.
+bool Server::keep(const Machine& machine, Endpoint& owner, const wire::AccessFrame& frame,
+                  ByteView payload) {
+  if (frame.proposal != Protocol::eager || machine.lease.round_trip() <= long_round_trip)
+    return false;
+  const auto standing = standing_of(machine, owner, frame);
+  return standing &&
+         waiting_room_.add(
+             machine.id,
+             {frame, {machine.link.received}, *standing, {payload.begin(), payload.end()}});
+}
+
+/// Nothing unless the origin is in good standing with the owner.
+std::optional<WaitingRoom::Standing> Server::standing_of(const Machine& machine, Endpoint& owner,
+                                                         const wire::AccessFrame& frame) {
+  const wire::PeerId origin{machine.id, frame.source};
+  const Member* source = directory_.find(origin);
+  if (source == nullptr || !source->can_be_lost() || owner.estrangement(origin) != nullptr)
+    return std::nullopt;
+  return WaitingRoom::Standing{machine.link.connection_mark(), source->incarnation, source->life,
+                               owner.last_serial};
+}
+
+/// False if it must go on waiting. After any news it is refused after all, as only its origin knows
+/// whether it is still wanted.
+bool Server::resume(Machine& machine, const WaitingRoom::Waiter& waiter) {
+  const wire::AccessFrame& frame = waiter.frame;
+  const auto owner = endpoints_.addressed(frame.target, frame.life);
+  const bool stands = owner && standing_of(machine, **owner, frame) == waiter.standing;
+  const auto memory = stands ? locate(machine, **owner, frame) : tl::unexpected(Cause::try_again);
+  if (!memory) {
+    finish(machine, waiter.ticket, Cause::try_again);
+    return true;
+  }
+  if (!rota_.admits(*(*owner)->session, accessor(machine, frame))) return false;
+  finish(machine, waiter.ticket,
+         take_turn(machine, **owner, *memory, {frame, waiter.payload, waiter.ticket}));
+  return true;
+}
+
+std::optional<Cause> Server::take_turn(Machine& machine, Endpoint& owner, wire::Extent memory,
+                                       const Arrival& access) {
+  const SessionId session = *owner.session;
+  const std::optional<Cause> cause = touch(machine, owner, memory, access);
+  if (environment_.host.is_held_up(session))
+    rota_.note_slow(session, accessor(machine, access.frame));
   return cause;
 }
 
@@ -304,9 +367,11 @@ std::optional<Cause> Server::touch_context(Machine& machine, Endpoint& owner,
 
 /// The access has been found to be allowed.
 std::optional<Cause> Server::touch(Machine& machine, Endpoint& owner, wire::Extent memory,
-                                   const wire::AccessFrame& frame, ByteView payload) {
+                                   const Arrival& access) {
+  const wire::AccessFrame& frame = access.frame;
+  const ByteView payload = access.payload;
   const SessionId session = *owner.session;
-  wire::FinishFrame answer{.protocol = Protocol::eager, .ticket = {machine.link.received}};
+  wire::FinishFrame answer{.protocol = Protocol::eager, .ticket = access.ticket};
 
   if (frame.mode == wire::AccessMode::read) {
     answer.length = static_cast<std::uint32_t>(frame.length);

@@ -2,7 +2,7 @@
 //
 // While a rank's memory is held up, all that needs it is refused with `try_again`, and the other
 // agent asks again, when the Rota invites it or at its tick. Only the access whose copy began the
-// holdup is answered late.
+// holdup is answered late, and those from afar that find a place in the WaitingRoom.
 #pragma once
 
 #include "core/protocol/answer_queue.hpp"
@@ -10,6 +10,7 @@
 #include "core/protocol/inbox.hpp"
 #include "core/protocol/outlet.hpp"
 #include "core/protocol/puller.hpp"
+#include "core/protocol/waiting_room.hpp"
 #include "core/stint.hpp"
 
 namespace orrery::core {
@@ -28,7 +29,7 @@ class Server {
   bool receive(Machine& machine, const wire::FetchFrame& frame);
   bool receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
 
-  /// Answers the fetches that there is now room for.
+  /// Answers the fetches that there is now room for, and the accesses whose turn has come.
   void flush();
   /// Whether `flush` has left some of those for want of time.
   [[nodiscard]] bool waits_for_next_round() const { return out_of_time_; }
@@ -54,6 +55,12 @@ class Server {
     bool pinned = false;
   };
 
+  struct Arrival {
+    wire::AccessFrame frame;
+    ByteView payload;
+    wire::Ticket ticket;
+  };
+
   /// An access whose copy is still under way. It holds its region.
   struct LateAnswer {
     Machine* machine;  ///< Null once the link has been lost.
@@ -73,10 +80,20 @@ class Server {
   void send_on_lane(Machine& machine, const wire::FetchFrame& frame, Source source);
   /// The cause, if nothing has been answered yet.
   std::optional<Cause> perform(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
+  void finish(Machine& machine, wire::Ticket ticket, std::optional<Cause> cause);
+  tl::expected<wire::Extent, Cause> locate(const Machine& machine, Endpoint& owner,
+                                           const wire::AccessFrame& frame);
+  bool keep(const Machine& machine, Endpoint& owner, const wire::AccessFrame& frame,
+            ByteView payload);
+  std::optional<WaitingRoom::Standing> standing_of(const Machine& machine, Endpoint& owner,
+                                                   const wire::AccessFrame& frame);
+  bool resume(Machine& machine, const WaitingRoom::Waiter& waiter);
+  std::optional<Cause> take_turn(Machine& machine, Endpoint& owner, wire::Extent memory,
+                                 const Arrival& access);
   std::optional<Cause> touch_context(Machine& machine, Endpoint& owner,
                                      const wire::AccessFrame& frame);
   std::optional<Cause> touch(Machine& machine, Endpoint& owner, wire::Extent memory,
-                             const wire::AccessFrame& frame, ByteView payload);
+                             const Arrival& access);
   std::optional<Cause> apply_atomic(Machine& machine, Endpoint& owner, wire::Extent memory,
                                     const wire::AccessFrame& frame, wire::FinishFrame answer);
   /// For a copy that has not succeeded.
@@ -98,6 +115,7 @@ class Server {
   Rota& rota_;
   std::map<wire::MachineId, std::map<std::uint64_t, Source>> on_lanes_;  ///< By receipt.
   std::map<SessionId, LateAnswer> late_answers_;
+  WaitingRoom waiting_room_;
   CollectionWindow collections_;
   std::map<wire::MachineId, AnswerQueue> answers_;
   std::deque<Machine*> listed_;  ///< Those with fetches in `answers_`, in the order of their turns.

@@ -89,5 +89,25 @@ TEST(Invitations, EachPartyIsAwaitedForItsOwnRoundTrips) {
   EXPECT_EQ(world.outcome(write_from(1), 2 * core::tick_interval), Cause::none);
 }
 
+/// It is refused in the stream, and comes back for a lane.
+TEST(Invitations, AReadIsAwaitedOnlyUntilItComes) {
+  constexpr Duration round_trip = 200ms;
+  Simulated world{
+      {.settings = {.protocol = Protocol::pipeline}, .network = {.latency = round_trip / 2}}};
+  world.meets = {late_transfers_in_holdups};
+  Process& owner = world.rank(0);
+  world.talk(owner, world.rank(1));
+  Operation& exposing = owner.expose(page_bytes);
+  ASSERT_EQ(world.outcome(exposing), Cause::none);
+  world.run_for(1s);
+  owner.agent().hold_up(owner, round_trip);
+  const Operation& slow = owner.access(owner.id(), exposing.region, {wire::AccessMode::swap});
+  const Operation& next = owner.access(owner.id(), exposing.region, {wire::AccessMode::swap, 8});
+  world.rank(1).access(owner.id(), exposing.region, {wire::AccessMode::read, 16, kibibyte});
+  ASSERT_EQ(world.outcome(slow), Cause::none);
+  EXPECT_EQ(world.outcome(next, round_trip + core::tick_interval), Cause::none);
+  world.run_for(2s);
+}
+
 }  // namespace
 }  // namespace orrery::sim
