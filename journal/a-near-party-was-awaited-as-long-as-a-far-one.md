@@ -13,4 +13,4 @@ One machine's was taken to be 77 ms. That one came at once, and a near one didn'
 
 **Test.** `Invitations.EachPartyIsAwaitedForItsOwnRoundTrips`.
 
-**Left over.** With `--holdups`, the seed 41580653 has a write of a rank to itself end 0.19 s after its holdup, with and without this fix. It has not been traced.
+**Left over.** With `--holdups`, the seed 41580653 had a write of a rank to itself end 0.19 s after its holdup, with and without this fix. That had [another cause](write-is-late-after-its-ranks-holdup.md).

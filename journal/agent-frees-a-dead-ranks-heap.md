@@ -12,6 +12,6 @@
 
 **The case then failed under heavy load,** but not for the crash. Timestamps put the worst round trip before it, among the writes to untouched huge pages. A porter computes for milliseconds in each such fault and
 never sleeps, so the control thread waited for all of them in turn. Now a look that finds a small copy computing counts like one that finds it asleep. With the writes going on for 120 ms, the worst round trip fell
-from 64 to 101 ms to 12 to 16 ms, in four runs each. Such writes now begin holdups, so [they take longer themselves](accesses-to-untouched-huge-pages-take-a-round-trip-each.md).
+from 64 to 101 ms to 12 to 16 ms, in four runs each. Such writes now begin holdups, which [made them slow on long links](accesses-to-untouched-huge-pages-take-a-round-trip-each.md).
 
 **Test.** `tests/cases/agent-frees-a-dead-ranks-heap`, `HeldUp.ItsDeathIsNotHeldUp`, and `Porters.OneThatComputesForLongInASmallJobIsLeftBehind`.

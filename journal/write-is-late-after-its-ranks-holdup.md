@@ -1,9 +1,14 @@
-# A write is late after its rank's holdup
+# A write was late after its rank's holdup
 
-**How it shows.** In the seed 41580653 of `--holdups`, a rank's write to itself ends 0.19 s after its holdup.
+**How it showed.** In the seed 41580653 of `--holdups`, a rank's write to itself ended 0.19 s after its holdup.
 
 **Found by.** The simulation, in a review of its checks.
 
-**Cause.** Not traced. [The fix for a like seed](a-near-party-was-awaited-as-long-as-a-far-one.md) does not change it.
+**Cause.** The holdup had refused another machine's read, which was being fetched in the control stream. Such a read comes back for a lane. But [the `Rota`](stream-of-slow-pages-starves-a-block.md) had noted
+a fetch in the stream, and kept the slow party waiting for that one, which never came. The wait ran its full length: two round trips, taken to be 61 ms each, 20 ms, and the rest of a tick.
 
-**Test.** `tests/cases/write-is-late-after-its-ranks-holdup`, which is marked as open.
+**Fix.** A read that a holdup refuses in the stream is noted as a fetch for a lane. In that seed the write now ends 10 ms after the holdup, which is the reader's round trip.
+
+**Cost.** If only the reader's machine lacks lanes, its read comes back in the stream, and the slow party waits in vain as it used to.
+
+**Test.** `Invitations.AReadIsAwaitedOnlyUntilItComes`, and `tests/cases/write-is-late-after-its-ranks-holdup`.
