@@ -67,15 +67,24 @@ Outcome<> await(pid_t launcher, const Descriptor& errors) {
   return {};
 }
 
-Outcome<> run(int machines, int ranks_per_machine) {
+Outcome<> run_once(int machines, int ranks_per_machine) {
   const Descriptor errors(::memfd_create("orrery-doctor", MFD_CLOEXEC));
   if (!errors) return system_failure("create a file in memory");
   ::signal(SIGCHLD, SIG_DFL);
-  tighten(RLIMIT_NOFILE, 2);
-  tighten(RLIMIT_AS, mebibyte);
   return start(machines, ranks_per_machine, errors).and_then([&](pid_t launcher) {
     return await(launcher, errors);
   });
+}
+
+/// With less address space a rank may settle for a smaller arena, and so have more room left. The
+/// job must therefore run under that limit itself too.
+Outcome<> run(int machines, int ranks_per_machine) {
+  if (address_space_limit() != UINT64_MAX) {
+    if (auto ran = run_once(machines, ranks_per_machine); !ran) return ran;
+  }
+  tighten(RLIMIT_NOFILE, 2);
+  tighten(RLIMIT_AS, mebibyte);
+  return run_once(machines, ranks_per_machine);
 }
 
 Result<> pass_block(const Group& world, int distance) {
