@@ -20,10 +20,11 @@ void set_parameter(Environment& environment, std::string_view name, const std::s
   environment.set_default(fmt::format("OMPI_MCA_{}", name), value);
 }
 
-/// A user who names another `pml` gets that one, whatever `--mpi-transport` says.
+/// A user who names a `pml` gets that one, whatever `--mpi-transport` says.
 bool runs_over_orrery(const JobPlan& plan) {
-  return plan.options.mpi_transport == MpiTransport::orrery && plan.mpi_components &&
-         bootstrap::read_variable("OMPI_MCA_pml").value_or("orrery") == "orrery";
+  if (!plan.mpi_components) return false;
+  const auto named = bootstrap::read_variable("OMPI_MCA_pml");
+  return named ? *named == "orrery" : plan.options.mpi_transport == MpiTransport::orrery;
 }
 
 /// Open MPI 4.1's `cm` messaging gives wrong answers with derived datatypes.
