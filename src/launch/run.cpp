@@ -88,6 +88,7 @@ int run(const Options& options) {
     report(plan.error().reason);
     return plan.error().status;
   }
+  forget_choices_of_outer_launcher();
   wait_for_stopped_mpi_ranks(*plan);
   give_pmix_a_home(*plan);
   std::fflush(nullptr);

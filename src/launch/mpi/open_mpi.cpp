@@ -16,8 +16,15 @@ namespace {
 
 using bootstrap::Environment;
 
+/// Lists the variables that a launcher has set, and not its user, each as "[NAME=VALUE]".
+constexpr const char* own_choices = "ORRERY_MPI_CHOICES";
+
 void set_parameter(Environment& environment, std::string_view name, const std::string& value) {
-  environment.set_default(fmt::format("OMPI_MCA_{}", name), value);
+  const std::string variable = fmt::format("OMPI_MCA_{}", name);
+  if (environment.find(variable)) return;
+  environment.set(variable, value);
+  const std::string earlier = environment.find(own_choices).value_or("");
+  environment.set(own_choices, fmt::format("{}[{}={}]", earlier, variable, value));
 }
 
 /// A user who names a `pml` gets that one, whatever `--mpi-transport` says.
@@ -49,8 +56,9 @@ void add_components(const std::filesystem::path& folder, Environment& environmen
     others = environment.find(name).value_or(others);
     environment.remove(name);
   }
-  set_parameter(environment, "opal_mca_base_component_path",
-                fmt::format("{}:{}", folder.string(), others));
+  // This holds the user's folders too, so it doesn't count as the launcher's own choice.
+  environment.set_default("OMPI_MCA_opal_mca_base_component_path",
+                          fmt::format("{}:{}", folder.string(), others));
   // Each of these gives wrong answers. Naming Orrery's instead would fail MPI_Init wherever that
   // declines, even for a program that has no windows.
   set_parameter(environment, "osc", "^sm,rdma,pt2pt,ucx");
@@ -165,6 +173,16 @@ void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank, Environme
   environment.set("OMPI_COMM_WORLD_LOCAL_RANK", std::to_string(place.slot.value));
   environment.set("OMPI_COMM_WORLD_NODE_RANK", std::to_string(place.slot.value));
   environment.set("OMPI_COMM_WORLD_LOCAL_SIZE", std::to_string(neighbours));
+}
+
+void forget_choices_of_outer_launcher() {
+  const auto choices = bootstrap::read_variable(own_choices);
+  if (!choices) return;
+  for (const std::string& entry : Environment::of_this_process().entries()) {
+    if (choices->find(fmt::format("[{}]", entry)) != std::string::npos)
+      ::unsetenv(entry.substr(0, entry.find('=')).c_str());
+  }
+  ::unsetenv(own_choices);
 }
 
 void wait_for_stopped_mpi_ranks(const JobPlan& plan) {

@@ -15,6 +15,10 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
 void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank,
                                bootstrap::Environment& environment);
 
+/// If another launcher has started this one, what it told Open MPI fits its job alone. This removes
+/// that from this process's environment, so it must come before any thread.
+void forget_choices_of_outer_launcher();
+
 /// On its own transports, Open MPI waits for a rank that is stopped, as by a debugger. This has the
 /// agents do the same for its windows, unless the user has chosen, or the program may count on
 /// Orrery's promises. It changes this process's environment, so it must come before any thread.
