@@ -29,6 +29,18 @@ By the code, cuts that go on in a row would put that error off for as long as th
 Sparing only a stall that began in a silence should mend the last rows of the table, but not a lasting cut of TCP that begins with cuts in a row. That was not tried.
 To keep both promises, something must pass through TCP within one lull, which takes a new connection in fewer round trips.
 
+**A second attempt.** Each end of a stalled stream **knocked**: it opened a spare TCP connection at each tick. Once a further cut ended a short lull, the stall counted from the last knock that was answered.
+A bare handshake would not do: on a path that passes only handshakes, three cuts in a row put the error off to 9 s. With one packet of full size in each knock, which takes two round trips, that error came after 4.5 s.
+The case then held in 20 runs of 20, and a lasting cut of TCP amid cuts in a row still gave its errors within 4.71 s. Of 450 simulated jobs with six random cuts, so many lost their peer:
+
+| Round trip, ms | 50 | 80 | 100 | 150 | 200 | 250 | 300 | 400 |
+|---|---|---|---|---|---|---|---|---|
+| Without knocks | 1 | 24 | 142 | 283 | 389 | 413 | 396 | 425 |
+| With them | 0 | 0 | 0 | 0 | 0 | 0 | 2 | 193 |
+
+It was not kept, as [a paused member](paused-member-blames-a-sound-one-on-a-long-link.md) then blamed a sound one on crowded cores: in 1 of 16 broken groups against none of 22 without knocks, and in most of them under a heavier load, which had no control.
+That was not traced. Knocks pile up at a paused agent, so the next step is to stop them once they have been answered for a while.
+
 **Found by.** A tester of the probes.
 
 **Test.** The case of this name, which is expected to fail.

@@ -378,8 +378,12 @@ void Links::watch_for_black_hole(Machine& machine, Duration elapsed) {
   const bool is_new = std::exchange(link.answered_at_tick, answered_for) != answered_for;
   link.black_hole.sample(environment_.host.large_packets_are_stuck(machine.id), elapsed,
                          is_new && link.black_hole.wants_echoes(), machine.lease.round_trip());
-  if (link.black_hole.has_found_one()) return give_up_in_black_hole(machine, link.epoch + 1);
-  if (link.black_hole.wants_echoes()) ask_for_echo(machine);
+  if (link.black_hole.has_found_one()) {
+    give_up_in_black_hole(machine, link.epoch + 1);
+    observer_.link_needs_challenge(machine);
+  } else if (link.black_hole.wants_echoes()) {
+    ask_for_echo(machine);
+  }
 }
 
 /// Only the sender can tell that one lane is dead while the others go on.
@@ -488,6 +492,8 @@ void Links::watch_progress(Machine& machine, Duration elapsed, Duration missed) 
   }
   if (has_stalled_too_long(machine, directory_, environment_)) {
     give_up_stalled(machine, link.epoch + 1);
+    // The other end may have no stall of its own, and then its errors wait for this beat.
+    observer_.link_needs_challenge(machine);
   } else if (link.stream.overflows()) {
     give_up(machine);
   } else if (is_due_for_redial(machine, environment_.now) ||

@@ -157,6 +157,22 @@ TEST(ConnectionProgress, ABlockOnALongLinkSurvivesAHarmlessCut) {
   }
 }
 
+TEST(ConnectionProgress, AReceiverHearsAtOnceThatItsSenderHasGivenUp) {
+  constexpr Duration latency = 150ms;
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Path world(seed, {.latency = latency});
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 3s));
+    world.run_for(3s + seed * 30ms);
+    // The receiver's probes pass, so it has no stall of its own.
+    world.network.drops = [](const Socket& socket, const Segment& segment) {
+      return socket.site == 0 && segment.kind == Segment::Kind::frames;
+    };
+    const Operation& receive = world.rank(1).receive(world.rank(0).id(), {.length = 30000});
+    ASSERT_TRUE(world.ends_within(world.rank(0).send(world.rank(1).id(), {.length = 30000}), 5s));
+    EXPECT_TRUE(world.ends_within(receive, latency + 20ms)) << seed;
+  }
+}
+
 TEST(ConnectionProgress, AFirstMessageFindsTheLullsBetweenCuts) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     for (const Duration length : {100ms, 400ms}) {
