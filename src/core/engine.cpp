@@ -221,8 +221,8 @@ bool Engine::is_awaited(const Machine& machine) {
          });
 }
 
-std::set<wire::Slot> Engine::members_with_unfinished_aborts(const Machine& machine) const {
-  std::set<wire::Slot> members;
+Starts Engine::members_with_unfinished_aborts(const Machine& machine) const {
+  Starts members;
   outbox_.collect_unfinished_aborts(machine, members);
   puller_.collect_unfinished_aborts(machine, members);
   return members;

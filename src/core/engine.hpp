@@ -225,8 +225,7 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool bytes_outlast_a_stop(const Machine& machine) const override;
   void links_lost(std::span<Machine* const> machines, Cause cause) override;
   void link_needs_challenge(Machine& machine) override { detector_.challenge(machine); }
-  [[nodiscard]] std::set<wire::Slot> members_with_unfinished_aborts(
-      const Machine& machine) const override;
+  [[nodiscard]] Starts members_with_unfinished_aborts(const Machine& machine) const override;
 
   Environment environment_;
   Instant last_tick_;

@@ -36,6 +36,16 @@ constexpr std::size_t seconds_between_round_trips = 16;
 /// up to 4.25 s, has had its say by then, unless the control stream is held up.
 constexpr Duration eviction_age = 4400ms;
 
+/// A successor's transfers don't count. They have only just failed, and their answers are to come.
+bool is_waited_for(const Machine& machine, const wire::Failure& failure, const Starts& awaited) {
+  const Incarnation failed = wire::incarnation_of(machine.card, failure.slot, failure.generation);
+  for (auto next = awaited.lower_bound({failure.slot, {}});
+       next != awaited.end() && next->first == failure.slot; ++next) {
+    if (!wire::is_later(next->second, failed)) return true;
+  }
+  return false;
+}
+
 bool has_overdue_member(const Machine& machine) {
   return std::ranges::any_of(machine.failures.entries(), [](const FailureList::Entry& entry) {
     return entry.failure.state == wire::MemberState::present;
@@ -336,11 +346,11 @@ void Detector::evict_failed(Machine& machine) {
     return now - entry.silent_since >= eviction_age;
   };
   const bool any_is_due = std::ranges::any_of(machine.failures.entries(), is_due);
-  const auto awaited =
-      any_is_due ? links_.members_with_unfinished_aborts(machine) : std::set<wire::Slot>{};
+  const auto awaited = any_is_due ? links_.members_with_unfinished_aborts(machine) : Starts{};
   for (const FailureList::Entry& entry : machine.failures.entries()) {
     const wire::Failure& failure = entry.failure;
-    if (is_due(entry) && (machine.answers_are_held_up() || awaited.contains(failure.slot)))
+    if (is_due(entry) &&
+        (machine.answers_are_held_up() || is_waited_for(machine, failure, awaited)))
       stop_waiting_for_answers(machine, failure.slot);
     if (!machine.has_yet_to_lose(failure)) continue;
     const bool died = failure.state == wire::MemberState::dead;

@@ -15,6 +15,9 @@
 
 namespace orrery::core {
 
+/// Starts of another machine's members.
+using Starts = std::set<std::pair<wire::Slot, Incarnation>>;
+
 class LinkObserver {
  public:
   virtual ~LinkObserver() = default;
@@ -37,8 +40,7 @@ class LinkObserver {
   /// False only if no operation waits for the machine.
   [[nodiscard]] virtual bool is_awaited(const Machine& machine) = 0;
   /// The members with which an operation has failed, but still waits for a slice or an answer.
-  [[nodiscard]] virtual std::set<wire::Slot> members_with_unfinished_aborts(
-      const Machine& machine) const = 0;
+  [[nodiscard]] virtual Starts members_with_unfinished_aborts(const Machine& machine) const = 0;
   /// Transfers that have failed for a stop at either end no longer wait for what they have fetched
   /// through the control stream.
   virtual void replies_outlast_a_stop(const Machine& machine) = 0;
@@ -78,7 +80,7 @@ class Links {
   /// The same for a dead incarnation whose successor is known already, and is not affected.
   void evict_predecessors(Machine& machine, wire::Slot slot);
   /// The members whose errors an eviction would deliver sooner.
-  [[nodiscard]] std::set<wire::Slot> members_with_unfinished_aborts(const Machine& machine) const {
+  [[nodiscard]] Starts members_with_unfinished_aborts(const Machine& machine) const {
     return observer_.members_with_unfinished_aborts(machine);
   }
   /// A successor has taken the machine's place.

@@ -118,7 +118,7 @@ class Outbox {
   /// Adds the machines to which the kernel may still be sending the endpoint's pages.
   void collect_borrowers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// Adds the members with which an operation has failed, but waits for an answer or a lane.
-  void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
+  void collect_unfinished_aborts(const Machine& machine, Starts& members) const;
   /// Whether an operation has failed for a stop, but a lane has yet to read its buffer, or its
   /// frame may still be on its way.
   [[nodiscard]] bool has_bytes_after_stop(const Machine& machine) const;

@@ -222,14 +222,14 @@ void Outbox::collect_borrowers(const Endpoint& endpoint,
   }
 }
 
-void Outbox::collect_unfinished_aborts(const Machine& machine,
-                                       std::set<wire::Slot>& members) const {
+void Outbox::collect_unfinished_aborts(const Machine& machine, Starts& members) const {
   for (const PoolIndex index : by_machine_.of(machine.id)) {
     const Outgoing& operation = operations_[index];
     const bool has_failed = operation.stage == Stage::draining
                                 ? operation.report.cause != Cause::none
                                 : operation.doom != Cause::none;
-    if (has_failed && operation.endpoint != nullptr) members.insert(operation.report.peer.slot);
+    if (has_failed && operation.endpoint != nullptr)
+      members.emplace(operation.report.peer.slot, operation.report.incarnation);
   }
 }
 

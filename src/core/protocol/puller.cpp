@@ -308,12 +308,11 @@ void Puller::collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>
   }
 }
 
-void Puller::collect_unfinished_aborts(const Machine& machine,
-                                       std::set<wire::Slot>& members) const {
+void Puller::collect_unfinished_aborts(const Machine& machine, Starts& members) const {
   for (const PoolIndex index : by_machine_.of(machine.id)) {
     const Transfer& transfer = transfers_[index];
     if (transfer.failure != Cause::none && transfer.outstanding > 0)
-      members.insert(transfer.pull.report.peer.slot);
+      members.emplace(transfer.pull.report.peer.slot, transfer.pull.report.incarnation);
   }
 }
 

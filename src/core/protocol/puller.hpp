@@ -74,7 +74,7 @@ class Puller {
   /// Adds the machines whose lanes have a slice for the endpoint.
   void collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// Adds the members with which a transfer has failed, but has slices outstanding.
-  void collect_unfinished_aborts(const Machine& machine, std::set<wire::Slot>& members) const;
+  void collect_unfinished_aborts(const Machine& machine, Starts& members) const;
   /// Whether a transfer has failed for a stop, but has a slice on one of the machine's lanes.
   [[nodiscard]] bool has_slices_after_stop(const Machine& machine) const;
   /// Such transfers do without the slices that come in the control stream.

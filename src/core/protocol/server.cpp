@@ -387,13 +387,16 @@ std::optional<Cause> Server::touch(Machine& machine, Endpoint& owner, wire::Exte
                : fail_or_await_store(owner, frame.source, {&machine, answer, frame.key});
   }
   if (frame.mode == wire::AccessMode::write) {
-    puller_.start({.purpose = Pull::Purpose::write,
-                   .proposal = frame.proposal,
-                   .endpoint = &owner,
-                   .target = memory,
-                   .report = {.peer = {machine.id, frame.source}},
-                   .ticket = answer.ticket,
-                   .key = frame.key});
+    const Member* origin = directory_.find({machine.id, frame.source});
+    puller_.start(
+        {.purpose = Pull::Purpose::write,
+         .proposal = frame.proposal,
+         .endpoint = &owner,
+         .target = memory,
+         .report = {.peer = {machine.id, frame.source},
+                    .incarnation = origin != nullptr ? origin->incarnation : Incarnation{}},
+         .ticket = answer.ticket,
+         .key = frame.key});
     return std::nullopt;
   }
   return apply_atomic(machine, owner, memory, frame, answer);

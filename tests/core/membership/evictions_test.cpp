@@ -326,5 +326,42 @@ TEST(Evictions, AStoppedRanksReadEndsSoonAfterItsMachineWakesWithoutAConnection)
   expect_a_stopped_ranks_read_to_end_after_a_pause(true);
 }
 
+/// Rank 0 has died so long ago that its eviction is due, but it is still listed. Just before a
+/// tick, one end of a transfer with its successor dies too, and the answers are under way at that
+/// tick.
+void expect_no_new_connection_for_an_old_death(bool reads, bool successor_dies) {
+  Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 10ms}});
+  const auto connections = [&] {
+    return world.agent(1).engine().directory()[world.rank(1).id().machine].link.connection_number;
+  };
+  Process& partner = world.rank(2);
+  world.talk(partner, world.rank(0));
+  world.kill(world.rank(0));
+  world.run_for(100ms);
+  Process& successor = *world.agent(0).attach({0});
+  world.run_for(100ms);
+  catch_up(partner);
+  Region* region = successor.expose(4 * mebibyte).region;
+  world.run_for(4500ms);
+  world.run_for(core::tick_interval - world.now().time_since_epoch() % core::tick_interval);
+
+  const std::uint32_t before = connections();
+  world.run_for(core::tick_interval - 15ms);
+  if (successor_dies) world.kill(successor);
+  reads ? partner.access(successor.id(), region, {.length = 4 * mebibyte})
+        : partner.send(successor.id(), {});
+  world.run_for(5ms);
+  if (!successor_dies) world.kill(partner);
+  world.run_for(2s);
+  EXPECT_EQ(connections(), before) << reads << ", " << successor_dies;
+}
+
+TEST(Evictions, AnOldDeathCostsNoConnectionWhenATransferWithTheSuccessorFails) {
+  for (const bool successor_dies : {false, true}) {
+    expect_no_new_connection_for_an_old_death(false, successor_dies);
+    expect_no_new_connection_for_an_old_death(true, successor_dies);
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
