@@ -3,6 +3,8 @@
 
 #include <rdma/fi_cm.h>
 
+#include <tuple>
+
 #include "provider/calls.hpp"
 #include "provider/errors.hpp"
 #include "provider/provider.hpp"
@@ -137,8 +139,13 @@ int Endpoint::prepare_notices() {
   return 0;
 }
 
+/// A new agent must know that this endpoint is the provider's before any peer has the new name.
+/// Adding nobody tells it of the group.
 int Endpoint::get_name(void* address, std::size_t* length) {
-  return copy_address(native_->address(), address, length) ? 0 : -FI_ETOOSMALL;
+  const Address name = native_->address();
+  const Domain::Lock held = domain_->lock();
+  if (peers_) std::ignore = tagged_.add({});
+  return copy_address(name, address, length) ? 0 : -FI_ETOOSMALL;
 }
 
 int Endpoint::admit(const Transfer& transfer) {

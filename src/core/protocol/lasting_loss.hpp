@@ -12,12 +12,19 @@ inline bool is_providers_member(const Endpoint& endpoint, wire::PeerId peer) {
   return members != endpoint.members.end() && members->second.has(peer, false, endpoint.next_order);
 }
 
+/// The provider doesn't resume with a peer that it has heard from either, and may yet insert it.
+inline bool is_known_to_provider(const Endpoint& endpoint, wire::PeerId peer) {
+  return is_providers_member(endpoint, peer) ||
+         (endpoint.members.contains(wire::fabric_tagged_context) &&
+          endpoint.heard_from.contains(peer));
+}
+
 /// Whether the peer is back, and the endpoint will never acknowledge that.
 inline bool keeps_lost(Endpoint& endpoint, wire::PeerId peer) {
   const Estrangement* estrangement = endpoint.estrangement(peer);
   if (estrangement == nullptr || estrangement->lost_serial == 0) return false;
   return estrangement->returned_serial != 0 && !estrangement->returned_as_stranger &&
-         is_providers_member(endpoint, peer);
+         is_known_to_provider(endpoint, peer);
 }
 
 }  // namespace orrery::core
