@@ -53,6 +53,12 @@ void AddressVector::detach(Peers& peers) {
   std::erase(attached_, &peers);
 }
 
+void AddressVector::offer_again(Peers& peers, fi_addr_t position) const {
+  if (position >= addresses_.size() || addresses_[position] == Address{}) return;
+  peers.meet({&addresses_[position], 1});
+  peers.place(position, addresses_[position]);
+}
+
 /// Only an agent can judge an address, so none is refused before an endpoint is enabled. An
 /// endpoint that has lost its agent refuses every new one, so it is enough that any knows it.
 bool AddressVector::is_good(const Address& address) const {

@@ -17,6 +17,8 @@ class AddressVector : public Object<fid_av> {
   /// Keeps an endpoint's peers in step with the list. Under the domain's lock.
   void attach(Peers& peers);
   void detach(Peers& peers);
+  /// Shows an endpoint an address again that it refused, as it does while it has no agent.
+  void offer_again(Peers& peers, fi_addr_t position) const;
 
  private:
   int insert(const void* addresses, std::size_t count, fi_addr_t* positions, std::uint64_t flags,

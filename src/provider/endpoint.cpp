@@ -157,6 +157,9 @@ int Endpoint::admit(const Transfer& transfer) {
   if ((transfer.flags & FI_INJECT) != 0 && transfer.buffer.size() > inject_limit) {
     return -FI_EMSGSIZE;
   }
+  if (transfer.peer != FI_ADDR_UNSPEC && peers_->rank_of(transfer.peer) == no_rank) [[unlikely]] {
+    (*addresses_)->offer_again(*peers_, transfer.peer);
+  }
   return side_of(transfer.flags).queue ? 0 : -FI_ENOCQ;
 }
 

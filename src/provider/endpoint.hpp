@@ -101,7 +101,7 @@ class Endpoint : public Object<fid_ep> {
   [[nodiscard]] const Group& group_of(const Transfer& transfer) const {
     return (transfer.flags & FI_MSG) != 0 ? untagged_ : tagged_;
   }
-  /// Zero if an operation of this kind can be posted.
+  /// Zero if an operation of this kind can be posted. Meets its peer, if that was missed.
   int admit(const Transfer& transfer);
 
   // completions.cpp
