@@ -140,7 +140,11 @@ class RankRules(Timeline):
             if not news or r.theirs in self.leaves:
                 continue
             successor = self.born.get(news.theirs) if news.tag != LOST else None
-            back = any(e.tag == RESUMED and e.post > news.post for e in self.told[r.life, s.rank])
+            back = any(  # A restart that was never acknowledged is told again after a further loss.
+                e.post > news.post
+                and (e.tag == RESUMED or e.tag == RESTARTED and e.theirs == r.theirs and e.post < r.done)
+                for e in self.told[r.life, s.rank]
+            )
             if (
                 successor
                 and r.theirs in self.born
@@ -627,6 +631,8 @@ class RankRules(Timeline):
         """A successor comes after word of a loss, or as that of a leaver. Only the latest loss is kept, so that may follow at once."""
         earlier = self.news(e.life, e.peer, e.post)
         later = next((x for x in self.told[e.life, e.peer] if x.place > e.place), None)
+        if earlier and earlier.theirs in self.leaves and earlier.theirs not in self.born:
+            last = earlier  # It left under a new agent before it had recorded that incarnation's birth.
         if earlier and earlier.tag == LOST:
             self.judged["successors after a loss"] += 1
             self.judged["successors of a leaver that was taken for lost"] += last.theirs in self.leaves
