@@ -156,7 +156,7 @@ class Endpoints {
     wire::CompletionReport named = report;
     named.peer = name_of(report.peer);
     Host& host = environment_.host;
-    if (host.is_held_up(*endpoint.session) && depends_on_holdup(endpoint, named)) [[unlikely]] {
+    if (host.is_held_up(*endpoint.session) && depends_on_holdup(endpoint, report)) [[unlikely]] {
       return host.complete_after_holdup(*endpoint.session, named, payload);
     }
     host.complete(*endpoint.session, named, payload);
@@ -188,13 +188,25 @@ class Endpoints {
   }
 
  private:
-  /// Errors follow the event about their peer, but a leave makes none. One whose event has already
-  /// passed must not wait, as a receive that follows the acknowledgement would overtake it.
-  bool depends_on_holdup(const Endpoint& endpoint, const wire::CompletionReport& report) {
-    const bool is_news = report.cause == Cause::peer_left || report.cause == Cause::self_stopped;
+  bool depends_on_holdup(Endpoint& endpoint, const wire::CompletionReport& report) {
     return report.request == endpoint.leave_request ||
-           (is_news && endpoint.late_origins.contains(report.peer)) ||
+           (is_news(endpoint, report) && endpoint.late_origins.contains(name_of(report.peer))) ||
            environment_.host.may_yet_touch(*endpoint.session, endpoint.lent[report.request.value]);
+  }
+
+  /// Whether the error may be the first to tell that its peer is gone. Most follow an event, but a
+  /// leave makes none, and neither does the loss of a leaver's machine. One that repeats an event
+  /// which has passed must not wait, as a receive after the acknowledgement would overtake it.
+  static bool is_news(Endpoint& endpoint, const wire::CompletionReport& report) {
+    const Cause cause = report.cause;
+    if (cause == Cause::peer_left || cause == Cause::self_stopped) return true;
+    if (cause != Cause::peer_died && cause != Cause::peer_stopped &&
+        cause != Cause::peer_unreachable && cause != Cause::agent_lost) {
+      return false;
+    }
+    const Estrangement* loss = endpoint.estrangement(report.peer);
+    return loss == nullptr || loss->cause != cause ||
+           (report.incarnation != Incarnation{} && report.incarnation != loss->incarnation);
   }
 
   Environment& environment_;

@@ -426,6 +426,59 @@ TEST(Holdups, AnErrorWhoseEventHasPassedDoesNotWaitForItsPeersStore) {
   target.agent().end_holdup(target);
 }
 
+/// A rank whose write is stuck is about to leave, of which its target gets no event.
+class StuckLeaver : public testing::Test {
+ protected:
+  StuckLeaver() {
+    world.meets = {late_errors_in_holdups, late_transfers_in_holdups};
+    const Operation& exposing = target.expose(page_bytes);
+    EXPECT_EQ(world.outcome(exposing), Cause::none);
+    region = exposing.region;
+    world.talk(origin, target);
+  }
+
+  void get_stuck() {
+    target.agent().hold_up(target, 3 * slow);
+    origin.access(target.id(), region, {AccessMode::write});
+    world.run_for(10ms);
+    EXPECT_EQ(target.holdups.size(), 1U);
+  }
+  void leave() {
+    origin.leave();
+    world.run_for(100ms);
+  }
+  void expect_only_after_the_store(const Operation& operation, Cause cause) {
+    world.run_for(slow);
+    EXPECT_FALSE(operation.done());
+    target.agent().end_holdup(target);
+    EXPECT_EQ(world.outcome(operation), cause);
+  }
+
+  Simulated world{{.machines = 2, .ranks_per_machine = 2}};
+  Process& target = world.rank(0);
+  Process& origin = world.rank(2);
+  Region* region = nullptr;
+};
+
+TEST_F(StuckLeaver, ItsMatchedMessageFailsForACutOnlyAfterTheStore) {
+  get_stuck();
+  const Operation& receive = target.receive(origin.id(), {.length = mebibyte});
+  origin.send(target.id(), {.length = mebibyte});
+  world.run_for(10ms);
+  leave();
+  world.cut({0});
+  expect_only_after_the_store(receive, Cause::peer_unreachable);
+}
+
+TEST_F(StuckLeaver, ItsAddressIsRefusedForANewAgentOnlyAfterTheStore) {
+  get_stuck();
+  leave();
+  world.crash(1, true);
+  world.restart(1, target.agent().current_table(), true);
+  world.run_for(3s);
+  expect_only_after_the_store(target.resolve(origin), Cause::peer_died);
+}
+
 struct Store {
   OneSided request;
   std::size_t spared = 0;
