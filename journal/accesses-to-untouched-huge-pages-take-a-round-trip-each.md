@@ -13,7 +13,7 @@ The 900 atomics were then within twice the agent's time, three round trips and 5
 
 Undoing the change, or no longer reading the stream during a holdup, would make bystanders wait for every such fault again. That was argued, and not measured.
 
-**Cost.** An agent keeps up to 64 KB of accesses for each of 64 pairs of ranks. Past that they are refused as before. An origin's accesses to one target wait in order, so a quick one waits for the slow ones before it.
+**Cost.** An agent keeps 64 KB of accesses, and [one more](long-access-starves-behind-waiting-ones.md), for each of 64 pairs of ranks. Past that they are refused as before. An origin's accesses to one target wait in order, so a quick one waits for the slow ones before it.
 On the wire, `try_again` may now follow the acknowledgement of a small access.
 
 **Test.** `tests/core/protocol/waiting_room_test.cpp`. It replaces a case with real pages, which showed the bug only in a virtual machine, and compared the wall clock with the agent's processor time, so that a crowded machine could fail it.

@@ -20,8 +20,9 @@ class Rota {
     accesses,
     stream_fetches,
     lane_fetches,
+    fetched_writes,  ///< From afar. Their origin's small accesses wait here, and they can't.
   };
-  /// Only accesses are told apart by the peer's slot.
+  /// Only accesses and writes are told apart by the peer's slot.
   struct Party {
     Need need{};
     wire::PeerId peer;

@@ -25,8 +25,15 @@ bool is_lost_to_later_start(Endpoint& owner, const Machine& machine, wire::PeerI
          owner.estrangement(peer) != nullptr;
 }
 
+bool is_far(const Machine& machine) {
+  return machine.lease.round_trip() > long_round_trip;
+}
+
+/// Those in the WaitingRoom are always first after a holdup, so one that can't wait there needs a
+/// turn of its own.
 Rota::Party accessor(const Machine& machine, const wire::AccessFrame& frame) {
-  return {Rota::Need::accesses, {machine.id, frame.source}};
+  const bool is_apart = frame.proposal != Protocol::eager && is_far(machine);
+  return {is_apart ? Rota::Need::fetched_writes : Rota::Need::accesses, {machine.id, frame.source}};
 }
 
 }  // namespace
@@ -303,8 +310,7 @@ tl::expected<wire::Extent, Cause> Server::locate(const Machine& machine, Endpoin
 /// For an access that has been put off. False if it must be refused.
 bool Server::keep(const Machine& machine, Endpoint& owner, const wire::AccessFrame& frame,
                   ByteView payload) {
-  if (frame.proposal != Protocol::eager || machine.lease.round_trip() <= long_round_trip)
-    return false;
+  if (frame.proposal != Protocol::eager || !is_far(machine)) return false;
   const auto standing = standing_of(machine, owner, frame);
   return standing &&
          waiting_room_.add(

@@ -39,10 +39,10 @@ class WaitingRoom {
   /// False if there is no room.
   bool add(wire::MachineId machine, Waiter waiter) {
     const Ends ends{machine, waiter.frame.source, waiter.frame.target};
-    if (cost_of(waiter) > line_bytes || (lines_.size() >= line_limit && !lines_.contains(ends)))
-      return false;
+    if (lines_.size() >= line_limit && !lines_.contains(ends)) return false;
     Line& line = lines_[ends];
-    if (line.bytes + cost_of(waiter) > line_bytes) return false;
+    // Its own length doesn't count, or shorter ones could keep it out for ever.
+    if (line.bytes >= line_bytes) return false;
     line.bytes += cost_of(waiter);
     line.waiters.push_back(std::move(waiter));
     return true;
