@@ -8,6 +8,6 @@
 
 **Fix.** It is prolonged once, and for all of its requests.
 
-**Cost.** None. A sighting doesn't expire, so one wait may still pass its timeout by half a second after the cap has cleared. `wait_all` may do so for each such receive whose message then comes.
+**Cost.** None. A sighting doesn't expire, so one wait may still pass its timeout by half a second after the cap has cleared.
 
 **Test.** The case of this name.

@@ -3,16 +3,25 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "rank/session.hpp"
 
 namespace orrery::rank {
 
-inline bool wait_for(RequestState& state, const Deadline& deadline) {
+/// The requests of one wait share `prolonged`, so that it passes its timeout only once.
+inline bool wait_for(RequestState& state, const Deadline& deadline,
+                     std::optional<Deadline>& prolonged) {
   Session& session = *state.session;
   if (session.wait(state, deadline)) return true;
   if (!session.take_sighting(state, deadline)) return state.finished();
-  return session.wait(state, Deadline(Session::patience_after_sighting));
+  if (!prolonged) prolonged.emplace(Session::patience_after_sighting);
+  return session.wait(state, *prolonged);
+}
+
+inline bool wait_for(RequestState& state, const Deadline& deadline) {
+  std::optional<Deadline> prolonged;
+  return wait_for(state, deadline, prolonged);
 }
 
 template <typename Handle, typename StateOf>
@@ -61,10 +70,11 @@ Result<std::size_t> wait_for_any(std::span<Handle> handles, StateOf state_of,
 template <typename Handle, typename StateOf>
 Result<> wait_for_all(std::span<Handle> handles, StateOf state_of, const Deadline& deadline) {
   const RequestState* failed = nullptr;
+  std::optional<Deadline> prolonged;
   for (const Handle& handle : handles) {
     RequestState* state = state_of(handle);
     if (state == nullptr) continue;
-    if (!wait_for(*state, deadline)) return error(Operation::wait, Cause::timed_out);
+    if (!wait_for(*state, deadline, prolonged)) return error(Operation::wait, Cause::timed_out);
     if (failed == nullptr && state->cause != Cause::none) failed = state;
   }
   if (failed != nullptr) return tl::unexpected(failed->error());
