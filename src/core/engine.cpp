@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/insight/census_taker.hpp"
+#include "wire/address_marks.hpp"
 
 namespace orrery::core {
 namespace {
@@ -97,12 +98,12 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   losses_.reconcile(endpoint);
   const Seat& seat = endpoints_.seat_of(endpoint);
   const std::uint16_t generation = seat.member.generation;
-  return Attached{&endpoint,
-                  directory_.name_of(endpoint.id),
-                  {.agent = card,
-                   .slot = endpoint.id.slot,
-                   .generation = generation,
-                   .settings = SharedSettings::of(environment_.settings)},
+  wire::EndpointAddress address{.agent = card,
+                                .slot = endpoint.id.slot,
+                                .generation = generation,
+                                .settings = SharedSettings::of(environment_.settings)};
+  wire::mark_generation_after_leave(address, seat.generation_after_leave);
+  return Attached{&endpoint, directory_.name_of(endpoint.id), address,
                   generation > 0 || seat.former || card.rejoined()};
 }
 

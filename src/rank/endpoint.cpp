@@ -1,6 +1,7 @@
 // Endpoints, jobs and regions: thin handles on a Session.
 #include "rank/group_state.hpp"
 #include "rank/page_check.hpp"
+#include "wire/address_marks.hpp"
 
 namespace orrery {
 namespace {
@@ -74,7 +75,7 @@ Endpoint::~Endpoint() {
 
 Address Endpoint::address() const {
   wire::EndpointAddress own = session_->identity().address;
-  own.further = session_->world().self.load() == no_rank ? 1 : 0;
+  if (session_->world().self.load() == no_rank) wire::mark_as_further(own);
   return std::bit_cast<Address>(own);
 }
 

@@ -2,13 +2,14 @@
 
 #include <map>
 
+#include "wire/address_marks.hpp"
 #include "wire/blame.hpp"
 
 namespace orrery::rank {
 
 Whereabouts whereabouts_of(const wire::EndpointAddress& address) {
   const wire::PeerId place{address.agent.machine, address.slot};
-  if (address.further == 0) return {address.agent.job, place};
+  if (!wire::is_further(address)) return {address.agent.job, place};
   return {address.agent.job, place, wire::first_of_tenure(address.generation),
           address.agent.seated_at};
 }

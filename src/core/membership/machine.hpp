@@ -123,6 +123,8 @@ struct Link {
   std::uint64_t received = 0;
   std::uint64_t reported = 0;  ///< How much of that has been acknowledged.
   Stream stream;
+  /// Until it has read so far, the machine may think that nobody is here, so no leave waits for us.
+  std::uint64_t introduced_at = 0;
   Evictions evictions;
 
   Stall stall;

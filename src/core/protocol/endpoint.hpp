@@ -10,6 +10,7 @@
 
 #include "core/host.hpp"
 #include "core/match/payload_store.hpp"
+#include "core/membership/machine.hpp"
 #include "core/membership/machine_set.hpp"
 #include "core/membership/notice.hpp"
 #include "core/protocol/context_index.hpp"
@@ -86,6 +87,14 @@ struct Estrangement {
   wire::Ticket returned_at{UINT64_MAX};
   bool follows_failure = false;  ///< It is the successor of a peer that left, and then failed.
   std::uint32_t ticks_unacknowledged = 0;  ///< Counted only for a return that may be neglected.
+  /// The latest that an address has named under the peer's present agent.
+  std::optional<Incarnation> successor;
+
+  /// Whether that address is still ahead of the stream. A leaver's messages must stay receivable.
+  [[nodiscard]] bool awaits_successor_of(const Member& member) const {
+    return successor && member.state != wire::MemberState::left &&
+           wire::is_later(*successor, member.incarnation);
+  }
 };
 
 struct Endpoint {

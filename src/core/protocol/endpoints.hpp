@@ -23,6 +23,8 @@ struct Seat {
   std::vector<wire::MemberFrame> earlier_leavers;
   std::optional<wire::ObituaryFrame> obituary;  ///< Of the last rank to die here, under any agent.
   std::vector<wire::LastWordFrame> last_words;  ///< Of the last process to leave.
+  /// It follows the last process that lived to the end of its leave. Addresses carry it.
+  std::uint16_t generation_after_leave = 0;
   RankLiveness liveness;
 
   /// The incarnation that had the slot under an earlier agent, if any did.
@@ -73,6 +75,8 @@ class Endpoints {
   [[nodiscard]] const Endpoint* in(wire::Slot slot) const {
     return slot.value < seats_.size() ? seats_[slot.value].endpoint.get() : nullptr;
   }
+
+  [[nodiscard]] std::size_t count() const { return filled_.size(); }
 
   /// Gives an empty seat a new endpoint.
   void fill(Seat& seat) {

@@ -614,6 +614,7 @@ void Losses::report_return(Endpoint& endpoint, wire::PeerId peer, Estrangement& 
   const Incarnation incarnation = directory_.find(peer)->incarnation;
   // An address can be newer than the roster that follows it. The stream will catch up.
   if (wire::is_later(estrangement.incarnation, incarnation)) return;
+  if (estrangement.awaits_successor_of(*directory_.find(peer))) return;
   if (const auto later = endpoint.later_starts.find(peer); later != endpoint.later_starts.end()) {
     if (later->second.succeeds(directory_[peer.machine].card)) return;
     endpoint.later_starts.erase(later);

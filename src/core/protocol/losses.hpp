@@ -50,6 +50,9 @@ class Losses {
   /// The endpoint loses any earlier incarnation of the peer, and none returns to it.
   void accept_none_before(Endpoint& endpoint, wire::PeerId peer,
                           const wire::EndpointAddress& address);
+  /// The same for the address of a restart under the agent that is known.
+  void lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
+                        const wire::EndpointAddress& address);
 
   /// Each endpoint's contexts and claims are walked once for all of them.
   void lose(std::span<Machine* const> machines, Cause cause);

@@ -1,5 +1,6 @@
 // A slot that is not a rank's passes to an endpoint that has nothing to do with the last one.
 #include "core/protocol/losses.hpp"
+#include "wire/address_marks.hpp"
 
 namespace orrery::core {
 namespace {
@@ -47,6 +48,13 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
     entry.key() = to;
     endpoint.estranged.insert(std::move(entry));
   }
+}
+
+/// Whether that incarnation, or a later one before the address's, has finished a leave.
+bool tells_of_leave_since(const wire::EndpointAddress& address, Incarnation known) {
+  const std::uint16_t next = wire::generation_after_leave(address);
+  return next != 0 &&
+         wire::is_later(wire::incarnation_of(address.agent, address.slot, next), known);
 }
 
 }  // namespace
@@ -124,6 +132,23 @@ void Losses::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
       !wire::is_start_under(address.agent, member.incarnation)) {
     estrange(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : Cause::peer_died);
   }
+}
+
+/// A leave ends only once this machine has heard of it or been given up. So if the address tells of
+/// one that is news here, the two machines have lost touch, even if this one has yet to notice.
+void Losses::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
+                              const wire::EndpointAddress& address) {
+  const Member& member = *directory_.find(peer);
+  const Incarnation successor = wire::incarnation_of(address.agent, peer.slot, address.generation);
+  if (!member.vouched || member.state == MemberState::left) return;
+  if (!wire::is_later(successor, member.incarnation)) return;
+  const bool missed_leave = tells_of_leave_since(address, member.incarnation);
+  const Link& link = directory_[peer.machine].link;
+  if (missed_leave && link.stream.acknowledged() < link.introduced_at) return;
+  const Cause cause = missed_leave ? Cause::peer_unreachable : Cause::peer_died;
+  estrange(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : cause);
+  std::optional<Incarnation>& latest = endpoint.estranged.at(peer).successor;
+  if (!latest || !wire::is_later(*latest, successor)) latest = successor;
 }
 
 void Losses::end_tenure(Machine& machine, wire::Slot slot, bool has_left) {

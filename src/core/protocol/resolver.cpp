@@ -96,6 +96,8 @@ void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveC
   if (cause == Cause::none) endpoint.unenrolled.insert(machine.id);
   endpoints_.complete(
       endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
+  if (cause == Cause::none && !directory_.is_self(machine))
+    losses_.lose_predecessor(endpoint, peer, address);
 }
 
 /// For an address of a start that has not been met.

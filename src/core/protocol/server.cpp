@@ -18,11 +18,16 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
   return frame.confirms == machine.link.connection_mark();
 }
 
-/// Whether the address of a later start has made the owner lose a peer of the start in this stream.
+/// Whether the address of a successor has made the owner lose the peer that this stream speaks for.
 bool is_lost_to_later_start(Endpoint& owner, const Machine& machine, wire::PeerId peer) {
+  const Estrangement* estrangement = owner.estrangement(peer);
+  if (estrangement == nullptr) return false;
+  if (peer.slot.value < machine.members.size() &&
+      estrangement->awaits_successor_of(machine.members[peer.slot.value])) {
+    return true;
+  }
   const auto later = owner.later_starts.find(peer);
-  return later != owner.later_starts.end() && later->second.succeeds(machine.card) &&
-         owner.estrangement(peer) != nullptr;
+  return later != owner.later_starts.end() && later->second.succeeds(machine.card);
 }
 
 bool is_far(const Machine& machine) {

@@ -134,7 +134,11 @@ void Tenancy::welcome(Seat& seat, wire::Owner owner, bool is_news) {
   seat.member.state = MemberState::present;
   ledger_.note_seat(seat.member, owner.process, seat.obituary, !seat.endpoint->receiving);
   seat.liveness.attached(environment_.now, environment_.clock.skipped());
-  if (is_news) change(seat, MemberState::present);
+  if (!is_news) return;
+  change(seat, MemberState::present);
+  if (endpoints_.count() > 1) return;
+  for (Machine* machine : directory_.met())
+    machine->link.introduced_at = machine->link.stream.end();
 }
 
 void Tenancy::set_receiving(Endpoint& endpoint, bool receiving) {
@@ -275,6 +279,7 @@ void Tenancy::write_roster(Machine& machine) {
     }
   }
   stream.append(wire::RosterFrame{});
+  machine.link.introduced_at = stream.end();
 }
 
 void Tenancy::holdup_ended(SessionId session) {
@@ -460,6 +465,9 @@ bool Tenancy::dismiss(Endpoint& endpoint) {
   // then take the rank for lost, and never hand over what it sent.
   if (endpoint.leave_request && endpoint.alive && !endpoint.leave_notice.all_have_heard())
     return false;
+  Seat& seat = endpoints_.seat_of(endpoint);
+  if (endpoint.leave_request && endpoint.alive && !seat.endpoint)
+    seat.generation_after_leave = seat.member.generation + 1;
   if (endpoint.leave_request && endpoint.untold_peer) {
     endpoints_.fail(endpoint, *endpoint.leave_request, Cause::peer_unreachable,
                     *endpoint.untold_peer);

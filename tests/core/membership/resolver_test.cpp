@@ -282,5 +282,20 @@ TEST(Resolver, NothingForALaterStartReachesTheZombieThatIsStillInTouch) {
   }
 }
 
+/// The clock has stood still, so only the address can tell that the two machines have lost touch.
+TEST(Resolver, ALeaverThatWasMissedIsUnreachableAtItsSuccessorsAddress) {
+  Simulated world({.machines = 2});
+  Process& rank = world.rank(0);
+  Process& leaver = world.rank(1);
+  world.talk(leaver, rank);
+  world.run_for(1s);
+  world.pause(0, false);
+  ASSERT_EQ(world.outcome(leaver.leave()), Cause::peer_unreachable);
+  rank.resolve(*world.restart_leaver(leaver));
+  world.wake(rank.agent());
+  ASSERT_TRUE(world.run_until([&] { return !rank.reports.empty(); }, 1s));
+  EXPECT_EQ(rank.reports.front().cause, Cause::peer_unreachable);
+}
+
 }  // namespace
 }  // namespace orrery::sim

@@ -84,6 +84,21 @@ TEST_F(FarAccesses, ThoseRefusedAfterTheirAcknowledgementComeAgain) {
   EXPECT_TRUE(have_waiters_landed());
 }
 
+/// The page comes in a cut, which keeps the news of the death from the target's machine.
+TEST_F(FarAccesses, NoneLandsAfterTheAddressOfItsOriginsSuccessor) {
+  post_into_holdup(600ms);
+  have_waiters_landed();
+  Outage& cut = world.cut({1});
+  world.kill(origin);
+  world.run_for(10ms);
+  ASSERT_EQ(world.outcome(owner.resolve(*world.agent(1).attach({0}))), Cause::none);
+  world.run_for(1s);
+  EXPECT_FALSE(have_waiters_landed());
+  world.heal(cut);
+  world.run_for(5s);
+  EXPECT_FALSE(have_waiters_landed());
+}
+
 /// None of those that wait takes effect, though the origin is back before the page has come.
 class FarAccessesAndFaults : public FarAccesses {
  protected:
