@@ -47,6 +47,14 @@ void remember_leaver(Seat& seat) {
   leavers.push_back(leaver);
 }
 
+/// For a machine of another job. Its word of a leaver may have come in a datagram instead.
+bool has_sent_roster(const Machine& machine) {
+  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
+    if (machine.members[slot.value].vouched && !machine.departures.has_left(slot)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Tenancy::Tenancy(Environment& environment, Directory& directory, Links& links, Detector& detector,
@@ -217,8 +225,7 @@ void Tenancy::note_loss(const Machine& machine, Cause cause) {
     endpoints_.for_each([&](Endpoint& endpoint) { endpoint.message_holders.erase(machine.id); });
   }
   // A machine of another job that was never reached holds no messages, and may just have ended.
-  const bool reached =
-      directory_.in_job(machine.id) || std::ranges::any_of(machine.members, &Member::vouched);
+  const bool reached = directory_.in_job(machine.id) || has_sent_roster(machine);
   for (const auto& endpoint : departing_) {
     if (!endpoint->leave_notice.give_up(machine) || cause == Cause::peer_died) continue;
     endpoint->leave_deadline.note_failure();

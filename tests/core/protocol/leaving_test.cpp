@@ -528,6 +528,16 @@ TEST_F(IdleStrangers, OneThatDiedIsLostThoughAnotherHasLeft) {
   EXPECT_EQ(server.reports.size(), 1);
 }
 
+TEST_F(IdleStrangers, FailNoLeaveWhereOneHasLeftAndAnotherHasDied) {
+  introduce(leaver);
+  introduce(other);
+  world.kill(other);
+  end_their_job();
+  world.crash(1, false);
+  server.receive(wire::any_peer, {.context = context});
+  EXPECT_EQ(world.outcome(server.leave()), Cause::none);
+}
+
 TEST_F(IdleStrangers, UseUpNoNameWhereTheyAreUnknown) {
   end_their_job();
   EXPECT_EQ(world.agent(0).engine().directory().names(), 1);
