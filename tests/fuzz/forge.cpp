@@ -72,7 +72,7 @@ Record Forge::command(const CheckingHost::Session& session) {
 
 Record Forge::request(const CheckingHost::Session& session) {
   const RequestId id = new_request(session);
-  switch (input_.below(12)) {
+  switch (input_.below(13)) {
     case 0:
     case 5:
     case 6: {
@@ -111,6 +111,14 @@ Record Forge::request(const CheckingHost::Session& session) {
     case 10:
       return record_of(
           StatisticsCommand{.request = id, .buffer = buffer().part(0, sizeof(Statistics))});
+    case 12:
+      return record_of(
+          AccessCommand{.mode = input_.among({AccessMode::close_context, AccessMode::try_context}),
+                        .request = id,
+                        .peer = peer(),
+                        .key = {private_contexts + input_.below<std::uint32_t>(4)},
+                        .operand = input_.below(4),
+                        .expected = input_.below(2)});
     default:
       return record_of(AccessCommand{.mode = input_.below<AccessMode>(5),
                                      .request = id,
@@ -128,7 +136,14 @@ Record Forge::frame(MachineId machine) {
 Record Forge::question(MachineId machine) {
   const Slot source{input_.below<std::uint16_t>(2)};
   const Slot target{input_.below<std::uint16_t>(3)};
-  switch (input_.below(8)) {
+  switch (input_.below(9)) {
+    case 8:
+      return frame_of(
+          LastWordFrame{.slot = target,
+                        .context = {private_contexts + input_.below<std::uint32_t>(4)},
+                        .leaver = incarnation_of(rig_.engine.directory()[machine].card, target,
+                                                 input_.below<std::uint16_t>(2)),
+                        .blame = input_.below(4)});
     case 6:
       return frame_of(SearchFrame{.step = input_.below<SearchStep>(3),
                                   .with_payload = input_.one_in(2),
@@ -213,7 +228,22 @@ Record Forge::answer(MachineId machine) {
   }
 }
 
+/// Of a machine of another job, which the engine may know from an address.
+Record Forge::departures() {
+  Card stranger = card();
+  stranger.job = Rig::card_of(Rig::self).job + 1;
+  Record record =
+      record_of(Beat{.sender = stranger, .wanted = Rig::card_of(Rig::self).incarnation});
+  const Notice notice{.kind = NoticeKind::departures,
+                      .overdue = input_.one_in(8),
+                      .version = input_.among<std::uint32_t>({0xf, 1, 2, 0x1000f}),
+                      .subject = stranger};
+  record.insert(record.end(), bytes_of(notice).begin(), bytes_of(notice).end());
+  return record;
+}
+
 Record Forge::datagram(MachineId machine) {
+  if (input_.one_in(8)) return departures();
   Beat beat = rig_.beat_from(machine);
   if (input_.one_in(4)) {
     if (input_.one_in(2)) beat.sender = card();

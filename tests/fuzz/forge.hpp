@@ -28,6 +28,7 @@ class Forge {
   Record request(const CheckingHost::Session& session);
   Record question(wire::MachineId machine);
   Record answer(wire::MachineId machine);
+  Record departures();
   Asked& overhear(wire::MachineId machine);
   template <typename Value>
   Value recent(const std::vector<Value>& values);
