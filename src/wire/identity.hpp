@@ -85,8 +85,7 @@ struct EndpointAddress {
   std::uint16_t generation = 0;  ///< How many processes had the slot before, under this agent.
   std::uint32_t wire_version = version;
   SharedSettings settings;  ///< The agent's.
-  std::uint32_t further =
-      0;  ///< Whether it is no rank. The library sets this in those that it gives out.
+  std::uint32_t further = 0;  ///< See address_marks.hpp.
 };
 static_assert(Plain<EndpointAddress> && sizeof(EndpointAddress) == sizeof(Address));
 
