@@ -84,7 +84,7 @@ struct EndpointAddress {
   Slot slot;
   std::uint16_t generation = 0;  ///< How many processes had the slot before, under this agent.
   std::uint32_t wire_version = version;
-  SharedSettings settings;  ///< The agent's.
+  SharedSettings settings;    ///< The agent's.
   std::uint32_t further = 0;  ///< See address_marks.hpp.
 };
 static_assert(Plain<EndpointAddress> && sizeof(EndpointAddress) == sizeof(Address));
