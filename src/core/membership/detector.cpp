@@ -46,6 +46,15 @@ bool is_waited_for(const Machine& machine, const wire::Failure& failure, const S
   return false;
 }
 
+/// A new connection gets the time to end a stall. Or else each would be dropped for the same death.
+bool calls_for_evictions(const Machine& machine, Instant now) {
+  constexpr Duration time_to_catch_up = 300ms;
+  const Link& link = machine.link;
+  const bool is_new =
+      link.connection == ConnectionState::up && now - link.connected_at < time_to_catch_up;
+  return machine.answers_are_held_up() && (machine.lease.ignored() || !is_new);
+}
+
 bool has_overdue_member(const Machine& machine) {
   return std::ranges::any_of(machine.failures.entries(), [](const FailureList::Entry& entry) {
     return entry.failure.state == wire::MemberState::present;
@@ -350,7 +359,7 @@ void Detector::evict_failed(Machine& machine) {
   for (const FailureList::Entry& entry : machine.failures.entries()) {
     const wire::Failure& failure = entry.failure;
     if (is_due(entry) &&
-        (machine.answers_are_held_up() || is_waited_for(machine, failure, awaited)))
+        (calls_for_evictions(machine, now) || is_waited_for(machine, failure, awaited)))
       stop_waiting_for_answers(machine, failure.slot);
     if (!machine.has_yet_to_lose(failure)) continue;
     const bool died = failure.state == wire::MemberState::dead;

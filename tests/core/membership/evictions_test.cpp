@@ -363,5 +363,28 @@ TEST(Evictions, AnOldDeathCostsNoConnectionWhenATransferWithTheSuccessorFails) {
   }
 }
 
+/// Seed 59801927 of `--holdups --flaps` found this. The eviction falls due in a harmless cut, in
+/// which a probe stalls. Each new connection brings a fetch, which clears the list of evictions.
+TEST(Evictions, AnOldDeathDoesNotCostEachNewConnectionAfterACut) {
+  for (Duration latency = 3ms; latency <= 8ms; latency += 1ms) {
+    for (const std::uint32_t site : {0U, 1U}) {
+      Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = latency}});
+      Process& receiver = world.rank(2 * site + 1);
+      Process& sender = world.rank(2 - 2 * site);
+      world.talk(sender, receiver);
+      world.kill(world.rank(2 * site));
+      world.run_for(2300ms);
+      const Operation& send = sender.send(receiver.id(), {.length = 4 * mebibyte});
+      world.run_for(250ms);
+
+      Outage& cut = world.cut({0});
+      receiver.receive(sender.id(), {.length = 4 * mebibyte});
+      world.run_for(2s);
+      world.heal(cut);
+      EXPECT_EQ(world.outcome(send, 500ms), Cause::none) << latency / 1ms << " ms, " << site;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
