@@ -55,6 +55,15 @@ bool calls_for_evictions(const Machine& machine, Instant now) {
   return machine.answers_are_held_up() && (machine.lease.ignored() || !is_new);
 }
 
+/// A post may have begun to open the link, but the roster has been due `since` an earlier time.
+void backdate_opening(Link& link, Instant now, Instant since) {
+  if (link.state != LinkState::opening || since >= now) return;
+  Stall& stall = link.stall;
+  stall.missed = std::max(stall.missed, now - since - stall.length);
+  stall.began_at = now;
+  if (stall.missed >= Lease::suspicion_age) stall.note_silence();
+}
+
 bool has_overdue_member(const Machine& machine) {
   return std::ranges::any_of(machine.failures.entries(), [](const FailureList::Entry& entry) {
     return entry.failure.state == wire::MemberState::present;
@@ -210,6 +219,7 @@ void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures)
 
   // Rosters travel only in streams, which keep them in order with messages.
   if (beat.wants_connection != 0 || (beat.roster_changed != 0 && directory_.in_job(machine.id))) {
+    backdate_opening(link, environment_.now, roster_wanted_at);
     links_.want(machine, roster_wanted_at);
   }
   const bool half_open = beat.wants_connection != 0 && link.connection == ConnectionState::up &&

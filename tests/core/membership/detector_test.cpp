@@ -390,6 +390,25 @@ TEST(Detector, ARestartedMachineLearnsOfAnOldDeathInTimeThoughItHearsOnlyOneEcho
   }
 }
 
+/// Seed 70256040 found this.
+TEST(Detector, APostBeforeThatEchoDoesNotMakeTheOldDeathLate) {
+  for (Duration lull = 0ms; lull < 400ms; lull += 10ms) {
+    Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 5ms}});
+    world.kill(world.rank(1));
+    world.crash(1, false);
+    world.run_for(10s);
+    Outage& cut = world.cut({1});
+    world.rejoin(1, 0);
+    const Operation& wildcard = world.rank(2).receive(wire::any_peer, {});
+    world.run_for(2s);
+    world.rank(3).send(world.rank(0).id(), {});
+    world.heal(cut);
+    world.run_for(lull);
+    world.cut({1});
+    EXPECT_NE(world.outcome(wildcard, 2850ms - lull), Cause::timed_out) << lull / 1ms;
+  }
+}
+
 TEST(Detector, NewsOfALossDiesDown) {
   Simulated world({.machines = 16, .network = {.loss = 5}});
   world.run_for(1s);
