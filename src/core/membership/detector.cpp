@@ -46,6 +46,14 @@ bool is_waited_for(const Machine& machine, const wire::Failure& failure, const S
   return false;
 }
 
+/// A stop stays listed for a while after the rank is back. It says nothing of its predecessors.
+bool is_over(const Machine& machine, const wire::Failure& failure) {
+  if (failure.slot.value >= machine.members.size()) return false;
+  const Member& member = machine.members[failure.slot.value];
+  return member.can_be_lost() && !machine.has_yet_to_lose(failure) &&
+         member.incarnation == wire::incarnation_of(machine.card, failure.slot, failure.generation);
+}
+
 /// A new connection gets the time to end a stall. Or else each would be dropped for the same death.
 bool calls_for_evictions(const Machine& machine, Instant now) {
   constexpr Duration time_to_catch_up = 300ms;
@@ -368,7 +376,7 @@ void Detector::evict_failed(Machine& machine) {
   const auto awaited = any_is_due ? links_.members_with_unfinished_aborts(machine) : Starts{};
   for (const FailureList::Entry& entry : machine.failures.entries()) {
     const wire::Failure& failure = entry.failure;
-    if (is_due(entry) &&
+    if (is_due(entry) && !is_over(machine, failure) &&
         (calls_for_evictions(machine, now) || is_waited_for(machine, failure, awaited)))
       stop_waiting_for_answers(machine, failure.slot);
     if (!machine.has_yet_to_lose(failure)) continue;

@@ -363,6 +363,34 @@ TEST(Evictions, AnOldDeathCostsNoConnectionWhenATransferWithTheSuccessorFails) {
   }
 }
 
+/// Seed 71629150 of `--stops` found this. The stop is over, but it is still listed, and so old that
+/// an eviction would be due. A transfer with that rank fails just before a tick.
+TEST(Evictions, AStopThatIsOverCostsNoConnectionThoughTheRankIsASuccessor) {
+  Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 10ms}});
+  const core::Link& link = world.agent(1).engine().directory()[world.rank(1).id().machine].link;
+  Process& partner = world.rank(2);
+  world.talk(partner, world.rank(0));
+  world.kill(world.rank(0));
+  world.run_for(100ms);
+  Process& successor = *world.agent(0).attach({0});
+  world.run_for(10s);
+  world.stop(successor);
+  world.run_for(4600ms);
+  world.resume(successor);
+  world.run_for(100ms);
+  catch_up(partner);
+  catch_up(successor);
+  world.run_for(core::tick_interval - world.now().time_since_epoch() % core::tick_interval);
+
+  const std::uint32_t before = link.connection_number;
+  world.run_for(core::tick_interval - 15ms);
+  partner.send(successor.id(), {});
+  world.run_for(5ms);
+  world.kill(partner);
+  world.run_for(2s);
+  EXPECT_EQ(link.connection_number, before);
+}
+
 /// Seed 59801927 of `--holdups --flaps` found this. The eviction falls due in a harmless cut, in
 /// which a probe stalls. Each new connection brings a fetch, which clears the list of evictions.
 TEST(Evictions, AnOldDeathDoesNotCostEachNewConnectionAfterACut) {
