@@ -90,6 +90,14 @@ Duration patience_after_progress(const Machine& machine, Instant now) {
   return std::min<Duration>(100ms + 2 * machine.lease.round_trip(), Stall::first_redial);
 }
 
+/// TCP has gone on backing off in this machine's pause, so the redial can't wait as long after it.
+void make_up_for_pause(Machine& machine, Duration pause) {
+  Stall& stall = machine.link.stall;
+  if (pause < least_stall || stall.missed < least_stall || has_long_link(machine)) return;
+  const Duration earliest = stall.length + least_stall + 2 * machine.lease.round_trip();
+  stall.next_redial = std::min(stall.next_redial, std::max(stall.next_redial - pause, earliest));
+}
+
 /// True each time that the stall calls for a fresh connection.
 bool is_due_for_redial(Machine& machine, Instant now) {
   Stall& stall = machine.link.stall;
@@ -495,6 +503,7 @@ void Links::time_stall(Machine& machine, Duration elapsed, Duration missed) {
   if (stream_crawls(machine) && link.unacknowledged_for > 0ns) link.stall = {};
   link.unacknowledged_for += elapsed;
   link.stall.lengthen(environment_.now, elapsed, missed);
+  make_up_for_pause(machine, missed);
 }
 
 /// After a cut, TCP backs off for longer than a lease. A fresh connection doesn't.

@@ -196,5 +196,28 @@ TEST(Links, AnAcknowledgementThatNobodyWaitsForIsNotLeftInItsBackOff) {
   EXPECT_GE(survived, 4);
 }
 
+/// Seed 71291788 of `--flaps` found this. TCP backs off while the sender's machine is paused, so
+/// the redial is overdue when that wakes, and the next outage leaves only one lull for it.
+TEST(Links, AStallThatBeganBeforeAPauseIsRedialledInTheNextLull) {
+  for (Duration pause = 500ms; pause <= 2s; pause += 50ms) {
+    Simulated world({.machines = 2});
+    world.talk(world.rank(0), world.rank(1));
+    world.run_for(1s);
+    Outage& cut = world.cut({1}, {}, false, true);
+    const Operation& send = world.rank(0).send(world.rank(1).id(), {.length = 8});
+    world.run_for(1ms);
+    world.pause(0);
+    world.run_for(pause - 1ms);
+    world.wake(world.agent(0));
+    world.run_for(2s - pause);
+    world.heal(cut);
+    world.run_for(550ms);
+    world.pause(1);
+    world.run_for(2s);
+    world.wake(world.agent(1));
+    EXPECT_EQ(world.outcome(send, 2s), Cause::none) << pause / 1ms << " ms";
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
