@@ -1,9 +1,11 @@
 #include "provider/peers.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "provider/provider.hpp"
+#include "wire/identity.hpp"
 
 namespace orrery::provider {
 namespace {
@@ -13,6 +15,10 @@ namespace {
 bool is_loss_of_peer(Cause cause) {
   return cause == Cause::peer_died || cause == Cause::peer_stopped ||
          cause == Cause::peer_unreachable || cause == Cause::peer_returned;
+}
+
+wire::Card agent_of(const Address& address) {
+  return std::bit_cast<wire::EndpointAddress>(address).agent;
 }
 
 }  // namespace
@@ -36,6 +42,7 @@ bool Peers::try_to_meet(std::span<const Address> strangers) {
     if (strangers.size() == 1) warn(first.error().message());
     return false;
   }
+  if (members_.empty()) first_own_name_ = endpoint_.address();
   for (Rank rank = *first; const Address& address : strangers) {
     known_[address.bytes] = rank;
     ++rank.value;
@@ -106,6 +113,10 @@ bool Peers::take_answer(Question& question) {
   members_[rank.value].keeps_us_lost = true;
   untold_.push_back(refusal_by(rank));
   return true;
+}
+
+bool Peers::are_beyond_reach_of(const Address& own_name) const {
+  return !members_.empty() && !agent_of(own_name).shares_ledger_with(agent_of(first_own_name_));
 }
 
 void Peers::place(fi_addr_t position, const Address& address) {

@@ -36,6 +36,9 @@ class Peers {
   void meet(std::span<const Address> addresses);
   /// Whether the address has been met, and was not refused.
   [[nodiscard]] bool knows(const Address& address) const { return known_.contains(address.bytes); }
+  /// Whether the members were named by an agent whose ledger the agent of `own_name` lacks. Every
+  /// operation then fails for good.
+  [[nodiscard]] bool are_beyond_reach_of(const Address& own_name) const;
   /// The position must be vacant.
   void place(fi_addr_t position, const Address& address);
   void remove(fi_addr_t position);
@@ -108,6 +111,7 @@ class Peers {
 
   const orrery::Endpoint& endpoint_;
   Group group_;
+  Address first_own_name_{};  ///< As it was when the first member was met.
   std::map<decltype(Address::bytes), Rank> known_;
   std::vector<Rank> ranks_;      ///< By position.
   std::vector<Member> members_;  ///< By rank.
