@@ -140,13 +140,17 @@ int Endpoint::prepare_notices() {
 }
 
 /// A new agent must know that this endpoint is the provider's before any peer has the new name.
-/// Adding nobody tells it of the group.
+/// Adding nobody tells it of the group. Until `enable` has made that, an empty one stands in.
 int Endpoint::get_name(void* address, std::size_t* length) {
   const Domain::Lock held = domain_->lock();
   const Address name = native_->address();
   // The agent would take messages for that name, which nothing could ever receive or answer.
   if (peers_ && peers_->are_beyond_reach_of(name)) return -FI_ENETDOWN;
-  if (peers_) std::ignore = tagged_.add({});
+  if (peers_) {
+    std::ignore = tagged_.add({});
+  } else if (auto group = native_->group(wire::fabric_tagged_context, {})) {
+    tagged_ = std::move(*group);
+  }
   return copy_address(name, address, length) ? 0 : -FI_ETOOSMALL;
 }
 
