@@ -187,7 +187,10 @@ void forget_choices_of_outer_launcher() {
 
 void wait_for_stopped_mpi_ranks(const JobPlan& plan) {
   if (runs_over_orrery(plan) || bootstrap::read_variable("OMPI_MCA_pml")) return;
-  if (uses_only_mpi(plan.program)) ::setenv("ORRERY_ALLOW_STOPPED", "on", 0);
+  constexpr const char* variable = "ORRERY_ALLOW_STOPPED";
+  if (std::getenv(variable) != nullptr || !uses_only_mpi(plan.program)) return;
+  ::setenv(variable, "on", 1);
+  ::setenv(own_choices, fmt::format("[{}=on]", variable).c_str(), 1);
 }
 
 void give_pmix_a_home(const JobPlan& plan) {
