@@ -556,5 +556,23 @@ TEST_P(ATenthOfTheMachines, AreCutOffAtOnceAndReturn) {
   EXPECT_EQ(onlooker_.reports.size(), 2 * tenth_.size());
 }
 
+/// The seeds 80497675 and 80708191 found this. No heartbeat waits in the socket, so the clock skips
+/// only at the witness's next ping. By then, the time for a silent machine to answer is used up.
+TEST(Detector, ALateSkipGivesASilentMachineNoFurtherTime) {
+  for (Duration pause = 1800ms; pause <= 2200ms; pause += 20ms) {
+    Simulated world({.machines = 3});
+    world.talk(world.rank(0), world.rank(1));
+    world.run_for(2s);
+    world.crash(1, false);
+    const Operation& send = world.rank(0).send(world.rank(1).id(), {});
+    world.run_for(2700ms);
+    world.pause(0, false);
+    world.agent(0).fill_socket();
+    world.run_for(pause);
+    world.wake(world.agent(0));
+    EXPECT_EQ(world.outcome(send, 500ms), Cause::peer_unreachable) << pause / 1ms << " ms";
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim
