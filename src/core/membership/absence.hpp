@@ -28,8 +28,8 @@ inline Instant last_moment_to_answer(const Machine& machine, const AgentClock& c
   constexpr Duration after_waking = 400ms;
   // A rank there may have stopped half a second before the last echo, which would not say so.
   constexpr Duration after_last_echo = 4400ms;
-  // A clock that stood still skips up to that long after the waking. So the time may be used up, and
-  // the error for a machine that was silent before the pause may be due.
+  // A clock that stood still skips up to that long after the waking. So the time may be used up,
+  // and the error for a machine that was silent before the pause may be due.
   const bool may_be_used_up =
       clock.has_skipped_since(clock.paused_at()) && machine.lease.suspect(clock.paused_at());
   const Instant soonest = clock.woke_at() + (may_be_used_up ? 0ms : after_waking);

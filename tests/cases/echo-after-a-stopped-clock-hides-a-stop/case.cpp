@@ -30,5 +30,6 @@ int main(int count, char**) {
   std::string verdict;
   for (Duration pause = 1200ms; pause <= 1600ms && verdict.empty(); pause += 20ms)
     verdict = verdict_on(pause, count > 1);
-  fmt::print("{}\n", verdict.empty() ? "held: the stop was reported in time" : "broken: " + verdict);
+  fmt::print("{}\n",
+             verdict.empty() ? "held: the stop was reported in time" : "broken: " + verdict);
 }
