@@ -51,12 +51,13 @@ void SeatDispute::note_rival(const wire::Card& rival) {
   if (may_be_the_later_start()) open_dispute();
 }
 
-void SeatDispute::note_refusal(const wire::Card& by, bool lost) {
+void SeatDispute::note_refusal(const wire::Card& by, std::optional<bool> lost) {
   const auto witness = witnesses_.find(by.machine);
   if (witness != witnesses_.end() && witness->second.incarnation == by.incarnation)
     witness->second.accepted_rival = true;
-  rival_lost_ = lost;
-  if (!lost) rival_vouched_for_at_ = length_;
+  if (!lost.has_value()) return;
+  rival_lost_ = *lost;
+  if (!rival_lost_) rival_vouched_for_at_ = length_;
 }
 
 void SeatDispute::tick() {

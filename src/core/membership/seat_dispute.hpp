@@ -17,6 +17,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "core/membership/herald.hpp"
 
@@ -30,8 +31,9 @@ class SeatDispute {
   void compare_clocks(const wire::Beat& beat);
   /// A higher card than any so far claims this agent's place.
   void note_rival(const wire::Card& rival);
-  /// A machine has turned this agent away for the rival, which it has `lost` or still hears.
-  void note_refusal(const wire::Card& by, bool lost);
+  /// A machine has turned this agent away for the rival, which it has `lost` or still hears, unless
+  /// it can't tell.
+  void note_refusal(const wire::Card& by, std::optional<bool> lost);
   void tick();
 
   /// Whether it is not yet clear that this agent has to give way to the rival.

@@ -11,6 +11,15 @@ std::uint32_t refusal_mark(const wire::Card& refused) {
   return static_cast<std::uint32_t>(refused.incarnation.value);
 }
 
+/// A refusal's `overdue` if its sender has lost the successor, but is a zombie itself. A live
+/// successor would not answer it either.
+constexpr std::uint16_t lost_to_a_zombie = 2;
+
+std::optional<bool> is_successor_lost(const wire::Notice& refusal) {
+  if (refusal.overdue == lost_to_a_zombie) return std::nullopt;
+  return refusal.overdue != 0;
+}
+
 }  // namespace
 
 bool Succession::settle_identity(Machine& machine, const wire::Beat& beat) {
@@ -63,7 +72,8 @@ void Succession::look_for_successor(const wire::Beat& beat, ByteView notices) {
     const bool turned_away = beat.wanted == Incarnation{};
     if (turned_away && card.seated_at < own.seated_at && notice->version == refusal_mark(own))
       doubted_ = true;
-    if (turned_away && card == successor_) dispute_.note_refusal(beat.sender, notice->overdue != 0);
+    if (turned_away && card == successor_)
+      dispute_.note_refusal(beat.sender, is_successor_lost(*notice));
   }
 }
 
@@ -104,10 +114,11 @@ void Succession::brief(const Machine& newcomer) {
 /// A zombie can't tell a successor from a cut, unless it is told.
 void Succession::turn_away(const wire::Card& zombie, const wire::Card& successor,
                            bool successor_lost) {
-  const wire::Notice notice{.kind = wire::NoticeKind::look,
-                            .overdue = successor_lost,
-                            .version = refusal_mark(zombie),
-                            .subject = successor};
+  wire::Notice notice{.kind = wire::NoticeKind::look,
+                      .overdue = successor_lost,
+                      .version = refusal_mark(zombie),
+                      .subject = successor};
+  if (successor_lost && this->successor()) notice.overdue = lost_to_a_zombie;
   herald_.send(zombie.address, {.sender = directory_.self().card, .job_age = herald_.job_age()},
                {&notice, 1});
 }

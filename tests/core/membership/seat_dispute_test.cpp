@@ -146,6 +146,25 @@ TEST(SeatDispute, OneThatNobodyEverMetYieldsForGoodToASuccessorThatAnswers) {
   EXPECT_EQ(zombie.engine().successor(), successor);
 }
 
+/// Seed 80428736 found this. The other zombie has lost the successor only since it is turned away.
+TEST(SeatDispute, AnotherZombiesWordThatTheSuccessorIsLostCountsForNothing) {
+  Simulated world({.machines = 2});
+  Agent& zombie = make_a_zombie_that_looks_young(world, 0s);
+  const wire::Card successor = world.agent(1).card();
+  Agent& other_zombie = world.agent(0);
+  world.pause(0);
+  world.run_for(5s);
+  world.rejoin(0, 1);
+  world.run_for(1s);
+  world.wake(other_zombie);
+  world.wake(zombie);
+  world.run_for(3s);
+  world.crash(0, false);
+  world.run_for(5s);
+  EXPECT_TRUE(zombie.alive());
+  EXPECT_EQ(other_zombie.engine().directory()[{1}].card, successor);
+}
+
 TEST(SeatDispute, AZombieTakesNoNewSeatFromASuccessorThatIsLost) {
   Simulated world({.machines = 2});
   world.run_for(1s);
