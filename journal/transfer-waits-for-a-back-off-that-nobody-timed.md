@@ -1,6 +1,6 @@
-# A transfer waited for a back-off that nobody had timed
+# A transfer waits for a back-off that nobody has timed
 
-**How it showed.** In the seed 44103868 of `--flaps`, a receive of 14 B was posted 2.4 s after a cut of 3.1 s had healed, and took 0.78 s.
+**How it shows.** In the seed 44103868 of `--flaps`, a receive of 14 B was posted 2.4 s after a cut of 3.1 s had healed, and took 0.78 s.
 
 **Found by.** The simulation.
 
@@ -9,13 +9,11 @@ The second acknowledged an earlier probe, and any such progress ends the timing 
 
 The same befalls the one acknowledgement that answers 256 probes, which is never timed.
 
-**Fix.** Once a ping has been echoed that was sent a second or more after a link's last bytes, TCP is asked whether it has delivered them. If it has not, and nothing times them, the connection is replaced.
-Nothing is timed until the path has been seen to be open. Mending only the probe's timing would have left the other acknowledgement as it was, and was not built.
+**What was tried.** In 65d1d947, once a ping had been echoed that was sent a second or more after a link's last bytes, TCP was asked whether it had delivered them. If it had not, and the round trip was within 50 ms, the connection was replaced.
+In 6,000 simulated runs with round trips of 0.1 to 48 ms, such an acknowledgement met six harmless cuts or pauses, 0.5 to 0.7 s apart. Without that change, 449 broke a promise. With it none did.
 
-In 6,000 simulated runs with round trips of 0.1 to 48 ms, such an acknowledgement met six harmless cuts or pauses, 0.5 to 0.7 s apart. Before the fix, 449 broke a promise. With it none did, and no peer was lost either way.
+**Why it is open.** On real sockets that change [lost live peers](idle-link-is-lost-in-a-queue-after-a-cut.md), and was undone. A late transfer was preferred to a false loss.
+It should be safe to put the new connection off until something waits for the link, as the stream is then timed anyway. That was not built.
+[Long links](transfer-waits-for-a-back-off-on-a-long-link.md) have the same bug.
 
-**Cost.** One `getsockopt` for a link each time that it has been quiet for a second. A cut of over a second may now replace the connection of an idle link.
-
-**What remains.** [Links of over 50 ms](transfer-waits-for-a-back-off-on-a-long-link.md) are left as they were.
-
-**Test.** `Links.AProbeThatAnOldAcknowledgementHasEndedIsNotLeftInItsBackOff` and `Links.AnAcknowledgementThatNobodyWaitsForIsNotLeftInItsBackOff`. The case of this name runs the seed, which any change may reshuffle.
+**Test.** The case of this name, which is marked as open. It runs the seed, which any change may reshuffle.

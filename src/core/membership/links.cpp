@@ -22,8 +22,6 @@ constexpr std::uint32_t ticks_before_trim = 40;
 constexpr std::size_t few_machines = 64;
 /// On a longer link, a harmless cut needs all the time that a stall may last.
 constexpr Duration longest_trip_for_rare_probes = 100ms;
-/// On a longer link, a new connection may not fit into the lull between two harmless cuts.
-constexpr Duration longest_trip_for_idle_redials = 50ms;
 /// On a shorter link, several sets of lanes can be tried within the deadline.
 constexpr Duration shortest_trip_for_padding = 40ms;
 /// So much takes a packet of full size, also with jumbo frames.
@@ -230,10 +228,7 @@ void Links::flush(bool bare_acknowledgements) {
       if (link.stream.unsent().empty() && !bare_acknowledgements) return false;
       write_acknowledgement(link);
       const ByteView unsent = link.stream.unsent();
-      if (!unsent.empty()) {
-        link.stream.mark_sent(environment_.host.transmit(machine->id, unsent));
-        link.transmitted_at = environment_.now;
-      }
+      if (!unsent.empty()) link.stream.mark_sent(environment_.host.transmit(machine->id, unsent));
       link.quiet_ticks = 0;
     }
     link.listed = link.deferred = false;
@@ -306,7 +301,6 @@ void Links::tick(Duration elapsed, Duration missed) {
     watch_progress(machine, elapsed, missed);
     if (link.connection == ConnectionState::up) watch_for_black_hole(machine, elapsed);
     if (link.connection == ConnectionState::up) watch_lanes(machine, elapsed);
-    if (link.connection == ConnectionState::up) replace_if_backed_off(machine);
     if (link.connection == ConnectionState::up) probe_if_idle(machine, elapsed + missed);
   }
 }
@@ -373,7 +367,7 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   }
   link.evictions.connected(hello);
   link.connection = ConnectionState::up;
-  link.connected_at = link.transmitted_at = environment_.now;
+  link.connected_at = environment_.now;
   link.prompt_redials_left = prompt_redials;
   link.black_hole.connected();
   link.outward.start_over();
@@ -426,20 +420,6 @@ bool Links::dial_was_swallowed(Machine& machine) {
   if (machine.gossip.answered_for >= overdue_at) return true;
   ask_for_echo(machine);
   return false;
-}
-
-/// An acknowledgement that neither end waits for is not timed, so a cut may leave it in TCP's
-/// back-off, ahead of the next transfer. A later echo shows that the path is open again.
-void Links::replace_if_backed_off(Machine& machine) {
-  Link& link = machine.link;
-  if (machine.gossip.answered_for - Stall::first_redial < link.transmitted_at) return;
-  if (is_timed(link) || link.probe.is_under_way) return;
-  if (machine.lease.round_trip_with_queues() > longest_trip_for_idle_redials) return;
-  link.transmitted_at = Instant::max();
-  if (!machine.has_live_members()) return;
-  if (!environment_.host.carried_in_stream(machine.id).has_undelivered) return;
-  reconnect(machine);
-  link.stall.note_silence();
 }
 
 void Links::probe_if_idle(Machine& machine, Duration gap) {

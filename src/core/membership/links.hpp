@@ -144,7 +144,6 @@ class Links {
   void watch_for_black_hole(Machine& machine, Duration elapsed);
   void ask_for_echo(Machine& machine);
   bool dial_was_swallowed(Machine& machine);
-  void replace_if_backed_off(Machine& machine);
   void probe_if_idle(Machine& machine, Duration gap);
   bool probe_is_undelivered(Machine& machine);
   bool stream_crawls(Machine& machine);

@@ -134,7 +134,6 @@ struct Link {
   ByteProgress inward;
   Instant dialled_at;
   Instant connected_at;
-  Instant transmitted_at = Instant::max();  ///< Of the last bytes, until TCP is asked of them.
   Instant answered_at_tick;  ///< The machine's `Gossip::answered_for`, as the last tick saw it.
   BlackHoleWatch black_hole;
   std::optional<std::uint32_t> epoch_after_black_hole;

@@ -4,7 +4,7 @@ using namespace orrery;
 using namespace orrery::sim;
 
 int main(int count, char**) {
-  const Duration latency = count > 1 ? 20ms : 50ms;
+  const Duration latency = 50ms;
   World world({.machines = 2, .network = {.latency = latency}});
   const auto cut_for = [&](Duration length, Duration lull) {
     Outage& cut = world.cut({0});
@@ -21,7 +21,7 @@ int main(int count, char**) {
   world.run_until([&, before = sent()] { return sent() > before; }, 100s);
   prober.cancel(waiting);
   cut_for(1600ms, 1300ms);
-  cut_for(300ms, 2050ms);
+  cut_for(count > 1 ? 0ms : 300ms, 2050ms);
 
   const Operation& receive = prober.receive(sender.id(), {});
   sender.send(prober.id(), {});

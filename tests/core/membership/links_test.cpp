@@ -149,53 +149,6 @@ TEST(Links, ARedialThatABriefCutSwallowsIsRepeatedWithinTheLull) {
   }
 }
 
-/// Goes on with a cut that leaves TCP in its back-off for 3 s more. The world times the transfers
-/// that follow the 2 s after it. False if the cut has outlasted the lease.
-bool talk_after_a_long_cut(Simulated& world, Duration length) {
-  Outage& cut = world.cut({0});
-  world.run_for(length);
-  world.heal(cut);
-  world.run_for(2050ms);
-  if (!world.rank(0).reports.empty() || !world.rank(1).reports.empty()) return false;
-  world.talk(world.rank(0), world.rank(1));
-  world.talk(world.rank(1), world.rank(0));
-  return true;
-}
-
-/// Seed 44103868 of `--flaps` found this. Both ends probe in the cut. The later probe gets through
-/// as the cut ends, and acknowledges more than the one before it, which ends the other's timing.
-TEST(Links, AProbeThatAnOldAcknowledgementHasEndedIsNotLeftInItsBackOff) {
-  int survived = 0;
-  for (Duration length = 3030ms; length < 3300ms; length += 50ms) {
-    for (Duration lead = 400ms; lead < 1400ms; lead += 50ms) {
-      Simulated world({.machines = 2});
-      world.talk(world.rank(0), world.rank(1));
-      world.rank(0).receive(world.rank(1).id(), {.tag = {7}});
-      world.run_for(lead);
-      world.rank(1).receive(world.rank(0).id(), {.tag = {7}});
-      survived += talk_after_a_long_cut(world, length) ? 1 : 0;
-    }
-  }
-  EXPECT_GE(survived, 20);
-}
-
-/// A machine that is only probed acknowledges that once in 77 s, and nobody waits for it.
-TEST(Links, AnAcknowledgementThatNobodyWaitsForIsNotLeftInItsBackOff) {
-  int survived = 0;
-  for (std::uint64_t seed = 0; seed < 16; ++seed) {
-    Simulated world({.machines = 2, .network = {.latency = seed % 2 * 20ms + 50us}, .seed = seed});
-    world.run_for(seed * 70ms);
-    world.talk(world.rank(0), world.rank(1));
-    Operation& waiting = world.rank(0).receive(world.rank(1).id(), {.tag = {7}});
-    world.run_for(1s);
-    const auto sent = [&] { return world.network.traffic(1).control_bytes; };
-    ASSERT_TRUE(world.run_until([&, before = sent()] { return sent() > before; }, 100s, 40us));
-    world.rank(0).cancel(waiting);
-    survived += talk_after_a_long_cut(world, 3050ms) ? 1 : 0;
-  }
-  EXPECT_GE(survived, 4);
-}
-
 /// Seed 71291788 of `--flaps` found this. TCP backs off while the sender's machine is paused, so
 /// the redial is overdue when that wakes, and the next outage leaves only one lull for it.
 TEST(Links, AStallThatBeganBeforeAPauseIsRedialledInTheNextLull) {
