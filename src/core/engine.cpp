@@ -102,7 +102,11 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                                 .slot = endpoint.id.slot,
                                 .generation = generation,
                                 .settings = SharedSettings::of(environment_.settings)};
-  wire::mark_generation_after_leave(address, seat.generation_after_leave);
+  if (!seat.earlier_leavers.empty()) {
+    const std::uint16_t next = seat.earlier_leavers.back().generation + 1;
+    wire::mark_generation_after_leave(address, next);
+    if (next != seat.generation_after_leave) wire::mark_leave_as_unfinished(address);
+  }
   return Attached{&endpoint, directory_.name_of(endpoint.id), address,
                   generation > 0 || seat.former || card.rejoined()};
 }

@@ -50,7 +50,7 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
   }
 }
 
-/// Whether that incarnation, or a later one before the address's, has finished a leave.
+/// Whether that incarnation, or a later one before the address's, has begun to leave.
 bool tells_of_leave_since(const wire::EndpointAddress& address, Incarnation known) {
   const std::uint16_t next = wire::generation_after_leave(address);
   return next != 0 &&
@@ -143,6 +143,8 @@ void Losses::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
   if (!member.vouched || member.state == MemberState::left) return;
   if (!wire::is_later(successor, member.incarnation)) return;
   const bool missed_leave = tells_of_leave_since(address, member.incarnation);
+  // That is no death, and no sign of a lasting cut either. The stream will tell of it.
+  if (missed_leave && wire::is_leave_unfinished(address)) return;
   const Link& link = directory_[peer.machine].link;
   if (missed_leave && link.stream.acknowledged() < link.introduced_at) return;
   const Cause cause = missed_leave ? Cause::peer_unreachable : Cause::peer_died;
