@@ -9,6 +9,6 @@ A receive that had matched a message of the leaver failed with `peer_unreachable
 
 **Fix.** `peer_died`, `peer_stopped`, `peer_unreachable` and `agent_lost` wait too if they name a late origin. They don't if they only repeat the cause of a loss that the endpoint has on record for that incarnation, as such an error is already ordered by its event.
 
-**Cost.** Those errors come only when the page has, as [others do](held-up-rank-gets-its-errors-late.md). A message or a broken collective is [still no proof](slow-page-holds-back-its-ranks-errors.md) that the store has landed.
+**Cost.** Those errors come only when the page has, as [others do](held-up-rank-gets-its-errors-late.md). A message is [still no proof](slow-page-holds-back-its-ranks-errors.md) that the store has landed. A broken collective [has a page of its own](broken-collective-passes-its-culprits-stuck-write.md).
 
 **Test.** `StuckLeaver.ItsMatchedMessageFailsForACutOnlyAfterTheStore`, and the case of this name, which runs the seed.

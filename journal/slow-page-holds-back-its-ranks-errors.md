@@ -19,6 +19,6 @@ The first attempt let a match pass the error of an earlier receive. `simulate --
 The second took an acknowledgement that news which was kept back had made void, so that a restart was reported twice, in 2 of 5,600 seeds. That command now waits.
 
 **Cost.** The agent keeps 16 bytes more for each request, and asks at each completion whether the rank is held up. The report ring has a new kind of record.
-A third rank can now tell a rank that is held up of a stuck writer's death, by a message or a broken collective, before that store has landed. Only the rank's own event says that it has. [Some errors are still late](held-up-rank-gets-its-errors-late.md).
+A third rank can now tell a rank that is held up of a stuck writer's death, by a message or, [until later](broken-collective-passes-its-culprits-stuck-write.md), a broken collective, before that store has landed. Only the rank's own event says that it has. [Some errors are still late](held-up-rank-gets-its-errors-late.md).
 
 **Test.** The case of this name, with a stuck read, write and message, and in the simulation. `HeldUp.ItGetsTheErrorsOfOtherPeersInTime` and the three tests after it, `ReporterTest.*Holdup*` and `ReporterTest.TheEndOfALeavePassesNoPayload`.

@@ -257,10 +257,10 @@ bool Engine::report_last_word(Endpoint& endpoint, const wire::AccessCommand& com
   if (!Endpoints::begin(endpoint, command.request)) return false;
   const Context context{static_cast<std::uint32_t>(command.key.value)};
   const auto blame = losses_.last_word_of(command.peer, context);
-  endpoints_.complete(endpoint, {.cause = blame ? Cause::group_broken : Cause::none,
-                                 .request = command.request,
-                                 .peer = command.peer,
-                                 .value = blame.value_or(0)});
+  endpoints_.complete_as_news(endpoint, {.cause = blame ? Cause::group_broken : Cause::none,
+                                         .request = command.request,
+                                         .peer = command.peer,
+                                         .value = blame.value_or(0)});
   return true;
 }
 

@@ -68,8 +68,19 @@ void Collective::settle() {
 
 Result<> Collective::finish() {
   settle();
-  if (failed()) return tl::unexpected(*failure_);
-  return {};
+  if (!failed()) return {};
+  wait_for_stores_of_culprit();
+  return tl::unexpected(*failure_);
+}
+
+/// Another member's word can pass the news that a stuck write of the culprit keeps back here. The
+/// agent's answer about that member can't. The farewell is out, so nobody else waits for this.
+void Collective::wait_for_stores_of_culprit() {
+  CollectiveHistory& history = group_.history();
+  const Rank culprit = history.broken_by.value_or(no_rank);
+  if (!history.heard || culprit == no_rank || culprit == group_.self()) return;
+  if (std::exchange(history.waited_for_culprit, true)) return;
+  std::ignore = Handles::request(group_.ask_for_last_word(context_, culprit)).wait();
 }
 
 template <typename Condition>

@@ -58,6 +58,7 @@ class Collective {
   /// Whether that member can be reached now.
   bool answers(Rank member);
   void look_for_farewell(Rank leaver);
+  void wait_for_stores_of_culprit();
   void fail(Cause cause, Rank culprit, std::string_view detail);
   void fail_over(const Error& error, Rank partner);
 

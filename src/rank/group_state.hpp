@@ -22,6 +22,7 @@ struct CollectiveHistory {
   /// If that is another's word, and no loss or failure here. It is passed on whole.
   std::optional<wire::Blame> heard;
   bool bade_farewell = false;
+  bool waited_for_culprit = false;  ///< For a write of it that may have been stuck here.
   std::vector<std::byte> scratch;
 };
 
@@ -73,6 +74,7 @@ class GroupState {
   /// ends it without waiting for the answer.
   RequestState& try_context(Context context, Rank at);
   /// The same for a member that has left. The agent here answers, by what that leave has told it.
+  /// It answers for any other member too, and never while a write of that one is stuck here.
   RequestState& ask_for_last_word(Context context, Rank leaver);
 
   /// For a member, between collectives.

@@ -147,7 +147,8 @@ class Endpoints {
   }
 
   /// Every request ends here, once, and only when nothing can touch its buffer any more.
-  void complete(Endpoint& endpoint, const wire::CompletionReport& report, ByteView payload = {}) {
+  void complete(Endpoint& endpoint, const wire::CompletionReport& report, ByteView payload = {},
+                bool as_news = false) {
     RequestRecord& record = endpoint.requests[report.request.value];
     ORRERY_INVARIANT(record.place != RequestRecord::Place::none &&
                      record.place != RequestRecord::Place::claimed);
@@ -160,10 +161,16 @@ class Endpoints {
     wire::CompletionReport named = report;
     named.peer = name_of(report.peer);
     Host& host = environment_.host;
-    if (host.is_held_up(*endpoint.session) && depends_on_holdup(endpoint, report)) [[unlikely]] {
+    if (host.is_held_up(*endpoint.session) && depends_on_holdup(endpoint, report, as_news))
+        [[unlikely]] {
       return host.complete_after_holdup(*endpoint.session, named, payload);
     }
     host.complete(*endpoint.session, named, payload);
+  }
+
+  /// Whatever its cause, it follows a stuck write of its peer, as news of that peer's end would.
+  void complete_as_news(Endpoint& endpoint, const wire::CompletionReport& report) {
+    complete(endpoint, report, {}, true);
   }
 
   void announce(Endpoint& endpoint, wire::PeerReport report) {
@@ -192,9 +199,10 @@ class Endpoints {
   }
 
  private:
-  bool depends_on_holdup(Endpoint& endpoint, const wire::CompletionReport& report) {
+  bool depends_on_holdup(Endpoint& endpoint, const wire::CompletionReport& report, bool as_news) {
     return report.request == endpoint.leave_request ||
-           (is_news(endpoint, report) && endpoint.late_origins.contains(name_of(report.peer))) ||
+           ((as_news || is_news(endpoint, report)) &&
+            endpoint.late_origins.contains(name_of(report.peer))) ||
            environment_.host.may_yet_touch(*endpoint.session, endpoint.lent[report.request.value]);
   }
 
