@@ -209,7 +209,7 @@ class Endpoints {
   /// Whether the error may be the first to tell that its peer is gone. Most follow an event, but a
   /// leave makes none, and neither does the loss of a leaver's machine. One that repeats an event
   /// which has passed must not wait, as a receive after the acknowledgement would overtake it.
-  static bool is_news(Endpoint& endpoint, const wire::CompletionReport& report) {
+  bool is_news(Endpoint& endpoint, const wire::CompletionReport& report) {
     const Cause cause = report.cause;
     if (cause == Cause::peer_left || cause == Cause::self_stopped) return true;
     if (cause != Cause::peer_died && cause != Cause::peer_stopped &&
@@ -217,7 +217,13 @@ class Endpoints {
       return false;
     }
     const Estrangement* loss = endpoint.estrangement(report.peer);
-    return loss == nullptr || loss->cause != cause ||
+    if (loss == nullptr) {
+      // A claim keeps the cause of a loss after the peer's return has been acknowledged.
+      const Member* member = directory_.find(report.peer);
+      return member == nullptr || member->state != wire::MemberState::present ||
+             member->lost != Cause::none;
+    }
+    return loss->cause != cause ||
            (report.incarnation != Incarnation{} && report.incarnation != loss->incarnation);
   }
 
