@@ -44,7 +44,7 @@ bool Network::on_event(Token token, std::uint32_t events, Instant now) {
     case Source::control:
       on_control({static_cast<std::uint16_t>(token.number)}, events);
       return true;
-    case Source::datagrams: take_datagrams(datagrams_); break;
+    case Source::datagrams: take_datagrams(datagrams_, now); break;
     case Source::stream_listener: greeters_.take_callers(now); break;
     case Source::reply: replies_.advance(token.number); break;
     default:
@@ -55,8 +55,8 @@ bool Network::on_event(Token token, std::uint32_t events, Instant now) {
 
 void Network::tick(Instant now) {
   // In a flood, the beats' turn among hundreds of ready connections would come too seldom.
-  take_datagrams(datagrams_);
-  take_datagrams(unhurried_datagrams_);
+  take_datagrams(datagrams_, now);
+  take_datagrams(unhurried_datagrams_, now);
   discovery_.receive([this](ByteView bytes) { on_datagram(bytes); });
   if (std::exchange(dial_lacked_descriptor_, false) || greeters_.lacks_descriptor()) {
     free_descriptors(now);
@@ -208,11 +208,19 @@ void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   broken_.push_back(machine);
 }
 
-void Network::take_datagrams(const transport::Datagrams& from) {
+/// The engine's time is that of `round`. If a pause has come since, an echo of a new ping would
+/// carry the old time, and the next beat would make its receiver think that its clock had stood
+/// still.
+void Network::take_datagrams(const transport::Datagrams& from, Instant round) {
+  constexpr Duration oldest_round = 500ms;
+  const auto is_stale = [&] { return Clock::now() - round >= oldest_round; };
+  if (is_stale()) return;
+  const auto accept = [&](ByteView bytes) {
+    if (!is_stale()) on_datagram(bytes);
+  };
   // On a crowded host they may come as fast as they are read, and the ranks must get their pulse.
   constexpr Duration longest_visit = 100ms;
-  const auto refused =
-      from.receive([&](ByteView bytes) { on_datagram(bytes); }, Clock::now() + longest_visit);
+  const auto refused = from.receive(accept, Clock::now() + longest_visit);
   if (!refused || std::exchange(warned_of_version_, true)) return;
   warn(
       fmt::format("refusing an agent that speaks wire version {}, as this one speaks {}; "

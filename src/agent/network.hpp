@@ -93,7 +93,7 @@ class Network {
   [[nodiscard]] bool has_results() const {
     return movers_.board().has_events() || !broken_.empty();
   }
-  void take_datagrams(const transport::Datagrams& from);
+  void take_datagrams(const transport::Datagrams& from, Instant round);
   void on_datagram(ByteView bytes);
   void on_landed(const LaneEvent& event);
   void queue_slice(wire::MachineId machine, const SliceEnd& source);
