@@ -12,3 +12,5 @@ an answer that proves the cut to be over comes no sooner than 2 s and a round tr
 **Found by.** The tests of [the fix for shorter links](harmless-cut-loses-a-peer-on-a-long-link.md).
 
 **Test.** The case of this name, which is expected to fail.
+
+In the simulation, a cut of under 2 s with a pause inside it also lost the peer on shorter links: in 18 of 1,500 runs at a round trip of 270 ms, and in one at 240 ms. That was not traced.
