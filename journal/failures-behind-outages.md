@@ -75,7 +75,7 @@ The search was repeated at ffc392d, with [these totals](../docs/simulation.md#a-
   The sender sees just what it would see of any machine that wakes, and for those the check counts from the new cut. But `World::wake` doesn't tell the check of a zombie's waking.
   With that one call added, all seven pass, no other seed changes its verdict (the 500-machine seeds were not repeated), and the slowest error is 4.85 s. Without it, `simulate` prints 12.2 s, as a failed seed runs on.
 - **Late transfers:** 1469078, 1608336, 1853663 and 1922937, and 1036009 and 1040874 with `--stops`. All but the last are on links with 5 ms of latency. In 1469078 the target replaced the connection
-  just after a bystander's death. 1853663 and 1922937 have a cap of under 20 envelopes. The first four [were traced later](block-is-late-on-a-link-of-unknown-length.md).
+  just after a bystander's death. 1853663 and 1922937 have a cap of under 20 envelopes. The first four [were traced later](bugs/progress/block-is-late-on-a-link-of-unknown-length.md).
 - **Slow reunions,** seen in between in 1000247 at 500 machines. A machine that has lost many others pings each only every 3.2 s. Two such turns seem to have fallen into harmless cuts, and a process that attached 6 s after the
   heal was still told of the loss. The seed passes now, but nothing was done about it.
 

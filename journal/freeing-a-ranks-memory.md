@@ -33,4 +33,4 @@ finishes freeing before it exits.
 ## A suspect that was wrongly cleared
 
 `process_vm_readv` holds a reference to the rank's address space. If the rank dies during the call, the caller might be left to tear all of
-that down. It never happened in 44 deaths under traffic, nor in 12 with a bare loop of such calls. Older kernels were not tried. [It does happen.](agent-frees-a-dead-ranks-heap.md)
+that down. It never happened in 44 deaths under traffic, nor in 12 with a bare loop of such calls. Older kernels were not tried. [It does happen.](bugs/memory/agent-frees-a-dead-ranks-heap.md)

@@ -72,7 +72,7 @@ count of transfers in the fetch. A receipt for each slice is its clock.
 - *Small payloads stay behind too, but only in a flood* of more than the receiver's budget. Doing so on any backlog would turn programs
   that wait for their sends before they receive into programs that sometimes hang.
 - *On a long link, lanes are dialled with the request to send,* and a window quadruples while its bytes meet no queue. That first broke the test
-  of a false round trip (1.31), so it waits until the probes agree with the slices (0.78). The quadrupling [has since been removed](transfers-are-late-on-long-links.md).
+  of a false round trip (1.31), so it waits until the probes agree with the slices (0.78). The quadrupling [has since been removed](bugs/progress/transfers-are-late-on-long-links.md).
 
 **A window was not enough on a real kernel.** `slow_receiver` still reached 0.95. With a queue for each socket, a receiver that has too
 much is never late, which looks just like a fast link beside a slow one. Now, while one receiver is late, no other may have more under way for

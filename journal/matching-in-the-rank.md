@@ -20,5 +20,5 @@ Its last changes had no second reader. And the [known bugs](README.md) were all 
 Its last run of CI failed, and only the tail of the log was kept, so the test is not known. All of its tests passed when they were run again under load, plain and under both sanitizers.
 So it was one that fails only now and then. Those that 99c9612 was known to have are mended.
 
-**What was taken from it.** The fixes for bugs that both designs have: [late leaves](late-leave-after-a-second-fault.md), [a flush that held back a loss](flush-holds-back-a-loss.md),
-and [sends that succeeded to a dead rank](send-succeeds-to-a-rank-that-is-dead.md).
+**What was taken from it.** The fixes for bugs that both designs have: [late leaves](bugs/leaving/late-leave-after-a-second-fault.md), [a flush that held back a loss](bugs/leaving/flush-holds-back-a-loss.md),
+and [sends that succeeded to a dead rank](bugs/membership/send-succeeds-to-a-rank-that-is-dead.md).

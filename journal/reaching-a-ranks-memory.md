@@ -14,7 +14,7 @@ and Orrery must work there, still without the application's help.
 - **Chosen: the rank opens `/proc/self/mem`, and passes the descriptor when it attaches.** The kernel checks permission at the
   open, and a process may open its own. The agent then uses `pread` and `pwrite`, which no ordinary filter forbids.
 
-So every access is one call, though that [may take long](slow-page-of-one-rank-kills-the-agent.md), and `RankMemory` hides which call. The agent tries the fast way
+So every access is one call, though that [may take long](bugs/memory/slow-page-of-one-rank-kills-the-agent.md), and `RankMemory` hides which call. The agent tries the fast way
 on one byte at attachment, and keeps the descriptor only if that fails. `ORRERY_CROSS_MEMORY=off` forces the fallback.
 
 The price: the kernel copies a page at a time through a buffer of its own, and small payloads can't share a call. It can also write through a

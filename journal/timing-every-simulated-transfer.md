@@ -60,7 +60,7 @@ Those envelopes carry payloads, which are wasted if there is still no room. So t
 ## Where the check was too strict
 
 - **Resets.** The contract doesn't name them under promise 5, so they were first timed like anything else. A dial that is reset is repeated at the next tick, and about
-  one seed in 20,000 then missed by under a millisecond. A reset drops the packets in flight, so it is now counted as packet loss, with 100 ms of the contract's 2 s. That excuse has [since been removed](reset-dial-waits-for-the-tick.md).
+  one seed in 20,000 then missed by under a millisecond. A reset drops the packets in flight, so it is now counted as packet loss, with 100 ms of the contract's 2 s. That excuse has [since been removed](bugs/links/reset-dial-waits-for-the-tick.md).
 - **Lost datagrams** first excused only what they overlapped. One seed of 12,000 with 24 machines then failed: a machine had not yet learnt of a restart, and refused
   the successor's dials for 168 ms. A first contact now has the contract's 2 s after a loss.
 - **A hole before a leaver's message** needed an acknowledged return. The contract asks only for an acknowledged loss, and a leaver never returns.

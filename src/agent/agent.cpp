@@ -27,7 +27,7 @@ constexpr Duration reply_time = 2us;
 constexpr Duration acknowledgement_interval = 20us;
 /// An idle loop still has payloads to place and backlogs to write, but need not look every round.
 constexpr Duration idle_flush_interval = 50us;
-/// Movers go on for this long after the control thread last looked at the leases.
+/// Copy workers go on for this long after the control thread last looked at the leases.
 constexpr Duration mover_licence = 1s;
 /// Reads come in chains, so after one, others are expected for this long.
 constexpr Duration chain_time = 10ms;
@@ -58,18 +58,18 @@ Agent::Agent(Inheritance inheritance)
       engine_(*this, settings_, inheritance.table, plan_.machine, now_),
       sessions_(settings_, plan_, *inheritance.table, std::move(inheritance.rank_listener), poller_,
                 engine_, cores_),
-      movers_(cores_, plan_.machine, settings_.checksum),
-      network_(plan_.secret, std::move(inheritance.sockets), poller_, engine_, movers_,
+      bulk_lanes_(cores_, plan_.machine, settings_.checksum),
+      network_(plan_.secret, std::move(inheritance.sockets), poller_, engine_, bulk_lanes_,
                SharedSettings::of(settings_)) {
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
-  poller_.watch(movers_.board().doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
-  poller_.watch(movers_.board().poller.descriptor(), EPOLLIN, {Source::lanes});
+  poller_.watch(bulk_lanes_.board().doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
+  poller_.watch(bulk_lanes_.board().poller.descriptor(), EPOLLIN, {Source::lanes});
   if (owner_) poller_.watch(owner_, EPOLLIN, {Source::owner});
 }
 
 int Agent::run() {
   // Later the ranks may have taken all the threads that the user is allowed.
-  if (!movers_.workers().start()) {
+  if (!bulk_lanes_.workers().start()) {
     std::fputs("orrery-agent: cannot start a thread; see `ulimit -u`\n", stderr);
     return 2;
   }
@@ -80,7 +80,7 @@ int Agent::run() {
   if (owner_) hear_owner(EPOLLIN);
   plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks();
   if (owner_ && finished_ && engine_.may_exit()) {
-    transport::send_some(owner_, bytes_of(engine_.job_ending()), MSG_DONTWAIT);
+    os::send_some(owner_, bytes_of(engine_.job_ending()), MSG_DONTWAIT);
   }
   return must_rejoin() ? wire::rejoin_status : 0;
 }
@@ -90,7 +90,7 @@ void Agent::run_on_own_core() {
     advance_clock();
     if (poll()) {
       // Small operations that never let up must not starve the blocks.
-      if (movers_.workers().is_stalled()) copy_a_piece();
+      if (bulk_lanes_.workers().is_stalled()) copy_a_piece();
       worked_at_ = Clock::now();
     } else {
       idle();
@@ -126,7 +126,7 @@ void Agent::idle() {
     // Two jobs that were given the same spare core would otherwise wait out each other's slices.
     if (now_ - worked_at_ >= idle_flush_interval) ::sched_yield();
   }
-  if (movers_.workers().has_backlog()) {
+  if (bulk_lanes_.workers().has_backlog()) {
     copy_a_piece();
     worked_at_ = traffic_at_ = now_;
   } else if (now_ - worked_at_ >= polling_time) {
@@ -142,7 +142,7 @@ void Agent::copy_a_piece() {
   const bool reads_expected = engine_time() - engine_.accessed_at() < chain_time;
   cores_.set_waiting(sessions_.waiting_cores());
   const std::size_t bytes = reads_expected ? piece_bytes_beside_reads : piece_bytes;
-  lane_porters_.run([this, bytes] { movers_.workers().work_here(bytes); }, [] { return false; });
+  lane_porters_.run([this, bytes] { bulk_lanes_.workers().work_here(bytes); }, [] { return false; });
 }
 
 /// Here every system call is taken from a rank's compute. So each round sends to a machine once,
@@ -168,12 +168,12 @@ bool Agent::serve_round(std::span<const epoll_event> events) {
   network_.take_results();
   flush(true);
   cores_.set_waiting(sessions_.waiting_cores());
-  if (network_.take_news_of_slices()) movers_.workers().dispatch();
-  if (movers_.workers().is_stalled()) copy_a_piece();
+  if (network_.take_news_of_slices()) bulk_lanes_.workers().dispatch();
+  if (bulk_lanes_.workers().is_stalled()) copy_a_piece();
   // Commands that have only just come can wait for the next batch, but not those past a turn's end.
-  const bool turn_was_cut = commands >= core::Turn::most_pulls && sessions_.has_commands();
+  const bool turn_was_cut = commands >= core::CommandBatch::most_pulls && sessions_.has_commands();
   return network_.take_news_of_full_read() || network_.unread_streams() > 0 || turn_was_cut ||
-         engine_.has_more_to_flush() || movers_.workers().is_stalled();
+         engine_.has_more_to_flush() || bulk_lanes_.workers().is_stalled();
 }
 
 /// Lets work gather until the next round is due. False if the load is too light for that, or a rank
@@ -196,19 +196,19 @@ void Agent::flush(bool bare_acknowledgements) {
 
 void Agent::dispatch_lanes() {
   cores_.set_waiting(sessions_.waiting_cores());
-  movers_.workers().dispatch();
+  bulk_lanes_.workers().dispatch();
 }
 
 /// Returns the events that ended the sleep.
 std::span<const epoll_event> Agent::sleep() {
-  movers_.board().control_asleep = true;
+  bulk_lanes_.board().control_asleep = true;
   const bool may_sleep =
       !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
   Instant until = sessions_.next_visit(now_, engine_.next_flush() + suspended_);
-  if (movers_.workers().are_at_work() || movers_.watch().has_turns())
-    until = std::min(until, movers_.watch().next_look());
+  if (bulk_lanes_.workers().are_at_work() || bulk_lanes_.watch().has_turns())
+    until = std::min(until, bulk_lanes_.watch().next_look());
   const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);
-  movers_.board().control_asleep = false;
+  bulk_lanes_.board().control_asleep = false;
   sessions_.wake();
   return events;
 }
@@ -242,7 +242,7 @@ bool Agent::handle(std::span<const epoll_event> events) {
   return traffic;
 }
 
-/// Gives another stint to each stream whose last one left frames unread. False if there is none.
+/// Gives another batch to each stream whose last one left frames unread. False if there is none.
 bool Agent::resume_reading() {
   const std::size_t streams = network_.unread_streams();
   for (std::size_t count = 0; count < streams; ++count) {
@@ -260,15 +260,15 @@ void Agent::advance_clock() {
     // To the engine it is a pause that has stopped the machine's clock. If any machine has run
     // meanwhile, such as one of another job, its heartbeats show that.
     suspended_ += std::min(gap, take_suspension());
-    // The keepers' clocks have run on, and the next suspension may come before the next tick.
-    sessions_.beat(now_);
+    // The watchdogs' clocks have run on, and the next suspension may come before the next tick.
+    sessions_.heartbeat(now_);
   }
   if (engine_.advance(engine_time())) tick();
   network_.watch_lanes(now_);
 }
 
 void Agent::tick() {
-  movers_.board().licensed_until = now_ + mover_licence;
+  bulk_lanes_.board().licensed_until = now_ + mover_licence;
   sessions_.tick(now_);
   network_.tick(now_);
   instruments_.tick();
@@ -277,7 +277,7 @@ void Agent::tick() {
     warn_of_successor(*successor);
   if (engine_.is_doubted() && !std::exchange(warned_of_doubt_, true)) warn_of_doubt();
   if (owner_) tell_owner_of_job_age();
-  if (owner_ && !engine_.directory().self().card.rejoined()) tell_owner_of_rejoins();
+  if (owner_ && !engine_.directory().self().agent_id.rejoined()) tell_owner_of_rejoins();
   if (owner_) tell_owner_of_stop();
   if (owner_) pulse_to_owner();
   if (ledger_) miss_ended_survivors();
@@ -293,7 +293,7 @@ bool Agent::may_exit() {
   if (!owner_) return true;
   tell_owner_of_ending();
   if (engine_.exchange_farewells()) return true;
-  return plan_.replaceable == 0 && !engine_.directory().self().card.rejoined();
+  return plan_.replaceable == 0 && !engine_.directory().self().agent_id.rejoined();
 }
 
 void Agent::watch_ranks_without_owner() {
@@ -305,14 +305,14 @@ void Agent::watch_ranks_without_owner() {
     if (awaited && (impatient || awaited_.is_gone(slot))) engine_.rank_exited({slot});
   }
   const bool expects_ranks =
-      std::ranges::any_of(seats, [](const core::Seat& seat) { return seat.endpoint != nullptr; });
+      std::ranges::any_of(seats, [](const core::SlotState& seat) { return seat.endpoint != nullptr; });
   const bool was_needed = sessions_.ever_attached() || !seats.empty() || awaited_.is_gone({0});
   if (sessions_.empty() && !expects_ranks && (was_needed || impatient)) finish();
 }
 
-void Agent::warn_of_successor(const wire::Card& successor) const {
+void Agent::warn_of_successor(const wire::AgentId& successor) const {
   warn(fmt::format("a later start at {} has taken over as machine {}, so the job ignores this one",
-                   transport::to_string(successor.address), plan_.machine.value));
+                   os::to_string(successor.address), plan_.machine.value));
 }
 
 void Agent::warn_of_doubt() const {
@@ -325,17 +325,17 @@ void Agent::warn_of_doubt() const {
 void Agent::tell_owner_of_job_age() {
   const wire::JobBeginning news{now_ - engine_.job_age()};
   if (job_began_at_ - news.at < wire::JobBeginning::least_change) return;
-  if (transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT) == sizeof(news))
+  if (os::send_some(owner_, bytes_of(news), MSG_DONTWAIT) == sizeof(news))
     job_began_at_ = news.at;
 }
 
 void Agent::tell_owner_of_rejoins() {
   const core::Directory& directory = engine_.directory();
   for (const core::Machine* machine : directory.met()) {
-    if (!directory.in_job(machine->id) || !machine->card.rejoined()) continue;
+    if (!directory.in_job(machine->id) || !machine->agent_id.rejoined()) continue;
     if (told_rejoins_.contains(machine->id)) continue;
     const wire::Rejoin news{machine->id};
-    if (transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT) != sizeof(news)) return;
+    if (os::send_some(owner_, bytes_of(news), MSG_DONTWAIT) != sizeof(news)) return;
     told_rejoins_.insert(machine->id);
   }
 }
@@ -344,7 +344,7 @@ void Agent::tell_owner_of_stop() {
   wire::StopOrder order = engine_.stop_order();
   if (order.passed_on != 0 && engine_.stop_may_reach_more()) order.passed_on = 0;
   if (order == told_stop_) return;
-  if (transport::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
+  if (os::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
     told_stop_ = order;
 }
 
@@ -352,14 +352,14 @@ void Agent::tell_owner_of_ending() {
   wire::JobEnding ending = engine_.job_ending();
   ending.provisional = 1;
   if (ending == told_ending_) return;
-  if (transport::send_some(owner_, bytes_of(ending), MSG_DONTWAIT) == sizeof(ending))
+  if (os::send_some(owner_, bytes_of(ending), MSG_DONTWAIT) == sizeof(ending))
     told_ending_ = ending;
 }
 
 /// Pulses for an owner that is paused must not take the room of the last packet.
 void Agent::pulse_to_owner() {
   if (now_ - pulsed_at_ < pulse_interval || has_unread_packets(owner_)) return;
-  transport::send_some(owner_, bytes_of(wire::Pulse{now_}), MSG_DONTWAIT);
+  os::send_some(owner_, bytes_of(wire::Pulse{now_}), MSG_DONTWAIT);
   pulsed_at_ = now_;
 }
 
@@ -395,12 +395,12 @@ void Agent::note_departure(wire::PeerId endpoint) {
     news.slot = wire::no_slot;
     news.launched_as = further->owner.rank;
   }
-  transport::send_some(owner_, bytes_of(news), MSG_DONTWAIT);
+  os::send_some(owner_, bytes_of(news), MSG_DONTWAIT);
 }
 
 /// The launcher knows nothing of further endpoints, and may have told the last agent of a rank.
 void Agent::miss_ended_survivors() {
-  for (const core::Seat& seat : engine_.endpoints().seats()) {
+  for (const core::SlotState& seat : engine_.endpoints().seats()) {
     if (seat.awaited && ::kill(seat.endpoint->owner.process, 0) != 0 && errno == ESRCH)
       engine_.rank_exited({seat.member.slot});
   }

@@ -21,7 +21,7 @@ struct Inheritance {
   wire::AgentPlan plan;
   std::shared_ptr<const wire::JobTable> table;
   Descriptor rank_listener;
-  transport::AgentSockets sockets;
+  os::AgentSockets sockets;
   Descriptor owner;
   std::optional<LedgerFile> ledger;
 };
@@ -51,7 +51,7 @@ class Agent final : core::Host {
   bool may_exit();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
   void warn_of_doubt() const;
-  void warn_of_successor(const wire::Card& successor) const;
+  void warn_of_successor(const wire::AgentId& successor) const;
   void tell_owner_of_job_age();
   void tell_owner_of_rejoins();
   void tell_owner_of_stop();
@@ -148,10 +148,10 @@ class Agent final : core::Host {
     return network_.carried_in_stream(machine);
   }
   std::uint64_t received_on_lanes(wire::MachineId machine) override {
-    return movers_.received_on_lanes(machine);
+    return bulk_lanes_.received_on_lanes(machine);
   }
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override {
-    return movers_.time_stuck_lanes(machine, elapsed);
+    return bulk_lanes_.time_stuck_lanes(machine, elapsed);
   }
   Instant register_region(std::uint64_t bytes) override {
     return network_.register_region(bytes) - suspended_;
@@ -194,7 +194,7 @@ class Agent final : core::Host {
   Instant pulsed_at_;
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;
-  Movers movers_;  ///< After the sessions, so that it stops before their memory goes.
+  BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
   /// They take the turns for which no copy worker is to be had.
   Porters lane_porters_{{.looks = 1}};
   Network network_;

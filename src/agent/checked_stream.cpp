@@ -10,7 +10,7 @@
 
 #include "agent/warnings.hpp"
 #include "base/invariant.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -44,7 +44,7 @@ void CheckedWriter::seal() {
 
 std::optional<std::size_t> CheckedWriter::drain(const Descriptor& socket) {
   if (!backed_up()) return 0;
-  const auto sent = transport::send_some(socket, unsent_.bytes());
+  const auto sent = os::send_some(socket, unsent_.bytes());
   unsent_.drop_front(sent.value_or(0));
   return sent;
 }
@@ -65,7 +65,7 @@ std::optional<std::size_t> CheckedReader::receive(const Descriptor& socket) {
   const auto header = take<RecordHeader>(bytes);
   ORRERY_INVARIANT(!header || (is_plausible(*header) && header->length > bytes.size()));
   const std::size_t missing = (header ? header->length : sizeof(RecordHeader)) - bytes.size();
-  const auto count = transport::receive_some(socket, unread_.extend(missing));
+  const auto count = os::receive_some(socket, unread_.extend(missing));
   unread_.drop_back(missing - count.value_or(0));
   return count;
 }

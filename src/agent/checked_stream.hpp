@@ -30,7 +30,7 @@ class CheckedWriter {
 class CheckedReader {
  public:
   void append(ByteView bytes) { unread_.append(bytes); }
-  /// Reads no further than the next header or record. As `transport::receive_some`.
+  /// Reads no further than the next header or record. As `os::receive_some`.
   std::optional<std::size_t> receive(const Descriptor& socket);
 
   /// The next record's content, valid until more is appended or received. Nothing if it is not

@@ -71,7 +71,7 @@ bool Copier::update(const core::Atomic& atomic, std::uint64_t& found) {
         [&](ByteView bytes) { return write(address, bytes); });
   }
   if (is_held_up()) return false;
-  file_of_word_ = transport::MemoryMap::unknown_file;
+  file_of_word_ = ipc::MemoryMap::unknown_file;
   const auto apply = [this, atomic] {
     file_of_word_ = memory_.file_at(address_);
     std::uint64_t old = 0;
@@ -88,7 +88,7 @@ bool Copier::update(const core::Atomic& atomic, std::uint64_t& found) {
   return true;
 }
 
-bool Copier::write_all(std::span<const transport::RankMemory::Piece> pieces) {
+bool Copier::write_all(std::span<const ipc::RankMemory::Piece> pieces) {
   ORRERY_INVARIANT(!is_held_up());
   if (pieces.empty()) return true;
   buffer_.clear();

@@ -5,7 +5,7 @@
 #include "agent/porters.hpp"
 #include "base/byte_queue.hpp"
 #include "core/atomic.hpp"
-#include "transport/local/rank_memory.hpp"
+#include "ipc/rank_memory.hpp"
 
 namespace orrery::agent {
 
@@ -23,7 +23,7 @@ class Copier {
     ByteQueue bytes;  ///< Of a read, or what an atomic has found.
   };
 
-  Copier(const transport::RankMemory& memory, Porters& porters)
+  Copier(const ipc::RankMemory& memory, Porters& porters)
       : memory_(memory), porters_(porters) {}
 
   /// The number must rise whenever the agent has taken in operations. So each is older than the
@@ -35,7 +35,7 @@ class Copier {
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes);
   [[nodiscard]] bool update(const core::Atomic& atomic, std::uint64_t& found);
   /// Not in a holdup. False if it has begun one.
-  [[nodiscard]] bool write_all(std::span<const transport::RankMemory::Piece> pieces);
+  [[nodiscard]] bool write_all(std::span<const ipc::RankMemory::Piece> pieces);
   /// Of the last `write_all`, once that has ended.
   [[nodiscard]] bool was_written(std::size_t piece) const { return pieces_[piece].written; }
   /// Whether the word may be that of the last atomic of another process. True in a holdup.
@@ -60,7 +60,7 @@ class Copier {
     return is_shared ? memory_.mapped(extent) : nullptr;
   }
 
-  const transport::RankMemory& memory_;
+  const ipc::RankMemory& memory_;
   Porters& porters_;
   Holdup holdup_;
   std::uint64_t batch_ = 0;
@@ -69,11 +69,11 @@ class Copier {
   // A porter has these while it works.
   std::uint64_t address_ = 0;
   ByteQueue buffer_;
-  std::vector<transport::RankMemory::Piece> pieces_;
+  std::vector<ipc::RankMemory::Piece> pieces_;
   bool succeeded_ = false;
   wire::Extent found_part_;
   /// Of the last atomic's word. The control thread reads it in a holdup too.
-  std::atomic<std::uint64_t> file_of_word_ = transport::MemoryMap::unknown_file;
+  std::atomic<std::uint64_t> file_of_word_ = ipc::MemoryMap::unknown_file;
 };
 
 }  // namespace orrery::agent

@@ -23,7 +23,7 @@ constexpr Cores::Cost idle_cost = -1s;
 
 }  // namespace
 
-Cores::Cores(CoreLayout layout, const transport::CoreSet& own)
+Cores::Cores(CoreLayout layout, const ipc::CoreSet& own)
     : layout_(layout), cores_(most_spare_cores + cores_of_host()), known_(own) {
   if (layout == CoreLayout::spare) spare_count_ = own.count();
   if (layout == CoreLayout::unknown || spare_count_ > most_spare_cores || own.none()) {
@@ -36,7 +36,7 @@ Cores::Cores(CoreLayout layout, const transport::CoreSet& own)
   }
 }
 
-void Cores::add_rank(const transport::CoreSet& cores) {
+void Cores::add_rank(const ipc::CoreSet& cores) {
   if (layout_ != CoreLayout::spare) return;
   for (std::size_t number = 0; number < cores.size(); ++number) {
     if (cores[number] && !known_[number]) add(static_cast<int>(number), true);
@@ -54,7 +54,7 @@ void Cores::add(int number, bool has_rank) {
   enough_ = size() <= spare_count_ * (1 + ranks_per_spare_core);
 }
 
-void Cores::set_waiting(const transport::CoreSet& cores) {
+void Cores::set_waiting(const ipc::CoreSet& cores) {
   for (Core& core : std::span{cores_}.first(size())) {
     const bool idle = !core.has_rank || cores[core.number];
     if (core.idle.load(std::memory_order_relaxed) != idle)
@@ -82,8 +82,8 @@ void Cores::move_to(Index core) const {
   if (cores_[core].number != any_core) confine(0, cores_[core].number);
 }
 
-transport::CoreSet cores_of(pid_t process) {
-  transport::CoreSet cores;
+ipc::CoreSet cores_of(pid_t process) {
+  ipc::CoreSet cores;
   cpu_set_t allowed;
   if (::sched_getaffinity(process, sizeof(allowed), &allowed) != 0) return cores;
   for (std::size_t number = 0; number < cores.size(); ++number) {

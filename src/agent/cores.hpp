@@ -11,7 +11,7 @@
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"
-#include "transport/local/core_set.hpp"
+#include "ipc/core_set.hpp"
 #include "wire/core_layout.hpp"
 
 namespace orrery::agent {
@@ -30,7 +30,7 @@ class Cores {
   static constexpr Cost lead = 400us;
 
   /// `own` are the cores that the agent was started on.
-  Cores(wire::CoreLayout layout, const transport::CoreSet& own);
+  Cores(wire::CoreLayout layout, const ipc::CoreSet& own);
 
   [[nodiscard]] wire::CoreLayout layout() const { return layout_; }
   [[nodiscard]] Index size() const { return size_.load(std::memory_order_acquire); }
@@ -39,9 +39,9 @@ class Cores {
   [[nodiscard]] bool are_enough() const { return enough_.load(std::memory_order_relaxed); }
 
   /// Adds the cores of a rank that has attached, where the agent was started on others.
-  void add_rank(const transport::CoreSet& cores);
+  void add_rank(const ipc::CoreSet& cores);
   /// Takes the cores on which a rank is waiting in the library.
-  void set_waiting(const transport::CoreSet& cores);
+  void set_waiting(const ipc::CoreSet& cores);
 
   [[nodiscard]] bool is_idle(Index core) const {
     return cores_[core].idle.load(std::memory_order_relaxed);
@@ -79,13 +79,13 @@ class Cores {
   const wire::CoreLayout layout_;
   std::vector<Core> cores_;  ///< Never resized, so that other threads can read it.
   std::atomic<Index> size_ = 0;
-  transport::CoreSet known_;
+  ipc::CoreSet known_;
   std::size_t spare_count_ = 0;
   std::atomic<bool> enough_ = false;
   std::atomic<Duration> most_taken_{};
 };
 
 /// The cores that a process may run on, or for 0 the calling thread.
-transport::CoreSet cores_of(pid_t process);
+ipc::CoreSet cores_of(pid_t process);
 
 }  // namespace orrery::agent

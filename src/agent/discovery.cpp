@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include "agent/warnings.hpp"
-#include "transport/tcp/multicast.hpp"
+#include "os/multicast.hpp"
 
 namespace orrery::agent {
 
-Discovery::Discovery(const wire::Card& own, const Secret& secret) {
+Discovery::Discovery(const wire::AgentId& own, const Secret& secret) {
   if (!own.rejoined()) return;
-  auto group = transport::MulticastGroup::join(own.job, own.address);
+  auto group = os::MulticastGroup::join(own.job, own.address);
   if (!group) {
     warn(fmt::format("{}; only live agents can introduce other machines that rejoin",
                      group.error()));

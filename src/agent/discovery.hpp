@@ -4,14 +4,14 @@
 
 #include <optional>
 
-#include "transport/tcp/datagrams.hpp"
+#include "os/datagrams.hpp"
 
 namespace orrery::agent {
 
 class Discovery {
  public:
   /// Says so on the standard error if the group can't be joined, and then does nothing.
-  Discovery(const wire::Card& own, const Secret& secret);
+  Discovery(const wire::AgentId& own, const Secret& secret);
 
   void send(ByteView datagram) const {
     if (datagrams_) datagrams_->send(group_, datagram);
@@ -22,7 +22,7 @@ class Discovery {
   }
 
  private:
-  std::optional<transport::Datagrams> datagrams_;
+  std::optional<os::Datagrams> datagrams_;
   wire::NetworkAddress group_;
 };
 

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "core/memory/extent_set.hpp"
+#include "core/transfer/extent_set.hpp"
 
 namespace orrery::agent {
 

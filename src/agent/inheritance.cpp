@@ -53,7 +53,7 @@ Outcome<Inheritance> Inheritance::collect() {
   if (plan->owned != 0) {
     inheritance.owner = inherit(AgentDescriptor::owner);
     // The wait for wire::start_signal, or for the owner's end.
-    static_cast<void>(transport::await(inheritance.owner, POLLIN, Instant::max()));
+    static_cast<void>(os::await(inheritance.owner, POLLIN, Instant::max()));
   }
   return inheritance;
 }

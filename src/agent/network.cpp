@@ -3,7 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "agent/warnings.hpp"
-#include "core/membership/long_link.hpp"
+#include "core/link/long_link.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -15,15 +15,15 @@ constexpr int ticks_to_close_idle_lanes = 2;
 /// From the last shortage. Each new try that fails costs all transfers a few ticks.
 constexpr Duration time_without_lanes = 10s;
 
-static_assert(wire::beat_limit <= transport::Datagrams::length_limit);
+static_assert(wire::heartbeat_limit <= os::Datagrams::length_limit);
 
 }  // namespace
 
-Network::Network(const Secret& secret, transport::AgentSockets sockets, const Poller& poller,
-                 core::Engine& engine, Movers& movers, SharedSettings settings)
+Network::Network(const Secret& secret, os::AgentSockets sockets, const Poller& poller,
+                 core::Engine& engine, BulkLanes& bulk_lanes, SharedSettings settings)
     : poller_(poller),
       engine_(engine),
-      movers_(movers),
+      bulk_lanes_(bulk_lanes),
       settings_(settings),
       card_(profile_of(settings.network).emulated()
                 ? std::make_shared<EmulatedCard>(profile_of(settings.network), poller,
@@ -31,12 +31,12 @@ Network::Network(const Secret& secret, transport::AgentSockets sockets, const Po
                 : nullptr),
       datagrams_(std::move(sockets.datagrams), secret),
       discovery_(engine.directory().self().card, secret),
-      greeters_(secret, engine.directory().self().card.incarnation, std::move(sockets.streams),
+      acceptor_(secret, engine.directory().self().card.incarnation, std::move(sockets.streams),
                 poller),
       replies_(poller),
       spare_(::eventfd(0, EFD_CLOEXEC)) {
   poller_.watch(datagrams_.socket(), EPOLLIN, {Source::datagrams});
-  if (card_) movers_.throttle({card_, &card_->outward}, {card_, &card_->inward});
+  if (card_) bulk_lanes_.throttle({card_, &card_->outward}, {card_, &card_->inward});
 }
 
 bool Network::on_event(Token token, std::uint32_t events, Instant now) {
@@ -45,33 +45,33 @@ bool Network::on_event(Token token, std::uint32_t events, Instant now) {
       on_control({static_cast<std::uint16_t>(token.number)}, events);
       return true;
     case Source::datagrams: take_datagrams(datagrams_, now); break;
-    case Source::stream_listener: greeters_.take_callers(now); break;
+    case Source::stream_listener: acceptor_.take_callers(now); break;
     case Source::reply: replies_.advance(token.number); break;
     default:
-      if (auto ended = greeters_.advance(token.number)) on_greeted(std::move(*ended));
+      if (auto ended = acceptor_.advance(token.number)) on_greeted(std::move(*ended));
   }
   return false;
 }
 
 void Network::tick(Instant now) {
-  // In a flood, the beats' turn among hundreds of ready connections would come too seldom.
+  // In a flood, the heartbeats' turn among hundreds of ready connections would come too seldom.
   take_datagrams(datagrams_, now);
   take_datagrams(unhurried_datagrams_, now);
   discovery_.receive([this](ByteView bytes) { on_datagram(bytes); });
-  if (std::exchange(dial_lacked_descriptor_, false) || greeters_.lacks_descriptor()) {
+  if (std::exchange(dial_lacked_descriptor_, false) || acceptor_.lacks_descriptor()) {
     free_descriptors(now);
   } else {
     ticks_without_descriptors_ = 0;
     if (!spare_) spare_ = Descriptor(::eventfd(0, EFD_CLOEXEC));
     if (lacks_lanes() && now >= *lanes_return_at_) lanes_return_at_.reset();
   }
-  greeters_.tick(now);
+  acceptor_.tick(now);
 }
 
 /// Idle lanes end with their control connection, which is then replaced at no harm.
 void Network::free_descriptors(Instant now) {
   if (++ticks_without_descriptors_ <= ticks_to_close_idle_lanes) {
-    if (const auto idle = movers_.find_idle_machine(now)) return broken_.push_back(*idle);
+    if (const auto idle = bulk_lanes_.find_idle_machine(now)) return broken_.push_back(*idle);
   }
   spare_ = {};
   give_up_lanes(now);
@@ -80,7 +80,7 @@ void Network::free_descriptors(Instant now) {
 /// Control connections come first, as a machine that has none is lost, and they can carry it all.
 void Network::give_up_lanes(Instant now) {
   if (!std::exchange(lanes_return_at_, now + time_without_lanes))
-    std::ranges::copy(movers_.users_of_lanes(), std::back_inserter(broken_));
+    std::ranges::copy(bulk_lanes_.users_of_lanes(), std::back_inserter(broken_));
   if (std::exchange(warned_of_descriptors_, true)) return;
   warn(
       "the agent has no descriptor left for a connection to another machine, so transfers may "
@@ -90,10 +90,10 @@ void Network::give_up_lanes(Instant now) {
 /// Only a new connection gets past a slice in a socket, so that waits until it has paid.
 void Network::watch_lanes(Instant now) {
   constexpr int round_trips_to_reconnect = 8;
-  for (const auto& [lane, time] : movers_.watch().look(now)) {
+  for (const auto& [lane, time] : bulk_lanes_.watch().look(now)) {
     const core::Machine& machine = engine_.directory()[lane->machine()];
     if (engine_.directory().is_self(machine)) {
-      if (const auto slice = movers_.pass_by(*lane)) engine_.slice_is_stuck(*slice);
+      if (const auto slice = bulk_lanes_.pass_by(*lane)) engine_.slice_is_stuck(*slice);
     } else if (time >= round_trips_to_reconnect * machine.lease.round_trip()) {
       broken_.push_back(machine.id);
     }
@@ -108,14 +108,14 @@ bool Network::take_results() {
     broken_.pop_back();
     engine_.connection_broke(machine);
   }
-  movers_.board().take_events(lane_events_);
-  engine_.statistics().staged_bytes = movers_.board().staged_bytes;
+  bulk_lanes_.board().take_events(lane_events_);
+  engine_.statistics().staged_bytes = bulk_lanes_.board().staged_bytes;
   for (const LaneEvent& event : lane_events_) {
     switch (event.kind) {
       case LaneEvent::Kind::sent: engine_.slice_sent(event.machine, event.number); break;
       case LaneEvent::Kind::landed: on_landed(event); break;
       case LaneEvent::Kind::broke:
-        if (movers_.is_open(event.number)) engine_.connection_broke(event.machine);
+        if (bulk_lanes_.is_open(event.number)) engine_.connection_broke(event.machine);
     }
   }
   return true;
@@ -153,20 +153,20 @@ std::size_t Network::transmit(wire::MachineId machine, ByteView bytes) {
 void Network::disconnect(wire::MachineId machine) {
   if (machine.value < controls_.size()) controls_[machine.value] = {};
   if (card_) card_->disconnect(machine);
-  greeters_.cancel_dials(machine);
+  acceptor_.cancel_dials(machine);
   std::erase(broken_, machine);
-  movers_.disconnect(machine);
+  bulk_lanes_.disconnect(machine);
 }
 
 bool Network::large_packets_are_stuck(wire::MachineId machine) {
-  transport::SendProgress control;
+  os::SendProgress control;
   control.add(control_of(machine).socket);
   return control.large_packets_are_stuck() ||
-         movers_.send_progress(machine).large_packets_are_stuck();
+         bulk_lanes_.send_progress(machine).large_packets_are_stuck();
 }
 
 core::Carried Network::carried_in_stream(wire::MachineId machine) {
-  const transport::Flow flow = transport::Flow::of(control_of(machine).socket);
+  const os::Flow flow = os::Flow::of(control_of(machine).socket);
   return {flow.delivered, flow.received, flow.has_undelivered};
 }
 
@@ -175,7 +175,7 @@ void Network::open_lanes(wire::MachineId machine) {
   const core::SliceJob largest{.memory = {.length = wire::slice_limit}};
   std::vector<std::uint64_t> lanes;
   // A lane that can't be dialled is forgotten at once, and would be added again without end.
-  while (const auto lane = movers_.add_lane(machine, largest)) lanes.push_back(*lane);
+  while (const auto lane = bulk_lanes_.add_lane(machine, largest)) lanes.push_back(*lane);
   for (const std::uint64_t lane : lanes) dial_lane(machine, lane);
 }
 
@@ -186,32 +186,32 @@ void Network::send_slice(wire::MachineId machine, const SliceEnd& source) {
 
 void Network::expect_slice(wire::MachineId machine, const SliceEnd& target) {
   if (card_) card_->register_target(machine, target.job);
-  movers_.note_use(machine);
-  movers_.board().expect(machine, target);
+  bulk_lanes_.note_use(machine);
+  bulk_lanes_.board().expect(machine, target);
 }
 
 bool Network::discard_slice(wire::MachineId machine, wire::SliceId slice) {
-  if (!movers_.board().claim(machine, slice)) return false;
+  if (!bulk_lanes_.board().claim(machine, slice)) return false;
   if (card_) card_->forget_target(machine, slice);
   return true;
 }
 
 void Network::recall_slice(wire::SliceId slice) {
-  if (movers_.recall(slice) && card_) card_->forget_target(engine_.directory().self().id, slice);
+  if (bulk_lanes_.recall(slice) && card_) card_->forget_target(engine_.directory().self().id, slice);
 }
 
 void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   if (card_) card_->forget_target(machine, slice);
-  if (movers_.board().claim(machine, slice)) return;
+  if (bulk_lanes_.board().claim(machine, slice)) return;
   // A peer that both refuses a slice and sends it must not get to write after the completion.
-  movers_.disconnect(machine);
+  bulk_lanes_.disconnect(machine);
   broken_.push_back(machine);
 }
 
-/// The engine's time is that of `round`. If a pause has come since, an echo of a new ping would
-/// carry the old time, and the next beat would make its receiver think that its clock had stood
+/// The engine's time is that of `round`. If a pause has come since, a pong of a new ping would
+/// carry the old time, and the next heartbeat would make its receiver think that its clock had stood
 /// still.
-void Network::take_datagrams(const transport::Datagrams& from, Instant round) {
+void Network::take_datagrams(const os::Datagrams& from, Instant round) {
   constexpr Duration oldest_round = 500ms;
   const auto is_stale = [&] { return Clock::now() - round >= oldest_round; };
   if (is_stale()) return;
@@ -244,8 +244,8 @@ void Network::on_landed(const LaneEvent& event) {
 
 void Network::queue_slice(wire::MachineId machine, const SliceEnd& source) {
   queued_slice_ = true;
-  movers_.note_use(machine);
-  if (const auto lane = movers_.send(machine, source)) dial_lane(machine, *lane);
+  bulk_lanes_.note_use(machine);
+  if (const auto lane = bulk_lanes_.send(machine, source)) dial_lane(machine, *lane);
 }
 
 void Network::dial_lane(wire::MachineId machine, std::uint64_t lane) {
@@ -254,10 +254,10 @@ void Network::dial_lane(wire::MachineId machine, std::uint64_t lane) {
 }
 
 void Network::start_dial(const wire::NetworkAddress& address, wire::Greeting greeting,
-                         Greeters::Errand errand) {
+                         Acceptor::Errand errand) {
   greeting.settings = settings_;
   const auto start = [=, this] {
-    if (greeters_.dial(address, greeting, errand)) return;
+    if (acceptor_.dial(address, greeting, errand)) return;
     const bool lacks_descriptor = errno == EMFILE || errno == ENFILE;
     if (can_do_without(errand)) return;
     dial_lacked_descriptor_ |= lacks_descriptor;
@@ -268,8 +268,8 @@ void Network::start_dial(const wire::NetworkAddress& address, wire::Greeting gre
 }
 
 /// For a dial that has failed. A further lane only adds speed.
-bool Network::can_do_without(const Greeters::Errand& errand) {
-  return errand.lane && movers_.do_without(errand.machine, *errand.lane);
+bool Network::can_do_without(const Acceptor::Errand& errand) {
+  return errand.lane && bulk_lanes_.do_without(errand.machine, *errand.lane);
 }
 
 Network::Control& Network::control_of(wire::MachineId machine) {
@@ -285,13 +285,13 @@ void Network::install(wire::MachineId machine, Descriptor socket, bool awaits_he
                          .serial = ++last_serial_};
 }
 
-void Network::on_greeted(Greeters::Ended ended) {
+void Network::on_greeted(Acceptor::Ended ended) {
   if (!ended.errand) {
     if (ended.socket) on_caller(std::move(ended.socket), ended.greeting);
   } else if (!ended.socket) {
     if (!can_do_without(*ended.errand)) engine_.connection_broke(ended.errand->machine);
   } else if (ended.errand->lane) {
-    movers_.dialled(ended.errand->machine, *ended.errand->lane, std::move(ended.socket));
+    bulk_lanes_.dialled(ended.errand->machine, *ended.errand->lane, std::move(ended.socket));
   } else {
     install(ended.errand->machine, std::move(ended.socket), true);
   }
@@ -301,8 +301,8 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
   if (greeting.purpose == wire::Purpose::table) {
     return replies_.start(std::move(socket), engine_.current_table().encode());
   }
-  if (greeting.purpose == wire::Purpose::census) {
-    return replies_.start(std::move(socket), engine_.census().encode());
+  if (greeting.purpose == wire::Purpose::snapshot) {
+    return replies_.start(std::move(socket), engine_.snapshot().encode());
   }
   if (greeting.purpose != wire::Purpose::control && greeting.purpose != wire::Purpose::bulk) return;
   if (!has_equal_settings(greeting)) return;
@@ -311,7 +311,7 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
   const auto accepted = engine_.accept(greeting);
   if (!accepted) return;
   if (greeting.purpose == wire::Purpose::bulk)
-    return movers_.accepted(accepted->machine, std::move(socket));
+    return bulk_lanes_.accepted(accepted->machine, std::move(socket));
 
   install(accepted->machine, std::move(socket), false);
   Control& control = control_of(accepted->machine);
@@ -325,7 +325,7 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
 bool Network::has_equal_settings(const wire::Greeting& greeting) {
   const auto equal = require_equal(greeting.settings, "there", settings_, "here");
   if (!equal && !std::exchange(warned_of_settings_, true)) {
-    warn(fmt::format("refusing the agent at {}: {}", transport::to_string(greeting.dialler.address),
+    warn(fmt::format("refusing the agent at {}: {}", os::to_string(greeting.dialler.address),
                      equal.error()));
   }
   return equal.has_value();
@@ -350,7 +350,7 @@ void Network::read_control(wire::MachineId machine) {
   Control& control = control_of(machine);
   reading_.clear();
   if (!control.checks) reading_.append(control.partial.bytes());
-  const auto count = transport::receive_some(control.socket, reading_.extend(read_bytes));
+  const auto count = os::receive_some(control.socket, reading_.extend(read_bytes));
   if (!count) return engine_.connection_broke(machine);
   reading_.drop_back(read_bytes - *count);
   read_to_limit_ |= *count == read_bytes;
@@ -361,7 +361,7 @@ void Network::read_control(wire::MachineId machine) {
 void Network::read_control_through_card(wire::MachineId machine) {
   const Descriptor& socket = control_of(machine).socket;
   reading_.clear();
-  const auto count = transport::receive_some(socket, reading_.extend(read_bytes));
+  const auto count = os::receive_some(socket, reading_.extend(read_bytes));
   if (!count) {
     poller_.ignore(socket);
     return card_->after_arrival(machine, 0, [this, machine] { engine_.connection_broke(machine); });

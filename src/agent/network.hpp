@@ -3,21 +3,21 @@
 
 #include <deque>
 
-#include "agent/bulk/movers.hpp"
+#include "agent/bulk/bulk_lanes.hpp"
 #include "agent/checked_stream.hpp"
 #include "agent/discovery.hpp"
 #include "agent/emulation/emulated_card.hpp"
-#include "agent/greeters.hpp"
+#include "agent/acceptor.hpp"
 #include "agent/replies.hpp"
 #include "core/engine.hpp"
-#include "transport/tcp/datagrams.hpp"
+#include "os/datagrams.hpp"
 
 namespace orrery::agent {
 
 class Network {
  public:
-  Network(const Secret& secret, transport::AgentSockets sockets, const Poller& poller,
-          core::Engine& engine, Movers& movers, SharedSettings settings);
+  Network(const Secret& secret, os::AgentSockets sockets, const Poller& poller,
+          core::Engine& engine, BulkLanes& bulk_lanes, SharedSettings settings);
 
   /// True if it was traffic, rather than housekeeping.
   bool on_event(Token token, std::uint32_t events, Instant now);
@@ -51,7 +51,7 @@ class Network {
   void disconnect(wire::MachineId machine);
   bool large_packets_are_stuck(wire::MachineId machine);
   [[nodiscard]] bool dial_is_unheard(wire::MachineId machine) const {
-    return greeters_.dial_is_unheard(machine);
+    return acceptor_.dial_is_unheard(machine);
   }
   core::Carried carried_in_stream(wire::MachineId machine);
   Instant register_region(std::uint64_t bytes) {
@@ -65,7 +65,7 @@ class Network {
   bool discard_slice(wire::MachineId machine, wire::SliceId slice);
   void recall_slice(wire::SliceId slice);
   std::uint64_t take_stored_bytes(wire::SliceId slice) {
-    return movers_.board().take_stored_bytes(slice);
+    return bulk_lanes_.board().take_stored_bytes(slice);
   }
 
  private:
@@ -77,7 +77,7 @@ class Network {
     /// How much was taken. A broken connection takes nothing.
     std::size_t send(ByteView bytes) {
       if (checks) return checks->writer.send(socket, bytes);
-      return transport::send_some(socket, bytes).value_or(0);
+      return os::send_some(socket, bytes).value_or(0);
     }
     [[nodiscard]] bool backed_up() const { return checks && checks->writer.backed_up(); }
 
@@ -91,21 +91,21 @@ class Network {
   };
 
   [[nodiscard]] bool has_results() const {
-    return movers_.board().has_events() || !broken_.empty();
+    return bulk_lanes_.board().has_events() || !broken_.empty();
   }
-  void take_datagrams(const transport::Datagrams& from, Instant round);
+  void take_datagrams(const os::Datagrams& from, Instant round);
   void on_datagram(ByteView bytes);
   void on_landed(const LaneEvent& event);
   void queue_slice(wire::MachineId machine, const SliceEnd& source);
   void dial_lane(wire::MachineId machine, std::uint64_t lane);
   void start_dial(const wire::NetworkAddress& address, wire::Greeting greeting,
-                  Greeters::Errand errand);
-  bool can_do_without(const Greeters::Errand& errand);
+                  Acceptor::Errand errand);
+  bool can_do_without(const Acceptor::Errand& errand);
   void free_descriptors(Instant now);
   void give_up_lanes(Instant now);
   Control& control_of(wire::MachineId machine);
   void install(wire::MachineId machine, Descriptor socket, bool awaits_hello);
-  void on_greeted(Greeters::Ended ended);
+  void on_greeted(Acceptor::Ended ended);
   void on_caller(Descriptor socket, const wire::Greeting& greeting);
   bool has_equal_settings(const wire::Greeting& greeting);
   void on_control(wire::MachineId machine, std::uint32_t events);
@@ -116,14 +116,14 @@ class Network {
 
   const Poller& poller_;
   core::Engine& engine_;
-  Movers& movers_;
+  BulkLanes& bulk_lanes_;
   const SharedSettings settings_;
   const std::shared_ptr<EmulatedCard> card_;  ///< Null unless a network is emulated.
-  transport::Datagrams datagrams_;
-  /// Not watched, as waking costs more than all else that a beat does.
-  transport::Datagrams unhurried_datagrams_ = datagrams_.siding(offsetof(wire::Beat, unhurried));
+  os::Datagrams datagrams_;
+  /// Not watched, as waking costs more than all else that a heartbeat does.
+  os::Datagrams unhurried_datagrams_ = datagrams_.siding(offsetof(wire::Heartbeat, unhurried));
   Discovery discovery_;  ///< Read at each tick, too.
-  Greeters greeters_;
+  Acceptor acceptor_;
   Replies replies_;
   Descriptor spare_;  ///< Given up for a connection that would otherwise find no descriptor.
   std::vector<Control> controls_;  ///< By machine.

@@ -5,7 +5,7 @@
 
 #include "agent/poller.hpp"
 #include "base/byte_queue.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::agent {
 
@@ -30,7 +30,7 @@ class Replies {
     const auto found = replies_.find(number);
     if (found == replies_.end()) return;
     Reply& reply = found->second;
-    const auto sent = transport::send_some(reply.socket, reply.unsent.bytes());
+    const auto sent = os::send_some(reply.socket, reply.unsent.bytes());
     if (sent) reply.unsent.drop_front(*sent);
     if (!sent || reply.unsent.empty()) replies_.erase(found);
   }

@@ -10,7 +10,7 @@ constexpr std::size_t staged_limit = 256 * kibibyte;
 
 /// A report that finds the ring full is not ready at the rank's next look. So payloads, which would
 /// fill it with a hundred messages, leave this much to reports alone.
-constexpr std::size_t kept_for_reports = transport::Ring::capacity / 2;
+constexpr std::size_t kept_for_reports = ipc::Ring::capacity / 2;
 
 constexpr std::size_t batch_bytes = 8 * kibibyte;
 
@@ -76,7 +76,7 @@ bool Reporter::write_lying(wire::CompletionReport report, ByteView payload) {
   report.unplaced = static_cast<std::uint32_t>(payload.size());
   const std::uint64_t start = writer_.position();
   const bool has_room =
-      backlog_.empty() && writer_.backlog_below(transport::Ring::capacity - kept_for_reports);
+      backlog_.empty() && writer_.backlog_below(ipc::Ring::capacity - kept_for_reports);
   if (!has_room || !write(report, payload)) return false;
   if (lying_start_ == lying_end_) lying_start_ = start;
   lying_end_ = writer_.position();
@@ -111,7 +111,7 @@ void Reporter::catch_up(Instant now) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (channel_.rank_asleep.load(std::memory_order_relaxed) != 0) {
     channel_.rank_asleep.store(0);
-    transport::wake_all_on(channel_.rank_asleep);
+    ipc::wake_all_on(channel_.rank_asleep);
   }
 }
 
@@ -155,7 +155,7 @@ void Reporter::place_lying(Instant now) {
   if (!channel_.try_lock_reports()) return;
   idle_at_ = released();
   lying_start_ = std::max(*idle_at_, lying_start_);
-  transport::RingReader reader(channel_.reports, lying_start_);
+  ipc::RingReader reader(channel_.reports, lying_start_);
   // The rank can write to these records, but can only misdirect its own payloads.
   while (reader.position() < lying_end_) {
     const ByteSpan record = reader.read();

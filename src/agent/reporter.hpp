@@ -9,7 +9,7 @@
 #include "agent/copier.hpp"
 #include "base/byte_queue.hpp"
 #include "core/holdback.hpp"
-#include "transport/local/channel.hpp"
+#include "ipc/channel.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::agent {
@@ -29,7 +29,7 @@ class Reporter {
   static constexpr std::size_t backlog_limit =
       2 * sizeof(wire::CompletionReport) * wire::request_limit;
 
-  Reporter(transport::Channel& channel, Copier& memory)
+  Reporter(ipc::Channel& channel, Copier& memory)
       : channel_(channel), memory_(memory), writer_(channel.reports) {}
 
   void complete(wire::CompletionReport report, ByteView payload);
@@ -47,7 +47,7 @@ class Reporter {
   /// When `flush` must be called again, though nothing else happens.
   [[nodiscard]] std::optional<Instant> next_visit(Instant now) const;
   /// True once each time that `flush` has filled the ring and has reports left over. Not in a
-  /// holdup, as the rank's keeper must not be left to place payloads that may be slow.
+  /// holdup, as the rank's watchdog must not be left to place payloads that may be slow.
   [[nodiscard]] bool take_ring_full() {
     return !backlog_.empty() && !holdback_ && std::exchange(told_full_at_, full_at_) != full_at_;
   }
@@ -108,9 +108,9 @@ class Reporter {
   void hold(Held held);
   void end_holdback();
 
-  transport::Channel& channel_;
+  ipc::Channel& channel_;
   Copier& memory_;
-  transport::RingWriter writer_;
+  ipc::RingWriter writer_;
   bool written_ = false;
 
   ByteQueue backlog_;
@@ -119,7 +119,7 @@ class Reporter {
   std::uint64_t told_full_at_ = UINT64_MAX;
   ByteQueue staged_;
   std::vector<Staged> staged_reports_;
-  std::vector<transport::RankMemory::Piece> pieces_;
+  std::vector<ipc::RankMemory::Piece> pieces_;
   std::vector<std::byte*> piece_reports_;
 
   std::optional<core::Holdback> holdback_;  ///< In a holdup. Nothing is staged then.

@@ -27,7 +27,7 @@ void Reporter::begin_holdback(Placing stuck) {
 /// The rank can read nothing while the ring is locked. So the reports with the stuck payloads come
 /// out of it again, and so do the later ones, which may have to follow them.
 void Reporter::retract_lying(std::deque<Held>& reports) {
-  transport::RingReader reader(channel_.reports, lying_start_);
+  ipc::RingReader reader(channel_.reports, lying_start_);
   // The rank can write to these records, so nothing is taken on trust.
   for (std::size_t piece = 0; reader.position() < writer_.position();) {
     const ByteSpan record = reader.read();

@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "transport/local/local_socket.hpp"
+#include "ipc/local_socket.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -41,24 +41,24 @@ std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener) {
   while (!caller.first && strangers.size() < strangers_at_a_time && ::poll(&waiting, 1, 0) > 0) {
     Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) break;
-    if (const auto process = transport::trusted_peer(socket)) {
+    if (const auto process = ipc::trusted_peer(socket)) {
       caller = {std::move(socket), *process};
     } else {
       strangers.push_back(std::move(socket));
     }
   }
-  transport::close_without_waiting(std::move(strangers));
+  ipc::close_without_waiting(std::move(strangers));
   return caller;
 }
 
 }  // namespace
 
 Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-                 transport::RankMemory rank_memory, Porters& porters)
+                 ipc::RankMemory rank_memory, Porters& porters)
     : socket(std::move(local_socket)),
       process(std::move(process_handle)),
       mapping(std::move(channel_memory)),
-      channel(*reinterpret_cast<transport::Channel*>(mapping.bytes().data())),
+      channel(*reinterpret_cast<ipc::Channel*>(mapping.bytes().data())),
       memory(std::move(rank_memory)),
       copier(memory, porters),
       commands(channel.commands),
@@ -92,11 +92,11 @@ void Sessions::on_event(Token token) {
 
 std::size_t Sessions::take_commands() {
   std::size_t count = 0;
-  core::Stint stint = engine_.stint();
+  core::BatchLimit batch_limit = engine_.batch_limit();
   for (auto next = active_.begin(); next != active_.end(); ++next) {
     Session& session = (*this)[*next];
     if (!session.commands.ready() || session.ended) continue;
-    if (count > 0 && !stint.admits_long_item()) {
+    if (count > 0 && !batch_limit.admits_long_item()) {
       // Those that have had no turn come first in the next round.
       std::rotate(active_.begin(), next, active_.end());
       break;
@@ -118,10 +118,10 @@ std::size_t Sessions::take_commands(Session& session) {
     return 1;
   }
   std::size_t count = 0;
-  core::Turn turn = engine_.turn_for(*session.endpoint);
+  core::CommandBatch turn = engine_.batch_for(*session.endpoint);
   // A lone command has nothing to overlap with, so the first is never looked at ahead.
   for (std::size_t until_look = 1; session.endpoint != nullptr && !session.ended; --until_look) {
-    transport::RingReader reader = session.commands;
+    ipc::RingReader reader = session.commands;
     if (until_look == 0) {
       until_look = engine_.lookahead().at_commands(*session.endpoint,
                                                    [reader]() mutable { return reader.read(); });
@@ -151,7 +151,7 @@ void Sessions::flush(Instant now) {
     session.reporter.flush(now);
     // If the socket has no room, the rank has earlier notices to read, which do as well.
     if (session.reporter.take_ring_full()) [[unlikely]] {
-      std::ignore = transport::send_packet(session.socket, bytes_of(wire::RingFullNotice{}));
+      std::ignore = ipc::send_packet(session.socket, bytes_of(wire::RingFullNotice{}));
     }
   }
   if (any_ended_) remove_ended();
@@ -174,7 +174,7 @@ bool Sessions::lift_holdups(Instant now) {
 
 void Sessions::tick(Instant now) {
   porters_.renew();
-  beat(now);
+  heartbeat(now);
   for (auto& session : std::exchange(lingering_, {})) destroy(std::move(session));
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];
@@ -190,24 +190,24 @@ void Sessions::tick(Instant now) {
   }
 }
 
-void Sessions::beat(Instant now) {
-  for (const core::SessionId id : active_) transport::beat((*this)[id].channel.agent_pulse, now);
+void Sessions::heartbeat(Instant now) {
+  for (const core::SessionId id : active_) ipc::heartbeat((*this)[id].channel.agent_pulse, now);
 }
 
 bool Sessions::prepare_to_sleep() {
-  announce(transport::AgentState::asleep);
+  announce(ipc::AgentState::asleep);
   return !has_commands();
 }
 
 bool Sessions::let_commands_gather(Duration delay) {
-  announce(transport::AgentState::batching);
+  announce(ipc::AgentState::batching);
   const bool gathers = waiting_cores().none();
   if (gathers) doorbells_.await(delay);
   wake();
   return gathers;
 }
 
-void Sessions::announce(transport::AgentState state) {
+void Sessions::announce(ipc::AgentState state) {
   for (const core::SessionId id : active_)
     (*this)[id].channel.agent_state.store(state, std::memory_order_relaxed);
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -223,8 +223,8 @@ Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
   return earliest;
 }
 
-transport::CoreSet Sessions::waiting_cores() const {
-  transport::CoreSet cores;
+ipc::CoreSet Sessions::waiting_cores() const {
+  ipc::CoreSet cores;
   for (const core::SessionId id : active_) by_id_[id.value]->channel.waiting_cores.add_to(cores);
   return cores;
 }
@@ -241,7 +241,7 @@ void Sessions::greet_applicant() {
   if (!socket) return;
   const wire::AttachChallenge challenge{.agent_process = ::getpid(),
                                         .nonce = random_value<Nonce>()};
-  if (!transport::send_packet(socket, bytes_of(challenge))) return;
+  if (!ipc::send_packet(socket, bytes_of(challenge))) return;
   if (applicants_.size() == applicant_limit) applicants_.erase(applicants_.begin());
   poller_.watch(socket, EPOLLIN, {Source::applicant, ++last_applicant_});
   applicants_.emplace(last_applicant_, Applicant{std::move(socket), process, challenge.nonce});
@@ -251,7 +251,7 @@ std::size_t Sessions::couriers_per_rank() const {
   if (!settings_.couriers) return 0;
   // The two copy workers that the kernel places seldom serve one rank at once.
   const std::size_t useful =
-      plan_.cores == wire::CoreLayout::unknown ? 1 : transport::courier_limit;
+      plan_.cores == wire::CoreLayout::unknown ? 1 : ipc::courier_limit;
   // They only save a copy, so they leave ranks and connections what those need, and at least half.
   const std::size_t ranks =
       std::max<std::size_t>(engine_.directory().ranks_on(plan_.machine), active_.size());
@@ -259,7 +259,7 @@ std::size_t Sessions::couriers_per_rank() const {
   const std::size_t others =
       files_per_rank * ranks + files_per_machine * engine_.directory().job_size() + own_files;
   const std::size_t allowed =
-      std::min(limit / 2, limit - std::min(limit, others)) / transport::CourierLine::descriptors;
+      std::min(limit / 2, limit - std::min(limit, others)) / ipc::CourierLine::descriptors;
   std::size_t left = allowed;
   for (const core::SessionId id : active_)
     left -= std::min(left, by_id_[id.value]->couriers.size());
@@ -268,12 +268,12 @@ std::size_t Sessions::couriers_per_rank() const {
 
 void Sessions::hear_applicant(Applicant applicant) {
   wire::AttachRequest request;
-  auto files = transport::receive_packet(applicant.socket, writable_bytes_of(request));
+  auto files = ipc::receive_packet(applicant.socket, writable_bytes_of(request));
   if (!files) return;
   const auto id = open_session(applicant, request, std::move(*files));
   const auto attached = id.and_then([&](core::SessionId session) {
     const bool returns = request.survivor != 0 &&
-                         request.former.agent.shares_ledger_with(engine_.directory().self().card);
+                         request.former.agent.shares_ledger_with(engine_.directory().self().agent_id);
     return engine_.attach(session, returns ? request.former.slot : request.slot,
                           request.survivor != 0, {applicant.process, request.launched_as},
                           request.stopped_receiving == 0);
@@ -283,7 +283,7 @@ void Sessions::hear_applicant(Applicant applicant) {
     const wire::AttachReply refusal{.refusal = attached.error(),
                                     .address = {.settings = SharedSettings::of(settings_)}};
     std::ignore =
-        transport::send_packet(id ? session->socket : applicant.socket, bytes_of(refusal));
+        ipc::send_packet(id ? session->socket : applicant.socket, bytes_of(refusal));
     if (!id) return;
     destroy(std::move(by_id_.back()));
     by_id_.pop_back();
@@ -305,7 +305,7 @@ void Sessions::hear_applicant(Applicant applicant) {
   std::vector handed{session->doorbell.get(), own_process_.get(), table_file_.get()};
   session->couriers.open(couriers_per_rank(), session->channel, applicant.process, session->memory);
   std::ranges::copy(session->couriers.rank_ends(), std::back_inserter(handed));
-  if (!transport::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
+  if (!ipc::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
 }
 
 /// The mapping only saves system calls. So arenas get at most half of the address space, and none
@@ -337,24 +337,24 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
     return tl::unexpected(AttachRefusal::agent_at_limit);
   auto channel = Mapping::of_shared_memory(take_file(files, AttachDescriptor::channel));
   Descriptor arena_file = take_file(files, AttachDescriptor::arena);
-  const auto shared_arena = transport::SharedFile::at(request.arena_address, arena_file);
+  const auto shared_arena = ipc::SharedFile::at(request.arena_address, arena_file);
   // It is closed at once, since the next descriptor may need its place.
   auto arena = map_arena(std::exchange(arena_file, {}));
   auto process = open_process(applicant.process);
   if (!channel && has_address_space_limit()) return tl::unexpected(AttachRefusal::agent_at_limit);
-  if (!channel || channel->bytes().size() < sizeof(transport::Channel) || !arena || !process) {
+  if (!channel || channel->bytes().size() < sizeof(ipc::Channel) || !arena || !process) {
     return tl::unexpected(AttachRefusal::bad_memory);
   }
-  auto& shared = *reinterpret_cast<transport::Channel*>(channel->bytes().data());
-  transport::RankMemory memory(
+  auto& shared = *reinterpret_cast<ipc::Channel*>(channel->bytes().data());
+  ipc::RankMemory memory(
       {.process = applicant.process,
        .guard_address = request.guard_address,
        .arena = std::move(*arena),
        .arena_file = shared_arena,
        .memory_file = take_file(files, AttachDescriptor::memory),
-       .map = transport::MemoryMap(take_file(files, AttachDescriptor::map)),
+       .map = ipc::MemoryMap(take_file(files, AttachDescriptor::map)),
        .death_mark = &shared.rank_death,
-       .pager = transport::PagerLine(&shared.page_request)},
+       .pager = ipc::PagerLine(&shared.page_request)},
       settings_.cross_memory);
   auto session = std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
                                            std::move(*channel), std::move(memory), porters_);

@@ -9,17 +9,17 @@
 #include "agent/reporter.hpp"
 #include "agent/unmapper.hpp"
 #include "core/engine.hpp"
-#include "transport/local/couriers.hpp"
-#include "transport/local/death_mark.hpp"
-#include "transport/local/public_socket.hpp"
+#include "ipc/couriers.hpp"
+#include "ipc/death_mark.hpp"
+#include "ipc/public_socket.hpp"
 
 namespace orrery::agent {
 
 struct Session {
   Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-          transport::RankMemory rank_memory, Porters& porters);
+          ipc::RankMemory rank_memory, Porters& porters);
 
-  [[nodiscard]] bool has_died() const { return transport::DeathMark::is_on(channel.rank_death); }
+  [[nodiscard]] bool has_died() const { return ipc::DeathMark::is_on(channel.rank_death); }
   /// Those of a rank that is held up may have to wait, so they keep no thread awake. They are
   /// looked at in each round.
   [[nodiscard]] bool has_commands() const {
@@ -30,16 +30,16 @@ struct Session {
   Descriptor process;
   Descriptor doorbell = make_doorbell();
   Mapping mapping;
-  transport::Channel& channel;
-  transport::RankMemory memory;
+  ipc::Channel& channel;
+  ipc::RankMemory memory;
   Copier copier;  ///< The control thread uses this, and never `memory` itself.
-  transport::RingReader commands;
+  ipc::RingReader commands;
   Reporter reporter;
-  transport::Couriers couriers;
+  ipc::Couriers couriers;
 
   core::Endpoint* endpoint = nullptr;  ///< Null once the core has released the session.
   bool ended = false;                  ///< The process is gone, or has been thrown out.
-  transport::PulseWatch pulse{core::tick_interval, memory.process()};
+  ipc::PulseWatch pulse{core::tick_interval, memory.process()};
 };
 
 class Sessions {
@@ -61,18 +61,18 @@ class Sessions {
   void flush(Instant now);
   /// Tells the engine of the holdups that have ended. False if none has.
   bool lift_holdups(Instant now);
-  /// Beats the agent's pulse, and feels each rank's.
+  /// Heartbeats the agent's pulse, and feels each rank's.
   void tick(Instant now);
-  void beat(Instant now);
+  void heartbeat(Instant now);
 
   /// Asks the ranks to ring. False if one has written meanwhile. `wake` undoes it either way.
   bool prepare_to_sleep();
-  void wake() { announce(transport::AgentState::awake); }
+  void wake() { announce(ipc::AgentState::awake); }
   /// Lets commands gather for that long, unless a rank waits or begins to. False if one does.
   bool let_commands_gather(Duration delay);
   [[nodiscard]] Instant next_visit(Instant now, Instant at_the_latest) const;
 
-  [[nodiscard]] transport::CoreSet waiting_cores() const;
+  [[nodiscard]] ipc::CoreSet waiting_cores() const;
 
   void stop_listening();
   [[nodiscard]] bool empty() const { return active_.empty(); }
@@ -92,14 +92,14 @@ class Sessions {
   tl::expected<core::SessionId, wire::AttachRefusal> open_session(
       Applicant& applicant, const wire::AttachRequest& request, std::vector<Descriptor> files);
   std::size_t take_commands(Session& session);
-  void announce(transport::AgentState state);
+  void announce(ipc::AgentState state);
   void end(Session& session);
   void remove_ended();
   void destroy(std::unique_ptr<Session> session);
 
   const Settings& settings_;
   const wire::AgentPlan& plan_;
-  transport::PublicSocket listener_;
+  ipc::PublicSocket listener_;
   const Poller& poller_;
   core::Engine& engine_;
   Unmapper unmapper_;  ///< Before the sessions, so that their sockets close before it is awaited.

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "bootstrap/installation.hpp"
-#include "transport/local/local_socket.hpp"
+#include "ipc/local_socket.hpp"
 
 namespace orrery::bootstrap {
 namespace {
@@ -65,15 +65,15 @@ void note(const wire::Departure& departure, AgentNews& news) {
 
 Outcome<AgentPost> AgentPost::open(const wire::NetworkAddress& address) {
   std::string name = "orrery-" + random_phrase();
-  auto listener = transport::listen_locally(name);
+  auto listener = ipc::listen_locally(name);
   if (!listener) return tl::unexpected(listener.error());
-  transport::PublicSocket ranks(std::move(*listener));
-  auto network = transport::open_agent_sockets(address);
+  ipc::PublicSocket ranks(std::move(*listener));
+  auto network = os::open_agent_sockets(address);
   if (!network) return tl::unexpected(network.error());
   return AgentPost{std::move(name), std::move(ranks), std::move(*network)};
 }
 
-wire::Card AgentPost::new_card(wire::MachineId machine) const {
+wire::AgentId AgentPost::new_agent_id(wire::MachineId machine) const {
   return {
       .incarnation = random_value<Incarnation>(), .address = network.address, .machine = machine};
 }

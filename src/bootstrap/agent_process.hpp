@@ -5,8 +5,8 @@
 #include <string>
 
 #include "bootstrap/process.hpp"
-#include "transport/local/public_socket.hpp"
-#include "transport/tcp/socket.hpp"
+#include "ipc/public_socket.hpp"
+#include "os/socket.hpp"
 #include "wire/job_table.hpp"
 #include "wire/stop_order.hpp"
 
@@ -16,14 +16,14 @@ namespace orrery::bootstrap {
 /// and whoever keeps them open can put a successor in the same place.
 struct AgentPost {
   std::string name;
-  transport::PublicSocket ranks;
-  transport::AgentSockets network;
+  ipc::PublicSocket ranks;
+  os::AgentSockets network;
 
   /// With a random name.
   static Outcome<AgentPost> open(const wire::NetworkAddress& address);
 
   /// For a new start of an agent here. The job is left for the caller to fill in.
-  [[nodiscard]] wire::Card new_card(wire::MachineId machine) const;
+  [[nodiscard]] wire::AgentId new_agent_id(wire::MachineId machine) const;
 };
 
 struct AgentStart {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "bootstrap/environment.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::bootstrap {
 namespace {
@@ -45,7 +45,7 @@ std::vector<Interface> running_interfaces() {
 std::vector<Interface> outward_interfaces() {
   std::vector<Interface> interfaces = running_interfaces();
   std::erase_if(interfaces,
-                [](const Interface& one) { return transport::is_loopback(one.address); });
+                [](const Interface& one) { return os::is_loopback(one.address); });
   return interfaces;
 }
 
@@ -53,7 +53,7 @@ wire::NetworkAddress outward_address() {
   const std::vector<Interface> interfaces = outward_interfaces();
   if (interfaces.empty()) return loopback_address();
   if (interfaces.size() > 1) {
-    const auto named = transport::resolve(host_name());
+    const auto named = os::resolve(host_name());
     if (named && std::ranges::count(interfaces, *named, &Interface::address) > 0) return *named;
   }
   return interfaces.front().address;
@@ -69,7 +69,7 @@ Outcome<wire::NetworkAddress> parse_listen_address(const std::string& text) {
   for (const Interface& interface : running_interfaces()) {
     if (interface.name == text) return interface.address;
   }
-  return transport::resolve(text);
+  return os::resolve(text);
 }
 
 bool is_wildcard(const wire::NetworkAddress& address) {
@@ -92,7 +92,7 @@ std::vector<std::string> outward_interface_names() {
 }
 
 std::optional<std::string> interface_name_of(const wire::NetworkAddress& address) {
-  const auto host = transport::is_loopback(address) ? loopback_address().host : address.host;
+  const auto host = os::is_loopback(address) ? loopback_address().host : address.host;
   for (const Interface& one : running_interfaces()) {
     if (one.address.host == host) return one.name;
   }

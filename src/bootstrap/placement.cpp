@@ -10,7 +10,7 @@
 #include "bootstrap/outside_job.hpp"
 #include "bootstrap/phrase.hpp"
 #include "bootstrap/pmix_client.hpp"
-#include "transport/local/local_socket.hpp"
+#include "ipc/local_socket.hpp"
 
 namespace orrery::bootstrap {
 namespace {
@@ -48,7 +48,7 @@ Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret,
                                     Cores cores, int errors, std::vector<pid_t> awaited = {}) {
   const auto settings = Settings::from_environment();
   if (!settings) return tl::unexpected(settings.error());
-  wire::JobTable table{.machines = {post.new_card({})}, .settings = SharedSettings::of(*settings)};
+  wire::JobTable table{.machines = {post.new_agent_id({})}, .settings = SharedSettings::of(*settings)};
   table.machines[0].job = random_value<std::uint64_t>();
   if (slot != wire::no_slot) table.ranks.push_back({.slot = slot});
   return start_detached_agent({.post = post,
@@ -105,13 +105,13 @@ Outcome<Placement> place_at_shared_agent(const OutsideJob& job, const Secret& se
   const Instant deadline = Clock::now() + election_patience;
   for (bool last_round = false; !last_round; std::this_thread::sleep_for(election_pause)) {
     last_round = Clock::now() >= deadline;
-    if (auto listener = transport::listen_locally(name)) {
-      transport::PublicSocket ranks(std::move(*listener));
-      auto network = choose_listen_address(job.reach).and_then(transport::open_agent_sockets);
+    if (auto listener = ipc::listen_locally(name)) {
+      ipc::PublicSocket ranks(std::move(*listener));
+      auto network = choose_listen_address(job.reach).and_then(os::open_agent_sockets);
       if (!network) return tl::unexpected(network.error());
       return start({name, std::move(ranks), std::move(*network)});
     }
-    if (transport::connect_locally(name, election_pause)) return Placement{name, secret};
+    if (ipc::connect_locally(name, election_pause)) return Placement{name, secret};
   }
   return choose_listen_address(job.reach).and_then(AgentPost::open).and_then(start);
 }
@@ -170,7 +170,7 @@ Outcome<Placement> place_endpoint() {
   }
   const std::scoped_lock lock(history().mutex);
   const auto& latest = history().latest;
-  if (latest && transport::connect_locally(latest->agent_name, election_patience)) {
+  if (latest && ipc::connect_locally(latest->agent_name, election_patience)) {
     return without_slot(*latest);
   }
   return find_place_as_endpoint().map(remember);

@@ -145,7 +145,7 @@ class Session {
 struct Notice {
   struct Head {
     std::uint64_t version = wire::version;  ///< First, in every version.
-    wire::Card card;                        ///< Rank 0's `job` is the job's.
+    wire::AgentId agent_id;                        ///< Rank 0's `job` is the job's.
     std::array<char, 64> agent_name{};
     std::array<char, 256> failure{};  ///< Why it can't join. All else then means nothing.
     Proof given_secret{};             ///< See `fingerprint_of`.
@@ -232,8 +232,8 @@ Notice write_notice(const Outcome<Part>& part, std::vector<pmix_rank_t> ranks) {
     part.error().copy(head.failure.data(), head.failure.size() - 1);
     return notice;
   }
-  head.card = part->post->new_card({});
-  head.card.job = random_value<std::uint64_t>();
+  head.agent_id = part->post->new_agent_id({});
+  head.agent_id.job = random_value<std::uint64_t>();
   part->post->name.copy(head.agent_name.data(), head.agent_name.size() - 1);
   head.given_secret = fingerprint_of(part->phrase);
   head.shared_secret = fingerprint_of(part->shared_secret);
@@ -259,11 +259,11 @@ Outcome<wire::JobTable> gather_table(Session& session, const Notice::Head& of_ra
               return require_same_secret(head.given_secret, first, of_rank_0.given_secret);
             });
     if (!equal) return tl::unexpected(equal.error());
-    wire::Card& card = table.machines.emplace_back(head.card);
-    card.job = table.machines[0].job;
-    card.machine = {static_cast<std::uint16_t>(table.machines.size() - 1)};
+    wire::AgentId& agent_id = table.machines.emplace_back(head.agent_id);
+    agent_id.job = table.machines[0].job;
+    agent_id.machine = {static_cast<std::uint16_t>(table.machines.size() - 1)};
     for (std::uint16_t slot = 0; const pmix_rank_t rank : notice->ranks) {
-      if (rank < *size) table.ranks[rank] = {card.machine, {slot++}};
+      if (rank < *size) table.ranks[rank] = {agent_id.machine, {slot++}};
     }
   }
   return wire::JobTable::decode(table.encode());

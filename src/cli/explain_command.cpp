@@ -1,6 +1,6 @@
 // `orrery explain`: the size ranges of the protocols, from the very code that agents choose with.
 #include "cli/commands.hpp"
-#include "core/protocol/selector.hpp"
+#include "core/message/selector.hpp"
 
 namespace orrery::cli {
 namespace {

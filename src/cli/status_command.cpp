@@ -6,7 +6,7 @@
 #include "cli/table.hpp"
 #include "launch/job_plan.hpp"
 #include "launch/output.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -22,7 +22,7 @@ struct StatusOptions {
   // look suits a person. See journal/seeing-inside.md.
   bool all = false;    ///< For when the summary of a long list hides the entry that matters.
   bool json = false;   ///< For a script that reads the answer.
-  bool watch = false;  ///< For seeing whether a job moves. Each look costs its agents a census.
+  bool watch = false;  ///< For seeing whether a job moves. Each look costs its agents a snapshot.
   double interval_seconds = 1;
   double timeout_seconds = 3;
 
@@ -64,7 +64,7 @@ Outcome<JobAccess> find_job(const StatusOptions& options) {
   const auto phrase = bootstrap::given_phrase();
   if (!phrase) return tl::unexpected(phrase.error());
   if (!*phrase) return failure("--agent needs the job's secret in {}", Secret::variable);
-  return transport::resolve(options.agent).and_then([&](const wire::NetworkAddress& address) {
+  return os::resolve(options.agent).and_then([&](const wire::NetworkAddress& address) {
     return enter_through(address, Secret(**phrase), options.patience());
   });
 }
@@ -72,10 +72,10 @@ Outcome<JobAccess> find_job(const StatusOptions& options) {
 /// The next look then finds a machine that has moved, though all who knew of that may be gone.
 void note_successors(JobAccess& job, const std::vector<Response>& responses) {
   for (const Response& response : responses) {
-    const wire::Card& card = response.card;
-    if (card.machine.value >= job.table.machines.size()) continue;
-    wire::Card& known = job.table.machines[card.machine.value];
-    if (card.job == known.job && card.succeeds(known)) known = card;
+    const wire::AgentId& agent_id = response.agent_id;
+    if (agent_id.machine.value >= job.table.machines.size()) continue;
+    wire::AgentId& known = job.table.machines[agent_id.machine.value];
+    if (agent_id.job == known.job && agent_id.succeeds(known)) known = agent_id;
   }
 }
 
@@ -83,15 +83,15 @@ void note_successors(JobAccess& job, const std::vector<Response>& responses) {
 bool show(JobAccess& job, const StatusOptions& options) {
   const std::vector<Response> responses = survey(job, options.patience());
   note_successors(job, responses);
-  Picture picture = Picture::of(job, responses);
-  const std::vector<Finding> findings = diagnose(picture);
-  if (options.rank) picture.narrow_to({*options.rank});
+  JobSnapshot job_snapshot = JobSnapshot::of(job, responses);
+  const std::vector<Finding> findings = diagnose(job_snapshot);
+  if (options.rank) job_snapshot.narrow_to({*options.rank});
   const Detail detail = options.all ? Detail::full : Detail::fitting;
   if (options.watch && !options.json)
     fmt::print("{}", ::isatty(STDOUT_FILENO) ? clear_screen : "\n");
-  fmt::print("{}", options.json ? as_json(picture, findings) : as_text(picture, findings, detail));
+  fmt::print("{}", options.json ? as_json(job_snapshot, findings) : as_text(job_snapshot, findings, detail));
   std::fflush(stdout);
-  return std::ranges::any_of(picture.machines,
+  return std::ranges::any_of(job_snapshot.machines,
                              [](const MachineSight& sight) { return sight.header.has_value(); });
 }
 
@@ -103,8 +103,8 @@ bool is_still_here(const JobAccess& job) {
 
 /// Agents that are silent may be frozen, or cut off from this host.
 bool has_ended(const JobAccess& job, Duration patience) {
-  const auto is_gone = [&](const wire::Card& card) {
-    return transport::is_refused(card.address, Clock::now() + patience);
+  const auto is_gone = [&](const wire::AgentId& agent_id) {
+    return os::is_refused(agent_id.address, Clock::now() + patience);
   };
   return !is_still_here(job) && std::ranges::all_of(job.table.machines, is_gone);
 }

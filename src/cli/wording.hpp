@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "wire/census.hpp"
+#include "wire/snapshot.hpp"
 
 namespace orrery::cli {
 

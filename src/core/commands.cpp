@@ -1,7 +1,7 @@
 // Checks a rank's commands, and hands each to the part that it is for. The library never writes a
 // malformed one, so that is a sign of a scribbled ring.
 #include "core/engine.hpp"
-#include "core/protocol/selector.hpp"
+#include "core/message/selector.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
@@ -19,9 +19,9 @@ bool is_possible(wire::Extent memory) {
 /// resumed.
 bool may_acknowledge_in_holdup(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
   if (endpoint.trial || !endpoint.postponed.empty()) return false;
-  const Estrangement* estrangement = endpoint.estrangement(command.peer);
-  return estrangement == nullptr || command.serial == estrangement->lost_serial ||
-         command.serial == estrangement->returned_serial;
+  const Quarantine* quarantine = endpoint.quarantine(command.peer);
+  return quarantine == nullptr || command.serial == quarantine->lost_serial ||
+         command.serial == quarantine->returned_serial;
 }
 
 }  // namespace
@@ -51,11 +51,11 @@ bool Engine::may_take_in_holdup(Endpoint& endpoint, ByteView record) {
     case CommandKind::receive: {
       auto command = take<ReceiveCommand>(record);
       if (command) command->source = directory_.peer_named(command->source);
-      return !command || inbox_.may_post_in_holdup(endpoint, *command);
+      return !command || receiver_.may_post_in_holdup(endpoint, *command);
     }
     case CommandKind::receive_claimed: {
       const auto command = take<ReceiveClaimedCommand>(record);
-      return !command || Inbox::may_post_in_holdup(endpoint, *command);
+      return !command || Receiver::may_post_in_holdup(endpoint, *command);
     }
     // It would not find a receive that is postponed.
     case CommandKind::cancel: return endpoint.postponed.empty();
@@ -135,7 +135,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteV
   if (!is_possible(command.buffer)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
   } else if (!take_shortcut(endpoint, command, copy)) {
-    outbox_.send(endpoint, command, copy);
+    sender_.send(endpoint, command, copy);
   }
   return true;
 }
@@ -152,7 +152,7 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
   // A trace pairs a send with its receive by their place in the stream.
   if (environment_.tracer.recording() || !self.link.stream.unsent().empty() ||
       !own_frames_.empty() || endpoints_.obstacle(sender, command.peer) != Cause::none ||
-      !outbox_.is_clear(command.peer)) {
+      !sender_.is_clear(command.peer)) {
     return false;
   }
   const Member& member = self.members[command.peer.slot.value];
@@ -162,7 +162,7 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
                           .length = length,
                           .proposal = Protocol::eager,
                           .source = sender.id};
-  if (!target || !inbox_.deliver_if_awaited(**target, command.context, envelope, copy))
+  if (!target || !receiver_.deliver_if_awaited(**target, command.context, envelope, copy))
     return false;
   endpoints_.complete(sender, {.protocol = Protocol::eager,
                                .request = command.request,
@@ -180,7 +180,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveCommand& command) {
     return false;
   }
   if (is_possible(command.buffer)) {
-    inbox_.post(endpoint, command);
+    receiver_.post(endpoint, command);
   } else {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.source);
   }
@@ -193,12 +193,12 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& comm
   if (ends_claim) endpoint.requests[command.claim.value] = {};
   if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
   if (is_possible(command.buffer)) {
-    inbox_.post(endpoint, command);
+    receiver_.post(endpoint, command);
   } else {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
   }
   // A copy that is held up still needs the claim, which then ends with that trial.
-  if (ends_claim && !endpoint.trial) inbox_.end_claim(endpoint, command.claim);
+  if (ends_claim && !endpoint.trial) receiver_.end_claim(endpoint, command.claim);
   return true;
 }
 
@@ -209,8 +209,8 @@ bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
     command.abandon != 0 ? searcher_.drop(endpoint, command.request)
                          : searcher_.cancel(endpoint, command.request);
   }
-  if (record.place == RequestRecord::Place::outbox)
-    command.abandon != 0 ? outbox_.abandon(record.index) : outbox_.recall(record.index);
+  if (record.place == RequestRecord::Place::sender)
+    command.abandon != 0 ? sender_.abandon(record.index) : sender_.recall(record.index);
   if (record.place == RequestRecord::Place::held ||
       record.place == RequestRecord::Place::cancelled) {
     endpoint.requests[command.request.value].place =
@@ -229,7 +229,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   const std::uint64_t length = command.buffer.length;
   const bool moves_bytes = command.mode <= wire::AccessMode::write && length > 0;
   const Protocol proposal =
-      moves_bytes ? outbox_.propose_access(command.peer, length) : Protocol::eager;
+      moves_bytes ? sender_.propose_access(command.peer, length) : Protocol::eager;
   Cause cause = endpoints_.obstacle(endpoint, command.peer);
   if (!is_possible(command.buffer)) cause = Cause::bad_buffer;
   if (command.offset >= address_limit) cause = Cause::out_of_bounds;
@@ -248,7 +248,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
                    .key = command.key,
                    .source_offset = command.offset});
   } else {
-    outbox_.access(endpoint, command, proposal);
+    sender_.access(endpoint, command, proposal);
   }
   return true;
 }
@@ -256,7 +256,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
 bool Engine::report_last_word(Endpoint& endpoint, const wire::AccessCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
   const Context context{static_cast<std::uint32_t>(command.key.value)};
-  const auto blame = losses_.last_word_of(command.peer, context);
+  const auto blame = peer_failures_.last_word_of(command.peer, context);
   endpoints_.complete_as_news(endpoint, {.cause = blame ? Cause::group_broken : Cause::none,
                                          .request = command.request,
                                          .peer = command.peer,
@@ -274,7 +274,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::ExposeCommand& command) {
     const bool had_lanes = regions_.may_be_read_on_lanes();
     regions_.expose(endpoint, command);
     if (!had_lanes && regions_.may_be_read_on_lanes()) {
-      for (const Machine* machine : directory_.met()) outbox_.prepare_lanes(*machine);
+      for (const Machine* machine : directory_.met()) sender_.prepare_lanes(*machine);
     }
   }
   return true;
@@ -294,16 +294,16 @@ bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
 
 bool Engine::execute(Endpoint& endpoint, const wire::EnrollCommand& command) {
   switch (command.change) {
-    case wire::Enrolment::enroll: return inbox_.enroll(endpoint, command.context, command.peer);
+    case wire::Enrolment::enroll: return receiver_.enroll(endpoint, command.context, command.peer);
     case wire::Enrolment::dismiss: endpoint.dismiss(command.context, command.peer); return true;
-    case wire::Enrolment::watch: inbox_.watch_members(endpoint, command.context); return true;
+    case wire::Enrolment::watch: receiver_.watch_members(endpoint, command.context); return true;
   }
   return false;
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::CloseContextsCommand& command) {
   if (command.first.value < wire::private_contexts || command.last < command.first) return false;
-  inbox_.close_contexts(endpoint, {command.first, command.last, command.value});
+  receiver_.close_contexts(endpoint, {command.first, command.last, command.value});
   return true;
 }
 
@@ -315,7 +315,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::BreakGroupsCommand& command
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
-  losses_.acknowledge(endpoint, command);
+  peer_failures_.acknowledge(endpoint, command);
   return true;
 }
 
@@ -333,13 +333,13 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
 
 bool Engine::execute(Endpoint& endpoint, const wire::StopReceivingCommand&) {
   environment_.host.note_departure(endpoint.id);
-  tenancy_.set_receiving(endpoint, false);
+  lifecycle_.set_receiving(endpoint, false);
   return true;
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::LeaveCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
-  tenancy_.leave(endpoint, command);
+  lifecycle_.leave(endpoint, command);
   return true;
 }
 

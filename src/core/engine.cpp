@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "core/insight/census_taker.hpp"
+#include "core/insight/snapshot_taker.hpp"
 #include "wire/address_marks.hpp"
 
 namespace orrery::core {
@@ -10,10 +10,10 @@ namespace {
 
 /// Whether an earlier agent may have confirmed messages for the process that is about to join in
 /// this slot. It does so for a seat that nobody has taken yet, and for one whose join it has begun.
-bool was_stood_in_for(const wire::Card& agent, std::span<const Seat> seats, wire::Slot slot,
+bool was_stood_in_for(const wire::AgentId& agent, std::span<const SlotState> seats, wire::Slot slot,
                       wire::Owner owner) {
   if (agent.replacements == 0 || slot.value >= seats.size()) return false;
-  const Seat& seat = seats[slot.value];
+  const SlotState& seat = seats[slot.value];
   if (!seat.endpoint) return false;
   if (!seat.former) return true;
   return seat.awaited && owner.process != 0 && seat.endpoint->owner.process == owner.process;
@@ -37,7 +37,7 @@ Engine::Engine(Host& host, const Settings& settings, std::shared_ptr<const wire:
       directory_(std::move(table), self) {}
 
 void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
-  for (const wire::LedgerLine& line : ledger_.open(ledger)) tenancy_.inherit(line);
+  for (const wire::LedgerLine& line : ledger_.open(ledger)) lifecycle_.inherit(line);
   // Nobody else would tell a machine of another job that this one has a new agent.
   for (Machine* machine : directory_.met()) {
     if (!directory_.in_job(machine->id) && !machine->all_have_left()) links_.want(*machine);
@@ -45,21 +45,21 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
 }
 
 void Engine::flush(bool bare_acknowledgements) {
-  outbox_.begin_round();
+  sender_.begin_round();
   searcher_.begin_round();
   recaller_.flush();
-  Stint stint(environment_.host);
+  BatchLimit batch_limit(environment_.host);
   do {
     searcher_.flush();
-    outbox_.flush();
+    sender_.flush();
     puller_.flush();
     collector_.flush();
-    server_.flush();
-  } while (read_own_stream(stint));
-  outlet_.flush();
+    responder_.flush();
+  } while (read_own_stream(batch_limit));
+  egress_.flush();
   regions_.flush();
-  tenancy_.flush();
-  if (finish_requested_ && !tenancy_.has_departing()) {
+  lifecycle_.flush();
+  if (finish_requested_ && !lifecycle_.has_departing()) {
     finish_requested_ = false;
     detector_.finish();
   }
@@ -73,32 +73,32 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                                                                    bool receiving) {
   // The predecessor's death and the arrival itself are no news to the newcomer.
   read_all_of_own_stream();
-  const wire::Card& card = directory_.self().card;
-  const bool has_lost_agent = survivor || was_stood_in_for(card, endpoints_.seats(), slot, owner);
-  const auto seated = tenancy_.seat(slot, survivor, owner);
+  const wire::AgentId& agent_id = directory_.self().agent_id;
+  const bool has_lost_agent = survivor || was_stood_in_for(agent_id, endpoints_.seats(), slot, owner);
+  const auto seated = lifecycle_.seat(slot, survivor, owner);
   if (!seated) return tl::unexpected(seated.error());
-  tenancy_.set_receiving(**seated, receiving);
+  lifecycle_.set_receiving(**seated, receiving);
   read_all_of_own_stream();
 
   Endpoint& endpoint = **seated;
   endpoint.session = session;
   environment_.tracer.attached(endpoint.id, directory_.find(endpoint.id)->incarnation, owner);
-  losses_.brief(endpoint);
+  peer_failures_.brief(endpoint);
   if (has_lost_agent) {
     sweeper_.brief(endpoint);
-    losses_.estrange_from_all(endpoint, Cause::agent_lost);
+    peer_failures_.quarantine_from_all(endpoint, Cause::agent_lost);
     // This agent's table may name incarnations that the survivor knows to be dead.
     for (Machine* machine : directory_.met()) {
       if (directory_.in_job(machine->id) || !machine->all_have_left()) links_.want(*machine);
     }
   } else {
-    losses_.acquaint(endpoint);
+    peer_failures_.acquaint(endpoint);
   }
   // It may also have been declared stopped before it attached.
-  losses_.reconcile(endpoint);
-  const Seat& seat = endpoints_.seat_of(endpoint);
+  peer_failures_.reconcile(endpoint);
+  const SlotState& seat = endpoints_.seat_of(endpoint);
   const std::uint16_t generation = seat.member.generation;
-  wire::EndpointAddress address{.agent = card,
+  wire::EndpointAddress address{.agent = agent_id,
                                 .slot = endpoint.id.slot,
                                 .generation = generation,
                                 .settings = SharedSettings::of(environment_.settings)};
@@ -108,22 +108,22 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
     if (next != seat.generation_after_leave) wire::mark_leave_as_unfinished(address);
   }
   return Attached{&endpoint, directory_.name_of(endpoint.id), address,
-                  generation > 0 || seat.former || card.rejoined()};
+                  generation > 0 || seat.former || agent_id.rejoined()};
 }
 
 void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
-  if (!tenancy_.watch(endpoint, silence)) return;
+  if (!lifecycle_.watch(endpoint, silence)) return;
   read_all_of_own_stream();
 }
 
 void Engine::holdup_ended(SessionId session, bool succeeded, ByteView bytes_read) {
   rota_.holdup_ended(session);
-  outbox_.take_late_read(session, succeeded, bytes_read);
-  tenancy_.holdup_ended(session);
-  server_.answer_late(session, succeeded, bytes_read);
+  sender_.take_late_read(session, succeeded, bytes_read);
+  lifecycle_.holdup_ended(session);
+  responder_.answer_late(session, succeeded, bytes_read);
   puller_.holdup_ended(session, succeeded);
-  inbox_.holdup_ended(session, succeeded);
-  outbox_.try_again();
+  receiver_.holdup_ended(session, succeeded);
+  sender_.try_again();
 }
 
 std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
@@ -133,7 +133,7 @@ std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
 }
 
 bool Engine::may_exit() {
-  if (!detector_.job_finished() || tenancy_.has_departing()) return false;
+  if (!detector_.job_finished() || lifecycle_.has_departing()) return false;
   // Machines outside the job must have heard that the endpoints here left, or they would mourn.
   // That includes one whose own endpoints are leaving, as they wait for this agent until then.
   return std::ranges::none_of(directory_.met(), [&](const Machine* machine) {
@@ -148,8 +148,8 @@ wire::JobTable Engine::current_table() const {
   return table;
 }
 
-wire::Census Engine::census() {
-  return CensusTaker(environment_, directory_, endpoints_, outbox_, puller_).take();
+wire::Snapshot Engine::snapshot() {
+  return SnapshotTaker(environment_, directory_, endpoints_, sender_, puller_).take();
 }
 
 void Engine::tick() {
@@ -159,28 +159,28 @@ void Engine::tick() {
   const Duration elapsed = std::clamp(gap - skipped_in_gap, Duration{}, 2 * tick_interval);
   environment_.clock.note_tick(std::exchange(last_tick_, environment_.now), environment_.now);
   environment_.host_load.note_tick(gap - tick_interval);
-  tenancy_.tick(gap);
+  lifecycle_.tick(gap);
   detector_.tick();
   resolver_.tick();
   start_held_operations();
   links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
-  outbox_.try_again();
-  inbox_.tick();
+  sender_.try_again();
+  receiver_.tick();
   collector_.tick();
   sweeper_.tick();
   rota_.tick();
 }
 
 void Engine::try_again() {
-  outbox_.try_again();
+  sender_.try_again();
   puller_.wake_resting();
   collector_.tick();
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.
 /// False if there was nothing to read, or no time.
-bool Engine::read_own_stream(Stint& stint) {
+bool Engine::read_own_stream(BatchLimit& batch_limit) {
   Machine& self = directory_.self();
   Links::write_acknowledgement(self.link);
   if (own_frames_.empty()) {
@@ -188,7 +188,7 @@ bool Engine::read_own_stream(Stint& stint) {
     self.link.stream.move_unsent_into(own_frames_);
   }
   ByteView bytes = own_frames_.bytes();
-  while (!bytes.empty() && admits_frame(stint, bytes)) {
+  while (!bytes.empty() && admits_frame(batch_limit, bytes)) {
     ORRERY_INVARIANT(read_frame(self, bytes) == Reading::taken);
   }
   const std::size_t taken = own_frames_.size() - bytes.size();
@@ -197,61 +197,61 @@ bool Engine::read_own_stream(Stint& stint) {
 }
 
 void Engine::read_all_of_own_stream() {
-  Stint endless;
+  BatchLimit endless;
   while (read_own_stream(endless)) continue;
 }
 
 void Engine::link_opening(Machine& machine) {
-  tenancy_.write_roster(machine);
+  lifecycle_.write_roster(machine);
   // The first windows are sized by the round trip, so it can't wait for the next tick.
-  if (machine.lease.round_trip() == 0ns) detector_.challenge(machine);
+  if (machine.lease.round_trip() == 0ns) detector_.ping(machine);
 }
 
 void Engine::link_connected(Machine& machine) {
-  outbox_.void_frames_after_stop(machine);
-  if (regions_.may_be_read_on_lanes()) return outbox_.prepare_lanes(machine);
-  outbox_.reopen_lanes(machine);
+  sender_.void_frames_after_stop(machine);
+  if (regions_.may_be_read_on_lanes()) return sender_.prepare_lanes(machine);
+  sender_.reopen_lanes(machine);
 }
 
 void Engine::link_interrupted(Machine& machine) {
-  server_.interrupt(machine.id);
+  responder_.interrupt(machine.id);
   puller_.interrupt(machine);
 }
 
 bool Engine::is_awaited(const Machine& machine) {
   if (!machine.has_live_members()) return false;
-  return outbox_.has_operations_with(machine) ||
-         std::ranges::any_of(endpoints_.seats(), [&](const Seat& seat) {
+  return sender_.has_operations_with(machine) ||
+         std::ranges::any_of(endpoints_.seats(), [&](const SlotState& seat) {
            return seat.endpoint && may_await(*seat.endpoint, machine.id);
          });
 }
 
 Starts Engine::members_with_unfinished_aborts(const Machine& machine) const {
   Starts members;
-  outbox_.collect_unfinished_aborts(machine, members);
+  sender_.collect_unfinished_aborts(machine, members);
   puller_.collect_unfinished_aborts(machine, members);
   return members;
 }
 
 void Engine::replies_outlast_a_stop(const Machine& machine) {
-  outbox_.forsake_reads_after_stop(machine);
+  sender_.forsake_reads_after_stop(machine);
   puller_.forsake_stream_after_stop(machine);
 }
 
 bool Engine::bytes_outlast_a_stop(const Machine& machine) const {
-  return puller_.has_slices_after_stop(machine) || outbox_.has_bytes_after_stop(machine);
+  return puller_.has_slices_after_stop(machine) || sender_.has_bytes_after_stop(machine);
 }
 
 void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
   for (const Machine* machine : machines) {
-    server_.interrupt(machine->id);
-    server_.forget_late_answers(*machine);
-    server_.abort(*machine);
+    responder_.interrupt(machine->id);
+    responder_.forget_late_answers(*machine);
+    responder_.abort(*machine);
     collector_.abort(*machine);
     recaller_.abort(*machine);
   }
-  losses_.lose(machines, cause);
-  for (const Machine* machine : machines) tenancy_.note_loss(*machine, cause);
+  peer_failures_.lose(machines, cause);
+  for (const Machine* machine : machines) lifecycle_.note_loss(*machine, cause);
 }
 
 }  // namespace orrery::core

@@ -4,13 +4,13 @@
 // What the engine wants done, it asks of its Host.
 #pragma once
 
-#include "core/protocol/lookahead.hpp"
-#include "core/protocol/recaller.hpp"
-#include "core/protocol/resolver.hpp"
-#include "core/protocol/server.hpp"
-#include "core/protocol/sweeper.hpp"
-#include "core/protocol/tenancy.hpp"
-#include "core/protocol/turn.hpp"
+#include "core/message/lookahead.hpp"
+#include "core/message/recaller.hpp"
+#include "core/endpoint/resolver.hpp"
+#include "core/message/responder.hpp"
+#include "core/endpoint/sweeper.hpp"
+#include "core/endpoint/rank_lifecycle.hpp"
+#include "core/command_batch.hpp"
 
 namespace orrery::core {
 
@@ -52,13 +52,13 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
   /// If so, the host must `flush` again soon, with or without an event.
   [[nodiscard]] bool has_more_to_flush() const {
-    return !own_frames_.empty() || outbox_.waits_for_next_round() ||
-           server_.waits_for_next_round() || searcher_.waits_for_next_round() ||
+    return !own_frames_.empty() || sender_.waits_for_next_round() ||
+           responder_.waits_for_next_round() || searcher_.waits_for_next_round() ||
            recaller_.waits_for_next_round();
   }
   /// After a `flush`: when the next is due, if no event comes.
   [[nodiscard]] Instant next_flush() const {
-    if (!outlet_.has_slices()) return next_tick();
+    if (!egress_.has_slices()) return next_tick();
     return std::min(next_tick(), environment_.now - environment_.clock.skipped() + look_interval);
   }
 
@@ -73,15 +73,15 @@ class Engine final : LinkObserver {
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that takes only what this admits in each round serves all its ranks promptly.
-  [[nodiscard]] Turn turn_for(Endpoint& endpoint) {
-    return {endpoint, directory_, puller_, stint()};
+  [[nodiscard]] CommandBatch batch_for(Endpoint& endpoint) {
+    return {endpoint, directory_, puller_, batch_limit()};
   }
-  [[nodiscard]] Stint stint() const { return Stint(environment_.host); }
+  [[nodiscard]] BatchLimit batch_limit() const { return BatchLimit(environment_.host); }
   /// A host that shows it the coming commands has them matched sooner in deep queues.
   Lookahead& lookahead() { return lookahead_; }
   /// These have no request any more, so the host must tell the library, which limits them.
   [[nodiscard]] std::uint32_t dropped_sends(const Endpoint& endpoint) const {
-    return outbox_.abandoned_by(endpoint.id.slot);
+    return sender_.abandoned_by(endpoint.id.slot);
   }
   /// At each tick, with what the host has seen of the rank's pulse.
   void rank_watched(Endpoint& endpoint, const Silence& silence);
@@ -89,15 +89,15 @@ class Engine final : LinkObserver {
   /// If a `read` or `write` began the holdup, this is how its copy has ended.
   void holdup_ended(SessionId session, bool succeeded, ByteView bytes_read);
 
-  void rank_died(Endpoint& endpoint) { tenancy_.die(endpoint); }
-  void rank_paused(const wire::RankPause& pause) { tenancy_.note_pause(pause); }
+  void rank_died(Endpoint& endpoint) { lifecycle_.die(endpoint); }
+  void rank_paused(const wire::RankPause& pause) { lifecycle_.note_pause(pause); }
   void rank_exited(const wire::RankExit& exit) {
     detector_.note_status(static_cast<std::uint8_t>(exit.status));
-    tenancy_.miss(exit);
+    lifecycle_.miss(exit);
   }
 
   // The network. Whatever comes from it has been proved to come from a holder of the secret.
-  /// A beat that is `unhurried` may be kept until just after the next tick.
+  /// A heartbeat that is `unhurried` may be kept until just after the next tick.
   void datagram(ByteView bytes) {
     detector_.receive(bytes);
     start_held_operations();
@@ -109,7 +109,7 @@ class Engine final : LinkObserver {
   /// Takes whole frames, and returns how many bytes they were. The host offers the rest again with
   /// what follows it, unless it was told to disconnect meanwhile.
   std::size_t receive(wire::MachineId machine, ByteView bytes);
-  /// Whether the last `receive` ended with its stint. If so, the host must offer the rest again
+  /// Whether the last `receive` ended with its batch. If so, the host must offer the rest again
   /// soon, even if nothing follows it.
   [[nodiscard]] bool left_frames_unread() const { return left_frames_unread_; }
   void writable(wire::MachineId machine) { links_.list(directory_[machine]); }
@@ -119,8 +119,8 @@ class Engine final : LinkObserver {
     return links_.greeting_for(directory_[machine], wire::Purpose::bulk);
   }
 
-  void slice_sent(wire::MachineId machine, std::uint64_t receipt) {
-    server_.sent(machine, receipt);
+  void slice_sent(wire::MachineId machine, std::uint64_t slice_ack) {
+    responder_.sent(machine, slice_ack);
   }
   /// A copy within this machine waits for memory. It will still land.
   void slice_is_stuck(wire::SliceId slice) { puller_.note_stuck(slice); }
@@ -150,7 +150,7 @@ class Engine final : LinkObserver {
   /// What a machine that rejoins is given.
   [[nodiscard]] wire::JobTable current_table() const;
   /// The latest agent known to have taken this one's place, if any has.
-  [[nodiscard]] std::optional<wire::Card> successor() const { return detector_.successor(); }
+  [[nodiscard]] std::optional<wire::AgentId> successor() const { return detector_.successor(); }
   /// Whether this agent was seated below an earlier start of its machine. If so, the host must end
   /// it, and start another with a seat at the job's present age.
   [[nodiscard]] bool must_rejoin() const { return detector_.must_rejoin(); }
@@ -161,18 +161,18 @@ class Engine final : LinkObserver {
   Endpoints& endpoints() { return endpoints_; }
   Statistics& statistics() { return environment_.statistics; }
   Tracer& tracer() { return environment_.tracer; }
-  [[nodiscard]] wire::Census census();
-  [[nodiscard]] std::size_t operations_under_way() const { return outbox_.size(); }
+  [[nodiscard]] wire::Snapshot snapshot();
+  [[nodiscard]] std::size_t operations_under_way() const { return sender_.size(); }
   /// When a small one-sided operation was last posted or served here.
   [[nodiscard]] Instant accessed_at() const {
     return environment_.accessed_at - environment_.clock.skipped();
   }
   /// Whether no send or transfer is under way.
-  [[nodiscard]] bool idle() const { return outbox_.empty() && puller_.empty(); }
+  [[nodiscard]] bool idle() const { return sender_.empty() && puller_.empty(); }
 
  private:
   void tick();
-  bool read_own_stream(Stint& stint);
+  bool read_own_stream(BatchLimit& batch_limit);
   void read_all_of_own_stream();
   /// For all that holdups, here or elsewhere, have put off.
   void try_again();
@@ -204,27 +204,27 @@ class Engine final : LinkObserver {
   // frames.cpp
   enum class Reading : std::uint8_t { taken, incomplete, malformed };
   bool read_evictions(Machine& machine, ByteView& bytes);
-  static bool admits_frame(Stint& stint, ByteView bytes);
+  static bool admits_frame(BatchLimit& batch_limit, ByteView bytes);
   Reading read_frame(Machine& machine, ByteView& bytes);
   template <typename Frame, typename Handle>
   Reading read(Machine& machine, ByteView& bytes, Urgency urgency, Handle handle);
 
   void link_opening(Machine& machine) override;
   void link_greeted(Machine& machine, std::uint64_t acknowledged) override {
-    losses_.fence(machine, acknowledged);
+    peer_failures_.fence(machine, acknowledged);
     machine.collections = {};
   }
   void link_connected(Machine& machine) override;
   void member_forsaken(wire::PeerId member, Cause cause) override {
-    losses_.forsake(member, cause);
+    peer_failures_.forsake(member, cause);
   }
-  void predecessors_forsaken(wire::PeerId member) override { losses_.forsake_predecessors(member); }
+  void predecessors_forsaken(wire::PeerId member) override { peer_failures_.forsake_predecessors(member); }
   void link_interrupted(Machine& machine) override;
   [[nodiscard]] bool is_awaited(const Machine& machine) override;
   void replies_outlast_a_stop(const Machine& machine) override;
   [[nodiscard]] bool bytes_outlast_a_stop(const Machine& machine) const override;
   void links_lost(std::span<Machine* const> machines, Cause cause) override;
-  void link_needs_challenge(Machine& machine) override { detector_.challenge(machine); }
+  void link_needs_ping(Machine& machine) override { detector_.ping(machine); }
   [[nodiscard]] Starts members_with_unfinished_aborts(const Machine& machine) const override;
 
   Environment environment_;
@@ -238,8 +238,8 @@ class Engine final : LinkObserver {
   Lookahead lookahead_{directory_, endpoints_};
   PinCache pins_{environment_};
   Regions regions_{environment_, endpoints_, pins_};
-  Outbox outbox_{environment_, directory_, links_, endpoints_, pins_};
-  Outlet outlet_{environment_, directory_, links_, outbox_};
+  Sender sender_{environment_, directory_, links_, endpoints_, pins_};
+  EgressScheduler egress_{environment_, directory_, links_, sender_};
   Rota rota_{environment_, directory_, links_};
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_, rota_};
 
@@ -247,21 +247,21 @@ class Engine final : LinkObserver {
   Admission admission_{environment_, directory_, links_, endpoints_, searcher_};
   Recaller recaller_{environment_, directory_, endpoints_, admission_};
   Collector collector_{environment_, directory_, links_, endpoints_};
-  Inbox inbox_{environment_, directory_, links_,  endpoints_,
+  Receiver receiver_{environment_, directory_, links_,  endpoints_,
                admission_,   searcher_,  puller_, collector_};
-  Server server_{environment_, directory_, links_,  endpoints_, pins_, regions_,
-                 outbox_,      outlet_,    puller_, inbox_,     rota_};
-  Losses losses_{environment_, directory_, endpoints_, admission_,
-                 inbox_,       outbox_,    puller_,    ledger_};
-  Resolver resolver_{environment_, directory_, detector_, endpoints_, losses_};
+  Responder responder_{environment_, directory_, links_,  endpoints_, pins_, regions_,
+                 sender_,      egress_,    puller_, receiver_,     rota_};
+  PeerFailures peer_failures_{environment_, directory_, endpoints_, admission_,
+                 receiver_,       sender_,    puller_,    ledger_};
+  Resolver resolver_{environment_, directory_, detector_, endpoints_, peer_failures_};
   Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, puller_};
-  Tenancy tenancy_{environment_,
+  RankLifecycle lifecycle_{environment_,
                    directory_,
                    links_,
                    detector_,
                    endpoints_,
                    ledger_,
-                   {inbox_, outbox_, puller_, server_, regions_, pins_, losses_}};
+                   {receiver_, sender_, puller_, responder_, regions_, pins_, peer_failures_}};
   ByteQueue own_frames_;  ///< Taken from this machine's own stream, and yet to be read.
   bool left_frames_unread_ = false;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.

@@ -4,7 +4,7 @@
 #include "base/time.hpp"
 #include "core/agent_clock.hpp"
 #include "core/host.hpp"
-#include "core/host_load.hpp"
+#include "core/pacing/host_load.hpp"
 #include "core/insight/tracer.hpp"
 
 namespace orrery::core {

@@ -32,26 +32,26 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
     return offered - bytes.size();
   if (!bytes.empty()) sender.link.evictions.note_heard();
   Reading reading = Reading::taken;
-  Stint stint(environment_.host);
+  BatchLimit batch_limit(environment_.host);
   // A lone frame has nothing to overlap with, so the first is never looked at ahead.
   for (std::size_t until_look = 1; reading == Reading::taken && !bytes.empty(); --until_look) {
-    if (!admits_frame(stint, bytes)) break;
+    if (!admits_frame(batch_limit, bytes)) break;
     if (until_look == 0) until_look = lookahead_.at_frames(machine, bytes);
     reading = read_frame(sender, bytes);
     // The frame has cost it its connection. The next hello asks for the rest again.
     if (sender.link.connection != ConnectionState::up) break;
   }
   if (reading == Reading::malformed) links_.give_up(sender);
-  left_frames_unread_ = stint.is_over();
+  left_frames_unread_ = batch_limit.is_over();
   return offered - bytes.size();
 }
 
 /// News of a member has every endpoint and operation here looked at, and a recall may have many
 /// messages indexed.
-bool Engine::admits_frame(Stint& stint, ByteView bytes) {
+bool Engine::admits_frame(BatchLimit& batch_limit, ByteView bytes) {
   const auto kind = static_cast<wire::FrameKind>(bytes.front());
   const bool is_long = kind == wire::FrameKind::member || kind == wire::FrameKind::recall;
-  return is_long ? stint.admits_long_item() : stint.admits();
+  return is_long ? batch_limit.admits_long_item() : batch_limit.admits();
 }
 
 /// Reads which endpoints here the machine has evicted. True if that list is complete.
@@ -60,8 +60,8 @@ bool Engine::read_evictions(Machine& machine, ByteView& bytes) {
   while (const auto slot = evictions.take_from(bytes)) {
     if (endpoints_.in(*slot) == nullptr) continue;
     Endpoint& endpoint = *endpoints_.seats()[slot->value].endpoint;
-    tenancy_.stop_if_was_overdue(endpoint);
-    losses_.fence(endpoint, machine, evictions.peer_acknowledged());
+    lifecycle_.stop_if_was_overdue(endpoint);
+    peer_failures_.fence(endpoint, machine, evictions.peer_acknowledged());
   }
   links_.list(machine);
   return !evictions.awaits_peer();
@@ -77,7 +77,7 @@ Engine::Reading Engine::read(Machine& machine, ByteView& bytes, Urgency urgency,
   if (length > rest.size()) return Reading::incomplete;
   bytes = rest.subspan(length);
 
-  // From here on, `received` is the frame's ticket.
+  // From here on, `received` is the frame's sequence number.
   Link& link = machine.link;
   link.received += sizeof(Frame) + length;
   const std::uint64_t unreported = link.received - link.reported;
@@ -91,7 +91,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
   using namespace wire;
   const auto kind = static_cast<FrameKind>(bytes.front());
   const bool opening = machine.link.state == LinkState::opening;
-  const bool is_of_roster = kind == FrameKind::member || kind == FrameKind::obituary ||
+  const bool is_of_roster = kind == FrameKind::member || kind == FrameKind::death_notice ||
                             kind == FrameKind::last_word || kind == FrameKind::roster;
   if (opening && !is_of_roster) return Reading::malformed;
 
@@ -106,37 +106,37 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
   };
   switch (kind) {
     case FrameKind::acknowledgement:
-      return read<AcknowledgementFrame>(machine, bytes, Urgency::none, to(outbox_));
+      return read<AcknowledgementFrame>(machine, bytes, Urgency::none, to(sender_));
     case FrameKind::envelope:
-      return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(inbox_));
-    case FrameKind::verdict: return read<VerdictFrame>(machine, bytes, Urgency::idle, to(outbox_));
+      return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(receiver_));
+    case FrameKind::nack: return read<NackFrame>(machine, bytes, Urgency::idle, to(sender_));
     case FrameKind::recall:
       return read<RecallFrame>(machine, bytes, Urgency::awaited, to(recaller_));
-    case FrameKind::invitation:
-      return read<InvitationFrame>(machine, bytes, Urgency::idle,
-                                   [&](const InvitationFrame& frame, ByteView) {
-                                     if (frame.invitation != Invitation::retries)
-                                       return outbox_.receive(machine, frame);
+    case FrameKind::resume:
+      return read<ResumeFrame>(machine, bytes, Urgency::idle,
+                                   [&](const ResumeFrame& frame, ByteView) {
+                                     if (frame.resume != Resume::retries)
+                                       return sender_.receive(machine, frame);
                                      try_again();
                                      return true;
                                    });
-    case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(outbox_));
+    case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(sender_));
     case FrameKind::pass: return read<PassFrame>(machine, bytes, Urgency::idle, to(searcher_));
-    case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(server_));
-    case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(server_));
-    case FrameKind::receipt: return read<ReceiptFrame>(machine, bytes, Urgency::idle, to(outlet_));
+    case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(responder_));
+    case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(responder_));
+    case FrameKind::slice_ack: return read<SliceAckFrame>(machine, bytes, Urgency::idle, to(egress_));
     case FrameKind::data:
       return read<DataFrame>(
           machine, bytes, Urgency::idle, [&](const DataFrame& frame, ByteView payload) {
             return Collector::is_own(frame.slice) ? to(collector_)(frame, payload)
                                                   : to(puller_)(frame, payload);
           });
-    case FrameKind::finish: return read<FinishFrame>(machine, bytes, Urgency::idle, to(outbox_));
-    case FrameKind::member: return read<MemberFrame>(machine, bytes, Urgency::awaited, to(losses_));
-    case FrameKind::obituary:
-      return read<ObituaryFrame>(machine, bytes, Urgency::awaited, to(losses_));
+    case FrameKind::finish: return read<FinishFrame>(machine, bytes, Urgency::idle, to(sender_));
+    case FrameKind::member: return read<MemberFrame>(machine, bytes, Urgency::awaited, to(peer_failures_));
+    case FrameKind::death_notice:
+      return read<DeathNoticeFrame>(machine, bytes, Urgency::awaited, to(peer_failures_));
     case FrameKind::last_word:
-      return read<LastWordFrame>(machine, bytes, Urgency::idle, to(losses_));
+      return read<LastWordFrame>(machine, bytes, Urgency::idle, to(peer_failures_));
     case FrameKind::roster:
       return read<RosterFrame>(machine, bytes, Urgency::awaited, [&](RosterFrame, ByteView) {
         machine.link.state = LinkState::open;

@@ -18,7 +18,7 @@ using SessionId = Strong<struct SessionKind, std::uint32_t>;
 struct SliceJob {
   wire::SliceId slice;
   /// For the source's end: the name under which to report that the memory is let go of.
-  std::uint64_t receipt = 0;
+  std::uint64_t slice_ack = 0;
   SessionId session;
   wire::Extent memory;
   bool registered = false;
@@ -152,7 +152,7 @@ class Host {
   /// When a card would have registered a region of this length. The engine is flushed by then.
   virtual Instant register_region(std::uint64_t /*bytes*/) { return {}; }
 
-  /// A clock that runs while the core works. It decides only where a `Stint` ends.
+  /// A clock that runs while the core works. It decides only where a `BatchLimit` ends.
   virtual Instant work_clock() { return {}; }
 
   /// Unpredictable.

@@ -64,7 +64,7 @@ Outcome<> Coordinator::start_machines() {
   Outcome<wire::NetworkAddress> meeting_address = bootstrap::loopback_address();
   if (plan_.hosts_meeting() && !plan_.on_one_host()) {
     auto listener = open_meeting_point(plan_);
-    meeting_address = listener.and_then(transport::local_address);
+    meeting_address = listener.and_then(os::local_address);
     if (!meeting_address) return tl::unexpected(meeting_address.error());
     meeting_point_ = std::move(*listener);
   }

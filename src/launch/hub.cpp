@@ -20,7 +20,7 @@ constexpr Duration notable_silence = 2 * Link::pulse_interval;
 Hub::Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point, Owner owner)
     : loop_(loop), plan_(plan), owner_(std::move(owner)), seats_(plan.options.machines) {
   if (meeting_point) {
-    reception_.emplace(loop, std::move(meeting_point), plan.secret,
+    acceptor_.emplace(loop, std::move(meeting_point), plan.secret,
                        [this](Descriptor socket, const wire::Greeting& greeting) {
                          admit(std::move(socket), greeting);
                        });
@@ -118,7 +118,7 @@ void Hub::lose(Member& member) {
   } else if (state_ == State::running && member.join) {
     if (!in_order && plan_.options.on_failure == FailurePolicy::stop) {
       // Ranks that have failed on its silence are not to blame.
-      stop({.reason = fmt::format("machine {} is gone", member.join->card.machine.value),
+      stop({.reason = fmt::format("machine {} is gone", member.join->agent_id.machine.value),
             .at = Clock::now() - member.link->silence()});
     }
     break_fences();
@@ -150,7 +150,7 @@ void Hub::stop(const Failure& failure) {
   note(failure);
   if (!cause_of_stop_ || failure.at < cause_of_stop_->at) cause_of_stop_ = failure;
   if (before == State::stopping) return;
-  if (reception_) reception_->end_meeting();
+  if (acceptor_) acceptor_->end_meeting();
   owner_.on_stop();
   broadcast(Message::of(Message::Kind::stop, {first_failure_->status, failure.reason}));
   if (before == State::meeting) return blame();
@@ -192,7 +192,7 @@ void Hub::blame() {
 Outcome<Join> Hub::check_join(const Member& member, ByteView body) const {
   const auto join = take<Join>(body);
   if (!join || member.join || join->ranks >= wire::slot_limit) return failure("a malformed join");
-  const std::size_t index = join->card.machine.value;
+  const std::size_t index = join->agent_id.machine.value;
   if (join->machines != seats_.size() || index >= seats_.size()) {
     return failure("machine {} was started with --machines {}, but machine 0 with --machines {}",
                    index, join->machines, seats_.size());
@@ -211,19 +211,19 @@ void Hub::seat(Member& member, ByteView body) {
   }
   // Either side may be the mistaken one, so the whole job is refused.
   const auto equal =
-      require_equal(join->settings, fmt::format("on machine {}", join->card.machine.value),
+      require_equal(join->settings, fmt::format("on machine {}", join->agent_id.machine.value),
                     plan_.settings, "on machine 0");
   if (!equal) return stop({exit_status::bad_usage, equal.error()});
   // An earlier start that has lost its connection gives way.
-  if (Member* earlier = seats_[join->card.machine.value]) earlier->link->end();
+  if (Member* earlier = seats_[join->agent_id.machine.value]) earlier->link->end();
   member.join = *join;
-  seats_[join->card.machine.value] = &member;
+  seats_[join->agent_id.machine.value] = &member;
   ++seated_;
   hand_out_table_if_all_are_here();
 }
 
 void Hub::unseat(Member& member) {
-  seats_[member.join->card.machine.value] = nullptr;
+  seats_[member.join->agent_id.machine.value] = nullptr;
   member.join.reset();
   --seated_;
 }
@@ -234,16 +234,16 @@ void Hub::hand_out_table_if_all_are_here() {
   const auto job = random_value<std::uint64_t>();
   wire::JobTable table{.settings = plan_.settings};
   for (const Member* member : seats_) {
-    wire::Card& card = table.machines.emplace_back(member->join->card);
-    card.job = job;
+    wire::AgentId& agent_id = table.machines.emplace_back(member->join->agent_id);
+    agent_id.job = job;
     for (std::uint16_t slot = 0; slot < member->join->ranks; ++slot) {
-      table.ranks.push_back({card.machine, {slot}});
+      table.ranks.push_back({agent_id.machine, {slot}});
     }
   }
   wire::NetworkAddress& first = table.machines[0].address;
   if (bootstrap::is_wildcard(first)) first.host = own_address().host;
   state_ = State::running;
-  if (reception_) reception_->end_meeting();
+  if (acceptor_) acceptor_->end_meeting();
   broadcast({.kind = Message::Kind::table, .body = table.encode()});
 }
 
@@ -251,8 +251,8 @@ void Hub::hand_out_table_if_all_are_here() {
 wire::NetworkAddress Hub::own_address() const {
   for (const Member* member : seats_) {
     if (member->local) continue;
-    const auto address = transport::local_address(member->link->socket());
-    if (address && !transport::is_loopback(*address)) return *address;
+    const auto address = os::local_address(member->link->socket());
+    if (address && !os::is_loopback(*address)) return *address;
   }
   return bootstrap::loopback_address();
 }

@@ -9,7 +9,7 @@
 #include <list>
 
 #include "launch/link.hpp"
-#include "launch/reception.hpp"
+#include "launch/acceptor.hpp"
 
 namespace orrery::launch {
 
@@ -81,7 +81,7 @@ class Hub {
   const JobPlan& plan_;
   Owner owner_;
   State state_ = State::meeting;
-  std::optional<Reception> reception_;
+  std::optional<Acceptor> acceptor_;
   std::list<Member> members_;
   std::vector<Member*> seats_;  ///< By machine.
   std::size_t seated_ = 0;

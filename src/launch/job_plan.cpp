@@ -80,7 +80,7 @@ Outcome<> choose_secret(JobPlan& plan) {
 Outcome<> find_addresses(JobPlan& plan) {
   if (plan.on_one_host()) return {};
   const std::string& text = plan.rejoins() ? plan.options.rejoin : plan.options.meet;
-  const auto contact = transport::resolve(text);
+  const auto contact = os::resolve(text);
   if (!contact) return tl::unexpected(contact.error());
   if (contact->port == 0) return failure("'{}' needs a port, as in HOST:PORT", text);
   plan.contact = *contact;

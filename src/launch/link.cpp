@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -87,7 +87,7 @@ Link::Link(EventLoop& loop, Peer peer, Listener listener)
 void Link::connect(Descriptor socket) {
   if (ended_) return;
   // An orderly close would say that this process has ended.
-  if (socket_) transport::abort_on_close(socket_);
+  if (socket_) os::abort_on_close(socket_);
   disconnect();
   socket_ = std::move(socket);
   loop_.watch(socket_, [this] {
@@ -139,7 +139,7 @@ void Link::write_some() {
   while (!outgoing_.empty()) {
     const ByteView rest = ByteView(*outgoing_.front()).subspan(sent_);
     // Only reading ends a connection, so that the other side's last words are heard.
-    const auto count = transport::send_some(socket_, rest);
+    const auto count = os::send_some(socket_, rest);
     write_failed_ |= !count && errno != EPIPE;
     sent_ += count.value_or(rest.size());
     if (count && *count < rest.size()) break;

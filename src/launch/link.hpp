@@ -38,7 +38,7 @@ struct Message {
 };
 
 struct Join {
-  wire::Card card;  ///< The hub fills in the job.
+  wire::AgentId agent_id;  ///< The hub fills in the job.
   std::uint32_t machines = 0;
   std::uint32_t ranks = 0;
   SharedSettings settings;

@@ -9,7 +9,7 @@
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/rank_environment.hpp"
 #include "launch/signals.hpp"
-#include "launch/turn.hpp"
+#include "launch/process_lock.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -76,7 +76,7 @@ void Machine::give_up() const {
 }
 
 void Machine::start_agent() {
-  const Turn turn = Turn::at_spawning(place_.id.value);
+  const ProcessLock turn = ProcessLock::at_spawning(place_.id.value);
   if (const auto started = agent_.start(); !started) return fail({.reason = started.error()});
   // Starting hundreds of agents can take longer than a lease, so each waits for the last.
   if (plan_.on_one_host()) return tell_hub({Message::Kind::ready});
@@ -100,7 +100,7 @@ void Machine::start_ranks() {
   if (state_ != State::running) return;
   agent_.release();
   watch_agent(0s);
-  const Turn turn = Turn::at_spawning(place_.id.value);
+  const ProcessLock turn = ProcessLock::at_spawning(place_.id.value);
   if (!plan_.folder.empty()) {
     if (const auto started = start_pmix(); !started) return fail({.reason = started.error()});
   }

@@ -9,7 +9,7 @@
 #include <list>
 #include <set>
 
-#include "launch/agent_keeper.hpp"
+#include "launch/agent_supervisor.hpp"
 #include "launch/children.hpp"
 #include "launch/job_clock.hpp"
 #include "launch/mpi/pmix_server.hpp"
@@ -151,7 +151,7 @@ class Machine {
   bool hub_is_replaced_ = false;
   bool knows_of_rejoin_ = false;
   std::optional<PmixServer> pmix_;
-  AgentKeeper agent_;
+  AgentSupervisor agent_;
   RestartBudget agent_restarts_;
   std::list<RankProcess> ranks_;
   std::unordered_map<pid_t, RankProcess*> alive_;

@@ -11,7 +11,7 @@
 #include <deque>
 
 #include "launch/thread.hpp"
-#include "launch/turn.hpp"
+#include "launch/process_lock.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -60,7 +60,7 @@ std::string_view line_ends(int target) {
 int print(const Text& text) {
   if (text.bytes.empty()) return 0;
   const std::size_t file = file_of(text.target);
-  const Turn turn = Turn::at_writing(file);
+  const ProcessLock turn = ProcessLock::at_writing(file);
   const bool ends_line = line_ends(text.target).find(text.bytes.back()) != std::string_view::npos;
   const std::uint64_t previous = (*open_lines)[file].exchange(ends_line ? 0 : text.author);
   if (previous != 0 && previous != text.author) write_whole(text.target, "\n");

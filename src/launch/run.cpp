@@ -9,7 +9,7 @@
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/output.hpp"
 #include "launch/signals.hpp"
-#include "launch/turn.hpp"
+#include "launch/process_lock.hpp"
 
 namespace orrery::launch {
 namespace {

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "bootstrap/listen_address.hpp"
-#include "transport/tcp/handshake.hpp"
+#include "os/handshake.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -23,14 +23,14 @@ tl::unexpected<Failure> failed(std::string reason) {
 /// Keeps dialling while nobody answers, since machines start in any order. Gives up at once on
 /// somebody who answers wrongly, unless that is an earlier job whose meeting is over.
 Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, Instant deadline) {
-  const std::string address = transport::to_string(*plan.contact);
+  const std::string address = os::to_string(*plan.contact);
   std::string reason = fmt::format("nobody answers at {}", address);
   for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
-    auto socket = transport::dial(*plan.contact);
+    auto socket = os::dial(*plan.contact);
     // A socket can connect to itself, when the kernel picks the very port that it dials.
-    if (!socket || transport::local_address(*socket) == *plan.contact) continue;
+    if (!socket || os::local_address(*socket) == *plan.contact) continue;
     const Instant limit = std::min(deadline, Clock::now() + answer_patience);
-    auto handshake = transport::Handshake::as_dialler(plan.secret, greeting);
+    auto handshake = os::Handshake::as_dialler(plan.secret, greeting);
     const auto greeted = handshake.complete(*socket, limit);
     if (greeted) return socket;
     if (!handshake.answered_wrongly()) continue;
@@ -40,16 +40,16 @@ Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, I
   return tl::unexpected(reason);
 }
 
-/// The agent's sockets and card: at `--listen` if it names a host, and else at `reachable`.
-Outcome<std::pair<bootstrap::AgentPost, wire::Card>> open_post(const JobPlan& plan,
+/// The agent's sockets and agent id: at `--listen` if it names a host, and else at `reachable`.
+Outcome<std::pair<bootstrap::AgentPost, wire::AgentId>> open_post(const JobPlan& plan,
                                                                wire::MachineId machine,
                                                                wire::NetworkAddress reachable) {
   reachable.port = 0;
   auto post = bootstrap::AgentPost::open(plan.listen.value_or(reachable));
   if (!post) return tl::unexpected(post.error());
-  wire::Card card = post->new_card(machine);
-  if (bootstrap::is_wildcard(card.address)) card.address.host = reachable.host;
-  return std::pair{std::move(*post), card};
+  wire::AgentId agent_id = post->new_agent_id(machine);
+  if (bootstrap::is_wildcard(agent_id.address)) agent_id.address.host = reachable.host;
+  return std::pair{std::move(*post), agent_id};
 }
 
 tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
@@ -77,14 +77,14 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
 }
 
 Outcome<wire::JobTable> fetch_table(const Descriptor& agent) {
-  return transport::receive_reply(agent, Clock::now() + answer_patience)
+  return os::receive_reply(agent, Clock::now() + answer_patience)
       .and_then(wire::JobTable::decode);
 }
 
 void ask_witnesses(wire::JobTable& table, wire::MachineId machine, const Secret& secret) {
-  for (const wire::Card& witness : table.witnesses_for(machine)) {
+  for (const wire::AgentId& witness : table.witnesses_for(machine)) {
     const auto theirs =
-        transport::dial_and_greet(witness.address, secret, {.purpose = wire::Purpose::table},
+        os::dial_and_greet(witness.address, secret, {.purpose = wire::Purpose::table},
                                   Clock::now() + witness_patience)
             .and_then(fetch_table);
     if (theirs) table.catch_up_with(*theirs);
@@ -97,9 +97,9 @@ Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(const Job
   while (true) {
     const auto agent = reach(plan, {.purpose = wire::Purpose::table}, deadline);
     if (!agent) return tl::unexpected(agent.error());
-    const auto reachable = transport::local_address(*agent);
+    const auto reachable = os::local_address(*agent);
     if (!reachable) return tl::unexpected(reachable.error());
-    const auto reply = transport::receive_reply(*agent, Clock::now() + answer_patience);
+    const auto reply = os::receive_reply(*agent, Clock::now() + answer_patience);
     auto table = reply.and_then(wire::JobTable::decode);
     if (table) return std::pair{std::move(*table), *reachable};
     // The connection may only have been reset.
@@ -136,7 +136,7 @@ tl::expected<Seat, Failure> take_seat(const JobPlan& plan, wire::MachineId machi
 
   const wire::Greeting greeting = Uplink::first_greeting();
   auto socket = reach(plan, greeting, Clock::now() + plan.meeting_patience());
-  const auto reachable = socket.and_then(transport::local_address);
+  const auto reachable = socket.and_then(os::local_address);
   if (!reachable) return failed(reachable.error());
   return meet(plan, machine, Uplink::open(plan, std::move(*socket), greeting), *reachable);
 }

@@ -99,13 +99,13 @@ void Uplink::keep_connected() {
 }
 
 void Uplink::dial() {
-  auto socket = transport::dial(*plan_.contact);
+  auto socket = os::dial(*plan_.contact);
   // A socket can connect to itself, when the kernel picks the very port that it dials.
-  if (!socket || transport::local_address(*socket) == *plan_.contact) return;
+  if (!socket || os::local_address(*socket) == *plan_.contact) return;
   ++greeting_->hello.connection;
   const auto added = dials_.insert(
       dials_.end(),
-      {std::move(*socket), transport::Handshake::as_dialler(plan_.secret, *greeting_)});
+      {std::move(*socket), os::Handshake::as_dialler(plan_.secret, *greeting_)});
   loop_.watch(added->socket, [this, added] { advance(added); });
   advance(added);
 }

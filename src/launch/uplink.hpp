@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "launch/link.hpp"
-#include "transport/tcp/handshake.hpp"
+#include "os/handshake.hpp"
 
 namespace orrery::launch {
 
@@ -38,7 +38,7 @@ class Uplink {
  private:
   struct Dial {
     Descriptor socket;
-    transport::Handshake handshake;
+    os::Handshake handshake;
     Instant begun_at = Clock::now();
   };
   using Dials = std::list<Dial>;

@@ -8,7 +8,7 @@
 
 #include "orrery/orrery.hpp"
 #include "provider/fabric.hpp"
-#include "rank/spin_lock.hpp"
+#include "rank/session/spin_lock.hpp"
 
 namespace orrery::provider {
 

@@ -17,7 +17,7 @@ bool is_loss_of_peer(Cause cause) {
          cause == Cause::peer_unreachable || cause == Cause::peer_returned;
 }
 
-wire::Card agent_of(const Address& address) {
+wire::AgentId agent_of(const Address& address) {
   return std::bit_cast<wire::EndpointAddress>(address).agent;
 }
 

@@ -6,9 +6,9 @@
 
 namespace orrery::wire {
 
-/// Names an envelope or access by the stream position just past it. Whoever quotes a ticket
+/// Names an envelope or access by the stream position just past it. Whoever quotes a sequence number
 /// thereby acknowledges the stream up to there.
-using Ticket = Strong<struct TicketKind, std::uint64_t>;
+using SequenceNumber = Strong<struct SequenceKind, std::uint64_t>;
 /// Chosen by the puller, and never used twice.
 using SliceId = Strong<struct SliceKind, std::uint64_t>;
 /// Counts a slot's restarts and stops. A frame for another life than the present one is refused.
@@ -22,23 +22,23 @@ inline constexpr std::uint32_t slice_limit = 4 * mebibyte;
 enum class FrameKind : std::uint8_t {
   acknowledgement = 1,
   envelope,
-  verdict,
-  invitation,
+  nack,
+  resume,
   access,
   fetch,
   data,
   finish,
   member,
   roster,
-  receipt,
-  obituary,
+  slice_ack,
+  death_notice,
   recall,
   search,
   pass,
   last_word,
 };
 
-/// Everything up to `position` has taken effect, except what a verdict has said otherwise of.
+/// Everything up to `position` has taken effect, except what a NACK has said otherwise of.
 struct AcknowledgementFrame {
   FrameKind kind = FrameKind::acknowledgement;
   std::uint8_t unawaited = 0;  ///< Whether a message has found no receive since the last one.
@@ -65,7 +65,7 @@ struct EnvelopeFrame {
   std::uint64_t length = 0;
 };
 
-enum class Verdict : std::uint8_t {
+enum class Nack : std::uint8_t {
   deferred,     ///< The envelope is kept, and the payload will be fetched after the match.
   declined,     ///< The same, for lack of room: send this target no more payloads until invited.
   held,         ///< Nothing is kept: send this target only what it searches for, until invited.
@@ -73,11 +73,11 @@ enum class Verdict : std::uint8_t {
 };
 
 /// The receiver's answer to an envelope that it didn't take as proposed.
-struct VerdictFrame {
-  FrameKind kind = FrameKind::verdict;
-  Verdict verdict{};
+struct NackFrame {
+  FrameKind kind = FrameKind::nack;
+  Nack nack{};
   std::array<std::uint8_t, 6> unused{};
-  Ticket ticket;
+  SequenceNumber sequence;
 };
 
 /// Asks that a message whose payload is still with its sender be dropped, unless it has matched.
@@ -89,18 +89,18 @@ struct RecallFrame {
   Slot target;
   Context context;
   Tag tag;
-  Ticket ticket;
+  SequenceNumber sequence;
 };
 
-enum class Invitation : std::uint8_t {
+enum class Resume : std::uint8_t {
   payloads,   ///< Lifts `declined`.
   envelopes,  ///< Lifts `held`: start over from the oldest.
   retries,    ///< Ask again now for what was refused with `try_again`. It has no target.
 };
 
-struct InvitationFrame {
-  FrameKind kind = FrameKind::invitation;
-  Invitation invitation{};
+struct ResumeFrame {
+  FrameKind kind = FrameKind::resume;
+  Resume resume{};
   Slot target;
 };
 
@@ -131,7 +131,7 @@ struct SearchFrame {
 /// The messages that the searches have picked follow, in the order of sending.
 struct PassFrame {
   FrameKind kind = FrameKind::pass;
-  std::uint8_t resumes = 0;          ///< The answer to `Invitation::envelopes`.
+  std::uint8_t resumes = 0;          ///< The answer to `Resume::envelopes`.
   std::uint8_t asks_for_series = 0;  ///< A message was aborted after it had been picked.
   std::uint8_t ends = 0;  ///< Nothing is held back any more, and the searches are forgotten.
   Slot target;
@@ -159,7 +159,7 @@ struct AccessFrame {
   std::uint64_t expected = 0;
 };
 
-/// In place of `transfers`: no receive waits, and a verdict or a finish will answer the payload.
+/// In place of `transfers`: no receive waits, and a NACK or a finish will answer the payload.
 inline constexpr std::uint32_t collecting = 0;
 
 /// Asks for one slice of a send, or of a region if `owner` is set. If `protocol` is eager the
@@ -174,7 +174,7 @@ struct FetchFrame {
   /// If not 0, it is the mark of the connection on which this was asked, and holds for that alone.
   std::uint16_t confirms = 0;
   SliceId slice;
-  std::uint64_t source = 0;  ///< The ticket or the key.
+  std::uint64_t source = 0;  ///< The sequence number or the key.
   std::uint64_t offset = 0;
   std::uint32_t length = 0;
   /// How many of the receiver's transfers take turns on these lanes, which weighs its share.
@@ -187,8 +187,8 @@ struct FetchFrame {
 enum class Probe : std::uint8_t { none, question, answer };
 
 /// A slice has landed. This only paces the source, which must not count on getting it.
-struct ReceiptFrame {
-  FrameKind kind = FrameKind::receipt;
+struct SliceAckFrame {
+  FrameKind kind = FrameKind::slice_ack;
   Probe probe{};
   std::array<std::uint8_t, 6> unused{};
   SliceId slice;
@@ -213,7 +213,7 @@ struct FinishFrame {
   /// The payload has been collected. This acknowledges the stream up to its end, which is `value`.
   std::uint8_t collected = 0;
   std::uint32_t length = 0;
-  Ticket ticket;
+  SequenceNumber sequence;
   std::uint64_t value = 0;  ///< What an atomic found.
 };
 
@@ -248,14 +248,14 @@ struct Seniority {
   std::uint32_t replacements = 0;
   std::uint32_t generation = 0;
 
-  static constexpr Seniority under(const Card& agent, std::uint16_t generation) {
+  static constexpr Seniority under(const AgentId& agent, std::uint16_t generation) {
     return {agent.seated_at, agent.replacements, generation};
   }
   friend constexpr auto operator<=>(const Seniority&, const Seniority&) = default;
 };
 
 /// A start under an earlier agent counts as this one's first, which has inherited its seat.
-constexpr Seniority seniority_of(const Card& agent, Incarnation incarnation) {
+constexpr Seniority seniority_of(const AgentId& agent, Incarnation incarnation) {
   const auto generation =
       static_cast<std::uint16_t>((incarnation.value - agent.incarnation.value) >> 16);
   return Seniority::under(agent, is_start_under(agent, incarnation) ? generation : 0);
@@ -263,8 +263,8 @@ constexpr Seniority seniority_of(const Card& agent, Incarnation incarnation) {
 
 /// Only ever in a roster, before the slot's MemberFrames: the last rank to die in it did so under
 /// an earlier agent. The speaker numbers its starts afresh, so nothing else would show that.
-struct ObituaryFrame {
-  FrameKind kind = FrameKind::obituary;
+struct DeathNoticeFrame {
+  FrameKind kind = FrameKind::death_notice;
   std::uint8_t unused = 0;
   Slot slot;
   std::uint32_t unused_too = 0;

@@ -10,7 +10,7 @@ enum class Purpose : std::uint32_t {
   bulk,     ///< Slices flow from the dialler.
   table,    ///< The answer is a 64-bit length, and the agent's current JobTable.
   meeting,  ///< Between launchers, at start-up.
-  census,   ///< The answer is a 64-bit length, and a Census.
+  snapshot,   ///< The answer is a 64-bit length, and a Snapshot.
 };
 
 /// Where one side of a link stands. Positions count the bytes of a control stream, and carry on
@@ -30,7 +30,7 @@ struct Hello {
 struct Greeting {
   Purpose purpose{};
   SharedSettings settings;  ///< The dialler's. The acceptor hangs up unless its own are equal.
-  Card dialler;
+  AgentId dialler;
   Incarnation wanted;  ///< The agent that the dialler means to reach.
   Hello hello;
 };

@@ -53,7 +53,7 @@ struct NetworkAddress {
 };
 
 /// One start of one agent.
-struct Card {
+struct AgentId {
   std::uint64_t job = 0;    ///< Random, and the same for all machines of a job.
   Incarnation incarnation;  ///< Random.
   NetworkAddress address;
@@ -63,7 +63,7 @@ struct Card {
 
   /// Orders all the agents that ever have one place, alike at every machine. A launcher that is cut
   /// off may go on replacing its agent, but never gets past one that has rejoined since.
-  [[nodiscard]] constexpr bool succeeds(const Card& other) const {
+  [[nodiscard]] constexpr bool succeeds(const AgentId& other) const {
     return std::tie(seated_at, replacements, incarnation) >
            std::tie(other.seated_at, other.replacements, other.incarnation);
   }
@@ -72,15 +72,15 @@ struct Card {
   /// Whether its launcher joined the job after the start, and so perhaps at a new address.
   [[nodiscard]] constexpr bool rejoined() const { return seated_at > 0ns; }
   /// Whether one launcher has started both, so that they have one ledger.
-  [[nodiscard]] constexpr bool shares_ledger_with(const Card& other) const {
+  [[nodiscard]] constexpr bool shares_ledger_with(const AgentId& other) const {
     return job == other.job && machine == other.machine && seated_at == other.seated_at;
   }
-  friend bool operator==(const Card&, const Card&) = default;
+  friend bool operator==(const AgentId&, const AgentId&) = default;
 };
 
 /// The contents of a public Address.
 struct EndpointAddress {
-  Card agent;
+  AgentId agent;
   Slot slot;
   std::uint16_t generation = 0;  ///< How many processes had the slot before, under this agent.
   std::uint32_t wire_version = version;
@@ -99,7 +99,7 @@ constexpr std::uint16_t first_of_tenure(std::uint16_t generation) {
                                               : generation - generation % generations_in_a_tenure;
 }
 
-constexpr Incarnation incarnation_of(const Card& agent, Slot slot, std::uint16_t generation) {
+constexpr Incarnation incarnation_of(const AgentId& agent, Slot slot, std::uint16_t generation) {
   return {agent.incarnation.value + (std::uint64_t{generation} << 16 | slot.value)};
 }
 
@@ -113,7 +113,7 @@ constexpr bool is_later(Incarnation one, Incarnation other) {
   return one != other && one.value - other.value <= UINT32_MAX;
 }
 
-constexpr bool is_start_under(const Card& agent, Incarnation incarnation) {
+constexpr bool is_start_under(const AgentId& agent, Incarnation incarnation) {
   return incarnation.value - agent.incarnation.value <= UINT32_MAX;
 }
 

@@ -22,9 +22,9 @@ Outcome<> check(const JobTable& table) {
   if (!is_possible(table.age) || !is_possible(table.seated_over))
     return failure("the job's table has an impossible age");
   for (std::size_t index = 0; index < table.machines.size(); ++index) {
-    const Card& card = table.machines[index];
-    if (card.machine.value != index || card.job != table.machines[0].job ||
-        !is_possible(card.seated_at)) {
+    const AgentId& agent_id = table.machines[index];
+    if (agent_id.machine.value != index || agent_id.job != table.machines[0].job ||
+        !is_possible(agent_id.seated_at)) {
       return failure("the job's table has a stray card for machine {}", index);
     }
   }
@@ -41,12 +41,12 @@ Outcome<> check(const JobTable& table) {
 }  // namespace
 
 /// The nearest neighbours watch the place all the time, so they are the least likely to be behind.
-std::vector<Card> JobTable::witnesses_for(MachineId machine) const {
-  std::vector<Card> witnesses;
+std::vector<AgentId> JobTable::witnesses_for(MachineId machine) const {
+  std::vector<AgentId> witnesses;
   for (const std::size_t distance : {std::size_t{1}, std::size_t{2}, machines.size() - 1}) {
-    const Card& card = machines[(machine.value + distance) % machines.size()];
-    if (card.machine != machine && std::ranges::count(witnesses, card) == 0)
-      witnesses.push_back(card);
+    const AgentId& agent_id = machines[(machine.value + distance) % machines.size()];
+    if (agent_id.machine != machine && std::ranges::count(witnesses, agent_id) == 0)
+      witnesses.push_back(agent_id);
   }
   return witnesses;
 }
@@ -54,20 +54,20 @@ std::vector<Card> JobTable::witnesses_for(MachineId machine) const {
 void JobTable::catch_up_with(const JobTable& other) {
   if (other.machines.size() != machines.size() || other.machines[0].job != machines[0].job) return;
   age = std::max(age, other.age);
-  for (Card& card : machines) {
-    const Card& theirs = other.machines[card.machine.value];
-    if (theirs.succeeds(card)) card = theirs;
+  for (AgentId& agent_id : machines) {
+    const AgentId& theirs = other.machines[agent_id.machine.value];
+    if (theirs.succeeds(agent_id)) agent_id = theirs;
   }
 }
 
-void JobTable::seat(Card card) {
-  Card& place = machines[card.machine.value];
+void JobTable::seat(AgentId agent_id) {
+  AgentId& place = machines[agent_id.machine.value];
   age = std::max(age, place.seated_at) + 1ns;
   seated_over = place.seated_at;
-  card.job = place.job;
-  card.seated_at = age;
-  card.replacements = 0;
-  place = card;
+  agent_id.job = place.job;
+  agent_id.seated_at = age;
+  agent_id.replacements = 0;
+  place = agent_id;
 }
 
 std::vector<std::byte> JobTable::encode() const {
@@ -77,25 +77,25 @@ std::vector<std::byte> JobTable::encode() const {
                       settings,
                       0,
                       seated_over};
-  const ByteView cards = std::as_bytes(std::span{machines});
+  const ByteView agent_ids = std::as_bytes(std::span{machines});
   const ByteView places = std::as_bytes(std::span{ranks});
-  std::vector<std::byte> bytes(sizeof(header) + cards.size() + places.size());
+  std::vector<std::byte> bytes(sizeof(header) + agent_ids.size() + places.size());
   copy_bytes(bytes.data(), bytes_of(header));
-  copy_bytes(bytes.data() + sizeof(header), cards);
-  copy_bytes(bytes.data() + sizeof(header) + cards.size(), places);
+  copy_bytes(bytes.data() + sizeof(header), agent_ids);
+  copy_bytes(bytes.data() + sizeof(header) + agent_ids.size(), places);
   return bytes;
 }
 
 Outcome<JobTable> JobTable::decode(ByteView bytes) {
   const auto header = take<Header>(bytes);
   if (!header || header->machines == 0 || header->machines >= machine_limit ||
-      bytes.size() != header->machines * sizeof(Card) + header->ranks * sizeof(PeerId)) {
+      bytes.size() != header->machines * sizeof(AgentId) + header->ranks * sizeof(PeerId)) {
     return failure("the job's table has the wrong length");
   }
   if (header->unused != 0) return failure("the job's table has an unknown field");
   JobTable table{
       .age = header->age, .settings = header->settings, .seated_over = header->seated_over};
-  while (table.machines.size() < header->machines) table.machines.push_back(*take<Card>(bytes));
+  while (table.machines.size() < header->machines) table.machines.push_back(*take<AgentId>(bytes));
   while (const auto rank = take<PeerId>(bytes)) table.ranks.push_back(*rank);
   return check(table).map([&] { return std::move(table); });
 }

@@ -14,8 +14,8 @@ namespace orrery::wire {
 inline constexpr Duration job_age_limit = 100 * 365 * 24h;
 
 struct JobTable {
-  /// By machine. Every card has the same `job`, and its own index as `machine`.
-  std::vector<Card> machines;
+  /// By machine. Every agent id has the same `job`, and its own index as `machine`.
+  std::vector<AgentId> machines;
   /// By rank. The slots of each machine count up from 0. May be empty.
   std::vector<PeerId> ranks;
   /// How long the job has run, as the longest that any machine is known to have counted. It is no
@@ -28,11 +28,11 @@ struct JobTable {
   Duration seated_over{};
 
   /// Whom a machine asks for their tables before it rejoins, since its informant may be behind.
-  [[nodiscard]] std::vector<Card> witnesses_for(MachineId machine) const;
+  [[nodiscard]] std::vector<AgentId> witnesses_for(MachineId machine) const;
   /// Takes whatever is later in another table, if that is of the same job.
   void catch_up_with(const JobTable& other);
-  /// Gives the card its place, as the successor of whichever agent has had it so far.
-  void seat(Card card);
+  /// Gives the agent id its place, as the successor of whichever agent has had it so far.
+  void seat(AgentId agent_id);
 
   [[nodiscard]] std::vector<std::byte> encode() const;
   /// Checks all that is said above.
@@ -46,8 +46,8 @@ enum class AgentDescriptor : int {
   /// `orrery status` finds its user's jobs.
   plan = 3,
   rank_listener,    ///< From `listen_locally`.
-  stream_listener,  ///< The TCP socket at its card's address.
-  datagrams,        ///< The UDP socket at its card's address.
+  stream_listener,  ///< The TCP socket at its agent id's address.
+  datagrams,        ///< The UDP socket at its agent id's address.
   /// A SOCK_SEQPACKET socket, if the plan is `owned`. Its packets are below, and differ in length.
   owner,
   ledger,  ///< The memory file of wire/ledger.hpp, if the plan is `replaceable`.

@@ -11,8 +11,8 @@ namespace orrery::wire {
 
 enum class LedgerKind : std::uint8_t {
   blank,
-  start,    ///< `card` is that of an agent that has had this ledger.
-  machine,  ///< `card` is the latest known of the machine that `peer` names.
+  start,    ///< `agent_id` is that of an agent that has had this ledger.
+  machine,  ///< `agent_id` is the latest known of the machine that `peer` names.
   member,   ///< The endpoint `peer`, of this machine or another, as last heard of.
   alias,    ///< `peer` names the tenure of `seated_at` and `generation` on the machine `under`.
 };
@@ -24,13 +24,13 @@ struct LedgerLine {
   Life life;
   PeerId peer;
   Incarnation incarnation;
-  Card card;
+  AgentId agent_id;
   std::int32_t process = 0;      ///< Of an endpoint of this machine.
   MachineId under;               ///< For a member, the machine in its name, which may be an alias.
   std::uint16_t generation = 0;  ///< The first of its tenure.
   Duration seated_at{};          ///< Of an alias's tenure.
   std::uint8_t successor_due = 0;      ///< As in a MemberFrame.
-  std::uint8_t has_obituary = 0;       ///< Whether a rank has died in this slot of this machine.
+  std::uint8_t has_death_notice = 0;       ///< Whether a rank has died in this slot of this machine.
   std::uint8_t stopped_receiving = 0;  ///< Of an endpoint of this machine.
   std::array<std::byte, 5> unused{};
   Incarnation last_dead;

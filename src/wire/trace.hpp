@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "wire/census.hpp"
+#include "wire/snapshot.hpp"
 
 namespace orrery::wire {
 
@@ -15,7 +15,7 @@ struct TraceHeader {
   std::uint32_t wire_version = version;
   Protocol protocol_setting{};
   std::array<std::uint8_t, 3> unused{};
-  Card card;
+  AgentId agent_id;
   std::int64_t started_at = 0;  ///< In nanoseconds of the host's calendar clock, as all times are.
   std::uint64_t table_bytes = 0;
 };
@@ -25,7 +25,7 @@ enum class Milestone : std::uint8_t {
   posted,     ///< `protocol` is the application's wish.
   sent,       ///< The request has left. `protocol` is the proposal.
   parked,     ///< The peer has the request, and has left the bytes here.
-  arrived,    ///< A message found no receive waiting. It has a ticket, but no request.
+  arrived,    ///< A message found no receive waiting. It has a sequence number, but no request.
   matched,    ///< `protocol` is the sender's proposal.
   moving,     ///< A slice has been asked for.
   completed,  ///< `protocol` is the one that carried the bytes.
@@ -50,7 +50,7 @@ struct TraceEvent {
   Tag tag;
   std::uint64_t length = 0;
   /// For a receive that is posted: the tag's bits that it ignores, or its claim's request.
-  std::uint64_t ticket = 0;
+  std::uint64_t sequence = 0;
 };
 static_assert(Plain<TraceHeader> && Plain<TraceEvent>);
 

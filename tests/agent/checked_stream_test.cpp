@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "transport/socket_pair.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket_pair.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -18,7 +18,7 @@ std::vector<std::byte> two_records() {
   writer.send(sockets.near, bytes_of(content));
   writer.send(sockets.near, bytes_of(content));
   std::vector<std::byte> bytes(2 * record_bytes);
-  EXPECT_EQ(transport::receive_some(sockets.far, bytes), bytes.size());
+  EXPECT_EQ(os::receive_some(sockets.far, bytes), bytes.size());
   return bytes;
 }
 

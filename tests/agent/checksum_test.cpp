@@ -1,7 +1,7 @@
 #include <fstream>
 
 #include "agent/steady_job.hpp"
-#include "transport/tcp/handshake.hpp"
+#include "os/handshake.hpp"
 #include "wire/job_table.hpp"
 
 namespace orrery::test {
@@ -57,9 +57,9 @@ TEST(Checksum, AnAgentThatHasItHangsUpOnOneWithout) {
   const Instant deadline = Clock::now() + 1min;
   const Secret secret(SteadyJob::phrase);
   const wire::JobTable table =
-      transport::dial_and_greet(job.agent_address(), secret, {wire::Purpose::table}, deadline)
+      os::dial_and_greet(job.agent_address(), secret, {wire::Purpose::table}, deadline)
           .and_then(
-              [&](const Descriptor& socket) { return transport::receive_reply(socket, deadline); })
+              [&](const Descriptor& socket) { return os::receive_reply(socket, deadline); })
           .and_then(wire::JobTable::decode)
           .value();
   // An agent of another job, with the lowest incarnation, which makes it the one that dials.
@@ -67,9 +67,9 @@ TEST(Checksum, AnAgentThatHasItHangsUpOnOneWithout) {
                                 .dialler = {.job = 1, .incarnation = {1}},
                                 .wanted = table.machines[1].incarnation,
                                 .hello = {.connection = 1}};
-  const auto socket = transport::dial_and_greet(job.agent_address(), secret, greeting, deadline);
+  const auto socket = os::dial_and_greet(job.agent_address(), secret, greeting, deadline);
   std::byte answer{};
-  EXPECT_FALSE(transport::receive_all(socket.value(), {&answer, 1}, deadline));
+  EXPECT_FALSE(os::receive_all(socket.value(), {&answer, 1}, deadline));
   EXPECT_EQ(job.finish(), 0);
   EXPECT_THAT(job.errors(), HasSubstr("ORRERY_CHECKSUM is 'off' there but 'on' here"));
 }

@@ -7,7 +7,7 @@
 namespace orrery::agent {
 namespace {
 
-using transport::CoreSet;
+using ipc::CoreSet;
 
 /// One lane, which stays ready for a number of turns that each cost a rank a millisecond.
 class CopyWorkersOnFourCores : public testing::Test {

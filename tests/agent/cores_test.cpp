@@ -5,7 +5,7 @@
 namespace orrery::agent {
 namespace {
 
-using transport::CoreSet;
+using ipc::CoreSet;
 using wire::CoreLayout;
 
 TEST(Cores, TheCoreWhoseRankHasLostLeastIsCheapest) {

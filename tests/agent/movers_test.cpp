@@ -1,10 +1,10 @@
-#include "agent/bulk/movers.hpp"
+#include "agent/bulk/bulk_lanes.hpp"
 
 #include <gtest/gtest.h>
 #include <poll.h>
 
-#include "transport/own_memory.hpp"
-#include "transport/tcp/socket.hpp"
+#include "ipc/own_memory.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -31,19 +31,19 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   }
 
   void start(const SliceEnd& from, const SliceEnd& to) {
-    movers.board().expect(machine, to);
-    if (const auto lane = movers.send(machine, from)) connect(*lane);
+    bulk_lanes.board().expect(machine, to);
+    if (const auto lane = bulk_lanes.send(machine, from)) connect(*lane);
   }
 
   void connect(std::uint64_t lane) {
-    Descriptor socket = transport::local_address(listener).and_then(transport::dial).value();
-    ASSERT_TRUE(transport::await(listener, POLLIN, Clock::now() + 1min));
-    movers.accepted(machine, transport::accept_from(listener));
-    movers.dialled(machine, lane, std::move(socket));
+    Descriptor socket = os::local_address(listener).and_then(os::dial).value();
+    ASSERT_TRUE(os::await(listener, POLLIN, Clock::now() + 1min));
+    bulk_lanes.accepted(machine, os::accept_from(listener));
+    bulk_lanes.dialled(machine, lane, std::move(socket));
   }
 
   void disconnect() {
-    movers.disconnect(machine);
+    bulk_lanes.disconnect(machine);
     while (holdup.is_on() && !holdup.lift()) std::this_thread::yield();
   }
 
@@ -54,10 +54,10 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
     const Instant deadline = Clock::now() + 1min;
     for (std::size_t sent = 0;
          (landed.size() < count || sent < count) && Clock::now() < deadline;) {
-      movers.workers().dispatch();
-      movers.workers().work_here(128 * kibibyte);
+      bulk_lanes.workers().dispatch();
+      bulk_lanes.workers().work_here(128 * kibibyte);
       std::this_thread::yield();
-      movers.board().take_events(events);
+      bulk_lanes.board().take_events(events);
       for (const LaneEvent& event : events) {
         EXPECT_NE(event.kind, LaneEvent::Kind::broke);
         if (event.kind == LaneEvent::Kind::sent) ++sent;
@@ -71,16 +71,16 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   const Way way = std::get<0>(GetParam());
   const wire::MachineId machine{way != Way::local};
   const test::OwnMemory own;
-  const transport::RankMemory memory = own.open().value();
+  const ipc::RankMemory memory = own.open().value();
   const Mapping ordinary = test::map_pages(own.arena.bytes().size() / page_bytes);
   const ByteSpan pool = std::get<1>(GetParam()) ? own.arena.bytes() : ordinary.bytes();
   const ByteSpan source = pool.first(slice_count * slice_bytes);
   const ByteSpan target = pool.last(slice_count * slice_bytes);
   const Descriptor listener =
-      transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
+      os::resolve("127.0.0.1").and_then(os::listen_at).value();
   Holdup holdup;
   Cores cores{wire::CoreLayout::unknown, {}};
-  Movers movers{cores, {}, way == Way::checked};
+  BulkLanes bulk_lanes{cores, {}, way == Way::checked};
 };
 
 TEST_P(Lanes, CarrySlicesSideBySide) {
@@ -96,8 +96,8 @@ TEST_P(Lanes, NoSliceWaitsForADialThatHangs) {
   std::optional<std::uint64_t> last_dial;
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     if (slice == slice_count / 2 && last_dial) connect(*last_dial);
-    movers.board().expect(machine, end_in(target, slice));
-    if (const auto lane = movers.send(machine, end_in(source, slice))) last_dial = lane;
+    bulk_lanes.board().expect(machine, end_in(target, slice));
+    if (const auto lane = bulk_lanes.send(machine, end_in(source, slice))) last_dial = lane;
   }
   for (const auto& [slice, cause] : await_slices(slice_count)) EXPECT_EQ(cause, Cause::none);
   EXPECT_EQ(std::memcmp(source.data(), target.data(), source.size()), 0);
@@ -147,7 +147,7 @@ TEST_P(Lanes, AfterADisconnectTheBoardKnowsHowMuchOfAGuardedSliceWasStored) {
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     const ByteSpan place = target.subspan(slice * slice_bytes, slice_bytes);
     const auto untouched = std::ranges::find(place, std::byte{0xff});
-    EXPECT_EQ(movers.board().take_stored_bytes({slice}), untouched - place.begin());
+    EXPECT_EQ(bulk_lanes.board().take_stored_bytes({slice}), untouched - place.begin());
   }
 }
 
@@ -155,7 +155,7 @@ TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     start(end_in(source, slice), end_in(target, slice));
   }
-  movers.workers().dispatch();
+  bulk_lanes.workers().dispatch();
   disconnect();
   std::memset(target.data(), 0, target.size());
   std::this_thread::sleep_for(50ms);
@@ -167,9 +167,9 @@ TEST_P(Lanes, ARecalledSliceIsSentOnceAndWritesNothingLater) {
   for (std::size_t slice = 1; slice < slice_count; ++slice) {
     start(end_in(source, slice), end_in(target, slice));
   }
-  movers.workers().dispatch();
+  bulk_lanes.workers().dispatch();
   std::size_t landed = 0;
-  for (std::size_t slice = 1; slice < slice_count; ++slice) landed += !movers.recall({slice});
+  for (std::size_t slice = 1; slice < slice_count; ++slice) landed += !bulk_lanes.recall({slice});
   while (holdup.is_on() && !holdup.lift()) std::this_thread::yield();
   std::memset(target.data(), 0, target.size());
 
@@ -179,9 +179,9 @@ TEST_P(Lanes, ARecalledSliceIsSentOnceAndWritesNothingLater) {
   while ((counts[LaneEvent::Kind::sent] < slice_count - 1 ||
           counts[LaneEvent::Kind::landed] < landed) &&
          Clock::now() < deadline) {
-    movers.workers().dispatch();
-    movers.workers().work_here(128 * kibibyte);
-    movers.board().take_events(events);
+    bulk_lanes.workers().dispatch();
+    bulk_lanes.workers().work_here(128 * kibibyte);
+    bulk_lanes.board().take_events(events);
     for (const LaneEvent& event : events) ++counts[event.kind];
   }
   EXPECT_EQ(counts[LaneEvent::Kind::sent], slice_count - 1);
@@ -189,67 +189,67 @@ TEST_P(Lanes, ARecalledSliceIsSentOnceAndWritesNothingLater) {
   EXPECT_EQ(std::memcmp(target.data(), std::vector<char>(target.size()).data(), target.size()), 0);
 }
 
-TEST(Movers, AMachineGetsTheLanesThatItIsDueFromTwoToEight) {
+TEST(BulkLanes, AMachineGetsTheLanesThatItIsDueFromTwoToEight) {
   for (const auto& [due, expected] : {std::pair{0U, 2}, {5, 5}, {256, 8}}) {
     Cores cores(wire::CoreLayout::unknown, {});
-    Movers movers{cores, {}, false};
+    BulkLanes bulk_lanes{cores, {}, false};
     int lanes = 0;
-    while (movers.add_lane({1}, {.lanes_due = due})) ++lanes;
+    while (bulk_lanes.add_lane({1}, {.lanes_due = due})) ++lanes;
     EXPECT_EQ(lanes, expected);
   }
 }
 
-TEST(Movers, ShortSlicesShareATurn) {
+TEST(BulkLanes, ShortSlicesShareATurn) {
   const test::OwnMemory own;
-  const transport::RankMemory memory = own.open().value();
+  const ipc::RankMemory memory = own.open().value();
   // The only core is the control thread's, so no worker takes a turn.
-  Cores cores(wire::CoreLayout::spare, transport::CoreSet().set(::sched_getcpu()));
-  Movers movers{cores, {}, false};
+  Cores cores(wire::CoreLayout::spare, ipc::CoreSet().set(::sched_getcpu()));
+  BulkLanes bulk_lanes{cores, {}, false};
   const wire::Extent page{test::address_of(own.arena.bytes().data()), page_bytes};
   for (std::uint64_t slice = 0; slice < 8; ++slice) {
-    movers.board().expect(
+    bulk_lanes.board().expect(
         {}, {{.slice = {slice}, .memory = {page.address + page_bytes, page_bytes}}, &memory});
-    movers.send({}, {{.slice = {slice}, .memory = page}, &memory});
+    bulk_lanes.send({}, {{.slice = {slice}, .memory = page}, &memory});
   }
-  movers.workers().dispatch();
-  ASSERT_TRUE(movers.workers().has_backlog());
-  movers.workers().work_here(128 * kibibyte);
+  bulk_lanes.workers().dispatch();
+  ASSERT_TRUE(bulk_lanes.workers().has_backlog());
+  bulk_lanes.workers().work_here(128 * kibibyte);
   std::vector<LaneEvent> events;
-  movers.board().take_events(events);
+  bulk_lanes.board().take_events(events);
   EXPECT_EQ(std::ranges::count(events, LaneEvent::Kind::sent, &LaneEvent::kind), 4);
 }
 
-INSTANTIATE_TEST_SUITE_P(Movers, Lanes,
+INSTANTIATE_TEST_SUITE_P(BulkLanes, Lanes,
                          testing::Combine(testing::Values(Way::local, Way::network, Way::checked),
                                           testing::Bool()));
 
 /// Nothing reads the sockets here: a lane that has sent its slice may be far from delivering it.
-TEST(Movers, IdleLanesTakeTurns) {
+TEST(BulkLanes, IdleLanesTakeTurns) {
   const wire::MachineId machine{1};
   const test::OwnMemory own;
-  const transport::RankMemory memory = own.open().value();
+  const ipc::RankMemory memory = own.open().value();
   const wire::Extent extent{test::address_of(own.arena.bytes().data()), page_bytes};
   const Descriptor listener =
-      transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
+      os::resolve("127.0.0.1").and_then(os::listen_at).value();
   Cores cores(wire::CoreLayout::unknown, {});
-  Movers movers(cores, {}, false);
+  BulkLanes bulk_lanes(cores, {}, false);
   std::vector<Descriptor> far_ends;
-  while (const auto lane = movers.add_lane(machine, {.memory = extent, .lanes_due = 3})) {
-    movers.dialled(machine, *lane,
-                   transport::local_address(listener).and_then(transport::dial).value());
-    ASSERT_TRUE(transport::await(listener, POLLIN, Clock::now() + 1min));
-    far_ends.push_back(transport::accept_from(listener));
+  while (const auto lane = bulk_lanes.add_lane(machine, {.memory = extent, .lanes_due = 3})) {
+    bulk_lanes.dialled(machine, *lane,
+                   os::local_address(listener).and_then(os::dial).value());
+    ASSERT_TRUE(os::await(listener, POLLIN, Clock::now() + 1min));
+    far_ends.push_back(os::accept_from(listener));
   }
   ASSERT_EQ(far_ends.size(), 3);
 
   std::vector<LaneEvent> sent;
   for (std::uint64_t slice = 0; slice < far_ends.size(); ++slice) {
-    movers.send(machine, {{.slice = {slice}, .memory = extent}, &memory});
-    while (!movers.board().has_events()) movers.workers().dispatch();
-    movers.board().take_events(sent);
+    bulk_lanes.send(machine, {{.slice = {slice}, .memory = extent}, &memory});
+    while (!bulk_lanes.board().has_events()) bulk_lanes.workers().dispatch();
+    bulk_lanes.board().take_events(sent);
   }
   for (const Descriptor& socket : far_ends)
-    EXPECT_TRUE(transport::await(socket, POLLIN, Clock::now() + 10s));
+    EXPECT_TRUE(os::await(socket, POLLIN, Clock::now() + 10s));
 }
 
 }  // namespace

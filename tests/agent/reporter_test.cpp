@@ -6,7 +6,7 @@
 #include <numeric>
 #include <thread>
 
-#include "transport/own_memory.hpp"
+#include "ipc/own_memory.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -58,9 +58,9 @@ class ReporterTest : public testing::Test {
   }
 
   const test::OwnMemory own;
-  const transport::RankMemory memory = own.open().value();
-  const std::unique_ptr<transport::Channel> channel = std::make_unique<transport::Channel>();
-  transport::RingReader reader{channel->reports};
+  const ipc::RankMemory memory = own.open().value();
+  const std::unique_ptr<ipc::Channel> channel = std::make_unique<ipc::Channel>();
+  ipc::RingReader reader{channel->reports};
   Porters porters{{.looks = INT_MAX, .looks_at_sleep = INT_MAX}};
   Copier copier{memory, porters};
   Reporter reporter{*channel, copier};
@@ -168,7 +168,7 @@ TEST_F(ReporterTest, PayloadsLeaveRoomForThousandsOfCompletions) {
 
 /// The rank rings only for an agent that is asleep already.
 TEST_F(ReporterTest, RoomMadeJustBeforeTheAgentSleepsIsNotOverlooked) {
-  for (std::uint32_t number = 0; number < transport::Ring::capacity / cache_line_bytes; ++number) {
+  for (std::uint32_t number = 0; number < ipc::Ring::capacity / cache_line_bytes; ++number) {
     reporter.complete({.request = {number}}, {});
   }
   reporter.flush(now);
@@ -180,7 +180,7 @@ TEST_F(ReporterTest, RoomMadeJustBeforeTheAgentSleepsIsNotOverlooked) {
 }
 
 TEST_F(ReporterTest, TellsOnceOfEachFullRing) {
-  constexpr std::uint32_t ringful = transport::Ring::capacity / cache_line_bytes;
+  constexpr std::uint32_t ringful = ipc::Ring::capacity / cache_line_bytes;
   for (std::uint32_t number = 0; number < 2 * ringful; ++number)
     reporter.complete({.request = {number}}, {});
   for (const bool full : {true, true, false}) {

@@ -8,7 +8,7 @@
 
 #include "agent/reporter.hpp"
 #include "agent/steady_job.hpp"
-#include "rank/attachment.hpp"
+#include "rank/session/attachment.hpp"
 
 namespace orrery::test {
 namespace {
@@ -53,7 +53,7 @@ class WildRank {
   rank::Attachment tie;
 
  private:
-  std::optional<transport::RingWriter> commands_;
+  std::optional<ipc::RingWriter> commands_;
 };
 
 class Scribbler : public testing::Test {

@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "launch/command.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::test {
 
@@ -18,7 +18,7 @@ class SteadyJob : public Command {
                 completed(std::move(variables))) {}
 
   wire::NetworkAddress agent_address() {
-    return transport::resolve(await("agent of machine 1 is process \\d+ at (.*)\n").at(0)).value();
+    return os::resolve(await("agent of machine 1 is process \\d+ at (.*)\n").at(0)).value();
   }
   pid_t agent_process() { return std::stoi(await("agent of machine 1 is process (\\d+) ").at(0)); }
   std::string agent_name() { return await("the agent is named (.*)\n").at(0); }

@@ -8,12 +8,12 @@
 #include <random>
 #include <set>
 
-#include "agent/greeters.hpp"
+#include "agent/acceptor.hpp"
 #include "agent/sessions.hpp"
 #include "agent/steady_job.hpp"
-#include "rank/attachment.hpp"
-#include "transport/local/local_socket.hpp"
-#include "transport/tcp/datagrams.hpp"
+#include "rank/session/attachment.hpp"
+#include "ipc/local_socket.hpp"
+#include "os/datagrams.hpp"
 
 namespace orrery::test {
 namespace {
@@ -45,9 +45,9 @@ class Strangers : public testing::Test {
   Outcome<> fetch_table(const char* phrase) {
     const Instant deadline = Clock::now() + 1min;
     std::uint64_t length = 0;
-    return transport::dial_and_greet(address, Secret(phrase), {wire::Purpose::table}, deadline)
+    return os::dial_and_greet(address, Secret(phrase), {wire::Purpose::table}, deadline)
         .and_then([&](const Descriptor& socket) {
-          return transport::receive_all(socket, writable_bytes_of(length), deadline);
+          return os::receive_all(socket, writable_bytes_of(length), deadline);
         });
   }
   auto attach(const char* phrase) {
@@ -76,15 +76,15 @@ TEST_F(Strangers, GarbageOnConnectionsIsHungUpOn) {
   constexpr auto magic = std::bit_cast<std::uint32_t>(std::array{'O', 'R', 'R', 'Y'});
   for (int count = 0; count < 300; ++count) {
     const Instant deadline = Clock::now() + 1min;
-    const Descriptor socket = transport::dial(address).value();
+    const Descriptor socket = os::dial(address).value();
     // Half get as far as the proof.
     const std::array<std::uint32_t, 2> opening{count % 2 == 0 ? magic : 0, wire::version};
     for (const ByteView bytes : {bytes_of(opening), garbage(2000)}) {
-      std::ignore = transport::send_all(socket, bytes, deadline);
+      std::ignore = os::send_all(socket, bytes, deadline);
     }
     ::shutdown(socket.get(), SHUT_WR);
     std::array<std::byte, 64> more_than_an_answer{};
-    ASSERT_THAT(transport::receive_all(socket, more_than_an_answer, deadline).error(),
+    ASSERT_THAT(os::receive_all(socket, more_than_an_answer, deadline).error(),
                 HasSubstr("closed"));
   }
 }
@@ -92,19 +92,19 @@ TEST_F(Strangers, GarbageOnConnectionsIsHungUpOn) {
 TEST_F(Strangers, AFloodOfSilentConnectionsLocksNobodyOut) {
   const std::size_t before = agent_descriptors();
   std::vector<Descriptor> flood;
-  while (flood.size() < agent::Greeters::caller_limit + 1000) {
-    flood.push_back(transport::dial(address).value());
+  while (flood.size() < agent::Acceptor::caller_limit + 1000) {
+    flood.push_back(os::dial(address).value());
   }
   EXPECT_TRUE(fetch_table(SteadyJob::phrase));
   EXPECT_TRUE(job.advances());
-  EXPECT_LT(agent_descriptors(), before + agent::Greeters::caller_limit + 50);
+  EXPECT_LT(agent_descriptors(), before + agent::Acceptor::caller_limit + 50);
 }
 
 TEST_F(Strangers, AFloodOfDatagramsCostsNoLease) {
-  const transport::Datagrams forger(
-      transport::resolve("127.0.0.1").and_then(transport::open_agent_sockets).value().datagrams,
+  const os::Datagrams forger(
+      os::resolve("127.0.0.1").and_then(os::open_agent_sockets).value().datagrams,
       Secret("a guess"));
-  const transport::SocketAddress target(address);
+  const os::SocketAddress target(address);
   for (const Instant end = Clock::now() + lease_duration + 1s; Clock::now() < end;) {
     const ByteView bytes = garbage(1500);
     forger.send(address, bytes);
@@ -118,9 +118,9 @@ TEST_F(Strangers, AFloodOfLocalConnectionsLocksNobodyOut) {
   const std::size_t before = agent_descriptors();
   std::vector<Descriptor> flood;
   for (std::size_t count = 0; count < 3 * agent::Sessions::applicant_limit; ++count) {
-    const Descriptor& socket = flood.emplace_back(transport::connect_locally(name).value());
+    const Descriptor& socket = flood.emplace_back(ipc::connect_locally(name).value());
     const std::array gifts{STDIN_FILENO, STDIN_FILENO, STDIN_FILENO, STDIN_FILENO};
-    if (count % 2 == 0) std::ignore = transport::send_packet(socket, garbage(100), gifts);
+    if (count % 2 == 0) std::ignore = ipc::send_packet(socket, garbage(100), gifts);
   }
   EXPECT_TRUE(attach(SteadyJob::phrase));
   EXPECT_TRUE(job.advances());
@@ -134,12 +134,12 @@ TEST_F(Strangers, AnotherUserIsNotEvenChallenged) {
   const Descriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET, 0));
   ASSERT_EQ(::seteuid(65534), 0);
   const int connected = ::connect(socket.get(), reinterpret_cast<sockaddr*>(&place), length);
-  const auto by_library = transport::connect_locally(name);
+  const auto by_library = ipc::connect_locally(name);
   ASSERT_EQ(::seteuid(0), 0);
 
   ASSERT_EQ(connected, 0);
   wire::AttachChallenge challenge;
-  EXPECT_THAT(transport::receive_packet(socket, writable_bytes_of(challenge)).error(),
+  EXPECT_THAT(ipc::receive_packet(socket, writable_bytes_of(challenge)).error(),
               HasSubstr("closed"));
   EXPECT_THAT(by_library.error(), HasSubstr("belongs to user 0"));
 }

@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "agent/steady_job.hpp"
-#include "transport/tcp/datagrams.hpp"
-#include "wire/beats.hpp"
+#include "os/datagrams.hpp"
+#include "wire/heartbeats.hpp"
 
 namespace orrery::test {
 namespace {
@@ -30,18 +30,18 @@ Instant patience() {
 }
 
 wire::NetworkAddress any_port() {
-  return transport::resolve("127.0.0.1:0").value();
+  return os::resolve("127.0.0.1:0").value();
 }
 
-TEST(WireVersion, AnAgentSaysOnceThatItRefusesBeatsOfAnother) {
+TEST(WireVersion, AnAgentSaysOnceThatItRefusesHeartbeatsOfAnother) {
   SteadyJob job;
-  const transport::Datagrams future(transport::open_agent_sockets(any_port()).value().datagrams,
+  const os::Datagrams future(os::open_agent_sockets(any_port()).value().datagrams,
                                     Secret(SteadyJob::phrase), future_version);
   const std::string refusal =
       fmt::format("refusing an agent that speaks wire version {}, as this one speaks {}",
                   future_version, wire::version);
   for (int repeat = 0; repeat < 2; ++repeat) {
-    future.send(job.agent_address(), bytes_of(wire::Beat{}));
+    future.send(job.agent_address(), bytes_of(wire::Heartbeat{}));
     job.await(refusal);
   }
   EXPECT_EQ(job.finish(), 0);
@@ -50,29 +50,29 @@ TEST(WireVersion, AnAgentSaysOnceThatItRefusesBeatsOfAnother) {
 
 TEST(WireVersion, AnAgentTellsADiallerItsOwnAndHangsUp) {
   SteadyJob job;
-  const Descriptor socket = transport::dial(job.agent_address()).value();
-  ASSERT_TRUE(transport::send_all(socket, bytes_of(Opening{}), patience()));
+  const Descriptor socket = os::dial(job.agent_address()).value();
+  ASSERT_TRUE(os::send_all(socket, bytes_of(Opening{}), patience()));
   Answer answer;
-  ASSERT_TRUE(transport::receive_all(socket, writable_bytes_of(answer), patience()));
+  ASSERT_TRUE(os::receive_all(socket, writable_bytes_of(answer), patience()));
   EXPECT_EQ(answer.opening.version, wire::version);
   // Sooner than it would give up on any silent caller.
-  EXPECT_TRUE(transport::await(socket, POLLRDHUP, Clock::now() + 8s));
+  EXPECT_TRUE(os::await(socket, POLLRDHUP, Clock::now() + 8s));
   EXPECT_EQ(job.finish(), 0);
 }
 
 TEST(WireVersion, ALauncherNamesBothAndDoesNotTryAgain) {
-  const Descriptor listener = transport::listen_at(any_port()).value();
-  const std::string address = transport::to_string(transport::local_address(listener).value());
+  const Descriptor listener = os::listen_at(any_port()).value();
+  const std::string address = os::to_string(os::local_address(listener).value());
   Command launcher(
       orrery_run("--machines 2 --machine-index 1 --meet-timeout 20 --meet " + address, {"true"}),
       {{"ORRERY_SECRET", "open sesame"}});
   {
-    ASSERT_TRUE(transport::await(listener, POLLIN, patience()));
-    const Descriptor socket = transport::accept_from(listener);
+    ASSERT_TRUE(os::await(listener, POLLIN, patience()));
+    const Descriptor socket = os::accept_from(listener);
     Opening opening;
-    ASSERT_TRUE(transport::receive_all(socket, writable_bytes_of(opening), patience()));
+    ASSERT_TRUE(os::receive_all(socket, writable_bytes_of(opening), patience()));
     // Held back until the close, so that the answer and the hang-up arrive together.
-    ASSERT_EQ(transport::send_some(socket, bytes_of(Answer{}), MSG_MORE), sizeof(Answer));
+    ASSERT_EQ(os::send_some(socket, bytes_of(Answer{}), MSG_MORE), sizeof(Answer));
   }
   EXPECT_EQ(launcher.wait(), 1);
   EXPECT_THAT(launcher.errors(), HasSubstr(fmt::format("speaks wire version {}, and this one {}",

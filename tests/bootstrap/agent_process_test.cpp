@@ -7,9 +7,9 @@
 #include <fstream>
 
 #include "bootstrap/listen_address.hpp"
-#include "transport/local/local_socket.hpp"
-#include "transport/tcp/datagrams.hpp"
-#include "wire/beats.hpp"
+#include "ipc/local_socket.hpp"
+#include "os/datagrams.hpp"
+#include "wire/heartbeats.hpp"
 
 namespace orrery::bootstrap {
 namespace {
@@ -17,14 +17,14 @@ namespace {
 TEST(OwnedAgent, BeginsItsLeasesAtTheStartSignalAndExitsWithItsOwner) {
   const AgentPost post = AgentPost::open(loopback_address()).value();
   const AgentPost peer = AgentPost::open(loopback_address()).value();
-  const wire::JobTable table{.machines = {post.new_card({0}), peer.new_card({1})}};
+  const wire::JobTable table{.machines = {post.new_agent_id({0}), peer.new_agent_id({1})}};
   OwnedAgent agent = start_owned_agent({.post = post, .table = table}).value();
 
   const auto challenged_within = [&](Duration patience) {
-    return transport::await(peer.network.datagrams, POLLIN, Clock::now() + patience).has_value();
+    return os::await(peer.network.datagrams, POLLIN, Clock::now() + patience).has_value();
   };
   EXPECT_FALSE(challenged_within(1s));
-  ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
+  ASSERT_TRUE(ipc::send_packet(agent.owner, bytes_of(wire::start_signal)));
   EXPECT_TRUE(challenged_within(1min));
 
   agent.owner = {};
@@ -36,10 +36,10 @@ TEST(OwnedAgent, HasRoomForThousandsOfDescriptorsBeforeItNeedsThem) {
   const AgentPost peer = AgentPost::open(loopback_address()).value();
   OwnedAgent agent =
       start_owned_agent(
-          {.post = post, .table = {.machines = {post.new_card({0}), peer.new_card({1})}}})
+          {.post = post, .table = {.machines = {post.new_agent_id({0}), peer.new_agent_id({1})}}})
           .value();
-  ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
-  ASSERT_TRUE(transport::await(peer.network.datagrams, POLLIN, Clock::now() + 1min));
+  ASSERT_TRUE(ipc::send_packet(agent.owner, bytes_of(wire::start_signal)));
+  ASSERT_TRUE(os::await(peer.network.datagrams, POLLIN, Clock::now() + 1min));
 
   std::ifstream status(fmt::format("/proc/{}/status", agent.process));
   std::uint64_t room = 0;
@@ -52,7 +52,7 @@ TEST(OwnedAgent, HasRoomForThousandsOfDescriptorsBeforeItNeedsThem) {
 
 /// Waits for a packet that is no pulse, and leaves it unread.
 bool await_news(const OwnedAgent& agent, Instant deadline) {
-  while (Clock::now() < deadline && transport::await(agent.owner, POLLIN, deadline)) {
+  while (Clock::now() < deadline && os::await(agent.owner, POLLIN, deadline)) {
     wire::Pulse pulse;
     if (::recv(agent.owner.get(), &pulse, sizeof(pulse), MSG_PEEK) != sizeof(pulse)) return true;
     ::recv(agent.owner.get(), &pulse, sizeof(pulse), 0);
@@ -63,17 +63,17 @@ bool await_news(const OwnedAgent& agent, Instant deadline) {
 TEST(OwnedAgent, LeavesItsOwnerTheAgeOfTheJobThatItHasLearnt) {
   const AgentPost post = AgentPost::open(loopback_address()).value();
   AgentPost peer = AgentPost::open(loopback_address()).value();
-  const wire::JobTable table{.machines = {post.new_card({0}), peer.new_card({1})}};
+  const wire::JobTable table{.machines = {post.new_agent_id({0}), peer.new_agent_id({1})}};
   const OwnedAgent agent = start_owned_agent({.post = post, .table = table}).value();
-  ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
-  transport::Datagrams(std::move(peer.network.datagrams), {})
-      .send(post.network.address, bytes_of(wire::Beat{.sender = table.machines[1], .job_age = 1h}));
+  ASSERT_TRUE(ipc::send_packet(agent.owner, bytes_of(wire::start_signal)));
+  os::Datagrams(std::move(peer.network.datagrams), {})
+      .send(post.network.address, bytes_of(wire::Heartbeat{.sender = table.machines[1], .job_age = 1h}));
   ASSERT_TRUE(await_news(agent, Clock::now() + 1min));
 
   // It dies with a packet unread.
   ::kill(agent.process, SIGSTOP);
   ASSERT_EQ(::waitpid(agent.process, nullptr, WUNTRACED), agent.process);
-  ASSERT_TRUE(transport::send_packet(agent.owner, bytes_of(wire::start_signal)));
+  ASSERT_TRUE(ipc::send_packet(agent.owner, bytes_of(wire::start_signal)));
   ::kill(agent.process, SIGKILL);
   ASSERT_EQ(::waitpid(agent.process, nullptr, 0), agent.process);
   bootstrap::AgentNews news{Clock::now()};

@@ -1,12 +1,12 @@
 #include "bootstrap/listen_address.hpp"
 #include "cli/tools.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::test {
 namespace {
 
 std::string scrape(const wire::NetworkAddress& address) {
-  const std::string url = fmt::format("http://{}/metrics", transport::to_string(address));
+  const std::string url = fmt::format("http://{}/metrics", os::to_string(address));
   Command client({"/usr/bin/python3", "-c",
                   "import sys, urllib.request as web\n"
                   "print(web.build_opener(web.ProxyHandler({})).open(sys.argv[1]).read().decode())",
@@ -23,14 +23,14 @@ TEST(Metrics, EachMachineOfAHostServesAtThePortPlusItsNumber) {
   Descriptor taken;
   for (first.port = 30000; first.port < 32000; first.port += 2) {
     second.port = first.port + 1;
-    auto listener = transport::listen_at(first);
-    if (!listener || !transport::listen_at(second)) continue;
+    auto listener = os::listen_at(first);
+    if (!listener || !os::listen_at(second)) continue;
     taken = std::move(*listener);
     break;
   }
   ASSERT_TRUE(taken);
 
-  WaitingJob job(orrery_run("--machines 2 --metrics " + transport::to_string(first),
+  WaitingJob job(orrery_run("--machines 2 --metrics " + os::to_string(first),
                             {WAITING_RANKS, "mismatch"}),
                  2);
   job.status_with("tag_mismatch");

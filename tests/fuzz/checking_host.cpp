@@ -1,7 +1,7 @@
 #include "fuzz/checking_host.hpp"
 
 #include "fuzz/input.hpp"
-#include "wire/beats.hpp"
+#include "wire/heartbeats.hpp"
 
 namespace orrery::fuzz {
 namespace {
@@ -101,8 +101,8 @@ void CheckingHost::release(core::SessionId session) {
 }
 
 void CheckingHost::send_datagram(const wire::NetworkAddress&, ByteView datagram) {
-  require(datagram.size() <= wire::beat_limit, "a datagram is within its limit");
-  last_stamp = std::max(last_stamp, take<wire::Beat>(datagram).value().stamp);
+  require(datagram.size() <= wire::heartbeat_limit, "a datagram is within its limit");
+  last_stamp = std::max(last_stamp, take<wire::Heartbeat>(datagram).value().stamp);
 }
 
 void CheckingHost::dial(wire::MachineId machine, const wire::NetworkAddress&,

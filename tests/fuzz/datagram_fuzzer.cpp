@@ -4,20 +4,20 @@
 #include <vector>
 
 #include "fuzz/input.hpp"
-#include "transport/socket_pair.hpp"
-#include "transport/tcp/datagrams.hpp"
+#include "os/socket_pair.hpp"
+#include "os/datagrams.hpp"
 
 namespace orrery::fuzz {
 namespace {
 
 std::vector<std::byte> overhear(const Secret& secret, ByteView content) {
   static const auto tap =
-      transport::resolve("127.0.0.1").and_then(transport::open_agent_sockets).value();
-  transport::Datagrams(Descriptor(::dup(tap.datagrams.get())), secret).send(tap.address, content);
-  require(transport::await(tap.datagrams, POLLIN, Clock::now() + 1min).has_value(),
+      os::resolve("127.0.0.1").and_then(os::open_agent_sockets).value();
+  os::Datagrams(Descriptor(::dup(tap.datagrams.get())), secret).send(tap.address, content);
+  require(os::await(tap.datagrams, POLLIN, Clock::now() + 1min).has_value(),
           "a datagram crosses loopback");
-  std::vector<std::byte> bytes(2 * transport::Datagrams::length_limit);
-  bytes.resize(transport::receive_some(tap.datagrams, bytes).value());
+  std::vector<std::byte> bytes(2 * os::Datagrams::length_limit);
+  bytes.resize(os::receive_some(tap.datagrams, bytes).value());
   return bytes;
 }
 
@@ -29,7 +29,7 @@ void run(Input input) {
   const std::vector<std::byte> real = overhear(secret, content);
 
   test::SocketPair sockets(SOCK_DGRAM);
-  const transport::Datagrams datagrams(std::move(sockets.near), secret);
+  const os::Datagrams datagrams(std::move(sockets.near), secret);
   for (int round = 0; round < 8; ++round) {
     std::vector<std::byte> forged = real;
     if (input.one_in(2)) forged.resize(input.below(256) * input.among({1, 8}));

@@ -28,7 +28,7 @@ class Script {
       step();
       if (!input_.one_in(4)) rig_.flush();
     }
-    check_census();
+    check_snapshot();
     check_that_all_ends();
     check_that_a_newcomer_is_served();
   }
@@ -48,7 +48,7 @@ class Script {
       case 10: return frame();
       case 2:
       case 11: return lane_event();
-      case 12: return beat();
+      case 12: return heartbeat();
       case 13: return connection_event();
       case 14: return process_event();
       default: return rig_.advance(input_.among<Duration>({50ms, 1ms, 100ms, 600ms, 1100ms, 4s}));
@@ -82,13 +82,13 @@ class Script {
     for (std::size_t copy = 0; copy < copies; ++copy) rig_.receive(machine, record);
   }
 
-  void beat() { rig_.engine.datagram(spoiled(forge_.datagram(other_machine()))); }
+  void heartbeat() { rig_.engine.datagram(spoiled(forge_.datagram(other_machine()))); }
 
   void open_link(wire::MachineId machine) {
     if (rig_.link(machine).state == core::LinkState::lost) rig_.advance(300ms);
-    wire::Beat beat = rig_.beat_from(machine);
-    beat.wants_connection = 1;
-    rig_.engine.datagram(bytes_of(beat));
+    wire::Heartbeat heartbeat = rig_.heartbeat_from(machine);
+    heartbeat.wants_connection = 1;
+    rig_.engine.datagram(bytes_of(heartbeat));
     rig_.connect(machine, rig_.hello_from(machine));
     if (rig_.link(machine).state == core::LinkState::opening) rig_.send_roster(machine);
   }
@@ -108,8 +108,8 @@ class Script {
   void connection_event() {
     const wire::MachineId machine = other_machine();
     wire::Greeting greeting{.purpose = input_.below<wire::Purpose>(2),
-                            .dialler = rig_.engine.directory()[machine].card,
-                            .wanted = Rig::card_of(Rig::self).incarnation,
+                            .dialler = rig_.engine.directory()[machine].agent_id,
+                            .wanted = Rig::agent_id_of(Rig::self).incarnation,
                             .hello = rig_.hello_from(machine)};
     if (input_.one_in(4)) greeting.hello.evicted = input_.below(4);
     switch (input_.below(5)) {
@@ -156,9 +156,9 @@ class Script {
     }
   }
 
-  void check_census() {
-    const Record bytes = rig_.engine.census().encode();
-    require(wire::Census::decode(bytes).has_value(), "the census can be read in any state");
+  void check_snapshot() {
+    const Record bytes = rig_.engine.snapshot().encode();
+    require(wire::Snapshot::decode(bytes).has_value(), "the census can be read in any state");
   }
 
   void check_that_all_ends() {

@@ -19,8 +19,8 @@ class Findings : public testing::Test {
     rig.flush();
   }
 
-  /// Returns the ticket of the frame that the command led to.
-  Ticket post(const auto& command) {
+  /// Returns the sequence number of the frame that the command led to.
+  SequenceNumber post(const auto& command) {
     rig.command(rank, bytes_of(command));
     rig.flush();
     return {rig.link(peer.machine).stream.end()};
@@ -36,20 +36,20 @@ class Findings : public testing::Test {
 };
 
 TEST_F(Findings, APeerCannotFetchTheBufferOfARead) {
-  const Ticket ticket = post(AccessCommand{.peer = peer, .buffer = {page_bytes, 100}});
-  hear(FetchFrame{.protocol = Protocol::pull, .source = ticket.value, .length = 100, .reach = 100});
+  const SequenceNumber sequence = post(AccessCommand{.peer = peer, .buffer = {page_bytes, 100}});
+  hear(FetchFrame{.protocol = Protocol::pull, .source = sequence.value, .length = 100, .reach = 100});
   EXPECT_TRUE(rig.host.connections[peer.machine].sending.empty());
 }
 
 TEST_F(Findings, AnUnknownCauseNeverReachesTheApplication) {
-  const Ticket ticket = post(SendCommand{.peer = peer, .buffer = {page_bytes, 8}});
-  hear(FinishFrame{.cause = Cause{200}, .ticket = ticket});
+  const SequenceNumber sequence = post(SendCommand{.peer = peer, .buffer = {page_bytes, 8}});
+  hear(FinishFrame{.cause = Cause{200}, .sequence = sequence});
   EXPECT_EQ(session().last_completion.cause, Cause::peer_unreachable);
 }
 
 TEST_F(Findings, AnUnknownProtocolNeverReachesTheApplication) {
-  const Ticket ticket = post(SendCommand{.peer = peer, .buffer = {page_bytes, 8}});
-  hear(FinishFrame{.protocol = Protocol{200}, .ticket = ticket});
+  const SequenceNumber sequence = post(SendCommand{.peer = peer, .buffer = {page_bytes, 8}});
+  hear(FinishFrame{.protocol = Protocol{200}, .sequence = sequence});
   EXPECT_EQ(session().last_completion.cause, Cause::peer_unreachable);
 }
 

@@ -105,7 +105,7 @@ Record Forge::request(const CheckingHost::Session& session) {
     case 4: return record_of(WithdrawCommand{.request = id, .key = key()});
     case 9:
       return record_of(ResolveCommand{.request = id,
-                                      .address = {.agent = card(),
+                                      .address = {.agent = agent_id(),
                                                   .slot = {input_.below<std::uint16_t>(4)},
                                                   .generation = input_.below<std::uint16_t>(3)}});
     case 10:
@@ -141,7 +141,7 @@ Record Forge::question(MachineId machine) {
       return frame_of(
           LastWordFrame{.slot = target,
                         .context = {private_contexts + input_.below<std::uint32_t>(4)},
-                        .leaver = incarnation_of(rig_.engine.directory()[machine].card, target,
+                        .leaver = incarnation_of(rig_.engine.directory()[machine].agent_id, target,
                                                  input_.below<std::uint16_t>(2)),
                         .blame = input_.below(4)});
     case 6:
@@ -177,7 +177,7 @@ Record Forge::question(MachineId machine) {
           .protocol = input_.below<Protocol>(4),
           .owner = of_region ? target : no_slot,
           .life = life_of(target),
-          .source = of_region ? key().value : recent(overhear(machine).tickets).first.value,
+          .source = of_region ? key().value : recent(overhear(machine).sequences).first.value,
           .offset = input_.one_in(4) ? length() : 0,
           .length = static_cast<std::uint32_t>(wanted),
           .reach = wanted});
@@ -204,12 +204,12 @@ Record Forge::question(MachineId machine) {
 
 Record Forge::answer(MachineId machine) {
   const Asked& asked = overhear(machine);
-  const auto [ticket, ticket_length] = recent(asked.tickets);
+  const auto [sequence, sequence_length] = recent(asked.sequences);
   switch (input_.below(5)) {
     case 0: return frame_of(AcknowledgementFrame{.position = asked.position});
-    case 1: return frame_of(VerdictFrame{.verdict = input_.below<Verdict>(4), .ticket = ticket});
+    case 1: return frame_of(NackFrame{.nack = input_.below<Nack>(4), .sequence = sequence});
     case 2:
-      return frame_of(InvitationFrame{.invitation = input_.below<Invitation>(2),
+      return frame_of(ResumeFrame{.resume = input_.below<Resume>(2),
                                       .target = {input_.below<std::uint16_t>(2)}});
     case 3: {
       const FetchFrame fetch = recent(asked.fetches);
@@ -223,17 +223,17 @@ Record Forge::answer(MachineId machine) {
       return frame_of(
           FinishFrame{.cause = cause(),
                       .protocol = input_.below<Protocol>(4),
-                      .length = input_.one_in(2) ? static_cast<std::uint32_t>(ticket_length) : 0,
-                      .ticket = ticket});
+                      .length = input_.one_in(2) ? static_cast<std::uint32_t>(sequence_length) : 0,
+                      .sequence = sequence});
   }
 }
 
 /// Of a machine of another job, which the engine may know from an address.
 Record Forge::departures() {
-  Card stranger = card();
-  stranger.job = Rig::card_of(Rig::self).job + 1;
+  AgentId stranger = agent_id();
+  stranger.job = Rig::agent_id_of(Rig::self).job + 1;
   Record record =
-      record_of(Beat{.sender = stranger, .wanted = Rig::card_of(Rig::self).incarnation});
+      record_of(Heartbeat{.sender = stranger, .wanted = Rig::agent_id_of(Rig::self).incarnation});
   const Notice notice{.kind = NoticeKind::departures,
                       .overdue = input_.one_in(8),
                       .version = input_.among<std::uint32_t>({0xf, 1, 2, 0x1000f}),
@@ -244,22 +244,22 @@ Record Forge::departures() {
 
 Record Forge::datagram(MachineId machine) {
   if (input_.one_in(8)) return departures();
-  Beat beat = rig_.beat_from(machine);
+  Heartbeat heartbeat = rig_.heartbeat_from(machine);
   if (input_.one_in(4)) {
-    if (input_.one_in(2)) beat.sender = card();
-    beat.stamp = input_.below(2);
-    beat.epoch += input_.one_in(4);
-    beat.roster_changed = input_.one_in(2);
-    beat.failures = input_.below<std::uint8_t>(3);
-    beat.more_parts = input_.one_in(8);
-    beat.part = input_.one_in(8);
-    beat.uptime_ms = input_.below<std::uint32_t>(4) * 1500;
-    beat.silence_ms = input_.below<std::uint16_t>(4) * 800;
-    beat.finished = input_.below<std::uint16_t>(4);
-    beat.wants_connection = input_.one_in(2);
+    if (input_.one_in(2)) heartbeat.sender = agent_id();
+    heartbeat.stamp = input_.below(2);
+    heartbeat.epoch += input_.one_in(4);
+    heartbeat.roster_changed = input_.one_in(2);
+    heartbeat.failures = input_.below<std::uint8_t>(3);
+    heartbeat.more_parts = input_.one_in(8);
+    heartbeat.part = input_.one_in(8);
+    heartbeat.uptime_ms = input_.below<std::uint32_t>(4) * 1500;
+    heartbeat.silence_ms = input_.below<std::uint16_t>(4) * 800;
+    heartbeat.finished = input_.below<std::uint16_t>(4);
+    heartbeat.wants_connection = input_.one_in(2);
   }
-  Record record = record_of(beat);
-  for (std::size_t index = 0; index < beat.failures; ++index) {
+  Record record = record_of(heartbeat);
+  for (std::size_t index = 0; index < heartbeat.failures; ++index) {
     const Failure failure{.slot = {input_.below<std::uint16_t>(4)},
                           .generation = input_.below<std::uint16_t>(2),
                           .life = {input_.below<std::uint16_t>(2)},
@@ -267,12 +267,12 @@ Record Forge::datagram(MachineId machine) {
                           .state = input_.below<MemberState>(6)};
     record.insert(record.end(), bytes_of(failure).begin(), bytes_of(failure).end());
   }
-  while (record.size() + sizeof(Notice) <= beat_limit && input_.one_in(4)) {
+  while (record.size() + sizeof(Notice) <= heartbeat_limit && input_.one_in(4)) {
     const Notice notice{.kind = input_.below<NoticeKind>(4),
                         .hops_left = input_.below<std::uint8_t>(3),
                         .overdue = input_.one_in(2),
                         .version = input_.below<std::uint32_t>(3),
-                        .subject = card()};
+                        .subject = agent_id()};
     record.insert(record.end(), bytes_of(notice).begin(), bytes_of(notice).end());
   }
   return record;
@@ -288,13 +288,13 @@ Forge::Asked& Forge::overhear(MachineId machine) {
     if constexpr (std::is_same_v<Frame, FetchFrame>) {
       asked.fetches.push_back(frame);
     } else if constexpr (requires { frame.proposal; }) {
-      asked.tickets.emplace_back(Ticket{asked.position - bytes.size()}, frame.length);
+      asked.sequences.emplace_back(SequenceNumber{asked.position - bytes.size()}, frame.length);
     }
   };
   while (
-      take_frame<AcknowledgementFrame, EnvelopeFrame, VerdictFrame, InvitationFrame, AccessFrame,
-                 FetchFrame, ReceiptFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
-                 ObituaryFrame, RecallFrame, SearchFrame, PassFrame, LastWordFrame>(bytes, hear)) {
+      take_frame<AcknowledgementFrame, EnvelopeFrame, NackFrame, ResumeFrame, AccessFrame,
+                 FetchFrame, SliceAckFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
+                 DeathNoticeFrame, RecallFrame, SearchFrame, PassFrame, LastWordFrame>(bytes, hear)) {
   }
   transmitted.drop_front(transmitted.size() - bytes.size());
   return asked;
@@ -328,12 +328,12 @@ Life Forge::life_of(Slot slot) {
 }
 
 /// Of a machine of the job, a successor of one, or a stranger.
-Card Forge::card() {
-  Card card = Rig::card_of({input_.below<std::uint16_t>(3)});
-  card.replacements = input_.below<std::uint32_t>(3);
-  card.incarnation.value += card.replacements * (std::uint64_t{3} << 38);
-  card.job += input_.one_in(3);
-  return card;
+AgentId Forge::agent_id() {
+  AgentId agent_id = Rig::agent_id_of({input_.below<std::uint16_t>(3)});
+  agent_id.replacements = input_.below<std::uint32_t>(3);
+  agent_id.incarnation.value += agent_id.replacements * (std::uint64_t{3} << 38);
+  agent_id.job += input_.one_in(3);
+  return agent_id;
 }
 
 Key Forge::key() {

@@ -20,7 +20,7 @@ class Forge {
  private:
   /// What the engine has lately asked of a machine.
   struct Asked {
-    std::vector<std::pair<wire::Ticket, std::uint64_t>> tickets;  ///< With their lengths.
+    std::vector<std::pair<wire::SequenceNumber, std::uint64_t>> sequences;  ///< With their lengths.
     std::vector<wire::FetchFrame> fetches;
     std::uint64_t position = 0;
   };
@@ -38,7 +38,7 @@ class Forge {
   std::uint64_t length();
   wire::PeerId peer();
   wire::Life life_of(wire::Slot slot);
-  wire::Card card();
+  wire::AgentId agent_id();
   Key key();
   Cause cause();
 

@@ -3,13 +3,13 @@
 #include <vector>
 
 #include "fuzz/input.hpp"
-#include "transport/socket_pair.hpp"
-#include "transport/tcp/handshake.hpp"
+#include "os/socket_pair.hpp"
+#include "os/handshake.hpp"
 
 namespace orrery::fuzz {
 namespace {
 
-using transport::Handshake;
+using os::Handshake;
 
 struct Side {
   explicit Side(const Handshake& fresh) : handshake(fresh) {}
@@ -17,11 +17,11 @@ struct Side {
   void advance() {
     if (outcome == false) outcome = handshake.advance(sockets.near);
     std::array<std::byte, 256> bytes{};
-    const std::size_t count = transport::receive_some(sockets.far, bytes).value_or(0);
+    const std::size_t count = os::receive_some(sockets.far, bytes).value_or(0);
     said.insert(said.end(), bytes.begin(), bytes.begin() + count);
   }
   void hear(ByteView bytes) {
-    bytes = bytes.first(transport::send_some(sockets.far, bytes).value_or(0));
+    bytes = bytes.first(os::send_some(sockets.far, bytes).value_or(0));
     heard.insert(heard.end(), bytes.begin(), bytes.end());
     advance();
   }

@@ -1,12 +1,12 @@
 // Bulk connections from a holder of the secret, with and without checksums.
 #include <set>
 
-#include "agent/bulk/movers.hpp"
+#include "agent/bulk/bulk_lanes.hpp"
 #include "agent/checked_stream.hpp"
 #include "fuzz/input.hpp"
 #include "fuzz/pretended_memory.hpp"
-#include "transport/socket_pair.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket_pair.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::fuzz {
 namespace {
@@ -54,11 +54,11 @@ std::vector<std::byte> checked_piece(Input& input, std::size_t slice,
 
   const test::SocketPair sockets;
   std::vector<std::byte> bytes(writer.drain(sockets.near).value());
-  transport::receive_some(sockets.far, bytes);
+  os::receive_some(sockets.far, bytes);
   return bytes;
 }
 
-void check_memory(const transport::RankMemory& memory, bool checked) {
+void check_memory(const ipc::RankMemory& memory, bool checked) {
   static std::array<std::byte, 2 * PretendedMemory::bytes> all;
   require(
       memory.read(0, ByteSpan{all}.first(PretendedMemory::bytes)) &&
@@ -79,17 +79,17 @@ void check_memory(const transport::RankMemory& memory, bool checked) {
 
 void run(Input input) {
   const bool checked = input.one_in(2);
-  const transport::RankMemory memory = PretendedMemory{}.open();
+  const ipc::RankMemory memory = PretendedMemory{}.open();
   // The only core is the control thread's, so all turns are taken on this thread.
-  agent::Cores cores(wire::CoreLayout::spare, transport::CoreSet(1));
-  agent::Movers movers(cores, {}, checked);
+  agent::Cores cores(wire::CoreLayout::spare, ipc::CoreSet(1));
+  agent::BulkLanes bulk_lanes(cores, {}, checked);
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     const core::SliceJob job{
         .slice = {slice}, .memory = target_of(slice), .registered = input.one_in(2)};
-    movers.board().expect(peer, {job, &memory});
+    bulk_lanes.board().expect(peer, {job, &memory});
   }
   test::SocketPair sockets;
-  movers.accepted(peer, std::move(sockets.near));
+  bulk_lanes.accepted(peer, std::move(sockets.near));
 
   agent::CheckedWriter writer;
   for (int round = 0; round < 12 && !input.empty(); ++round) {
@@ -98,14 +98,14 @@ void run(Input input) {
     input.spoil(bytes);
     const std::size_t split = std::min(bytes.size(), input.below(40));
     for (const ByteView part : {ByteView{bytes}.first(split), ByteView{bytes}.subspan(split)}) {
-      transport::send_some(sockets.far, part);
-      movers.workers().dispatch();
-      while (movers.workers().has_backlog()) movers.workers().work_here(128 * kibibyte);
+      os::send_some(sockets.far, part);
+      bulk_lanes.workers().dispatch();
+      while (bulk_lanes.workers().has_backlog()) bulk_lanes.workers().work_here(128 * kibibyte);
     }
   }
 
   std::vector<agent::LaneEvent> events;
-  movers.board().take_events(events);
+  bulk_lanes.board().take_events(events);
   std::set<std::uint64_t> landed;
   for (const agent::LaneEvent& event : events) {
     require(event.kind != agent::LaneEvent::Kind::landed ||

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "transport/local/rank_memory.hpp"
+#include "ipc/rank_memory.hpp"
 
 namespace orrery::fuzz {
 
@@ -12,13 +12,13 @@ struct PretendedMemory {
   static constexpr std::uint64_t guard_address = 0;
   static constexpr std::uint64_t arena_address = bytes;
 
-  [[nodiscard]] transport::RankMemory open() const {
-    return transport::RankMemory::open(
+  [[nodiscard]] ipc::RankMemory open() const {
+    return ipc::RankMemory::open(
                {.guard_address = guard_address,
                 .arena = Mapping::of_shared_memory(arena).value(),
-                .arena_file = transport::SharedFile::at(arena_address, arena),
+                .arena_file = ipc::SharedFile::at(arena_address, arena),
                 .memory_file = Descriptor(::dup(file.get())),
-                .map = transport::MemoryMap(Descriptor(::dup(map.get())))},
+                .map = ipc::MemoryMap(Descriptor(::dup(map.get())))},
                false)
         .value();
   }
@@ -27,7 +27,7 @@ struct PretendedMemory {
   [[nodiscard]] Descriptor list_mappings() const {
     const std::string text =
         fmt::format("0-{0:x} rw-p 0 00:00 0\n{0:x}-{1:x} rw-s 0 00:00 {2}\n", arena_address,
-                    arena_address + bytes, transport::SharedFile::at(arena_address, arena).inode);
+                    arena_address + bytes, ipc::SharedFile::at(arena_address, arena).inode);
     return create_memory_file("map", std::as_bytes(std::span{text})).value();
   }
 

@@ -15,7 +15,7 @@ std::optional<core::SliceJob> take_job(std::vector<core::SliceJob>& jobs, std::s
 
 }  // namespace
 
-wire::Card Rig::card_of(wire::MachineId machine) {
+wire::AgentId Rig::agent_id_of(wire::MachineId machine) {
   return {.job = 1,
           .incarnation = {(machine.value + std::uint64_t{1}) << 40},
           .address = {.port = 7000},
@@ -25,7 +25,7 @@ wire::Card Rig::card_of(wire::MachineId machine) {
 std::shared_ptr<const wire::JobTable> Rig::job_table() {
   auto table = std::make_shared<wire::JobTable>();
   for (wire::MachineId machine; machine.value < 3; ++machine.value) {
-    table->machines.push_back(card_of(machine));
+    table->machines.push_back(agent_id_of(machine));
     table->ranks.insert(table->ranks.end(), {{machine, {0}}, {machine, {1}}});
   }
   return table;
@@ -70,8 +70,8 @@ void Rig::connect(wire::MachineId machine, const wire::Hello& hello) {
     engine.answered(machine, hello);
   } else {
     engine.accept({.purpose = wire::Purpose::control,
-                   .dialler = engine.directory()[machine].card,
-                   .wanted = card_of(self).incarnation,
+                   .dialler = engine.directory()[machine].agent_id,
+                   .wanted = agent_id_of(self).incarnation,
                    .hello = hello});
   }
   host.connections[machine].eviction_bytes = link(machine).evictions.unsent().size();
@@ -97,10 +97,10 @@ void Rig::receive(wire::MachineId machine, ByteView bytes) {
           "no more than one frame is left waiting");
 }
 
-wire::Beat Rig::beat_from(wire::MachineId machine) {
-  return {.sender = engine.directory()[machine].card,
-          .wanted = card_of(self).incarnation,
-          .echo = host.last_stamp,
+wire::Heartbeat Rig::heartbeat_from(wire::MachineId machine) {
+  return {.sender = engine.directory()[machine].agent_id,
+          .wanted = agent_id_of(self).incarnation,
+          .pong = host.last_stamp,
           .epoch = link(machine).epoch,
           .connection = link(machine).connection_number};
 }
@@ -109,13 +109,13 @@ void Rig::finish_sending(wire::MachineId machine, std::size_t choice, Cause caus
   CheckingHost::Connection& connection = host.connections[machine];
   const auto source = take_job(connection.sending, choice);
   if (!source) return;
-  if (machine != self) return engine.slice_sent(machine, source->receipt);
+  if (machine != self) return engine.slice_sent(machine, source->slice_ack);
 
   const auto copied = std::erase_if(connection.expected, [&](const core::SliceJob& target) {
     return target.slice == source->slice && target.memory.length == source->memory.length;
   });
   require(copied == 1, "a local slice has a target of its own length");
-  engine.slice_sent(self, source->receipt);
+  engine.slice_sent(self, source->slice_ack);
   engine.slice_landed(self, source->slice, cause, source->registered);
 }
 

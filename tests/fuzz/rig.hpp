@@ -18,7 +18,7 @@ class Rig {
     core::Endpoint* endpoint = nullptr;  ///< Null if it has ended or was refused.
   };
 
-  static wire::Card card_of(wire::MachineId machine);
+  static wire::AgentId agent_id_of(wire::MachineId machine);
   static std::shared_ptr<const wire::JobTable> job_table();
 
   explicit Rig(const Settings& settings = {});
@@ -40,7 +40,7 @@ class Rig {
   /// Stream bytes. What makes no whole frame waits for more.
   void receive(wire::MachineId machine, ByteView bytes);
   /// A beat that renews the lease.
-  wire::Beat beat_from(wire::MachineId machine);
+  wire::Heartbeat heartbeat_from(wire::MachineId machine);
 
   /// Each takes the `choice`-th of the slices at that stage, if there is any.
   void finish_sending(wire::MachineId machine, std::size_t choice, Cause cause);

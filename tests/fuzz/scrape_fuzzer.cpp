@@ -36,7 +36,7 @@ void run(Input input) {
   int pages = 0;
   agent::MetricsServer server(std::move(listener.socket), [&] { return std::to_string(++pages); });
   const auto say = [&](const Descriptor& caller, std::string_view text) {
-    transport::send_some(caller, std::as_bytes(std::span{text}));
+    os::send_some(caller, std::as_bytes(std::span{text}));
     for (int round = 0; round < 2; ++round) server.serve({});
   };
 
@@ -53,7 +53,7 @@ void run(Input input) {
   const Descriptor honest = listener.call();
   say(honest, scrape);
   std::array<char, 256> answer{};
-  transport::receive_some(honest, std::as_writable_bytes(std::span{answer}).first(255));
+  os::receive_some(honest, std::as_writable_bytes(std::span{answer}).first(255));
   require(std::string_view(answer.data()).ends_with("\r\n\r\n1"), "a scraper is still answered");
 }
 

@@ -9,12 +9,12 @@
 #include "fuzz/input.hpp"
 #include "fuzz/pretended_memory.hpp"
 #include "fuzz/rig.hpp"
-#include "transport/local/local_socket.hpp"
+#include "ipc/local_socket.hpp"
 
 namespace orrery::fuzz {
 namespace {
 
-using transport::Channel;
+using ipc::Channel;
 
 /// The agent's loop, with no network.
 class LocalAgent final : core::Host {
@@ -23,7 +23,7 @@ class LocalAgent final : core::Host {
   LocalAgent()
       : name(fmt::format("orrery-fuzz-{}", random_value<std::uint64_t>())),
         engine_(*this, settings_, Rig::job_table(), Rig::self, now_),
-        sessions_(settings_, plan, *Rig::job_table(), transport::listen_locally(name).value(),
+        sessions_(settings_, plan, *Rig::job_table(), ipc::listen_locally(name).value(),
                   poller_, engine_, cores_) {}
 
   void turn(Duration time = {}) {
@@ -91,10 +91,10 @@ class LocalAgent final : core::Host {
 struct Process {
   /// With an empty input, it is honest. True if it was let in.
   bool attach(LocalAgent& agent, wire::Slot slot, Input& input) {
-    socket = transport::connect_locally(agent.name).value();
+    socket = ipc::connect_locally(agent.name).value();
     agent.turn();
     wire::AttachChallenge challenge;
-    transport::receive_packet(socket, writable_bytes_of(challenge)).value();
+    ipc::receive_packet(socket, writable_bytes_of(challenge)).value();
     const Proof proof = agent.plan.secret.prove(wire::rank_purpose, {challenge.nonce});
     wire::AttachRequest request{.slot = slot,
                                 .guard_address = PretendedMemory::guard_address,
@@ -112,11 +112,11 @@ struct Process {
       files[input.below(files.size())] =
           input.among({tiny.get(), unsealed.get(), socket.get(), channel_file.get()});
     }
-    require(transport::send_packet(socket, packet, files).has_value(), "the agent listens");
+    require(ipc::send_packet(socket, packet, files).has_value(), "the agent listens");
     agent.turn();
     ::fcntl(socket.get(), F_SETFL, O_NONBLOCK);
     wire::AttachReply reply;
-    const bool admitted = transport::receive_packet(socket, writable_bytes_of(reply)) &&
+    const bool admitted = ipc::receive_packet(socket, writable_bytes_of(reply)) &&
                           reply.refusal == wire::AttachRefusal::none;
     require(!admitted || request.proof == proof, "only a holder of the secret is let in");
     require(!admitted || files[0] == channel_file.get(), "a channel is whole and can't shrink");
@@ -136,8 +136,8 @@ struct Process {
   Descriptor channel_file = create_shared_memory("channel", sizeof(Channel)).value();
   Mapping mapping = Mapping::of_shared_memory(channel_file).value();
   Channel& channel = *reinterpret_cast<Channel*>(mapping.bytes().data());
-  transport::RingWriter commands{channel.commands};
-  transport::RingReader reports{channel.reports};
+  ipc::RingWriter commands{channel.commands};
+  ipc::RingReader reports{channel.reports};
   Descriptor socket;
   wire::PeerId self;
 };

@@ -1,25 +1,25 @@
-// The job's table, as it comes from the meeting or from another agent, and an agent's census.
+// The job's table, as it comes from the meeting or from another agent, and an agent's snapshot.
 #include "fuzz/input.hpp"
 #include "fuzz/rig.hpp"
 
 namespace orrery::fuzz {
 namespace {
 
-void try_census(Input& input) {
-  wire::Census sample;
+void try_snapshot(Input& input) {
+  wire::Snapshot sample;
   sample.endpoints.resize(input.below(3));
   sample.operations.resize(input.below(3));
   sample.losses.resize(input.below(3));
   std::vector<std::byte> bytes = sample.encode();
   input.spoil(bytes, 2);
-  const auto census = wire::Census::decode(bytes);
-  require(!census || census->encode() == bytes, "a census that is accepted encodes the same");
+  const auto snapshot = wire::Snapshot::decode(bytes);
+  require(!snapshot || snapshot->encode() == bytes, "a census that is accepted encodes the same");
 }
 
 }  // namespace
 
 void run(Input input) {
-  try_census(input);
+  try_snapshot(input);
   std::vector<std::byte> bytes = Rig::job_table()->encode();
   if (input.one_in(4)) {
     const ByteView raw = input.rest();

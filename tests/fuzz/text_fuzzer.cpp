@@ -2,7 +2,7 @@
 #include "base/settings.hpp"
 #include "fuzz/input.hpp"
 #include "fuzz/rig.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::fuzz {
 namespace {
@@ -31,12 +31,12 @@ void try_settings(Input& input) {
 /// The host stays numeric, because any other would be looked up on the network.
 void try_address(Input& input) {
   const auto address = input.any<wire::NetworkAddress>();
-  const std::string text = transport::to_string(address);
-  require(transport::resolve(text) == address, "an address reads back as it is printed");
+  const std::string text = os::to_string(address);
+  require(os::resolve(text) == address, "an address reads back as it is printed");
 
   const std::string port = text_from(input, "7000");
   if (port.find_first_of(":]") != std::string::npos) return;
-  const auto parsed = transport::resolve(text.substr(0, text.rfind(':') + 1) + port);
+  const auto parsed = os::resolve(text.substr(0, text.rfind(':') + 1) + port);
   require(!parsed || parsed->port == parse_count(port), "a port is the number that was written");
 }
 

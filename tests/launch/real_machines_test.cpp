@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "launch/command.hpp"
-#include "launch/reception.hpp"
-#include "transport/tcp/handshake.hpp"
+#include "launch/acceptor.hpp"
+#include "os/handshake.hpp"
 #include "wire/job_table.hpp"
 
 namespace orrery::test {
@@ -45,7 +45,7 @@ class RealMachines : public testing::Test {
     const auto job = random_value<std::uint64_t>();
     for (wire::MachineId id; id.value < machines; ++id.value) {
       table.machines.push_back(
-          {job, random_value<Incarnation>(), transport::resolve(random_host() + ":9").value(), id});
+          {job, random_value<Incarnation>(), os::resolve(random_host() + ":9").value(), id});
       table.ranks.push_back({id, {0}});
     }
     return table;
@@ -55,24 +55,24 @@ class RealMachines : public testing::Test {
   Command& rejoin_with(const wire::JobTable& table, int index, const Words& program,
                        const std::string& policy = "continue", int resets = 0) {
     const Descriptor listener =
-        transport::resolve("127.0.0.1").and_then(transport::listen_at).value();
+        os::resolve("127.0.0.1").and_then(os::listen_at).value();
     Command& launcher =
         start(fmt::format("--on-failure {} --machine-index {} --rejoin {}", policy, index,
-                          transport::to_string(transport::local_address(listener).value())),
+                          os::to_string(os::local_address(listener).value())),
               program);
     const Instant deadline = Clock::now() + 1min;
-    for (; resets > 0 && transport::await(listener, POLLIN, deadline); --resets) {
-      const Descriptor cut_off = transport::accept_from(listener);
-      EXPECT_TRUE(transport::Handshake::as_acceptor(secret_).complete(cut_off, deadline));
-      transport::abort_on_close(cut_off);
+    for (; resets > 0 && os::await(listener, POLLIN, deadline); --resets) {
+      const Descriptor cut_off = os::accept_from(listener);
+      EXPECT_TRUE(os::Handshake::as_acceptor(secret_).complete(cut_off, deadline));
+      os::abort_on_close(cut_off);
     }
-    EXPECT_TRUE(transport::await(listener, POLLIN, deadline));
-    const Descriptor caller = transport::accept_from(listener);
-    EXPECT_TRUE(transport::Handshake::as_acceptor(secret_).complete(caller, deadline));
+    EXPECT_TRUE(os::await(listener, POLLIN, deadline));
+    const Descriptor caller = os::accept_from(listener);
+    EXPECT_TRUE(os::Handshake::as_acceptor(secret_).complete(caller, deadline));
     const std::vector<std::byte> bytes = table.encode();
     const std::uint64_t length = bytes.size();
     for (const ByteView part : {bytes_of(length), ByteView{bytes}})
-      EXPECT_TRUE(transport::send_all(caller, part, deadline));
+      EXPECT_TRUE(os::send_all(caller, part, deadline));
     return launcher;
   }
 
@@ -92,7 +92,7 @@ class RealMachines : public testing::Test {
 
   /// Resets the launcher's connection to the meeting. False if it has none.
   [[nodiscard]] bool reset_link_of(const Command& launcher) const {
-    const transport::SocketAddress meeting(transport::resolve(meet_).value());
+    const os::SocketAddress meeting(os::resolve(meet_).value());
     for (const pid_t machine : launcher.family("orrery-machine")) {
       const Descriptor process = open_process(machine).value_or(Descriptor{});
       for (int number = 0; number < 256; ++number) {
@@ -143,8 +143,8 @@ TEST_F(RealMachines, TheWrongSecretOrShapeIsRefusedAndHarmsNobody) {
   EXPECT_THAT(confused.errors(), HasSubstr("--machines 3"));
 
   std::vector<Descriptor> flood;
-  while (flood.size() < launch::Reception::stranger_limit + 50) {
-    flood.push_back(transport::resolve(meet_).and_then(transport::dial).value());
+  while (flood.size() < launch::Acceptor::stranger_limit + 50) {
+    flood.push_back(os::resolve(meet_).and_then(os::dial).value());
   }
   EXPECT_EQ(meet(1, 2, "", {"true"}).wait(), 0);
   EXPECT_EQ(first.wait(), 0);

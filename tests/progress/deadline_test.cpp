@@ -50,7 +50,7 @@ class Traffic {
   /// Waits for every transfer, and returns the largest time over its bound.
   double worst_over_bound() {
     const auto done = [&] { return std::ranges::all_of(receives_, &Operation::succeeded); };
-    EXPECT_TRUE(world.run_until(done, 60s)) << world.verdict();
+    EXPECT_TRUE(world.run_until(done, 60s)) << world.nack();
     const std::vector<double> wire = bench::wire_times(transfers_, starts_, capacity_);
     double worst = 0;
     for (std::size_t index = 0; index < wire.size(); ++index) {
@@ -218,7 +218,7 @@ TEST(Deadline, AWindowThatHurriesDoesNotOverfillALongSlowLink) {
   }
 }
 
-TEST(Deadline, SlicesThatAResetLeavesWithoutAReceiptHoldNothingUp) {
+TEST(Deadline, SlicesThatAResetLeavesWithoutASliceAckHoldNothingUp) {
   Traffic traffic(3);
   for (int count = 0; count < 20; ++count) {
     const Operation& cut_short =

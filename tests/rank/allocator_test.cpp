@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <random>
 
-#include "rank/arena.hpp"
+#include "rank/memory/arena.hpp"
 
 namespace orrery::rank {
 namespace {

@@ -1,4 +1,4 @@
-#include "rank/bounce_buffers.hpp"
+#include "rank/memory/bounce_buffers.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "rank/copy_budget.hpp"
+#include "rank/memory/copy_budget.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "rank/copy_pool.hpp"
+#include "rank/memory/copy_pool.hpp"
 
 #include <gtest/gtest.h>
 #include <malloc.h>

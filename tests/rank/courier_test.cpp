@@ -1,4 +1,4 @@
-#include "rank/courier.hpp"
+#include "rank/memory/courier.hpp"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -8,15 +8,15 @@
 #include <csignal>
 #include <thread>
 
-#include "transport/local/couriers.hpp"
-#include "transport/own_memory.hpp"
-#include "transport/socket_pair.hpp"
-#include "transport/tcp/socket.hpp"
+#include "ipc/couriers.hpp"
+#include "ipc/own_memory.hpp"
+#include "os/socket_pair.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::rank {
 namespace {
 
-using transport::CourierLine;
+using ipc::CourierLine;
 
 class Couriers : public testing::Test {
  protected:
@@ -51,8 +51,8 @@ class Couriers : public testing::Test {
   }
 
   test::OwnMemory own;
-  transport::RankMemory memory = *own.open();
-  std::unique_ptr<transport::Channel> channel = std::make_unique<transport::Channel>();
+  ipc::RankMemory memory = *own.open();
+  std::unique_ptr<ipc::Channel> channel = std::make_unique<ipc::Channel>();
   std::unique_ptr<CourierLine> line = CourierLine::open(channel->errands[0], ::getpid(), memory);
   std::optional<Courier> courier;
   test::SocketPair sockets;
@@ -71,7 +71,7 @@ TEST_F(Couriers, CarryBytesBothWays) {
 }
 
 TEST_F(Couriers, TwoCopyFromOneBufferToAnotherEvenInOneProcess) {
-  transport::Couriers all;
+  ipc::Couriers all;
   all.open(2, *channel, ::getpid(), memory);
   const std::vector<int> ends = all.rank_ends();
   const Courier first(channel->errands[0], Descriptor(::dup(ends[0])), Descriptor(::dup(ends[1])));
@@ -101,8 +101,8 @@ TEST_F(Couriers, APipeIsLargeOnlyWhileItIsInUse) {
 }
 
 TEST_F(Couriers, OneThatIsAbsentLeavesTheWorkToAnother) {
-  transport::Couriers all;
-  all.open(transport::courier_limit, *channel, ::getpid(), memory);
+  ipc::Couriers all;
+  all.open(ipc::courier_limit, *channel, ::getpid(), memory);
   const std::vector<int> ends = all.rank_ends();
   const Courier last(channel->errands.back(), Descriptor(::dup(ends.end()[-2])),
                      Descriptor(::dup(ends.back())));
@@ -111,24 +111,24 @@ TEST_F(Couriers, OneThatIsAbsentLeavesTheWorkToAnother) {
 
 TEST_F(Couriers, ABadBufferIsReportedAndLeavesNothingInThePipe) {
   start_courier();
-  ASSERT_EQ(transport::send_some(sockets.near, data), length);
+  ASSERT_EQ(os::send_some(sockets.near, data), length);
   EXPECT_FALSE(persist([&] { return line->receive(sockets.far, {page_bytes, length}); }).placed);
 
   std::ranges::reverse(data);
-  ASSERT_EQ(transport::send_some(sockets.near, data), length);
+  ASSERT_EQ(os::send_some(sockets.near, data), length);
   EXPECT_TRUE(persist([&] { return line->receive(sockets.far, extent(landed)); }).placed);
   EXPECT_EQ(landed, data);
 }
 
 TEST_F(Couriers, AStoppedOneDelaysNoSliceAndTouchesNothingWhenItWakes) {
   pretend_courier();
-  ASSERT_EQ(transport::send_some(sockets.near, data), length);
+  ASSERT_EQ(os::send_some(sockets.near, data), length);
   EXPECT_TRUE(line->receive(sockets.far, extent(landed)).value().placed);
   EXPECT_EQ(landed, data);
 
   // The receive is over, so the buffer is the application's again.
   std::ranges::fill(landed, std::byte{7});
-  ASSERT_EQ(transport::send_some(sockets.near, data), length);
+  ASSERT_EQ(os::send_some(sockets.near, data), length);
   EXPECT_FALSE(line->receive(sockets.far, extent(landed)));
   start_courier();
   while (channel->errands[0].answered != channel->errands[0].asked) continue;
@@ -140,12 +140,12 @@ TEST_F(Couriers, OneThatIsStoppedOnTheBrinkOfItsCallIsDisarmed) {
   const pid_t child = ::fork();
   if (child == 0) std::_Exit(::raise(SIGSTOP));
   ASSERT_EQ(::waitpid(child, nullptr, WUNTRACED), child);
-  transport::Errand& errand = channel->errands[0];
+  ipc::Errand& errand = channel->errands[0];
   errand.thread = child;
-  errand.result = transport::Errand::under_way;
+  errand.result = ipc::Errand::under_way;
   line = CourierLine::open(errand, child, memory);
 
-  EXPECT_EQ(transport::send_some(sockets.near, data), length);
+  EXPECT_EQ(os::send_some(sockets.near, data), length);
   const auto moved = line->receive(sockets.far, extent(landed));
   ::kill(child, SIGKILL);
   ::waitpid(child, nullptr, 0);
@@ -155,10 +155,10 @@ TEST_F(Couriers, OneThatIsStoppedOnTheBrinkOfItsCallIsDisarmed) {
 }
 
 TEST_F(Couriers, AStoppedRankIsWaitedForOnlyOnce) {
-  transport::Couriers all;
-  all.open(transport::courier_limit, *channel, ::getpid(), memory);
+  ipc::Couriers all;
+  all.open(ipc::courier_limit, *channel, ::getpid(), memory);
   pretend_courier();
-  for (transport::Errand& errand : channel->errands) errand.thread = ::gettid();
+  for (ipc::Errand& errand : channel->errands) errand.thread = ::gettid();
   for (int piece = 0; piece < 3; ++piece) EXPECT_FALSE(all.send(sockets.near, extent(data)));
   EXPECT_EQ(std::ranges::count(channel->errands, 1U, [](auto& one) { return one.asked.load(); }),
             1);
@@ -170,25 +170,25 @@ TEST_F(Couriers, PagesLentTooLateAreNeverSent) {
   start_courier();
   ASSERT_EQ(persist([&] { return line->send(sockets.near, extent(data)); }).count, length);
   std::vector<std::byte> received(length);
-  ASSERT_EQ(transport::receive_some(sockets.far, received), length);
+  ASSERT_EQ(os::receive_some(sockets.far, received), length);
   EXPECT_EQ(received, data);
 }
 
 /// Or the lane that it shares with other ranks would wait for ever on an empty or a full pipe.
 TEST_F(Couriers, OneThatOnlyClaimsToWorkHoldsNoLaneUp) {
-  transport::Errand& errand = channel->errands[0];
+  ipc::Errand& errand = channel->errands[0];
   const std::jthread impostor([&](const std::stop_token& stop) {
     errand.thread = ::gettid();
     errand.result = length;
     for (; !stop.stop_requested(); std::this_thread::yield()) {
       errand.answered = errand.asked.load();
-      transport::wake_all_on(errand.answered);
+      ipc::wake_all_on(errand.answered);
     }
   });
   while (errand.asked < 20) EXPECT_FALSE(line->send(sockets.near, extent(data)));
   for (int round = 0; round < 20; ++round) {
     std::ranges::fill(landed, std::byte{0});
-    ASSERT_EQ(transport::send_some(sockets.near, data), length);
+    ASSERT_EQ(os::send_some(sockets.near, data), length);
     ASSERT_EQ(persist([&] { return line->receive(sockets.far, extent(landed)); }).count, length);
     ASSERT_TRUE(landed == data);
   }

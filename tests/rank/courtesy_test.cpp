@@ -1,4 +1,4 @@
-#include "rank/courtesy.hpp"
+#include "rank/session/priority.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -20,7 +20,7 @@ int niceness_after_giving_way(const char* rank_cores, const char* spare_cores) {
   return niceness;
 }
 
-TEST(Courtesy, OnlyARankThatHasTheAgentOnItsOwnCoreGivesWayAndOnlyOnce) {
+TEST(Priority, OnlyARankThatHasTheAgentOnItsOwnCoreGivesWayAndOnlyOnce) {
   const int usual = ::getpriority(PRIO_PROCESS, 0);
   EXPECT_EQ(niceness_after_giving_way("3", "8,9"), usual);
   EXPECT_EQ(niceness_after_giving_way("", ""), usual);

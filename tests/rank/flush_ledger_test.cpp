@@ -1,4 +1,4 @@
-#include "rank/flush_ledger.hpp"
+#include "rank/session/flush_ledger.hpp"
 
 #include <gtest/gtest.h>
 

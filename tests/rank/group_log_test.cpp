@@ -1,4 +1,4 @@
-#include "rank/group_log.hpp"
+#include "rank/collective/group_log.hpp"
 
 #include <gtest/gtest.h>
 

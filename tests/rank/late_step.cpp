@@ -3,7 +3,7 @@
 #include <csignal>
 #include <cstdio>
 
-#include "rank/group_state.hpp"
+#include "rank/collective/group_state.hpp"
 
 namespace {
 

@@ -1,10 +1,10 @@
-#include "rank/meeting.hpp"
+#include "rank/collective/topology.hpp"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "rank/collective.hpp"
+#include "rank/collective/collective.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -21,16 +21,16 @@ Machines layout(int machines, int ranks, bool in_turn) {
   return result;
 }
 
-std::vector<Meeting> meetings_of(const Machines& machines) {
-  std::vector<Meeting> meetings;
+std::vector<Topology> meetings_of(const Machines& machines) {
+  std::vector<Topology> meetings;
   for (int self = 0; self < std::ssize(machines); ++self) {
-    meetings.push_back(Meeting::across(machines, self));
+    meetings.push_back(Topology::across(machines, self));
   }
   return meetings;
 }
 
 /// Adds whose values a member holds after so many rounds of teams.
-void gather(const std::vector<Meeting>& meetings, int member, std::size_t rounds,
+void gather(const std::vector<Topology>& meetings, int member, std::size_t rounds,
             std::vector<int>& held) {
   if (rounds > 0) {
     const std::vector<int>& team = meetings[member].teams().at(rounds - 1);
@@ -47,7 +47,7 @@ void gather(const std::vector<Meeting>& meetings, int member, std::size_t rounds
   }
 }
 
-void for_each_layout(const std::function<void(const std::vector<Meeting>&)>& test) {
+void for_each_layout(const std::function<void(const std::vector<Topology>&)>& test) {
   for (const int machines : {1, 2, 3, 7, 8, 9, 16, 33, 70}) {
     for (const int ranks : {machines, 2 * machines + 1, 7 * machines}) {
       for (const bool in_turn : {false, true}) test(meetings_of(layout(machines, ranks, in_turn)));
@@ -55,8 +55,8 @@ void for_each_layout(const std::function<void(const std::vector<Meeting>&)>& tes
   }
 }
 
-TEST(Meeting, EveryPlaceCombinesEveryMemberOnceAndInTheSameOrder) {
-  for_each_layout([](const std::vector<Meeting>& meetings) {
+TEST(Topology, EveryPlaceCombinesEveryMemberOnceAndInTheSameOrder) {
+  for_each_layout([](const std::vector<Topology>& meetings) {
     std::set<std::vector<int>> orders;
     for (int member = 0; member < std::ssize(meetings); ++member) {
       if (meetings[member].parent()) continue;
@@ -70,10 +70,10 @@ TEST(Meeting, EveryPlaceCombinesEveryMemberOnceAndInTheSameOrder) {
   });
 }
 
-TEST(Meeting, AFarewellReachesEveryoneWhoCouldBeWaiting) {
-  for_each_layout([](const std::vector<Meeting>& meetings) {
+TEST(Topology, AFarewellReachesEveryoneWhoCouldBeWaiting) {
+  for_each_layout([](const std::vector<Topology>& meetings) {
     for (int member = 0; member < std::ssize(meetings); ++member) {
-      const Meeting& meeting = meetings[member];
+      const Topology& meeting = meetings[member];
       std::set<int> awaited(meeting.children().begin(), meeting.children().end());
       awaited.insert(meeting.partners().begin(), meeting.partners().end());
       awaited.insert(meeting.parent().value_or(member));
@@ -86,10 +86,10 @@ TEST(Meeting, AFarewellReachesEveryoneWhoCouldBeWaiting) {
   });
 }
 
-TEST(Meeting, OneRankOfEachMachineCrossesTheNetworkInThreeRoundsOfTeams) {
+TEST(Topology, OneRankOfEachMachineCrossesTheNetworkInThreeRoundsOfTeams) {
   const Machines machines = layout(500, 4000, false);
   for (int self = 0; self < 4000; self += 3) {
-    const Meeting meeting = Meeting::across(machines, self);
+    const Topology meeting = Topology::across(machines, self);
     if (self % 8 != 0) {
       EXPECT_EQ(machines[meeting.parent().value()], machines[self]);
     }

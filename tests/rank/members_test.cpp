@@ -1,4 +1,4 @@
-#include "rank/members.hpp"
+#include "rank/session/members.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "rank/peer_log.hpp"
+#include "rank/session/peer_log.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "rank/wait_policy.hpp"
+#include "rank/session/wait_policy.hpp"
 
 #include <gtest/gtest.h>
 

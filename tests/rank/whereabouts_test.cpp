@@ -1,4 +1,4 @@
-#include "rank/whereabouts.hpp"
+#include "rank/collective/whereabouts.hpp"
 
 #include <gtest/gtest.h>
 

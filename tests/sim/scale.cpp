@@ -57,8 +57,8 @@ class ScaleRun final : Observer {
     for (const Operation& operation : world_.history | std::views::drop(last_step)) {
       world_.timeline.require(operation.done() || operation.wildcard(), "{} hangs", operation);
     }
-    if (!world_.verdict().empty()) {
-      fmt::print(stderr, "{}\n", world_.verdict());
+    if (!world_.nack().empty()) {
+      fmt::print(stderr, "{}\n", world_.nack());
       return 1;
     }
     fmt::print("{},{},{:.1f},{:.1f},{:.0f},{:.0f},{:.0f},{},{}\n", size, size * ranks_per_machine,
@@ -101,7 +101,7 @@ class ScaleRun final : Observer {
     return sum / world_.sites();
   }
 
-  /// Bytes of beats and news for each machine and second, over a time with one step at its start.
+  /// Bytes of heartbeats and news for each machine and second, over a time with one step at its start.
   double datagram_rate(int duration) {
     const auto sent = [&](Agent& agent) {
       return world_.network.traffic(agent.site()).datagram_bytes;

@@ -23,7 +23,7 @@ class CheckLayers(unittest.TestCase):
         for path, included in [
             ("src/base/a.hpp", "orrery/types.hpp"),
             ("src/core/match/a.cpp", "core/memory/b.hpp"),
-            ("src/agent/a.cpp", "transport/tcp/socket.hpp"),
+            ("src/agent/a.cpp", "os/socket.hpp"),
             ("src/cli/a.cpp", "launch/b.hpp"),
             ("bench/a.cpp", "orrery/orrery.hpp"),
         ]:

@@ -13,14 +13,14 @@ JobTable table_of(std::uint16_t machines, Duration age) {
   return table;
 }
 
-Card seated(JobTable& table, MachineId machine) {
+AgentId seated(JobTable& table, MachineId machine) {
   table.seat({.incarnation = {1}, .machine = machine});
   return table.machines[machine.value];
 }
 
 TEST(JobTable, ACutOffLauncherThatReplacesItsAgentNeverPassesTheMachineThatRejoined) {
   JobTable table = table_of(2, 0s);
-  Card replaced = table.machines[1];
+  AgentId replaced = table.machines[1];
   replaced.replacements = UINT32_MAX;
   EXPECT_TRUE(seated(table, {1}).succeeds(replaced));
 }
@@ -28,16 +28,16 @@ TEST(JobTable, ACutOffLauncherThatReplacesItsAgentNeverPassesTheMachineThatRejoi
 TEST(JobTable, ARejoinSucceedsTheHolderEvenIfTheInformantsClockIsBehind) {
   JobTable table = table_of(2, 1s);
   table.machines[1].seated_at = 9s;
-  const Card holder = table.machines[1];
+  const AgentId holder = table.machines[1];
   EXPECT_TRUE(seated(table, {1}).succeeds(holder));
 }
 
 TEST(JobTable, AWitnessMakesUpForAnInformantThatIsBehind) {
   JobTable witness = table_of(3, 9s);
-  const Card missed = seated(witness, {1});
-  const Card moved = seated(witness, {2});
+  const AgentId missed = seated(witness, {1});
+  const AgentId moved = seated(witness, {2});
   JobTable table = table_of(3, 1s);
-  const Card known = seated(table, {0});
+  const AgentId known = seated(table, {0});
 
   table.catch_up_with(witness);
   EXPECT_EQ(table.machines, (std::vector{known, missed, moved}));
@@ -47,7 +47,7 @@ TEST(JobTable, AWitnessMakesUpForAnInformantThatIsBehind) {
 
 TEST(JobTable, AWitnessFromAnotherJobIsIgnored) {
   JobTable other = table_of(2, 9s);
-  for (Card& card : other.machines) card.job = 8;
+  for (AgentId& agent_id : other.machines) agent_id.job = 8;
   seated(other, {1});
   JobTable table = table_of(2, 1s);
   table.catch_up_with(other);

@@ -91,7 +91,7 @@ Lane::Turn Lane::move(ByteSpan scratch, int pieces) {
   return turn;
 }
 
-Lane::Step Lane::book(const transport::CourierLine::Moved& moved) {
+Lane::Step Lane::book(const ipc::CourierLine::Moved& moved) {
   if (!moved.count) return Step::broke;
   book(*moved.count);
   rank_cpu_time_ += moved.rank_cpu_time;
@@ -181,14 +181,14 @@ std::optional<wire::SliceId> SourceLane::mark_stuck() {
 }
 
 bool SourceLane::recall(wire::SliceId slice) {
-  std::uint64_t receipt = 0;
+  std::uint64_t slice_ack = 0;
   const auto is_under_way = [&] {
     if (slice_ != slice.value) return false;
-    receipt = receipt_;
+    slice_ack = slice_ack_;
     return true;
   };
   if (!recall_if(is_under_way)) return false;
-  board_.post({LaneEvent::Kind::sent, machine_, receipt});
+  board_.post({LaneEvent::Kind::sent, machine_, slice_ack});
   return true;
 }
 
@@ -203,7 +203,7 @@ const SliceEnd* SourceLane::current() {
   std::unique_lock lock(mutex_);
   if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;
   current_ = waiting_.front();
-  receipt_ = current_->job.receipt;
+  slice_ack_ = current_->job.slice_ack;
   slice_ = current_->job.slice.value;
   waiting_.pop_front();
   lock.unlock();
@@ -216,7 +216,7 @@ bool SourceLane::finish_current() {
   slice_ = 0;
   const bool stands = end_use();
   backlog_bytes_ -= current_->job.memory.length;
-  if (stands) board_.post({LaneEvent::Kind::sent, machine_, current_->job.receipt});
+  if (stands) board_.post({LaneEvent::Kind::sent, machine_, current_->job.slice_ack});
   current_.reset();
   return stands;
 }

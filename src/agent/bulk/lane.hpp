@@ -13,15 +13,15 @@
 #include "agent/holdup.hpp"
 #include "agent/poller.hpp"
 #include "core/host.hpp"
-#include "transport/local/couriers.hpp"
+#include "ipc/couriers.hpp"
 
 namespace orrery::agent {
 
 /// One end of a slice. The core keeps its memory valid until the end is reported or dropped.
 struct SliceEnd {
   core::SliceJob job;
-  const transport::RankMemory* memory = nullptr;
-  transport::Couriers* couriers = nullptr;
+  const ipc::RankMemory* memory = nullptr;
+  ipc::Couriers* couriers = nullptr;
   Holdup* holdup = nullptr;
   /// Null unless the slice may move with no staging copy: registered, and mapped by the agent.
   std::byte* direct = nullptr;
@@ -36,7 +36,7 @@ struct SliceEnd {
 
   /// Whether this much of the slice is worth moving through a thread of the rank.
   [[nodiscard]] bool suits_courier(std::size_t length) const {
-    return couriers != nullptr && job.registered && length >= transport::CourierLine::least_bytes;
+    return couriers != nullptr && job.registered && length >= ipc::CourierLine::least_bytes;
   }
 };
 
@@ -105,7 +105,7 @@ class Lane {
   /// Moves up to `pieces` pieces the size of `scratch`.
   Turn take_turn(ByteSpan scratch, int pieces);
   /// Before the first turn, if the lane is to pass through an emulated port.
-  void throttle(transport::Port& port) { throttle_.emplace(port); }
+  void throttle(agent::Port& port) { throttle_.emplace(port); }
   /// The lane touches no memory afterwards, except that a turn in progress ends its step. The
   /// sessions of its slice are held up until then.
   void close();
@@ -137,7 +137,7 @@ class Lane {
   }
 
   /// Books what a rank's own thread has helped to move, and says how the step ended.
-  Step book(const transport::CourierLine::Moved& moved);
+  Step book(const ipc::CourierLine::Moved& moved);
 
   /// Comes before a slice's memory is touched. False if the lane has been closed, or the slice
   /// recalled.
@@ -213,7 +213,7 @@ class SourceLane : public Lane {
  private:
   std::optional<SliceEnd> current_;
   std::atomic<std::uint64_t> slice_ = 0;  ///< The number of that one, or 0.
-  std::atomic<std::uint64_t> receipt_ = 0;
+  std::atomic<std::uint64_t> slice_ack_ = 0;
   std::uint64_t stuck_slice_ = 0;  ///< For the control thread alone.
   std::mutex mutex_;
   std::deque<SliceEnd> waiting_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -35,7 +35,7 @@ Lane::Step SendingLane::step(ByteSpan scratch) {
   const std::array parts{bytes_of(header).subspan(header_sent_), piece,
                          last ? bytes_of(trailer).subspan(trailer_sent_) : ByteView{}};
 
-  auto sent = transport::send_parts(file_, parts);
+  auto sent = os::send_parts(file_, parts);
   if (!sent) return Step::broke;
   share_out(*sent, parts[0].size(), header_sent_);
   const std::size_t taken = share_out(*sent, piece.size(), body_sent_);
@@ -60,7 +60,7 @@ std::optional<Lane::Step> SendingLane::lend(const SliceEnd& source, std::size_t 
     return std::nullopt;
   if (header_sent_ < sizeof(wire::SliceHeader)) {
     const wire::SliceHeader header = header_of(source.job);
-    const auto sent = transport::send_some(file_, bytes_of(header).subspan(header_sent_), MSG_MORE);
+    const auto sent = os::send_some(file_, bytes_of(header).subspan(header_sent_), MSG_MORE);
     if (!sent) return Step::broke;
     if ((header_sent_ += *sent) < sizeof(header)) return Step::waits;
   }
@@ -112,7 +112,7 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
 
 Lane::Step ReceivingLane::read_header() {
   const auto count =
-      transport::receive_some(file_, writable_bytes_of(header_).subspan(header_read_));
+      os::receive_some(file_, writable_bytes_of(header_).subspan(header_read_));
   if (!count) return Step::broke;
   header_read_ += *count;
   if (header_read_ < sizeof(header_)) return Step::waits;
@@ -157,7 +157,7 @@ Lane::Step ReceivingLane::read_body(ByteSpan scratch) {
       direct != nullptr ? ByteSpan{direct + offset, length} : scratch.first(length),
       last ? writable_bytes_of(trailer_).subspan(trailer_read_) : ByteSpan{}};
 
-  auto received = transport::receive_parts(file_, parts);
+  auto received = os::receive_parts(file_, parts);
   if (!received) return Step::broke;
   const std::size_t taken = share_out(*received, length, body_read_);
   share_out(*received, parts[1].size(), trailer_read_);

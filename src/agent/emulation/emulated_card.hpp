@@ -7,7 +7,7 @@
 #include "agent/emulation/alarm.hpp"
 #include "agent/poller.hpp"
 #include "core/host.hpp"
-#include "transport/profiles/port.hpp"
+#include "agent/emulation/port.hpp"
 
 namespace orrery::agent {
 
@@ -50,8 +50,8 @@ class EmulatedCard {
   /// Has the poller woken when the next action is due.
   void set_alarm() const;
 
-  transport::Port outward;
-  transport::Port inward;
+  agent::Port outward;
+  agent::Port inward;
 
  private:
   struct Waiting {

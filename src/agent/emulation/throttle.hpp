@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "agent/emulation/alarm.hpp"
-#include "transport/profiles/port.hpp"
+#include "agent/emulation/port.hpp"
 
 namespace orrery::agent {
 
@@ -12,7 +12,7 @@ namespace orrery::agent {
 /// take turns piece by piece, and no lane is ever much more than a piece ahead of the wire.
 class Throttle {
  public:
-  explicit Throttle(transport::Port& port) : port_(port) {}
+  explicit Throttle(agent::Port& port) : port_(port) {}
 
   [[nodiscard]] ByteSpan piece_of(ByteSpan scratch) const {
     return scratch.first(std::min(scratch.size(), port_.bytes_in(longest_piece)));
@@ -52,7 +52,7 @@ class Throttle {
   /// A wake-up for every small slice would cost the host more than the slice does.
   static constexpr Duration shortest_rest = 100us;
 
-  transport::Port& port_;
+  agent::Port& port_;
   Alarm alarm_;
   Instant step_began_at_;
   Instant carried_at_;

@@ -7,21 +7,21 @@ namespace orrery::agent {
 namespace {
 
 /// Machines that talk over loopback share a host, so each adds its number to the port.
-Outcome<Descriptor> listen_for_scrapers(const Settings& settings, const wire::Card& self) {
-  return transport::resolve(settings.metrics).and_then([&](wire::NetworkAddress address) {
-    if (transport::is_loopback(self.address)) address.port += self.machine.value;
-    return transport::listen_at(address);
+Outcome<Descriptor> listen_for_scrapers(const Settings& settings, const wire::AgentId& self) {
+  return os::resolve(settings.metrics).and_then([&](wire::NetworkAddress address) {
+    if (os::is_loopback(self.address)) address.port += self.machine.value;
+    return os::listen_at(address);
   });
 }
 
-void do_without(std::string_view what, const wire::Card& self, const std::string& reason) {
+void do_without(std::string_view what, const wire::AgentId& self, const std::string& reason) {
   warn(fmt::format("machine {} has no {}: {}", self.machine.value, what, reason));
 }
 
 }  // namespace
 
 Instruments::Instruments(const Settings& settings, const Poller& poller, core::Engine& engine) {
-  const wire::Card& self = engine.directory().self().card;
+  const wire::AgentId& self = engine.directory().self().agent_id;
   if (!settings.trace_folder.empty()) {
     if (auto file = TraceFile::create(settings, engine.current_table(), self.machine)) {
       trace_ = std::move(*file);
@@ -33,7 +33,7 @@ Instruments::Instruments(const Settings& settings, const Poller& poller, core::E
   if (!settings.metrics.empty()) {
     if (auto listener = listen_for_scrapers(settings, self)) {
       metrics_ = std::make_unique<MetricsServer>(
-          std::move(*listener), [&engine] { return format_metrics(engine.census()); });
+          std::move(*listener), [&engine] { return format_metrics(engine.snapshot()); });
       poller.watch(metrics_->descriptor(), EPOLLIN, {Source::metrics});
     } else {
       do_without("metrics", self, listener.error());

@@ -7,8 +7,8 @@ namespace {
 
 class Exposition {
  public:
-  explicit Exposition(const wire::Card& card)
-      : labels_(fmt::format(R"(orrery_job="{:016x}",machine="{}")", card.job, card.machine.value)) {
+  explicit Exposition(const wire::AgentId& agent_id)
+      : labels_(fmt::format(R"(orrery_job="{:016x}",machine="{}")", agent_id.job, agent_id.machine.value)) {
   }
 
   void add(std::string_view name, std::string_view meaning, std::uint64_t value) {
@@ -51,19 +51,19 @@ void add_traffic(Exposition& page, const Statistics& counted) {
            counted.registration_evictions);
 }
 
-void add_endpoints(Exposition& page, const wire::Census& census) {
+void add_endpoints(Exposition& page, const wire::Snapshot& snapshot) {
   std::uint64_t attached = 0;
   std::uint64_t operations = 0;
   std::uint64_t losses = 0;
   std::uint64_t fullest = 0;
-  for (const wire::CensusEndpoint& endpoint : census.endpoints) {
+  for (const wire::SnapshotEndpoint& endpoint : snapshot.endpoints) {
     attached += endpoint.owner.process != 0 ? 1 : 0;
     operations += endpoint.operations;
     losses += endpoint.losses;
     fullest = std::max(fullest, endpoint.unexpected_bytes);
   }
   std::uint64_t oldest = 0;
-  for (const wire::Pending& operation : census.operations) {
+  for (const wire::Pending& operation : snapshot.operations) {
     oldest = std::max(oldest, operation.age_milliseconds);
   }
   page.add("endpoints", "Endpoints attached.", attached);
@@ -76,12 +76,12 @@ void add_endpoints(Exposition& page, const wire::Census& census) {
 
 }  // namespace
 
-std::string format_metrics(const wire::Census& census) {
-  const wire::CensusHeader& header = census.header;
+std::string format_metrics(const wire::Snapshot& snapshot) {
+  const wire::SnapshotHeader& header = snapshot.header;
   const Statistics& counted = header.statistics;
-  Exposition page(header.card);
+  Exposition page(header.agent_id);
   add_traffic(page, counted);
-  add_endpoints(page, census);
+  add_endpoints(page, snapshot);
   page.add("unexpected_limit_bytes", "The setting unexpected_bytes.", header.unexpected_limit);
   page.add("unmatched_messages", "Messages that wait for a receive.", counted.waiting_envelopes);
   page.add("unmatched_messages_limit", "The setting envelope_limit.", header.envelope_limit);
@@ -89,7 +89,7 @@ std::string format_metrics(const wire::Census& census) {
   page.add("pinned_limit_bytes", "The setting pinned_bytes.", header.pinned_limit);
   page.add("connected_machines", "Machines with a connection.", counted.connected_machines);
   page.add("lost_machines", "Machines whose link has been given up.",
-           std::ranges::count(census.links, 1, &wire::CensusLink::lost));
+           std::ranges::count(snapshot.links, 1, &wire::SnapshotLink::lost));
   return page.text();
 }
 

@@ -30,7 +30,7 @@ void MetricsServer::serve(Instant now) {
 }
 
 void MetricsServer::admit() {
-  Descriptor socket = transport::accept_from(listener_);
+  Descriptor socket = os::accept_from(listener_);
   if (!socket) return;
   if (scrapers_.size() == scraper_limit) scrapers_.erase(scrapers_.begin());
   poller_.watch(socket, EPOLLIN, {Source::reply, ++last_number_});
@@ -40,13 +40,13 @@ void MetricsServer::admit() {
 bool MetricsServer::hear(Scraper& scraper, Instant now) {
   std::array<char, kibibyte> piece{};
   const auto length =
-      transport::receive_some(scraper.socket, std::as_writable_bytes(std::span{piece}));
+      os::receive_some(scraper.socket, std::as_writable_bytes(std::span{piece}));
   if (!length) return false;
   scraper.request.append(piece.data(), *length);
   if (!scraper.request.ends_with("\r\n\r\n")) return scraper.request.size() < request_limit;
   // A few kilobytes always fit in a new socket.
   const std::string text = answer(scraper.request, now);
-  std::ignore = transport::send_some(scraper.socket, std::as_bytes(std::span{text}));
+  std::ignore = os::send_some(scraper.socket, std::as_bytes(std::span{text}));
   return false;
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "agent/poller.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::agent {
 

@@ -38,11 +38,11 @@ bool append(const Descriptor& file, std::span<const wire::TraceEvent> events) {
 Outcome<std::unique_ptr<TraceFile>> TraceFile::create(const Settings& settings,
                                                       const wire::JobTable& table,
                                                       wire::MachineId self) {
-  const wire::Card& card = table.machines[self.value];
+  const wire::AgentId& agent_id = table.machines[self.value];
   std::error_code ignored;
   std::filesystem::create_directories(settings.trace_folder, ignored);
   const std::string path = fmt::format("{}/{}-{:016x}{}", settings.trace_folder, self.value,
-                                       card.incarnation.value, wire::trace_suffix);
+                                       agent_id.incarnation.value, wire::trace_suffix);
   Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
   // A file system without locks only keeps a reader from waiting for the latest events.
   const struct flock whole {
@@ -54,7 +54,7 @@ Outcome<std::unique_ptr<TraceFile>> TraceFile::create(const Settings& settings,
       std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
   const std::vector<std::byte> encoded = table.encode();
   const wire::TraceHeader header{.protocol_setting = settings.protocol,
-                                 .card = card,
+                                 .agent_id = agent_id,
                                  .started_at = (Clock::now().time_since_epoch() + offset) / 1ns,
                                  .table_bytes = encoded.size()};
   // The first event keeps a place for the mark of a full disk.

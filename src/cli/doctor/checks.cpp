@@ -1,7 +1,7 @@
 #include "cli/doctor/checks.hpp"
 
 #include "cli/wording.hpp"
-#include "transport/local/courier_line.hpp"
+#include "ipc/courier_line.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -16,7 +16,7 @@ constexpr std::uint64_t least_own_files = 19;
 constexpr std::uint64_t files_per_courier = 5;
 constexpr std::uint64_t files_per_machine = 17;  // A control stream, and eight lanes each way.
 constexpr std::uint64_t files_to_spare = 64;
-/// A rank with its keeper and its porter, and an agent with its launcher. Couriers and movers come
+/// A rank with its watchdog and its porter, and an agent with its launcher. Couriers and copy workers come
 /// on top.
 constexpr std::uint64_t tasks_per_rank = 3;
 constexpr std::uint64_t tasks_per_machine = 8;
@@ -24,7 +24,7 @@ constexpr std::uint64_t tasks_per_job = 4;
 /// The user's other processes count against the limit too.
 constexpr std::uint64_t tasks_to_spare = 1000;
 constexpr std::uint64_t pipe_pages_per_courier =
-    2 * transport::CourierLine::pipe_bytes / page_bytes;
+    2 * ipc::CourierLine::pipe_bytes / page_bytes;
 /// For the PMIx server's files, and Open MPI's windows between ranks of one machine.
 constexpr std::uint64_t shm_bytes_per_rank = 4 * mebibyte;
 
@@ -47,7 +47,7 @@ bool has_core_for_each_rank(const HostFacts& host, const JobShape& job) {
 
 std::uint64_t couriers_per_rank(const HostFacts& host, const JobShape& job) {
   if (!host.couriers) return 0;
-  return has_core_for_each_rank(host, job) ? transport::courier_limit : 1;
+  return has_core_for_each_rank(host, job) ? ipc::courier_limit : 1;
 }
 
 Diagnosis check_agent(const HostFacts& host, const JobShape&) {
@@ -105,9 +105,9 @@ Diagnosis check_open_files(const HostFacts& host, const JobShape& job) {
 }
 
 std::uint64_t tasks_needed(const HostFacts& host, const JobShape& job) {
-  const std::uint64_t movers = has_core_for_each_rank(host, job) ? host.cores : 0;
+  const std::uint64_t bulk_lanes = has_core_for_each_rank(host, job) ? host.cores : 0;
   return (tasks_per_rank + couriers_per_rank(host, job)) * ranks_here(job) +
-         tasks_per_machine * machines_here(job) + tasks_per_job + movers;
+         tasks_per_machine * machines_here(job) + tasks_per_job + bulk_lanes;
 }
 
 Diagnosis check_tasks(const HostFacts& host, const JobShape& job) {
@@ -122,7 +122,7 @@ Diagnosis check_tasks(const HostFacts& host, const JobShape& job) {
 
 Diagnosis check_pipes(const HostFacts& host, const JobShape& job) {
   const char* subject = "large pipes";
-  constexpr std::size_t pipe_bytes = transport::CourierLine::pipe_bytes;
+  constexpr std::size_t pipe_bytes = ipc::CourierLine::pipe_bytes;
   if (!host.couriers || job.machines == 1) return {subject, good, "the job has no use for them"};
   if (host.pipe_bytes < pipe_bytes) {
     return {subject, warning,

@@ -12,8 +12,8 @@
 #include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "cli/doctor/checks.hpp"
-#include "transport/local/channel.hpp"
-#include "transport/tcp/socket.hpp"
+#include "ipc/channel.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -97,19 +97,19 @@ void read_pipe_limits(HostFacts& host) {
 }
 
 Outcome<> try_loopback() {
-  return transport::open_agent_sockets(bootstrap::loopback_address())
-      .and_then([](const transport::AgentSockets& sockets) {
-        return transport::dial(sockets.address).and_then([](const Descriptor& socket) {
-          return transport::send_all(socket, bytes_of(std::byte{}), Clock::now() + 2s);
+  return os::open_agent_sockets(bootstrap::loopback_address())
+      .and_then([](const os::AgentSockets& sockets) {
+        return os::dial(sockets.address).and_then([](const Descriptor& socket) {
+          return os::send_all(socket, bytes_of(std::byte{}), Clock::now() + 2s);
         });
       });
 }
 
 Outcome<std::string> try_outward_address() {
   return bootstrap::choose_listen_address(bootstrap::Reach::network)
-      .and_then(transport::open_agent_sockets)
-      .map([](const transport::AgentSockets& sockets) {
-        const std::string address = transport::to_string(sockets.address);
+      .and_then(os::open_agent_sockets)
+      .map([](const os::AgentSockets& sockets) {
+        const std::string address = os::to_string(sockets.address);
         return address.substr(0, address.rfind(':'));
       });
 }
@@ -147,7 +147,7 @@ HostFacts HostFacts::probe(const Settings& settings) {
   read_pipe_limits(host);
 
   // A rank settles for a smaller arena, but not for a smaller channel.
-  host.shared_memory = create_shared_memory("orrery-doctor", sizeof(transport::Channel))
+  host.shared_memory = create_shared_memory("orrery-doctor", sizeof(ipc::Channel))
                            .and_then(Mapping::of_shared_memory)
                            .map([](const Mapping&) {});
   std::error_code error;

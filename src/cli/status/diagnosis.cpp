@@ -22,27 +22,27 @@ bool is_stuck(const Entry& operation) {
   return is_old(operation) && operation.pending.wait <= Wait::envelope_room;
 }
 
-void find_silent_machines(const Picture& picture, std::vector<Finding>& findings) {
+void find_silent_machines(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
   std::vector<int> silent;
-  for (int machine = 0; machine < std::ssize(picture.machines); ++machine) {
-    if (!picture.machines[machine].header) silent.push_back(machine);
+  for (int machine = 0; machine < std::ssize(job_snapshot.machines); ++machine) {
+    if (!job_snapshot.machines[machine].header) silent.push_back(machine);
   }
   if (silent.empty()) return;
   std::vector<PartyIndex> unseen;
-  for (PartyIndex party = 0; party < picture.parties.size(); ++party) {
-    if (!picture.parties[party].seen) unseen.push_back(party);
+  for (PartyIndex party = 0; party < job_snapshot.parties.size(); ++party) {
+    if (!job_snapshot.parties[party].seen) unseen.push_back(party);
   }
-  const MachineSight& first = picture.machines[silent.front()];
+  const MachineSight& first = job_snapshot.machines[silent.front()];
   findings.push_back(
       {Kind::silent_machine, unseen,
        fmt::format("No answer from machine{} {}{}. At {}: {}.", silent.size() > 1 ? "s" : "",
-                   format_ranges(silent), unseen.empty() ? "" : ", with " + picture.name_of(unseen),
+                   format_ranges(silent), unseen.empty() ? "" : ", with " + job_snapshot.name_of(unseen),
                    first.address, first.header.error())});
 }
 
 /// A receive and a message that wait side by side, with the source right, differ in tag or context.
 /// If they differ in both, they probably have nothing to do with each other.
-std::optional<Finding> compare(const Picture& picture, const Entry& receive, const Entry& message) {
+std::optional<Finding> compare(const JobSnapshot& job_snapshot, const Entry& receive, const Entry& message) {
   const Label wanted = receive.label();
   const Label offered = message.label();
   const bool same_context = wanted.context == offered.context;
@@ -56,31 +56,31 @@ std::optional<Finding> compare(const Picture& picture, const Entry& receive, con
       {receive.party, message.peer},
       fmt::format("Likely {} mismatch: {} has waited {} for {} from {}, while a message from {} "
                   "with {} lies unmatched.",
-                  same_context ? "tag" : "context", picture.name_of(receive.party),
+                  same_context ? "tag" : "context", job_snapshot.name_of(receive.party),
                   format_age(receive.pending.age_milliseconds), in_words(wanted),
-                  picture.name_of(receive.peer), picture.name_of(message.peer), in_words(offered))};
+                  job_snapshot.name_of(receive.peer), job_snapshot.name_of(message.peer), in_words(offered))};
 }
 
 /// At most one for each receiver, from the oldest few messages of each source.
-void find_mismatches(const Picture& picture, std::vector<Finding>& findings) {
+void find_mismatches(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
   constexpr std::size_t messages_compared = 4;
   std::map<std::pair<PartyIndex, PartyIndex>, std::vector<const Entry*>> unmatched;
-  for (const Entry& message : picture.messages) {
+  for (const Entry& message : job_snapshot.messages) {
     if (!is_old(message) || message.label().internal) continue;
     for (const PartyIndex source : {message.peer, anybody}) {
       auto& kept = unmatched[{message.party, source}];
       if (kept.size() < messages_compared) kept.push_back(&message);
     }
   }
-  std::vector<bool> explained(picture.parties.size());
-  for (const Entry& receive : picture.operations) {
+  std::vector<bool> explained(job_snapshot.parties.size());
+  for (const Entry& receive : job_snapshot.operations) {
     const auto found = unmatched.find({receive.party, receive.peer});
     if (receive.pending.wait != Wait::message || !is_old(receive) || found == unmatched.end()) {
       continue;
     }
     for (const Entry* message : found->second) {
       if (explained[receive.party]) break;
-      if (auto finding = compare(picture, receive, *message)) {
+      if (auto finding = compare(job_snapshot, receive, *message)) {
         findings.push_back(std::move(*finding));
         explained[receive.party] = true;
       }
@@ -88,30 +88,30 @@ void find_mismatches(const Picture& picture, std::vector<Finding>& findings) {
   }
 }
 
-Finding describe_cycle(const Picture& picture, const std::vector<const Entry*>& steps) {
+Finding describe_cycle(const JobSnapshot& job_snapshot, const std::vector<const Entry*>& steps) {
   Finding finding{Kind::cycle};
   for (const Entry* step : steps) finding.parties.push_back(step->party);
   finding.text = fmt::format("Cycle of waits among {}. Unless one is computing, it is a deadlock:",
-                             picture.name_of(finding.parties));
+                             job_snapshot.name_of(finding.parties));
   for (const Entry* step : std::span{steps}.first(std::min(steps.size(), cycle_steps_shown))) {
-    finding.text += fmt::format("\n  {} waits to {} {} {} ({})", picture.name_of(step->party),
+    finding.text += fmt::format("\n  {} waits to {} {} {} ({})", job_snapshot.name_of(step->party),
                                 name(step->pending.activity), preposition(step->pending.activity),
-                                picture.name_of(step->peer), step->label().text());
+                                job_snapshot.name_of(step->peer), step->label().text());
   }
   if (steps.size() > cycle_steps_shown) {
     finding.text += fmt::format("\n  and {} more, back to {}", steps.size() - cycle_steps_shown,
-                                picture.name_of(steps.front()->party));
+                                job_snapshot.name_of(steps.front()->party));
   }
   return finding;
 }
 
 /// Those with most behind them come first.
-void find_stragglers(const Picture& picture, const WaitGraph& graph,
+void find_stragglers(const JobSnapshot& job_snapshot, const WaitGraph& graph,
                      std::vector<Finding>& findings) {
   std::vector<std::pair<PartyIndex, std::vector<PartyIndex>>> stragglers;
-  std::vector<bool> counted(picture.parties.size());
-  for (PartyIndex index = 0; index < picture.parties.size(); ++index) {
-    const Party& party = picture.parties[index];
+  std::vector<bool> counted(job_snapshot.parties.size());
+  for (PartyIndex index = 0; index < job_snapshot.parties.size(); ++index) {
+    const Party& party = job_snapshot.parties[index];
     if (party.seen && party.operations == 0 && graph.is_awaited(index)) {
       stragglers.emplace_back(index, graph.take_waiting_for(index, counted));
     }
@@ -119,7 +119,7 @@ void find_stragglers(const Picture& picture, const WaitGraph& graph,
   std::ranges::stable_sort(stragglers, std::greater{},
                            [](const auto& straggler) { return straggler.second.size(); });
   for (const auto& [index, behind] : stragglers) {
-    const Party& party = picture.parties[index];
+    const Party& party = job_snapshot.parties[index];
     const std::string where =
         party.process != 0
             ? fmt::format("is process {} on machine {}", party.process, party.machine)
@@ -128,13 +128,13 @@ void find_stragglers(const Picture& picture, const WaitGraph& graph,
         {Kind::straggler,
          {index},
          fmt::format("Look at {}, which {}. It has nothing posted, and holds up {}.", party.name,
-                     where, behind.empty() ? "others" : picture.name_of(behind))});
+                     where, behind.empty() ? "others" : job_snapshot.name_of(behind))});
   }
 }
 
-void find_standstill(const Picture& picture, std::vector<Finding>& findings) {
-  std::vector<std::uint64_t> stuck(picture.parties.size());
-  for (const Entry& operation : picture.operations) {
+void find_standstill(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
+  std::vector<std::uint64_t> stuck(job_snapshot.parties.size());
+  for (const Entry& operation : job_snapshot.operations) {
     if (!is_stuck(operation)) return;
     ++stuck[operation.party];
   }
@@ -142,7 +142,7 @@ void find_standstill(const Picture& picture, std::vector<Finding>& findings) {
   for (PartyIndex party = 0; party < stuck.size(); ++party) {
     if (stuck[party] > 0) {
       waiting.push_back(party);
-    } else if (picture.parties[party].absence == Cause::none) {
+    } else if (job_snapshot.parties[party].absence == Cause::none) {
       return;
     }
   }
@@ -152,16 +152,16 @@ void find_standstill(const Picture& picture, std::vector<Finding>& findings) {
                       "computing, it is a deadlock."});
 }
 
-void find_full_receivers(const Picture& picture, std::vector<Finding>& findings) {
+void find_full_receivers(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
   std::vector<PartyIndex> full;
-  for (PartyIndex party = 0; party < picture.parties.size(); ++party) {
-    if (picture.parties[party].holds_senders) full.push_back(party);
+  for (PartyIndex party = 0; party < job_snapshot.parties.size(); ++party) {
+    if (job_snapshot.parties[party].holds_senders) full.push_back(party);
   }
   if (full.empty()) return;
   findings.push_back({Kind::envelope_limit, full,
                       fmt::format("Senders to {} are held back by too many unmatched messages. "
                                   "Receive those, or raise the setting envelope_limit.",
-                                  picture.name_of(full))});
+                                  job_snapshot.name_of(full))});
 }
 
 }  // namespace
@@ -179,20 +179,20 @@ const char* name(Kind kind) {
   return "unknown";
 }
 
-std::vector<Finding> diagnose(const Picture& picture) {
-  WaitGraph graph(picture.parties.size());
-  for (const Entry& operation : picture.operations) {
+std::vector<Finding> diagnose(const JobSnapshot& job_snapshot) {
+  WaitGraph graph(job_snapshot.parties.size());
+  for (const Entry& operation : job_snapshot.operations) {
     if (is_stuck(operation) && operation.peer != anybody) graph.add(operation);
   }
 
   std::vector<Finding> findings;
-  find_silent_machines(picture, findings);
-  find_mismatches(picture, findings);
+  find_silent_machines(job_snapshot, findings);
+  find_mismatches(job_snapshot, findings);
   const auto cycles = graph.cycles();
-  for (const auto& cycle : cycles) findings.push_back(describe_cycle(picture, cycle));
-  find_stragglers(picture, graph, findings);
-  if (cycles.empty()) find_standstill(picture, findings);
-  find_full_receivers(picture, findings);
+  for (const auto& cycle : cycles) findings.push_back(describe_cycle(job_snapshot, cycle));
+  find_stragglers(job_snapshot, graph, findings);
+  if (cycles.empty()) find_standstill(job_snapshot, findings);
+  find_full_receivers(job_snapshot, findings);
   std::ranges::stable_sort(findings, {}, &Finding::kind);
   return findings;
 }

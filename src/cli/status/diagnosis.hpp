@@ -4,7 +4,7 @@
 // are leads, each with its evidence, and not verdicts.
 #pragma once
 
-#include "cli/status/picture.hpp"
+#include "cli/status/job_snapshot.hpp"
 
 namespace orrery::cli {
 
@@ -30,6 +30,6 @@ const char* name(Finding::Kind kind);
 inline constexpr std::uint64_t suspicious_milliseconds = 1000;
 
 /// In the order of their kinds, which puts causes before their effects.
-std::vector<Finding> diagnose(const Picture& picture);
+std::vector<Finding> diagnose(const JobSnapshot& job_snapshot);
 
 }  // namespace orrery::cli

@@ -105,15 +105,15 @@ std::vector<LocalJob> find_local_jobs() {
   for (const pid_t process : list_processes()) {
     const auto agent = read_plan(process);
     if (!agent) continue;
-    const wire::Card& card = agent->table.machines[agent->plan.machine.value];
-    LocalJob& job = by_name[card.job];
+    const wire::AgentId& agent_id = agent->table.machines[agent->plan.machine.value];
+    LocalJob& job = by_name[agent_id.job];
     if (job.agents.empty()) {
       job.access = {agent->plan.secret, agent->table};
       if (agent->plan.owned != 0) job.command = command_of(parent_of(process));
     }
     // An agent that has rejoined is at an address that the others' plans don't have.
-    if (card.machine.value < job.access.table.machines.size()) {
-      job.access.table.machines[card.machine.value] = card;
+    if (agent_id.machine.value < job.access.table.machines.size()) {
+      job.access.table.machines[agent_id.machine.value] = agent_id;
     }
     job.agents.push_back(process);
   }

@@ -9,25 +9,25 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 /// A rank is its number, any other endpoint its name, and a wildcard null.
-Json reference_to(const Picture& picture, PartyIndex index) {
+Json reference_to(const JobSnapshot& job_snapshot, PartyIndex index) {
   if (index == anybody) return nullptr;
-  const Party& party = picture.parties[index];
+  const Party& party = job_snapshot.parties[index];
   return party.rank != no_rank ? Json(party.rank.value) : Json(party.name);
 }
 
-Json describe(const Picture& picture, const Finding& finding) {
+Json describe(const JobSnapshot& job_snapshot, const Finding& finding) {
   Json ranks = Json::array();
-  for (const PartyIndex party : finding.parties) ranks.push_back(reference_to(picture, party));
+  for (const PartyIndex party : finding.parties) ranks.push_back(reference_to(job_snapshot, party));
   return {{"kind", name(finding.kind)}, {"ranks", ranks}, {"text", finding.text}};
 }
 
-Json describe(const Picture& picture, const MachineSight& sight) {
-  Json json{{"machine", &sight - picture.machines.data()}, {"address", sight.address}};
+Json describe(const JobSnapshot& job_snapshot, const MachineSight& sight) {
+  Json json{{"machine", &sight - job_snapshot.machines.data()}, {"address", sight.address}};
   if (!sight.header) {
     json["error"] = sight.header.error();
     return json;
   }
-  const wire::CensusHeader& header = *sight.header;
+  const wire::SnapshotHeader& header = *sight.header;
   json.update({{"agent_process", header.statistics.agent_process},
                {"envelopes", header.statistics.waiting_envelopes},
                {"envelope_limit", header.envelope_limit},
@@ -38,8 +38,8 @@ Json describe(const Picture& picture, const MachineSight& sight) {
   return json;
 }
 
-Json describe(const Picture& picture, const Party& party) {
-  return {{"rank", reference_to(picture, &party - picture.parties.data())},
+Json describe(const JobSnapshot& job_snapshot, const Party& party) {
+  return {{"rank", reference_to(job_snapshot, &party - job_snapshot.parties.data())},
           {"machine", party.machine},
           {"state", party.state()},
           {"process", party.process},
@@ -49,12 +49,12 @@ Json describe(const Picture& picture, const Party& party) {
           {"unexpected_bytes", party.unexpected_bytes}};
 }
 
-Json describe(const Picture& picture, const Entry& entry) {
+Json describe(const JobSnapshot& job_snapshot, const Entry& entry) {
   const wire::Pending& pending = entry.pending;
   Json json{
-      {"rank", reference_to(picture, entry.party)},
+      {"rank", reference_to(job_snapshot, entry.party)},
       {"operation", name(pending.activity)},
-      {"peer", reference_to(picture, entry.peer)},
+      {"peer", reference_to(job_snapshot, entry.peer)},
       {"bytes", pending.length},
       {"protocol", pending.protocol == Protocol::automatic ? Json() : Json(name(pending.protocol))},
       {"age_ms", pending.age_milliseconds},
@@ -68,9 +68,9 @@ Json describe(const Picture& picture, const Entry& entry) {
   return json;
 }
 
-Json describe(const Picture& picture, const Loss& loss) {
-  return {{"rank", reference_to(picture, loss.party)},
-          {"peer", reference_to(picture, loss.peer)},
+Json describe(const JobSnapshot& job_snapshot, const Loss& loss) {
+  return {{"rank", reference_to(job_snapshot, loss.party)},
+          {"peer", reference_to(job_snapshot, loss.peer)},
           {"cause", name(loss.details.cause)},
           {"acknowledged", loss.details.acknowledged != 0},
           {"returned", loss.details.returned != 0},
@@ -80,22 +80,22 @@ Json describe(const Picture& picture, const Loss& loss) {
 }  // namespace
 
 /// Items are turned into text one at a time, as a tree of a million would take gigabytes.
-std::string as_json(const Picture& picture, const std::vector<Finding>& findings) {
-  std::string text = R"({"job":)" + Json(picture.job).dump();
+std::string as_json(const JobSnapshot& job_snapshot, const std::vector<Finding>& findings) {
+  std::string text = R"({"job":)" + Json(job_snapshot.job).dump();
   const auto add_list = [&](std::string_view key, const auto& items) {
     text += fmt::format(R"(,"{}":[)", key);
     for (const auto& item : items) {
       if (&item != items.data()) text += ',';
-      text += describe(picture, item).dump();
+      text += describe(job_snapshot, item).dump();
     }
     text += ']';
   };
   add_list("findings", findings);
-  add_list("machines", picture.machines);
-  add_list("ranks", picture.parties);
-  add_list("operations", picture.operations);
-  add_list("messages", picture.messages);
-  add_list("lost_peers", picture.losses);
+  add_list("machines", job_snapshot.machines);
+  add_list("ranks", job_snapshot.parties);
+  add_list("operations", job_snapshot.operations);
+  add_list("messages", job_snapshot.messages);
+  add_list("lost_peers", job_snapshot.losses);
   return text + "}\n";
 }
 

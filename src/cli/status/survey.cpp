@@ -5,7 +5,7 @@
 #include <set>
 #include <thread>
 
-#include "transport/tcp/handshake.hpp"
+#include "os/handshake.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -16,32 +16,32 @@ constexpr std::size_t thread_limit = 64;
 Outcome<std::vector<std::byte>> ask(const wire::NetworkAddress& agent, const Secret& secret,
                                     wire::Purpose purpose, Duration patience) {
   const Instant deadline = Clock::now() + patience;
-  return transport::dial_and_greet(agent, secret, {.purpose = purpose}, deadline)
+  return os::dial_and_greet(agent, secret, {.purpose = purpose}, deadline)
       .and_then(
-          [&](const Descriptor& socket) { return transport::receive_reply(socket, deadline); });
+          [&](const Descriptor& socket) { return os::receive_reply(socket, deadline); });
 }
 
 /// The agent there may be the card's successor, but not a stranger who has the same secret.
-Response ask_for_census(const wire::Card& card, const Secret& secret, Duration patience) {
-  auto census =
-      ask(card.address, secret, wire::Purpose::census, patience).and_then(wire::Census::decode);
-  if (!census) return {card, std::move(census)};
-  const wire::Card answered = census->header.card;
-  if (answered.job != card.job || answered.machine != card.machine) {
-    return {card, failure("another machine's agent is at its address")};
+Response ask_for_snapshot(const wire::AgentId& agent_id, const Secret& secret, Duration patience) {
+  auto snapshot =
+      ask(agent_id.address, secret, wire::Purpose::snapshot, patience).and_then(wire::Snapshot::decode);
+  if (!snapshot) return {agent_id, std::move(snapshot)};
+  const wire::AgentId answered = snapshot->header.agent_id;
+  if (answered.job != agent_id.job || answered.machine != agent_id.machine) {
+    return {agent_id, failure("another machine's agent is at its address")};
   }
-  return {answered, std::move(census)};
+  return {answered, std::move(snapshot)};
 }
 
-std::vector<Response> ask_all(const std::vector<wire::Card>& cards, const Secret& secret,
+std::vector<Response> ask_all(const std::vector<wire::AgentId>& agent_ids, const Secret& secret,
                               Duration patience) {
-  std::vector<Response> responses(cards.size());
+  std::vector<Response> responses(agent_ids.size());
   std::atomic<std::size_t> next = 0;
-  std::vector<std::jthread> threads(std::min(thread_limit, cards.size()));
+  std::vector<std::jthread> threads(std::min(thread_limit, agent_ids.size()));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
-      for (std::size_t index = next++; index < cards.size(); index = next++) {
-        responses[index] = ask_for_census(cards[index], secret, patience);
+      for (std::size_t index = next++; index < agent_ids.size(); index = next++) {
+        responses[index] = ask_for_snapshot(agent_ids[index], secret, patience);
       }
     });
   }
@@ -52,23 +52,23 @@ std::vector<Response> ask_all(const std::vector<wire::Card>& cards, const Secret
 }  // namespace
 
 std::vector<Response> survey(const JobAccess& job, Duration patience) {
-  const auto place_of = [&](const wire::Card& card) {
-    return std::tuple{card.job != job.table.machines.front().job, card.job, card.machine};
+  const auto place_of = [&](const wire::AgentId& agent_id) {
+    return std::tuple{agent_id.job != job.table.machines.front().job, agent_id.job, agent_id.machine};
   };
   std::map<decltype(place_of({})), Response> places;
   std::set<Incarnation> asked;
-  for (const wire::Card& card : job.table.machines) asked.insert(card.incarnation);
+  for (const wire::AgentId& agent_id : job.table.machines) asked.insert(agent_id.incarnation);
 
-  for (std::vector<wire::Card> cards = job.table.machines; !cards.empty();) {
-    for (Response& response : ask_all(std::exchange(cards, {}), job.secret, patience)) {
-      asked.insert(response.card.incarnation);
-      if (response.census) {
-        for (const wire::CensusLink& link : response.census->links) {
-          if (asked.insert(link.card.incarnation).second) cards.push_back(link.card);
+  for (std::vector<wire::AgentId> agent_ids = job.table.machines; !agent_ids.empty();) {
+    for (Response& response : ask_all(std::exchange(agent_ids, {}), job.secret, patience)) {
+      asked.insert(response.agent_id.incarnation);
+      if (response.snapshot) {
+        for (const wire::SnapshotLink& link : response.snapshot->links) {
+          if (asked.insert(link.agent_id.incarnation).second) agent_ids.push_back(link.agent_id);
         }
       }
-      const auto [place, is_new] = places.try_emplace(place_of(response.card));
-      if (is_new || response.card.succeeds(place->second.card)) {
+      const auto [place, is_new] = places.try_emplace(place_of(response.agent_id));
+      if (is_new || response.agent_id.succeeds(place->second.agent_id)) {
         place->second = std::move(response);
       }
     }

@@ -1,15 +1,15 @@
-// Asking every agent of a job for its census.
+// Asking every agent of a job for its snapshot.
 #pragma once
 
 #include "base/time.hpp"
 #include "cli/status/discovery.hpp"
-#include "wire/census.hpp"
+#include "wire/snapshot.hpp"
 
 namespace orrery::cli {
 
 struct Response {
-  wire::Card card;
-  Outcome<wire::Census> census;
+  wire::AgentId agent_id;
+  Outcome<wire::Snapshot> snapshot;
 };
 
 /// Starts from the table, and follows what the agents know: to machines that have rejoined at new

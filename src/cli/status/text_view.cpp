@@ -39,12 +39,12 @@ std::vector<Group> summarise(const std::vector<Entry>& entries) {
   return groups;
 }
 
-std::vector<Group> one_by_one(const Picture& picture, const std::vector<Entry>& entries) {
+std::vector<Group> one_by_one(const JobSnapshot& job_snapshot, const std::vector<Entry>& entries) {
   std::vector<Group> groups;
   groups.reserve(entries.size());
   for (const Entry& entry : entries) groups.push_back({&entry});
   std::ranges::stable_sort(
-      groups, {}, [&](const Group& group) { return picture.parties[group[0]->party].rank; });
+      groups, {}, [&](const Group& group) { return job_snapshot.parties[group[0]->party].rank; });
   return groups;
 }
 
@@ -67,14 +67,14 @@ std::string sizes_of(const Group& group) {
 
 class Writer {
  public:
-  Writer(const Picture& picture, Detail detail) : picture_(picture), detail_(detail) {}
+  Writer(const JobSnapshot& job_snapshot, Detail detail) : job_snapshot_(job_snapshot), detail_(detail) {}
 
   std::string write(const std::vector<Finding>& findings) && {
     write_heading();
     write_findings(findings);
-    write_entries("Waiting operations", picture_.operations, &Party::operations,
+    write_entries("Waiting operations", job_snapshot_.operations, &Party::operations,
                   &Writer::operation_row);
-    write_entries("Unmatched messages", picture_.messages, &Party::messages, &Writer::message_row);
+    write_entries("Unmatched messages", job_snapshot_.messages, &Party::messages, &Writer::message_row);
     write_losses();
     write_budgets();
     return std::move(text_);
@@ -88,19 +88,19 @@ class Writer {
   [[nodiscard]] std::string names(const Group& group, PartyIndex Entry::*side) const {
     std::vector<PartyIndex> parties;
     for (const Entry* entry : group) parties.push_back(entry->*side);
-    return picture_.name_of(std::move(parties));
+    return job_snapshot_.name_of(std::move(parties));
   }
 
   void write_heading() {
     std::map<std::string, std::vector<PartyIndex>> by_state;
-    for (PartyIndex index = 0; index < picture_.parties.size(); ++index) {
-      const Party& party = picture_.parties[index];
+    for (PartyIndex index = 0; index < job_snapshot_.parties.size(); ++index) {
+      const Party& party = job_snapshot_.parties[index];
       if (party.rank != no_rank || party.process != 0) by_state[party.state()].push_back(index);
     }
     text_ +=
-        fmt::format("Job {} on {}", picture_.job, count_of(picture_.machines.size(), "machine"));
+        fmt::format("Job {} on {}", job_snapshot_.job, count_of(job_snapshot_.machines.size(), "machine"));
     for (const auto& [state, parties] : by_state) {
-      text_ += fmt::format("; {} {}", picture_.name_of(parties), state);
+      text_ += fmt::format("; {} {}", job_snapshot_.name_of(parties), state);
     }
     text_ += '\n';
   }
@@ -119,7 +119,7 @@ class Writer {
       }
       if (!rest.empty()) {
         text_ +=
-            fmt::format("! And {} more of the kind, at {}.\n", rest.size(), picture_.name_of(rest));
+            fmt::format("! And {} more of the kind, at {}.\n", rest.size(), job_snapshot_.name_of(rest));
       }
       first = last;
     }
@@ -153,15 +153,15 @@ class Writer {
   void write_entries(std::string_view title, const std::vector<Entry>& entries,
                      std::uint64_t Party::*count,
                      Table::Row (Writer::*row_of)(const Group&) const) {
-    const std::uint64_t total = picture_.total(count);
+    const std::uint64_t total = job_snapshot_.total(count);
     text_ += fmt::format("\n{}: {}", title, total);
     if (entries.size() < total) text_ += fmt::format(", with {} listed", entries.size());
-    if (entries.size() < total && picture_.focus)
-      text_ += fmt::format(" for rank {}", picture_.focus->value);
+    if (entries.size() < total && job_snapshot_.focus)
+      text_ += fmt::format(" for rank {}", job_snapshot_.focus->value);
     const bool summarised = !fits(entries.size());
     text_ += summarised ? " (grouped, with the oldest age; see --rank and --all)\n" : "\n";
     const std::vector<Group> groups =
-        summarised ? summarise(entries) : one_by_one(picture_, entries);
+        summarised ? summarise(entries) : one_by_one(job_snapshot_, entries);
     const std::size_t shown = fits(groups.size()) ? groups.size() : row_limit;
     Table table;
     for (const Group& group : std::span{groups}.first(shown)) table.add((this->*row_of)(group));
@@ -177,7 +177,7 @@ class Writer {
       std::uint64_t set_aside = 0;
     };
     std::map<std::tuple<Cause, std::string, PartyIndex>, Sides> rows;
-    for (const auto& [party, peer, loss] : picture_.losses) {
+    for (const auto& [party, peer, loss] : job_snapshot_.losses) {
       const char* stage = loss.acknowledged != 0 ? "acknowledged" : "not acknowledged";
       if (loss.returned != 0) stage = "back, which is not acknowledged";
       Sides& sides = rows[{loss.cause, stage, detail_ == Detail::full ? peer : anybody}];
@@ -187,7 +187,7 @@ class Writer {
     }
     Table table;
     for (const auto& [key, sides] : rows) {
-      table.add({picture_.name_of(sides.lost), "lost to " + picture_.name_of(sides.mourners),
+      table.add({job_snapshot_.name_of(sides.lost), "lost to " + job_snapshot_.name_of(sides.mourners),
                  name(std::get<Cause>(key)), std::get<std::string>(key),
                  count_of(sides.set_aside, "message") + " set aside"});
     }
@@ -198,13 +198,13 @@ class Writer {
   [[nodiscard]] std::set<std::size_t> machines_to_show(
       const std::vector<std::uint64_t>& unexpected) const {
     std::set<std::size_t> answered;
-    for (std::size_t machine = 0; machine < picture_.machines.size(); ++machine) {
-      if (picture_.machines[machine].header) answered.insert(machine);
+    for (std::size_t machine = 0; machine < job_snapshot_.machines.size(); ++machine) {
+      if (job_snapshot_.machines[machine].header) answered.insert(machine);
     }
     if (fits(answered.size())) return answered;
     const auto most = [&](std::uint64_t Statistics::*use) {
       return std::ranges::max(answered, {}, [&](std::size_t machine) {
-        return picture_.machines[machine].header->statistics.*use;
+        return job_snapshot_.machines[machine].header->statistics.*use;
       });
     };
     return {
@@ -213,14 +213,14 @@ class Writer {
   }
 
   void write_budgets() {
-    std::vector<std::uint64_t> unexpected(picture_.machines.size());
-    for (const Party& party : picture_.parties) {
+    std::vector<std::uint64_t> unexpected(job_snapshot_.machines.size());
+    for (const Party& party : job_snapshot_.parties) {
       unexpected[party.machine] = std::max(unexpected[party.machine], party.unexpected_bytes);
     }
     Table table;
     for (const std::size_t machine : machines_to_show(unexpected)) {
-      const MachineSight& sight = picture_.machines[machine];
-      const wire::CensusHeader& header = *sight.header;
+      const MachineSight& sight = job_snapshot_.machines[machine];
+      const wire::SnapshotHeader& header = *sight.header;
       table.add({fmt::format("machine {}", machine), sight.address,
                  fmt::format("unexpected {} of {}", format_bytes(unexpected[machine]),
                              format_bytes(header.unexpected_limit)),
@@ -233,19 +233,19 @@ class Writer {
                      : "has lost machine " + format_ranges(sight.lost_machines)});
     }
     text_ +=
-        fits(picture_.machines.size()) ? "\nBudgets:\n" : "\nBudgets, where they are fullest:\n";
+        fits(job_snapshot_.machines.size()) ? "\nBudgets:\n" : "\nBudgets, where they are fullest:\n";
     text_ += table.text();
   }
 
-  const Picture& picture_;
+  const JobSnapshot& job_snapshot_;
   Detail detail_;
   std::string text_;
 };
 
 }  // namespace
 
-std::string as_text(const Picture& picture, const std::vector<Finding>& findings, Detail detail) {
-  return Writer(picture, detail).write(findings);
+std::string as_text(const JobSnapshot& job_snapshot, const std::vector<Finding>& findings, Detail detail) {
+  return Writer(job_snapshot, detail).write(findings);
 }
 
 }  // namespace orrery::cli

@@ -1,7 +1,7 @@
 // Who waits for whom. Every question takes time in proportion to the waits, and no recursion.
 #pragma once
 
-#include "cli/status/picture.hpp"
+#include "cli/status/job_snapshot.hpp"
 
 namespace orrery::cli {
 

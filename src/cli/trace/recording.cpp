@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "core/protocol/selector.hpp"
+#include "core/message/selector.hpp"
 #include "orrery/orrery.hpp"
 #include "wire/contexts.hpp"
 
@@ -29,7 +29,7 @@ class FileReader {
              Ranks& ranks)
       : recording_(recording), header_(header), ranks_(ranks) {
     for (Rank rank; rank.value < std::ssize(table.ranks); ++rank.value) {
-      ranks_[{header.card.job, table.ranks[rank.value]}] = rank;
+      ranks_[{header.agent_id.job, table.ranks[rank.value]}] = rank;
     }
   }
 
@@ -39,7 +39,7 @@ class FileReader {
     switch (event.milestone) {
       case Milestone::attached: return attach(event);
       case Milestone::posted: return post(event);
-      case Milestone::arrived: arrivals_[{event.peer, event.ticket}] = event.time; return;
+      case Milestone::arrived: arrivals_[{event.peer, event.sequence}] = event.time; return;
       case Milestone::cut_short: return cut_short(event);
       case Milestone::quiet: return;
       default: break;
@@ -52,12 +52,12 @@ class FileReader {
 
  private:
   void attach(const wire::TraceEvent& event) {
-    const wire::Card& card = header_.card;
+    const wire::AgentId& agent_id = header_.agent_id;
     const Rank rank =
-        ranks_.try_emplace({card.job, {card.machine, event.slot}}, event.rank).first->second;
+        ranks_.try_emplace({agent_id.job, {agent_id.machine, event.slot}}, event.rank).first->second;
     abandon_transfers(event.slot, event.time);
     owners_[event.slot] = event.incarnation;
-    recording_.endpoints[event.incarnation] = {rank, card.job, {card.machine, event.slot}};
+    recording_.endpoints[event.incarnation] = {rank, agent_id.job, {agent_id.machine, event.slot}};
   }
 
   /// The slot's next owner uses the same numbers for its requests.
@@ -68,14 +68,14 @@ class FileReader {
   }
 
   void cut_short(const wire::TraceEvent& event) {
-    recording_.cuts.emplace_back(header_.card.machine, event.time);
+    recording_.cuts.emplace_back(header_.agent_id.machine, event.time);
     for (const auto& [request, index] : open_) recording_.transfers[index].cut_short = event.time;
   }
 
   void post(const wire::TraceEvent& event) {
     if (!owners_.contains(event.slot) || event.context == wire::fabric_notice_context) return;
     // The library ends each claim with a receive under the claim's own number.
-    if (event.claimed != 0 && event.ticket == event.request.value) return;
+    if (event.claimed != 0 && event.sequence == event.request.value) return;
     open_[{event.slot, event.request}] = recording_.transfers.size();
     if (event.activity == Activity::probe)
       probes_[{event.slot, event.request.value}] = recording_.transfers.size();
@@ -83,11 +83,11 @@ class FileReader {
         {.posted = event, .owner = owners_[event.slot], .setting = header_.protocol_setting});
     Transfer& transfer = recording_.transfers.back();
     if (event.claimed != 0) return follow_claim(transfer);
-    transfer.ignore = event.ticket;
+    transfer.ignore = event.sequence;
   }
 
   void follow_claim(Transfer& receive) {
-    const auto probe = probes_.find({receive.posted.slot, receive.posted.ticket});
+    const auto probe = probes_.find({receive.posted.slot, receive.posted.sequence});
     if (probe == probes_.end()) return;
     const wire::TraceEvent& claim = recording_.transfers[probe->second].posted;
     receive.posted.context = claim.context;
@@ -107,11 +107,11 @@ class FileReader {
     }
     transfer.posted.incarnation = event.incarnation;
     transfer.proposal = event.protocol;
-    if (event.ticket != 0) transfer.ticket = event.ticket;
+    if (event.sequence != 0) transfer.sequence = event.sequence;
     if (event.milestone == Milestone::matched) {
       transfer.matched = event.time;
       meet_message(transfer, event);
-      if (const auto arrival = arrivals_.extract({event.peer, event.ticket})) {
+      if (const auto arrival = arrivals_.extract({event.peer, event.sequence})) {
         transfer.arrived = arrival.mapped();
       }
     }
@@ -157,18 +157,18 @@ Outcome<> read_file(const std::filesystem::path& path, Recording& recording, Ran
   });
 }
 
-/// A ticket is a position in the stream between two agents, so both ends know it.
+/// A sequence number is a position in the stream between two agents, so both ends know it.
 void join_ends(std::vector<Transfer>& transfers) {
   std::map<std::tuple<Incarnation, Incarnation, std::uint64_t>, std::size_t> sends;
   for (std::size_t index = 0; index < transfers.size(); ++index) {
     const Transfer& send = transfers[index];
     if (send.posted.activity != Activity::send || !send.sent) continue;
-    sends[{send.owner, send.posted.incarnation, send.ticket}] = index;
+    sends[{send.owner, send.posted.incarnation, send.sequence}] = index;
   }
   for (std::size_t index = 0; index < transfers.size(); ++index) {
     Transfer& receive = transfers[index];
     if (!receive.matched) continue;
-    const auto found = sends.find({receive.posted.incarnation, receive.owner, receive.ticket});
+    const auto found = sends.find({receive.posted.incarnation, receive.owner, receive.sequence});
     if (found == sends.end()) continue;
     receive.partner = found->second;
     transfers[found->second].partner = index;
@@ -227,7 +227,7 @@ Outcome<Recording> Recording::read(const std::filesystem::path& folder,
   Recording recording;
   Ranks ranks;
   for (const auto& [path, header] : files) {
-    if (before && header.card.job != latest->card.job) continue;
+    if (before && header.agent_id.job != latest->agent_id.job) continue;
     if (const auto read = read_file(path, recording, ranks); !read)
       return tl::unexpected(read.error());
   }

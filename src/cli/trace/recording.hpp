@@ -21,7 +21,7 @@ struct Transfer {
   Time sent, parked, arrived, matched, moving, completed;
   Time cut_short;  ///< Its agent stopped recording then, so its outcome is not known.
   Time abandoned;  ///< Another process took its owner's slot then, so it will never complete.
-  std::uint64_t ticket = 0;
+  std::uint64_t sequence = 0;
   std::uint64_t ignore = 0;  ///< The tag's bits that are still open.
   Protocol setting{};
   Protocol proposal{};

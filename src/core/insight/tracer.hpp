@@ -47,7 +47,7 @@ class Tracer {
   /// `report` is the operation's completion, as far as it is known.
   void reached(wire::Milestone milestone, wire::PeerId endpoint,
                const wire::CompletionReport& report, Protocol protocol = {},
-               wire::Ticket ticket = {}) const {
+               wire::SequenceNumber sequence = {}) const {
     if (recorder_ == nullptr) [[likely]] {
       return;
     }
@@ -60,7 +60,7 @@ class Tracer {
                        .incarnation = report.incarnation,
                        .tag = report.tag,
                        .length = report.length,
-                       .ticket = ticket.value});
+                       .sequence = sequence.value});
   }
 
  private:
@@ -77,13 +77,13 @@ class Tracer {
             .peer = command.source,
             .context = command.context,
             .tag = command.tag,
-            .ticket = command.ignore};
+            .sequence = command.ignore};
   }
   static wire::TraceEvent event_of(const wire::ReceiveClaimedCommand& command) {
     return {.activity = wire::Activity::receive,
             .claimed = 1,
             .peer = wire::any_peer,
-            .ticket = command.claim.value};
+            .sequence = command.claim.value};
   }
   static wire::TraceEvent event_of(const wire::AccessCommand& command) {
     return {.activity = wire::activity_of(command.mode), .peer = command.peer};

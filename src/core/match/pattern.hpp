@@ -59,17 +59,17 @@ struct Envelope {
   bool at_sender : 1 = false;    ///< Whether the payload has yet to be fetched.
   bool collectable : 1 = false;  ///< Whether that is done without waiting for a receive.
   /// Whether its sender has left cleanly and `source` now names a successor. No loss affects such a
-  /// message. Nobody would answer to its ticket, so that field holds the sender's incarnation.
+  /// message. Nobody would answer to its sequence number, so that field holds the sender's incarnation.
   bool orphaned : 1 = false;
-  wire::Ticket ticket;
+  wire::SequenceNumber sequence;
   wire::PeerId source;
   PoolIndex payload = no_index;  ///< In the endpoint's PayloadStore.
 
   void orphan(Incarnation sender) {
     orphaned = true;
-    ticket = {sender.value};
+    sequence = {sender.value};
   }
-  [[nodiscard]] Incarnation sender_of_orphan() const { return {ticket.value}; }
+  [[nodiscard]] Incarnation sender_of_orphan() const { return {sequence.value}; }
 };
 static_assert(sizeof(Envelope) == 40, "with its indexes, an envelope has a budget of 96 bytes");
 

@@ -3,8 +3,8 @@
 namespace orrery::core {
 namespace {
 
-std::uint32_t hash_of(wire::PeerId source, wire::Ticket ticket) {
-  return Shape{}.hash(source, Tag{ticket.value});
+std::uint32_t hash_of(wire::PeerId source, wire::SequenceNumber sequence) {
+  return Shape{}.hash(source, Tag{sequence.value});
 }
 
 /// That is false of a vacant place too.
@@ -14,31 +14,31 @@ bool may_be_recalled(const Envelope& envelope) {
 
 }  // namespace
 
-void TicketIndex::add(const Envelopes& envelopes, PoolIndex index) {
+void SequenceIndex::add(const Envelopes& envelopes, PoolIndex index) {
   const Envelope& envelope = envelopes[index];
   if (!may_be_recalled(envelope) || holds(index)) return;
   if (index >= held_.size()) held_.resize(envelopes.size());
   held_[index] = true;
-  lists_.append(index, hash_of(envelope.source, envelope.ticket), [&](PoolIndex other) {
-    return envelopes[other].source == envelope.source && envelopes[other].ticket == envelope.ticket;
+  lists_.append(index, hash_of(envelope.source, envelope.sequence), [&](PoolIndex other) {
+    return envelopes[other].source == envelope.source && envelopes[other].sequence == envelope.sequence;
   });
 }
 
-void TicketIndex::remove(const Envelopes& envelopes, PoolIndex index) {
+void SequenceIndex::remove(const Envelopes& envelopes, PoolIndex index) {
   if (!holds(index)) return;
   held_[index] = false;
-  lists_.remove(index, hash_of(envelopes[index].source, envelopes[index].ticket));
+  lists_.remove(index, hash_of(envelopes[index].source, envelopes[index].sequence));
 }
 
-std::optional<PoolIndex> TicketIndex::step_towards(const Envelopes& envelopes, wire::PeerId source,
-                                                   wire::Ticket ticket) {
+std::optional<PoolIndex> SequenceIndex::step_towards(const Envelopes& envelopes, wire::PeerId source,
+                                                   wire::SequenceNumber sequence) {
   const auto has_key = [&](PoolIndex index) {
-    return envelopes[index].source == source && envelopes[index].ticket == ticket;
+    return envelopes[index].source == source && envelopes[index].sequence == sequence;
   };
   const auto is_it = [&](PoolIndex index) {
     return may_be_recalled(envelopes[index]) && has_key(index);
   };
-  const PoolIndex head = lists_.find(hash_of(source, ticket), has_key);
+  const PoolIndex head = lists_.find(hash_of(source, sequence), has_key);
   if (head != no_index) return lists_.find_among(head, is_it);
   for (std::size_t passed = 0; unseen_begin_ < unseen_end_; ++passed) {
     if (passed == step) return std::nullopt;

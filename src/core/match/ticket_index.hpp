@@ -1,4 +1,4 @@
-// Finds a waiting envelope by its sender and ticket, which is how a recall names it.
+// Finds a waiting envelope by its sender and sequence number, which is how a recall names it.
 #pragma once
 
 #include <optional>
@@ -11,23 +11,23 @@ namespace orrery::core {
 
 /// It holds only envelopes that lack their payloads, and takes in those that were there before it
 /// only as searches pass them. Those start at both ends, so recalls in either order stay short.
-class TicketIndex {
+class SequenceIndex {
  public:
   using Envelopes = ChunkedArray<Envelope, 64>;
 
   /// In places of envelopes, vacant or not.
   static constexpr std::size_t step = 64;
 
-  explicit TicketIndex(const Envelopes& envelopes)
+  explicit SequenceIndex(const Envelopes& envelopes)
       : unseen_end_(static_cast<PoolIndex>(envelopes.size())) {}
 
   void add(const Envelopes& envelopes, PoolIndex index);
-  /// Must come before the envelope is taken, or its ticket changes.
+  /// Must come before the envelope is taken, or its sequence number changes.
   void remove(const Envelopes& envelopes, PoolIndex index);
   /// `no_index` unless that envelope is there, and lacks its payload. Nothing if it takes more
   /// steps.
   std::optional<PoolIndex> step_towards(const Envelopes& envelopes, wire::PeerId source,
-                                        wire::Ticket ticket);
+                                        wire::SequenceNumber sequence);
 
  private:
   [[nodiscard]] bool holds(PoolIndex index) const { return index < held_.size() && held_[index]; }

@@ -18,7 +18,7 @@ PoolIndex UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   arrivals_.append(index);
   stamps_[index] = arrived;
   for (View& view : views()) index_in(view, index);
-  if (tickets_) tickets_->add(envelopes_, index);
+  if (sequences_) sequences_->add(envelopes_, index);
   if (walk_ && walk_->next == no_index) walk_->next = index;
   if (size_ == deep && views_used_ == 0 && !is_drafting()) start_draft(last_shape_);
   // More than one, so that a flood can't outrun the draft.
@@ -33,10 +33,10 @@ PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
 }
 
 std::optional<PoolIndex> UnexpectedQueue::step_towards_recalled(wire::PeerId source,
-                                                                wire::Ticket ticket) {
+                                                                wire::SequenceNumber sequence) {
   if (empty()) return no_index;
-  if (!tickets_) tickets_ = std::make_unique<TicketIndex>(envelopes_);
-  return tickets_->step_towards(envelopes_, source, ticket);
+  if (!sequences_) sequences_ = std::make_unique<SequenceIndex>(envelopes_);
+  return sequences_->step_towards(envelopes_, source, sequence);
 }
 
 bool UnexpectedQueue::prepare_for(const Pattern& pattern) {
@@ -96,7 +96,7 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
   for (View& view : views())
     view.lists.remove(index, view.shape.hash(envelope.source, envelope.tag));
   if (is_drafting()) remove_from_draft(index);
-  if (tickets_) tickets_->remove(envelopes_, index);
+  if (sequences_) sequences_->remove(envelopes_, index);
   arrivals_.remove(index);
   envelopes_[index].at_sender = false;
   envelopes_[index].payload = std::exchange(vacant_, index);
@@ -148,7 +148,7 @@ PoolIndex UnexpectedQueue::allocate() {
 void UnexpectedQueue::start_over() {
   vacant_ = no_index;
   views_used_ = 0;
-  tickets_.reset();
+  sequences_.reset();
   walk_.reset();
   walked_ = 0;
   if (envelopes_.size() <= envelopes_kept) return;

@@ -34,9 +34,9 @@ class UnexpectedQueue {
   PoolIndex push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
-  /// The envelope with that ticket if it lacks its payload, or else `no_index`. Nothing if it takes
+  /// The envelope with that sequence number if it lacks its payload, or else `no_index`. Nothing if it takes
   /// more steps.
-  std::optional<PoolIndex> step_towards_recalled(wire::PeerId source, wire::Ticket ticket);
+  std::optional<PoolIndex> step_towards_recalled(wire::PeerId source, wire::SequenceNumber sequence);
   Envelope take(PoolIndex index);
   /// Does a step of what `find` would have to do. True if no more are needed. Envelopes may come
   /// and go between the steps.
@@ -76,9 +76,9 @@ class UnexpectedQueue {
   template <typename Visit>
   void for_each_from(wire::PeerId source, Visit visit) {
     for (const PoolIndex index : all_from(source)) {
-      if (tickets_) tickets_->remove(envelopes_, index);
+      if (sequences_) sequences_->remove(envelopes_, index);
       visit(envelopes_[index]);
-      if (tickets_) tickets_->add(envelopes_, index);
+      if (sequences_) sequences_->add(envelopes_, index);
     }
   }
 
@@ -142,7 +142,7 @@ class UnexpectedQueue {
 
   /// Not a `Pool`, whose list of vacancies would add 4 bytes to each. Here they are chained through
   /// `payload`, from `vacant_`.
-  TicketIndex::Envelopes envelopes_;
+  SequenceIndex::Envelopes envelopes_;
   PoolIndex vacant_ = no_index;
   PoolIndex size_ = 0;
   IndexList arrivals_;
@@ -156,7 +156,7 @@ class UnexpectedQueue {
   std::size_t walked_ = 0;     ///< Envelopes, since a draft last began or ended.
   std::uint64_t searches_ = 0;
   Shape last_shape_;
-  std::unique_ptr<TicketIndex> tickets_;  ///< From the first recall until the queue is empty.
+  std::unique_ptr<SequenceIndex> sequences_;  ///< From the first recall until the queue is empty.
 };
 
 }  // namespace orrery::core

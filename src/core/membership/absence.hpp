@@ -26,15 +26,15 @@ inline Duration likely_round_trip(const Machine& machine, const Directory& direc
 /// When an error must be on its way, if the machine has failed during the latest pause or before.
 inline Instant last_moment_to_answer(const Machine& machine, const AgentClock& clock) {
   constexpr Duration after_waking = 400ms;
-  // A rank there may have stopped half a second before the last echo, which would not say so.
-  constexpr Duration after_last_echo = 4400ms;
+  // A rank there may have stopped half a second before the last pong, which would not say so.
+  constexpr Duration after_last_pong = 4400ms;
   // A clock that stood still skips up to that long after the waking. So the time may be used up,
   // and the error for a machine that was silent before the pause may be due.
   const bool may_be_used_up =
       clock.has_skipped_since(clock.paused_at()) && machine.lease.suspect(clock.paused_at());
   const Instant soonest = clock.woke_at() + (may_be_used_up ? 0ms : after_waking);
   if (machine.has_silent_member || machine.gossip.answered_for > clock.paused_at()) return soonest;
-  return std::max(soonest, machine.gossip.answered_for + after_last_echo);
+  return std::max(soonest, machine.gossip.answered_for + after_last_pong);
 }
 
 /// A lease that such a pause has used up ends only once its machine has had time to answer, as far
@@ -50,7 +50,7 @@ inline bool has_time_to_answer(const Machine& machine, const Directory& director
 }
 
 /// Whether the loss of a peer on that machine, which is found now, comes of a stop of the endpoint
-/// or of a pause of its agent. It does not if the lease has run out on unanswered challenges, since
+/// or of a pause of its agent. It does not if the lease has run out on unanswered pings, since
 /// a paused agent sends none. Nor does a pause that is shorter than a lease make a machine deaf, or
 /// use up the time that connections get.
 inline bool comes_of_own_absence(Cause loss, const Machine& machine,

@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "wire/beats.hpp"
+#include "wire/heartbeats.hpp"
 
 namespace orrery::core {
 

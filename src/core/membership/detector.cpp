@@ -21,11 +21,11 @@ constexpr Duration reminder_memory = 2 * RecentNews::lifetime + 100ms;
 constexpr Duration warning_interval = 250ms;
 constexpr std::uint8_t hop_limit = 40;
 constexpr std::size_t introducers = 3;
-/// In a larger job, floods for the leaves of all ranks at its end would drown the beats.
+/// In a larger job, floods for the leaves of all ranks at its end would drown the heartbeats.
 constexpr std::size_t machines_told_of_each_departure = 64;
 /// So many fit into one datagram. A leaver in a later slot is left out.
 constexpr std::size_t slots_told_to_strangers =
-    wire::notices_per_beat * wire::departures_per_notice;
+    wire::notices_per_heartbeat * wire::departures_per_notice;
 constexpr Duration lost_retry_interval = 250ms;
 constexpr Duration restart_retry_interval = 1s;
 constexpr std::size_t ticks_in_a_second = 1s / tick_interval;
@@ -38,7 +38,7 @@ constexpr Duration eviction_age = 4400ms;
 
 /// A successor's transfers don't count. They have only just failed, and their answers are to come.
 bool is_waited_for(const Machine& machine, const wire::Failure& failure, const Starts& awaited) {
-  const Incarnation failed = wire::incarnation_of(machine.card, failure.slot, failure.generation);
+  const Incarnation failed = wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
   for (auto next = awaited.lower_bound({failure.slot, {}});
        next != awaited.end() && next->first == failure.slot; ++next) {
     if (!wire::is_later(next->second, failed)) return true;
@@ -51,7 +51,7 @@ bool is_over(const Machine& machine, const wire::Failure& failure) {
   if (failure.slot.value >= machine.members.size()) return false;
   const Member& member = machine.members[failure.slot.value];
   return member.can_be_lost() && !machine.has_yet_to_lose(failure) &&
-         member.incarnation == wire::incarnation_of(machine.card, failure.slot, failure.generation);
+         member.incarnation == wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
 }
 
 /// A new connection gets the time to end a stall. Or else each would be dropped for the same death.
@@ -78,7 +78,7 @@ bool has_overdue_member(const Machine& machine) {
   });
 }
 
-std::vector<wire::Notice> notices_of(const Departures& departures, const wire::Card& subject) {
+std::vector<wire::Notice> notices_of(const Departures& departures, const wire::AgentId& subject) {
   std::vector<wire::Notice> notices;
   const std::vector<std::uint32_t>& words = departures.words();
   for (std::size_t index = 0; index < words.size(); ++index) {
@@ -101,38 +101,38 @@ Detector::Detector(Environment& environment, Directory& directory, Links& links)
     neighbours_.push_back(&directory_[id]);
   });
   // A successor's table is hearsay, and nobody has heard of the successor yet.
-  if (!directory_.self().card.original()) directory_.meet_whole_job();
+  if (!directory_.self().agent_id.original()) directory_.meet_whole_job();
   for (Machine* machine : directory_.met()) {
     if (!directory_.is_self(*machine)) machine->lease.start(environment_.now);
   }
 }
 
 void Detector::receive(ByteView datagram) {
-  const auto beat = take<wire::Beat>(datagram);
-  if (!beat) return;
-  const std::size_t failure_bytes = beat->failures * sizeof(wire::Failure);
+  const auto heartbeat = take<wire::Heartbeat>(datagram);
+  if (!heartbeat) return;
+  const std::size_t failure_bytes = heartbeat->failures * sizeof(wire::Failure);
   if (failure_bytes > datagram.size()) return;
   const ByteView failures = datagram.first(failure_bytes);
   datagram = datagram.subspan(failure_bytes);
-  const wire::Card& own = directory_.self().card;
-  if (beat->sender.job != own.job && !directory_.is_of_this_post(beat->wanted)) return;
-  if (beat->sender.job != own.job && hear_departures_of_stranger(beat->sender, datagram)) return;
-  if (beat->sender.job == own.job) {
-    herald_.hear_job_age(beat->job_age);
-    succession_.look_for_successor(*beat, datagram);
+  const wire::AgentId& own = directory_.self().agent_id;
+  if (heartbeat->sender.job != own.job && !directory_.is_of_this_post(heartbeat->wanted)) return;
+  if (heartbeat->sender.job != own.job && hear_departures_of_stranger(heartbeat->sender, datagram)) return;
+  if (heartbeat->sender.job == own.job) {
+    heartbeat_writer_.hear_job_age(heartbeat->job_age);
+    incarnation_order_.look_for_successor(*heartbeat, datagram);
   }
-  Machine* machine = directory_.place_of(beat->sender);
+  Machine* machine = directory_.place_of(heartbeat->sender);
   if (machine == nullptr || directory_.is_self(*machine)) return;
-  const bool known = beat->sender == machine->card;
-  if (!succession_.settle_identity(*machine, *beat)) return;
+  const bool known = heartbeat->sender == machine->agent_id;
+  if (!incarnation_order_.settle_identity(*machine, *heartbeat)) return;
   // Its predecessor is lost, which those who can't hear the successor have to find out themselves.
   if (!known && machine->neighbour) flood(*machine, 0, hop_limit);
-  check_own_clock(*machine, *beat);
-  hear(*machine, *beat, failures);
-  const Instant sent_at = herald_.sending_time(*beat);
+  check_own_clock(*machine, *heartbeat);
+  hear(*machine, *heartbeat, failures);
+  const Instant sent_at = heartbeat_writer_.sending_time(*heartbeat);
   while (const auto notice = take<wire::Notice>(datagram))
-    hear(*machine, *notice, sent_at, beat->echo != 0);
-  ending_.count_finished();
+    hear(*machine, *notice, sent_at, heartbeat->pong != 0);
+  termination_.count_finished();
 }
 
 void Detector::tick() {
@@ -143,7 +143,7 @@ void Detector::tick() {
   std::size_t unheard = 0;
   for (std::size_t index = 0; index < directory_.met().size(); ++index) {
     Machine& machine = *directory_.met()[index];
-    if (wants_early_renewal(machine)) herald_.challenge_unhurriedly(machine);
+    if (wants_early_renewal(machine)) heartbeat_writer_.ping_unhurriedly(machine);
     if (machine.is_calm(environment_.now)) continue;
     if (machine.lease.held()) watch(machine);
     evict_failed(machine);
@@ -164,14 +164,14 @@ void Detector::tick() {
       environment_.now - self.gossip.forwarded_at >= news_interval) {
     flood(self, news_version_, hop_limit, environment_.now - roster_changed_at_ >= overdue_age);
   }
-  succession_.tick();
-  if (unheard > 0) succession_.search_for_moved_machines();
-  ending_.tick();
+  incarnation_order_.tick();
+  if (unheard > 0) incarnation_order_.search_for_moved_machines();
+  termination_.tick();
 }
 
 void Detector::announce_roster_change(bool overdue) {
   roster_changed_at_ = environment_.now;
-  herald_.tidings.roster_changed = true;
+  heartbeat_writer_.tidings.roster_changed = true;
   flood(directory_.self(), ++news_version_, hop_limit, overdue);
 }
 
@@ -188,97 +188,97 @@ void Detector::announce_departure(wire::Slot slot, bool refilled) {
 
 void Detector::finish() {
   tell_strangers_of_departures();
-  ending_.finish();
+  termination_.finish();
 }
 
-void Detector::check_own_clock(const Machine& machine, const wire::Beat& beat) {
+void Detector::check_own_clock(const Machine& machine, const wire::Heartbeat& heartbeat) {
   const Duration missed =
-      machine.clock.time_missed(environment_.clock, environment_.now, beat.uptime_ms);
+      machine.clock.time_missed(environment_.clock, environment_.now, heartbeat.uptime_ms);
   if (missed == 0ns) return;
   environment_.clock.skip(environment_.now, missed);
   environment_.now += missed;
 }
 
-void Detector::hear(Machine& machine, const wire::Beat& beat, ByteView failures) {
+void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView failures) {
   Link& link = machine.link;
-  if (beat.epoch > link.epoch || (beat.stamp != 0 && beat.echo != 0)) {
+  if (heartbeat.epoch > link.epoch || (heartbeat.stamp != 0 && heartbeat.pong != 0)) {
     machine.gossip.doubted_us_at = environment_.now;
   }
-  if (beat.epoch > link.epoch) follow_into_epoch(machine, beat);
-  ending_.hear(machine, beat);
+  if (heartbeat.epoch > link.epoch) follow_into_epoch(machine, heartbeat);
+  termination_.hear(machine, heartbeat);
 
-  if (beat.stamp != 0) {
-    wire::Beat answer = herald_.beat_for(machine);
-    answer.echo = beat.stamp;
-    answer.unhurried = beat.unhurried;
-    // A sign of life from a silent machine is the moment to challenge it in turn.
+  if (heartbeat.stamp != 0) {
+    wire::Heartbeat answer = heartbeat_writer_.heartbeat_for(machine);
+    answer.pong = heartbeat.stamp;
+    answer.unhurried = heartbeat.unhurried;
+    // A sign of life from a silent machine is the moment to ping it in turn.
     const bool doubted = machine.is_silent(environment_.now);
     // At leisure, one exchange of three datagrams renews the leases at both ends.
     const bool ageing = machine.leased_at_leisure() && machine.lease.ageing(environment_.now);
-    if ((doubted || ageing) && beat.echo == 0) answer.stamp = herald_.stamp();
-    herald_.send(
-        machine.card.address, answer,
+    if ((doubted || ageing) && heartbeat.pong == 0) answer.stamp = heartbeat_writer_.stamp();
+    heartbeat_writer_.send(
+        machine.agent_id.address, answer,
         machine.neighbour ? recent_news_.reminders(environment_.now) : std::vector<wire::Notice>{});
   }
-  if (beat.epoch != link.epoch) return;
+  if (heartbeat.epoch != link.epoch) return;
   const Instant roster_wanted_at = roster_wanted_since(machine);
-  if (const auto challenged_at = herald_.challenge_time(beat.echo))
-    confirm(machine, *challenged_at, beat, failures);
+  if (const auto pinged_at = heartbeat_writer_.ping_time(heartbeat.pong))
+    confirm(machine, *pinged_at, heartbeat, failures);
 
   // Rosters travel only in streams, which keep them in order with messages.
-  if (beat.wants_connection != 0 || (beat.roster_changed != 0 && directory_.in_job(machine.id))) {
+  if (heartbeat.wants_connection != 0 || (heartbeat.roster_changed != 0 && directory_.in_job(machine.id))) {
     backdate_opening(link, environment_.now, roster_wanted_at);
     links_.want(machine, roster_wanted_at);
   }
-  const bool half_open = beat.wants_connection != 0 && link.connection == ConnectionState::up &&
-                         beat.connection == link.connection_number;
+  const bool half_open = heartbeat.wants_connection != 0 && link.connection == ConnectionState::up &&
+                         heartbeat.connection == link.connection_number;
   if (!half_open) return;
   links_.reconnect(machine);
   // The machine has dropped the connection, perhaps after waiting through a silence.
   link.stall.note_silence();
 }
 
-/// The machine has given this one up. If that may be for a pause here, only an echo tells a sound
+/// The machine has given this one up. If that may be for a pause here, only a pong tells a sound
 /// machine from one that hears nothing, so it gets the time for one.
-void Detector::follow_into_epoch(Machine& machine, const wire::Beat& beat) {
-  if (beat.black_hole != 0) return links_.give_up_in_black_hole(machine, beat.epoch);
-  if (beat.stalled != 0) return links_.give_up_stalled(machine, beat.epoch);
-  if (beat.echo == 0 && machine.link.state != LinkState::lost &&
+void Detector::follow_into_epoch(Machine& machine, const wire::Heartbeat& heartbeat) {
+  if (heartbeat.black_hole != 0) return links_.give_up_in_black_hole(machine, heartbeat.epoch);
+  if (heartbeat.stalled != 0) return links_.give_up_stalled(machine, heartbeat.epoch);
+  if (heartbeat.pong == 0 && machine.link.state != LinkState::lost &&
       machine.gossip.answered_for < environment_.clock.woke_at()) {
     if (has_time_to_answer(machine, directory_, environment_)) {
-      if (machine.lease.allows_extra_challenge(environment_.now)) herald_.challenge(machine);
+      if (machine.lease.allows_extra_ping(environment_.now)) heartbeat_writer_.ping(machine);
       return;
     }
     machine.gossip.found_deaf_at = environment_.now;
   }
-  links_.give_up(machine, beat.epoch);
+  links_.give_up(machine, heartbeat.epoch);
 }
 
-/// A restarted agent has missed the news of all earlier failures, and echoes no longer list them.
+/// A restarted agent has missed the news of all earlier failures, and pongs no longer list them.
 /// So a roster of its own job that it first hears of has been due since its start.
 Instant Detector::roster_wanted_since(const Machine& machine) const {
   if (!directory_.in_job(machine.id)) return environment_.now;
   const bool first_word =
       machine.gossip.answered_for < started_at_ && machine.link.state != LinkState::lost;
-  return first_word && !directory_.self().card.original() ? started_at_ : environment_.now;
+  return first_word && !directory_.self().agent_id.original() ? started_at_ : environment_.now;
 }
 
-void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo,
+void Detector::confirm(Machine& machine, Instant pinged_at, const wire::Heartbeat& pong,
                        ByteView failures) {
-  // A repeat, or the echo of a replayed challenge, must not undo what the first has said.
-  if (challenged_at <= machine.gossip.answered_for) return;
-  if (!machine.failures.add_part(environment_.now, challenged_at, echo, failures)) return;
-  machine.gossip.answered_for = challenged_at;
-  if (!environment_.clock.has_skipped_since(challenged_at))
-    machine.clock.compare(environment_.clock, challenged_at, echo.uptime_ms);
-  if (echo.unhurried == 0) machine.lease.note_round_trip(challenged_at, environment_.now);
-  // A prompt echo after an unanswered ping shows a cut that has ended, and not a slow host.
-  const bool prompt = environment_.now - challenged_at < Lease::retry_interval;
+  // A repeat, or the pong of a replayed ping, must not undo what the first has said.
+  if (pinged_at <= machine.gossip.answered_for) return;
+  if (!machine.failures.add_part(environment_.now, pinged_at, pong, failures)) return;
+  machine.gossip.answered_for = pinged_at;
+  if (!environment_.clock.has_skipped_since(pinged_at))
+    machine.clock.compare(environment_.clock, pinged_at, pong.uptime_ms);
+  if (pong.unhurried == 0) machine.lease.note_round_trip(pinged_at, environment_.now);
+  // A prompt pong after an unanswered ping shows a cut that has ended, and not a slow host.
+  const bool prompt = environment_.now - pinged_at < Lease::retry_interval;
   if (prompt && machine.lease.ignored()) note_lull(machine.link);
-  const Duration silence = echo.silence_ms * 1ms;
-  machine.lease.confirm(challenged_at, silence);
+  const Duration silence = pong.silence_ms * 1ms;
+  machine.lease.confirm(pinged_at, silence);
   machine.has_silent_member = silence >= notable_silence || has_overdue_member(machine);
-  if (environment_.now - challenged_at >= Lease::suspicion_age) return;
+  if (environment_.now - pinged_at >= Lease::suspicion_age) return;
   if (machine.link.state == LinkState::lost) links_.open(machine);
   // The lease is all that will tell of that member's loss, if the machine fails before it can.
   if (machine.has_silent_member) return;
@@ -287,7 +287,7 @@ void Detector::confirm(Machine& machine, Instant challenged_at, const wire::Beat
     // After a long silence its neighbours may have given it up, and would not report the next.
     if (environment_.now - machine.gossip.raised_at >= news_lifetime) machine.lease.stop();
   }
-  if (machine.leased_at_leisure()) machine.lease.prolong(challenged_at);
+  if (machine.leased_at_leisure()) machine.lease.prolong(pinged_at);
 }
 
 void Detector::note_lull(Link& link) {
@@ -296,7 +296,7 @@ void Detector::note_lull(Link& link) {
 }
 
 void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at, bool reminder) {
-  if (notice.subject.job != directory_.self().card.job) return;
+  if (notice.subject.job != directory_.self().agent_id.job) return;
   Machine* subject = directory_.place_of(notice.subject);
   if (subject == nullptr || directory_.is_self(*subject)) return;
   switch (notice.kind) {
@@ -307,7 +307,7 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
           sent_at - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
         return;
       }
-      if (notice.subject.succeeds(subject->card)) succession_.challenge_claimant(notice.subject, 0);
+      if (notice.subject.succeeds(subject->agent_id)) incarnation_order_.ping_claimant(notice.subject, 0);
       // A suspicion adds nothing to a lease that is being kept. Other news needs a fresh answer.
       const bool suspicion = notice.hops_left > 0 && notice.version == 0;
       if (!suspicion || !subject->lease.held())
@@ -318,17 +318,17 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
     }
     case wire::NoticeKind::departures: return hear_of_departures(*subject, notice);
     case wire::NoticeKind::introduce:
-      herald_.tell(subject->id, {.kind = wire::NoticeKind::look, .subject = sender.card});
+      heartbeat_writer_.tell(subject->id, {.kind = wire::NoticeKind::look, .subject = sender.agent_id});
       return;
-    case wire::NoticeKind::ask_for_card:
-      if (subject->card.succeeds(notice.subject) && subject->link.state != LinkState::lost) {
-        herald_.tell(sender.id, {.kind = wire::NoticeKind::look, .subject = subject->card});
+    case wire::NoticeKind::ask_for_agent_id:
+      if (subject->agent_id.succeeds(notice.subject) && subject->link.state != LinkState::lost) {
+        heartbeat_writer_.tell(sender.id, {.kind = wire::NoticeKind::look, .subject = subject->agent_id});
       }
       return;
   }
 }
 
-/// If so, every machine is watched. `unheard` of the job's machines ignore their challenges.
+/// If so, every machine is watched. `unheard` of the job's machines ignore their pings.
 bool Detector::may_miss_news(std::size_t unheard) const {
   // After a pause that stopped the clock, the neighbours' doubts are the only sign of it.
   const auto silent = std::ranges::count_if(neighbours_, [&](const Machine* machine) {
@@ -345,7 +345,7 @@ void Detector::look_at(Machine& machine, bool overdue, Instant since) {
     overdue ? machine.lease.start_in_a_hurry(environment_.now, since)
             : machine.lease.start(environment_.now, since);
   }
-  herald_.challenge(machine);
+  heartbeat_writer_.ping(machine);
 }
 
 void Detector::look_at_everyone(Instant since) {
@@ -366,7 +366,7 @@ void Detector::make_up_for_pause() {
   look_at_everyone(std::min(in_touch_at, clock.paused_at()));
 }
 
-/// The failures that an echo has listed are not harmless, so no such eviction is a false alarm.
+/// The failures that a pong has listed are not harmless, so no such eviction is a false alarm.
 void Detector::evict_failed(Machine& machine) {
   const Instant now = environment_.now;
   const auto is_due = [&](const FailureList::Entry& entry) {
@@ -410,16 +410,16 @@ void Detector::stand_in_for(Machine& machine) {
   });
 }
 
-/// An idle link's leases are renewed just before they are due, by beats that wait for the ticks at
+/// An idle link's leases are renewed just before they are due, by heartbeats that wait for the ticks at
 /// both ends and so wake nobody. If that fails, they come due as if it had never been tried.
 bool Detector::wants_early_renewal(const Machine& machine) const {
-  // This is the last tick that leaves one for the challenge, and one for the echo.
+  // This is the last tick that leaves one for the ping, and one for the pong.
   const Duration left = Lease::renewal_interval - machine.lease.age(environment_.now);
   if (left <= 2 * tick_interval || left > 3 * tick_interval) return false;
   const bool idle = machine.leased_at_leisure() && machine.link.quiet_ticks >= ticks_in_a_second;
   // One exchange serves both ends. This picks one of them, and each machine for half of its links.
-  const std::uint64_t own = directory_.self().card.incarnation.value;
-  const std::uint64_t other = machine.card.incarnation.value;
+  const std::uint64_t own = directory_.self().agent_id.incarnation.value;
+  const std::uint64_t other = machine.agent_id.incarnation.value;
   const bool leads = (own < other) == ((own ^ other) % 2 == 0);
   // Only a renewal that has come due measures the round trip.
   const bool measures =
@@ -452,8 +452,8 @@ void Detector::watch(Machine& machine) {
   const Duration retry = lost ? lost_retry_interval : machine.lease.retry_after(now, watcher);
   const bool has_turn = lost && !machine.neighbour
                             ? machine.lease.due(now) && reunion_turns_.has_turn(machine.id)
-                            : machine.lease.wants_challenge(now, retry);
-  if (has_turn) herald_.challenge(machine);
+                            : machine.lease.wants_ping(now, retry);
+  if (has_turn) heartbeat_writer_.ping(machine);
   // One who was only told to look has little to add, and there are many of those.
   const bool concerned = watcher || lost || machine.lease.age(now) >= overdue_age;
   if (concerned && machine.lease.suspect(now) && directory_.in_job(machine.id) &&
@@ -470,8 +470,8 @@ void Detector::await_restarts(Machine& machine) {
   };
   if (std::ranges::none_of(machine.members, may_restart)) {
     machine.lease.stop();
-  } else if (machine.lease.wants_challenge(environment_.now, restart_retry_interval)) {
-    herald_.challenge(machine);
+  } else if (machine.lease.wants_ping(environment_.now, restart_retry_interval)) {
+    heartbeat_writer_.ping(machine);
   }
 }
 
@@ -481,10 +481,10 @@ void Detector::raise_suspicion(Machine& machine) {
   const bool lost = machine.link.state == LinkState::lost;
   if (lost) {
     // It may have a successor at another address, which has an old address for this machine.
-    tell_some_neighbours({.kind = wire::NoticeKind::ask_for_card, .subject = machine.card}, 1);
+    tell_some_neighbours({.kind = wire::NoticeKind::ask_for_agent_id, .subject = machine.agent_id}, 1);
   } else if (!machine.neighbour) {
     // It may hold no lease on this machine, and so not know of the cut.
-    tell_some_neighbours({.kind = wire::NoticeKind::introduce, .subject = machine.card},
+    tell_some_neighbours({.kind = wire::NoticeKind::introduce, .subject = machine.agent_id},
                          introducers);
   }
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;
@@ -498,16 +498,16 @@ void Detector::raise_suspicion(Machine& machine) {
 void Detector::flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue) {
   subject.gossip.forwarded_at = environment_.now;
   subject.gossip.forwarded_version = std::max(subject.gossip.forwarded_version, version);
-  const wire::Notice notice{wire::NoticeKind::look, hops, overdue, version, subject.card};
+  const wire::Notice notice{wire::NoticeKind::look, hops, overdue, version, subject.agent_id};
   if (hops > 0) recent_news_.add(environment_.now, notice);
   tell_of_departures(subject);
   for (const Machine* neighbour : neighbours_) {
-    if (neighbour != &subject) herald_.tell(neighbour->id, notice);
+    if (neighbour != &subject) heartbeat_writer_.tell(neighbour->id, notice);
   }
 }
 
 void Detector::hear_of_departures(Machine& subject, const wire::Notice& notice) {
-  if (notice.subject != subject.card ||
+  if (notice.subject != subject.agent_id ||
       notice.overdue * wire::departures_per_notice >= directory_.ranks_on(subject.id)) {
     return;
   }
@@ -524,29 +524,29 @@ void Detector::tell_strangers_of_departures() {
   const std::size_t slots = std::min(self.members.size(), slots_told_to_strangers);
   for (wire::Slot slot; slot.value < slots; ++slot.value) {
     const Member& member = self.members[slot.value];
-    const bool is_first = member.incarnation == wire::incarnation_of(self.card, slot, 0);
+    const bool is_first = member.incarnation == wire::incarnation_of(self.agent_id, slot, 0);
     if (member.state == wire::MemberState::left && is_first)
       departures.note(slot, member.successor_due);
   }
-  const std::vector<wire::Notice> notices = notices_of(departures, self.card);
+  const std::vector<wire::Notice> notices = notices_of(departures, self.agent_id);
   if (notices.empty()) return;
   for (const Machine* machine : directory_.met()) {
     const LinkState state = machine->link.state;
-    if (directory_.stranger_with(machine->card) != machine) continue;
+    if (directory_.stranger_with(machine->agent_id) != machine) continue;
     if (state == LinkState::dormant || state == LinkState::opening)
-      herald_.send(machine->card.address, herald_.beat_for(*machine), notices);
+      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine), notices);
   }
 }
 
-/// True if that is what the beat is for. It then has no other effect, and earns its sender no name,
+/// True if that is what the heartbeat is for. It then has no other effect, and earns its sender no name,
 /// since that of a machine which never gets a link would not be used again.
-bool Detector::hear_departures_of_stranger(const wire::Card& sender, ByteView notices) {
+bool Detector::hear_departures_of_stranger(const wire::AgentId& sender, ByteView notices) {
   auto notice = take<wire::Notice>(notices);
   if (!notice || notice->kind != wire::NoticeKind::departures) return false;
   Machine* machine = directory_.stranger_with(sender);
   for (; machine != nullptr && notice; notice = take<wire::Notice>(notices)) {
     if (notice->kind == wire::NoticeKind::departures && notice->subject == sender &&
-        notice->overdue < wire::notices_per_beat) {
+        notice->overdue < wire::notices_per_heartbeat) {
       machine->departures.merge(notice->overdue, notice->version);
     }
   }
@@ -560,9 +560,9 @@ void Detector::pass_on_new_departures(Machine& subject) {
 }
 
 void Detector::tell_of_departures(const Machine& subject) {
-  for (const wire::Notice& notice : notices_of(subject.departures, subject.card)) {
+  for (const wire::Notice& notice : notices_of(subject.departures, subject.agent_id)) {
     for (const Machine* neighbour : neighbours_) {
-      if (neighbour != &subject) herald_.tell(neighbour->id, notice);
+      if (neighbour != &subject) heartbeat_writer_.tell(neighbour->id, notice);
     }
   }
 }
@@ -571,7 +571,7 @@ void Detector::tell_some_neighbours(const wire::Notice& notice, std::size_t coun
   for (std::size_t tried = 0; tried < neighbours_.size() && count > 0; ++tried) {
     const Machine& neighbour = *neighbours_[next_neighbour_++ % neighbours_.size()];
     if (!neighbour.lease.fresh(environment_.now)) continue;
-    herald_.tell(neighbour.id, notice);
+    heartbeat_writer_.tell(neighbour.id, notice);
     --count;
   }
 }

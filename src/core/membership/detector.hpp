@@ -6,11 +6,11 @@
 // machines can't cost anyone else a peer.
 #pragma once
 
-#include "core/membership/ending.hpp"
+#include "core/membership/termination.hpp"
 #include "core/membership/neighbourhood.hpp"
 #include "core/membership/recent_news.hpp"
 #include "core/membership/reunion_turns.hpp"
-#include "core/membership/succession.hpp"
+#include "core/membership/incarnation_order.hpp"
 
 namespace orrery::core {
 
@@ -25,11 +25,11 @@ class Detector {
   void receive(ByteView datagram);
   void tick();
   /// Sends the notices that have gathered.
-  void flush() { herald_.flush(); }
+  void flush() { heartbeat_writer_.flush(); }
 
-  void challenge(Machine& machine) { herald_.challenge(machine); }
+  void ping(Machine& machine) { heartbeat_writer_.ping(machine); }
   /// A start that has not been met takes its machine's place once it answers.
-  void challenge_claimant(const wire::Card& card) { succession_.challenge_claimant(card, 0); }
+  void ping_claimant(const wire::AgentId& agent_id) { incarnation_order_.ping_claimant(agent_id, 0); }
   /// One of this machine's ranks has failed or returned, which every machine must learn.
   /// It is `overdue` if finding that out has taken a lease.
   void announce_roster_change(bool overdue);
@@ -37,34 +37,34 @@ class Detector {
   void ask_to_be_looked_at(bool overdue);
   /// One of them has left, which matters to the others only if they lose this machine.
   void announce_departure(wire::Slot slot, bool refilled);
-  /// For every echo to say: the endpoints that have failed lately or are overdue, and the oldest
+  /// For every pong to say: the endpoints that have failed lately or are overdue, and the oldest
   /// sign of life among the others.
   void tell_of_endpoints(std::vector<FailureList::Entry> failures,
                          std::optional<Instant> oldest_pulse) {
-    herald_.tidings.failures = std::move(failures);
-    herald_.tidings.oldest_pulse = oldest_pulse;
+    heartbeat_writer_.tidings.failures = std::move(failures);
+    heartbeat_writer_.tidings.oldest_pulse = oldest_pulse;
   }
 
-  [[nodiscard]] Duration job_age() const { return herald_.job_age(); }
-  [[nodiscard]] std::optional<wire::Card> successor() const { return succession_.successor(); }
-  [[nodiscard]] bool must_rejoin() const { return succession_.must_rejoin(); }
-  [[nodiscard]] bool is_doubted() const { return succession_.is_doubted(); }
+  [[nodiscard]] Duration job_age() const { return heartbeat_writer_.job_age(); }
+  [[nodiscard]] std::optional<wire::AgentId> successor() const { return incarnation_order_.successor(); }
+  [[nodiscard]] bool must_rejoin() const { return incarnation_order_.must_rejoin(); }
+  [[nodiscard]] bool is_doubted() const { return incarnation_order_.is_doubted(); }
 
   void finish();
-  [[nodiscard]] bool job_finished() const { return ending_.job_finished(); }
-  bool exchange_farewells() { return ending_.exchange_farewells(); }
-  void note_status(std::uint8_t status) { ending_.note_status(status); }
-  [[nodiscard]] wire::JobEnding job_ending() const { return ending_.outcome(); }
-  void order_stop(std::uint8_t status) { ending_.order_stop(status); }
-  [[nodiscard]] wire::StopOrder stop_order() const { return ending_.stop_order(); }
-  [[nodiscard]] bool stop_may_reach_more() const { return ending_.stop_may_reach_more(); }
+  [[nodiscard]] bool job_finished() const { return termination_.job_finished(); }
+  bool exchange_farewells() { return termination_.exchange_farewells(); }
+  void note_status(std::uint8_t status) { termination_.note_status(status); }
+  [[nodiscard]] wire::JobEnding job_ending() const { return termination_.outcome(); }
+  void order_stop(std::uint8_t status) { termination_.order_stop(status); }
+  [[nodiscard]] wire::StopOrder stop_order() const { return termination_.stop_order(); }
+  [[nodiscard]] bool stop_may_reach_more() const { return termination_.stop_may_reach_more(); }
 
  private:
-  void check_own_clock(const Machine& machine, const wire::Beat& beat);
-  void hear(Machine& machine, const wire::Beat& beat, ByteView failures);
-  void follow_into_epoch(Machine& machine, const wire::Beat& beat);
+  void check_own_clock(const Machine& machine, const wire::Heartbeat& heartbeat);
+  void hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView failures);
+  void follow_into_epoch(Machine& machine, const wire::Heartbeat& heartbeat);
   [[nodiscard]] Instant roster_wanted_since(const Machine& machine) const;
-  void confirm(Machine& machine, Instant challenged_at, const wire::Beat& echo, ByteView failures);
+  void confirm(Machine& machine, Instant pinged_at, const wire::Heartbeat& pong, ByteView failures);
   void note_lull(Link& link);
   void hear(Machine& sender, const wire::Notice& notice, Instant sent_at, bool reminder);
 
@@ -83,7 +83,7 @@ class Detector {
   void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue = false);
   void hear_of_departures(Machine& subject, const wire::Notice& notice);
   void tell_strangers_of_departures();
-  bool hear_departures_of_stranger(const wire::Card& sender, ByteView notices);
+  bool hear_departures_of_stranger(const wire::AgentId& sender, ByteView notices);
   void pass_on_new_departures(Machine& subject);
   void tell_of_departures(const Machine& subject);
   void tell_some_neighbours(const wire::Notice& notice, std::size_t count);
@@ -93,9 +93,9 @@ class Detector {
   Links& links_;
   Neighbourhood neighbourhood_;
   std::vector<Machine*> neighbours_;
-  Herald herald_{environment_, directory_};
-  Succession succession_{environment_, directory_, links_, herald_};
-  Ending ending_{environment_, directory_, herald_, neighbours_};
+  HeartbeatWriter heartbeat_writer_{environment_, directory_};
+  IncarnationOrder incarnation_order_{environment_, directory_, links_, heartbeat_writer_};
+  Termination termination_{environment_, directory_, heartbeat_writer_, neighbours_};
   RecentNews recent_news_;
   ReunionTurns reunion_turns_{directory_.self().id};
   Instant started_at_ = environment_.now;

@@ -3,8 +3,8 @@
 namespace orrery::core {
 namespace {
 
-auto post_of(const wire::Card& card) {
-  return std::tuple{card.job, card.machine.value, card.seated_at.count()};
+auto post_of(const wire::AgentId& agent_id) {
+  return std::tuple{agent_id.job, agent_id.machine.value, agent_id.seated_at.count()};
 }
 
 }  // namespace
@@ -15,51 +15,51 @@ Directory::Directory(std::shared_ptr<const wire::JobTable> table, wire::MachineI
   make_record(self, table_->machines[self.value]);
 }
 
-Machine* Directory::place_of(const wire::Card& card) {
-  if (card.job == self().card.job) return in_job(card.machine) ? &(*this)[card.machine] : nullptr;
-  if (const auto known = strangers_.find(post_of(card)); known != strangers_.end()) {
+Machine* Directory::place_of(const wire::AgentId& agent_id) {
+  if (agent_id.job == self().agent_id.job) return in_job(agent_id.machine) ? &(*this)[agent_id.machine] : nullptr;
+  if (const auto known = strangers_.find(post_of(agent_id)); known != strangers_.end()) {
     return &(*this)[known->second];
   }
   if (!vacancies_.empty()) {
     Machine& machine = (*this)[vacancies_.front()];
     vacancies_.pop_front();
-    machine.card = card;
-    strangers_.emplace(post_of(card), machine.id);
+    machine.agent_id = agent_id;
+    strangers_.emplace(post_of(agent_id), machine.id);
     return &machine;
   }
   if (machines_.size() == wire::machine_limit) return nullptr;
   const wire::MachineId id{static_cast<std::uint16_t>(machines_.size())};
   machines_.emplace_back();
-  return &make_record(id, card);
+  return &make_record(id, agent_id);
 }
 
-Machine* Directory::stranger_with(const wire::Card& card) {
-  const auto known = strangers_.find(post_of(card));
+Machine* Directory::stranger_with(const wire::AgentId& agent_id) {
+  const auto known = strangers_.find(post_of(agent_id));
   if (known == strangers_.end()) return nullptr;
   Machine& machine = (*this)[known->second];
-  return machine.card == card ? &machine : nullptr;
+  return machine.agent_id == agent_id ? &machine : nullptr;
 }
 
-void Directory::restore(wire::MachineId id, const wire::Card& card) {
+void Directory::restore(wire::MachineId id, const wire::AgentId& agent_id) {
   if (!in_job(id)) {
     if (id.value >= machines_.size()) machines_.resize(id.value + 1);
     // A survivor enrolls the members of a group again only when it next uses that.
-    make_record(id, card).named_for_good = true;
-  } else if (Machine& machine = (*this)[id]; card.succeeds(machine.card)) {
-    machine.card = card;
+    make_record(id, agent_id).named_for_good = true;
+  } else if (Machine& machine = (*this)[id]; agent_id.succeeds(machine.agent_id)) {
+    machine.agent_id = agent_id;
     presume_ranks(machine);
   }
 }
 
 void Directory::vacate(Machine& machine) {
-  const auto place = strangers_.find(post_of(machine.card));
+  const auto place = strangers_.find(post_of(machine.agent_id));
   if (place != strangers_.end() && place->second == machine.id) strangers_.erase(place);
-  machine = {.id = machine.id, .card = machine.card, .link = {.listed = machine.link.listed}};
+  machine = {.id = machine.id, .agent_id = machine.agent_id, .link = {.listed = machine.link.listed}};
   vacancies_.push_back(machine.id);
 }
 
-void Directory::restore_vacancy(wire::MachineId id, const wire::Card& card) {
-  restore(id, card);
+void Directory::restore_vacancy(wire::MachineId id, const wire::AgentId& agent_id) {
+  restore(id, agent_id);
   vacate((*this)[id]);
 }
 
@@ -70,17 +70,17 @@ void Directory::meet_whole_job() {
 wire::JobTable Directory::current_table() const {
   wire::JobTable table = *table_;
   for (const Machine* machine : met_) {
-    if (in_job(machine->id)) table.machines[machine->id.value] = machine->card;
+    if (in_job(machine->id)) table.machines[machine->id.value] = machine->agent_id;
   }
   return table;
 }
 
-Machine& Directory::make_record(wire::MachineId id, const wire::Card& card) {
+Machine& Directory::make_record(wire::MachineId id, const wire::AgentId& agent_id) {
   Machine& machine = *(machines_[id.value] = std::make_unique<Machine>());
   machine.id = id;
-  machine.card = card;
+  machine.agent_id = agent_id;
   presume_ranks(machine);
-  if (!in_job(id)) strangers_.try_emplace(post_of(card), id);
+  if (!in_job(id)) strangers_.try_emplace(post_of(agent_id), id);
   met_.push_back(&machine);
   return machine;
 }
@@ -89,7 +89,7 @@ Machine& Directory::make_record(wire::MachineId id, const wire::Card& card) {
 void Directory::presume_ranks(Machine& machine) const {
   for (wire::Slot slot; slot.value < ranks_on(machine.id); ++slot.value) {
     machine.make_member(slot) = {
-        wire::incarnation_of(machine.card, slot, 0), {}, wire::MemberState::present};
+        wire::incarnation_of(machine.agent_id, slot, 0), {}, wire::MemberState::present};
   }
 }
 

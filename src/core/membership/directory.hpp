@@ -24,25 +24,25 @@ class Directory {
   Machine& self() { return *machines_[self_.value]; }
   [[nodiscard]] bool is_self(const Machine& machine) const { return machine.id == self_; }
 
-  /// The place that a card claims, which another incarnation may hold. A machine of another job
-  /// gets a place of its own, for all the agents of one launcher. Null if the card is impossible or
+  /// The place that an agent id claims, which another incarnation may hold. A machine of another job
+  /// gets a place of its own, for all the agents of one launcher. Null if the agent id is impossible or
   /// `machine_limit` is reached.
-  Machine* place_of(const wire::Card& card);
-  /// The machine of another job that is known by this very card, or null.
-  Machine* stranger_with(const wire::Card& card);
-  /// Takes over an earlier agent's name for a machine, and its card unless the table's is later.
-  void restore(wire::MachineId id, const wire::Card& card);
+  Machine* place_of(const wire::AgentId& agent_id);
+  /// The machine of another job that is known by this very agent id, or null.
+  Machine* stranger_with(const wire::AgentId& agent_id);
+  /// Takes over an earlier agent's name for a machine, and its agent id unless the table's is later.
+  void restore(wire::MachineId id, const wire::AgentId& agent_id);
   /// Forgets a machine of another job, whose name and record go to a later one. See Sweeper.
   void vacate(Machine& machine);
   /// Takes over a name that an earlier agent has vacated.
-  void restore_vacancy(wire::MachineId id, const wire::Card& card);
+  void restore_vacancy(wire::MachineId id, const wire::AgentId& agent_id);
   [[nodiscard]] std::size_t names() const { return machines_.size(); }
   [[nodiscard]] std::size_t vacancies() const { return vacancies_.size(); }
   [[nodiscard]] const std::deque<wire::MachineId>& vacant_names() const { return vacancies_; }
   void add_predecessor(Incarnation agent) { predecessors_.push_back(agent); }
   /// Whether it is this agent, or an earlier one with the same ledger.
   [[nodiscard]] bool is_of_this_post(Incarnation agent) {
-    return agent == self().card.incarnation || std::ranges::count(predecessors_, agent) > 0;
+    return agent == self().agent_id.incarnation || std::ranges::count(predecessors_, agent) > 0;
   }
 
   /// Null unless the peer is known to exist, or to have existed.
@@ -63,16 +63,16 @@ class Directory {
   wire::PeerId peer_named(wire::PeerId name) {
     return aliases_.empty() ? name : aliased_peer_named(name);
   }
-  /// The machine in the name of that start under the machine's present card. Nothing if
+  /// The machine in the name of that start under the machine's present agent id. Nothing if
   /// `machine_limit` is reached.
   std::optional<wire::MachineId> alias_for(const Machine& machine, wire::Slot slot,
                                            std::uint16_t generation) {
-    return alias_for(machine, machine.card, slot, generation);
+    return alias_for(machine, machine.agent_id, slot, generation);
   }
-  /// The same under another card.
-  std::optional<wire::MachineId> alias_for(const Machine& machine, const wire::Card& card,
+  /// The same under another agent id.
+  std::optional<wire::MachineId> alias_for(const Machine& machine, const wire::AgentId& agent_id,
                                            wire::Slot slot, std::uint16_t generation);
-  void restore_alias(wire::MachineId id, const Alias& alias, const wire::Card& card);
+  void restore_alias(wire::MachineId id, const Alias& alias, const wire::AgentId& agent_id);
   /// The record of those that are gone from the first tenures. It exists if any other alias does.
   [[nodiscard]] wire::MachineId first_alias_of(wire::MachineId machine) const {
     return aliases_.at({machine, {}});
@@ -110,11 +110,11 @@ class Directory {
 
   [[nodiscard]] Duration job_age_at_start() const { return table_->age; }
   [[nodiscard]] Duration seated_over() const { return table_->seated_over; }
-  /// The table with the cards as they are now.
+  /// The table with the agent ids as they are now.
   [[nodiscard]] wire::JobTable current_table() const;
 
  private:
-  Machine& make_record(wire::MachineId id, const wire::Card& card);
+  Machine& make_record(wire::MachineId id, const wire::AgentId& agent_id);
   [[nodiscard]] bool has_record(wire::MachineId id) const {
     return in_job(id) || (id.value < machines_.size() && machines_[id.value]);
   }

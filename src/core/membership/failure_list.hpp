@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "core/membership/rank_liveness.hpp"
-#include "wire/beats.hpp"
+#include "wire/heartbeats.hpp"
 
 namespace orrery::core {
 
@@ -24,7 +24,7 @@ class FailureList {
   };
 
   /// Takes one part of the reply to the ping of `pinged_at`. True if that completes the reply.
-  bool add_part(Instant now, Instant pinged_at, const wire::Beat& reply, ByteView failures) {
+  bool add_part(Instant now, Instant pinged_at, const wire::Heartbeat& reply, ByteView failures) {
     if (reply.part == 0) {
       arriving_.clear();
       arriving_for_ = pinged_at;

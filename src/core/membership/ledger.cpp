@@ -11,14 +11,14 @@ std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
   // A machine's line comes before those of its members.
   for (const LedgerLine& line : lines) {
     if (line.kind == LedgerKind::start) {
-      directory_.add_predecessor(line.card.incarnation);
+      directory_.add_predecessor(line.agent_id.incarnation);
     } else if (line.kind == LedgerKind::machine) {
-      directory_.restore(line.peer.machine, line.card);
+      directory_.restore(line.peer.machine, line.agent_id);
     } else if (line.kind == LedgerKind::alias) {
       directory_.restore_alias(line.peer.machine, {line.under, {line.seated_at, line.generation}},
-                               line.card);
+                               line.agent_id);
     } else if (line.kind == LedgerKind::blank) {
-      if (line.peer.slot == wire::no_slot) directory_.restore_vacancy(line.peer.machine, line.card);
+      if (line.peer.slot == wire::no_slot) directory_.restore_vacancy(line.peer.machine, line.agent_id);
     } else if (line.peer.machine == directory_.self().id) {
       seats.push_back(line);
     } else {
@@ -27,14 +27,14 @@ std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
     if (line.kind != LedgerKind::start) written_[line.peer.packed()] = {length_, line};
     ++length_;
   }
-  environment_.host.record(length_++, {.kind = LedgerKind::start, .card = directory_.self().card});
+  environment_.host.record(length_++, {.kind = LedgerKind::start, .agent_id = directory_.self().agent_id});
   return seats;
 }
 
 /// It is hearsay, like the table, until the machine's roster comes.
 void Ledger::restore_member(const LedgerLine& line) {
   Machine& machine = directory_[line.peer.machine];
-  const bool outlived = !wire::is_start_under(machine.card, line.incarnation);
+  const bool outlived = !wire::is_start_under(machine.agent_id, line.incarnation);
   const bool left = line.state == MemberState::left;
   if (outlived && !left && directory_.is_rank(line.peer)) return;
   const bool dead = line.state == MemberState::dead;
@@ -53,7 +53,7 @@ void Ledger::restore_member(const LedgerLine& line) {
 void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& member) {
   if (length_ == 0 || directory_.is_self(machine)) return;
   const wire::PeerId peer{machine.id, slot};
-  if (!machine.card.original() || !directory_.is_rank(peer) || written_.contains(peer.packed()) ||
+  if (!machine.agent_id.original() || !directory_.is_rank(peer) || written_.contains(peer.packed()) ||
       !directory_.is_as_presumed(peer, member)) {
     write_machine(machine);
     write({.kind = LedgerKind::member,
@@ -80,33 +80,33 @@ void Ledger::note_vacancy(const Machine& machine) {
   for (wire::PeerId peer{machine.id}; peer.slot.value < machine.members.size(); ++peer.slot.value) {
     if (written_.contains(peer.packed())) write({.kind = LedgerKind::blank, .peer = peer});
   }
-  write({.kind = LedgerKind::blank, .peer = {machine.id, wire::no_slot}, .card = machine.card});
+  write({.kind = LedgerKind::blank, .peer = {machine.id, wire::no_slot}, .agent_id = machine.agent_id});
 }
 
 void Ledger::write_machine(const Machine& machine) {
   const Alias alias = machine.alias.value_or(Alias{});
   write({.kind = machine.alias ? LedgerKind::alias : LedgerKind::machine,
          .peer = {machine.id, wire::no_slot},
-         .card = machine.card,
+         .agent_id = machine.agent_id,
          .under = alias.machine,
          .generation = alias.tenure.first_generation,
          .seated_at = alias.tenure.seated_at});
 }
 
 void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process,
-                       const std::optional<wire::ObituaryFrame>& obituary, bool stopped_receiving) {
+                       const std::optional<wire::DeathNoticeFrame>& death_notice, bool stopped_receiving) {
   if (length_ == 0) return;
   const Machine& self = directory_.self();
   write({.kind = LedgerKind::member,
          .state = seat.state,
          .peer = {self.id, seat.slot},
-         .incarnation = wire::incarnation_of(self.card, seat.slot, seat.generation),
+         .incarnation = wire::incarnation_of(self.agent_id, seat.slot, seat.generation),
          .process = process,
          .generation = wire::first_of_tenure(seat.generation),
-         .has_obituary = obituary.has_value(),
+         .has_death_notice = death_notice.has_value(),
          .stopped_receiving = stopped_receiving,
-         .last_dead = obituary ? obituary->incarnation : Incarnation{},
-         .seniority = obituary ? obituary->seniority : wire::Seniority{}});
+         .last_dead = death_notice ? death_notice->incarnation : Incarnation{},
+         .seniority = death_notice ? death_notice->seniority : wire::Seniority{}});
 }
 
 void Ledger::write(const LedgerLine& line) {

@@ -27,7 +27,7 @@ class Ledger {
   /// Blanks the lines of a machine that the directory is about to vacate.
   void note_vacancy(const Machine& machine);
   void note_seat(const wire::MemberFrame& seat, std::int32_t process,
-                 const std::optional<wire::ObituaryFrame>& obituary, bool stopped_receiving);
+                 const std::optional<wire::DeathNoticeFrame>& death_notice, bool stopped_receiving);
 
  private:
   void restore_member(const wire::LedgerLine& line);

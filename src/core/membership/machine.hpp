@@ -6,16 +6,16 @@
 #include <optional>
 #include <vector>
 
-#include "core/membership/black_hole_watch.hpp"
-#include "core/membership/byte_progress.hpp"
-#include "core/membership/collections.hpp"
+#include "core/link/black_hole_watch.hpp"
+#include "core/link/byte_progress.hpp"
+#include "core/link/collections.hpp"
 #include "core/membership/departures.hpp"
-#include "core/membership/evictions.hpp"
+#include "core/link/evictions.hpp"
 #include "core/membership/failure_list.hpp"
-#include "core/membership/lease.hpp"
+#include "core/link/lease.hpp"
 #include "core/membership/peer_clock.hpp"
-#include "core/membership/probe.hpp"
-#include "core/membership/stream.hpp"
+#include "core/link/probe.hpp"
+#include "core/link/stream.hpp"
 
 namespace orrery::core {
 
@@ -161,7 +161,7 @@ struct Gossip {
   Instant raised_at{-1h};
   Instant expired_at{-1h};
   Instant found_deaf_at{-1h};  ///< When it was given up for a later epoch, having answered nothing.
-  Instant answered_for{-1h};   ///< When the latest challenge that it has echoed was sent.
+  Instant answered_for{-1h};   ///< When the latest ping that it has echoed was sent.
   Instant doubted_us_at{-1h};  ///< When it last showed that it had been missing this machine.
   bool counted_silent = false;  ///< In the Neighbourhood.
 };
@@ -184,7 +184,7 @@ struct Alias {
 
 struct Machine {
   wire::MachineId id;
-  wire::Card card;
+  wire::AgentId agent_id;
   std::vector<Member> members;  ///< By slot.
   std::map<wire::Slot, wire::MachineId>
       aliases;                 ///< Of the slots that are past their first tenure.
@@ -197,7 +197,7 @@ struct Machine {
   Collections collections;
   PeerClock clock;
   bool neighbour = false;          ///< Watched even without business.
-  bool has_silent_member = false;  ///< By its last echo.
+  bool has_silent_member = false;  ///< By its last pong.
   std::uint16_t finished = 0;
   bool said_farewell = false;
   /// Its name may be kept where the Sweeper can't see it, so it is never used again.
@@ -237,7 +237,7 @@ struct Machine {
   [[nodiscard]] bool has_yet_to_lose(const wire::Failure& failure) const {
     if (failure.slot.value >= members.size()) return false;
     const Member& member = members[failure.slot.value];
-    const Incarnation failed = wire::incarnation_of(card, failure.slot, failure.generation);
+    const Incarnation failed = wire::incarnation_of(agent_id, failure.slot, failure.generation);
     const bool in_later_life =
         static_cast<std::int16_t>(member.life.value - failure.life.value) > 0;
     return member.can_be_lost() && !wire::is_later(member.incarnation, failed) && !in_later_life;

@@ -1,4 +1,4 @@
-// The notices that this machine has flooded lately, which ride on its echoes to its neighbours.
+// The notices that this machine has flooded lately, which ride on its pongs to its neighbours.
 //
 // A brief cut or pause can swallow a flood, and another its repeat. But a machine pings its
 // neighbours twice a second, so it is reminded in the first lull, at no cost in datagrams.
@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "core/membership/herald.hpp"
+#include "core/membership/heartbeat_writer.hpp"
 
 namespace orrery::core {
 
@@ -18,7 +18,7 @@ class RecentNews {
   /// It replaces any other on the same machine. Past what a datagram holds, the oldest is dropped.
   void add(Instant now, const wire::Notice& notice) {
     std::erase_if(items_, [&](const Item& item) { return item.notice.subject == notice.subject; });
-    if (items_.size() == wire::notices_per_beat) items_.erase(items_.begin());
+    if (items_.size() == wire::notices_per_heartbeat) items_.erase(items_.begin());
     items_.push_back({now, notice});
   }
 

@@ -1,4 +1,4 @@
-// Says at which ticks a lost machine that is no neighbour is challenged.
+// Says at which ticks a lost machine that is no neighbour is pinged.
 //
 // An answer brings a connection, and a report to each rank here of each rank there. So the more are
 // lost, the longer their reunions are spread out, and other traffic gets its turns in between.

@@ -7,18 +7,18 @@
 
 #include <map>
 
-#include "core/membership/herald.hpp"
+#include "core/membership/heartbeat_writer.hpp"
 
 namespace orrery::core {
 
 class SeatBounds {
  public:
-  explicit SeatBounds(const Herald& herald) : herald_(herald) {}
+  explicit SeatBounds(const HeartbeatWriter& heartbeat_writer) : heartbeat_writer_(heartbeat_writer) {}
 
-  /// For each beat that the holder of a place addresses to this agent.
-  void note(const wire::Beat& beat);
-  /// Whether the sender of the beat, whose card is the higher, may be older than `holder`.
-  [[nodiscard]] bool may_precede(const wire::Beat& claim, const wire::Card& holder) const;
+  /// For each heartbeat that the holder of a place addresses to this agent.
+  void note(const wire::Heartbeat& heartbeat);
+  /// Whether the sender of the heartbeat, whose agent id is the higher, may be older than `holder`.
+  [[nodiscard]] bool may_precede(const wire::Heartbeat& claim, const wire::AgentId& holder) const;
 
  private:
   struct Bound {
@@ -27,7 +27,7 @@ class SeatBounds {
     Duration jumps{};
   };
 
-  const Herald& herald_;
+  const HeartbeatWriter& heartbeat_writer_;
   std::map<wire::MachineId, Bound> bounds_;  ///< At most one for each machine of the job.
 };
 

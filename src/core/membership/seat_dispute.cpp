@@ -22,36 +22,36 @@ std::uint32_t wrapped_milliseconds(Duration duration) {
 
 }  // namespace
 
-void SeatDispute::compare_clocks(const wire::Beat& beat) {
-  const wire::Card& own = directory_.self().card;
+void SeatDispute::compare_clocks(const wire::Heartbeat& heartbeat) {
+  const wire::AgentId& own = directory_.self().agent_id;
   // A heartbeat that is behind in the job's age has been delayed, or its sender has yet to catch
   // up.
-  if (!own.rejoined() || !directory_.in_job(beat.sender.machine) ||
-      herald_.job_age() - beat.job_age > clock_tolerance) {
+  if (!own.rejoined() || !directory_.in_job(heartbeat.sender.machine) ||
+      heartbeat_writer_.job_age() - heartbeat.job_age > clock_tolerance) {
     return;
   }
   // Each side's job age is its own clock plus what it has adopted. The ages are equal now, so the
   // side that has adopted more has the clock that has run less.
   const std::uint32_t offset_ms =
-      wrapped_milliseconds(herald_.adopted_age() - beat.job_age) + beat.uptime_ms;
-  const auto known = witnesses_.find(beat.sender.machine);
-  if (known != witnesses_.end() && known->second.incarnation == beat.sender.incarnation) {
+      wrapped_milliseconds(heartbeat_writer_.adopted_age() - heartbeat.job_age) + heartbeat.uptime_ms;
+  const auto known = witnesses_.find(heartbeat.sender.machine);
+  if (known != witnesses_.end() && known->second.incarnation == heartbeat.sender.incarnation) {
     Witness& witness = known->second;
     witness.lead = static_cast<std::int32_t>(offset_ms - witness.first_offset_ms) * 1ms;
     witness.heard_in_dispute = true;
-  } else if (beat.wanted == own.incarnation &&
-             beat.sender == directory_[beat.sender.machine].card) {
-    witnesses_[beat.sender.machine] = {beat.sender.incarnation, herald_.job_age(), offset_ms};
+  } else if (heartbeat.wanted == own.incarnation &&
+             heartbeat.sender == directory_[heartbeat.sender.machine].agent_id) {
+    witnesses_[heartbeat.sender.machine] = {heartbeat.sender.incarnation, heartbeat_writer_.job_age(), offset_ms};
   }
 }
 
-void SeatDispute::note_rival(const wire::Card& rival) {
+void SeatDispute::note_rival(const wire::AgentId& rival) {
   if (std::exchange(rival_seated_at_, rival.seated_at) == rival.seated_at) return;
   state_ = State::settled;
   if (may_be_the_later_start()) open_dispute();
 }
 
-void SeatDispute::note_refusal(const wire::Card& by, std::optional<bool> lost) {
+void SeatDispute::note_refusal(const wire::AgentId& by, std::optional<bool> lost) {
   const auto witness = witnesses_.find(by.machine);
   if (witness != witnesses_.end() && witness->second.incarnation == by.incarnation)
     witness->second.accepted_rival = true;
@@ -94,7 +94,7 @@ void SeatDispute::judge() {
 void SeatDispute::ask_witnesses() {
   for (const auto& [id, witness] : witnesses_) {
     if (met_before_rival(witness) && !witness.heard_in_dispute && length_ < longest_dispute)
-      herald_.challenge(directory_[id]);
+      heartbeat_writer_.ping(directory_[id]);
   }
 }
 
@@ -102,14 +102,14 @@ void SeatDispute::ask_witnesses() {
 /// witness shows this agent's own clock to have missed. A witness that has gone over to the rival
 /// has seen the two in that order, and must not be told otherwise.
 bool SeatDispute::may_be_the_later_start() const {
-  const wire::Card& own = directory_.self().card;
+  const wire::AgentId& own = directory_.self().agent_id;
   if (!own.rejoined() || rival_seated_at_ <= own.seated_at) return false;
   Duration slept{};
   for (const Witness& witness : witnesses_ | std::views::values) {
     if (met_before_rival(witness) && witness.accepted_rival) return false;
     slept = std::max(slept, witness.lead);
   }
-  return own.seated_at + herald_.adopted_age() - slept > rival_seated_at_;
+  return own.seated_at + heartbeat_writer_.adopted_age() - slept > rival_seated_at_;
 }
 
 }  // namespace orrery::core

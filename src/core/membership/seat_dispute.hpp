@@ -19,21 +19,21 @@
 #include <map>
 #include <optional>
 
-#include "core/membership/herald.hpp"
+#include "core/membership/heartbeat_writer.hpp"
 
 namespace orrery::core {
 
 class SeatDispute {
  public:
-  SeatDispute(Directory& directory, Herald& herald) : directory_(directory), herald_(herald) {}
+  SeatDispute(Directory& directory, HeartbeatWriter& heartbeat_writer) : directory_(directory), heartbeat_writer_(heartbeat_writer) {}
 
   /// For every heartbeat of the job, after its job age has been adopted.
-  void compare_clocks(const wire::Beat& beat);
-  /// A higher card than any so far claims this agent's place.
-  void note_rival(const wire::Card& rival);
+  void compare_clocks(const wire::Heartbeat& heartbeat);
+  /// A higher agent id than any so far claims this agent's place.
+  void note_rival(const wire::AgentId& rival);
   /// A machine has turned this agent away for the rival, which it has `lost` or still hears, unless
   /// it can't tell.
-  void note_refusal(const wire::Card& by, std::optional<bool> lost);
+  void note_refusal(const wire::AgentId& by, std::optional<bool> lost);
   void tick();
 
   /// Whether it is not yet clear that this agent has to give way to the rival.
@@ -62,7 +62,7 @@ class SeatDispute {
   }
 
   Directory& directory_;
-  Herald& herald_;
+  HeartbeatWriter& heartbeat_writer_;
   State state_ = State::settled;
   Duration rival_seated_at_{};
   std::map<wire::MachineId, Witness> witnesses_;  ///< At most one for each machine of the job.

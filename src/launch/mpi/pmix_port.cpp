@@ -10,7 +10,7 @@
 #include <fstream>
 
 #include "launch/output.hpp"
-#include "transport/tcp/socket_owner.hpp"
+#include "os/socket_owner.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -27,7 +27,7 @@ void defer_silent_connections(int listener) {
 
 void on_listening(int listener) {
   defer_silent_connections(listener);
-  if (transport::can_find_socket_owners(listener)) return;
+  if (os::can_find_socket_owners(listener)) return;
   guarding = false;
   report("this kernel doesn't say who owns a TCP socket, so other users can reach the PMIx port");
 }
@@ -53,7 +53,7 @@ extern "C" {
 [[gnu::visibility("default")]] int accept(int listener, sockaddr* address, socklen_t* length) {
   const int connection = ::accept4(listener, address, length, SOCK_CLOEXEC);
   if (connection < 0 || !orrery::launch::guarding ||
-      orrery::transport::user_at_other_end(connection) == ::geteuid()) {
+      orrery::os::user_at_other_end(connection) == ::geteuid()) {
     return connection;
   }
   ::close(connection);

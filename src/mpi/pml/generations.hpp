@@ -13,9 +13,9 @@ namespace orrery::mpi::pml {
 
 class Generations {
  public:
-  /// `lineage` is a hash of the number and the members. The count may wrap, since each generation
+  /// `fork_guard` is a hash of the number and the members. The count may wrap, since each generation
   /// drops what is left of all the earlier ones.
-  std::uint16_t next(std::uint64_t lineage) { return counts_[lineage]++; }
+  std::uint16_t next(std::uint64_t fork_guard) { return counts_[fork_guard]++; }
 
   /// Keeps Open MPI from giving out the number of a communicator that it is destroying.
   static void retire_number(MPI_Comm comm);

@@ -5,9 +5,9 @@
 #include <cstring>
 
 #include "orrery/orrery.h"
-#include "rank/errors.hpp"
-#include "rank/handles.hpp"
-#include "rank/page_check.hpp"
+#include "rank/api/errors.hpp"
+#include "rank/api/handles.hpp"
+#include "rank/memory/page_check.hpp"
 
 struct orrery_group {
   orrery::Group group;

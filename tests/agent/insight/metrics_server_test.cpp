@@ -14,11 +14,11 @@ using testing::StartsWith;
 class MetricsServerTest : public testing::Test {
  protected:
   MetricsServerTest()
-      : MetricsServerTest(transport::listen_at(bootstrap::loopback_address()).value()) {}
+      : MetricsServerTest(os::listen_at(bootstrap::loopback_address()).value()) {}
 
   Descriptor send(std::string_view text) {
-    Descriptor socket = transport::dial(address).value();
-    EXPECT_TRUE(transport::send_all(socket, std::as_bytes(std::span{text}), Clock::now() + 1min));
+    Descriptor socket = os::dial(address).value();
+    EXPECT_TRUE(os::send_all(socket, std::as_bytes(std::span{text}), Clock::now() + 1min));
     return socket;
   }
 
@@ -28,7 +28,7 @@ class MetricsServerTest : public testing::Test {
     EXPECT_TRUE(test::eventually([&] {
       server.serve(now);
       std::array<char, 1024> piece{};
-      const auto length = transport::receive_some(socket, std::as_writable_bytes(std::span{piece}));
+      const auto length = os::receive_some(socket, std::as_writable_bytes(std::span{piece}));
       answer.append(piece.data(), length.value_or(0));
       return !length;
     }));
@@ -42,7 +42,7 @@ class MetricsServerTest : public testing::Test {
 
  private:
   explicit MetricsServerTest(Descriptor listener)
-      : address(transport::local_address(listener).value()),
+      : address(os::local_address(listener).value()),
         server(std::move(listener), [this] { return fmt::format("page {}", ++pages); }) {}
 };
 

@@ -11,7 +11,7 @@ TEST(TraceFile, ADiskThatHangsEndsTheTraceAndNeverBlocksTheAgent) {
   const Descriptor reading(ends[0]);
   auto trace = std::make_unique<TraceFile>(Descriptor(ends[1]), 0ns);
   for (std::uint64_t count = 0; count < 2 * TraceFile::unwritten_limit; ++count) {
-    trace->record({.ticket = count});
+    trace->record({.sequence = count});
   }
 
   const std::jthread closer([&] { trace.reset(); });
@@ -19,7 +19,7 @@ TEST(TraceFile, ADiskThatHangsEndsTheTraceAndNeverBlocksTheAgent) {
   std::uint64_t in_order = 0;
   wire::TraceEvent event;
   while (std::fread(&event, sizeof(event), 1, file) == 1)
-    in_order += event.ticket == in_order ? 1 : 0;
+    in_order += event.sequence == in_order ? 1 : 0;
   std::fclose(file);
   EXPECT_EQ(event.milestone, wire::Milestone::cut_short);
   EXPECT_GE(in_order, TraceFile::unwritten_limit);

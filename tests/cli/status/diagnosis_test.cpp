@@ -19,27 +19,27 @@ class Scene {
  public:
   Scene(std::uint16_t machines, std::uint16_t ranks_per_machine) {
     for (std::uint16_t machine = 0; machine < machines; ++machine) {
-      const wire::Card card{.machine = {machine}};
-      job.table.machines.push_back(card);
-      responses.push_back({card, wire::Census{.header = {card}}});
+      const wire::AgentId agent_id{.machine = {machine}};
+      job.table.machines.push_back(agent_id);
+      responses.push_back({agent_id, wire::Snapshot{.header = {agent_id}}});
       for (std::uint16_t slot = 0; slot < ranks_per_machine; ++slot) {
         job.table.ranks.push_back({{machine}, {slot}});
-        responses.back().census->endpoints.push_back({.slot = {slot}, .owner = {.process = 1}});
+        responses.back().snapshot->endpoints.push_back({.slot = {slot}, .owner = {.process = 1}});
       }
     }
   }
 
   void post(int rank, int peer, wire::Pending pending = {Activity::receive}) {
-    ++add(&wire::Census::operations, rank, peer, pending).operations;
+    ++add(&wire::Snapshot::operations, rank, peer, pending).operations;
   }
   void deliver(int rank, int peer, wire::Pending pending) {
-    ++add(&wire::Census::messages, rank, peer, pending).messages;
+    ++add(&wire::Snapshot::messages, rank, peer, pending).messages;
   }
 
-  [[nodiscard]] Picture picture() const { return Picture::of(job, responses); }
+  [[nodiscard]] JobSnapshot job_snapshot() const { return JobSnapshot::of(job, responses); }
   [[nodiscard]] std::vector<Kind> kinds() const {
     std::vector<Kind> found;
-    for (const Finding& finding : diagnose(picture())) found.push_back(finding.kind);
+    for (const Finding& finding : diagnose(job_snapshot())) found.push_back(finding.kind);
     return found;
   }
 
@@ -48,15 +48,15 @@ class Scene {
   std::uint64_t age = old;
 
  private:
-  wire::CensusEndpoint& add(std::vector<wire::Pending> wire::Census::*list, int rank, int peer,
+  wire::SnapshotEndpoint& add(std::vector<wire::Pending> wire::Snapshot::*list, int rank, int peer,
                             wire::Pending pending) {
     const wire::PeerId place = job.table.ranks[rank];
     pending.slot = place.slot;
     pending.peer = peer < 0 ? wire::any_peer : job.table.ranks[peer];
     pending.age_milliseconds = age;
-    wire::Census& census = *responses[place.machine.value].census;
-    (census.*list).push_back(pending);
-    return census.endpoints[place.slot.value];
+    wire::Snapshot& snapshot = *responses[place.machine.value].snapshot;
+    (snapshot.*list).push_back(pending);
+    return snapshot.endpoints[place.slot.value];
   }
 };
 
@@ -66,7 +66,7 @@ TEST(Diagnosis, ACycleLeavesOutThoseWhoMerelyWaitForIt) {
     scene.post(rank, peer);
   }
   ASSERT_THAT(scene.kinds(), ElementsAre(Kind::cycle, Kind::straggler));
-  EXPECT_THAT(diagnose(scene.picture())[0].parties, ElementsAre(1, 2, 3));
+  EXPECT_THAT(diagnose(scene.job_snapshot())[0].parties, ElementsAre(1, 2, 3));
 }
 
 TEST(Diagnosis, YoungWaitsAreOrdinaryTraffic) {
@@ -83,8 +83,8 @@ TEST(Diagnosis, ASendThatHasMatchedWaitsForNobody) {
   for (const int rank : {0, 1}) scene.post(rank, 1 - rank, {Activity::send, Wait::receive});
   EXPECT_THAT(scene.kinds(), ElementsAre(Kind::cycle));
 
-  scene.responses[0].census->operations[0].ticket = 64;
-  scene.post(1, 0, {.activity = Activity::receive, .wait = Wait::turn, .ticket = 64});
+  scene.responses[0].snapshot->operations[0].sequence = 64;
+  scene.post(1, 0, {.activity = Activity::receive, .wait = Wait::turn, .sequence = 64});
   EXPECT_THAT(scene.kinds(), IsEmpty());
 }
 
@@ -111,19 +111,19 @@ TEST(Diagnosis, AMismatchDiffersInJustOneThing) {
 }
 
 TEST(Diagnosis, MpiRanksOfHostsWithTablesOfTheirOwnAreOneJob) {
-  const wire::Card here{.job = 1};
-  const wire::Card there{.job = 2};
-  const auto census_of = [](wire::Card self, wire::Card other, Rank rank) {
-    return wire::Census{
+  const wire::AgentId here{.job = 1};
+  const wire::AgentId there{.job = 2};
+  const auto snapshot_of = [](wire::AgentId self, wire::AgentId other, Rank rank) {
+    return wire::Snapshot{
         .header = {self},
         .endpoints = {{.owner = {1, rank}, .operations = 1}},
-        .links = {{.card = other, .id = {1}}},
+        .links = {{.agent_id = other, .id = {1}}},
         .operations = {{.activity = Activity::receive, .peer = {{1}}, .age_milliseconds = old}}};
   };
-  const Picture picture =
-      Picture::of({.table = {.machines = {here}}},
-                  {{here, census_of(here, there, {4})}, {there, census_of(there, here, {9})}});
-  EXPECT_THAT(diagnose(picture).at(0).text, HasSubstr("rank 9 waits to receive from rank 4"));
+  const JobSnapshot job_snapshot =
+      JobSnapshot::of({.table = {.machines = {here}}},
+                  {{here, snapshot_of(here, there, {4})}, {there, snapshot_of(there, here, {9})}});
+  EXPECT_THAT(diagnose(job_snapshot).at(0).text, HasSubstr("rank 9 waits to receive from rank 4"));
 }
 
 TEST(Diagnosis, FourThousandRanksFitOnAScreen) {
@@ -134,8 +134,8 @@ TEST(Diagnosis, FourThousandRanksFitOnAScreen) {
     }
     scene.deliver(rank, (rank + 1) % 4000, {.tag = {99}});
   }
-  const Picture picture = scene.picture();
-  const std::string text = as_text(picture, diagnose(picture), Detail::fitting);
+  const JobSnapshot job_snapshot = scene.job_snapshot();
+  const std::string text = as_text(job_snapshot, diagnose(job_snapshot), Detail::fitting);
   EXPECT_LT(std::ranges::count(text, '\n'), 40) << text;
   EXPECT_THAT(text, HasSubstr("Cycle of waits among ranks 0-3999"));
   EXPECT_THAT(text, HasSubstr("And 3997 more of the kind"));

@@ -25,7 +25,7 @@ void use_up_slots(World& world, Site site) {
     world.agent(site).ledger().push_back(
         {.kind = wire::LedgerKind::member,
          .state = wire::MemberState::left,
-         .peer = {world.agent(site).card().machine, slot},
+         .peer = {world.agent(site).agent_id().machine, slot},
          .generation = static_cast<std::uint16_t>(slot.value == 1 ? 0 : 0xfff8)});
   }
   survive(world, site);

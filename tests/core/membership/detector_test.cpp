@@ -132,7 +132,7 @@ TEST(Detector, ACutOffMachineThatReplacesItsAgentNeverDisplacesTheOneThatRejoine
     wire::JobTable table = world.agent(1).table();
     world.run_for(1s);
     world.crash(1, false);
-    const wire::Card rejoined = world.rejoin(1, 0).card();
+    const wire::AgentId rejoined = world.rejoin(1, 0).agent_id();
     world.run_for(1s);
     world.pause(1);
     table.age += 2s;
@@ -140,7 +140,7 @@ TEST(Detector, ACutOffMachineThatReplacesItsAgentNeverDisplacesTheOneThatRejoine
     table.machines[1].replacements = 3;
     world.start_successor(1, table);
     world.run_for(10s);
-    EXPECT_EQ(world.agent(0).engine().directory()[{1}].card, rejoined);
+    EXPECT_EQ(world.agent(0).engine().directory()[{1}].agent_id, rejoined);
   }
 }
 
@@ -184,7 +184,7 @@ TEST(Detector, AZombieThatTheInformantNeverMetIsStillOlderThanItsSuccessor) {
   Agent& zombie = world.agent(1);
   world.pause(1);
   world.heal(cut);
-  const wire::Card successor = world.rejoin(1, 2).card();
+  const wire::AgentId successor = world.rejoin(1, 2).agent_id();
   world.run_for(5s);
 
   world.pause(1);
@@ -192,7 +192,7 @@ TEST(Detector, AZombieThatTheInformantNeverMetIsStillOlderThanItsSuccessor) {
   world.wake(zombie);
   world.run_for(2s);
   for (const Site site : {0, 2})
-    EXPECT_EQ(world.agent(site).engine().directory()[{1}].card, successor);
+    EXPECT_EQ(world.agent(site).engine().directory()[{1}].agent_id, successor);
   EXPECT_EQ(zombie.engine().successor(), successor);
 }
 
@@ -261,7 +261,7 @@ TEST(Detector, ZombiesThatEachMeetTheOthersSuccessorFirstStillIntroduceThem) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Simulated world({.machines = 2, .network = {.multicast = false}, .seed = seed});
     world.run_for(1s + seed * 25ms);
-    // With their clocks stopped, neither has a challenge due when it wakes.
+    // With their clocks stopped, neither has a ping due when it wakes.
     replace_both_and_wake_their_zombies(world, false);
     resume_and_talk(world, 0, 1);
   }
@@ -282,7 +282,7 @@ TEST(Detector, AMachineWhoseClockStoodStillCatchesUpOnTheNews) {
   Simulated world({.machines = 16, .network = {.latency = 5ms}});
   world.crash(0, false);
   world.rejoin(0, 1);
-  // Its challenges are out. When it wakes, machine 5's echo will look as if it had just come.
+  // Its pings are out. When it wakes, machine 5's pong will look as if it had just come.
   world.run_for(2ms);
   world.pause(0, false);
   world.run_for(5s);
@@ -373,7 +373,7 @@ TEST(Detector, AQuickRestartDoesNotHideALossFromAMachineThatCannotHearTheSuccess
   EXPECT_EQ(world.outcome(wildcard, 4300ms), Cause::peer_unreachable);
 }
 
-TEST(Detector, ARestartedMachineLearnsOfAnOldDeathInTimeThoughItHearsOnlyOneEcho) {
+TEST(Detector, ARestartedMachineLearnsOfAnOldDeathInTimeThoughItHearsOnlyOnePong) {
   for (Duration lull = 0ms; lull < 400ms; lull += 10ms) {
     Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 5ms}});
     world.kill(world.rank(1));
@@ -391,7 +391,7 @@ TEST(Detector, ARestartedMachineLearnsOfAnOldDeathInTimeThoughItHearsOnlyOneEcho
 }
 
 /// Seed 70256040 found this.
-TEST(Detector, APostBeforeThatEchoDoesNotMakeTheOldDeathLate) {
+TEST(Detector, APostBeforeThatPongDoesNotMakeTheOldDeathLate) {
   for (Duration lull = 0ms; lull < 400ms; lull += 10ms) {
     Simulated world({.machines = 2, .ranks_per_machine = 2, .network = {.latency = 5ms}});
     world.kill(world.rank(1));
@@ -470,7 +470,7 @@ TEST(Detector, ALinkBeyondTheNeighboursCostsAtMostFourDatagramsASecond) {
   const std::uint64_t without = datagrams_during(world, 100s);
   world.talk(world.rank(0), world.rank(5));
   world.run_for(3s);
-  // Three, unless the two challenges cross. A neighbour costs eight.
+  // Three, unless the two pings cross. A neighbour costs eight.
   EXPECT_LE(datagrams_during(world, 100s) - without, 400U);
 }
 

@@ -30,9 +30,9 @@ Agent& make_a_stale_informant(Simulated& world) {
 TEST(SeatDispute, AStartThatAStaleInformantSeatedBelowADeadOneStillRejoins) {
   for (const bool informant_lives : {true, false}) {
     Simulated world({.machines = 3});
-    const wire::Card earlier = make_a_stale_informant(world).card();
+    const wire::AgentId earlier = make_a_stale_informant(world).agent_id();
     world.crash(2, false);
-    ASSERT_TRUE(earlier.succeeds(world.rejoin(2, 1).card()));
+    ASSERT_TRUE(earlier.succeeds(world.rejoin(2, 1).agent_id()));
     world.run_for(1s);
     if (!informant_lives) world.crash(1, false);
     world.wake(world.agent(0));
@@ -60,11 +60,11 @@ TEST(SeatDispute, AMachineThatHasMetTheLaterStartNeverGoesBackToTheEarlier) {
   for (const bool later_lives : {true, false}) {
     TwoStarts scene;
     auto& [world, earlier, later] = scene;
-    ASSERT_TRUE(earlier.card().succeeds(later.card()));
+    ASSERT_TRUE(earlier.agent_id().succeeds(later.agent_id()));
     if (!later_lives) world.crash(2, false);
     world.wake(earlier);
     world.run_for(15s);
-    EXPECT_EQ(world.agent(1).engine().directory()[{2}].card, later.card());
+    EXPECT_EQ(world.agent(1).engine().directory()[{2}].agent_id, later.agent_id());
     EXPECT_TRUE(earlier.engine().is_doubted());
   }
 }
@@ -76,7 +76,7 @@ TEST(SeatDispute, AFurtherStartUnitesTheJobThroughEitherSide) {
     world.wake(earlier);
     world.run_for(5s);
     world.crash(2, false);
-    const wire::Card third = world.rejoin(2, informant).card();
+    const wire::AgentId third = world.rejoin(2, informant).agent_id();
     world.run_for(5s);
     EXPECT_EQ(earlier.engine().successor(), third);
     for (const std::size_t other : {0, 1}) resume_and_talk(world, other, 2);
@@ -90,23 +90,23 @@ TEST(SeatDispute, AMachineThatSleptWithItsClockAcceptsAStartThatWasSeatedOverThe
   world.run_for(2s);
   world.pause(1, false);
   world.crash(2, false);
-  const wire::Card successor = world.rejoin(2, 0).card();
+  const wire::AgentId successor = world.rejoin(2, 0).agent_id();
   world.run_for(10s);
   world.wake(world.agent(1));
   world.run_for(5s);
-  EXPECT_EQ(world.agent(1).engine().directory()[{2}].card, successor);
+  EXPECT_EQ(world.agent(1).engine().directory()[{2}].agent_id, successor);
 }
 
 TEST(SeatDispute, ItTakesThePlaceOfAnEarlierStartThatIsAliveButLost) {
   Simulated world({.machines = 3});
   Agent& earlier = make_a_stale_informant(world);
-  ASSERT_TRUE(earlier.card().succeeds(world.rejoin(2, 1).card()));
+  ASSERT_TRUE(earlier.agent_id().succeeds(world.rejoin(2, 1).agent_id()));
   world.run_for(1s);
   world.wake(world.agent(0));
   world.run_for(5s);
   world.wake(earlier);
   world.run_for(3s);
-  EXPECT_EQ(earlier.engine().successor(), world.agent(2).card());
+  EXPECT_EQ(earlier.engine().successor(), world.agent(2).agent_id());
   for (const std::size_t other : {0, 1}) resume_and_talk(world, other, 2);
 }
 
@@ -125,7 +125,7 @@ Agent& make_a_zombie_that_looks_young(Simulated& world, Duration lifetime) {
 TEST(SeatDispute, AZombieWhoseClockStoodStillYieldsEvenToASuccessorThatIsPaused) {
   Simulated world({.machines = 2});
   Agent& zombie = make_a_zombie_that_looks_young(world, 1s);
-  const wire::Card successor = world.agent(1).card();
+  const wire::AgentId successor = world.agent(1).agent_id();
   world.pause(1);
   world.run_for(5s);
   world.wake(zombie);
@@ -137,7 +137,7 @@ TEST(SeatDispute, AZombieWhoseClockStoodStillYieldsEvenToASuccessorThatIsPaused)
 TEST(SeatDispute, OneThatNobodyEverMetYieldsForGoodToASuccessorThatAnswers) {
   Simulated world({.machines = 2});
   Agent& zombie = make_a_zombie_that_looks_young(world, 0s);
-  const wire::Card successor = world.agent(1).card();
+  const wire::AgentId successor = world.agent(1).agent_id();
   world.wake(zombie);
   world.run_for(12s);
   world.pause(1);
@@ -150,7 +150,7 @@ TEST(SeatDispute, OneThatNobodyEverMetYieldsForGoodToASuccessorThatAnswers) {
 TEST(SeatDispute, AnotherZombiesWordThatTheSuccessorIsLostCountsForNothing) {
   Simulated world({.machines = 2});
   Agent& zombie = make_a_zombie_that_looks_young(world, 0s);
-  const wire::Card successor = world.agent(1).card();
+  const wire::AgentId successor = world.agent(1).agent_id();
   Agent& other_zombie = world.agent(0);
   world.pause(0);
   world.run_for(5s);
@@ -162,7 +162,7 @@ TEST(SeatDispute, AnotherZombiesWordThatTheSuccessorIsLostCountsForNothing) {
   world.crash(0, false);
   world.run_for(5s);
   EXPECT_TRUE(zombie.alive());
-  EXPECT_EQ(other_zombie.engine().directory()[{1}].card, successor);
+  EXPECT_EQ(other_zombie.engine().directory()[{1}].agent_id, successor);
 }
 
 TEST(SeatDispute, AZombieTakesNoNewSeatFromASuccessorThatIsLost) {
@@ -179,7 +179,7 @@ TEST(SeatDispute, AZombieTakesNoNewSeatFromASuccessorThatIsLost) {
   world.wake(successor);
   world.run_for(5s);
   EXPECT_FALSE(zombie.alive());
-  EXPECT_EQ(world.agent(1).card(), successor.card());
+  EXPECT_EQ(world.agent(1).agent_id(), successor.agent_id());
   resume_and_talk(world, 0, 1);
 }
 
@@ -196,7 +196,7 @@ TEST(SeatDispute, AZombieThatWasFrozenTogetherWithItsWitnessYieldsToAFurtherStar
   world.run_for(2s);
   world.heal(cut);
   world.run_for(1s);
-  const wire::Card successor = world.rejoin(2, 0).card();
+  const wire::AgentId successor = world.rejoin(2, 0).agent_id();
   world.run_for(2s);
   // A harmless pause keeps the witness from meeting the successor at once.
   world.pause(2);
@@ -204,9 +204,9 @@ TEST(SeatDispute, AZombieThatWasFrozenTogetherWithItsWitnessYieldsToAFurtherStar
   world.wake(world.agent(1));
   world.wake(zombie);
   world.run_for(15s);
-  EXPECT_TRUE(world.agent(2).card().succeeds(successor));
+  EXPECT_TRUE(world.agent(2).agent_id().succeeds(successor));
   ASSERT_TRUE(zombie.alive());
-  EXPECT_EQ(zombie.engine().successor(), world.agent(2).card());
+  EXPECT_EQ(zombie.engine().successor(), world.agent(2).agent_id());
   for (const std::size_t other : {0, 1}) resume_and_talk(world, other, 2);
 }
 

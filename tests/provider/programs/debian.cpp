@@ -4,7 +4,7 @@
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "launch/command.hpp"
-#include "transport/tcp/socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::test {
 namespace {
@@ -96,10 +96,10 @@ TEST(Libfabric, ListsTheProvider) {
 
 /// Below those that the kernel hands out, so that no other test is given it before it is used.
 int vacant_port() {
-  wire::NetworkAddress address = transport::resolve("0.0.0.0").value();
+  wire::NetworkAddress address = os::resolve("0.0.0.0").value();
   do {
     address.port = 20000 + random_value<std::uint16_t>() % 10000;
-  } while (!transport::open_agent_sockets(address));
+  } while (!os::open_agent_sockets(address));
   return address.port;
 }
 

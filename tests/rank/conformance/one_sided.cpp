@@ -53,7 +53,7 @@ class OneSided : public Conformance {
     }
   }
 
-  /// Every rank takes tickets from one counter.
+  /// Every rank takes sequence numbers from one counter.
   void count_together(std::span<std::byte> memory) {
     constexpr std::size_t each = 200;
     const Region region = must(job().expose(memory, Access::read_write));

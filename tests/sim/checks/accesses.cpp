@@ -65,7 +65,7 @@ bool repeats_old_loss(const Operation& operation) {
   };
   return standing.state == Standing::State::returned && !standing.loss_acknowledged &&
          standing.returns.at(standing.returned_as.value) < process.stuck_at->step &&
-         std::ranges::any_of(process.endpoint().estranged, is_that_loss);
+         std::ranges::any_of(process.endpoint().quarantined, is_that_loss);
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ bool is_witness(World& world, Site site, const Agent& sleeper, const Agent::Paus
 }
 
 bool had_witness(World& world, const Agent& sleeper, const Agent::Pause& pause) {
-  const wire::MachineId place = sleeper.card().machine;
+  const wire::MachineId place = sleeper.agent_id().machine;
   const Site first_of_job = sleeper.site() - place.value;
   bool found = false;
   core::Neighbourhood(sleeper.table().machines.size())

@@ -41,7 +41,7 @@ bool joined_after_replacement(const World& world, Process& process) {
   Agent& agent = process.agent();
   const wire::Slot slot = process.id().slot;
   const auto slot_of = [](const Process* other) { return other->id().slot; };
-  return agent.card().replacements > 0 && agent.is_rank(process.id()) &&
+  return agent.agent_id().replacements > 0 && agent.is_rank(process.id()) &&
          *std::ranges::find(agent.processes(), slot, slot_of) == &process &&
          world.last_tenant_before(agent, slot) == nullptr;
 }
@@ -55,7 +55,7 @@ bool still_mourns_agent(const World& world, Process& process) {
 }
 
 std::pair<std::size_t, std::size_t> pair_of(const Agent& one, const Agent& other) {
-  return {one.card().incarnation.value, other.card().incarnation.value};
+  return {one.agent_id().incarnation.value, other.agent_id().incarnation.value};
 }
 
 }  // namespace
@@ -139,10 +139,10 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
 /// a name that was given for an address under a later start stands for that start's endpoint.
 Agent& FailureCheck::addressee(Agent& here, wire::PeerId peer) {
   Agent& latest = world_.agent_named(here, peer.machine);
-  Agent* there = latest.card().original() ? &latest : &world_.agent_believed(here, peer.machine);
+  Agent* there = latest.agent_id().original() ? &latest : &world_.agent_believed(here, peer.machine);
   if (const auto named = addresses_.find({&here, peer}); named != addresses_.end()) {
     for (Agent* start : named->second) {
-      if (start->card().succeeds(there->card())) there = start;
+      if (start->agent_id().succeeds(there->agent_id())) there = start;
     }
   }
   return *there;
@@ -289,12 +289,12 @@ void FailureCheck::check_pair_told(Agent& one, Agent& other) {
 
 /// This stands for a wildcard that each of the listener's processes posts as early as it can.
 void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const Process* only) {
-  if (listener.state() != Agent::State::running || listener.card().job != lost.card().job) return;
-  if (&addressee(listener, {lost.card().machine, wire::no_slot}) != &lost) return;
+  if (listener.state() != Agent::State::running || listener.agent_id().job != lost.agent_id().job) return;
+  if (&addressee(listener, {lost.agent_id().machine, wire::no_slot}) != &lost) return;
   const bool succeeded = only != nullptr && lost.occupant(only->id().slot) != only;
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
     if (only != nullptr && only->id().slot != slot) continue;
-    const wire::PeerId peer{lost.card().machine, slot};
+    const wire::PeerId peer{lost.agent_id().machine, slot};
     const Process* occupant = only != nullptr ? only : lost.occupant(slot);
     if (occupant != nullptr && has_begun_to_leave(*occupant)) continue;
     for (Process* process : listener.processes()) {
@@ -388,7 +388,7 @@ Duration FailureCheck::check_reunited(bool after_first_contacts) {
       // A machine of another job is owed news of restarts only once something has been posted
       // between the two.
       const Agent& here = process.agent();
-      if (here.card().job != there.card().job && !first_posts_.contains(pair_of(here, there)) &&
+      if (here.agent_id().job != there.agent_id().job && !first_posts_.contains(pair_of(here, there)) &&
           !first_posts_.contains(pair_of(there, here)))
         continue;
       // The successor of a leaver comes without a loss, so the standing may be good all along.
@@ -427,7 +427,7 @@ bool FailureCheck::is_explained(const Operation& operation) {
     const Process& named = world_.processes[operation.operand];
     return cause == Cause::none || !named.present() || world_.superseded(named.agent()) ||
            world_.superseded(process.agent()) ||
-           process.agent().engine().directory()[peer.machine].card.succeeds(named.agent().card());
+           process.agent().engine().directory()[peer.machine].agent_id.succeeds(named.agent().agent_id());
   }
   if (operation.kind == Kind::leave) {
     return cause == Cause::none || (cause == Cause::peer_unreachable &&
@@ -520,9 +520,9 @@ bool FailureCheck::gave_up_on(const Process& process, const Process& peer, Step 
   });
 }
 
-/// Where stopped clocks hide the order of two starts, the contract lets a fresh challenge settle
+/// Where stopped clocks hide the order of two starts, the contract lets a fresh ping settle
 /// it. So a zombie may ask to rejoin, which it never gets to do, only if its own idea of the job's
-/// age was behind, and its successor has failed a challenge, by a silence of its own that isn't
+/// age was behind, and its successor has failed a ping, by a silence of its own that isn't
 /// harmless.
 void FailureCheck::rejoining(Agent& agent) {
   // The operator's help must not hide a start that is doubted for no reason.
@@ -537,7 +537,7 @@ void FailureCheck::rejoining(Agent& agent) {
            (outage.kind == Outage::Kind::cut || outage.near[successor.site()]);
   };
   const auto has_missed_it = [&](Site other) {
-    return other != agent.site() && world_.agent(other).card().job == agent.card().job &&
+    return other != agent.site() && world_.agent(other).agent_id().job == agent.agent_id().job &&
            had_long_silence(other, agent.site(), world_.now() - deadline, silences_it);
   };
   const bool began_behind =
@@ -611,7 +611,7 @@ bool FailureCheck::is_justified(Process& process, const wire::PeerReport& report
   Agent& here = process.agent();
   Agent& there = world_.agent_named(here, report.peer.machine);
   const auto was_stopped = [&](const Process& other) { return was_stopped_for_long(other); };
-  const bool replaced = !there.card().original() || world_.superseded(there);
+  const bool replaced = !there.agent_id().original() || world_.superseded(there);
   // An endpoint that is not a rank ends with its agent, unless it is the successor's own.
   const Process* occupant = there.occupant(report.peer.slot);
   const bool knows_occupant =

@@ -27,7 +27,7 @@ bool was_taken_back(const Operation& send) {
 /// The numbers of MPI's messages that wait for a receive at the agent, in order.
 std::vector<std::uint64_t> recallable_at(Agent& agent) {
   std::vector<std::uint64_t> numbers;
-  for (const core::Seat& seat : agent.engine().endpoints().seats()) {
+  for (const core::SlotState& seat : agent.engine().endpoints().seats()) {
     if (!seat.endpoint) continue;
     for (const auto& [context, queues] : seat.endpoint->contexts) {
       if (!wire::is_of_mpi(context)) continue;
@@ -70,7 +70,7 @@ void MessageCheck::stepped(Agent& agent) {
 bool MessageCheck::has_lost_sender(Agent& agent, const Operation& message) {
   const auto& endpoint = agent.engine().endpoints().seats()[message.peer.slot.value].endpoint;
   return !endpoint ||
-         std::ranges::any_of(endpoint->estranged | std::views::keys, [&](wire::PeerId peer) {
+         std::ranges::any_of(endpoint->quarantined | std::views::keys, [&](wire::PeerId peer) {
            return peer.slot == message.owner->id().slot &&
                   world_.agent_named(agent, peer.machine).site() == message.owner->agent().site();
          });
@@ -114,7 +114,7 @@ void MessageCheck::check_return(Process& process, const wire::PeerReport& report
   for (const Agent& agent : world_.agents) {
     if (agent.site() != site) continue;
     // A rank is there before it attaches, unless it had ended under an earlier agent.
-    const Incarnation first = wire::incarnation_of(agent.card(), slot, 0);
+    const Incarnation first = wire::incarnation_of(agent.agent_id(), slot, 0);
     const Process* before = world_.last_tenant_before(agent, slot);
     const bool has_left = before != nullptr && before->leave_operation != nullptr &&
                           before->leave_operation->posted.step != 0;

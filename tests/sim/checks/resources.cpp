@@ -10,7 +10,7 @@ std::uint64_t envelopes_kept_by(const core::Endpoint& endpoint) {
   std::uint64_t kept = 0;
   for (const auto& [context, queues] : endpoint.contexts)
     queues.unexpected.for_oldest(SIZE_MAX, [&](const core::Envelope&, auto) { ++kept; });
-  for (const auto& [peer, estrangement] : endpoint.estranged) kept += estrangement.set_aside.size();
+  for (const auto& [peer, quarantine] : endpoint.quarantined) kept += quarantine.set_aside.size();
   for (const auto& [request, claimed] : endpoint.claims)
     kept += claimed.voided == Cause::none ? 1 : 0;
   return kept;

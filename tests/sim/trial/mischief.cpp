@@ -351,7 +351,7 @@ void Mischief::populate(Agent& successor, const Agent& predecessor,
     });
   }
   // A real agent sees for itself which of the awaited processes have ended.
-  for (const core::Seat& seat : successor.engine().endpoints().seats()) {
+  for (const core::SlotState& seat : successor.engine().endpoints().seats()) {
     const wire::Slot slot = seat.member.slot;
     if (seat.awaited && !survivors.contains(slot)) successor.notice_exit({slot});
   }
@@ -371,11 +371,11 @@ void Mischief::populate(Agent& successor, const Agent& predecessor,
 /// It has no patience for TCP to repeat a lost packet.
 wire::JobTable Mischief::table_for(Site site, Agent& informant) {
   wire::JobTable table = informant.current_table();
-  for (const wire::Card& witness : table.witnesses_for(world_.agent(site).card().machine)) {
+  for (const wire::AgentId& witness : table.witnesses_for(world_.agent(site).agent_id().machine)) {
     const std::uint64_t loss = world_.network.shape.loss;
     if (loss > 0 && random_.percent(loss * packets_to_greet)) continue;
     for (Agent& agent : world_.agents) {
-      if (agent.card().address == witness.address && answers(agent, site))
+      if (agent.agent_id().address == witness.address && answers(agent, site))
         table.catch_up_with(agent.current_table());
     }
   }
@@ -384,7 +384,7 @@ wire::JobTable Mischief::table_for(Site site, Agent& informant) {
 
 bool Mischief::answers(const Agent& agent, Site caller) {
   return agent.state() == Agent::State::running &&
-         agent.card().job == world_.agent(caller).card().job &&
+         agent.agent_id().job == world_.agent(caller).agent_id().job &&
          !world_.outages.separate(caller, agent.site());
 }
 

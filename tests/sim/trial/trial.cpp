@@ -95,7 +95,7 @@ class Trial {
       : world_(some_layout(plan)), mischief_(world_, workload_, some_temper(plan, random_)) {
     world_.observers.push_back(&workload_);
     workload_.makes_piles = plan.piles;
-    if (plan.stints) world_.work_between_looks = core::Stint::length;
+    if (plan.stints) world_.work_between_looks = core::BatchLimit::length;
   }
 
   TrialResult run() {
@@ -105,9 +105,9 @@ class Trial {
     world_.run_for(settling_time);
     drain();
     check_reunited();
-    world_.verdict(true);
+    world_.nack(true);
     end_job();
-    return {world_.verdict(),
+    return {world_.nack(),
             world_.timeline.violation().empty() && !world_.timeline.open_bugs().empty(),
             digest(),
             world_.history.size(),

@@ -17,7 +17,7 @@ struct TrialPlan {
   bool flaps = false;        ///< Whether to favour harmless outages in quick succession.
   bool leavers = false;      ///< Favours ranks that leave, fail and are restarted.
   bool holdups = false;      ///< Favours copies that the agent has to leave behind.
-  bool stints = false;       ///< Whether every stint ends as early as it can.
+  bool stints = false;       ///< Whether every batch ends as early as it can.
   bool piles = false;        ///< Favours long lines at a small cap on envelopes.
   bool verbose = false;
 };

@@ -23,7 +23,7 @@ Agent::Agent(World& world, Site site, std::shared_ptr<const wire::JobTable> tabl
   engine_ = std::make_unique<core::Engine>(static_cast<core::Host&>(*this), world_.settings, table_,
                                            self_, world_.now() + clock_offset_);
   job_began_at_ = world_.now() + clock_offset_ - table_->age;
-  world_.network.listen(card().address, *this);
+  world_.network.listen(agent_id().address, *this);
   world_.timeline.after(world_.random().between(0ms, 1ms), [this] { keep_ticking(); });
 }
 
@@ -155,7 +155,7 @@ void Agent::end(State state, bool powered) {
   if (state_ == State::running) halted_at_ = world_.now();
   state_ = state;
   ended_at_ = world_.now();
-  world_.network.unlisten(card().address, powered);
+  world_.network.unlisten(agent_id().address, powered);
   for (const auto& connection : connections_) world_.network.close(connection->socket, powered);
   for (Process* process : sessions_) {
     process->outlived_agent = process->present();
@@ -183,7 +183,7 @@ Process* Agent::occupant(wire::Slot slot) const {
 
 std::set<wire::Slot> Agent::present_slots() const {
   std::set<wire::Slot> slots;
-  for (const core::Seat& seat : engine_->endpoints().seats()) {
+  for (const core::SlotState& seat : engine_->endpoints().seats()) {
     if (seat.awaited) slots.insert(seat.member.slot);
   }
   for (const Process* process : sessions_) {
@@ -409,8 +409,8 @@ void Agent::send_datagram(const wire::NetworkAddress& address, ByteView datagram
 void Agent::multicast(ByteView datagram) {
   if (!world_.network.shape.multicast) return;
   for (const Agent& member : world_.agents) {
-    if (member.alive() && member.card().job == card().job && member.card().rejoined())
-      send_datagram(member.card().address, datagram);
+    if (member.alive() && member.agent_id().job == agent_id().job && member.agent_id().rejoined())
+      send_datagram(member.agent_id().address, datagram);
   }
 }
 
@@ -426,7 +426,7 @@ void Agent::when_awake(Action action) {
 }
 
 void Agent::on_datagram(ByteView bytes) {
-  if (ByteView rest = bytes; take<wire::Beat>(rest).value().unhurried != 0) {
+  if (ByteView rest = bytes; take<wire::Heartbeat>(rest).value().unhurried != 0) {
     if (siding_.size() < datagrams_kept) siding_.emplace_back(bytes.begin(), bytes.end());
   } else if (state_ == State::running) {
     ++datagrams_woken_for_;

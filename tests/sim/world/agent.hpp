@@ -4,7 +4,7 @@
 #include "base/byte_queue.hpp"
 #include "base/silence.hpp"
 #include "core/holdback.hpp"
-#include "core/memory/extent_set.hpp"
+#include "core/transfer/extent_set.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/process.hpp"
 
@@ -78,7 +78,7 @@ class Agent final : core::Host, Station {
   /// When it last stopped running. A pause that ends in a crash counts from the pause.
   [[nodiscard]] Instant halted_at() const { return halted_at_; }
   [[nodiscard]] Instant ended_at() const { return ended_at_; }
-  [[nodiscard]] const wire::Card& card() const { return table_->machines[self_.value]; }
+  [[nodiscard]] const wire::AgentId& agent_id() const { return table_->machines[self_.value]; }
   [[nodiscard]] const wire::JobTable& table() const { return *table_; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < table_->machines.size(); }
   [[nodiscard]] bool is_rank(wire::PeerId peer) const;
@@ -171,7 +171,7 @@ class Agent final : core::Host, Station {
   void watch_ranks();
   void keep_ticking();
   void flush(bool bare_acknowledgements);
-  /// An event of the protocols, as opposed to a timer or a beat.
+  /// An event of the protocols, as opposed to a timer or a heartbeat.
   void handle(const Action& event);
   void handle_soon(Action event);
   void end(State state, bool powered);
@@ -233,7 +233,7 @@ class Agent final : core::Host, Station {
   std::map<const Process*, Holdup> holdups_;
   std::vector<Action> waiting_commands_;
   std::vector<Action> waiting_events_;
-  std::vector<std::vector<std::byte>> siding_;  ///< Unhurried beats, which wait for the tick.
+  std::vector<std::vector<std::byte>> siding_;  ///< Unhurried heartbeats, which wait for the tick.
   std::uint64_t datagrams_woken_for_ = 0;
 
   std::map<wire::MachineId, Wires> wires_;

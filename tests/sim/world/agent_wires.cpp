@@ -37,7 +37,7 @@ void Agent::dial(wire::MachineId machine, const wire::NetworkAddress& address,
                         greeting.hello.epoch, greeting.hello.connection);
   SocketHandle& control = wires_[machine].control;
   world_.timeline.require(!control, "contract: site {} dialled with a connection open", site_);
-  control = world_.network.dial(*this, card().address, address, greeting);
+  control = world_.network.dial(*this, agent_id().address, address, greeting);
   adopt(control, machine);
 }
 
@@ -233,7 +233,7 @@ void Agent::add_lane(wire::MachineId machine) {
   if (machine == self_) return;
   world_.timeline.trace("site {} dials a lane to machine {}", site_, machine.value);
   lane->socket =
-      world_.network.dial(*this, card().address, engine_->directory()[machine].card.address,
+      world_.network.dial(*this, agent_id().address, engine_->directory()[machine].agent_id.address,
                           engine_->bulk_greeting(machine));
   adopt(lane->socket, machine).lane = lane;
 }
@@ -287,7 +287,7 @@ void Agent::pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& la
   if ((lane->done += length) == job.memory.length) {
     lane->done = 0;
     lane->jobs.pop_front();
-    handle_soon([=, this] { engine_->slice_sent(machine, job.receipt); });
+    handle_soon([=, this] { engine_->slice_sent(machine, job.slice_ack); });
   }
   if (!lane->jobs.empty()) {
     world_.timeline.after(length / copied_bytes_per_microsecond * 1us,

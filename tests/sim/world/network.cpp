@@ -103,7 +103,7 @@ void Network::send(const SocketHandle& socket, Segment segment) {
                  Duration(1000 * length / shape.inward_bytes_per_microsecond);
     segment.due = std::max(segment.due, busy_until + shape.latency);
   }
-  // TCP's handshake, and the acceptor's challenge.
+  // TCP's handshake, and the acceptor's ping.
   if (segment.kind == Segment::Kind::greeting) segment.due += 4 * shape.latency;
   if (socket->outgoing.empty()) schedule(socket, segment.due);
   socket->outgoing_bytes += length;

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration noticing_time = 2ms;
 
 /// In the simulation, a job's number tells where its machines are.
-Site site_of(const wire::Card& card) {
-  return card.job - 1 + card.machine.value;
+Site site_of(const wire::AgentId& agent_id) {
+  return agent_id.job - 1 + agent_id.machine.value;
 }
 
 }  // namespace
@@ -44,8 +44,8 @@ void World::start_job(Site first, std::size_t machines) {
       table->ranks.push_back({id, slot});
     }
   }
-  for (const wire::Card& card : table->machines) {
-    sites_[site_of(card)].agent = &agents.emplace_back(*this, site_of(card), table, card.machine);
+  for (const wire::AgentId& agent_id : table->machines) {
+    sites_[site_of(agent_id)].agent = &agents.emplace_back(*this, site_of(agent_id), table, agent_id.machine);
     agents.back().inherit({});
   }
 }
@@ -64,30 +64,30 @@ Process& World::rank(std::size_t rank) {
 }
 
 Agent& World::agent_named(Agent& namer, wire::MachineId machine) {
-  if (machine == namer.card().machine) return namer;
+  if (machine == namer.agent_id().machine) return namer;
   if (namer.in_job(machine)) return agent(site_of(namer.table().machines[machine.value]));
   // Each launcher of a stranger has a number of its own, and so has each alias.
-  return last_with_ledger_of(namer.engine().directory()[machine].card);
+  return last_with_ledger_of(namer.engine().directory()[machine].agent_id);
 }
 
 Agent& World::agent_named(Agent& namer, wire::PeerId peer) {
-  if (!namer.in_job(peer.machine) || namer.is_rank(peer) || peer.machine == namer.card().machine)
+  if (!namer.in_job(peer.machine) || namer.is_rank(peer) || peer.machine == namer.agent_id().machine)
     return agent_named(namer, peer.machine);
-  wire::Card original = namer.table().machines[peer.machine.value];
+  wire::AgentId original = namer.table().machines[peer.machine.value];
   original.seated_at = 0ns;
   return last_with_ledger_of(original);
 }
 
-Agent& World::last_with_ledger_of(const wire::Card& card) {
+Agent& World::last_with_ledger_of(const wire::AgentId& agent_id) {
   return *std::find_if(agents.rbegin(), agents.rend(),
-                       [&](const Agent& other) { return other.card().shares_ledger_with(card); });
+                       [&](const Agent& other) { return other.agent_id().shares_ledger_with(agent_id); });
 }
 
 const Process* World::last_tenant_before(const Agent& agent, wire::Slot slot) const {
   const Process* last = nullptr;
   for (const Agent& earlier : agents) {
     if (&earlier == &agent) break;
-    if (earlier.card().shares_ledger_with(agent.card()) && earlier.occupant(slot) != nullptr)
+    if (earlier.agent_id().shares_ledger_with(agent.agent_id()) && earlier.occupant(slot) != nullptr)
       last = earlier.occupant(slot);
   }
   return last;
@@ -95,7 +95,7 @@ const Process* World::last_tenant_before(const Agent& agent, wire::Slot slot) co
 
 Agent& World::agent_believed(Agent& namer, wire::MachineId machine) {
   if (const auto alias = namer.engine().directory()[machine].alias) machine = alias->machine;
-  return *std::ranges::find(agents, namer.engine().directory()[machine].card, &Agent::card);
+  return *std::ranges::find(agents, namer.engine().directory()[machine].agent_id, &Agent::agent_id);
 }
 
 bool World::names(const Process& namer, wire::PeerId name, const Process& other) {
@@ -104,13 +104,13 @@ bool World::names(const Process& namer, wire::PeerId name, const Process& other)
   if (!here.alive() && !here.in_job(name.machine)) {
     const auto line = std::ranges::find(here.ledger(), wire::PeerId{name.machine, wire::no_slot},
                                         &wire::LedgerLine::peer);
-    return line != here.ledger().end() && line->card.shares_ledger_with(other.agent().card());
+    return line != here.ledger().end() && line->agent_id.shares_ledger_with(other.agent().agent_id());
   }
   return agent_named(here, name.machine).site() == other.agent().site();
 }
 
 bool World::deals_with_zombie(Agent& namer, wire::MachineId machine) {
-  if (agent_named(namer, machine).card().original()) return false;
+  if (agent_named(namer, machine).agent_id().original()) return false;
   Agent& believed = agent_believed(namer, machine);
   return believed.alive() && superseded(believed);
 }
@@ -172,17 +172,17 @@ Agent& World::replace_agent(Site site) {
   const Agent& predecessor = agent(site);
   wire::JobTable table = predecessor.table();
   table.age = predecessor.job_age_at_launcher();
-  wire::Card& card = table.machines[predecessor.card().machine.value];
-  card.incarnation = {random().next()};
-  ++card.replacements;
+  wire::AgentId& agent_id = table.machines[predecessor.agent_id().machine.value];
+  agent_id.incarnation = {random().next()};
+  ++agent_id.replacements;
   return start_successor(site, std::move(table));
 }
 
 Agent& World::restart(Site site, wire::JobTable table, bool new_address) {
-  wire::Card card = agent(site).card();
-  card.incarnation = {random().next()};
-  if (new_address) card.address = network.new_address(site);
-  table.seat(card);
+  wire::AgentId agent_id = agent(site).agent_id();
+  agent_id.incarnation = {random().next()};
+  if (new_address) agent_id.address = network.new_address(site);
+  table.seat(agent_id);
   return start_successor(site, std::move(table));
 }
 
@@ -192,9 +192,9 @@ void World::seat_again(Agent& outranked) {
   if (superseded(outranked)) return outranked.crash(true);
   wire::JobTable table = outranked.table();
   table.age = outranked.job_age_at_launcher();
-  wire::Card card = outranked.card();
-  card.incarnation = {random().next()};
-  table.seat(card);
+  wire::AgentId agent_id = outranked.agent_id();
+  agent_id.incarnation = {random().next()};
+  table.seat(agent_id);
   const std::set<wire::Slot> slots = outranked.present_slots();
   outranked.crash(true);
   Agent& successor = start_successor(outranked.site(), std::move(table));
@@ -203,15 +203,15 @@ void World::seat_again(Agent& outranked) {
 }
 
 Agent& World::start_successor(Site site, wire::JobTable table) {
-  const wire::Card card = table.machines[agent(site).card().machine.value];
+  const wire::AgentId agent_id = table.machines[agent(site).agent_id().machine.value];
   timeline.trace("FAULT site {} restarts at port {}, seated at {:.6f} + {}", site,
-                 card.address.port, seconds(card.seated_at), card.replacements);
+                 agent_id.address.port, seconds(agent_id.seated_at), agent_id.replacements);
   Agent& predecessor = agent(site);
   set_outage(site, Outage::Kind::crash);
   set_outage(site, std::nullopt);
   sites_[site].agent = &agents.emplace_back(
-      *this, site, std::make_shared<wire::JobTable>(std::move(table)), card.machine);
-  agent(site).inherit(card.shares_ledger_with(predecessor.card())
+      *this, site, std::make_shared<wire::JobTable>(std::move(table)), agent_id.machine);
+  agent(site).inherit(agent_id.shares_ledger_with(predecessor.agent_id())
                           ? predecessor.ledger()
                           : std::vector<wire::LedgerLine>{});
   return agent(site);

@@ -92,7 +92,7 @@ class World {
   Network network;
   const Settings settings;
   const Duration loop_time;
-  /// How far an agent's work clock moves at each look. With none, no stint ever ends.
+  /// How far an agent's work clock moves at each look. With none, no batch ever ends.
   Duration work_between_looks{};
   const std::uint16_t ranks_per_machine;
 
@@ -117,7 +117,7 @@ class World {
   void start_job(Site first, std::size_t machines);
   [[nodiscard]] std::vector<bool> mask(const std::vector<Site>& members) const;
   void set_outage(Site site, std::optional<Outage::Kind> kind);
-  Agent& last_with_ledger_of(const wire::Card& card);
+  Agent& last_with_ledger_of(const wire::AgentId& agent_id);
   void faulted() const;
 
   std::vector<Place> sites_;

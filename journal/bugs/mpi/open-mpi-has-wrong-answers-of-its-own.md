@@ -1,0 +1,23 @@
+# Open MPI has wrong answers of its own
+
+**How it showed.** Of the 34 programs in `tests/cases/mpi-programs/peers.c`, 16 go wrong over Orrery, and three more on Open MPI's own transports. Each of them
+goes wrong under a plain `mpirun` too. [docs/mpi.md](../../../docs/mpi.md#what-open-mpi-itself-gets-wrong) names them.
+
+**Found by.** The audit of 99c9612.
+
+**Cause.** Open MPI 4.1.4's collectives, operators, datatypes and files, and for the three its component `ob1`.
+
+**Fix.** [A choice of algorithms](mpi-gather-of-columns-gives-wrong-values.md) cures four of the 16, and [`read_all_past_end` is fixed](../mpi-files/mpi-collective-read-counts-past-the-end.md) too. The rest would take collectives and datatypes of our own, or a later Open MPI.
+`--mpi-transport orrery` avoids the three. These choices were tried for the silent ones that remain:
+
+| Case | Choice | Outcome |
+|---|---|---|
+| `alltoallw_alone` | `coll=^self` | Right, but `MPI_Exscan` on one rank then crashes. |
+| `inter_unlike_types` | `coll=^inter` | It crashes in the other component's scatter. |
+| `local_copy`, `inter_ibarrier` | `coll=^self,inter,tuned` | Still wrong. |
+| `unsigned_max`, `real16_sum` | `op=avx`, the only other arithmetic | Still wrong. |
+| `ialltoallv_in_place`, `stride_minus_one` | None | Only `libnbc` has the first, and no parameter chooses its algorithm. The datatype engine has no parameters. |
+
+**Cost.** None.
+
+**Test.** `tests/cases/open-mpi-has-wrong-answers-of-its-own`, which is marked as open.

@@ -1,0 +1,121 @@
+// What the loss and return of a peer mean for each endpoint here.
+//
+//                    lost                    returned               acknowledged
+//   in good standing ----> quarantined, away ----------> quarantined, back ----------> in good standing
+//                               ^------------- lost again ---+
+//
+// While a peer is quarantined, its messages are set aside. Those whose senders were never told of
+// their arrival, or whose senders have a successor, are dropped before they can match again. One
+// that a claim held goes back to that claim instead.
+//
+// A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
+// standing to "quarantined, back", and the leaver's messages stay receivable as orphans. A successor
+// that has been announced is lost with its machine, even if it has not joined yet.
+#pragma once
+
+#include "core/membership/ledger.hpp"
+#include "core/message/receiver.hpp"
+#include "core/endpoint/last_words.hpp"
+#include "core/message/sender.hpp"
+
+namespace orrery::core {
+
+class PeerFailures {
+ public:
+  PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints, Admission& admission,
+         Receiver& receiver, Sender& sender, Puller& puller, Ledger& ledger);
+
+  /// False if the peer has broken the protocol.
+  bool receive(Machine& machine, const wire::MemberFrame& frame);
+  bool receive(Machine& machine, const wire::DeathNoticeFrame& frame);
+  bool receive(Machine& machine, const wire::LastWordFrame& frame);
+  /// Whom the peer has blamed in that context, if its leave has brought that word.
+  std::optional<std::uint64_t> last_word_of(wire::PeerId peer, Context context);
+  /// An address has named an endpoint before any roster has.
+  /// False if the slot's last tenant has yet to be heard out, or there is no name left.
+  bool presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
+  /// If that start is of a later tenure than the slot's, the last tenant makes way for it. False if
+  /// there is no name left (losses_tenures.cpp).
+  bool begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t generation);
+
+  // For an address of a start that has not been met (losses_tenures.cpp).
+
+  /// What the core knows its endpoint as for now. Nothing if there is no name left.
+  std::optional<wire::PeerId> make_way_for(Machine& machine, const wire::EndpointAddress& address);
+  void foretell(wire::PeerId peer, const wire::EndpointAddress& address);
+  /// Only the endpoints that have its address lose it, as no other knows of it.
+  void miss_foretold(wire::PeerId peer);
+  /// The peer is lost unless `loss` is none.
+  void end_foretelling(wire::PeerId peer, Cause loss);
+  /// The endpoint loses any earlier incarnation of the peer, and none returns to it.
+  void accept_none_before(Endpoint& endpoint, wire::PeerId peer,
+                          const wire::EndpointAddress& address);
+  /// The same for the address of a restart under the agent that is known.
+  void lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
+                        const wire::EndpointAddress& address);
+
+  /// Each endpoint's contexts and claims are walked once for all of them.
+  void lose(std::span<Machine* const> machines, Cause cause);
+  /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.
+  void forsake(wire::PeerId peer, Cause cause);
+  /// Ends the operations that still await answers about the peer's dead incarnations. The
+  /// connection must be down. Nothing needs fencing, since a successor refuses their frames.
+  void forsake_predecessors(wire::PeerId peer);
+  /// Drops what the machine sent past the last acknowledgement that it saw. It has failed those
+  /// sends, so they must not take effect once the two sides resume.
+  void fence(const Machine& machine, std::uint64_t acknowledged);
+  /// The same for one endpoint that the machine has forsaken, which may have resumed by itself.
+  void fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
+
+  /// Tells a newly attached endpoint of the losses so far.
+  void brief(Endpoint& endpoint);
+  /// Tells it which incarnations of the job's ranks it starts with.
+  void acquaint(Endpoint& endpoint);
+  /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
+  /// reports those that are there.
+  void quarantine_from_all(Endpoint& endpoint, Cause cause);
+  void reconcile(Endpoint& endpoint);
+
+  void acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
+
+ private:
+  std::vector<wire::PeerId> mark_as_lost(Machine& machine, Cause cause);
+  void lose(wire::PeerId peer, Cause cause);
+  bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
+  bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
+  /// A launcher gives a slot away only if its tenant `has_left`.
+  void end_tenure(Machine& machine, wire::Slot slot, bool has_left);
+  void move_in(Machine& machine, wire::PeerId foretold);
+  void drop_all_set_aside(Endpoint& endpoint, Quarantine& quarantine, Cause cause);
+  void update(Machine& machine, wire::Slot slot, Member now);
+  Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
+  bool awaits_word_of(wire::PeerId peer);
+  void expect_successor(wire::PeerId peer, bool due);
+  void note_bygone_leavers(Endpoint& survivor);
+  void mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uint16_t generation);
+  void note_departure(wire::PeerId leaver, bool refilled);
+  void believe_departures(Machine& machine);
+  void succeed_leaver(wire::PeerId peer, const Member& successor);
+  void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
+  void quarantine(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
+  void announce_loss(Endpoint& endpoint, wire::PeerId peer, const Quarantine& quarantine);
+  void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
+  void set_messages_aside(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
+  template <typename Dropped>
+  void drop_set_aside(Endpoint& endpoint, Quarantine& quarantine, Cause cause, Dropped dropped);
+  void report_return(Endpoint& endpoint, wire::PeerId peer, Quarantine& quarantine,
+                     bool follows_leave = false);
+  void announce(Endpoint& endpoint, wire::PeerReport report);
+
+  Environment& environment_;
+  Directory& directory_;
+  Endpoints& endpoints_;
+  Admission& admission_;
+  Receiver& receiver_;
+  Sender& sender_;
+  Puller& puller_;
+  Ledger& ledger_;
+  LastWords last_words_;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,186 @@
+// A slot that is not a rank's passes to an endpoint that has nothing to do with the last one.
+#include "core/endpoint/peer_failures.hpp"
+#include "wire/address_marks.hpp"
+
+namespace orrery::core {
+namespace {
+
+using wire::MemberState;
+
+/// Receives keep their order, so all are posted anew.
+void rename(Endpoint& endpoint, PostedQueue& posted, wire::PeerId from, wire::PeerId to) {
+  if (!posted.may_await(from.machine)) return;
+  const std::vector<PoolIndex> all = posted.all();
+  const auto names_peer = [&](PoolIndex index) { return posted[index].pattern.source == from; };
+  if (std::ranges::none_of(all, names_peer)) return;
+  std::vector<PostedReceive> receives;
+  receives.reserve(all.size());
+  for (const PoolIndex index : all) receives.push_back(posted.take(index));
+  for (PostedReceive& receive : receives) {
+    if (receive.pattern.source == from) receive.pattern.source = to;
+    endpoint.requests[receive.request.value].index = posted.push(receive);
+  }
+}
+
+/// Gives all that the endpoint has of a peer to another name.
+void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
+  const auto is_from_peer = [&](const Envelope& envelope) { return envelope.source == from; };
+  for (auto& [context, members] : endpoint.members) members.rename(from, to);
+  endpoint.for_contexts_concerning({&from, 1}, [&](Context context, ContextQueues& queues) {
+    for (Envelope& envelope : queues.unexpected.take_from({&from, 1}, is_from_peer)) {
+      envelope.source = to;
+      queues.unexpected.push(envelope, now);
+    }
+    rename(endpoint, queues.posted, from, to);
+    endpoint.list(context, to);
+  });
+  const auto rename_peer = [&](wire::PeerId& peer) { peer = peer == from ? to : peer; };
+  for (Postponed& postponed : endpoint.postponed) rename_peer(postponed.receive.pattern.source);
+  if (endpoint.trial) rename_peer(endpoint.trial->source);
+  for (auto& [request, claimed] : endpoint.claims) {
+    if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
+  }
+  endpoint.later_starts.erase(from);
+  if (endpoint.bygone_leavers.erase(from) > 0) endpoint.bygone_leavers.insert(to);
+  if (endpoint.heard_from.erase(from) > 0) endpoint.heard_from.insert(to);
+  if (auto entry = endpoint.quarantined.extract(from)) {
+    for (Kept& message : entry.mapped().set_aside) message.envelope.source = to;
+    entry.key() = to;
+    endpoint.quarantined.insert(std::move(entry));
+  }
+}
+
+/// Whether that incarnation, or a later one before the address's, has begun to leave.
+bool tells_of_leave_since(const wire::EndpointAddress& address, Incarnation known) {
+  const std::uint16_t next = wire::generation_after_leave(address);
+  return next != 0 &&
+         wire::is_later(wire::incarnation_of(address.agent, address.slot, next), known);
+}
+
+}  // namespace
+
+bool PeerFailures::begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t generation) {
+  const auto alias = directory_.alias_for(machine, slot, generation);
+  if (!alias) return false;
+  const Tenure last = directory_.tenure_under(machine.alias_in(slot));
+  const Tenure next = directory_.tenure_under(*alias);
+  if (next <= last) return true;
+  ledger_.note_alias(machine, *alias);
+  if (machine.make_member(slot).state != MemberState::unknown)
+    end_tenure(machine, slot, next.seated_at == last.seated_at);
+  machine.aliases[slot] = *alias;
+  const Member* foretold = directory_.find({*alias, slot});
+  if (foretold != nullptr && foretold->state == MemberState::present)
+    move_in(machine, {*alias, slot});
+  return true;
+}
+
+/// Until its tenure began, it has been a member of its alias's record.
+void PeerFailures::move_in(Machine& machine, wire::PeerId foretold) {
+  const wire::Slot slot = foretold.slot;
+  Machine& record = directory_[foretold.machine];
+  machine.members[slot.value] = std::exchange(record.members[slot.value], {});
+  ledger_.note_member(machine, slot, machine.members[slot.value]);
+  // That is what the lack of a line would say, once the tenure is over.
+  ledger_.note_member(record, slot, {.state = MemberState::left});
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    rename(endpoint, foretold, {machine.id, slot}, Stamp(environment_.now));
+    admission_.note_renaming(endpoint, machine.id);
+  });
+}
+
+std::optional<wire::PeerId> PeerFailures::make_way_for(Machine& machine,
+                                                 const wire::EndpointAddress& address) {
+  const auto alias = directory_.alias_for(machine, address.agent, address.slot, address.generation);
+  if (!alias) return std::nullopt;
+  const wire::PeerId name{*alias, address.slot};
+  if (directory_.tenure_under(*alias) <= directory_.tenure_under(machine.alias_in(address.slot)))
+    return directory_.peer_named(name);
+  ledger_.note_alias(machine, *alias);
+  return name;
+}
+
+void PeerFailures::foretell(wire::PeerId peer, const wire::EndpointAddress& address) {
+  Machine& record = directory_[peer.machine];
+  Member& member = record.make_member(peer.slot);
+  member = {.incarnation = wire::incarnation_of(address.agent, peer.slot, address.generation),
+            .life = {address.generation},
+            .state = MemberState::present,
+            .foretold = true};
+  ledger_.note_member(record, peer.slot, member);
+}
+
+void PeerFailures::miss_foretold(wire::PeerId peer) {
+  if (!directory_.find(peer)->foretold) return;
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (endpoint.later_starts.contains(peer))
+      quarantine(endpoint, {&peer, 1}, Cause::peer_unreachable);
+  });
+}
+
+void PeerFailures::end_foretelling(wire::PeerId peer, Cause loss) {
+  if (std::exchange(directory_.find(peer)->foretold, false) && loss != Cause::none)
+    lose(peer, loss);
+}
+
+void PeerFailures::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
+                                const wire::EndpointAddress& address) {
+  wire::AgentId& latest = endpoint.later_starts.try_emplace(peer, address.agent).first->second;
+  if (address.agent.succeeds(latest)) latest = address.agent;
+  const Member& member = *directory_.find(peer);
+  if (member.state != MemberState::left && member.state != MemberState::dead &&
+      !wire::is_start_under(address.agent, member.incarnation)) {
+    quarantine(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : Cause::peer_died);
+  }
+}
+
+/// A leave ends only once this machine has heard of it or been given up. So if the address tells of
+/// one that is news here, the two machines have lost touch, even if this one has yet to notice.
+void PeerFailures::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
+                              const wire::EndpointAddress& address) {
+  const Member& member = *directory_.find(peer);
+  const Incarnation successor = wire::incarnation_of(address.agent, peer.slot, address.generation);
+  if (!member.vouched || member.state == MemberState::left) return;
+  if (!wire::is_later(successor, member.incarnation)) return;
+  const bool missed_leave = tells_of_leave_since(address, member.incarnation);
+  // That is no death, and no sign of a lasting cut either. The stream will tell of it.
+  if (missed_leave && wire::is_leave_unfinished(address)) return;
+  const Link& link = directory_[peer.machine].link;
+  if (missed_leave && link.stream.acknowledged() < link.introduced_at) return;
+  const Cause cause = missed_leave ? Cause::peer_unreachable : Cause::peer_died;
+  quarantine(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : cause);
+  std::optional<Incarnation>& latest = endpoint.quarantined.at(peer).successor;
+  if (!latest || !wire::is_later(*latest, successor)) latest = successor;
+}
+
+void PeerFailures::end_tenure(Machine& machine, wire::Slot slot, bool has_left) {
+  const wire::PeerId peer{machine.id, slot};
+  Member& member = machine.members[slot.value];
+  // The messages of a leaver whose agent was replaced before it was heard of have been dropped.
+  const bool is_whole = !member.vouched || wire::is_start_under(machine.agent_id, member.incarnation);
+  if (has_left && is_whole && member.state != MemberState::dead)
+    update(machine, slot, {member.incarnation, member.life, MemberState::left});
+  if (member.state != MemberState::left) {
+    if (member.lost == Cause::none) lose(peer, Cause::peer_died);
+    member.state = MemberState::dead;
+    member.lost = Cause::peer_died;
+  }
+  puller_.abort(peer, cause_of(member.state));
+
+  const wire::PeerId gone = directory_.resting_place_of(peer);
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (member.state == MemberState::left) {
+      orphan_messages(endpoint, peer);
+    } else if (Quarantine* quarantine = endpoint.quarantine(peer)) {
+      quarantine->cause = Cause::peer_died;
+      drop_all_set_aside(endpoint, *quarantine, Cause::peer_died);
+    }
+    rename(endpoint, peer, gone, Stamp(environment_.now));
+    admission_.note_resumption(endpoint, peer);
+  });
+  Machine& record = directory_[gone.machine];
+  if (member.state == MemberState::dead) ledger_.note_member(record, slot, member);
+  record.make_member(slot) = std::exchange(member, {});
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,491 @@
+#include "core/endpoint/rank_lifecycle.hpp"
+
+namespace orrery::core {
+
+using wire::MemberState;
+
+namespace {
+
+/// Machines without a lease on this one take one at each multiple of this. If they began only when
+/// the rank is given up, or this machine is missed, they would report the loss too late.
+constexpr Duration forewarning = 1100ms;
+/// Whoever first hears of a silence this old has less than a usual lease left before the deadline.
+constexpr Duration late_warning = 1500ms;
+/// Pongs list a stop or death until its deadline has passed at every machine.
+constexpr Duration failure_lifetime = 6s;
+
+FailureList::Entry failure_of(const SlotState& seat, MemberState state, Instant silent_since) {
+  const wire::MemberFrame& member = seat.member;
+  return {
+      {.slot = member.slot, .generation = member.generation, .life = member.life, .state = state},
+      silent_since};
+}
+
+wire::MemberFrame as_told(const SlotState& seat, wire::MemberFrame frame) {
+  if (seat.left_under_predecessor && frame.generation == wire::first_of_tenure(frame.generation))
+    frame.state = MemberState::left_under_predecessor;
+  return frame;
+}
+
+wire::DeathNoticeFrame death_notice_of(const wire::AgentId& agent, const wire::MemberFrame& member) {
+  return {.slot = member.slot,
+          .incarnation = wire::incarnation_of(agent, member.slot, member.generation),
+          .seniority = wire::Seniority::under(agent, member.generation)};
+}
+
+void remember_leaver(SlotState& seat) {
+  std::vector<wire::MemberFrame>& leavers = seat.earlier_leavers;
+  wire::MemberFrame leaver = seat.member;
+  leaver.state = MemberState::left_earlier;
+  const bool follows_inherited_leave = seat.left_under_predecessor && leaver.generation == 1;
+  if (!leavers.empty() && !follows_inherited_leave &&
+      leavers.back().generation + 1 == leaver.generation &&
+      leavers.back().life.value + 1 == leaver.life.value) {
+    leaver.predecessors = leavers.back().predecessors + 1;
+    leavers.pop_back();
+  }
+  leavers.push_back(leaver);
+}
+
+/// For a machine of another job. Its word of a leaver may have come in a datagram instead.
+bool has_sent_roster(const Machine& machine) {
+  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
+    if (machine.members[slot.value].vouched && !machine.departures.has_left(slot)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+RankLifecycle::RankLifecycle(Environment& environment, Directory& directory, Links& links, Detector& detector,
+                 Endpoints& endpoints, Ledger& ledger, Holders holders)
+    : environment_(environment),
+      directory_(directory),
+      links_(links),
+      detector_(detector),
+      endpoints_(endpoints),
+      ledger_(ledger),
+      holders_(holders) {
+  while (endpoints_.seats().size() < directory_.ranks_on(directory_.self().id)) add_seat();
+}
+
+void RankLifecycle::inherit(const wire::LedgerLine& line) {
+  const wire::Slot slot = line.peer.slot;
+  while (endpoints_.seats().size() <= slot.value) add_seat();
+  SlotState& seat = endpoints_.seats()[slot.value];
+  seat.former = line.incarnation;
+  if (line.has_death_notice != 0)
+    seat.death_notice = {.slot = slot, .incarnation = line.last_dead, .seniority = line.seniority};
+  seat.member.generation = seat.member.life.value = line.generation;
+  holders_.losses.begin_tenure(directory_.self(), slot, line.generation);
+  if (line.state == MemberState::left || line.state == MemberState::dead) {
+    seat.member.state = line.state;
+    endpoints_.vacate(seat);
+    // The launcher may have announced a restart to the agent that died.
+    seat.restart_expected = seat.left_under_predecessor = line.state == MemberState::left;
+  } else {
+    seat.awaited = true;
+    seat.endpoint->owner.process = line.process;
+    seat.endpoint->receiving = line.stopped_receiving == 0;
+    seat.liveness.attached(environment_.now, environment_.clock.skipped());
+    if (!environment_.settings.allow_stopped) seat.absence.emplace(tick_interval);
+  }
+  const bool dead = line.state == MemberState::dead;
+  directory_.self().make_member(slot) = {
+      .incarnation = wire::incarnation_of(directory_.self().agent_id, slot, line.generation),
+      .life = seat.member.life,
+      .state = seat.member.state,
+      .lost = dead ? Cause::peer_died : Cause::none};
+  if (seat.death_notice) detector_.announce_roster_change(false);
+}
+
+tl::expected<Endpoint*, wire::AttachRefusal> RankLifecycle::seat(wire::Slot slot, bool survivor,
+                                                           wire::Owner owner) {
+  using wire::AttachRefusal;
+  if (slot == wire::no_slot) {
+    SlotState* seat = endpoints_.seats().size() < wire::slot_limit ? &add_seat() : reuse_seat();
+    if (seat == nullptr) return tl::unexpected(AttachRefusal::too_many_endpoints);
+    welcome(*seat, owner, true);
+    return seat->endpoint.get();
+  }
+  const wire::PeerId id{directory_.self().id, slot};
+  // It may also have been thrown out by this very agent.
+  const bool had_it = survivor && slot.value < endpoints_.seats().size();
+  if (!directory_.is_rank(id) && !had_it) return tl::unexpected(AttachRefusal::no_such_rank);
+  SlotState& seat = endpoints_.seats()[slot.value];
+  if (seat.member.state == MemberState::left && !seat.restart_expected) {
+    return tl::unexpected(AttachRefusal::rank_left);
+  }
+  if (seat.endpoint && seat.endpoint->session) return tl::unexpected(AttachRefusal::rank_taken);
+  seat.restart_expected = false;
+  const bool is_news = seat.awaited || seat.member.state != MemberState::present;
+  if (!seat.endpoint) {
+    // An incarnation's number must never come round again.
+    const std::uint16_t generation = seat.member.generation;
+    if (wire::first_of_tenure(generation + 1) != wire::first_of_tenure(generation))
+      return tl::unexpected(AttachRefusal::too_many_endpoints);
+    if (seat.member.state == MemberState::left) remember_leaver(seat);
+    endpoints_.fill(seat);
+    ++seat.member.generation;
+    ++seat.member.life.value;
+  }
+  welcome(seat, owner, is_news);
+  return seat.endpoint.get();
+}
+
+void RankLifecycle::welcome(SlotState& seat, wire::Owner owner, bool is_news) {
+  seat.endpoint->owner = owner;
+  seat.awaited = false;
+  seat.absence.reset();
+  // A machine that has evicted it while it was overdue may yet say so.
+  if (seat.member.state == MemberState::stopped) seat.liveness.begin_new_life();
+  seat.member.state = MemberState::present;
+  ledger_.note_seat(seat.member, owner.process, seat.death_notice, !seat.endpoint->receiving);
+  seat.liveness.attached(environment_.now, environment_.clock.skipped());
+  if (!is_news) return;
+  change(seat, MemberState::present);
+  if (endpoints_.count() > 1) return;
+  for (Machine* machine : directory_.met())
+    machine->link.introduced_at = machine->link.stream.end();
+}
+
+void RankLifecycle::set_receiving(Endpoint& endpoint, bool receiving) {
+  const SlotState& seat = endpoints_.seat_of(endpoint);
+  if (seat.endpoint.get() != &endpoint) return;
+  endpoint.receiving = receiving;
+  ledger_.note_seat(seat.member, endpoint.owner.process, seat.death_notice, !receiving);
+  if (!receiving) holders_.receiver.close(endpoint, Cause::closed);
+}
+
+bool RankLifecycle::watch(Endpoint& endpoint, const Silence& silence) {
+  SlotState& seat = endpoints_.seat_of(endpoint);
+  if (seat.endpoint.get() != &endpoint) return false;
+  RankLiveness& liveness = seat.liveness;
+  const Duration before = liveness.proven_silence();
+  liveness.observe(environment_.now, environment_.clock.skipped(), silence);
+  liveness_changed_ = true;
+  if (seat.member.state == MemberState::stopped) {
+    if (!liveness.runs(environment_.now)) return false;
+    // The writes that have failed for this stop must have landed, or be sure not to.
+    holders_.puller.fence_writes(endpoint.id);
+    if (!endpoint.late_writers.empty()) return false;
+    liveness.begin_new_life();
+    change(seat, MemberState::present);
+    holders_.losses.reconcile(endpoint);
+    return true;
+  }
+  const Duration proven = liveness.proven_silence();
+  if (liveness.stopped()) {
+    stop(seat);
+  } else if (proven / forewarning > before / forewarning && directory_.is_rank(endpoint.id)) {
+    detector_.ask_to_be_looked_at(proven >= late_warning);
+  }
+  return false;
+}
+
+void RankLifecycle::stop_if_was_overdue(Endpoint& endpoint) {
+  SlotState& seat = endpoints_.seat_of(endpoint);
+  if (seat.member.state == MemberState::present && seat.liveness.was_overdue()) stop(seat);
+}
+
+void RankLifecycle::tick(Duration gap) {
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    SlotState& seat = endpoints_.seat_of(endpoint);
+    if (!seat.absence) return;
+    seat.halted || seat.awaited ? seat.absence->continues(gap) : seat.absence->begins(gap, 0ns);
+    watch(endpoint, *seat.absence);
+  });
+  // This comes first, since after a pause a stop may fall due and expire at the same tick.
+  if (!recent_failures_.empty()) {
+    for (Machine* machine : directory_.met())
+      links_.hasten_errors_of_stop(*machine, recent_failures_);
+  }
+  const auto expired = [&](const FailureList::Entry& entry) {
+    return environment_.now - entry.silent_since >= failure_lifetime;
+  };
+  if (std::erase_if(recent_failures_, expired) > 0) liveness_changed_ = true;
+  for (const auto& endpoint : departing_) keep_deadline(*endpoint);
+}
+
+void RankLifecycle::leave(Endpoint& endpoint, const wire::LeaveCommand& command) {
+  endpoint.leave_request = command.request;
+  endpoint.leave_deadline = {command.flush_ms * 1ms, environment_.inputs_since(), environment_.now};
+  if (command.flush_failed != 0) endpoint.leave_deadline.note_failure();
+  for (const Machine* machine : directory_.met()) {
+    if (machine->link.state == LinkState::lost && endpoint.message_holders.contains(machine->id))
+      note_untold(endpoint, *machine);
+  }
+  tell_last_words(endpoint);
+  depart(endpoint, MemberState::left, Cause::closed);
+}
+
+void RankLifecycle::note_loss(const Machine& machine, Cause cause) {
+  if (cause == Cause::peer_died) {
+    // The messages have gone with the agent that kept them, and so have their receivers.
+    endpoints_.for_each([&](Endpoint& endpoint) { endpoint.message_holders.erase(machine.id); });
+  }
+  // A machine of another job that was never reached holds no messages, and may just have ended.
+  const bool reached = directory_.in_job(machine.id) || has_sent_roster(machine);
+  for (const auto& endpoint : departing_) {
+    if (!endpoint->leave_notice.give_up(machine) || cause == Cause::peer_died) continue;
+    endpoint->leave_deadline.note_failure();
+    if (reached) note_untold(*endpoint, machine);
+  }
+}
+
+void RankLifecycle::die(Endpoint& endpoint) {
+  endpoint.alive = false;
+  if (!endpoint.leave_request) environment_.host.note_departure(endpoint.id);
+  if (!endpoint.leave_request) depart(endpoint, MemberState::dead, Cause::peer_died);
+}
+
+void RankLifecycle::miss(const wire::RankExit& exit) {
+  if (exit.slot.value >= endpoints_.seats().size()) return;
+  SlotState& seat = endpoints_.seats()[exit.slot.value];
+  seat.restart_expected = exit.restarts != 0;
+  if (seat.member.state == MemberState::left &&
+      seat.restart_expected != (seat.member.successor_due != 0)) {
+    seat.member.successor_due = seat.restart_expected ? 1 : 0;
+    tell_of_change(seat);
+  }
+  if (seat.member.state == MemberState::left && exit.status != 0) {
+    seat.member.failed_for_good = 1;
+    for (Machine* machine : directory_.met()) links_.reply(*machine, as_told(seat, seat.member));
+  }
+  if (!seat.endpoint || seat.endpoint->session) return;
+  const MemberState state =
+      exit.clean != 0 && !seat.awaited ? MemberState::left : MemberState::dead;
+  depart(*seat.endpoint, state, cause_of(state));
+}
+
+void RankLifecycle::note_pause(const wire::RankPause& pause) {
+  if (!directory_.is_rank({directory_.self().id, pause.slot})) return;
+  SlotState& seat = endpoints_.seats()[pause.slot.value];
+  if (!seat.endpoint || seat.endpoint->session || environment_.settings.allow_stopped) return;
+  seat.halted = pause.stopped != 0;
+  if (seat.absence) return;
+  seat.liveness.attached(environment_.now, environment_.clock.skipped());
+  seat.absence.emplace(tick_interval);
+}
+
+void RankLifecycle::write_roster(Machine& machine) {
+  Stream& stream = links_.stream_to(machine);
+  for (const SlotState& seat : endpoints_.seats()) {
+    if (seat.death_notice && !wire::is_start_under(directory_.self().agent_id, seat.death_notice->incarnation))
+      stream.append(*seat.death_notice);
+    if (seat.awaited && seat.member.state == MemberState::present) continue;
+    const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
+    for (const wire::LastWordFrame& word : seat.last_words) stream.append(word);
+    // A machine that had no link when a rank left would take its successor for news of a death.
+    std::ranges::for_each(seat.earlier_leavers, tell);
+    if (seat.member.state == MemberState::present &&
+        seat.endpoint->late_writers.contains(machine.id)) {
+      seat.endpoint->untold_of_return.insert(machine.id);
+    } else {
+      tell(seat.member);
+    }
+  }
+  stream.append(wire::RosterFrame{});
+  machine.link.introduced_at = stream.end();
+}
+
+void RankLifecycle::holdup_ended(SessionId session) {
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    if (endpoint.session != session) return;
+    const SlotState& seat = endpoints_.seat_of(endpoint);
+    endpoint.late_writers.clear();
+    endpoint.late_origins.clear();
+    for (const wire::MachineId machine : std::exchange(endpoint.untold_of_return, {}))
+      links_.reply(directory_[machine], as_told(seat, seat.member));
+  });
+}
+
+SlotState& RankLifecycle::add_seat() {
+  const wire::Slot slot{static_cast<std::uint16_t>(endpoints_.seats().size())};
+  SlotState& seat = endpoints_.seats().emplace_back(SlotState{{.state = MemberState::present, .slot = slot}});
+  endpoints_.fill(seat);
+  return seat;
+}
+
+/// Slots take turns, so that news of one tenant is long past before the next comes. That of an
+/// endpoint which has died is kept, in case its process was only thrown out.
+SlotState* RankLifecycle::reuse_seat() {
+  std::vector<SlotState>& seats = endpoints_.seats();
+  for (std::size_t tried = 0; tried < seats.size(); ++tried) {
+    SlotState& seat = seats[next_to_reuse_++ % seats.size()];
+    const wire::PeerId id{directory_.self().id, seat.member.slot};
+    const std::uint16_t last = wire::first_of_tenure(seat.member.generation);
+    const int next =
+        last == 0 ? wire::first_reused_generation : last + wire::generations_in_a_tenure;
+    if (seat.member.state != MemberState::left || directory_.is_rank(id) || next > UINT16_MAX)
+      continue;
+    const auto generation = static_cast<std::uint16_t>(next);
+    if (!directory_.alias_for(directory_.self(), id.slot, generation)) return nullptr;
+    seat = {{.slot = id.slot, .generation = generation, .life = {generation}}};
+    endpoints_.fill(seat);
+    return &seat;
+  }
+  return nullptr;
+}
+
+void RankLifecycle::stop(SlotState& seat) {
+  note_failure(seat, MemberState::stopped);
+  ++seat.member.life.value;
+  change(seat, MemberState::stopped);
+  holders_.losses.quarantine_from_all(*seat.endpoint, Cause::self_stopped);
+  abort_transfers(*seat.endpoint, Cause::self_stopped);
+}
+
+void RankLifecycle::note_failure(const SlotState& seat, MemberState state) {
+  const Instant silent_since = seat.liveness.pulse_at().value_or(environment_.inputs_since());
+  recent_failures_.push_back(failure_of(seat, state, silent_since));
+  liveness_changed_ = true;
+}
+
+void RankLifecycle::tell_of_endpoints() {
+  std::vector<FailureList::Entry> failures = recent_failures_;
+  std::optional<Instant> oldest_pulse;
+  endpoints_.for_each([&](const Endpoint& endpoint) {
+    const SlotState& seat = endpoints_.seat_of(endpoint);
+    const std::optional<Instant> pulse_at = seat.liveness.pulse_at();
+    if (seat.member.state != MemberState::present || !pulse_at) return;
+    if (seat.liveness.overdue()) {
+      failures.push_back(failure_of(seat, MemberState::present, *pulse_at));
+    } else {
+      oldest_pulse = std::min(oldest_pulse.value_or(*pulse_at), *pulse_at);
+    }
+  });
+  detector_.tell_of_endpoints(std::move(failures), oldest_pulse);
+}
+
+void RankLifecycle::change(SlotState& seat, MemberState state) {
+  seat.member.state = state;
+  // The launcher's news of a process that was killed as it left may have come first.
+  seat.member.successor_due = state == MemberState::left && seat.restart_expected ? 1 : 0;
+  if (state == MemberState::left) tell_of_leave(seat);
+  if (state != MemberState::left || seat.restart_expected) tell_of_change(seat);
+}
+
+/// The leave cancels the farewells of the leaver's broken groups. Without their word of the
+/// culprit, a partner that heard of the leave would blame the leaver.
+void RankLifecycle::tell_last_words(const Endpoint& leaver) {
+  SlotState& seat = endpoints_.seat_of(leaver);
+  const wire::Slot slot = seat.member.slot;
+  const Incarnation incarnation =
+      wire::incarnation_of(directory_.self().agent_id, slot, seat.member.generation);
+  seat.last_words.clear();
+  for (const auto& [context, blame] : holders_.sender.unfinished_farewells(leaver)) {
+    if (seat.last_words.size() == LastWords::context_limit) return;
+    seat.last_words.push_back(
+        {.slot = slot, .context = context, .leaver = incarnation, .blame = blame});
+    links_.tell_all_at_leisure(seat.last_words.back());
+  }
+}
+
+/// Leaving fails no wildcard, so it is told without haste. But should this machine fall silent,
+/// its neighbours will make the whole job look, and must be able to say which ranks had left.
+void RankLifecycle::tell_of_leave(SlotState& seat) {
+  if (directory_.is_rank(seat.endpoint->id)) {
+    for (Machine* machine : directory_.met()) {
+      if (!machine->neighbour || machine->link.state != LinkState::dormant) continue;
+      witnesses_.insert(machine->id);
+      links_.want(*machine);
+    }
+    detector_.announce_departure(seat.member.slot, seat.member.generation > 0);
+  }
+  seat.endpoint->leave_notice = links_.tell_all_at_leisure(seat.member);
+}
+
+void RankLifecycle::tell_of_change(const SlotState& seat) {
+  for (Machine* machine : directory_.met()) links_.reply(*machine, as_told(seat, seat.member));
+  if (directory_.is_rank({directory_.self().id, seat.member.slot})) {
+    detector_.announce_roster_change(seat.member.state == MemberState::stopped);
+  }
+}
+
+void RankLifecycle::abort_transfers(Endpoint& endpoint, Cause cause) {
+  // Senders forget what they were told when they hear of the change.
+  endpoint.declined.clear();
+  endpoint.held.clear();
+  endpoint.searches.end_all();
+  holders_.sender.abort(endpoint, cause);
+  holders_.puller.abort(endpoint, cause);
+}
+
+void RankLifecycle::depart(Endpoint& endpoint, MemberState state, Cause cause) {
+  SlotState& seat = endpoints_.seat_of(endpoint);
+  if (state == MemberState::dead) note_failure(seat, state);
+  seat.liveness = {};
+  seat.absence.reset();
+  seat.awaited = false;
+  liveness_changed_ = true;
+  seat.member.state = state;
+  if (state == MemberState::dead && directory_.is_rank(endpoint.id))
+    seat.death_notice = death_notice_of(directory_.self().agent_id, seat.member);
+  ledger_.note_seat(seat.member, 0, seat.death_notice, false);
+  change(seat, state);
+  abort_transfers(endpoint, cause);
+  holders_.receiver.close(endpoint, cause);
+  holders_.regions.withdraw_all(endpoint);
+  departing_.push_back(endpoints_.vacate(seat));
+}
+
+void RankLifecycle::note_untold(Endpoint& leaver, const Machine& machine) const {
+  if (witnesses_.contains(machine.id) && !leaver.message_holders.contains(machine.id)) return;
+  if (!leaver.untold_peer) leaver.untold_peer = machine.live_member();
+  if (leaver.untold_peer) leaver.leave_deadline.note_failure();
+}
+
+/// The leave stays in the streams, so a machine that is given up here may still hear of it later.
+void RankLifecycle::keep_deadline(Endpoint& leaver) {
+  LeaveDeadline& deadline = leaver.leave_deadline;
+  // One answered ping renews a lease, so a machine may be silent for longer without being lost.
+  const bool overdue = deadline.answers_are_overdue(environment_.now);
+  if (overdue && leaver.leave_notice.is_held_up()) deadline.note_failure();
+  const bool passed = deadline.has_passed(environment_.now);
+  // A machine may have acknowledged the leave, and fallen silent with a transfer unfinished.
+  if (overdue || passed) end_remote_transfers(leaver);
+  if (!deadline.is_near(environment_.now)) return;
+  for (const wire::MachineId id : leaver.leave_notice.awaited()) {
+    Machine& machine = directory_[id];
+    links_.list(machine);
+    if (passed && leaver.leave_notice.give_up(machine)) note_untold(leaver, machine);
+  }
+}
+
+/// Ends the leaver's aborted operations without the answers that they wait for. A lane that may
+/// still touch its memory goes with its connection, which costs other endpoints only time.
+void RankLifecycle::end_remote_transfers(const Endpoint& leaver) {
+  std::set<wire::MachineId> machines;
+  holders_.sender.collect_borrowers(leaver, machines);
+  holders_.responder.collect_readers(leaver, machines);
+  holders_.puller.collect_sources(leaver, machines);
+  machines.erase(directory_.self().id);
+  for (const wire::MachineId machine : machines) links_.reconnect(directory_[machine]);
+  holders_.sender.forsake(leaver, Cause::closed);
+  holders_.puller.forsake(leaver, Cause::closed);
+}
+
+bool RankLifecycle::dismiss(Endpoint& endpoint) {
+  if (endpoint.unfinished > (endpoint.leave_request ? 1 : 0)) return false;
+  // Once the call has returned, the machine may be switched off. Those who had not heard would
+  // then take the rank for lost, and never hand over what it sent.
+  if (endpoint.leave_request && endpoint.alive && !endpoint.leave_notice.all_have_heard())
+    return false;
+  SlotState& seat = endpoints_.seat_of(endpoint);
+  if (endpoint.leave_request && endpoint.alive && !seat.endpoint)
+    seat.generation_after_leave = seat.member.generation + 1;
+  if (endpoint.leave_request && endpoint.untold_peer) {
+    endpoints_.fail(endpoint, *endpoint.leave_request, Cause::peer_unreachable,
+                    *endpoint.untold_peer);
+  } else if (endpoint.leave_request) {
+    endpoints_.complete(endpoint, {.request = *endpoint.leave_request});
+  }
+  if (endpoint.session) {
+    holders_.pins.forget(*endpoint.session);
+    environment_.host.release(*endpoint.session);
+  }
+  return true;
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,163 @@
+#include "core/endpoint/resolver.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// It outlasts a harmless outage, and leaves time to report before the deadline.
+constexpr Duration patience = 4s;
+/// After that, a start is still pinged, since one of another job may not know this machine.
+constexpr std::size_t ticks_between_late_pings = 1s / tick_interval;
+
+wire::RequestId request_of(const Resolver::Held& held) {
+  return std::visit([](const auto& command) { return command.request; }, held.command);
+}
+
+/// The link to a start that has just been met gets only what the wait has left of its time.
+void count_wait_against(Link& link, Duration waited) {
+  if (!link.wanted() || link.connection == ConnectionState::up) return;
+  link.stall.missed = std::max(link.stall.missed, waited - link.stall.length);
+  if (waited >= Lease::suspicion_age) link.stall.note_silence();
+}
+
+}  // namespace
+
+void Resolver::resolve(Endpoint& endpoint, const wire::ResolveCommand& command) {
+  Machine* machine = machine_at(command.address);
+  if (machine == nullptr) return endpoints_.fail(endpoint, command.request, Cause::bad_argument);
+  const wire::AgentId& agent_id = command.address.agent;
+  if (directory_.is_self(*machine) || !agent_id.succeeds(machine->agent_id))
+    return answer(endpoint, *machine, command);
+  machine->named_for_good = true;
+  if (unmet_.insert_or_assign(agent_id.incarnation, Start{machine, agent_id, environment_.now}).second)
+    detector_.ping_claimant(agent_id);
+  answer_ahead(endpoint, *machine, command);
+}
+
+void Resolver::tick() {
+  ++ticks_;
+  std::erase_if(unmet_, [](const auto& entry) {
+    return !entry.second.agent_id.succeeds(entry.second.machine->agent_id);
+  });
+  for (const auto& [incarnation, start] : unmet_) {
+    if (environment_.now - start.named_at < patience || ticks_ % ticks_between_late_pings == 0)
+      detector_.ping_claimant(start.agent_id);
+  }
+  for (auto& [name, foretold] : foretold_) fail_for_departed(foretold);
+}
+
+bool Resolver::hold(wire::PeerId peer, wire::RequestId request, const Held& operation) {
+  if (!Endpoints::begin(*operation.endpoint, request)) return false;
+  operation.endpoint->requests[request.value].place = RequestRecord::Place::held;
+  Foretold& foretold = foretold_.at(directory_.name_of(peer));
+  if (!foretold.since) foretold.since = environment_.inputs_since();
+  foretold.held.push_back(operation);
+  return true;
+}
+
+std::vector<Resolver::Held> Resolver::settle() {
+  std::vector<Held> released;
+  for (auto entry = foretold_.begin(); entry != foretold_.end();) {
+    auto& [name, foretold] = *entry;
+    const bool unmet = foretold.address.agent.succeeds(foretold.machine->agent_id);
+    if (!unmet || (foretold.since && environment_.now - *foretold.since >= patience)) {
+      end_wait(name, foretold);
+      release(name, foretold, released);
+    }
+    entry = unmet ? std::next(entry) : foretold_.erase(entry);
+  }
+  return released;
+}
+
+/// Null if the address is impossible.
+Machine* Resolver::machine_at(const wire::EndpointAddress& address) {
+  const wire::AgentId& own = directory_.self().agent_id;
+  const bool plausible = address.wire_version == wire::version && address.slot != wire::no_slot &&
+                         address.agent.address.port != 0 &&
+                         (address.agent.incarnation != own.incarnation || address.agent == own);
+  Machine* machine = plausible ? directory_.place_of(address.agent) : nullptr;
+  const bool unheard_of_here =
+      address.agent == own && address.slot.value >= endpoints_.seats().size();
+  return unheard_of_here ? nullptr : machine;
+}
+
+void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveCommand& command) {
+  const wire::EndpointAddress& address = command.address;
+  const wire::PeerId peer{machine.id, address.slot};
+  const bool is_tenant =
+      machine.agent_id == address.agent && peer_failures_.presume(machine, address.slot, address.generation);
+  // An address is of one incarnation. It may be news here, but must not be history.
+  const Member* member = directory_.find(peer);
+  const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
+  // Until a new agent's roster comes, the member is its predecessor's, whose numbers are unrelated.
+  const bool superseded =
+      machine.agent_id != address.agent ||
+      (member != nullptr && (member->foretold || wire::is_later(member->incarnation, named)));
+  const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
+  if (cause == Cause::none) endpoint.unenrolled.insert(machine.id);
+  endpoints_.complete(
+      endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
+  if (cause == Cause::none && !directory_.is_self(machine))
+    peer_failures_.lose_predecessor(endpoint, peer, address);
+}
+
+/// For an address of a start that has not been met.
+void Resolver::answer_ahead(Endpoint& endpoint, Machine& machine,
+                            const wire::ResolveCommand& command) {
+  const wire::EndpointAddress& address = command.address;
+  const auto peer = peer_failures_.make_way_for(machine, address);
+  if (!peer) return endpoints_.fail(endpoint, command.request, Cause::try_again);
+  const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
+  endpoints_.complete(endpoint, {.request = command.request, .peer = *peer, .incarnation = named});
+  if (directory_.find(*peer) == nullptr) peer_failures_.foretell(*peer, address);
+  if (directory_.find(*peer)->foretold) {
+    Foretold& foretold =
+        foretold_.try_emplace(directory_.name_of(*peer), &machine, address).first->second;
+    if (!foretold.since) foretold.since = environment_.inputs_since();
+  }
+  peer_failures_.accept_none_before(endpoint, *peer, address);
+}
+
+void Resolver::end_wait(wire::PeerId name, Foretold& foretold) {
+  const std::optional<Instant> since = std::exchange(foretold.since, std::nullopt);
+  Machine& machine = *foretold.machine;
+  const wire::EndpointAddress& address = foretold.address;
+  if (address.agent.succeeds(machine.agent_id)) {
+    const wire::PeerId peer = directory_.peer_named(name);
+    // An endpoint can post for a name that it was never given.
+    for (const Held& held : foretold.held)
+      held.endpoint->later_starts.try_emplace(peer, address.agent);
+    return peer_failures_.miss_foretold(peer);
+  }
+  const bool met = machine.agent_id == address.agent;
+  if (met && since) count_wait_against(machine.link, environment_.now - *since);
+  if (met) peer_failures_.begin_tenure(machine, address.slot, address.generation);
+  const wire::PeerId peer = directory_.peer_named(name);
+  const bool reachable = directory_[peer.machine].link.wanted();
+  peer_failures_.end_foretelling(peer, !met        ? Cause::peer_died
+                                : reachable ? Cause::none
+                                            : Cause::peer_unreachable);
+}
+
+void Resolver::release(wire::PeerId name, Foretold& foretold, std::vector<Held>& released) {
+  fail_for_departed(foretold);
+  const wire::PeerId peer = directory_.peer_named(name);
+  for (Held& held : std::exchange(foretold.held, {})) {
+    const RequestRecord record = std::exchange(held.endpoint->requests[request_of(held).value], {});
+    held.abandoned = record.place == RequestRecord::Place::abandoned;
+    held.cancelled = record.place == RequestRecord::Place::cancelled;
+    --held.endpoint->unfinished;
+    std::visit([&](auto& command) { command.peer = peer; }, held.command);
+    released.push_back(held);
+  }
+}
+
+void Resolver::fail_for_departed(Foretold& foretold) {
+  std::erase_if(foretold.held, [&](const Held& held) {
+    if (held.endpoint->alive && !held.endpoint->leave_request) return false;
+    const auto peer = std::visit([](const auto& command) { return command.peer; }, held.command);
+    endpoints_.fail(*held.endpoint, request_of(held), Cause::closed, peer);
+    return true;
+  });
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,104 @@
+#include "core/endpoint/sweeper.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// Nothing is forgotten until there are this many names beyond the job's, or hardly any are left.
+constexpr std::size_t strangers_kept = 16384;
+constexpr std::size_t names_in_a_sweep = 4096;
+constexpr std::size_t least_vacancies = 1024;
+constexpr Duration sweep_interval = 1s;
+/// Until then, a leaver's address still gives `peer_left`.
+constexpr Duration least_absence = 30s;
+
+void add_senders(const Endpoint& endpoint, MachineSet& machines) {
+  for (const auto& [context, queues] : endpoint.contexts) {
+    queues.unexpected.for_oldest(SIZE_MAX, [&](const Envelope& envelope, Stamp) {
+      machines.insert(envelope.source.machine);
+    });
+  }
+  for (const auto& [request, claimed] : endpoint.claims)
+    machines.insert(claimed.message.envelope.source.machine);
+}
+
+void add_members(const Endpoint& endpoint, MachineSet& machines) {
+  const auto add = [&](wire::PeerId peer) { machines.insert(peer.machine); };
+  for (const auto& [context, members] : endpoint.members) members.for_each(add);
+  for (const auto& [peer, quarantine] : endpoint.quarantined) add(peer);
+  std::ranges::for_each(endpoint.bygone_leavers, add);
+}
+
+}  // namespace
+
+void Sweeper::tick() {
+  if (!is_short_of_names() || environment_.now - swept_at_ < sweep_interval) return;
+  swept_at_ = environment_.now;
+  const std::vector<Machine*>& records = directory_.met();
+  const auto is_gone = [&](const Machine* machine) { return is_long_gone(*machine); };
+  if (has_held_up_endpoint() || std::ranges::none_of(records, is_gone)) return;
+  const MachineSet in_use = machines_in_use();
+  for (auto left = records.size(); left > 0 && directory_.vacancies() < names_in_a_sweep; --left) {
+    Machine& machine = *records[next_++ % records.size()];
+    if (is_long_gone(machine) && !in_use.contains(machine.id)) forget(machine);
+  }
+}
+
+void Sweeper::brief(const Endpoint& survivor) {
+  for (const wire::MachineId name : directory_.vacant_names()) tell_of_vacancy(survivor, name);
+}
+
+void Sweeper::tell_of_vacancy(const Endpoint& endpoint, wire::MachineId name) {
+  if (!endpoint.session) return;
+  environment_.host.acquaint(*endpoint.session,
+                             {.kind = wire::ReportKind::vacancy, .peer = {name, {}}});
+}
+
+bool Sweeper::is_short_of_names() const {
+  const std::size_t many =
+      std::min(directory_.job_size() + strangers_kept, wire::machine_limit - names_in_a_sweep);
+  return directory_.names() >= many && directory_.vacancies() < least_vacancies;
+}
+
+/// What such an endpoint is in the midst of may name any peer.
+bool Sweeper::has_held_up_endpoint() const {
+  return std::ranges::any_of(endpoints_.seats(), [&](const SlotState& seat) {
+    return seat.endpoint && seat.endpoint->session &&
+           environment_.host.is_held_up(*seat.endpoint->session);
+  });
+}
+
+bool Sweeper::is_long_gone(const Machine& machine) const {
+  if (directory_.in_job(machine.id) || machine.named_for_good ||
+      machine.link.state != LinkState::lost || machine.lease.held() ||
+      machine.lease.age(environment_.now) < least_absence || !machine.all_have_left()) {
+    return false;
+  }
+  const auto awaits_group = [&](const SlotState& seat) {
+    return seat.endpoint && seat.endpoint->unenrolled.contains(machine.id);
+  };
+  return !directory_.aliases().contains({machine.id, {}}) &&
+         std::ranges::none_of(endpoints_.seats(), awaits_group);
+}
+
+MachineSet Sweeper::machines_in_use() const {
+  MachineSet machines;
+  endpoints_.for_each([&](const Endpoint& endpoint) {
+    add_senders(endpoint, machines);
+    add_members(endpoint, machines);
+    std::set<wire::MachineId> sources = endpoint.late_writers;
+    puller_.collect_sources(endpoint, sources);
+    for (const wire::MachineId source : sources) machines.insert(source);
+  });
+  return machines;
+}
+
+void Sweeper::forget(Machine& machine) {
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    endpoint.message_holders.erase(machine.id);
+    tell_of_vacancy(endpoint, machine.id);
+  });
+  ledger_.note_vacancy(machine);
+  directory_.vacate(machine);
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,49 @@
+// Gives back the names of other jobs' machines, so that an endpoint can serve any number of jobs.
+//
+// A name must mean one machine for as long as anybody has it. A library gets one in three ways:
+//
+// - For an address. It enrolls that member before it enrolls or dismisses any other, and has no use
+//   for the name once it has dismissed it from every context.
+// - In a completion. It reads that before any later one, which might give the name a new meaning.
+// - In an event. Such a machine is `named_for_good`.
+//
+// A library also remembers incarnations by these names, so it is told of each that is given back.
+#pragma once
+
+#include "core/membership/ledger.hpp"
+#include "core/transfer/puller.hpp"
+
+namespace orrery::core {
+
+class Sweeper {
+ public:
+  Sweeper(Environment& environment, Directory& directory, Endpoints& endpoints, Ledger& ledger,
+          const Puller& puller)
+      : environment_(environment),
+        directory_(directory),
+        endpoints_(endpoints),
+        ledger_(ledger),
+        puller_(puller) {}
+
+  void tick();
+  /// The last agent may have died before it could tell of the names that it had given back.
+  void brief(const Endpoint& survivor);
+
+ private:
+  [[nodiscard]] bool is_short_of_names() const;
+  [[nodiscard]] bool has_held_up_endpoint() const;
+  [[nodiscard]] bool is_long_gone(const Machine& machine) const;
+  [[nodiscard]] MachineSet machines_in_use() const;
+  void forget(Machine& machine);
+  void tell_of_vacancy(const Endpoint& endpoint, wire::MachineId name);
+
+  Environment& environment_;
+  Directory& directory_;
+  Endpoints& endpoints_;
+  Ledger& ledger_;
+  const Puller& puller_;
+  Instant swept_at_{-1h};
+  std::size_t next_ = 0;  ///< Records take turns, so the oldest go first.
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,205 @@
+#include "core/insight/snapshot_taker.hpp"
+
+#include "wire/contexts.hpp"
+
+namespace orrery::core {
+namespace {
+
+using wire::Activity;
+using wire::Wait;
+
+wire::Pending describe(const PostedReceive& receive, Context context) {
+  return {.activity = wire::activity_of(receive.mode),
+          .wait = Wait::message,
+          .peer = receive.pattern.source,
+          .context = context,
+          .tag = receive.pattern.tag,
+          .ignore = receive.pattern.ignore,
+          .length = receive.buffer.length};
+}
+
+}  // namespace
+
+SnapshotTaker::SnapshotTaker(const Environment& environment, Directory& directory, Endpoints& endpoints,
+                         Sender& sender, const Puller& puller)
+    : environment_(environment),
+      directory_(directory),
+      endpoints_(endpoints),
+      sender_(sender),
+      puller_(puller) {
+  std::size_t attached = 0;
+  endpoints_.for_each([&](const Endpoint& endpoint) { attached += endpoint.session ? 1 : 0; });
+  const std::size_t limit = std::min(machine_list_limit, job_list_limit / directory.job_size());
+  share_ = std::max<std::size_t>(1, limit / std::max<std::size_t>(1, attached));
+}
+
+wire::Snapshot SnapshotTaker::take() && {
+  const Settings& settings = environment_.settings;
+  snapshot_.header = {.agent_id = directory_.self().agent_id,
+                    .unexpected_limit = settings.unexpected_bytes,
+                    .envelope_limit = settings.envelope_limit,
+                    .pinned_limit = settings.pinned_bytes,
+                    .statistics = environment_.statistics};
+  for (const SlotState& seat : endpoints_.seats()) {
+    wire::SnapshotEndpoint& entry = snapshot_.endpoints.emplace_back();
+    entry = {.slot = seat.member.slot, .absence = cause_of(seat.member.state)};
+    if (!seat.endpoint) continue;
+    Endpoint& endpoint = *seat.endpoint;
+    entry.holds_senders = endpoint.held.empty() ? 0 : 1;
+    entry.owner = endpoint.owner;
+    entry.messages = endpoint.envelopes + endpoint.claims_past_cap;
+    entry.losses = endpoint.quarantined.size();
+    entry.unexpected_bytes = endpoint.payloads.used_bytes();
+    list_requests(endpoint);
+    list_messages(endpoint);
+    list_losses(endpoint);
+  }
+  list_pulls();
+  list_links();
+  return std::move(snapshot_);
+}
+
+void SnapshotTaker::list_links() {
+  for (const Machine* machine : directory_.met()) {
+    const LinkState state = machine->link.state;
+    const bool as_in_table = directory_.in_job(machine->id) && machine->agent_id.original();
+    if (directory_.is_self(*machine) || (as_in_table && state == LinkState::dormant)) continue;
+    snapshot_.links.push_back(
+        {.agent_id = machine->agent_id, .id = machine->id, .lost = state == LinkState::lost});
+  }
+}
+
+/// Request numbers are taken lowest first, so those that are listed tend to be the oldest.
+void SnapshotTaker::list_requests(Endpoint& endpoint) {
+  const std::size_t end = snapshot_.operations.size() + share_;
+  std::uint32_t count = 0;
+  for (const RequestRecord& record : endpoint.requests) {
+    if (record.place == RequestRecord::Place::none || record.place == RequestRecord::Place::claimed)
+      continue;
+    if (record.place == RequestRecord::Place::posted &&
+        record.context == wire::fabric_notice_context)
+      continue;
+    ++count;
+    if (snapshot_.operations.size() == end) continue;
+    if (record.place == RequestRecord::Place::sender)
+      list(endpoint, record, describe_outgoing(record.index));
+    if (record.place == RequestRecord::Place::posted) {
+      const PostedReceive& receive = endpoint.queues(record.context).posted[record.index];
+      list(endpoint, record, describe(receive, record.context));
+    }
+  }
+  snapshot_.endpoints[endpoint.id.slot.value].operations = count;
+}
+
+/// A write that is being fetched is listed by its origin alone.
+void SnapshotTaker::list_pulls() {
+  const std::size_t end = snapshot_.operations.size() + share_ * snapshot_.endpoints.size();
+  const std::size_t limit = std::min(end, 2 * machine_list_limit);
+  const auto& transfers = puller_.transfers_;
+  for (PoolIndex index = 0; index < transfers.extent() && snapshot_.operations.size() < limit;
+       ++index) {
+    const Pull& pull = transfers[index].pull;
+    if (pull.endpoint == nullptr || pull.purpose == Pull::Purpose::write) continue;
+    const RequestRecord& record = pull.endpoint->requests[pull.report.request.value];
+    const Wait wait = transfers[index].asked > 0 ? Wait::bytes : Wait::turn;
+    list(*pull.endpoint, record,
+         {.activity = pull.purpose == Pull::Purpose::read ? Activity::read : Activity::receive,
+          .wait = is_linked(pull.report.peer) ? wait : Wait::link,
+          .protocol = transfers[index].all_registered ? Protocol::pull : Protocol::pipeline,
+          .peer = pull.report.peer,
+          .context = record.context,
+          .tag = pull.report.tag,
+          .length = pull.target.length,
+          .sequence = pull.sequence.value});
+  }
+}
+
+void SnapshotTaker::list_messages(const Endpoint& endpoint) {
+  const auto in_use = static_cast<std::size_t>(std::ranges::count_if(
+      endpoint.contexts, [](const auto& entry) { return !entry.second.unexpected.empty(); }));
+  const std::size_t end = snapshot_.messages.size() + share_;
+  for (const auto& entry : endpoint.contexts) {
+    if (entry.second.unexpected.empty() || snapshot_.messages.size() >= end) continue;
+    const std::size_t most = std::max<std::size_t>(1, share_ / in_use);
+    entry.second.unexpected.for_oldest(most, [&](const Envelope& envelope, Stamp arrived) {
+      snapshot_.messages.push_back({.activity = Activity::send,
+                                  .wait = Wait::receive,
+                                  .protocol = envelope.proposal,
+                                  .at_sender = envelope.at_sender,
+                                  .slot = endpoint.id.slot,
+                                  .peer = envelope.source,
+                                  .context = entry.first,
+                                  .tag = envelope.tag,
+                                  .length = envelope.length,
+                                  .age_milliseconds = arrived.milliseconds_before(environment_.now),
+                                  .sequence = envelope.sequence.value});
+    });
+  }
+}
+
+void SnapshotTaker::list_losses(const Endpoint& endpoint) {
+  const std::size_t end = snapshot_.losses.size() + share_;
+  for (const auto& [peer, quarantine] : endpoint.quarantined) {
+    if (snapshot_.losses.size() == end) return;
+    snapshot_.losses.push_back(
+        {.slot = endpoint.id.slot,
+         .cause = quarantine.cause,
+         .acknowledged = quarantine.acknowledged,
+         .peer = peer,
+         .returned = quarantine.returned_serial != 0,
+         .messages_set_aside = static_cast<std::uint32_t>(quarantine.set_aside.size())});
+  }
+}
+
+void SnapshotTaker::list(const Endpoint& endpoint, const RequestRecord& record,
+                       wire::Pending operation) {
+  operation.slot = endpoint.id.slot;
+  operation.age_milliseconds = record.posted.milliseconds_before(environment_.now);
+  snapshot_.operations.push_back(operation);
+}
+
+wire::Pending SnapshotTaker::describe_outgoing(PoolIndex index) {
+  const Sender::Outgoing& operation = sender_.operations_[index];
+  wire::Pending pending{.wait = wait_of(operation),
+                        .protocol = operation.proposal(),
+                        .peer = operation.report.peer,
+                        .tag = operation.report.tag,
+                        .length = operation.buffer.length,
+                        .sequence = operation.sequence.value};
+  if (const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame)) {
+    pending.context = envelope->context;
+    // An eager payload that was left here will be fetched instead.
+    if (operation.stage == Sender::Stage::parked && pending.protocol == Protocol::eager) {
+      pending.protocol = Protocol::pipeline;
+    }
+  } else {
+    pending.activity = wire::activity_of(std::get<wire::AccessFrame>(operation.frame).mode);
+  }
+  return pending;
+}
+
+/// A parked send may have matched, and be between two slices. Only the receiver's snapshot tells.
+wire::Wait SnapshotTaker::wait_of(const Sender::Outgoing& operation) {
+  if (!is_linked(operation.report.peer)) return Wait::link;
+  switch (operation.stage) {
+    case Sender::Stage::queued: {
+      Sender::Route& route = sender_.route_to(operation.report.peer.machine);
+      const auto& held = Sender::line_of(route, operation).held;
+      return held && held->is_shut() ? Wait::envelope_room : Wait::turn;
+    }
+    case Sender::Stage::sent: return Wait::answer;
+    case Sender::Stage::parked: {
+      const bool message = std::holds_alternative<wire::EnvelopeFrame>(operation.frame);
+      return message && operation.loans == 0 ? Wait::receive : Wait::bytes;
+    }
+    default: return Wait::bytes;
+  }
+}
+
+bool SnapshotTaker::is_linked(wire::PeerId peer) {
+  const Machine& machine = directory_[peer.machine];
+  return directory_.is_self(machine) ||
+         (machine.link.state == LinkState::open && machine.link.connection == ConnectionState::up);
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,112 @@
+// Evidence that another machine can hear this one, and answer.
+#pragma once
+
+#include <algorithm>
+
+#include "core/link/round_trip.hpp"
+
+namespace orrery::core {
+
+/// A lease runs from when a ping was sent, not from when its pong came back. So it ends on a
+/// cut in either direction, and nothing that waited in a socket during a pause can prolong it.
+class Lease {
+ public:
+  static constexpr Duration renewal_interval = 500ms;
+  static constexpr Duration retry_interval = 100ms;
+  static constexpr Duration brisk_interval = 150ms;
+  static constexpr Duration patient_interval = 400ms;
+  static constexpr Duration suspicion_age = 1000ms;
+  static constexpr std::uint32_t suspicion_count = 4;
+  static constexpr std::uint32_t early_tries = 6;
+  /// A silence that must cause no error may last until a little after this.
+  static constexpr Duration last_chance_age = 2400ms;
+  /// A prolonged lease still ends no later than one that the news has started.
+  static constexpr Duration prolongation = 500ms;
+
+  /// A new lease starts out due for renewal, or older if it is wanted `since` an earlier time.
+  void start(Instant now, Instant since = Instant::max()) {
+    if (!held_) unanswered_ = 0;
+    confirmed_at_ = std::max(confirmed_at_, std::min(now - renewal_interval, since));
+    held_ = true;
+    hurried_ = false;
+  }
+  /// For a machine that may have been gone for two seconds already. This is the shortest lease that
+  /// outlasts a harmless silence, so its first pings come quickly.
+  void start_in_a_hurry(Instant now, Instant since = Instant::max()) {
+    start(now, std::min(now - suspicion_age, since));
+    hurried_ = true;
+  }
+  void stop() { held_ = false; }
+
+  void pinged(Instant now) {
+    pinged_at_ = now;
+    ++unanswered_;
+  }
+
+  /// A rank there may have stopped `rank_silence` ago. Should its machine fail before it can say
+  /// so, the lease must end within the deadline of that stop. It still outlasts a harmless silence,
+  /// since an endpoint that is silent for more than 2.2 s is listed as a Failure instead.
+  void confirm(Instant pinged_at, Duration rank_silence = {}) {
+    const Duration doubt = std::max(rank_silence - silence_afforded, Duration{});
+    answered_at_ = std::max(answered_at_, pinged_at);
+    confirmed_at_ = std::max(confirmed_at_, pinged_at - doubt);
+    unanswered_ = 0;
+    hurried_ = false;
+  }
+  void note_round_trip(Instant pinged_at, Instant now) {
+    round_trip_.sample(pinged_at, now);
+  }
+
+  /// After `confirm`. Puts off the renewal and the end alike, so a silence has the same slack.
+  void prolong(Instant pinged_at) {
+    confirmed_at_ = std::max(confirmed_at_, pinged_at + prolongation);
+  }
+
+  [[nodiscard]] bool held() const { return held_; }
+  [[nodiscard]] Duration age(Instant now) const { return now - confirmed_at_; }
+  [[nodiscard]] bool due(Instant now) const { return age(now) >= renewal_interval; }
+  [[nodiscard]] bool wants_ping(Instant now, Duration retry) const {
+    return due(now) && now - pinged_at_ >= retry;
+  }
+  /// For one who needs to know of every lull, however new the lease is.
+  [[nodiscard]] bool allows_extra_ping(Instant now) const {
+    return now - pinged_at_ >= retry_interval;
+  }
+  /// Whether a ping is worth sending along with a pong.
+  [[nodiscard]] bool ageing(Instant now) const { return age(now) > 0ns && unanswered_ == 0; }
+  /// A machine that is only slow has to answer every ping, so they come quickly just where
+  /// that decides something: at the end, and at the start, or a few lost datagrams and a harmless
+  /// cut would add up to a loss. A `watcher` must also have enough in time to raise suspicion.
+  [[nodiscard]] Duration retry_after(Instant now, bool watcher) const {
+    if (age(now) >= last_chance_age) return retry_interval;
+    if (unanswered_ >= early_tries) return patient_interval;
+    return watcher || hurried_ ? retry_interval : brisk_interval;
+  }
+  /// Whether the machine answers at present.
+  [[nodiscard]] bool fresh(Instant now) const {
+    return now - std::max(confirmed_at_, answered_at_) < suspicion_age && !ignored();
+  }
+  [[nodiscard]] std::uint32_t unanswered() const { return unanswered_; }
+  [[nodiscard]] bool ignored() const { return unanswered_ >= 2; }
+  /// Counting pings keeps this machine's own pause from casting suspicion.
+  [[nodiscard]] bool suspect(Instant now) const {
+    return age(now) >= suspicion_age && unanswered_ >= suspicion_count;
+  }
+  [[nodiscard]] bool expired(Instant now) const { return age(now) >= lease_duration; }
+  /// Zero until it has been measured.
+  [[nodiscard]] Duration round_trip() const { return round_trip_.value(); }
+  [[nodiscard]] Duration round_trip_with_queues() const { return round_trip_.with_queues(); }
+
+ private:
+  static constexpr Duration silence_afforded = 1250ms;
+
+  Instant confirmed_at_{-1h};
+  Instant pinged_at_{-1h};
+  Instant answered_at_{-1h};
+  RoundTrip round_trip_;
+  std::uint32_t unanswered_ = 0;
+  bool held_ = false;
+  bool hurried_ = false;
+};
+
+}  // namespace orrery::core

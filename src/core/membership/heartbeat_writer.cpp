@@ -1,0 +1,144 @@
+#include "core/membership/heartbeat_writer.hpp"
+
+#include "wire/job_table.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// The first news goes at once. What follows it gathers, so that many notices share a datagram.
+constexpr Duration notice_interval = 40ms;
+
+std::uint16_t in_milliseconds(Duration age) {
+  return static_cast<std::uint16_t>(std::min<Duration::rep>(age / 1ms, UINT16_MAX));
+}
+
+}  // namespace
+
+HeartbeatWriter::HeartbeatWriter(Environment& environment, Directory& directory)
+    : tidings{.roll_call = !directory.self().agent_id.original()},
+      environment_(environment),
+      directory_(directory),
+      started_at_(environment.now),
+      job_began_at_(environment.now - directory.job_age_at_start()) {}
+
+void HeartbeatWriter::hear_job_age(Duration age) {
+  if (age <= job_age() || age >= wire::job_age_limit) return;
+  adopted_age_ += age - job_age();
+  job_began_at_ = environment_.host_now() - age;
+}
+
+std::uint64_t HeartbeatWriter::stamp() const {
+  return static_cast<std::uint64_t>((environment_.now - started_at_).count()) + 1;
+}
+
+std::optional<Instant> HeartbeatWriter::ping_time(std::uint64_t pong) const {
+  if (pong == 0 || pong > stamp()) return std::nullopt;
+  return started_at_ + Duration(pong - 1);
+}
+
+Instant HeartbeatWriter::sending_time(const wire::Heartbeat& heartbeat) const {
+  if (heartbeat.sender.job != directory_.self().agent_id.job) return environment_.now;
+  return environment_.now - std::max(job_age() - std::max(heartbeat.job_age, 0ns), 0ns);
+}
+
+wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
+  const Link& link = machine.link;
+  return {.sender = directory_.self().agent_id,
+          .wanted = machine.agent_id.incarnation,
+          .job_age = job_age(),
+          .epoch = link.epoch,
+          .connection = link.connection_number,
+          .roster_changed = tidings.roster_changed,
+          .finished = static_cast<std::uint16_t>(tidings.finished),
+          .wants_connection = link.wanted() && link.connection == ConnectionState::none,
+          .roll_call = tidings.roll_call,
+          .black_hole = link.ended_in_black_hole(),
+          .job_status = tidings.job_status,
+          .farewell = tidings.farewell,
+          .stop_status = tidings.stop_status,
+          .stalled = link.ended_in_stall()};
+}
+
+void HeartbeatWriter::send(const wire::NetworkAddress& address, const wire::Heartbeat& heartbeat,
+                  std::span<const wire::Notice> notices) {
+  heartbeat.pong != 0 ? send_pong(address, heartbeat, notices) : transmit(address, heartbeat, {}, notices);
+}
+
+/// A pong renews a lease, so it has to tell of every endpoint that the lease doesn't vouch for.
+void HeartbeatWriter::send_pong(const wire::NetworkAddress& address, wire::Heartbeat pong,
+                       std::span<const wire::Notice> notices) {
+  const Instant now = environment_.now;
+  pong.roster_changed = tidings.roster_changed;
+  pong.silence_ms = in_milliseconds(now - tidings.oldest_pulse.value_or(now));
+  std::span rest{std::as_const(tidings.failures)};
+  do {
+    std::array<wire::Failure, wire::failures_per_heartbeat> part;
+    pong.failures = static_cast<std::uint8_t>(std::min(rest.size(), part.size()));
+    for (std::size_t index = 0; index < pong.failures; ++index) {
+      part[index] = rest[index].failure;
+      part[index].age_ms = in_milliseconds(now - rest[index].silent_since);
+    }
+    rest = rest.subspan(pong.failures);
+    pong.more_parts = !rest.empty();
+    transmit(address, pong, std::span{part}.first(pong.failures), notices);
+    ++pong.part;
+    pong.stamp = 0;
+  } while (!rest.empty());
+}
+
+/// Notices that the failures leave no room for are left out.
+void HeartbeatWriter::transmit(const wire::NetworkAddress& address, wire::Heartbeat heartbeat,
+                      std::span<const wire::Failure> failures,
+                      std::span<const wire::Notice> notices) {
+  describe_clock(heartbeat);
+  std::array<std::byte, wire::heartbeat_limit> datagram;
+  const std::size_t room = datagram.size() - sizeof(heartbeat) - failures.size_bytes();
+  notices = notices.first(std::min(notices.size(), room / sizeof(wire::Notice)));
+  std::size_t length = 0;
+  for (const ByteView part : {bytes_of(heartbeat), std::as_bytes(failures), std::as_bytes(notices)}) {
+    copy_bytes(datagram.data() + length, part);
+    length += part.size();
+  }
+  environment_.host.send_datagram(address, ByteView{datagram}.first(length));
+}
+
+void HeartbeatWriter::describe_clock(wire::Heartbeat& heartbeat) const {
+  heartbeat.uptime_ms = static_cast<std::uint32_t>((environment_.host_now() - started_at_) / 1ms);
+  heartbeat.seated_over = directory_.seated_over();
+  heartbeat.adopted_age = adopted_age_;
+}
+
+void HeartbeatWriter::advertise() {
+  wire::Heartbeat heartbeat{.sender = directory_.self().agent_id, .wanted = wire::anybody, .job_age = job_age()};
+  describe_clock(heartbeat);
+  environment_.host.multicast(bytes_of(heartbeat));
+}
+
+void HeartbeatWriter::ping(Machine& machine) {
+  wire::Heartbeat heartbeat = heartbeat_for(machine);
+  heartbeat.stamp = stamp();
+  machine.lease.pinged(environment_.now);
+  send(machine.agent_id.address, heartbeat);
+}
+
+void HeartbeatWriter::ping_unhurriedly(const Machine& machine) {
+  wire::Heartbeat heartbeat = heartbeat_for(machine);
+  heartbeat.stamp = stamp();
+  heartbeat.unhurried = 1;
+  send(machine.agent_id.address, heartbeat);
+}
+
+void HeartbeatWriter::flush() {
+  if (outgoing_.empty() || environment_.now - notified_at_ < notice_interval) return;
+  notified_at_ = environment_.now;
+  for (const auto& [id, notices] : std::exchange(outgoing_, {})) {
+    const Machine& machine = directory_[id];
+    for (std::span rest{notices}; !rest.empty();) {
+      const std::size_t count = std::min(rest.size(), wire::notices_per_heartbeat);
+      send(machine.agent_id.address, heartbeat_for(machine), rest.first(count));
+      rest = rest.subspan(count);
+    }
+  }
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,142 @@
+#include "core/membership/termination.hpp"
+
+#include <algorithm>
+
+namespace orrery::core {
+namespace {
+
+/// As long as the launchers' hub waits for a silent machine.
+constexpr Duration cut_patience = 15s;
+
+}  // namespace
+
+void Termination::finish() {
+  finished_ = std::max<std::size_t>(finished_, 1);
+  for (Machine* neighbour : neighbours_) heartbeat_writer_.ping(*neighbour);
+  count_finished();
+}
+
+void Termination::hear(Machine& machine, const wire::Heartbeat& heartbeat) {
+  machine.finished = std::max(machine.finished, heartbeat.finished);
+  if (!directory_.in_job(machine.id)) return;
+  note_status(heartbeat.job_status);
+  machine.knows_of_stop |= heartbeat.stop_status != 0;
+  order_stop(heartbeat.stop_status);
+  machine.said_farewell |= heartbeat.farewell != 0;
+  end_heard_ |= heartbeat.finished >= directory_.job_size();
+  roll_call_ |= heartbeat.roll_call != 0;
+}
+
+bool Termination::exchange_farewells() {
+  const auto may_yet_finish = [&](Machine* machine) {
+    return directory_.in_job(machine->id) && !directory_.is_self(*machine) &&
+           machine->finished == 0 && expect_word_from(*machine);
+  };
+  if (roll_call_ && std::ranges::any_of(directory_.met(), may_yet_finish)) return false;
+  const bool first = !std::exchange(heartbeat_writer_.tidings.farewell, true);
+  bool awaits_any = false;
+  for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
+    if (!directory_.in_job(machine->id) || directory_.is_self(*machine)) continue;
+    if (first) heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine));
+    awaits_any |= !machine->said_farewell && expect_word_from(*machine);
+  }
+  return !awaits_any;
+}
+
+/// No hub speaks for a machine that has rejoined, and one may rejoin for as long as any runs. So an
+/// agent that took a short cut for the job's end would leave its launcher unable to learn of that.
+bool Termination::may_yet_speak(const Machine& machine) const {
+  const Instant silent_since =
+      std::max(machine.gossip.answered_for, machine.gossip.expired_at - lease_duration);
+  return machine.link.state != LinkState::lost || environment_.now - silent_since < cut_patience;
+}
+
+bool Termination::expect_word_from(Machine& machine) {
+  if (machine.link.state != LinkState::lost && !machine.lease.held())
+    machine.lease.start(environment_.now);
+  return may_yet_speak(machine);
+}
+
+wire::JobEnding Termination::outcome() const {
+  wire::JobEnding ending{.status = heartbeat_writer_.tidings.job_status};
+  // Without a roll call, the count has passed over nobody.
+  for (std::size_t distance = 1; roll_call_ && distance < directory_.job_size(); ++distance) {
+    const Machine& machine = directory_[directory_.after_self(distance)];
+    if (machine.finished != 0 || ending.rejoined != 0) continue;
+    ending = {ending.status, 1, machine.id, machine.agent_id.seated_at != 0ns};
+  }
+  return ending;
+}
+
+void Termination::order_stop(std::uint8_t status) {
+  if (status == 0 || heartbeat_writer_.tidings.stop_status != 0) return;
+  heartbeat_writer_.tidings.stop_status = status;
+  note_status(status);
+  for (Machine* neighbour : neighbours_) heartbeat_writer_.ping(*neighbour);
+}
+
+wire::StopOrder Termination::stop_order() const {
+  const std::uint8_t status = heartbeat_writer_.tidings.stop_status;
+  const auto needs_it = [](const Machine* machine) {
+    return !machine->knows_of_stop && machine->link.state != LinkState::lost;
+  };
+  return {status, status != 0 && std::ranges::none_of(neighbours_, needs_it)};
+}
+
+bool Termination::stop_may_reach_more() const {
+  return std::ranges::any_of(
+      neighbours_, [this](const Machine* machine) { return needs_order_to_stop(*machine); });
+}
+
+bool Termination::needs_order_to_stop(const Machine& machine) const {
+  return !machine.knows_of_stop && may_yet_speak(machine);
+}
+
+void Termination::pass_stop_on() {
+  for (Machine* neighbour : neighbours_) {
+    if (needs_order_to_stop(*neighbour)) heartbeat_writer_.ping(*neighbour);
+  }
+}
+
+void Termination::tick() {
+  if (heartbeat_writer_.tidings.stop_status != 0) pass_stop_on();
+  count_finished();
+  if (finished_ > 0 && !counted_all())
+    heartbeat_writer_.ping(directory_[directory_.after_self(finished_)]);
+  if (awaits_roll_) call_roll();
+}
+
+void Termination::count_finished() {
+  if (finished_ == 0 || counted_all()) return;
+  if (end_heard_) finished_ = directory_.job_size();
+  while (!counted_all()) {
+    Machine& next = directory_[directory_.after_self(finished_)];
+    if (next.finished == 0 && next.link.state != LinkState::lost) {
+      if (!next.lease.held()) next.lease.start(environment_.now);
+      return;
+    }
+    roll_call_ |= next.finished == 0;
+    finished_ =
+        std::min(finished_ + std::max<std::size_t>(next.finished, 1), directory_.job_size());
+  }
+  awaits_roll_ = roll_call_;
+  if (roll_call_) directory_.meet_whole_job();
+  for (const Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
+    if (directory_.in_job(machine->id) && !directory_.is_self(*machine))
+      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine));
+  }
+}
+
+/// One that is lost to another machine may be running, and have questions for this one. So where
+/// the count rests on a loss, everybody tells everybody, and waits for its own evidence.
+void Termination::call_roll() {
+  awaits_roll_ = false;
+  for (std::size_t distance = 1; distance < directory_.job_size(); ++distance) {
+    Machine& machine = directory_[directory_.after_self(distance)];
+    if (machine.finished != 0 || machine.link.state == LinkState::lost) continue;
+    if (!machine.lease.held()) machine.lease.start(environment_.now);
+    awaits_roll_ = true;
+  }
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,67 @@
+// Finds out, with no master, when the whole job has finished, so that its agents may exit.
+//
+//   running --finish--> counting --all have finished--------------------------------> over
+//                           +------some are lost or restarted--> calling the roll ---^
+#pragma once
+
+#include "core/membership/heartbeat_writer.hpp"
+#include "wire/stop_order.hpp"
+
+namespace orrery::core {
+
+class Termination {
+ public:
+  Termination(Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
+         const std::vector<Machine*>& neighbours)
+      : environment_(environment),
+        directory_(directory),
+        heartbeat_writer_(heartbeat_writer),
+        neighbours_(neighbours) {}
+
+  /// No rank will ever attach here again.
+  void finish();
+  /// Whether the same is true of every machine of the job that is not lost.
+  [[nodiscard]] bool job_finished() const { return counted_all() && !awaits_roll_; }
+  /// At each tick once the job has finished: says so. True once every machine that may need this
+  /// one's word has said the same, or is gone. Any other could take this agent's exit for a loss.
+  /// A machine that was lost only lately is not gone, but may be behind a cut that will heal.
+  bool exchange_farewells();
+  /// Every heartbeat passes this on, so it reaches a machine no later than the count that covers it.
+  void note_status(std::uint8_t status) {
+    if (heartbeat_writer_.tidings.job_status == 0) heartbeat_writer_.tidings.job_status = status;
+  }
+  /// Once the job has finished.
+  [[nodiscard]] wire::JobEnding outcome() const;
+  /// Every heartbeat passes this on too. The first order stands, and a status of 0 is none.
+  void order_stop(std::uint8_t status);
+  /// It is passed on once each neighbour has it or is lost.
+  [[nodiscard]] wire::StopOrder stop_order() const;
+  /// Whether a neighbour lacks the order, and is not gone.
+  [[nodiscard]] bool stop_may_reach_more() const;
+
+  void hear(Machine& machine, const wire::Heartbeat& heartbeat);
+  /// Each machine asks the first that it knows nothing of, and adds that one's count to its own.
+  /// The count doubles with each answer.
+  void count_finished();
+  void tick();
+
+ private:
+  [[nodiscard]] bool counted_all() const { return finished_ >= directory_.job_size(); }
+  [[nodiscard]] bool may_yet_speak(const Machine& machine) const;
+  /// Whether the machine may yet speak. If so, it is watched.
+  bool expect_word_from(Machine& machine);
+  [[nodiscard]] bool needs_order_to_stop(const Machine& machine) const;
+  void call_roll();
+  void pass_stop_on();
+
+  Environment& environment_;
+  Directory& directory_;
+  HeartbeatWriter& heartbeat_writer_;
+  const std::vector<Machine*>& neighbours_;
+  std::size_t& finished_ = heartbeat_writer_.tidings.finished;
+  bool& roll_call_ = heartbeat_writer_.tidings.roll_call;
+  bool end_heard_ = false;
+  bool awaits_roll_ = false;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,451 @@
+// An operation's way out: its line, its turn, and its frame.
+#include "core/message/sender.hpp"
+
+#include <ranges>
+
+namespace orrery::core {
+namespace {
+
+/// Once the control stream has queued for this long, slices give way to it.
+constexpr Duration crowded_after = 4ms;
+/// Beside busy lanes the kernel may give its connection so little that a whole window waits in the
+/// socket, and no line ever backs up. With this much waiting for this long, payloads take the
+/// lanes. That costs them a round trip, and a longer link has more jitter, so it must wait longer.
+constexpr std::uint64_t clogging_bytes = 4 * eager_limit;
+constexpr Duration clogged_after = 3ms;
+constexpr int clogged_after_round_trips = 8;
+/// Of the accesses to one peer that were put off, so many go again at each tick and each answer.
+constexpr std::size_t trial_accesses = 16;
+/// Of envelopes and halos, what may follow a payload that has filled a narrow window by itself.
+constexpr std::uint64_t trailing_bytes = kibibyte;
+constexpr std::int64_t turn_bytes = 8 * kibibyte;
+/// How long the word lasts that messages find no receives.
+constexpr Duration unawaited_for = 50ms;
+/// How far the stream of a long link may run ahead of its connection.
+constexpr std::size_t most_unsent_bytes = 64 * kibibyte;
+
+/// A long link gets its first window on trust, though it may be a slow one. No answer or
+/// acknowledgement can pass what is in the stream, so operations wait in their lines instead.
+bool awaits_connection(const Machine& machine, const CongestionWindow& window) {
+  return machine.link.stream.unsent().size() >= most_unsent_bytes &&
+         std::max(machine.lease.round_trip(), window.round_trip()) > long_round_trip;
+}
+
+}  // namespace
+
+Sender::Sender(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+               const PinCache& pins)
+    : environment_(environment),
+      directory_(directory),
+      links_(links),
+      endpoints_(endpoints),
+      selector_(environment.settings, pins) {}
+
+void Sender::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy) {
+  const std::uint64_t length = command.buffer.length;
+  start({.frame = wire::EnvelopeFrame{.proposal =
+                                          propose(environment_.settings, command.protocol, length),
+                                      .synchronous = command.synchronous != 0,
+                                      .source = endpoint.id.slot,
+                                      .target = command.peer.slot,
+                                      .context = command.context,
+                                      .tag = command.tag,
+                                      .immediate = command.immediate,
+                                      .length = length},
+         .endpoint = &endpoint,
+         .report = {.request = command.request,
+                    .peer = command.peer,
+                    .tag = command.tag,
+                    .length = length,
+                    .value = command.immediate},
+         .buffer = command.buffer,
+         .automatic = command.protocol == Protocol::automatic &&
+                      environment_.settings.protocol == Protocol::automatic},
+        copy);
+}
+
+Protocol Sender::propose_access(wire::PeerId peer, std::uint64_t length) const {
+  const bool too_long = environment_.settings.protocol == Protocol::automatic &&
+                        peer.machine != directory_.self().id &&
+                        length > unasked_share(directory_.job_size());
+  return propose(environment_.settings, too_long ? Protocol::pull : Protocol::automatic, length);
+}
+
+void Sender::access(Endpoint& endpoint, const wire::AccessCommand& command, Protocol proposal) {
+  if (proposal == Protocol::eager && command.mode < wire::AccessMode::close_context)
+    environment_.accessed_at = environment_.now;
+  start({.frame = wire::AccessFrame{.mode = command.mode,
+                                    .proposal = proposal,
+                                    .source = endpoint.id.slot,
+                                    .target = command.peer.slot,
+                                    .key = command.key,
+                                    .offset = command.offset,
+                                    .length = command.buffer.length,
+                                    .operand = command.operand,
+                                    .expected = command.expected},
+         .endpoint = &endpoint,
+         .report = {.request = command.request,
+                    .peer = command.peer,
+                    .address = command.buffer.address,
+                    .length = command.buffer.length},
+         .buffer = command.buffer},
+        {});
+}
+
+bool Sender::is_clear(wire::PeerId peer) {
+  if (operations_.empty()) return true;
+  const Line& line = line_to(route_to(peer.machine), peer.slot);
+  return line.sent == 0 && line.waiting.empty() && !line.held;
+}
+
+void Sender::flush() {
+  tend_held_lines();
+  std::erase_if(listed_, [&](Machine* machine) {
+    Route& route = route_to(machine->id);
+    take_turns(*machine, route);
+    route.listed = !route.turns.empty();
+    return !route.listed;
+  });
+}
+
+std::uint64_t Sender::room_beside_stream(const Machine& machine) const {
+  const Route* route = find_route(machine);
+  if (route == nullptr || route->sent.empty()) return UINT64_MAX;
+  const std::uint64_t in_stream = route->window.used_bytes();
+
+  const bool crowded = route->is_backed_up(environment_.now, crowded_after) ||
+                       (in_stream >= eager_limit && queueing_in(*route) > crowded_after);
+  return crowded ? in_stream / 4 + 1 : UINT64_MAX;
+}
+
+/// How much longer than a round trip the oldest of what has been sent has waited. There must be
+/// some.
+Duration Sender::queueing_in(const Route& route) const {
+  return environment_.now - operations_[route.sent.front()].sent_at -
+         route.window.round_trip() * 5 / 4;
+}
+
+Duration Sender::round_trip_to(const Machine& machine) const {
+  const Route* route = find_route(machine);
+  const Duration probed = machine.lease.round_trip();
+  return route != nullptr ? std::min(probed, route->window.round_trip()) : probed;
+}
+
+const Sender::Route* Sender::find_route(const Machine& machine) const {
+  return machine.id.value < routes_.size() ? routes_[machine.id.value].get() : nullptr;
+}
+
+Sender::Route Sender::fresh_route(wire::MachineId machine) const {
+  const std::size_t sharers = machine == directory_.self().id ? 1 : directory_.job_size();
+  // A halo may wait for its own window to come back, and then behind the others' next ones.
+  return Route(unasked_share(sharers) / 2);
+}
+
+Sender::Route& Sender::route_to(wire::MachineId machine) {
+  if (machine.value >= routes_.size()) routes_.resize(machine.value + 1);
+  std::unique_ptr<Route>& route = routes_[machine.value];
+  if (!route) route = std::make_unique<Route>(fresh_route(machine));
+  return *route;
+}
+
+Sender::Line& Sender::line_to(Route& route, wire::Slot slot) {
+  const std::size_t place = slot.value + 1;
+  if (place >= route.lines.size()) route.lines.resize(place + 1);
+  return route.lines[place];
+}
+
+Sender::Line& Sender::line_of(Route& route, const Outgoing& operation) {
+  const bool message = std::holds_alternative<wire::EnvelopeFrame>(operation.frame);
+  return message ? line_to(route, operation.report.peer.slot) : route.lines.front();
+}
+
+bool Sender::has_room(const Machine& machine, const Route& route, const Outgoing& operation,
+                      bool with_payload) const {
+  if (machine.link.state != LinkState::open) return false;
+  const std::uint64_t length = operation.buffer.length;
+  if (route.narrow && operation.automatic && !route.window.has_room()) {
+    const bool bare = length < LengthTally::step || is_one_too_many(route, length);
+    return bare && route.window.used_bytes() <
+                       operations_[route.sent.front()].window_share + trailing_bytes;
+  }
+  const bool middling = length > always_eager_limit && length <= eager_limit;
+  // A request that waited for room which it doesn't use would keep its turn for many round trips.
+  const auto stays_behind = [&] {
+    const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
+    if (envelope == nullptr) return operation.proposal() != Protocol::eager;
+    const Line& line = route.lines[operation.report.peer.slot.value + 1];
+    if (line.declined || !with_payload || operation.abandoned) return true;
+    if (!operation.automatic) return envelope->proposal != Protocol::eager;
+    return route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size());
+  };
+  if (!middling || stays_behind()) return route.window.has_room();
+  return route.window.has_room_for(length + Route::reserved_bytes);
+}
+
+void Sender::start(const Outgoing& operation, ByteView copy) {
+  Endpoint& endpoint = *operation.endpoint;
+  const wire::PeerId peer = operation.report.peer;
+  if (const Cause cause = endpoints_.obstacle(endpoint, peer); cause != Cause::none) {
+    return endpoints_.fail(endpoint, operation.report.request, cause, peer);
+  }
+  const PoolIndex index = operations_.add(operation);
+  operations_[index].place = next_place_++;
+  by_machine_.add(peer.machine, index);
+  endpoint.requests[operation.report.request.value] = {RequestRecord::Place::sender, index};
+
+  Machine& machine = directory_[peer.machine];
+  Route& route = route_to(peer.machine);
+  Line& line = line_of(route, operation);
+  if (route.turns.empty() && !line.held && has_room(machine, route, operation) &&
+      !awaits_connection(machine, route.window)) {
+    return transmit(machine, route, line, index, copy);
+  }
+  if (&line == &route.lines.front()) {
+    route.accesses.push(index, operation.buffer.length);
+    bring_up_access(route);
+  } else {
+    enqueue(route, line, index);
+  }
+  give_turn(machine, route, line);
+  links_.want(machine);
+}
+
+/// For a message.
+void Sender::enqueue(Route& route, Line& line, PoolIndex index) {
+  const bool is_next_to_file = line.held && line.waiting.empty();
+  line.waiting.push(operations_, index);
+  route.lengths.add(operations_[index].buffer.length);
+  // This is part of its command, so that a flood can't outrun the filing.
+  if (Effort effort; is_next_to_file) file_next(route, line, effort);
+}
+
+void Sender::send_waiting(Machine& machine, Route& route, Line& line) {
+  const PoolIndex index = line.waiting.pop(operations_);
+  if (&line != &route.lines.front()) route.lengths.remove(operations_[index].buffer.length);
+  if (operations_[index].stage == Stage::ended) {
+    remove(index);
+  } else {
+    transmit(machine, route, line, index, {});
+  }
+}
+
+/// One-sided operations are unordered, so a short one need not wait for long ones.
+void Sender::bring_up_access(Route& route) {
+  PoolQueue& next = route.lines.front().waiting;
+  if (next.empty() && !route.accesses.empty()) next.push(operations_, route.accesses.pop());
+}
+
+/// With hundreds of machines, one such payload from each is all the queue that a port can afford.
+bool Sender::is_one_too_many(const Route& route, std::uint64_t length) const {
+  return route.narrow && length > unasked_share(directory_.job_size()) / 2 &&
+         !route.window.has_room_for(length);
+}
+
+/// Whether a small payload would make others late. Their bound allows for no more of its bytes than
+/// they have themselves, and for none if no receive awaits it.
+bool Sender::is_in_the_way(const Route& route, std::uint64_t length) const {
+  return length >= LengthTally::step && route.is_backed_up(environment_.now) &&
+         (environment_.now - route.unawaited_at < unawaited_for ||
+          route.lengths.has_shorter_than(length));
+}
+
+/// Called whenever a line may have become able to send. So one without a turn can't, or is empty.
+void Sender::give_turn(Machine& machine, Route& route, Line& line) {
+  if (line.has_turn || !line.is_ready()) return;
+  line.has_turn = true;
+  route.turns.push_back(&line);
+  if (!std::exchange(route.listed, true)) listed_.push_back(&machine);
+}
+
+void Sender::take_turns(Machine& machine, Route& route) {
+  while (!route.turns.empty()) {
+    Line& line = *route.turns.front();
+    if (line.credit < 0) {
+      line.credit += turn_bytes;
+      route.turns.pop_front();
+      route.turns.push_back(&line);
+      continue;
+    }
+    const HeldLine::Next next = line.next();
+    if (next.operation != no_index) {
+      if (!has_room(machine, route, operations_[next.operation], next.manner.with_payload)) break;
+      if (line.held && effort_.is_spent()) break;
+      // Only by offering the connection what has been written is it known whether it takes more.
+      if (awaits_connection(machine, route.window)) links_.flush(false);
+      if (awaits_connection(machine, route.window)) break;
+    }
+    route.turns.pop_front();
+    line.has_turn = false;
+    if (next.operation == no_index) continue;
+    const std::uint64_t used_before = route.window.used_bytes();
+    line.held ? send_held(machine, route, line, next) : send_waiting(machine, route, line);
+    bring_up_access(route);
+    line.credit -= static_cast<std::int64_t>(route.window.used_bytes() - used_before);
+    if (line.is_ready() && !std::exchange(line.has_turn, true)) route.turns.push_front(&line);
+  }
+  const bool backed_up = !route.turns.empty() && route.window.used_bytes() > 0;
+  route.backed_up_since =
+      backed_up ? std::min(route.backed_up_since, environment_.now) : Instant::max();
+}
+
+Choice Sender::choose(const Machine& machine, const Route& route, const Outgoing& operation) {
+  StreamLoad load = route.window.used_bytes() < eager_limit ? StreamLoad::idle : StreamLoad::busy;
+  const bool clogged =
+      route.window.used_bytes() >= clogging_bytes &&
+      queueing_in(route) > clogged_after + clogged_after_round_trips * route.window.round_trip();
+  if (clogged || route.is_backed_up(environment_.now)) load = StreamLoad::backed_up;
+  return selector_.choose(*operation.endpoint->session, operation.buffer,
+                          {directory_.is_self(machine), machine.lease.round_trip(),
+                           route.rate.bytes_per_second(environment_.now), directory_.job_size()},
+                          load);
+}
+
+/// False, with nothing appended, if the payload can't be read.
+template <typename Frame>
+bool Sender::append(Machine& machine, PoolIndex index, Frame frame, ByteView copy) {
+  const Outgoing& operation = operations_[index];
+  frame.life = machine.members[operation.report.peer.slot.value].life;
+  return machine.link.stream.try_append(frame, [&](ByteSpan payload) {
+    if (payload.empty() || payload.size() == copy.size()) {
+      copy_bytes(payload.data(), copy.first(payload.size()));
+      return true;
+    }
+    return read(index, operation.buffer.address, payload);
+  });
+}
+
+void Sender::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy,
+                      HeldLine::Manner manner) {
+  Outgoing& operation = operations_[index];
+  operation.stage = Stage::sent;
+  const Stream& stream = links_.stream_to(machine);
+  const std::uint64_t start = stream.end();
+  std::uint64_t reply_bytes = 0;
+  if (const auto* access = std::get_if<wire::AccessFrame>(&operation.frame)) {
+    if (!append(machine, index, *access, copy)) {
+      const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
+      return held_up ? put_off(route, index) : finish(index, Cause::bad_buffer);
+    }
+    if (access->mode == wire::AccessMode::read) reply_bytes = access->length;
+    if (takes_lanes(access->proposal, access->length)) prepare_lanes(machine);
+  } else {
+    append_envelope(machine, route, line, index, copy, manner);
+  }
+  operation.report.incarnation = machine.members[operation.report.peer.slot.value].incarnation;
+  operation.sequence = {stream.end()};
+  operation.window_share = static_cast<std::uint32_t>(stream.end() - start + reply_bytes);
+  operation.sent_at = environment_.now;
+  route.window.note_round_trip(environment_.now, machine.lease.round_trip());
+  route.window.wake(environment_.now, route.window.round_trip());
+  route.window.take(operation.window_share);
+  route.sent.push(operations_, index);
+  ++line.sent;
+  trace(wire::Milestone::sent, operation);
+}
+
+void Sender::append_envelope(Machine& machine, const Route& route, const Line& line,
+                             PoolIndex index, ByteView copy, HeldLine::Manner manner) {
+  Outgoing& operation = operations_[index];
+  auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
+  bool collectable = false;
+  if (operation.abandoned) {
+    envelope.proposal = Protocol::pipeline;
+  } else if (operation.automatic && envelope.length > always_eager_limit) {
+    const Choice choice = choose(machine, route, operation);
+    envelope.proposal = choice.protocol;
+    operation.timed = choice.timed;
+    collectable = choice.collectable;
+  } else if (operation.automatic && is_one_too_many(route, envelope.length)) {
+    envelope.proposal = Protocol::pull;
+    collectable = true;
+  } else if (operation.automatic && is_in_the_way(route, envelope.length)) {
+    envelope.proposal = Protocol::pipeline;
+    collectable = true;
+  }
+  operation.chosen = envelope.proposal;
+  const bool unwanted = line.declined || !manner.with_payload;
+  envelope.collectable = collectable && !unwanted && envelope.synchronous == 0 ? 1 : 0;
+  if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
+    envelope.proposal = Protocol::pipeline;
+  }
+  envelope.overtakes = manner.overtakes ? 1 : 0;
+  if (!append(machine, index, envelope, copy)) {
+    const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
+    // Its process may just have died, so it keeps its place, or later messages would hide the
+    // loss. The receive that matches it finds it withdrawn, unless it is only held up.
+    envelope.proposal = Protocol::pipeline;
+    envelope.collectable = held_up && envelope.synchronous == 0 ? 1 : 0;
+    operation.unreadable = !held_up;
+    append(machine, index, envelope, copy);
+  }
+  if (takes_lanes(envelope.proposal, envelope.length)) prepare_lanes(machine);
+  operation.carried = envelope.proposal == Protocol::eager;
+}
+
+void Sender::put_off(Route& route, PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  operation.stage = Stage::queued;
+  line_to(route, operation.report.peer.slot).put_off.push(operations_, index);
+  held_up_.insert(operation.report.peer.machine);
+}
+
+void Sender::try_again() {
+  // The ranks of this machine share a line, in which one rank's backlog must not hide the others.
+  const auto take_up_one_of_each = [&](Machine& machine, Route& route, Line& line) {
+    std::set<const Endpoint*> origins;
+    for (auto all = std::exchange(line.put_off, {}); !all.empty();) {
+      const PoolIndex index = all.pop(operations_);
+      const Outgoing& operation = operations_[index];
+      const bool is_first =
+          operation.stage != Stage::ended && origins.insert(operation.endpoint).second;
+      (is_first ? route.lines.front().waiting : line.put_off).push(operations_, index);
+    }
+    if (!origins.empty()) give_turn(machine, route, route.lines.front());
+  };
+  std::erase_if(held_up_, [&](wire::MachineId id) {
+    Route& route = route_to(id);
+    for (Line& line : route.lines) {
+      take_up(directory_[id], route, line);
+      take_up_one_of_each(directory_[id], route, line);
+    }
+    return std::ranges::all_of(route.lines, [](const Line& line) { return line.put_off.empty(); });
+  });
+}
+
+/// Those that have ended don't count.
+void Sender::take_up(Machine& machine, Route& route, Line& line) {
+  for (std::size_t count = 0; count < trial_accesses && !line.put_off.empty();) {
+    const PoolIndex index = line.put_off.pop(operations_);
+    if (operations_[index].stage != Stage::ended) ++count;
+    route.lines.front().waiting.push(operations_, index);
+    give_turn(machine, route, route.lines.front());
+  }
+}
+
+/// On a long link, dialling takes two round trips, and the fetch only one.
+void Sender::prepare_lanes(const Machine& machine) {
+  if (machine.link.connection == ConnectionState::up &&
+      machine.lease.round_trip() > long_round_trip) {
+    environment_.host.open_lanes(machine.id);
+  }
+}
+
+void Sender::reopen_lanes(const Machine& machine) {
+  const Route* route = find_route(machine);
+  if (route == nullptr) return;
+  const auto needs_lanes = [&](PoolIndex index) {
+    return takes_lanes(operations_[index].proposal(), operations_[index].buffer.length);
+  };
+  bool needed = std::ranges::any_of(route->parked | std::views::values, needs_lanes);
+  for (PoolIndex index = route->sent.front(); index != no_index; index = operations_[index].next)
+    needed = needed || needs_lanes(index);
+  if (needed) prepare_lanes(machine);
+}
+
+void Sender::trace(wire::Milestone milestone, const Outgoing& operation) const {
+  if (operation.endpoint == nullptr) return;
+  environment_.tracer.reached(milestone, operation.endpoint->id, operation.report,
+                              operation.proposal(), operation.sequence);
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,446 @@
+// How an operation that has left ends: by the peer's answer, or by an abort.
+#include "core/message/sender.hpp"
+#include "wire/contexts.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// So many may be unacknowledged, since all that follows in the stream waits for them.
+constexpr std::size_t recall_window = 512;
+/// Until a frame has had no answer for this long, its stream is not taken for slow.
+constexpr Duration patience_with_answers = 400ms;
+
+}  // namespace
+
+bool Sender::receive(Machine& machine, const wire::AcknowledgementFrame& frame) {
+  Route& route = route_to(machine.id);
+  if (frame.unawaited != 0) route.unawaited_at = environment_.now;
+  return acknowledge(machine, route, frame.position);
+}
+
+bool Sender::receive(Machine& machine, const wire::NackFrame& frame) {
+  Route& route = route_to(machine.id);
+  if (frame.nack == wire::Nack::uncollected) {
+    take_back(route, frame.sequence);
+    return true;
+  }
+  const PoolIndex index = take_answered(machine, route, frame.sequence);
+  if (index == no_index) return false;
+  Outgoing& operation = operations_[index];
+  Line& line = line_of(route, operation);
+  if (frame.nack == wire::Nack::declined) line.declined = true;
+  if (frame.nack == wire::Nack::deferred || frame.nack == wire::Nack::declined) {
+    park(route, index);
+    return true;
+  }
+  if (frame.nack != wire::Nack::held || &line == &route.lines.front()) {
+    finish(index, Cause::peer_unreachable);
+    return false;
+  }
+  hold(line, index);
+  return true;
+}
+
+bool Sender::receive(Machine& machine, const wire::ResumeFrame& frame) {
+  if (directory_.find({machine.id, frame.target}) == nullptr) return false;
+  Route& route = route_to(machine.id);
+  Line& line = line_to(route, frame.target);
+  switch (frame.resume) {
+    case wire::Resume::payloads: line.declined = false; break;
+    case wire::Resume::envelopes:
+      if (!line.held) break;
+      line.held->invited();
+      list_held({machine.id, frame.target}, line);
+      break;
+    default: return false;
+  }
+  give_turn(machine, route, line);
+  return true;
+}
+
+bool Sender::receive(Machine& machine, const wire::FinishFrame& frame, ByteView payload) {
+  Route& route = route_to(machine.id);
+  if (frame.collected != 0 && !acknowledge(machine, route, frame.value)) return false;
+  PoolIndex index = take_answered(machine, route, frame.sequence);
+  if (index == no_index) {
+    const auto parked = route.parked.extract(frame.sequence.value);
+    if (!parked) return true;  // It was aborted here meanwhile.
+    index = parked.mapped();
+  }
+  Outgoing& operation = operations_[index];
+  if (frame.cause == Cause::peer_died) {
+    // The news of that death is right behind, and must reach the rank first. An operation that has
+    // been aborted ends now, with the cause of that.
+    operation.lent = false;
+    park(route, index);
+    return true;
+  }
+  const auto* access = std::get_if<wire::AccessFrame>(&operation.frame);
+  // A small access may have waited at its target, and so have been acknowledged, before its
+  // refusal.
+  if (access != nullptr && frame.cause == Cause::try_again &&
+      (operation.stage == Stage::sent || access->proposal == Protocol::eager)) {
+    // One that has been aborted meanwhile must not be sent again.
+    if (operation.doom != Cause::none || operation.endpoint == nullptr) {
+      finish(index, operation.doom);
+    } else {
+      put_off(route, index);
+    }
+    return true;
+  }
+  if (access != nullptr && !held_up_.empty())
+    take_up(machine, route, line_to(route, operation.report.peer.slot));
+  const bool brings_bytes =
+      access != nullptr && access->mode == wire::AccessMode::read && frame.cause == Cause::none;
+  if (payload.size() != (brings_bytes ? operation.buffer.length : 0)) {
+    finish(index, Cause::peer_unreachable);
+    return false;
+  }
+  if (brings_bytes) environment_.count_received(Protocol::eager, payload.size(), false);
+  if (access != nullptr || frame.cause == Cause::group_broken) operation.report.value = frame.value;
+  operation.report.protocol = frame.protocol;
+  if (frame.collected != 0 && operation.endpoint != nullptr)
+    operation.endpoint->message_holders.insert(machine.id);
+  if (operation.fetched_at != Instant{} && frame.cause == Cause::none &&
+      frame.protocol == operation.chosen) {
+    selector_.note_time(operation.buffer.length, frame.protocol,
+                        environment_.now - operation.fetched_at);
+  }
+  // A target ends the writes of a leaver, which must not take that for the target's own leave.
+  const bool ended_by_leave = frame.cause == Cause::peer_left && operation.doom == Cause::closed;
+  const bool refused_here = ended_by_leave || (frame.cause != Cause::none && operation.lent &&
+                                               operation.doom != Cause::none);
+  finish(index, refused_here ? operation.doom : as_seen_by_origin(frame.cause), payload);
+  return true;
+}
+
+std::optional<Sender::Loan> Sender::lend(Machine& machine, wire::SequenceNumber sequence,
+                                         bool until_finished) {
+  Route& route = route_to(machine.id);
+  acknowledge(machine, route, sequence.value);
+  const auto parked = route.parked.find(sequence.value);
+  if (parked == route.parked.end()) return std::nullopt;
+  Outgoing& operation = operations_[parked->second];
+  // The buffer of a read or an atomic was never offered.
+  const auto* access = std::get_if<wire::AccessFrame>(&operation.frame);
+  if (access != nullptr && access->mode != wire::AccessMode::write) return std::nullopt;
+  if (operation.doom != Cause::none) return std::nullopt;
+  operation.lent |= until_finished;
+  if (operation.timed && operation.fetched_at == Instant{}) operation.fetched_at = environment_.now;
+  ++operation.loans;
+  if (operation.loans == 1) trace(wire::Milestone::moving, operation);
+  return Loan{parked->second, *operation.endpoint->session, operation.buffer};
+}
+
+void Sender::await_collection(PoolIndex operation) {
+  operations_[operation].lent = true;
+  ++operations_[operation].collections;
+}
+
+void Sender::give_back(PoolIndex operation) {
+  Outgoing& lender = operations_[operation];
+  if (--lender.loans == 0 && lender.stage == Stage::draining)
+    finish(operation, lender.report.cause);
+}
+
+void Sender::abandon(PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  if (!std::holds_alternative<wire::EnvelopeFrame>(operation.frame)) return;
+  if (operation.doom != Cause::none) return;
+  if (operation.stage > Stage::sent) return abort_one(index, Cause::cancelled);
+  set_abandoned(operation, true);
+  operation.doom = Cause::cancelled;
+  if (operation.stage == Stage::queued) end_request(operation, operation.doom);
+}
+
+void Sender::recall(PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
+  if (envelope == nullptr || !wire::is_of_mpi(envelope->context)) return;
+  if (operation.doom != Cause::none || std::exchange(operation.recalled, true)) return;
+  if (operation.stage == Stage::parked) return ask_to_drop(operation);
+  if (operation.stage != Stage::queued) return;
+  abort_one(index, Cause::cancelled);
+  // No request bounds the husks in a line, so they count among the dropped sends.
+  if (!drop_from_hold(index)) set_abandoned(operation, true);
+}
+
+void Sender::abort(const Endpoint& endpoint, Cause cause) {
+  const auto is_its_own = [&](const Outgoing& operation) {
+    return operation.endpoint == &endpoint ||
+           (operation.abandoned &&
+            std::get<wire::EnvelopeFrame>(operation.frame).source == endpoint.id.slot);
+  };
+  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+    if (!is_its_own(operations_[index])) continue;
+    const bool is_queued = operations_[index].stage == Stage::queued;
+    abort_one(index, cause);
+    if (is_queued) drop_from_hold(index);
+  }
+}
+
+void Sender::abort(wire::PeerId peer, Cause cause) {
+  for (const PoolIndex index : operations_with(peer)) abort_one(index, cause);
+  Route& route = route_to(peer.machine);
+  Line& line = line_to(route, peer.slot);
+  line.declined = false;
+  drop_hold(route, line);
+  give_turn(directory_[peer.machine], route, line);
+}
+
+void Sender::forsake(wire::PeerId peer, Cause cause, Incarnation spared) {
+  for (const PoolIndex index : operations_with(peer)) {
+    const Outgoing& operation = operations_[index];
+    if (operation.endpoint != nullptr && operation.report.incarnation != spared)
+      forsake_one(index, cause);
+  }
+}
+
+void Sender::forsake(const Endpoint& endpoint, Cause cause) {
+  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+    if (operations_[index].endpoint == &endpoint) forsake_one(index, cause);
+  }
+}
+
+std::map<Context, std::uint64_t> Sender::unfinished_farewells(const Endpoint& endpoint) const {
+  std::map<Context, std::uint64_t> blames;
+  for (const RequestRecord& request : endpoint.requests) {
+    if (request.place != RequestRecord::Place::sender) continue;
+    const auto* access = std::get_if<wire::AccessFrame>(&operations_[request.index].frame);
+    if (access != nullptr && access->mode == wire::AccessMode::close_context)
+      blames.emplace(Context{static_cast<std::uint32_t>(access->key.value)}, access->operand);
+  }
+  return blames;
+}
+
+void Sender::collect_borrowers(const Endpoint& endpoint,
+                               std::set<wire::MachineId>& machines) const {
+  for (PoolIndex index = 0; index < operations_.extent(); ++index) {
+    const Outgoing& operation = operations_[index];
+    if (operation.endpoint == &endpoint && operation.stage == Stage::parked && operation.lent)
+      machines.insert(operation.report.peer.machine);
+  }
+}
+
+void Sender::collect_unfinished_aborts(const Machine& machine, Starts& members) const {
+  for (const PoolIndex index : by_machine_.of(machine.id)) {
+    const Outgoing& operation = operations_[index];
+    const bool has_failed = operation.stage == Stage::draining
+                                ? operation.report.cause != Cause::none
+                                : operation.doom != Cause::none;
+    if (has_failed && operation.endpoint != nullptr)
+      members.emplace(operation.report.peer.slot, operation.report.incarnation);
+  }
+}
+
+bool Sender::has_bytes_after_stop(const Machine& machine) const {
+  return std::ranges::any_of(by_machine_.of(machine.id), [&](PoolIndex index) {
+    const Outgoing& operation = operations_[index];
+    if (operation.stage == Stage::sent && operation.voidable && operation.endpoint != nullptr)
+      return environment_.now - operation.sent_at >= patience_with_answers;
+    return operation.loans > 0 && (is_stop(operation.doom) || is_stop(operation.report.cause));
+  });
+}
+
+void Sender::forsake_reads_after_stop(const Machine& machine) {
+  for (const PoolIndex index : by_machine_.of(machine.id)) {
+    Outgoing& operation = operations_[index];
+    if (operation.stage == Stage::sent && operation.is_read() && is_stop(operation.doom))
+      end_request(operation, operation.doom);
+  }
+}
+
+/// A stop dooms all that its rank has sent or been sent, so no later message passes a void one.
+void Sender::void_frames_after_stop(Machine& machine) {
+  const Route* route = find_route(machine);
+  if (route == nullptr) return;
+  for (PoolIndex index = route->sent.front(); index != no_index; index = operations_[index].next) {
+    Outgoing& operation = operations_[index];
+    if (!std::exchange(operation.voidable, false)) continue;
+    const auto address_past_life = [&]<typename Frame>(const Frame&) {
+      return machine.link.stream.amend_unsent<Frame>(
+          operation.sequence.value - operation.window_share, [](Frame& kept) { --kept.life.value; });
+    };
+    if (std::visit(address_past_life, operation.frame)) end_request(operation, operation.doom);
+  }
+}
+
+void Sender::abort(Machine& machine, Cause cause) {
+  if (machine.id.value >= routes_.size() || !routes_[machine.id.value]) return;
+  Route& route = route_to(machine.id);
+  for (const PoolIndex index : by_machine_.of(machine.id)) abort_one(index, cause);
+  while (!route.sent.empty()) finish(route.sent.pop(operations_), cause);
+  for (Line& line : route.lines) {
+    drop_hold(route, line);
+    line.waiting.prepend(operations_, line.put_off);
+    while (!line.waiting.empty()) remove(line.waiting.pop(operations_));
+  }
+  while (!route.accesses.empty()) remove(route.accesses.pop());
+  const bool listed = route.listed;
+  route = fresh_route(machine.id);
+  route.listed = listed;
+}
+
+bool Sender::acknowledge(Machine& machine, Route& route, std::uint64_t position) {
+  if (!machine.link.stream.acknowledge(position)) return false;
+  while (!route.sent.empty() && operations_[route.sent.front()].sequence.value <= position) {
+    const PoolIndex index = take_oldest_sent(machine, route);
+    if (Outgoing& operation = operations_[index]; operation.carried) {
+      if (operation.endpoint != nullptr) operation.endpoint->message_holders.insert(machine.id);
+      operation.report.protocol = Protocol::eager;
+      finish(index, Cause::none);
+    } else {
+      park(route, index);
+    }
+  }
+  if (!route.recalls.empty()) send_recalls(machine, route);
+  return true;
+}
+
+/// The payload was collected in vain, so an abort need not wait any longer.
+void Sender::take_back(Route& route, wire::SequenceNumber sequence) {
+  const auto parked = route.parked.find(sequence.value);
+  if (parked == route.parked.end()) return;
+  Outgoing& operation = operations_[parked->second];
+  if (operation.collections == 0 || --operation.collections > 0) return;
+  operation.lent = false;
+  if (operation.doom != Cause::none) abort_one(parked->second, operation.doom);
+}
+
+/// Answers come in the order of the stream, so all that was sent earlier went as proposed.
+PoolIndex Sender::take_answered(Machine& machine, Route& route, wire::SequenceNumber sequence) {
+  if (!acknowledge(machine, route, sequence.value - 1) || route.sent.empty() ||
+      operations_[route.sent.front()].sequence != sequence ||
+      !machine.link.stream.acknowledge(sequence.value)) {
+    return no_index;
+  }
+  return take_oldest_sent(machine, route);
+}
+
+PoolIndex Sender::take_oldest_sent(Machine& machine, Route& route) {
+  const PoolIndex index = route.sent.pop(operations_);
+  const Outgoing& operation = operations_[index];
+  const Duration turnaround = environment_.now - operation.sent_at;
+  if (operation.carried && operation.window_share >= RateGauge::shortest_sample) {
+    route.rate.sample(operation.window_share, turnaround, route.window.round_trip(),
+                      environment_.now);
+  }
+  route.window.note_overload(environment_.host_load.overloaded());
+  const bool left_reserve = operation.window_share > always_eager_limit;
+  route.window.returned(operation.window_share, turnaround,
+                        left_reserve ? Route::reserved_bytes : 0);
+  route.window.give_back(operation.window_share);
+  Line& line = line_of(route, operation);
+  --line.sent;
+  if (line.held) {
+    line.held->note_answer();
+    list_held(operation.report.peer, line);
+  } else if (!line.waiting.empty()) {
+    give_turn(machine, route, line);
+  }
+  return index;
+}
+
+void Sender::park(Route& route, PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  if (operation.doom != Cause::none) return finish(index, operation.doom);
+  if (operation.unreadable) return finish(index, Cause::bad_buffer);
+  operation.stage = Stage::parked;
+  trace(wire::Milestone::parked, operation);
+  route.parked.emplace(operation.sequence.value, index);
+  if (operation.recalled) ask_to_drop(operation);
+}
+
+void Sender::ask_to_drop(const Outgoing& operation) {
+  Machine& machine = directory_[operation.report.peer.machine];
+  Route& route = route_to(machine.id);
+  route.recalls.push_back(operation.sequence);
+  send_recalls(machine, route);
+}
+
+void Sender::send_recalls(Machine& machine, Route& route) {
+  if (machine.link.stream.acknowledged() >= route.recalls_end) route.recalls_in_stream = 0;
+  for (; !route.recalls.empty() && route.recalls_in_stream < recall_window;
+       route.recalls.pop_front()) {
+    const auto parked = route.parked.find(route.recalls.front().value);
+    if (parked == route.parked.end()) continue;
+    const auto& envelope = std::get<wire::EnvelopeFrame>(operations_[parked->second].frame);
+    links_.reply(machine, wire::RecallFrame{.source = envelope.source,
+                                            .target = envelope.target,
+                                            .context = envelope.context,
+                                            .tag = envelope.tag,
+                                            .sequence = route.recalls.front()});
+    ++route.recalls_in_stream;
+    route.recalls_end = machine.link.stream.end();
+  }
+}
+
+/// Its buffer is not touched from here on.
+void Sender::end_request(Outgoing& operation, Cause cause) {
+  if (Endpoint* endpoint = std::exchange(operation.endpoint, nullptr))
+    endpoints_.fail(*endpoint, operation.report.request, cause, operation.report.peer);
+}
+
+void Sender::set_abandoned(Outgoing& operation, bool abandoned) {
+  if (std::exchange(operation.abandoned, abandoned) == abandoned) return;
+  const std::size_t slot = std::get<wire::EnvelopeFrame>(operation.frame).source.value;
+  if (slot >= abandoned_.size()) abandoned_.resize(slot + 1);
+  abandoned ? ++abandoned_[slot] : --abandoned_[slot];
+}
+
+void Sender::abort_one(PoolIndex index, Cause cause) {
+  Outgoing& operation = operations_[index];
+  set_abandoned(operation, false);
+  const bool awaits_answer = operation.stage == Stage::parked && operation.lent &&
+                             directory_[operation.report.peer.machine].link.wanted();
+  switch (awaits_answer ? Stage::sent : operation.stage) {
+    case Stage::queued:
+      // It stays in its line as a husk, since a line can only be shortened from the front.
+      operation.stage = Stage::ended;
+      return end_request(operation, cause);
+    case Stage::sent:
+      if (operation.doom == Cause::none) operation.doom = cause;
+      operation.voidable |= is_stop(cause) && !operation.is_read();
+      return;
+    case Stage::parked:
+      route_to(operation.report.peer.machine).parked.erase(operation.sequence.value);
+      return finish(index, cause);
+    case Stage::draining:
+    case Stage::ended: return;
+  }
+}
+
+void Sender::forsake_one(PoolIndex index, Cause cause) {
+  Outgoing& operation = operations_[index];
+  if (operation.stage == Stage::parked) {
+    operation.lent = false;
+    abort_one(index, cause);
+  } else if (operation.stage == Stage::sent) {
+    end_request(operation, cause);
+  }
+}
+
+std::vector<PoolIndex> Sender::operations_with(wire::PeerId peer) const {
+  return by_machine_.of(peer.machine,
+                        [&](PoolIndex index) { return operations_[index].report.peer == peer; });
+}
+
+void Sender::finish(PoolIndex index, Cause cause, ByteView payload) {
+  Outgoing& operation = operations_[index];
+  set_abandoned(operation, false);
+  operation.report.cause = cause;
+  operation.stage = operation.loans > 0 ? Stage::draining : Stage::ended;
+  if (operation.stage == Stage::draining) return;
+  if (operation.endpoint != nullptr)
+    endpoints_.complete(*operation.endpoint, operation.report, payload);
+  remove(index);
+}
+
+void Sender::remove(PoolIndex index) {
+  set_abandoned(operations_[index], false);
+  by_machine_.remove(operations_[index].report.peer.machine, index);
+  late_reads_.forget(index);
+  operations_.remove(index);
+}
+
+}  // namespace orrery::core

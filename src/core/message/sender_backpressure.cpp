@@ -1,0 +1,130 @@
+// The lines that ranks at their caps hold back.
+#include "core/message/sender.hpp"
+
+namespace orrery::core {
+namespace {
+
+constexpr std::size_t filed_in_a_turn = 256;
+
+}  // namespace
+
+bool Sender::receive(Machine& machine, const wire::SearchFrame& frame) {
+  if (frame.step > wire::SearchStep::pattern) return false;
+  if (directory_.find({machine.id, frame.target}) == nullptr) return false;
+  Line& line = line_to(route_to(machine.id), frame.target);
+  // The receiver is about to hear that the line is over.
+  if (!line.held) return true;
+  list_held({machine.id, frame.target}, line);
+  return line.held->receive(frame);
+}
+
+/// For the NACK `held`.
+void Sender::hold(Line& line, PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  if (!line.held) line.held = std::make_unique<HeldLine>();
+  line.held->refused();
+  list_held(operation.report.peer, line);
+  if (operation.doom != Cause::none && !operation.abandoned) return finish(index, operation.doom);
+  // No receive that its pass had looked for wanted it, so no search is lost with it.
+  if (operation.recalled && !operation.abandoned) return finish(index, Cause::cancelled);
+  if (operation.abandoned) end_request(operation, operation.doom);
+  operation.stage = Stage::queued;
+  std::get<wire::EnvelopeFrame>(operation.frame).repeats = 1;
+  route_to(operation.report.peer.machine).lengths.add(operation.buffer.length);
+  line.held->put_back(operation.place, as_held(index));
+}
+
+HeldMessage Sender::as_held(PoolIndex index) const {
+  const auto& envelope = std::get<wire::EnvelopeFrame>(operations_[index].frame);
+  return {envelope.tag, envelope.context, index, envelope.source};
+}
+
+/// For a message that has ended, as no search may ever come by it. False if it waits for its turn.
+bool Sender::drop_from_hold(PoolIndex index) {
+  const wire::PeerId target = operations_[index].report.peer;
+  Route& route = route_to(target.machine);
+  Line& line = line_to(route, target.slot);
+  if (!line.held || !line.held->take_unless_picked(operations_[index].place)) return false;
+  list_held(target, line);
+  return drop_if_ended(route, index);
+}
+
+/// Called whenever a held line may have got something to do.
+void Sender::list_held(wire::PeerId target, Line& line) {
+  if (!std::exchange(line.held->listed, true)) held_lines_.push_back(target);
+}
+
+void Sender::tend_held_lines() {
+  // Looking has an effort of its own, so that it neither starves sending nor is starved by it.
+  const Effort left_for_sending = std::exchange(effort_, {});
+  while (!held_lines_.empty() && !effort_.is_spent()) {
+    const wire::PeerId target = held_lines_.front();
+    held_lines_.pop_front();
+    Machine& machine = directory_[target.machine];
+    Route& route = route_to(target.machine);
+    Line& line = line_to(route, target.slot);
+    if (!line.held) continue;
+    line.held->listed = false;
+    for (std::size_t left = filed_in_a_turn; left > 0 && !line.waiting.empty(); --left)
+      file_next(route, line, effort_);
+    if (line.held->has_to_look(line.sent)) look(machine, route, line, target.slot);
+    if (!line.waiting.empty() || line.held->has_to_look(line.sent)) list_held(target, line);
+    end_hold_if_over(machine, line, target.slot);
+    give_turn(machine, route, line);
+  }
+  effort_ = left_for_sending;
+}
+
+void Sender::file_next(Route& route, Line& line, Effort& effort) {
+  const PoolIndex index = line.waiting.pop(operations_);
+  effort.spend();
+  if (!drop_if_ended(route, index))
+    line.held->file(operations_[index].place, as_held(index), effort);
+}
+
+/// For a message that has been taken out of its line.
+bool Sender::drop_if_ended(Route& route, PoolIndex index) {
+  if (operations_[index].stage != Stage::ended) return false;
+  route.lengths.remove(operations_[index].buffer.length);
+  remove(index);
+  return true;
+}
+
+void Sender::look(Machine& machine, Route& route, Line& line, wire::Slot target) {
+  auto pass =
+      line.held->look([&](PoolIndex index) { return drop_if_ended(route, index); }, effort_);
+  if (!pass) return;
+  pass->target = target;
+  links_.reply(machine, *pass);
+}
+
+void Sender::send_held(Machine& machine, Route& route, Line& line, const HeldLine::Next& next) {
+  Outgoing& operation = operations_[next.operation];
+  const wire::PeerId target = operation.report.peer;
+  effort_.spend(2);
+  if (!line.held->take_next(operation.stage == Stage::ended))
+    links_.reply(machine, wire::PassFrame{.asks_for_series = 1, .target = target.slot});
+  if (!drop_if_ended(route, next.operation)) {
+    route.lengths.remove(operation.buffer.length);
+    transmit(machine, route, line, next.operation, {}, next.manner);
+    line.held->count_envelope(operation.carried ? operation.buffer.length : 0);
+  }
+  if (const auto pass = line.held->complete_pass(target.slot)) links_.reply(machine, *pass);
+  if (line.held->has_to_look(line.sent)) list_held(target, line);
+  end_hold_if_over(machine, line, target.slot);
+}
+
+void Sender::end_hold_if_over(Machine& machine, Line& line, wire::Slot target) {
+  if (!line.waiting.empty() || !line.held->is_over()) return;
+  line.held.reset();
+  links_.reply(machine, wire::PassFrame{.ends = 1, .target = target});
+}
+
+/// All its operations have ended.
+void Sender::drop_hold(Route& route, Line& line) {
+  if (!line.held) return;
+  line.held->for_each_operation([&](PoolIndex index) { drop_if_ended(route, index); });
+  line.held.reset();
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,60 @@
+#include "core/pacing/ingress_scheduler.hpp"
+
+namespace orrery::core {
+namespace {
+
+constexpr std::uint64_t smallest_slice = 32 * kibibyte;
+constexpr std::uint64_t largest_slice = 2 * mebibyte;
+/// So that the source always has the next slice to send.
+constexpr std::uint64_t slices_per_window = 4;
+/// Slices shrink until every transfer has had a turn within this many windows.
+constexpr std::uint64_t windows_per_round = 2;
+
+}  // namespace
+
+void IngressScheduler::wake(Source& source, Instant now, Duration round_trip) {
+  source.congestion_window_.note_round_trip(now, round_trip);
+  source.congestion_window_.wake(now, source.congestion_window_.round_trip());
+  if (!source.local_) port_.wake(source.user_, now, source.congestion_window_.round_trip());
+}
+
+bool IngressScheduler::may_ask(const Source& source) const {
+  if (source.local_) return source.congestion_window_.has_room();
+  return source.congestion_window_.has_room() && port_.has_room(source.user_) &&
+         !port_.is_ahead(source.user_) && !source.user_.is_silent();
+}
+
+bool IngressScheduler::may_overdraw(const Source& source, std::uint64_t short_bytes_under_way) const {
+  return !source.local_ && !source.user_.is_silent() && port_.has_room(source.user_) &&
+         2 * short_bytes_under_way < source.congestion_window_.window_bytes();
+}
+
+std::uint64_t IngressScheduler::slice_bytes(const Source& source, std::size_t own_transfers,
+                                  std::size_t all_transfers) const {
+  const auto part_of = [](std::uint64_t window_bytes, std::uint64_t transfers) {
+    return window_bytes / std::max(slices_per_window, transfers / windows_per_round);
+  };
+  std::uint64_t bytes = part_of(source.congestion_window_.window_bytes(), own_transfers);
+  if (!source.local_ && !port_.is_alone(source.user_)) {
+    bytes = std::min(bytes, part_of(port_.window_bytes(), all_transfers));
+  }
+  return std::clamp(bytes / page_bytes * page_bytes, smallest_slice, largest_slice);
+}
+
+void IngressScheduler::asked(Source& source, std::uint64_t bytes, std::size_t own_transfers, Instant now) {
+  source.congestion_window_.take(bytes);
+  if (!source.local_) port_.take(source.user_, bytes, own_transfers, now);
+}
+
+void IngressScheduler::landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now) {
+  source.congestion_window_.measure(bytes, now);
+  source.congestion_window_.returned(bytes, now - asked_at);
+  if (!source.local_) port_.landed(source.user_, bytes, asked_at, now);
+}
+
+void IngressScheduler::settled(Source& source, std::uint64_t bytes) {
+  source.congestion_window_.give_back(bytes);
+  if (!source.local_) port_.give_back(source.user_, bytes);
+}
+
+}  // namespace orrery::core

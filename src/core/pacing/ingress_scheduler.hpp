@@ -1,0 +1,71 @@
+// Whom this machine asks for a slice next, and for how much.
+//
+// Each source has a window of its own, which finds the rate of the path from there. All but this
+// machine itself also share the window of its port.
+#pragma once
+
+#include "core/pacing/fair_share.hpp"
+
+namespace orrery::core {
+
+class IngressScheduler {
+ public:
+  /// Hundreds of these together make no long queue.
+  static constexpr std::uint64_t probe_bytes = kibibyte;
+
+  /// What is kept for each source. It must not move once it has been asked for something.
+  class Source {
+   public:
+    /// Copies within this machine pass no port.
+    explicit Source(bool local) : local_(local) {}
+
+   private:
+    friend IngressScheduler;
+
+    CongestionWindow congestion_window_{{.least_bytes = 128 * kibibyte,
+                  .first_bytes = 256 * kibibyte,
+                  .most_bytes = 32 * mebibyte,
+                  .queueing = 5ms,
+                  .leeway = 1ms}};
+    bool local_;
+    FairShare::User user_;
+  };
+
+  /// Takes back what silent sources hold, so that a dead or paused peer delays nobody for long.
+  void expire(Instant now) { port_.expire(now); }
+
+  /// Before a source is asked for a slice. The round trip is the latest measured.
+  void wake(Source& source, Instant now, Duration round_trip);
+  [[nodiscard]] bool may_ask(const Source& source) const;
+  /// For a transfer of one short slice. The window may be full of slices that the source is holding
+  /// back, so these have half as much again to themselves.
+  [[nodiscard]] bool may_overdraw(const Source& source, std::uint64_t short_bytes_under_way) const;
+  /// The port's window may be held by sources that have been cut off. So one that has to wait is
+  /// asked for `probe_bytes`, and may pass them if those come first.
+  [[nodiscard]] bool may_probe(const Source& source) const {
+    return !source.local_ && port_.is_untried(source.user_);
+  }
+  /// Of those that may be asked, the source with the lowest is next.
+  [[nodiscard]] static std::uint64_t place_in_line(const Source& source) {
+    return source.user_.place_in_line();
+  }
+  /// The transfers that take turns are counted for this source, and for all together.
+  [[nodiscard]] std::uint64_t slice_bytes(const Source& source, std::size_t own_transfers,
+                                          std::size_t all_transfers) const;
+
+  void asked(Source& source, std::uint64_t bytes, std::size_t own_transfers, Instant now);
+  /// Before `landed`.
+  void note_overload(Source& source, bool host_overloaded) {
+    source.congestion_window_.note_overload(host_overloaded);
+    port_.note_overload(host_overloaded);
+  }
+  /// Before `settled`.
+  void landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now);
+  /// The slice is no longer under way, for whatever reason.
+  void settled(Source& source, std::uint64_t bytes);
+
+ private:
+  FairShare port_;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,503 @@
+// A transfer's start, the landing of its slices, and its end or abort.
+#include "core/transfer/puller.hpp"
+
+#include <ranges>
+
+#include "core/message/selector.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// Lanes that stay dead through several fresh connections end the link, so that nothing hangs.
+constexpr Duration stall_limit = 15s;
+
+/// Confirming costs a round trip, which must be little beside the copies that it saves.
+constexpr std::uint64_t least_confirmed_bytes = mebibyte;
+constexpr Duration longest_confirmation = 2ms;
+
+/// A link whose first pings were lost has no round trip yet, and may be a long one.
+constexpr bool is_worth_confirming(Duration round_trip) {
+  return round_trip > 0ns && round_trip <= longest_confirmation;
+}
+
+}  // namespace
+
+Puller::Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+               PinCache& pins, Regions& regions, Rota& rota)
+    : environment_(environment),
+      directory_(directory),
+      links_(links),
+      endpoints_(endpoints),
+      pins_(pins),
+      regions_(regions),
+      rota_(rota) {}
+
+void Puller::start(const Pull& pull) {
+  const PoolIndex index =
+      transfers_.add({.pull = pull, .all_registered = pull.proposal == Protocol::pull});
+  by_machine_.add(pull.report.peer.machine, index);
+  if (pull.purpose == Pull::Purpose::write) regions_.hold(pull.key);
+  Machine& source = directory_[pull.report.peer.machine];
+  const std::size_t sharers = directory_.is_self(source) ? 1 : directory_.job_size();
+  transfers_[index].small = pull.proposal != Protocol::pull &&
+                            pull.target.length <= std::min(eager_limit, unasked_share(sharers));
+  if (pull.purpose == Pull::Purpose::receive && pull.proposal == Protocol::pull &&
+      pull.target.length >= least_confirmed_bytes && !directory_.is_self(source) &&
+      is_worth_confirming(source.lease.round_trip())) {
+    transfers_[index].confirmation = Confirmation::owed;
+  }
+  links_.want(source);
+  review(index);
+}
+
+bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
+  Route& route = route_from(machine.id);
+  const auto found = route.slices.find(frame.slice);
+  if (found == route.slices.end()) return true;  // It was interrupted, and asked for again.
+  const Slice& slice = found->second;
+  if (slice.in_stream) {
+    route.small_window.note_overload(environment_.host_load.overloaded());
+    route.small_window.returned(sizeof(wire::FetchFrame) + slice.range.length,
+                                environment_.now - slice.asked_at);
+  }
+  if (frame.cause == Cause::none) {
+    if (!slice.in_stream || payload.size() != slice.range.length) return false;
+    place(machine, route, frame.slice, payload);
+    return true;
+  }
+  if (!slice.in_stream) environment_.host.forget_slice(machine.id, frame.slice);
+  if (route.awaited == slice.transfer) route.end_stall();
+  Transfer& transfer = transfers_[slice.transfer];
+  if (frame.lacks_lanes != 0) {
+    if (slice.in_stream) return false;
+    transfer.do_without_lanes();
+    ask_again(route, frame.slice);
+    return true;
+  }
+  // A region's bytes can't be kept for the next try, as they may change. A lane waits for them.
+  if (frame.cause == Cause::try_again && transfer.pull.purpose == Pull::Purpose::read)
+    transfer.small = false;
+  frame.cause == Cause::try_again ? put_off(route, frame.slice)
+                                  : settle(route, frame.slice, frame.cause);
+  return true;
+}
+
+void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView payload) {
+  Host& host = environment_.host;
+  const Slice& slice = route.slices.at(id);
+  const Transfer& transfer = transfers_[slice.transfer];
+  if (transfer.failure != Cause::none || payload.empty()) return settle(route, id, Cause::none);
+  const SessionId session = *transfer.pull.endpoint->session;
+  const Rota::Party party{Rota::Need::landings, {machine.id}};
+  if (!rota_.admits(session, party)) return put_off(route, id);
+  if (transfer.pull.left_behind && payload.size() == transfer.pull.target.length)
+    return deliver(route, id, payload);
+  if (host.write(session, transfer.pull.target.address + slice.range.offset, payload))
+    return settle(route, id, Cause::none);
+  if (!host.is_held_up(session)) return settle(route, id, Cause::bad_buffer);
+  rota_.note_slow(session, party);
+  late_slices_[session] = {machine.id, id};
+  note_late_write(transfer.pull);
+  // It has left the stream, so others may have its share of the window.
+  route.small_window.give_back(std::exchange(route.slices.at(id).range.length, 0));
+}
+
+/// The whole payload goes with the completion, as an eager one does. Writing each by itself would
+/// slow the agent down just when it has a backlog.
+void Puller::deliver(Route& route, wire::SliceId id, ByteView payload) {
+  const Slice slice = route.slices.extract(id).mapped();
+  retire(route, id, slice);
+  finish(slice.transfer, payload);
+}
+
+/// For a slice that may not have been stored in full. True if it is of a write, and may yet be.
+bool Puller::note_late_write(const Pull& pull) const {
+  if (pull.purpose != Pull::Purpose::write ||
+      !environment_.host.is_held_up(*pull.endpoint->session))
+    return false;
+  endpoints_.note_late_write(*pull.endpoint, pull.report.peer);
+  return true;
+}
+
+/// Its origin must not hear of its end before that, unless the link has been lost.
+bool Puller::may_yet_store(const Transfer& transfer) {
+  const Pull& pull = transfer.pull;
+  return std::ranges::any_of(transfer.gaps,
+                             [](const Range& gap) { return gap.still_landing.has_value(); }) &&
+         environment_.host.is_held_up(*pull.endpoint->session) &&
+         directory_[pull.report.peer.machine].link.wanted();
+}
+
+void Puller::holdup_ended(SessionId session, bool succeeded) {
+  if (const auto late = late_slices_.extract(session)) {
+    const auto [machine, id] = late.mapped();
+    Route& route = route_from(machine);
+    if (route.slices.contains(id)) settle(route, id, succeeded ? Cause::none : Cause::bad_buffer);
+  }
+  wake_resting();
+}
+
+void Puller::note_stuck(wire::SliceId id) {
+  Route& route = route_from(directory_.self().id);
+  const auto found = route.slices.find(id);
+  if (found != route.slices.end() && route.stuck.insert(id).second)
+    ingress_.settled(route.source, found->second.range.length);
+}
+
+void Puller::put_off(Route& route, wire::SliceId id) {
+  rest(route.slices.at(id).transfer);
+  ask_again(route, id);
+}
+
+/// Nothing of the slice has been stored.
+void Puller::ask_again(Route& route, wire::SliceId id) {
+  const Slice slice = route.slices.extract(id).mapped();
+  retire(route, id, slice);
+  transfers_[slice.transfer].gaps.push_back(slice.range);
+  review(slice.transfer);
+}
+
+void Puller::rest(PoolIndex index) {
+  if (!std::exchange(transfers_[index].rests, true)) resting_.push_back(index);
+}
+
+void Puller::wake_resting() {
+  for (const PoolIndex index : std::exchange(resting_, {})) {
+    if (std::exchange(transfers_[index].rests, false)) review(index);
+  }
+}
+
+void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered) {
+  Route& route = route_from(machine.id);
+  const auto found = route.slices.find(slice);
+  if (found == route.slices.end()) return;
+  if (cause == Cause::try_again) return ask_again(route, slice);
+  if (route.stuck.contains(slice)) {
+    wake_resting();
+  } else {
+    ingress_.note_overload(route.source, environment_.host_load.overloaded());
+    ingress_.landed(route.source, found->second.range.length, found->second.asked_at,
+                   environment_.now);
+  }
+  route.end_stall();
+  if (!directory_.is_self(machine)) links_.reply(machine, wire::SliceAckFrame{.slice = slice});
+  if (!source_registered) transfers_[found->second.transfer].all_registered = false;
+  settle(route, slice, cause);
+}
+
+void Puller::tick(Duration elapsed) {
+  wake_resting();
+  for (auto& [id, route] : routes_) {
+    Machine& machine = directory_[id];
+    if (directory_.is_self(machine)) continue;
+    if (route.on_lanes > 0) {
+      watch_lanes(machine, route, elapsed);
+    } else if (route.large.empty()) {
+      route.end_stall();
+    }
+  }
+}
+
+/// This finds lanes that all bring nothing. The sender watches each one by itself.
+void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
+  const auto oldest =
+      std::ranges::find_if(route.slices, [](const auto& entry) { return !entry.second.in_stream; });
+  if (oldest == route.slices.end()) return;
+  // Until the fetch has arrived, it is the control stream that is slow or stuck.
+  // Lanes that break at once leave no fetch the time for that.
+  if (machine.link.stream.acknowledged() <= oldest->second.fetch_position &&
+      environment_.now - oldest->second.asked_at > tick_interval) {
+    return;
+  }
+  if (!route.awaited) route.awaited = oldest->second.transfer;
+  if (route.progress.rises_to(environment_.host.received_on_lanes(machine.id))) route.stall = {};
+  route.stall.length += elapsed;
+  // The stall may be older than the connection, which must get its own round trips.
+  const Duration tried_for =
+      std::min(route.stall.length, environment_.now - machine.link.connected_at);
+  if (route.stall.length >= stall_limit) {
+    links_.give_up_stalled(machine, machine.link.epoch + 1);
+  } else if (machine.lease.fresh(environment_.now) && tried_for >= machine.time_to_mend() &&
+             route.stall.calls_for_redial()) {
+    links_.replace_stuck_lanes(machine);
+  }
+}
+
+void Puller::interrupt(Machine& machine) {
+  const auto found = routes_.find(machine.id);
+  if (found == routes_.end()) return;
+  Route& route = found->second;
+  route.progress.start_over();
+  std::erase_if(route.slices, [&](const auto& entry) {
+    const auto& [id, slice] = entry;
+    if (slice.in_stream) return false;
+    // A write applies at most once, so the bytes that it has stored are not fetched again.
+    const std::uint64_t stored = retire(route, id, slice);
+    if (stored < slice.range.length) {
+      Transfer& transfer = transfers_[slice.transfer];
+      transfer.gaps.push_back({slice.range.offset + stored, slice.range.length - stored});
+      if (note_late_write(transfer.pull)) transfer.gaps.back().still_landing = id;
+    }
+    review(slice.transfer);
+    return true;
+  });
+}
+
+void Puller::abort(const Endpoint& endpoint, Cause cause) {
+  std::vector<PoolIndex> aborted;
+  for (PoolIndex index = 0; index < transfers_.extent(); ++index) {
+    if (transfers_[index].pull.endpoint == &endpoint) aborted.push_back(index);
+  }
+  abort(aborted, cause);
+}
+
+void Puller::abort(const std::vector<PoolIndex>& aborted, Cause cause) {
+  for (const PoolIndex index : aborted) {
+    Transfer& transfer = transfers_[index];
+    if (transfer.failure == Cause::none) transfer.failure = cause;
+    transfer.awaits_death_notice = false;
+    withdraw_turn(transfer);
+  }
+  const std::vector<wire::SliceId> recalled = recall_slices(aborted);
+  for (const PoolIndex index : aborted) review(index);
+  for (const wire::SliceId id : recalled) settle(route_from(directory_.self().id), id, cause);
+}
+
+/// Returns those of their slices that this machine's own lanes have given up, now or before.
+std::vector<wire::SliceId> Puller::recall_slices(const std::vector<PoolIndex>& transfers) {
+  const auto route = routes_.find(directory_.self().id);
+  if (transfers.empty() || route == routes_.end()) return {};
+  std::vector<wire::SliceId> recalled;
+  for (auto& [id, slice] : route->second.slices) {
+    if (slice.in_stream || std::ranges::find(transfers, slice.transfer) == transfers.end())
+      continue;
+    slice.recalled = slice.recalled || environment_.host.recall_slice(id);
+    if (!slice.recalled) continue;
+    note_late_write(transfers_[slice.transfer].pull);
+    recalled.push_back(id);
+  }
+  return recalled;
+}
+
+void Puller::forsake(wire::PeerId source, Cause cause) {
+  Route& route = route_from(source.machine);
+  for (auto next = route.slices.begin(); next != route.slices.end();) {
+    const auto& [id, slice] = *next++;
+    const Transfer& transfer = transfers_[slice.transfer];
+    if (transfer.pull.report.peer == source && transfer.failure != Cause::none)
+      settle(route, id, cause);
+  }
+}
+
+void Puller::forsake(const Endpoint& endpoint, Cause cause) {
+  for (auto& [machine, route] : routes_) {
+    for (auto next = route.slices.begin(); next != route.slices.end();) {
+      const auto& [id, slice] = *next++;
+      if (slice.in_stream && transfers_[slice.transfer].pull.endpoint == &endpoint)
+        settle(route, id, cause);
+    }
+  }
+}
+
+void Puller::collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const {
+  for (const auto& [machine, route] : routes_) {
+    for (const Slice& slice : route.slices | std::views::values) {
+      if (!slice.in_stream && transfers_[slice.transfer].pull.endpoint == &endpoint)
+        machines.insert(machine);
+    }
+  }
+}
+
+void Puller::collect_unfinished_aborts(const Machine& machine, Starts& members) const {
+  for (const PoolIndex index : by_machine_.of(machine.id)) {
+    const Transfer& transfer = transfers_[index];
+    if (transfer.failure != Cause::none && transfer.outstanding > 0)
+      members.emplace(transfer.pull.report.peer.slot, transfer.pull.report.incarnation);
+  }
+}
+
+bool Puller::has_slices_after_stop(const Machine& machine) const {
+  const auto route = routes_.find(machine.id);
+  return route != routes_.end() &&
+         std::ranges::any_of(route->second.slices | std::views::values, [&](const Slice& slice) {
+           return !slice.in_stream && is_stop(transfers_[slice.transfer].failure);
+         });
+}
+
+void Puller::forsake_stream_after_stop(const Machine& machine) {
+  const auto found = routes_.find(machine.id);
+  if (found == routes_.end()) return;
+  Route& route = found->second;
+  for (auto next = route.slices.begin(); next != route.slices.end();) {
+    const auto& [id, slice] = *next++;
+    const Cause failure = transfers_[slice.transfer].failure;
+    if (slice.in_stream && is_stop(failure)) settle(route, id, failure);
+  }
+}
+
+void Puller::end_writes(wire::PeerId origin, const Endpoint& target, Cause cause) {
+  const std::vector<PoolIndex> writes = by_machine_.of(origin.machine, [&](PoolIndex index) {
+    const Pull& pull = transfers_[index].pull;
+    return pull.purpose == Pull::Purpose::write && pull.report.peer == origin &&
+           pull.endpoint == &target;
+  });
+  if (writes.empty()) return;
+  abort(writes, cause);
+  if (directory_[origin.machine].link.connection == ConnectionState::up) fence_writes(origin);
+}
+
+void Puller::fence_writes(wire::PeerId party) {
+  const auto is_stray = [&](const Slice& slice) {
+    const Transfer& transfer = transfers_[slice.transfer];
+    const Pull& pull = transfer.pull;
+    return !slice.in_stream && pull.purpose == Pull::Purpose::write &&
+           transfer.failure != Cause::none &&
+           (pull.report.peer == party || pull.endpoint->id == party);
+  };
+  const auto fence = [&](wire::MachineId source, Route& route) {
+    // Within this machine, the slices were recalled when the write was aborted.
+    if (source == directory_.self().id) return;
+    for (auto next = route.slices.begin(); next != route.slices.end();) {
+      const auto& [id, slice] = *next++;
+      if (!is_stray(slice)) continue;
+      if (!environment_.host.discard_slice(source, id)) return links_.reconnect(directory_[source]);
+      links_.reply(directory_[source], wire::SliceAckFrame{.slice = id});
+      settle(route, id, Cause::none);
+    }
+  };
+  if (party.machine == directory_.self().id) {
+    for (auto& [source, route] : routes_) fence(source, route);
+  } else if (const auto found = routes_.find(party.machine); found != routes_.end()) {
+    fence(found->first, found->second);
+  }
+}
+
+void Puller::note_late_writes(const Machine& machine) {
+  const auto found = routes_.find(machine.id);
+  if (found == routes_.end()) return;
+  for (const Slice& slice : found->second.slices | std::views::values) {
+    if (!slice.in_stream) note_late_write(transfers_[slice.transfer].pull);
+  }
+}
+
+void Puller::abort(Machine& machine, Cause cause) {
+  const auto found = routes_.find(machine.id);
+  if (found == routes_.end()) return;
+  abort(by_machine_.of(machine.id), cause);
+  Route& route = found->second;
+  while (!route.slices.empty()) {
+    const auto& [id, slice] = *route.slices.begin();
+    if (!slice.in_stream) note_late_write(transfers_[slice.transfer].pull);
+    settle(route, id, cause);
+  }
+  route.end_stall();
+}
+
+void Puller::note_left(wire::PeerId source) {
+  for (const PoolIndex index : transfers_from(source)) {
+    Transfer& transfer = transfers_[index];
+    if (!transfer.awaits_death_notice) continue;
+    transfer.awaits_death_notice = false;
+    transfer.failure = Cause::peer_left;
+    review(index);
+  }
+}
+
+Puller::Route& Puller::route_from(wire::MachineId machine) {
+  return routes_.try_emplace(machine, machine == directory_.self().id).first->second;
+}
+
+std::vector<PoolIndex> Puller::transfers_from(wire::PeerId source) const {
+  return by_machine_.of(source.machine, [&](PoolIndex index) {
+    return transfers_[index].pull.report.peer == source;
+  });
+}
+
+std::uint64_t Puller::retire(Route& route, wire::SliceId id, const Slice& slice) {
+  Transfer& transfer = transfers_[slice.transfer];
+  --transfer.outstanding;
+  if (slice.in_stream) {
+    route.small_window.give_back(sizeof(wire::FetchFrame) + slice.range.length);
+    return 0;
+  }
+  if (route.stuck.erase(id) == 0) ingress_.settled(route.source, slice.range.length);
+  --route.on_lanes;
+  if (transfer.takes_one_turn()) route.short_bytes -= slice.range.length;
+  if (slice.pinned) {
+    pins_.unpin(*transfer.pull.endpoint->session,
+                transfer.pull.target.part(slice.range.offset, slice.range.length));
+  }
+  return transfer.pull.purpose == Pull::Purpose::write ? environment_.host.take_stored_bytes(id)
+                                                       : 0;
+}
+
+void Puller::settle(Route& route, wire::SliceId id, Cause cause) {
+  const Slice slice = route.slices.extract(id).mapped();
+  retire(route, id, slice);
+  Transfer& transfer = transfers_[slice.transfer];
+  if (cause != Cause::none && transfer.failure == Cause::none) {
+    const Member* source = directory_.find(transfer.pull.report.peer);
+    const bool has_left = source != nullptr && source->state == wire::MemberState::left;
+    transfer.failure = cause == Cause::peer_died && has_left ? Cause::peer_left : cause;
+    transfer.awaits_death_notice = transfer.failure == Cause::peer_died;
+    withdraw_turn(transfer);
+  }
+  review(slice.transfer);
+}
+
+/// Takes whichever step the transfer's state calls for.
+void Puller::review(PoolIndex index) {
+  Transfer& transfer = transfers_[index];
+  if (transfer.confirmation == Confirmation::owed && transfer.outstanding == 0 &&
+      !transfer.wants_more()) {
+    transfer.confirmation = Confirmation::asked;
+    transfer.gaps.push_back({transfer.pull.target.length, 0});
+  }
+  if (transfer.wants_more()) {
+    if (!transfer.rests) give_turn(index);
+  } else if (transfer.outstanding == 0 && !transfer.awaits_death_notice) {
+    may_yet_store(transfer) ? rest(index) : finish(index);
+  }
+}
+
+void Puller::finish(PoolIndex index, ByteView payload) {
+  Transfer& transfer = transfers_[index];
+  Pull& pull = transfer.pull;
+  Machine& machine = directory_[pull.report.peer.machine];
+  const Protocol protocol = transfer.all_registered ? Protocol::pull : Protocol::pipeline;
+  // An address can tell one endpoint of its source's death while the link is still up.
+  const Quarantine* loss = pull.endpoint->quarantine(pull.report.peer);
+  if (loss != nullptr && pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::none)
+    transfer.failure = loss->cause;
+  if (transfer.failure == Cause::none) {
+    environment_.count_received(protocol, pull.target.length,
+                                pull.purpose == Pull::Purpose::receive);
+  }
+  if (transfer.failure == Cause::bad_buffer)
+    transfer.failure = environment_.fault_in(*pull.endpoint->session);
+  if (pull.purpose != Pull::Purpose::read) {
+    // A receive's buffer is none of the sender's business, as a write's region is.
+    const bool spoilt =
+        pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::bad_buffer;
+    const Cause cause = spoilt ? Cause::cancelled : as_seen_by_peer(transfer.failure);
+    links_.reply(machine,
+                 wire::FinishFrame{.cause = cause, .protocol = protocol, .sequence = pull.sequence});
+  }
+  if (pull.purpose == Pull::Purpose::write) {
+    regions_.release(pull.key);
+  } else {
+    if (transfer.failure != Cause::none) pull.report.cause = transfer.failure;
+    if (pull.purpose == Pull::Purpose::read)
+      pull.report.cause = as_seen_by_origin(pull.report.cause);
+    pull.report.protocol = protocol;
+    endpoints_.complete(*pull.endpoint, pull.report,
+                        transfer.failure == Cause::none ? payload : ByteView{});
+  }
+  if (Route& route = route_from(machine.id); route.awaited == index) route.end_stall();
+  pull.endpoint = nullptr;
+  transfer.rests = false;
+  by_machine_.remove(pull.report.peer.machine, index);
+  transfers_.remove(index);
+}
+
+}  // namespace orrery::core

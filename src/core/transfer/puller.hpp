@@ -1,0 +1,238 @@
+// The confirming side of every transfer that is not eager. A matched request-to-send, a large
+// read and a large write all come down to fetching slices into this machine's memory.
+//
+//   waiting for a turn --> slice asked for --> landed --+--> done, when all have
+//            ^                   |     |                |
+//            +-- interrupted ----+     +-- refused -----+--> failed, when none is outstanding
+//
+// Each slice is pulled if both ends can register it, and is copied through the agents' buffers if
+// not. So a transfer never waits for a pin, and pins only the window in flight.
+//
+// A transfer rests while the memory at either end is held up, and so takes up no lane or window.
+#pragma once
+
+#include "core/link/links.hpp"
+#include "core/pacing/fair_queue.hpp"
+#include "core/pacing/ingress_scheduler.hpp"
+#include "core/message/machine_lists.hpp"
+#include "core/transfer/regions.hpp"
+#include "core/transfer/rota.hpp"
+
+namespace orrery::core {
+
+struct Pull {
+  enum class Purpose : std::uint8_t { receive, read, write };
+
+  Purpose purpose{};
+  Protocol proposal{};
+  Endpoint* endpoint = nullptr;
+  wire::Extent target;
+  /// Its `peer` is the source. Its `cause` is the outcome if all goes well. A write has no request.
+  wire::CompletionReport report;
+  wire::SequenceNumber sequence;  ///< Of the send or write.
+  Key key;              ///< Of the region that is read, or of the local one that is written.
+  std::uint64_t source_offset = 0;
+  /// Whether it is of a short message that would have come eagerly, but for a backlog.
+  bool left_behind = false;
+};
+
+class Puller {
+ public:
+  Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+         PinCache& pins, Regions& regions, Rota& rota);
+
+  void start(const Pull& pull);
+
+  /// False if the peer has broken the protocol.
+  bool receive(Machine& machine, const wire::DataFrame& frame, ByteView payload);
+  void landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered);
+
+  /// The slice, from this machine, gives up its share of the window. Until it has landed, no other
+  /// between its two endpoints is asked for.
+  void note_stuck(wire::SliceId id);
+  void holdup_ended(SessionId session, bool succeeded);
+  /// The transfers that were put off ask again.
+  void wake_resting();
+
+  /// Asks for what the windows now have room for.
+  void flush();
+  void tick(Duration elapsed);
+
+  /// The bulk lanes are gone, so their slices will be asked for again.
+  void interrupt(Machine& machine);
+  /// Comes just before `abort`, if the source's loss is announced first. A rank of its machine in
+  /// whose memory a slice may yet land is then held up, and hears of the loss only afterwards.
+  void recall_slices(wire::PeerId source) { recall_slices(transfers_from(source)); }
+  /// Its pulls fail as soon as the source has answered what it was asked.
+  void abort(wire::PeerId source, Cause cause) { abort(transfers_from(source), cause); }
+  /// The same for the pulls into an endpoint of this machine.
+  void abort(const Endpoint& endpoint, Cause cause);
+  /// After `abort` and `interrupt`: its pulls end without the answers that are still due.
+  void forsake(wire::PeerId source, Cause cause);
+  /// The same for the pulls into an endpoint of this machine.
+  void forsake(const Endpoint& endpoint, Cause cause);
+  /// Adds the machines whose lanes have a slice for the endpoint.
+  void collect_sources(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
+  /// Adds the members with which a transfer has failed, but has slices outstanding.
+  void collect_unfinished_aborts(const Machine& machine, Starts& members) const;
+  /// Whether a transfer has failed for a stop, but has a slice on one of the machine's lanes.
+  [[nodiscard]] bool has_slices_after_stop(const Machine& machine) const;
+  /// Such transfers do without the slices that come in the control stream.
+  void forsake_stream_after_stop(const Machine& machine);
+  /// Comes before the target is told that the origin is lost or has left. From then on, none of
+  /// these writes stores anything, unless the target is held up and has it as a late origin.
+  void end_writes(wire::PeerId origin, const Endpoint& target, Cause cause);
+  /// If a failed write to or from the endpoint still has a slice on a lane, which may be far
+  /// behind the control stream, that is discarded. If it has begun to land, the connection is
+  /// replaced.
+  void fence_writes(wire::PeerId party);
+  /// Comes before the news of its loss, which its stuck slices keep from their targets.
+  void note_late_writes(const Machine& machine);
+  /// No answer will come from this machine.
+  void abort(Machine& machine, Cause cause);
+  /// If its process dies now, with slices still to be read, there will be no news of that.
+  void note_left(wire::PeerId source);
+
+  [[nodiscard]] std::size_t size() const { return transfers_.size(); }
+  [[nodiscard]] bool empty() const { return transfers_.empty(); }
+
+ private:
+  friend class SnapshotTaker;
+
+  struct Range {
+    std::uint64_t offset;
+    std::uint64_t length;
+    /// For a gap in a write: the slice of which a held-up lane may yet store more.
+    std::optional<wire::SliceId> still_landing;
+  };
+
+  /// A source that lends its pages may give the link up while some are still on their way, and its
+  /// rank then reuses them. Only a word from the source after the last slice rules that out.
+  enum class Confirmation : std::uint8_t { needless, owed, asked };
+
+  struct Queued {
+    FairQueue::Place place;
+    bool in_stream;
+  };
+
+  struct Transfer {
+    Pull pull;
+    std::uint64_t asked = 0;
+    std::vector<Range> gaps;  ///< Interrupted slices.
+    std::uint32_t outstanding = 0;
+    std::optional<Queued> turn;
+    bool rests = false;  ///< Until the next tick, or the end of a holdup.
+    bool small = false;  ///< Whether it comes in the control stream.
+    bool all_registered = true;
+    bool awaits_death_notice = false;  ///< The source is exiting, and the rank must hear that first.
+    Confirmation confirmation = Confirmation::needless;
+    Cause failure = Cause::none;
+
+    /// The next to ask for. A gap is asked for whole, unless that is too much for the stream.
+    Range take_range(std::uint64_t most);
+    void do_without_lanes() {
+      small = true;
+      all_registered = false;
+    }
+    [[nodiscard]] bool comes_in_stream() const;
+    /// Whether it would have gone eagerly, had the stream had room.
+    [[nodiscard]] bool takes_one_turn() const;
+    [[nodiscard]] bool wants_more() const {
+      return failure == Cause::none && (asked < pull.target.length || !gaps.empty());
+    }
+  };
+
+  struct Slice {
+    PoolIndex transfer;
+    Range range;
+    Instant asked_at;
+    std::uint64_t fetch_position = 0;  ///< Where its fetch begins in the stream.
+    bool in_stream = false;
+    bool pinned = false;
+    bool recalled = false;
+  };
+
+  /// Transfers take turns slice by slice, short ones sooner, which shares the link max-min fairly.
+  /// Small ones have their own queue and window, and come back in the control stream, so no block
+  /// delays them.
+  struct Route {
+    explicit Route(bool local) : source(local) {}
+
+    void end_stall() {
+      stall = {};
+      awaited.reset();
+      progress.note_success();
+    }
+
+    FairQueue large;
+    FairQueue small;
+    IngressScheduler::Source source;
+    CongestionWindow small_window{{.least_bytes = 128 * kibibyte,
+                        .first_bytes = 256 * kibibyte,
+                        .most_bytes = 2 * mebibyte,
+                        .queueing = 5ms}};
+    std::uint64_t short_bytes = 0;
+    std::size_t short_turns = 0;  ///< Those in `large` of transfers that take only one.
+    std::map<wire::SliceId, Slice> slices;
+    std::set<wire::SliceId> stuck;
+    std::size_t on_lanes = 0;
+    Stall stall;
+    /// The oldest transfer on the lanes when the stall began. Its end or refusal ends the stall.
+    std::optional<PoolIndex> awaited;
+    ByteProgress progress;
+    bool listed = false;
+  };
+
+  Route& route_from(wire::MachineId machine);
+  void watch_lanes(Machine& machine, Route& route, Duration elapsed);
+  [[nodiscard]] std::vector<PoolIndex> transfers_from(wire::PeerId source) const;
+  void abort(const std::vector<PoolIndex>& aborted, Cause cause);
+  std::vector<wire::SliceId> recall_slices(const std::vector<PoolIndex>& transfers);
+
+  // In puller_turns.cpp.
+  void give_turn(PoolIndex index);
+  static void end_turn(Route& route, Transfer& transfer);
+  void withdraw_turn(Transfer& transfer);
+  bool can_ask(const Machine& machine) const;
+  void take_small_turns(Machine& machine, Route& route);
+  bool may_take_large_turn(Route& route);
+  bool take_large_turn();
+  void probe(Machine& machine, Route& route);
+  void serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most);
+  void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
+  bool would_get_stuck(const Route& route, const Transfer& transfer) const;
+  void shrink_gaps(Transfer& transfer);
+  void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
+
+  /// Frees what the slice holds. For a write on a lane, returns how much of it has been stored.
+  std::uint64_t retire(Route& route, wire::SliceId id, const Slice& slice);
+  void place(Machine& machine, Route& route, wire::SliceId id, ByteView payload);
+  void deliver(Route& route, wire::SliceId id, ByteView payload);
+  bool note_late_write(const Pull& pull) const;
+  bool may_yet_store(const Transfer& transfer);
+  void put_off(Route& route, wire::SliceId id);
+  void ask_again(Route& route, wire::SliceId id);
+  void rest(PoolIndex index);
+  void settle(Route& route, wire::SliceId id, Cause cause);
+  void review(PoolIndex index);
+  void finish(PoolIndex index, ByteView payload = {});
+
+  Environment& environment_;
+  Directory& directory_;
+  Links& links_;
+  Endpoints& endpoints_;
+  PinCache& pins_;
+  Regions& regions_;
+  Rota& rota_;
+  IngressScheduler ingress_;
+  Pool<Transfer> transfers_;
+  MachineLists by_machine_;
+  std::map<wire::MachineId, Route> routes_;
+  std::vector<Machine*> listed_;
+  std::vector<PoolIndex> resting_;
+  /// The slices from a stream whose copies have begun a holdup.
+  std::map<SessionId, std::pair<wire::MachineId, wire::SliceId>> late_slices_;
+  wire::SliceId last_slice_;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,247 @@
+// Which slice is asked for next.
+#include "core/transfer/puller.hpp"
+#include "core/message/selector.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// What small transfers may have asked for, plus what a long link holds. It is divided among the
+/// sources, and each may have one under way in any case. The others wait their turn.
+constexpr std::uint64_t small_window_bytes = mebibyte;
+constexpr std::uint64_t small_bytes_per_microsecond = 512;
+
+/// One thread copies a slice, and only once it is registered. So a few transfers are cut finely
+/// enough to keep every lane busy, and to have little left to copy after the last registration.
+/// Only a lone one gets finer towards its end: among others, that would cost it its share.
+constexpr std::uint64_t spread_over_lanes(std::uint64_t length, std::uint64_t asked,
+                                          std::size_t transfers) {
+  constexpr std::uint64_t slices = 16;
+  constexpr std::uint64_t finest = 512 * kibibyte;
+  const std::uint64_t to_spread = transfers == 1 ? length - asked : length * transfers;
+  return std::max(round_up(to_spread / slices, finest), finest);
+}
+
+}  // namespace
+
+bool Puller::Transfer::comes_in_stream() const {
+  return confirmation == Confirmation::asked || small;
+}
+
+bool Puller::Transfer::takes_one_turn() const {
+  return pull.target.length <= eager_limit;
+}
+
+Puller::Range Puller::Transfer::take_range(std::uint64_t most) {
+  if (!gaps.empty()) {
+    const Range gap = gaps.back();
+    gaps.pop_back();
+    if (!comes_in_stream() || gap.length <= eager_limit) return gap;
+    gaps.push_back({gap.offset + eager_limit, gap.length - eager_limit});
+    return {gap.offset, eager_limit};
+  }
+  if (comes_in_stream()) most = std::min(most, eager_limit);
+  const bool whole = takes_one_turn() && most > IngressScheduler::probe_bytes;
+  const Range next{asked, std::min(whole ? eager_limit : most, pull.target.length - asked)};
+  asked += next.length;
+  return next;
+}
+
+void Puller::flush() {
+  if (listed_.empty()) return;
+  for (std::size_t index = 0; index < listed_.size(); ++index) {
+    take_small_turns(*listed_[index], route_from(listed_[index]->id));
+  }
+  ingress_.expire(environment_.now);
+  while (take_large_turn()) continue;
+  for (Machine* machine : listed_) probe(*machine, route_from(machine->id));
+  std::erase_if(listed_, [&](const Machine* machine) {
+    Route& route = route_from(machine->id);
+    route.listed = !route.large.empty() || !route.small.empty();
+    return !route.listed;
+  });
+}
+
+void Puller::give_turn(PoolIndex index) {
+  Transfer& transfer = transfers_[index];
+  if (transfer.turn) return;
+  Machine& machine = directory_[transfer.pull.report.peer.machine];
+  Route& route = route_from(machine.id);
+  // All that take several turns count as equally long, since their slices are.
+  const std::uint64_t length = transfer.confirmation == Confirmation::asked
+                                   ? 0
+                                   : std::min(transfer.pull.target.length, eager_limit);
+  if (environment_.host.lacks_lanes(machine.id)) transfer.do_without_lanes();
+  const bool in_stream = transfer.comes_in_stream();
+  transfer.turn = {(in_stream ? route.small : route.large).push(index, length), in_stream};
+  if (!in_stream && transfer.takes_one_turn()) ++route.short_turns;
+  if (!std::exchange(route.listed, true)) listed_.push_back(&machine);
+}
+
+/// For one that has left its queue.
+void Puller::end_turn(Route& route, Transfer& transfer) {
+  if (transfer.turn && !transfer.turn->in_stream && transfer.takes_one_turn()) --route.short_turns;
+  transfer.turn.reset();
+}
+
+void Puller::withdraw_turn(Transfer& transfer) {
+  if (!transfer.turn) return;
+  Route& route = route_from(transfer.pull.report.peer.machine);
+  (transfer.turn->in_stream ? route.small : route.large).erase(transfer.turn->place);
+  end_turn(route, transfer);
+}
+
+bool Puller::can_ask(const Machine& machine) const {
+  return machine.link.state == LinkState::open &&
+         (directory_.is_self(machine) || machine.link.connection == ConnectionState::up);
+}
+
+void Puller::take_small_turns(Machine& machine, Route& route) {
+  if (route.small.empty() || !can_ask(machine)) return;
+  const std::uint64_t on_the_wire = machine.lease.round_trip() / 1us * small_bytes_per_microsecond;
+  const std::uint64_t share = (small_window_bytes + on_the_wire) / listed_.size();
+  while (!route.small.empty() && route.small_window.used_bytes() <= share &&
+         route.small_window.has_room()) {
+    route.small_window.note_round_trip(environment_.now, machine.lease.round_trip());
+    route.small_window.wake(environment_.now, route.small_window.round_trip());
+    serve(machine, route, route.small, eager_limit);
+  }
+}
+
+/// If only a short transfer may, that is moved to the front.
+bool Puller::may_take_large_turn(Route& route) {
+  if (ingress_.may_ask(route.source)) return true;
+  if (route.short_turns == 0 || !ingress_.may_overdraw(route.source, route.short_bytes))
+    return false;
+  if (!route.large.promote([&](PoolIndex index) { return transfers_[index].takes_one_turn(); }))
+    return false;
+  transfers_[route.large.front()].turn = {route.large.place_of_front(), false};
+  return true;
+}
+
+/// False if no source may be asked.
+bool Puller::take_large_turn() {
+  Machine* next = nullptr;
+  Route* next_route = nullptr;
+  std::size_t transfers = 0;
+  for (Machine* machine : listed_) {
+    Route& route = route_from(machine->id);
+    if (route.large.empty() || !can_ask(*machine)) continue;
+    if (!directory_.is_self(*machine)) transfers += route.large.size();
+    if (may_take_large_turn(route) &&
+        (next == nullptr ||
+         IngressScheduler::place_in_line(route.source) < IngressScheduler::place_in_line(next_route->source))) {
+      next = machine;
+      next_route = &route;
+    }
+  }
+  if (next == nullptr) return false;
+  ingress_.wake(next_route->source, environment_.now, next->lease.round_trip());
+  serve(*next, *next_route, next_route->large,
+        ingress_.slice_bytes(next_route->source, next_route->large.size(), transfers));
+  return true;
+}
+
+void Puller::probe(Machine& machine, Route& route) {
+  if (route.large.empty() || !can_ask(machine) || !ingress_.may_probe(route.source)) return;
+  if (!transfers_[route.large.front()].gaps.empty()) return;
+  ingress_.wake(route.source, environment_.now, machine.lease.round_trip());
+  serve(machine, route, route.large, IngressScheduler::probe_bytes);
+}
+
+void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most) {
+  const PoolIndex index = turns.pop();
+  Transfer& transfer = transfers_[index];
+  end_turn(route, transfer);
+  if (!transfer.comes_in_stream() && environment_.host.lacks_lanes(machine.id)) {
+    transfer.do_without_lanes();
+  } else if (transfer.pull.purpose == Pull::Purpose::write &&
+             !regions_.is_open(transfer.pull.key)) {
+    transfer.failure = Cause::bad_key;
+  } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session) ||
+             would_get_stuck(route, transfer)) {
+    rest(index);
+  } else {
+    shrink_gaps(transfer);
+    if (transfer.wants_more()) ask(machine, route, index, most);
+  }
+  review(index);
+}
+
+bool Puller::would_get_stuck(const Route& route, const Transfer& transfer) const {
+  return !transfer.comes_in_stream() && std::ranges::any_of(route.stuck, [&](wire::SliceId id) {
+    const Pull& stuck = transfers_[route.slices.at(id).transfer].pull;
+    return stuck.endpoint == transfer.pull.endpoint &&
+           stuck.report.peer == transfer.pull.report.peer;
+  });
+}
+
+/// Once no holdup is left, it is known how much of each interrupted slice was stored.
+void Puller::shrink_gaps(Transfer& transfer) {
+  if (transfer.pull.purpose != Pull::Purpose::write) return;
+  for (Range& gap : transfer.gaps) {
+    if (!gap.still_landing) continue;
+    const std::uint64_t stored = environment_.host.take_stored_bytes(*gap.still_landing);
+    gap = {gap.offset + stored, gap.length - stored};
+  }
+  std::erase_if(transfer.gaps, [](const Range& gap) { return gap.length == 0; });
+}
+
+void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most) {
+  Transfer& transfer = transfers_[index];
+  const Pull& pull = transfer.pull;
+  Slice slice{
+      .transfer = index, .asked_at = environment_.now, .in_stream = transfer.comes_in_stream()};
+  slice.range = transfer.take_range(std::min(
+      most, spread_over_lanes(pull.target.length, transfer.asked, route.large.size() + 1)));
+
+  wire::FetchFrame fetch{.protocol = Protocol::eager,
+                         .slice = {++last_slice_.value},
+                         .source = pull.sequence.value,
+                         .offset = pull.source_offset + slice.range.offset,
+                         .length = static_cast<std::uint32_t>(slice.range.length),
+                         .transfers = static_cast<std::uint32_t>(route.large.size() + 1),
+                         .reach = pull.target.length - slice.range.offset};
+  if (transfer.confirmation == Confirmation::owed) fetch.confirms = machine.link.connection_mark();
+  if (pull.purpose == Pull::Purpose::read) {
+    fetch.owner = pull.report.peer.slot;
+    fetch.life = machine.members[fetch.owner.value].life;
+    fetch.source = pull.key.value;
+  }
+
+  if (slice.in_stream) {
+    route.small_window.take(sizeof(fetch) + slice.range.length);
+  } else {
+    expect_on_lane(machine, route, slice, fetch);
+  }
+  if (slice.range.offset == 0 && pull.purpose != Pull::Purpose::write) {
+    environment_.tracer.reached(wire::Milestone::moving, pull.endpoint->id, pull.report,
+                                pull.proposal);
+  }
+  ++transfer.outstanding;
+  slice.fetch_position = machine.link.stream.end();
+  route.slices.emplace(fetch.slice, slice);
+  links_.stream_to(machine).append(fetch);
+}
+
+/// Registers the slice's place if it can, and says in the fetch whether it did.
+void Puller::expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch) {
+  const Transfer& transfer = transfers_[slice.transfer];
+  const Pull& pull = transfer.pull;
+  SliceJob job{.slice = fetch.slice,
+               .session = *pull.endpoint->session,
+               .memory = pull.target.part(slice.range.offset, slice.range.length),
+               .registered = pull.proposal == Protocol::pull,
+               .guarded = pull.purpose == Pull::Purpose::write};
+  if (job.registered && pull.purpose != Pull::Purpose::write) {
+    const auto registered_now = pins_.pin(job.session, job.memory);
+    job.registered = slice.pinned = registered_now.has_value();
+    job.registered_now = registered_now.value_or(0);
+  }
+  fetch.protocol = job.registered ? Protocol::pull : Protocol::pipeline;
+  ingress_.asked(route.source, slice.range.length, fetch.transfers, environment_.now);
+  ++route.on_lanes;
+  if (transfer.takes_one_turn()) route.short_bytes += slice.range.length;
+  environment_.host.expect_slice(machine.id, job);
+}
+
+}  // namespace orrery::core

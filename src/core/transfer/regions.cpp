@@ -1,0 +1,100 @@
+#include "core/transfer/regions.hpp"
+
+namespace orrery::core {
+namespace {
+
+/// A shorter read has time to wait for its lanes, as it needs no round trips to grow a window.
+constexpr std::uint64_t least_needing_lanes_ahead = 64 * kibibyte;
+
+}  // namespace
+namespace {
+
+std::uint64_t pinned_length(wire::Extent memory) {
+  return memory.length == 0 ? 0 : round_up(memory.address % page_bytes + memory.length, page_bytes);
+}
+
+}  // namespace
+
+void Regions::expose(Endpoint& owner, const wire::ExposeCommand& command) {
+  may_be_read_on_lanes_ |= command.memory.length > least_needing_lanes_ahead;
+  if (regions_.size() >= region_limit || !pins_.reserve(pinned_length(command.memory))) {
+    return endpoints_.fail(owner, command.request, Cause::pin_limit);
+  }
+  // A key is 64 random bits, so it can't be guessed, and no later region inherits it.
+  Key key;
+  while (key.value == 0 || regions_.contains(key.value)) key.value = environment_.host.random();
+  regions_.emplace(key.value, Region{.owner = &owner,
+                                     .memory = command.memory,
+                                     .access = command.access,
+                                     .request = command.request});
+  ++owner.unfinished;
+  waiting_.push_back(key);
+}
+
+void Regions::withdraw(Endpoint& owner, const wire::WithdrawCommand& command) {
+  const auto found = regions_.find(command.key.value);
+  if (found == regions_.end() || found->second.owner != &owner ||
+      found->second.stage != Stage::open) {
+    return endpoints_.fail(owner, command.request, Cause::bad_key);
+  }
+  found->second.stage = Stage::closing;
+  found->second.request = command.request;
+  owner.lent[command.request.value] = found->second.memory;
+  waiting_.push_back(command.key);
+}
+
+void Regions::withdraw_all(Endpoint& owner) {
+  std::vector<Key> owned;
+  for (const auto& [key, region] : regions_) {
+    if (region.owner == &owner) owned.push_back({key});
+  }
+  std::ranges::sort(owned);  // The table's order would differ between replays of one run.
+  for (const Key key : owned) {
+    Region& region = regions_.at(key.value);
+    if (region.stage == Stage::open) waiting_.push_back(key);
+    if (region.stage == Stage::registering) {
+      endpoints_.fail(owner, *std::exchange(region.request, std::nullopt), Cause::closed);
+    }
+    region.stage = Stage::closing;
+  }
+}
+
+tl::expected<wire::Extent, Cause> Regions::locate(const Endpoint& owner, Key key,
+                                                  std::uint64_t offset, std::uint64_t length,
+                                                  Access needed) const {
+  const auto found = regions_.find(key.value);
+  if (found == regions_.end()) return tl::unexpected(Cause::bad_key);
+  const Region& region = found->second;
+  if (region.owner != &owner || region.stage != Stage::open) return tl::unexpected(Cause::bad_key);
+  if (region.access != needed && region.access != Access::read_write) {
+    return tl::unexpected(Cause::access_denied);
+  }
+  if (!region.memory.holds(offset, length)) return tl::unexpected(Cause::out_of_bounds);
+  return region.memory.part(offset, length);
+}
+
+/// True if the region has stopped waiting.
+bool Regions::advance(Key key) {
+  Region& region = regions_.at(key.value);
+  Endpoint& owner = *region.owner;
+  const std::optional<wire::RequestId> request = region.request;
+  if (region.stage == Stage::registering) {
+    if (!region.claimed) {
+      if (!pins_.try_claim(pinned_length(region.memory))) return false;
+      region.claimed = true;
+      region.registered_at = environment_.host.register_region(pinned_length(region.memory));
+    }
+    if (environment_.now < region.registered_at) return false;
+    region.stage = Stage::open;
+    region.request.reset();
+  } else {
+    if (region.holds > 0) return false;
+    pins_.give_back(pinned_length(region.memory), region.claimed);
+    regions_.erase(key.value);
+    --owner.unfinished;
+  }
+  if (request) endpoints_.complete(owner, {.request = *request, .value = key.value});
+  return true;
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,107 @@
+// The memory that one endpoint shares with its agent. All zeroes is its initial state.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/silence.hpp"
+#include "ipc/core_set.hpp"
+#include "ipc/fuse.hpp"
+#include "ipc/pager_line.hpp"
+#include "ipc/ring.hpp"
+#include "ipc/user_time.hpp"
+
+namespace orrery::ipc {
+
+/// Each side writes the time to its pulse at least this often.
+inline constexpr Duration pulse_interval = 250ms;
+
+inline constexpr std::size_t courier_limit = 8;
+
+/// One system call that the agent asks of a rank's courier. `asked` and `answered` count them,
+/// and each side sleeps on the other's count.
+struct alignas(2 * cache_line_bytes) Errand {
+  enum class Kind : std::uint32_t { lend, take };
+  /// The result from just before the call until just after it. No call returns this.
+  static constexpr std::int64_t under_way = -2;
+
+  std::atomic<std::int32_t> thread;  ///< The courier's id, once it runs.
+  std::atomic<std::uint32_t> asked;
+  std::atomic<std::uint32_t> answered;
+  std::atomic<Kind> kind;
+  /// These two are the call's iovec, so a length of 0 disarms a call that has yet to begin.
+  std::atomic<std::uint64_t> address;
+  std::atomic<std::uint64_t> length;
+  std::atomic<std::int64_t> result;
+  std::atomic<Duration> cpu_time;  ///< What the thread has used since its last answer.
+};
+
+/// What the agent is doing, which tells a rank when to ring its doorbell.
+enum class AgentState : std::uint32_t {
+  awake,     ///< The agent will find a command by itself, so the rank never rings.
+  asleep,    ///< The rank rings after any command.
+  batching,  ///< Commands are gathering on a timer, so the rank rings only when it begins to wait.
+};
+
+struct Channel {
+  template <typename Number>
+  struct alignas(2 * cache_line_bytes) Word : std::atomic<Number> {};
+
+  /// To sleep, a side sets its word, fences, and looks at its ring once more. After writing
+  /// records, the other fences, and if it finds the word set, clears it and wakes the sleeper:
+  /// the agent by its doorbell, and the rank's threads by a futex on the word.
+  Word<AgentState> agent_state;
+  Word<std::uint32_t> rank_asleep;
+
+  /// The cores on which a thread of the rank waits in the library. The agent works there first.
+  alignas(2 * cache_line_bytes) SharedCoreSet waiting_cores;
+
+  /// Held by the rank from reading reports until it has released them, and by the agent while it
+  /// places payloads that the rank has left lying. Both only ever try it.
+  Word<std::uint32_t> reports_locked;
+
+  Word<std::uint64_t> agent_pulse;
+  Word<std::uint64_t> rank_pulse;
+  /// The sends that the rank has dropped, and whose envelopes still wait. Written at each tick.
+  Word<std::uint32_t> dropped_sends;
+
+  std::array<Errand, courier_limit> errands;
+  PageRequest page_request;
+
+  Fuses rank_death;  ///< For the DeathMark of the rank's watchdog.
+
+  Ring commands;
+  Ring reports;
+
+  bool try_lock_reports() { return reports_locked.exchange(1, std::memory_order_acquire) == 0; }
+  void unlock_reports() { reports_locked.store(0, std::memory_order_release); }
+};
+
+inline void heartbeat(std::atomic<std::uint64_t>& pulse, Instant now) {
+  pulse.store(static_cast<std::uint64_t>(now.time_since_epoch().count()),
+              std::memory_order_relaxed);
+}
+
+/// Feels the other side's pulse, which it trusts only to change.
+class PulseWatch {
+ public:
+  /// The thread that beats may wait for a core behind thousands of its own process. So if that
+  /// `process` is given, and the pulse is late, its computing is a sign of life too.
+  explicit PulseWatch(Duration interval, pid_t process = 0)
+      : silence_(interval), user_time_(process) {}
+
+  const Silence& feel(const std::atomic<std::uint64_t>& pulse, Instant now);
+
+ private:
+  Silence silence_;
+  UserTime user_time_;
+  std::uint64_t last_pulse_ = 0;
+  Instant felt_at_ = Clock::now();
+  Instant changed_at_ = felt_at_;
+};
+
+/// Sleeps while `word` holds `value`, until woken or for `timeout`. Works across processes.
+void sleep_on(std::atomic<std::uint32_t>& word, std::uint32_t value, Duration timeout);
+void wake_all_on(std::atomic<std::uint32_t>& word);
+
+}  // namespace orrery::ipc

@@ -1,0 +1,74 @@
+// All the couriers of one rank. One thread copies only so fast, so a block needs several.
+#pragma once
+
+#include <sched.h>
+
+#include <vector>
+
+#include "ipc/courier_line.hpp"
+
+namespace orrery::ipc {
+
+class Couriers {
+ public:
+  /// Opens fewer lines if descriptors run out.
+  void open(std::size_t count, Channel& channel, pid_t process, const RankMemory& memory) {
+    for (Errand& errand : std::span{channel.errands}.first(count)) {
+      auto line = CourierLine::open(errand, process, memory);
+      if (!line) return;
+      lines_.push_back(std::move(line));
+    }
+  }
+
+  /// Those of each line in turn.
+  [[nodiscard]] std::vector<int> rank_ends() const {
+    std::vector<int> ends;
+    for (const auto& line : lines_) std::ranges::copy(line->rank_ends(), std::back_inserter(ends));
+    return ends;
+  }
+
+  /// As for one line. Nothing if none is free.
+  std::optional<CourierLine::Moved> send(const Descriptor& socket, wire::Extent memory) {
+    return on_any_line([&](CourierLine& line) { return line.send(socket, memory); });
+  }
+  std::optional<CourierLine::Moved> receive(const Descriptor& socket, wire::Extent memory) {
+    return on_any_line([&](CourierLine& line) { return line.receive(socket, memory); });
+  }
+  /// Copies the start of `from` straight into another rank of this machine, or into this one.
+  /// `may_place` is asked once the source's pages are in, and before the target is touched.
+  std::optional<CourierLine::Moved> copy(
+      wire::Extent from, Couriers& target, std::uint64_t to,
+      absl::FunctionRef<bool()> may_place = [] { return true; }) {
+    // If the target declines, no other line of the source would fare better, and nothing has moved.
+    const auto place = [&](const Descriptor& pipe, std::size_t length) {
+      if (!may_place()) return CourierLine::Moved{.count = 0};
+      return target.receive(pipe, {to, length}).value_or(CourierLine::Moved{.count = 0});
+    };
+    const auto moved = on_any_line([&](CourierLine& line) { return line.lend(from, place); });
+    return moved && moved->count.value_or(0) > 0 ? moved : std::nullopt;
+  }
+
+  void trim() {
+    for (const auto& line : lines_) line->trim();
+  }
+
+  [[nodiscard]] std::size_t size() const { return lines_.size(); }
+
+ private:
+  /// Each core starts at a line of its own, so that couriers seldom have to move.
+  template <typename Call>
+  std::optional<CourierLine::Moved> on_any_line(Call call) {
+    const auto first = static_cast<std::size_t>(::sched_getcpu());
+    for (std::size_t offset = 0; offset < lines_.size(); ++offset) {
+      // The rank may be stopped, and a lane must not wait for each of its threads in turn.
+      if (std::ranges::any_of(lines_, &CourierLine::is_overdue)) break;
+      CourierLine& line = *lines_[(first + offset) % lines_.size()];
+      if (const auto moved = call(line)) return moved;
+    }
+    return std::nullopt;
+  }
+
+  std::vector<std::unique_ptr<CourierLine>> lines_;
+};
+
+}  // namespace orrery::ipc

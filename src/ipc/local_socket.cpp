@@ -1,0 +1,110 @@
+#include "ipc/local_socket.hpp"
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+
+#include "base/invariant.hpp"
+#include "ipc/public_socket.hpp"
+
+namespace orrery::ipc {
+namespace {
+
+constexpr std::size_t descriptor_limit = 24;
+
+struct alignas(cmsghdr) Ancillary {
+  std::array<std::byte, CMSG_SPACE(descriptor_limit * sizeof(int))> bytes{};
+};
+
+/// A new socket, on which `action` (bind or connect) has been done with the abstract name.
+template <typename Action>
+Outcome<Descriptor> open_at(std::string_view name, const char* verb, Action action) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (name.size() >= sizeof(address.sun_path)) return failure("the name {} is too long", name);
+  name.copy(address.sun_path + 1, name.size());
+  const auto length = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + name.size());
+  Descriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  if (!socket || action(socket.get(), reinterpret_cast<sockaddr*>(&address), length) != 0) {
+    const int error = errno;
+    return system_failure(fmt::format("{} the local socket {}", verb, name), error);
+  }
+  return socket;
+}
+
+}  // namespace
+
+Outcome<Descriptor> listen_locally(std::string_view name) {
+  auto socket = open_at(name, "take", ::bind);
+  if (socket && ::listen(socket->get(), SOMAXCONN) != 0) return system_failure("listen locally");
+  return socket;
+}
+
+Outcome<Descriptor> connect_locally(std::string_view name, Duration patience) {
+  const timeval limit{patience / 1s, patience % 1s / 1us};
+  auto socket = open_at(name, "reach", [&](int number, const sockaddr* address, socklen_t length) {
+    ::setsockopt(number, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit));
+    return ::connect(number, address, length);
+  });
+  if (!socket) return socket;
+  const auto process = trusted_peer(*socket);
+  if (process) return socket;
+  close_without_waiting(std::move(*socket));
+  return tl::unexpected(process.error());
+}
+
+Outcome<pid_t> trusted_peer(const Descriptor& socket) {
+  ucred peer{};
+  socklen_t length = sizeof(peer);
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length) != 0) {
+    return system_failure("identify a local peer");
+  }
+  if (peer.uid != ::geteuid()) return failure("the local peer belongs to user {}", peer.uid);
+  return peer.pid;
+}
+
+Outcome<> send_packet(const Descriptor& socket, ByteView packet, std::span<const int> descriptors) {
+  ORRERY_INVARIANT(descriptors.size() <= descriptor_limit);
+  iovec part{const_cast<std::byte*>(packet.data()), packet.size()};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+  Ancillary ancillary;
+  if (!descriptors.empty()) {
+    message.msg_control = ancillary.bytes.data();
+    message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(descriptors.size_bytes());
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
+  }
+  if (TEMP_FAILURE_RETRY(::sendmsg(socket.get(), &message, MSG_NOSIGNAL)) < 0) {
+    return system_failure("send a local packet");
+  }
+  return {};
+}
+
+Outcome<std::vector<Descriptor>> receive_packet(const Descriptor& socket, ByteSpan packet) {
+  iovec part{packet.data(), packet.size()};
+  Ancillary ancillary;
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = ancillary.bytes.data(),
+                 .msg_controllen = ancillary.bytes.size()};
+  const ssize_t length = TEMP_FAILURE_RETRY(::recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC));
+  if (length < 0) return system_failure("receive a local packet");
+
+  std::vector<Descriptor> descriptors;
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (header != nullptr && header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS) {
+    ByteView numbers{reinterpret_cast<const std::byte*>(CMSG_DATA(header)),
+                     header->cmsg_len - CMSG_LEN(0)};
+    while (const auto number = take<int>(numbers)) descriptors.emplace_back(*number);
+  }
+  if (length == 0) return failure("the other process closed the local socket");
+  if (length != std::ssize(packet) || (message.msg_flags & MSG_TRUNC) != 0) {
+    return failure("a local packet has the wrong length, perhaps from another version of Orrery");
+  }
+  return descriptors;
+}
+
+}  // namespace orrery::ipc

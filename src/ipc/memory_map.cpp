@@ -1,0 +1,161 @@
+#include "ipc/memory_map.hpp"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cerrno>
+#include <charconv>
+#include <string>
+
+namespace orrery::ipc {
+namespace {
+
+/// The argument of PROCMAP_QUERY, which the build's headers may be too old to have.
+struct Query {
+  std::uint64_t size = sizeof(Query);
+  std::uint64_t wanted_rights = 0;
+  std::uint64_t address = 0;
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  std::uint64_t rights = 0;
+  std::uint64_t page_bytes = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t inode = 0;
+  std::array<std::uint64_t, 4> unused{};
+};
+constexpr unsigned long query_request = _IOWR('f', 17, Query);
+
+/// By `Use`: its bit in a query, and its letter in the text, with that letter's place.
+struct Right {
+  std::uint64_t bit;
+  char letter;
+  std::size_t place;
+};
+constexpr std::array<Right, 3> rights{{{1, 'r', 0}, {2, 'w', 1}, {8, 's', 3}}};
+
+constexpr std::uint64_t bit_of(Use use) {
+  return rights.at(static_cast<std::size_t>(use)).bit;
+}
+
+constexpr std::uint64_t all_rights = bit_of(Use::read) | bit_of(Use::write) | bit_of(Use::share);
+
+bool shows(const Query& mapping, const std::optional<SharedFile>& file) {
+  return !file || (mapping.inode == file->inode && mapping.start - mapping.offset == file->address);
+}
+
+/// Takes the first field off the line, with the character that ends it.
+std::string_view take_field(std::string_view& line, char end = ' ') {
+  const std::string_view field = line.substr(0, line.find(end));
+  line.remove_prefix(std::min(field.size() + 1, line.size()));
+  return field;
+}
+
+bool read_number(std::string_view field, std::uint64_t& number, int base) {
+  return std::from_chars(field.begin(), field.end(), number, base).ec == std::errc{};
+}
+
+/// What a query would give, from a line such as "7f0000-7f1000 rw-p 00000000 00:00 0".
+std::optional<Query> parse(std::string_view line) {
+  Query listed;
+  const std::string_view start = take_field(line, '-');
+  const std::string_view end = take_field(line);
+  const std::string_view letters = take_field(line);
+  const std::string_view offset = take_field(line);
+  take_field(line);
+  if (!read_number(start, listed.start, 16) || !read_number(end, listed.end, 16) ||
+      letters.size() != 4 || !read_number(offset, listed.offset, 16) ||
+      !read_number(take_field(line), listed.inode, 10)) {
+    return std::nullopt;
+  }
+  for (const Right& right : rights) {
+    if (letters[right.place] == right.letter) listed.rights |= right.bit;
+  }
+  return listed;
+}
+
+/// Empty if it can't be read.
+std::string text_of(const Descriptor& file) {
+  std::string text;
+  for (std::array<char, page_bytes> piece;;) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::pread(file.get(), piece.data(), piece.size(), std::ssize(text)));
+    if (count <= 0) return count == 0 ? text : std::string();
+    text.append(piece.data(), count);
+  }
+}
+
+}  // namespace
+
+MemoryMap MemoryMap::of_this_process() {
+  return MemoryMap(Descriptor(::open("/proc/self/maps", O_RDONLY | O_CLOEXEC)));
+}
+
+SharedFile SharedFile::at(std::uint64_t address, const Descriptor& file) {
+  struct stat status {};
+  return {address, ::fstat(file.get(), &status) == 0 ? status.st_ino : 0};
+}
+
+std::optional<bool> MemoryMap::ask(wire::Extent memory, Use use) const {
+  return ask_for(memory, {bit_of(use)});
+}
+
+std::optional<bool> MemoryMap::look_up(wire::Extent memory, Use use) const {
+  return look_for(memory, {bit_of(use)});
+}
+
+std::optional<bool> MemoryMap::shares(wire::Extent memory, SharedFile file) const {
+  return ask_for(memory, {bit_of(Use::share), file});
+}
+
+std::optional<bool> MemoryMap::ask_about_file(wire::Extent memory, SharedFile file) const {
+  return ask_for(memory, {all_rights, file});
+}
+
+std::optional<bool> MemoryMap::look_up_file(wire::Extent memory, SharedFile file) const {
+  return look_for(memory, {all_rights, file});
+}
+
+std::uint64_t MemoryMap::open_bytes_of(SharedFile file) const {
+  for (std::uint64_t next = file.address;;) {
+    Query query{.wanted_rights = all_rights, .address = next};
+    if (::ioctl(file_.get(), query_request, &query) != 0 || !shows(query, file))
+      return next - file.address;
+    next = query.end;
+  }
+}
+
+std::uint64_t MemoryMap::file_at(std::uint64_t address) const {
+  Query query{.address = address};
+  if (::ioctl(file_.get(), query_request, &query) != 0) return unknown_file;
+  return (query.rights & bit_of(Use::share)) != 0 ? query.inode : no_file;
+}
+
+std::optional<bool> MemoryMap::ask_for(wire::Extent memory, const Wanted& wanted) const {
+  for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
+    Query query{.wanted_rights = wanted.rights, .address = next};
+    if (::ioctl(file_.get(), query_request, &query) != 0)
+      return errno == ENOENT ? std::optional{false} : std::nullopt;
+    if (!shows(query, wanted.file)) return false;
+    next = query.end;
+  }
+  return true;
+}
+
+std::optional<bool> MemoryMap::look_for(wire::Extent memory, const Wanted& wanted) const {
+  const std::lock_guard only_one(*reading_);
+  const std::string text = text_of(file_);
+  if (text.empty()) return std::nullopt;
+  std::uint64_t next = memory.address;
+  for (std::string_view rest = text; next - memory.address < memory.length;) {
+    const auto listed = parse(take_field(rest, '\n'));
+    if (!listed || listed->start > next) return false;
+    if (listed->end <= next) continue;
+    if ((wanted.rights & ~listed->rights) != 0 || !shows(*listed, wanted.file)) return false;
+    next = listed->end;
+  }
+  return true;
+}
+
+}  // namespace orrery::ipc

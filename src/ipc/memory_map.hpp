@@ -1,0 +1,70 @@
+// What a process may do with its own pages, by the kernel's list of its mappings.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/descriptor.hpp"
+#include "wire/identity.hpp"
+
+namespace orrery::ipc {
+
+enum class Use : std::uint8_t { read, write, share };
+
+/// A file that a process has mapped whole, to share it.
+struct SharedFile {
+  static SharedFile at(std::uint64_t address, const Descriptor& file);
+
+  std::uint64_t address = 0;
+  std::uint64_t inode = 0;
+};
+
+/// A look touches no page, so it is as cheap for a gigabyte as for a byte. Any thread may call.
+class MemoryMap {
+ public:
+  static MemoryMap of_this_process();
+
+  MemoryMap() = default;
+  /// `file` is the process's /proc/self/maps.
+  explicit MemoryMap(Descriptor file) : file_(std::move(file)) {}
+
+  [[nodiscard]] const Descriptor& file() const { return file_; }
+
+  /// Whether all of `memory` is mapped with the right to that use. Nothing if the kernel won't say.
+  [[nodiscard]] std::optional<bool> allows(wire::Extent memory, Use use) const {
+    const auto answer = ask(memory, use);
+    return answer ? answer : look_up(memory, use);
+  }
+  /// The quick half of `allows`, which needs Linux 6.11.
+  [[nodiscard]] std::optional<bool> ask(wire::Extent memory, Use use) const;
+  /// The slow half, which reads the list as text.
+  [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, Use use) const;
+  /// Whether `memory` still shows that file, with whatever rights. It needs Linux 6.11.
+  [[nodiscard]] std::optional<bool> shares(wire::Extent memory, SharedFile file) const;
+  /// The same with the rights to read and write, and in either way as above.
+  [[nodiscard]] std::optional<bool> ask_about_file(wire::Extent memory, SharedFile file) const;
+  [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
+  /// How much of the file, from its start, has those rights. It needs Linux 6.11, and is else 0.
+  [[nodiscard]] std::uint64_t open_bytes_of(SharedFile file) const;
+  /// The inode of the file that is shared at that address, or one of the two values below.
+  [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const;
+  static constexpr std::uint64_t no_file = UINT64_MAX;
+  static constexpr std::uint64_t unknown_file = UINT64_MAX - 1;
+
+ private:
+  /// What every mapping must have.
+  struct Wanted {
+    std::uint64_t rights;
+    std::optional<SharedFile> file;
+  };
+
+  [[nodiscard]] std::optional<bool> ask_for(wire::Extent memory, const Wanted& wanted) const;
+  [[nodiscard]] std::optional<bool> look_for(wire::Extent memory, const Wanted& wanted) const;
+
+  Descriptor file_;
+  /// Two readers of the text would make each other lose their place.
+  std::unique_ptr<std::mutex> reading_ = std::make_unique<std::mutex>();
+};
+
+}  // namespace orrery::ipc

@@ -1,0 +1,112 @@
+// The agent's way into one rank's memory, which needs no help from the application.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/descriptor.hpp"
+#include "ipc/fuse.hpp"
+#include "ipc/memory_map.hpp"
+#include "ipc/pager_line.hpp"
+
+namespace orrery::ipc {
+
+/// Memory is reached by process_vm_readv and process_vm_writev, or once those are denied, through
+/// the /proc/PID/mem that the rank opened itself. The allocator's arena is mapped here too, but the
+/// rank may have mapped other pages over its own view of that. Every access looks the pages up
+/// anew. Any thread may call, and may be kept for as long as a page of the rank, or the lock on its
+/// address space, takes.
+class RankMemory {
+ public:
+  struct Parts {
+    pid_t process = 0;
+    std::uint64_t guard_address = 0;
+    Mapping arena;
+    SharedFile arena_file;  ///< Where the rank has mapped it.
+    Descriptor memory_file;
+    MemoryMap map;  ///< That file ignores the pages' rights, so they are looked up here.
+    Fuses* death_mark = nullptr;
+    PagerLine pager{nullptr};
+  };
+
+  /// One of several writes that share a system call.
+  struct Piece {
+    std::uint64_t address;
+    ByteView bytes;
+    bool written = false;
+  };
+
+  RankMemory(Parts parts, bool try_cross_memory)
+      : parts_(std::move(parts)), cross_memory_(try_cross_memory) {}
+  /// Tries the guard. False if there is no way in.
+  [[nodiscard]] bool find_way_in() const;
+  /// Both at once. Nothing if there is no way in.
+  static std::optional<RankMemory> open(Parts parts, bool try_cross_memory);
+
+  /// The agent's own view of the arena, whatever the rank has there by now. Null unless the memory
+  /// lies wholly in it. This alone never waits.
+  [[nodiscard]] std::byte* mapped(wire::Extent memory) const {
+    const wire::Extent arena{parts_.arena_file.address, parts_.arena.bytes().size()};
+    const std::uint64_t offset = memory.address - arena.address;
+    return arena.holds(offset, memory.length) ? parts_.arena.bytes().data() + offset : nullptr;
+  }
+
+  /// The same, and null unless the rank still has those very pages, with all rights.
+  [[nodiscard]] std::byte* shared(wire::Extent memory) const;
+  /// The start of the arena, for as far as that holds. Empty unless the kernel has a quick answer.
+  [[nodiscard]] wire::Extent shared_part() const;
+
+  [[nodiscard]] pid_t process() const { return parts_.process; }
+  [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }
+
+  [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const {
+    return parts_.map.file_at(address);
+  }
+  /// False only if that byte can't be one for which another process's `file_at` has given `file`.
+  [[nodiscard]] bool may_share(std::uint64_t address, std::uint64_t file) const;
+
+  [[nodiscard]] bool read(std::uint64_t address, ByteSpan into) const;
+  [[nodiscard]] bool write(std::uint64_t address, ByteView bytes) const;
+  void write_all(std::span<Piece> pieces) const;
+
+  /// Asks after a failed access whether the whole process is gone. It loses its memory some time
+  /// before its handle and its socket say so.
+  [[nodiscard]] bool is_gone() const {
+    std::array<std::byte, 1> probe{};
+    if (!read(parts_.guard_address, probe)) std::atomic_ref(found_gone_).store(true);
+    return was_found_gone();
+  }
+  [[nodiscard]] bool was_found_gone() const { return std::atomic_ref(found_gone_).load(); }
+
+  /// Unlike `is_gone`, this makes no system call.
+  [[nodiscard]] bool has_died() const;
+
+  /// For the end of the rank's session. No other thread may be using this memory.
+  Mapping take_arena() { return std::move(parts_.arena); }
+
+ private:
+  using Pieces = std::span<const iovec>;
+
+  [[nodiscard]] bool goes_across() const { return std::atomic_ref(cross_memory_).load(); }
+  [[nodiscard]] bool has_right(wire::Extent memory, Use use) const {
+    return parts_.map.allows(memory, use).value_or(true);
+  }
+  template <typename Call>
+  bool copy_across(Call call, std::uint64_t address, ByteView local) const;
+  template <typename Call>
+  bool copy_through_file(wire::Extent memory, Use use, Call call) const;
+  [[nodiscard]] bool has_guard() const;
+  ssize_t read_by_id(Pieces here, Pieces there) const;
+  ssize_t write_by_id(Pieces here, Pieces there) const;
+  [[nodiscard]] std::size_t take_fuse() const;
+  std::size_t write_some(std::span<Piece> pieces) const;
+
+  Parts parts_;
+  mutable bool cross_memory_;
+  mutable bool found_gone_ = false;
+  mutable std::array<bool, std::tuple_size_v<Fuses>> fuse_taken_{};
+};
+
+}  // namespace orrery::ipc

@@ -1,0 +1,56 @@
+#include "launch/acceptor.hpp"
+
+namespace orrery::launch {
+namespace {
+
+bool spells_loopback(std::string_view text) {
+  return text.starts_with("127.") || text.starts_with("[") || text.starts_with("localhost:");
+}
+
+}  // namespace
+
+Outcome<Descriptor> open_meeting_point(const JobPlan& plan) {
+  if (!os::is_loopback(*plan.contact) || spells_loopback(plan.options.meet)) {
+    return os::listen_at(*plan.contact);
+  }
+  return os::resolve(fmt::format("0.0.0.0:{}", plan.contact->port))
+      .and_then(os::listen_at);
+}
+
+Acceptor::Acceptor(EventLoop& loop, Descriptor listener, const Secret& secret, Admit admit)
+    : loop_(loop), listener_(std::move(listener)), secret_(secret), admit_(std::move(admit)) {
+  loop_.watch(listener_, [this] { accept(); });
+}
+
+Acceptor::~Acceptor() {
+  while (!strangers_.empty()) remove(strangers_.begin());
+  loop_.forget(listener_);
+}
+
+void Acceptor::accept() {
+  Descriptor socket = os::accept_from(listener_);
+  if (!socket) return;
+  if (strangers_.size() == stranger_limit) remove(strangers_.begin());
+  const auto stranger = strangers_.emplace_hint(
+      strangers_.end(), arrivals_++,
+      Stranger{std::move(socket), os::Handshake::as_acceptor(secret_)});
+  if (meeting_is_over_) stranger->second.handshake.refuse_newcomers();
+  loop_.watch(stranger->second.socket, [this, stranger] { advance(stranger); });
+}
+
+void Acceptor::advance(Strangers::iterator stranger) {
+  auto& [socket, handshake] = stranger->second;
+  const auto done = handshake.advance(socket);
+  if (done && !*done) return loop_.watch_writability(socket, handshake.wants_to_write());
+  const wire::Greeting greeting = handshake.greeting();
+  const bool welcome = done && greeting.purpose == wire::Purpose::meeting;
+  Descriptor connection = remove(stranger);
+  if (welcome) admit_(std::move(connection), greeting);
+}
+
+Descriptor Acceptor::remove(Strangers::iterator stranger) {
+  loop_.forget(stranger->second.socket);
+  return std::move(strangers_.extract(stranger).mapped().socket);
+}
+
+}  // namespace orrery::launch

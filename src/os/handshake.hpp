@@ -1,0 +1,101 @@
+// Both sides of a new TCP connection prove that they hold the secret:
+//
+//   dialler:   Opening (version, nonce, aim)
+//   acceptor:  Answer  (version, nonce, proof over both openings and the binding)
+//   dialler:   Closing (greeting, proof over both openings and the greeting)
+//
+// An acceptor answers any caller, so an impostor can get an answer to the opening that it was sent.
+// The binding makes that answer useless. It doesn't travel: each side works it out for itself.
+//
+// It reads exactly its own bytes, so the socket can be handed on afterwards.
+#pragma once
+
+#include <array>
+
+#include "base/secret.hpp"
+#include "os/socket.hpp"
+#include "wire/greeting.hpp"
+
+namespace orrery::os {
+
+class Handshake {
+ public:
+  static Handshake as_dialler(const Secret& secret, const wire::Greeting& greeting);
+  /// Only an agent has an incarnation.
+  static Handshake as_acceptor(const Secret& secret, Incarnation self = {});
+
+  /// For an acceptor, before it answers: tells the dialler that another job may soon listen here.
+  void refuse_newcomers() { answer_.opening.aim = Aim::no_newcomers; }
+
+  /// Does what can be done without blocking. True once the handshake is complete.
+  Outcome<bool> advance(const Descriptor& socket);
+  /// Runs it to its end.
+  Outcome<> complete(const Descriptor& socket, Instant deadline);
+
+  /// Whether `advance` is waiting to write, rather than to read.
+  [[nodiscard]] bool wants_to_write() const { return (step_ == Step::answer) != dialler_; }
+  /// For a dialler that has failed: whether the answer came and was wrong, as it will be again.
+  [[nodiscard]] bool answered_wrongly() const {
+    return step_ == Step::answer && moved_ == sizeof(Answer);
+  }
+  /// For a dialler that has had an answer. Nothing is proved of a wrong one, not even this.
+  [[nodiscard]] bool newcomers_are_refused() const {
+    return answer_.opening.aim == Aim::no_newcomers;
+  }
+  /// For an acceptor, valid once complete.
+  [[nodiscard]] const wire::Greeting& greeting() const { return closing_.greeting; }
+
+ private:
+  enum class Step : std::uint8_t { opening, answer, closing, done };
+
+  /// Whom the dialler wants: whoever is at the address, or one start of one agent. The last is
+  /// an acceptor's.
+  enum class Aim : std::uint8_t { address, agent, no_newcomers };
+
+  /// Its size and first two fields are the same in every version, so that versions can refuse each
+  /// other.
+  struct Opening {
+    std::array<char, 4> magic{'O', 'R', 'R', 'Y'};
+    std::uint32_t version = wire::version;
+    std::array<std::byte, 15> nonce{};
+    Aim aim{};
+  };
+  /// An agent holds its address for as long as it lives, so the two together leave no room for an
+  /// impostor. A mere address may change hands during the handshake, so that takes both ends.
+  struct Binding {
+    Incarnation agent;  ///< For Aim::agent only.
+    wire::NetworkAddress acceptor;
+    wire::NetworkAddress dialler;  ///< For Aim::address only.
+    std::uint32_t unused = 0;
+  };
+  struct Answer {
+    Opening opening;
+    Proof proof{};
+  };
+  struct Closing {
+    wire::Greeting greeting;
+    Proof proof{};
+  };
+
+  Handshake(const Secret& secret, bool dialler) : secret_(secret), dialler_(dialler) {}
+
+  ByteSpan current_message();
+  Outcome<> finish_step(const Descriptor& socket);
+  Outcome<> bind_to(const Descriptor& socket);
+  static Outcome<> check(const Opening& theirs);
+
+  Secret secret_;
+  bool dialler_;
+  Step step_ = Step::opening;
+  std::size_t moved_ = 0;
+  Binding binding_;
+  Opening opening_;
+  Answer answer_;
+  Closing closing_;
+};
+
+/// Dials and completes the handshake, for set-up code and tools.
+Outcome<Descriptor> dial_and_greet(const wire::NetworkAddress& address, const Secret& secret,
+                                   const wire::Greeting& greeting, Instant deadline);
+
+}  // namespace orrery::os

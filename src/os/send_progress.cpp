@@ -1,0 +1,63 @@
+#include "os/send_progress.hpp"
+
+// The C library's own tcp_info lacks the newer fields, and its header clashes with this one.
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace orrery::os {
+namespace {
+
+/// Heartbeats can be this long, so a path that drops less is simply broken.
+constexpr int small_packet_bytes = 1200;
+/// TCP_SYN_SENT and TCP_CLOSE, which only the C library's header names.
+constexpr int dialling_state = 2;
+constexpr int closed_state = 7;
+
+}  // namespace
+
+Flow Flow::of(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return {};
+  return {.delivered = info.tcpi_bytes_acked + info.tcpi_delivered,
+          .received = info.tcpi_bytes_received + info.tcpi_rcv_ooopack,
+          .has_undelivered = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+          .waits_for_room = info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < 2 &&
+                            (info.tcpi_unacked == 0 || info.tcpi_snd_wnd == 0),
+          .is_unheard = info.tcpi_state == dialling_state || info.tcpi_retransmits > 0,
+          .round_trip = info.tcpi_rtt * 1us};
+}
+
+Duration StuckTimer::sample(const Flow& flow, Duration elapsed) {
+  const bool moved = std::exchange(delivered_, flow.delivered) != flow.delivered;
+  stuck_for_ = moved || !flow.has_undelivered || flow.waits_for_room ? 0ns : stuck_for_ + elapsed;
+  return std::max(stuck_for_ - std::min<Duration>(4 * flow.round_trip, 2s), Duration{});
+}
+
+void SendProgress::add(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  int undelivered_bytes = 0;
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0 ||
+      ::ioctl(socket.get(), SIOCOUTQ, &undelivered_bytes) != 0) {
+    return;
+  }
+  any_has_delivered_ |= info.tcpi_bytes_acked > small_packet_bytes;
+  // A connection that has been reset still counts its undelivered bytes, but tries no more.
+  if (info.tcpi_state == closed_state) return;
+  if (undelivered_bytes <= small_packet_bytes || info.tcpi_snd_wnd == 0) return;
+  const bool lost_on_the_way = info.tcpi_backoff > 0;
+  const bool refused_by_this_host = info.tcpi_unacked == 0;
+  repeats_large_packet_ |= lost_on_the_way || refused_by_this_host;
+}
+
+bool SendProgress::large_packets_are_stuck() const {
+  return repeats_large_packet_ && !any_has_delivered_;
+}
+
+}  // namespace orrery::os

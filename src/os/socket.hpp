@@ -1,0 +1,80 @@
+// TCP and UDP sockets. None of them blocks, and none survives an exec.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/descriptor.hpp"
+#include "base/time.hpp"
+#include "wire/identity.hpp"
+
+namespace orrery::os {
+
+/// A NetworkAddress as the kernel wants it.
+class SocketAddress {
+ public:
+  explicit SocketAddress(const wire::NetworkAddress& address);
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage_); }
+  [[nodiscard]] socklen_t length() const;
+  [[nodiscard]] int family() const { return storage_.ss_family; }
+
+ private:
+  sockaddr_storage storage_{};
+};
+
+/// Reads "HOST", "HOST:PORT" or "[IPV6]:PORT", and looks the host up.
+Outcome<wire::NetworkAddress> resolve(std::string_view text);
+std::string to_string(const wire::NetworkAddress& address);
+bool is_loopback(const wire::NetworkAddress& address);
+Outcome<wire::NetworkAddress> local_address(const Descriptor& socket);
+/// Fails unless the socket is connected.
+Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket);
+
+/// Port 0 picks a free port.
+Outcome<Descriptor> listen_at(const wire::NetworkAddress& address);
+
+/// An agent's two sockets, which share a port number.
+struct AgentSockets {
+  Descriptor streams;
+  Descriptor datagrams;
+  wire::NetworkAddress address;
+};
+Outcome<AgentSockets> open_agent_sockets(const wire::NetworkAddress& address);
+/// A second socket at the same port, to which the kernel steers the datagrams whose byte at `mark`
+/// is not 0. All go to the first again once it is closed, or if the kernel refuses, which leaves it
+/// empty.
+Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark);
+/// A datagram socket at any free port of the same host. Empty if the system refuses.
+Descriptor open_beside(const Descriptor& datagrams);
+
+/// The connection may still be under way. Its failure then shows in the first read or write.
+Outcome<Descriptor> dial(const wire::NetworkAddress& address);
+/// Whether the host says in time that nothing listens there. Silence proves nothing.
+bool is_refused(const wire::NetworkAddress& address, Instant deadline);
+/// Empty if nobody is waiting.
+Descriptor accept_from(const Descriptor& listener);
+
+/// Spares a new connection the several round trips in which the kernel would grow its receive
+/// buffer. That is only a limit, and takes no memory until bytes wait unread.
+void widen_receive_window(const Descriptor& socket);
+
+/// Has closing reset the connection, rather than go on sending.
+void abort_on_close(const Descriptor& socket);
+
+/// How many bytes moved: 0 if the socket isn't ready, and nothing if the connection has ended.
+std::optional<std::size_t> send_some(const Descriptor& socket, ByteView bytes, int flags = 0);
+std::optional<std::size_t> receive_some(const Descriptor& socket, ByteSpan bytes);
+/// The same for up to four parts in a row, which must not all be empty.
+std::optional<std::size_t> send_parts(const Descriptor& socket, std::span<const ByteView> parts);
+std::optional<std::size_t> receive_parts(const Descriptor& socket, std::span<const ByteSpan> parts);
+
+/// For set-up code and tools, which can afford to wait. `events` are those of poll.
+Outcome<> await(const Descriptor& socket, short events, Instant deadline);
+Outcome<> send_all(const Descriptor& socket, ByteView bytes, Instant deadline);
+Outcome<> receive_all(const Descriptor& socket, ByteSpan bytes, Instant deadline);
+/// An agent's table or snapshot: a 64-bit length, and that many bytes.
+Outcome<std::vector<std::byte>> receive_reply(const Descriptor& socket, Instant deadline);
+
+}  // namespace orrery::os

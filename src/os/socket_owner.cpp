@@ -1,0 +1,80 @@
+#include "os/socket_owner.hpp"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+#include "base/descriptor.hpp"
+
+namespace orrery::os {
+namespace {
+
+/// One end of a connection, in network byte order.
+struct End {
+  std::uint8_t family = AF_UNSPEC;
+  std::uint16_t port = 0;
+  in6_addr host{};  ///< An IPv4 address takes the first four bytes.
+};
+
+/// `name_end` is getsockname or getpeername. If it fails, the result matches no socket.
+End find_end(int socket, decltype(&::getsockname) name_end) {
+  sockaddr_in6 address{};
+  socklen_t length = sizeof(address);
+  if (name_end(socket, reinterpret_cast<sockaddr*>(&address), &length) != 0) return {};
+  if (address.sin6_family == AF_INET6) return {AF_INET6, address.sin6_port, address.sin6_addr};
+  sockaddr_in ipv4{};
+  std::memcpy(&ipv4, &address, sizeof(ipv4));
+  End end{AF_INET, ipv4.sin_port};
+  std::memcpy(&end.host, &ipv4.sin_addr, sizeof(ipv4.sin_addr));
+  return end;
+}
+
+/// The kernel's record of the socket at `own` that is connected to `other`, or else listens there.
+std::optional<inet_diag_msg> look_up(const End& own, const End& other) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{{.nlmsg_len = sizeof(request),
+             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+             .nlmsg_flags = NLM_F_REQUEST},
+            {.sdiag_family = own.family,
+             .sdiag_protocol = IPPROTO_TCP,
+             .id = {.idiag_sport = own.port,
+                    .idiag_dport = other.port,
+                    .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  std::memcpy(request.body.id.idiag_src, &own.host, sizeof(own.host));
+  std::memcpy(request.body.id.idiag_dst, &other.host, sizeof(other.host));
+
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } reply{};
+  // The kernel answers within the call that asks.
+  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  const bool answered = ::send(kernel.get(), &request, sizeof(request), 0) == sizeof(request) &&
+                        ::recv(kernel.get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply);
+  if (!answered || reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return std::nullopt;
+  return reply.body;
+}
+
+}  // namespace
+
+std::optional<uid_t> user_at_other_end(int connection) {
+  const auto record =
+      look_up(find_end(connection, ::getpeername), find_end(connection, ::getsockname));
+  // A closed socket is reported as root's.
+  if (!record || record->idiag_state != TCP_ESTABLISHED || record->idiag_inode == 0) {
+    return std::nullopt;
+  }
+  return record->idiag_uid;
+}
+
+bool can_find_socket_owners(int listener) {
+  return look_up(find_end(listener, ::getsockname), {}).has_value();
+}
+
+}  // namespace orrery::os

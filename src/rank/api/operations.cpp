@@ -1,0 +1,240 @@
+// Sends, receives, probes and one-sided operations: their arguments checked and made into commands.
+//
+// A bad buffer is refused here, before it can take a message or a receive with it.
+#include "rank/collective/group_state.hpp"
+#include "rank/memory/page_check.hpp"
+
+namespace orrery::rank {
+namespace {
+
+constexpr Refusal unreadable{Cause::bad_buffer, "the data is not readable"};
+constexpr Refusal unwritable{Cause::bad_buffer, "the buffer is not writable"};
+
+ByteView inline_part(ByteView data) {
+  return data.size() <= wire::inline_limit ? data : ByteView{};
+}
+
+/// The library copies no more than this much of a buffer itself.
+ByteView own_part(ByteView buffer) {
+  return buffer.first(std::min(buffer.size(), wire::inline_limit));
+}
+
+Refusal check_data(const Session& session, ByteView data) {
+  const bool good = inline_part(data).empty()
+                        ? is_mapped(session.memory_map(), data, Use::read)
+                        : is_usable(data, Use::read) && !hides_arena(session.memory_map(), data);
+  return good ? Refusal{} : unreadable;
+}
+
+Refusal check_buffer(const Session& session, ByteView buffer) {
+  const bool good =
+      is_usable(own_part(buffer), Use::write) &&
+      (buffer.size() <= wire::inline_limit ? !hides_arena(session.memory_map(), buffer)
+                                           : is_mapped(session.memory_map(), buffer, Use::write));
+  return good ? Refusal{} : unwritable;
+}
+
+Refusal check_rank(const GroupState& group, Rank rank) {
+  return group.has(rank) ? Refusal{} : Refusal{Cause::bad_rank};
+}
+
+Refusal check_source(const GroupState& group, Rank rank) {
+  return rank == any_source ? Refusal{} : check_rank(group, rank);
+}
+
+Refusal check_send(const GroupState& group, Rank to, ByteView data, SendOptions options) {
+  if (options.protocol > Protocol::pipeline) return {Cause::bad_argument, "no such protocol"};
+  if (group.session().has_dropped_too_many())
+    return {Cause::try_again, "too many dropped sends still wait for their receivers to have room"};
+  const Refusal refusal = check_rank(group, to);
+  return refusal ? refusal : check_data(group.session(), data);
+}
+
+template <Plain Command>
+Request post_unless(Refusal refusal, Session& session, const Intent& intent, const Command& command,
+                    ByteView payload = {}) {
+  if (refusal) [[unlikely]] {
+    return Handles::request(session.refuse(intent, refusal));
+  }
+  return Handles::request(session.post(intent, command, payload));
+}
+
+/// Leaves `probe` finished, and holding the message if it claims one.
+Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, TagFilter filter,
+                        Timeout timeout, Request& probe) {
+  const bool waits = timeout > Timeout::zero();
+  Intent intent = group.intent(Operation::probe, from);
+  intent.claims = mode == wire::ReceiveMode::claim;
+  probe = post_unless(check_source(group, from), group.session(), intent,
+                      wire::ReceiveCommand{.mode = mode,
+                                           .waits = waits,
+                                           .context = group.context(),
+                                           .tag = filter.tag,
+                                           .ignore = filter.ignore});
+  RequestState& state = *Handles::state(probe);
+  const bool gave_up = waits && !group.session().wait(state, Deadline(timeout));
+  if (gave_up) group.session().cancel(state);
+  auto found = probe.wait();
+  if (gave_up && !found && found.error().cause == Cause::cancelled) {
+    found.error().cause = Cause::no_message;
+  }
+  return found;
+}
+
+/// `landing` is the buffer of a read.
+Request access(GroupState& group, Operation operation, Remote place, wire::AccessCommand command,
+               Refusal refusal) {
+  if (!group.has(place.owner)) refusal = {Cause::bad_rank};
+  command.key = place.key;
+  command.offset = place.offset;
+  return post_unless(refusal, group.session(), group.intent(operation, place.owner), command);
+}
+
+Request atomic(GroupState& group, wire::AccessMode mode, Remote target, Width width,
+               std::uint64_t operand, std::uint64_t expected = 0) {
+  Refusal refusal;
+  if (width != Width::bits32 && width != Width::bits64) {
+    refusal = {Cause::bad_argument, "no such width"};
+  }
+  return access(group, Operation::atomic, target,
+                {.mode = mode,
+                 .buffer = {.length = static_cast<std::uint64_t>(width)},
+                 .operand = operand,
+                 .expected = expected},
+                refusal);
+}
+
+}  // namespace
+
+Request GroupState::send(Context context, Rank to, Tag tag, ByteView data, SendOptions options,
+                         bool synchronous) {
+  return post_unless(check_send(*this, to, data, options), *session_,
+                     intent_in(context, Operation::send, to),
+                     wire::SendCommand{.protocol = options.protocol,
+                                       .synchronous = synchronous,
+                                       .context = context,
+                                       .tag = tag,
+                                       .immediate = options.immediate,
+                                       .buffer = extent_of(data)},
+                     inline_part(data));
+}
+
+void GroupState::close_context(Context context, Rank at, std::uint64_t value) {
+  const wire::AccessCommand command{
+      .mode = wire::AccessMode::close_context, .key = {context.value}, .operand = value};
+  session_->detach(session_->post(intent_in(context, Operation::send, at), command), Owner::leave);
+}
+
+RequestState& GroupState::try_context(Context context, Rank at) {
+  const wire::AccessCommand command{.mode = wire::AccessMode::try_context,
+                                    .key = {context.value},
+                                    .operand = history_.fingerprint.value};
+  return session_->post(intent_in(context, Operation::probe, at), command);
+}
+
+RequestState& GroupState::ask_for_last_word(Context context, Rank leaver) {
+  const wire::AccessCommand command{
+      .mode = wire::AccessMode::try_context, .key = {context.value}, .expected = 1};
+  return session_->post(intent_in(context, Operation::probe, leaver), command);
+}
+
+Request GroupState::receive(Context context, Rank from, TagFilter filter, ByteSpan buffer) {
+  const Refusal refusal = check_source(*this, from);
+  return post_unless(refusal ? refusal : check_buffer(*session_, buffer), *session_,
+                     intent_in(context, Operation::receive, from),
+                     wire::ReceiveCommand{.context = context,
+                                          .tag = filter.tag,
+                                          .ignore = filter.ignore,
+                                          .buffer = extent_of(buffer)});
+}
+
+}  // namespace orrery::rank
+
+namespace orrery {
+
+using rank::Handles;
+using wire::AccessMode;
+
+Request Group::send(Rank to, Tag tag, ConstBytes data, SendOptions options) const {
+  return state_->send(state_->context(), to, tag, data, options);
+}
+
+Request Group::send_synchronous(Rank to, Tag tag, ConstBytes data, SendOptions options) const {
+  return state_->send(state_->context(), to, tag, data, options, true);
+}
+
+Result<> Group::send_buffered(Rank to, Tag tag, ConstBytes data, SendOptions options) const {
+  rank::Refusal refusal = rank::check_send(*state_, to, data, options);
+  if (!refusal && data.size() > wire::inline_limit && !rank::is_usable(data, rank::Use::read)) {
+    refusal = rank::unreadable;
+  }
+  if (refusal) return rank::error(Operation::send, refusal, to);
+  return state_->session().send_buffered(state_->intent(Operation::send, to),
+                                         {.protocol = options.protocol,
+                                          .context = state_->context(),
+                                          .tag = tag,
+                                          .immediate = options.immediate},
+                                         data);
+}
+
+Request Group::receive(Rank from, TagFilter filter, Bytes buffer) const {
+  return state_->receive(state_->context(), from, filter, buffer);
+}
+
+Result<Completion> Group::probe(Rank from, TagFilter filter, Timeout timeout) const {
+  Request probe;
+  return rank::look(*state_, wire::ReceiveMode::peek, from, filter, timeout, probe);
+}
+
+Result<Claim> Group::claim(Rank from, TagFilter filter, Timeout timeout) const {
+  Request probe;
+  return rank::look(*state_, wire::ReceiveMode::claim, from, filter, timeout, probe)
+      .map([&](const Completion& message) { return Handles::claim(message, std::move(probe)); });
+}
+
+Request Claim::receive(Bytes buffer) && {
+  const rank::RequestState* claim = Handles::state(probe_);
+  if (claim == nullptr) return {};
+  rank::Session& session = *claim->session;
+  return Handles::request(
+      session.receive_claimed(*claim, buffer, rank::check_buffer(session, buffer)));
+}
+
+Request Group::read(Remote source, Bytes buffer) const {
+  return rank::access(*state_, Operation::read, source,
+                      {.mode = AccessMode::read, .buffer = rank::extent_of(buffer)},
+                      rank::check_buffer(state_->session(), buffer));
+}
+
+Request Group::write(Remote target, ConstBytes data) const {
+  return rank::access(*state_, Operation::write, target,
+                      {.mode = AccessMode::write, .buffer = rank::extent_of(data)},
+                      rank::check_data(state_->session(), data));
+}
+
+Request Group::fetch_add(Remote target, std::uint64_t addend, Width width) const {
+  return rank::atomic(*state_, AccessMode::fetch_add, target, width, addend);
+}
+
+Request Group::swap(Remote target, std::uint64_t value, Width width) const {
+  return rank::atomic(*state_, AccessMode::swap, target, width, value);
+}
+
+Request Group::compare_swap(Remote target, std::uint64_t expected, std::uint64_t value,
+                            Width width) const {
+  return rank::atomic(*state_, AccessMode::compare_swap, target, width, value, expected);
+}
+
+Request Group::load(Remote source, Width width) const {
+  return rank::atomic(*state_, AccessMode::load, source, width, 0);
+}
+
+Request Group::accumulate(Remote target, std::uint64_t addend, Width width) const {
+  return rank::atomic(*state_, AccessMode::accumulate, target, width, addend);
+}
+
+Request Group::store(Remote target, std::uint64_t value, Width width) const {
+  return rank::atomic(*state_, AccessMode::store, target, width, value);
+}
+
+}  // namespace orrery

@@ -1,0 +1,41 @@
+#include "rank/collective/group_log.hpp"
+
+#include <algorithm>
+
+namespace orrery::rank {
+
+void GroupLog::note_collective(wire::Fingerprint fingerprint, Context context,
+                               const RankTable& members, Rank self) {
+  if (culprit(fingerprint, context)) return;
+  const auto [begin, end] = intact_.equal_range(fingerprint);
+  auto found =
+      std::find_if(begin, end, [&](const auto& entry) { return entry.second.members == members; });
+  if (found == end) found = intact_.emplace(fingerprint, Intact{members, self});
+  found->second.at_stake.add(wire::BrokenGroups::block_of(fingerprint, context, no_rank));
+}
+
+void GroupLog::note_loss(wire::PeerId peer, bool while_away) {
+  for (auto entry = intact_.begin(); entry != intact_.end();) {
+    const Rank lost = entry->second.members.rank_of(peer);
+    if (lost != no_rank) break_groups(entry->second, while_away ? entry->second.self : lost);
+    entry = lost != no_rank ? intact_.erase(entry) : std::next(entry);
+  }
+}
+
+void GroupLog::note_new_agent() {
+  for (auto& [fingerprint, intact] : intact_) break_groups(intact, intact.self);
+  intact_.clear();
+  untold_.take_all_of(told_);
+}
+
+std::optional<Rank> GroupLog::culprit(wire::Fingerprint fingerprint, Context context) const {
+  const auto told = told_.find(fingerprint, context);
+  return told ? told : untold_.find(fingerprint, context);
+}
+
+void GroupLog::break_groups(Intact& intact, Rank culprit) {
+  intact.at_stake.blame(culprit);
+  untold_.take_all_of(intact.at_stake);
+}
+
+}  // namespace orrery::rank

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "rank/session/members.hpp"
+#include "wire/broken_groups.hpp"
+
+namespace orrery::rank {
+
+/// The groups that have had a collective at this endpoint, whether or not they have a handle now.
+///
+/// Only their order tells a group's collectives apart, and a loss leaves a gap in that order. So it
+/// breaks the group for good, even one that is idle, or has been dropped and may be made again.
+class GroupLog {
+ public:
+  /// Only this needs memory.
+  void note_collective(wire::Fingerprint fingerprint, Context context, const RankTable& members,
+                       Rank self);
+  /// Telling it again of a loss does no harm, until that peer's return has been acknowledged.
+  /// For a loss `while_away`, this endpoint is to blame itself.
+  void note_loss(wire::PeerId peer, bool while_away = false);
+  /// This endpoint was lost with the old agent, and the new one has been told nothing.
+  void note_new_agent();
+
+  /// The member whose loss has broken the group.
+  [[nodiscard]] std::optional<Rank> culprit(wire::Fingerprint fingerprint, Context context) const;
+
+  /// Broken groups of which the agent has yet to be told, or null.
+  [[nodiscard]] const wire::BrokenGroups::Block* next_to_tell() const {
+    return untold_.empty() ? nullptr : &untold_.front();
+  }
+  void note_told() { told_.take_front_of(untold_); }
+
+ private:
+  /// The groups with one list of members, none of which has been lost since.
+  struct Intact {
+    RankTable members;
+    Rank self;
+    wire::BrokenGroups at_stake;
+  };
+
+  void break_groups(Intact& intact, Rank culprit);
+
+  /// A fingerprint comes twice if this agent has a new name for a member, as after a rejoin.
+  std::multimap<wire::Fingerprint, Intact> intact_;
+  wire::BrokenGroups untold_;
+  wire::BrokenGroups told_;
+};
+
+}  // namespace orrery::rank

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <vector>
+
+#include "rank/api/handles.hpp"
+#include "rank/collective/topology.hpp"
+#include "rank/session/session.hpp"
+#include "rank/collective/whereabouts.hpp"
+#include "wire/blame.hpp"
+#include "wire/contexts.hpp"
+
+namespace orrery::rank {
+
+using wire::private_contexts;
+
+/// What a group's collectives keep from one to the next.
+struct CollectiveHistory {
+  bool begun = false;
+  wire::Fingerprint fingerprint;
+  /// Set for good, to the member to blame, or to `no_rank` while the culprit is none.
+  std::optional<Rank> broken_by;
+  /// If that is another's word, and no loss or failure here. It is passed on whole.
+  std::optional<wire::Blame> heard;
+  bool bade_farewell = false;
+  bool waited_for_culprit = false;  ///< For a write of it that may have been stuck here.
+  std::vector<std::byte> scratch;
+};
+
+/// What the copies of one Group share.
+class GroupState {
+ public:
+  static Group world(const std::shared_ptr<Session>& session);
+  static Result<Group> of_addresses(const std::shared_ptr<Session>& session, Context context,
+                                    std::span<const Address> addresses);
+  Result<Group> with_context(Context context);
+  Result<Group> subgroup(Context context, std::span<const Rank> ranks);
+  Result<Rank> add(std::span<const Address> addresses);
+
+  GroupState(std::shared_ptr<Session> session, Members& members, Context context);
+  GroupState(const GroupState&) = delete;
+  GroupState& operator=(const GroupState&) = delete;
+  ~GroupState();
+
+  [[nodiscard]] Session& session() const { return *session_; }
+  [[nodiscard]] Context context() const { return context_; }
+  [[nodiscard]] Rank self() const { return members_.self.load(std::memory_order_relaxed); }
+  [[nodiscard]] int size() const { return members_.size.load(std::memory_order_acquire); }
+  [[nodiscard]] bool has(Rank rank) const { return members_.has(rank); }
+  Rank rank_of(const PeerEvent& event);
+  [[nodiscard]] bool has_a_member_twice() const { return members_.has_one_twice.load(); }
+  /// What a value says that the agent of the member `closed_at` has given.
+  wire::Blame blame_in(std::uint64_t value, Rank closed_at);
+  /// The culprit, if this endpoint's own losses point to the witness instead. Or else `no_rank`.
+  Rank doubted_culprit(wire::Blame blame);
+  /// Breaks the group for that, unless a loss that is known here has.
+  void believe(wire::Blame blame);
+  /// The value to close the context with, once the group is broken.
+  std::uint64_t blame_to_pass_on();
+
+  /// For an operation with a member, or with `any_source`.
+  Intent intent(Operation operation, Rank peer) {
+    keep_current();
+    return {operation, &members_, peer};
+  }
+
+  /// These take any context, and check their other arguments.
+  Request send(Context context, Rank to, Tag tag, ByteView data, SendOptions options,
+               bool synchronous = false);
+  Request receive(Context context, Rank from, TagFilter filter, ByteSpan buffer);
+
+  /// Nobody waits for it, or hears if it fails.
+  void close_context(Context context, Rank at, std::uint64_t value);
+  /// Fails with `group_broken` if the context is closed at that member. Only `Session::detach`
+  /// ends it without waiting for the answer.
+  RequestState& try_context(Context context, Rank at);
+  /// The same for a member that has left. The agent here answers, by what that leave has told it.
+  /// It answers for any other member too, and never while a write of that one is stuck here.
+  RequestState& ask_for_last_word(Context context, Rank leaver);
+
+  /// For a member, between collectives.
+  void begin_collective();
+  [[nodiscard]] Context collective_context() const { return {context_.value | private_contexts}; }
+  [[nodiscard]] const Topology& meeting() const { return meeting_.value(); }
+  CollectiveHistory& history() { return history_; }
+  /// Breaks the group if the log says so. That may be ahead of the reports that have been read, so
+  /// it is not for a collective whose last steps may have succeeded.
+  void consult_log();
+  /// Whether the collectives are broken, by all that has been reported so far.
+  bool broken() {
+    if (!history_.broken_by && session_->disturbances() != disturbances_seen_) look_for_losses();
+    return history_.broken_by.has_value();
+  }
+
+ private:
+  /// Tells a new agent of the members of all groups, the first time that one is used under it.
+  void keep_current() {
+    if (members_.epoch.load(std::memory_order_relaxed) != session_->epoch()) [[unlikely]] {
+      const std::lock_guard only_one(session_->membership_mutex());
+      reintroduce();
+    }
+  }
+  /// For an operation in that context, which may be the collectives'.
+  Intent intent_in(Context context, Operation operation, Rank peer) {
+    Intent made = intent(operation, peer);
+    made.urgent = context.value >= private_contexts;
+    if (made.urgent) made.fingerprint = &history_.fingerprint;
+    return made;
+  }
+  void look_for_losses();
+  /// It does nothing more once done, until the group grows. Returns whether it did anything.
+  bool plan_meeting();
+  std::vector<Whereabouts> whereabouts_of_members();
+
+  /// With the session's lock or the membership mutex.
+  [[nodiscard]] Whereabouts whereabouts_of_member(Rank rank) const;
+
+  // These are called with the session's lock.
+  [[nodiscard]] wire::Digest digest_of_member(Rank rank) const;
+  /// It is `no_rank` for a member of another group, or one that is yet to be added here.
+  [[nodiscard]] Rank member_with(wire::Digest digest) const;
+  void break_for(wire::Blame blame);
+  void look_for_culprit_among_newcomers();
+
+  // These are called with the membership mutex.
+  void reintroduce();
+  void reintroduce(Members& members, Epoch epoch);
+  void tell_agent(wire::Enrolment change, Context context, std::size_t first_rank) {
+    tell_agent_of(members_, members_.epoch, change, context, first_rank);
+  }
+  void tell_agent_of(const Members& members, Epoch epoch, wire::Enrolment change, Context context,
+                     std::size_t first_rank);
+  void enroll_in_own_context();
+  void leave_own_context();
+  Result<Rank> admit(std::span<const Address> addresses);
+  void append(std::span<const wire::PeerId> peers, std::span<const Address> addresses);
+
+  const std::shared_ptr<Session> session_;
+  Members& members_;
+  const Context context_;
+
+  bool enrolled_ = false;
+  Epoch made_in_;
+  PeerLog::Stamp made_at_ = 0;
+  std::uint64_t disturbances_seen_ = 0;
+  CollectiveHistory history_;
+  std::optional<Topology> meeting_;
+};
+
+}  // namespace orrery::rank

@@ -1,0 +1,35 @@
+#include "rank/collective/whereabouts.hpp"
+
+#include <map>
+
+#include "wire/address_marks.hpp"
+#include "wire/blame.hpp"
+
+namespace orrery::rank {
+
+Whereabouts whereabouts_of(const wire::EndpointAddress& address) {
+  const wire::PeerId place{address.agent.machine, address.slot};
+  if (!wire::is_further(address)) return {address.agent.job, place};
+  return {address.agent.job, place, wire::first_of_tenure(address.generation),
+          address.agent.seated_at};
+}
+
+std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members) {
+  std::vector<wire::MachineId> machines;
+  std::map<std::pair<std::uint64_t, wire::MachineId>, std::uint16_t> names;
+  for (const auto& [job, place, tenure, seated_at] : members)
+    machines.push_back({names.try_emplace({job, place.machine}, names.size()).first->second});
+  return machines;
+}
+
+std::uint64_t fingerprint_of(std::span<const Whereabouts> members) {
+  using wire::stir;
+  std::uint64_t state = 0;
+  for (const auto& [job, place, tenure, seated_at] : members) {
+    state = stir(stir(state, job), std::uint64_t{tenure} << 32 | place.packed());
+    state = stir(state, static_cast<std::uint64_t>(seated_at.count()));
+  }
+  return state;
+}
+
+}  // namespace orrery::rank

@@ -1,0 +1,181 @@
+#include "rank/memory/arena.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <valgrind/memcheck.h>
+
+#include <algorithm>
+
+#include "base/settings.hpp"
+#include "rank/api/errors.hpp"
+
+namespace orrery::rank {
+namespace {
+
+std::atomic<Arena*> current_arena = nullptr;
+
+std::uint64_t alignment_for(std::size_t length) {
+  return length < page_bytes ? cache_line_bytes : page_bytes;
+}
+
+/// The kernel locks the file's mappings while it punches, and an agent needs that lock to map or
+/// unmap the arena. So a large hole is punched in pieces that take a few milliseconds each.
+bool punch_hole(const Descriptor& file, std::uint64_t start, std::uint64_t end) {
+  constexpr std::uint64_t piece_bytes = 32 * mebibyte;
+  while (start < end) {
+    const std::uint64_t next = std::min(round_up(start + 1, piece_bytes), end);
+    if (::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(start), static_cast<off_t>(next - start)) != 0) {
+      return false;
+    }
+    start = next;
+  }
+  return true;
+}
+
+/// Valgrind's search for leaks would otherwise read, and so allocate, every page of the arena.
+/// Without valgrind, these two do nothing.
+void hide_from_valgrind(ByteSpan memory) {
+  VALGRIND_MAKE_MEM_NOACCESS(memory.data(), memory.size());
+}
+
+void show_to_valgrind(ByteSpan memory) {
+  VALGRIND_MAKE_MEM_DEFINED(memory.data(), memory.size());
+}
+
+/// Settles for less than `length` where address space or the size of a file is limited, and leaves
+/// half of the address space to the program.
+Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
+  for (length = std::min(length, address_space_limit() / 2);; length /= 2) {
+    auto file = create_shared_memory("orrery-arena", round_up(length, page_bytes));
+    auto mapping = file.and_then(Mapping::reserve_for);
+    if (mapping) return std::make_unique<Arena>(std::move(*file), std::move(*mapping));
+    if (length <= mebibyte) return tl::unexpected(mapping.error());
+  }
+}
+
+}  // namespace
+
+Result<Arena*> Arena::of_this_process(Operation operation) {
+  Arena* known = current_arena.load();
+  if (known != nullptr && !known->fork_guard_.inherited()) return known;
+  occupy_closed_streams();
+  const auto settings = Settings::from_environment();
+  if (!settings) return error(operation, Cause::bad_setting, settings.error());
+  auto made = create_arena(settings->allocator_bytes);
+  if (!made) return error(operation, Cause::system, made.error());
+  return current_arena.compare_exchange_strong(known, made->get()) ? made->release() : known;
+}
+
+const Arena* Arena::if_made() {
+  return current_arena.load();
+}
+
+Arena::Arena(Descriptor file, Mapping mapping)
+    : file_(std::move(file)), mapping_(std::move(mapping)), ranges_(bytes().size()) {
+  struct stat status {};
+  if (::fstat(file_.get(), &status) == 0) inode_ = status.st_ino;
+  hide_from_valgrind(bytes());
+}
+
+ByteSpan Arena::take(std::size_t length) {
+  if (length == 0 || length > bytes().size()) return {};
+  const std::uint64_t alignment = alignment_for(length);
+  reclaim();
+  const std::lock_guard lock(mutex_);
+  const auto start = ranges_.take(round_up(length, alignment), alignment);
+  if (!start) return {};
+  if (const std::uint64_t end = *start + round_up(length, alignment); !open_up_to(end)) {
+    ranges_.give_back({*start, end});
+    return {};
+  }
+  show_to_valgrind(bytes().subspan(*start, round_up(length, alignment)));
+  in_use_.add(bytes().subspan(*start, length));
+  return bytes().subspan(*start, length);
+}
+
+/// `mlockall` brings in every page to which a process has a right. So the rights reach little
+/// further than anything has been handed out.
+bool Arena::open_up_to(std::uint64_t end) {
+  constexpr std::uint64_t step_bytes = 2 * mebibyte;
+  if (end <= open_bytes_) return true;
+  const ByteSpan more =
+      bytes().first(std::min(round_up(end, step_bytes), bytes().size())).subspan(open_bytes_);
+  if (::mprotect(more.data(), more.size(), PROT_READ | PROT_WRITE) != 0) return false;
+  hide_from_valgrind(more);
+  open_bytes_ += more.size();
+  return true;
+}
+
+void Arena::give_back(ByteSpan memory) {
+  Arena* arena = current_arena.load();
+  if (memory.empty() || arena->fork_guard_.inherited()) return;
+  const ByteSpan all = arena->bytes();
+  if (std::less{}(memory.data(), all.data()) || std::less{}(&all.back(), memory.data())) return;
+  // A region over it doesn't keep its pages, only its addresses.
+  if (AllocationsInUse::Entry* exposed = arena->in_use_.free(memory)) {
+    arena->clear(memory);
+    arena->in_use_.let_go(*exposed, AllocationsInUse::User::request);
+  }
+  arena->reclaim();
+}
+
+void Arena::reclaim() {
+  for (ByteSpan memory = in_use_.take_unused(); !memory.empty(); memory = in_use_.take_unused())
+    clear_and_free(memory);
+}
+
+void Arena::clear(ByteSpan memory) {
+  const auto start = static_cast<std::uint64_t>(memory.data() - bytes().data());
+  if (!punch_hole(file_, start, start + memory.size())) std::ranges::fill(memory, std::byte{});
+}
+
+void Arena::clear_and_free(ByteSpan memory) {
+  const auto start = static_cast<std::uint64_t>(memory.data() - bytes().data());
+  const std::uint64_t end = start + round_up(memory.size(), alignment_for(memory.size()));
+  const std::lock_guard lock(mutex_);
+  const auto free = ranges_.give_back({start, end});
+
+  // A hole reads as zeroes. It takes in the pages at either end if the rest of them is free too.
+  const std::uint64_t page_start = start / page_bytes * page_bytes;
+  const std::uint64_t page_end = round_up(end, page_bytes);
+  const std::uint64_t hole_start = page_start >= free.start ? page_start : start;
+  const std::uint64_t hole_end = page_end <= free.end ? page_end : end;
+  const bool frees_a_page = round_up(hole_start, page_bytes) + page_bytes <= hole_end;
+  if (!frees_a_page || !punch_hole(file_, hole_start, hole_end)) {
+    std::ranges::fill(bytes().subspan(start, end - start), std::byte{});
+  }
+  hide_from_valgrind(bytes().subspan(start, end - start));
+}
+
+}  // namespace orrery::rank
+
+namespace orrery {
+
+Result<Allocation> Allocation::create(std::size_t length) {
+  return rank::within_memory(Operation::allocate, [&]() -> Result<Allocation> {
+    const auto arena = rank::Arena::of_this_process(Operation::allocate);
+    if (!arena) return tl::unexpected(arena.error());
+    Allocation allocation;
+    allocation.bytes_ = (*arena)->take(length);
+    if (allocation.bytes_.size() == length) return allocation;
+    return rank::error(
+        Operation::allocate, Cause::try_again,
+        fmt::format("no {} bytes are free of the {} that ORRERY_ALLOCATOR_BYTES gave", length,
+                    (*arena)->bytes().size()));
+  });
+}
+
+Allocation::Allocation(Allocation&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+
+Allocation& Allocation::operator=(Allocation&& other) noexcept {
+  rank::Arena::give_back(std::exchange(bytes_, std::exchange(other.bytes_, {})));
+  return *this;
+}
+
+Allocation::~Allocation() {
+  rank::Arena::give_back(bytes_);
+}
+
+}  // namespace orrery

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/descriptor.hpp"
+#include "orrery/orrery.hpp"
+#include "rank/memory/allocations_in_use.hpp"
+#include "rank/session/fork_guard.hpp"
+#include "rank/memory/range_allocator.hpp"
+
+namespace orrery::rank {
+
+/// The memory behind Allocation: one sparse file, which every agent of this process maps as well.
+/// Whatever is not handed out holds zeroes, and takes no memory if it spans a page.
+class Arena {
+ public:
+  /// Made on first use, and never destroyed. A forked child gets one of its own.
+  static Result<Arena*> of_this_process(Operation operation);
+  /// Null if there is none. A forked child may get its parent's.
+  static const Arena* if_made();
+
+  Arena(Descriptor file, Mapping mapping);
+
+  [[nodiscard]] const Descriptor& file() const { return file_; }
+  [[nodiscard]] std::uint64_t inode() const { return inode_; }
+  [[nodiscard]] ByteSpan bytes() const { return mapping_.bytes(); }
+
+  /// Aligned to a page if it is that long, and else to a cache line. Empty if there is no room.
+  ByteSpan take(std::size_t length);
+  /// Ignores memory of another arena, such as a forked child has from its parent. Memory that
+  /// is in use waits for a `reclaim` after its last user.
+  static void give_back(ByteSpan memory);
+  [[nodiscard]] AllocationsInUse& in_use() { return in_use_; }
+  /// May take long, so no session's lock must be held.
+  void reclaim();
+
+ private:
+  [[nodiscard]] bool open_up_to(std::uint64_t end);
+  void clear(ByteSpan memory);
+  void clear_and_free(ByteSpan memory);
+
+  ForkGuard fork_guard_;
+  Descriptor file_;
+  std::uint64_t inode_ = 0;
+  Mapping mapping_;
+  std::mutex mutex_;
+  RangeAllocator ranges_;
+  std::uint64_t open_bytes_ = 0;  ///< How much, from the start, may be read and written.
+  AllocationsInUse in_use_;
+};
+
+}  // namespace orrery::rank

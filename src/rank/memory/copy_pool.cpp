@@ -1,0 +1,37 @@
+#include "rank/memory/copy_pool.hpp"
+
+#include <new>
+#include <utility>
+
+namespace orrery::rank {
+
+std::byte* CopyPool::take(std::size_t length) {
+  const std::size_t size_class = class_of(length);
+  void* block = spares_[size_class];
+  if (block != nullptr) [[likely]] {
+    spares_[size_class] = spares_[size_class]->next;
+    spare_bytes_ -= block_bytes(size_class);
+  } else {
+    if (spare_bytes_ + used_ + length > budget_ + budget_ / 4) free_spares();
+    block = ::operator new(block_bytes(size_class), std::nothrow);
+    if (block == nullptr) return nullptr;
+  }
+  used_ += length;
+  return static_cast<std::byte*>(block);
+}
+
+void CopyPool::give_back(ByteSpan block) {
+  const std::size_t size_class = class_of(block.size());
+  spares_[size_class] = new (block.data()) Spare{spares_[size_class]};
+  spare_bytes_ += block_bytes(size_class);
+  used_ -= block.size();
+}
+
+void CopyPool::free_spares() {
+  for (Spare*& first : spares_) {
+    while (first != nullptr) ::operator delete(std::exchange(first, first->next));
+  }
+  spare_bytes_ = 0;
+}
+
+}  // namespace orrery::rank

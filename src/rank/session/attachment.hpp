@@ -1,0 +1,54 @@
+// The rank's half of wire/attach.hpp.
+#pragma once
+
+#include <functional>
+
+#include "base/descriptor.hpp"
+#include "bootstrap/placement.hpp"
+#include "rank/memory/arena.hpp"
+#include "rank/memory/courier.hpp"
+#include "rank/memory/pager.hpp"
+#include "ipc/channel.hpp"
+#include "wire/attach.hpp"
+#include "wire/job_table.hpp"
+
+namespace orrery::rank {
+
+/// All that ties an endpoint to one agent.
+struct Attachment {
+  [[nodiscard]] ipc::Channel& channel() const {
+    return *reinterpret_cast<ipc::Channel*>(channel_memory.bytes().data());
+  }
+  /// Lets go of everything but the channel, which other threads may still be looking at. No
+  /// thread of the library touches a buffer afterwards.
+  void retire();
+
+  Mapping channel_memory;
+  Mapping guard;
+  Descriptor socket;
+  Descriptor doorbell;
+  Descriptor agent;
+  wire::AttachReply reply;
+  wire::JobTable table;
+  std::vector<std::unique_ptr<Courier>> couriers;  ///< As many as the agent wants.
+  Pager::Pointer pager;
+};
+
+struct AttachFailure {
+  std::string reason;
+  bool lasting = false;  ///< Whether asking again is of no use.
+};
+
+struct AttachOptions {
+  SharedSettings settings;  ///< This process's. An agent that has others refuses it.
+  std::optional<wire::EndpointAddress> former;  ///< Of an endpoint that has outlived an agent.
+  /// Asked only once the agent has spoken, which may take long.
+  std::function<bool()> has_stopped_receiving = [] { return false; };
+  int interrupt = -1;  ///< A descriptor that ends the attempt when it turns readable.
+};
+
+/// One attempt. It is patient with a busy agent, as thousands of ranks may start at once.
+tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
+                                               const Arena& arena, AttachOptions options = {});
+
+}  // namespace orrery::rank

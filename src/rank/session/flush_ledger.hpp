@@ -1,0 +1,84 @@
+// Which flush reports the loss of which buffer-only send.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "orrery/orrery.hpp"
+#include "rank/memory/node_reserve.hpp"
+
+namespace orrery::rank {
+
+/// Sends are numbered in the order of their calls. A flush covers those that came before it, and
+/// fails if one of them is lost, unless another flush had reported that before it began. A thread
+/// hears of its own send's loss even then. The caller holds the session's lock.
+class FlushLedger {
+ public:
+  /// Unlike the system's ids, this is never used again.
+  enum class Thread : std::uint64_t { none };
+
+  static Thread this_thread() {
+    static std::atomic<std::uint64_t> count = 0;
+    thread_local const Thread own{++count};
+    return own;
+  }
+
+  struct Flush {
+    std::uint64_t count = 0;  ///< Of the sends that it covers.
+    Thread thread{};          ///< A leave has none, as it speaks for the whole endpoint.
+    std::optional<Error> loss;
+    std::atomic<bool> failed = false;  ///< Whether there is a `loss`, to be read without the lock.
+  };
+
+  FlushLedger() { under_way_.reserve(usual_threads); }
+
+  void begin(Flush& flush) {
+    under_way_.push_back(&flush);
+    if (first_) fail(flush, first_->error);
+    if (const auto own = owed_.find(flush.thread); own != owed_.end()) fail(flush, own->second);
+  }
+
+  void note_loss(std::uint64_t send, const Error& error, Thread sender = Thread::none) {
+    if (sender != Thread::none) owed_.try_emplace(sender, error);
+    for (Flush* flush : under_way_) {
+      if (send < flush->count) fail(*flush, error);
+    }
+    if (!first_) first_ = {send, error};
+    if (!youngest_ || send > youngest_->send) youngest_ = {send, error};
+  }
+
+  /// The flush must return its `loss`, which stands for all that it covers.
+  void end(const Flush& flush) {
+    std::erase(under_way_, &flush);
+    owed_.erase(flush.thread);
+    if (youngest_ && youngest_->send < flush.count) youngest_.reset();
+    if (first_ && first_->send < flush.count) first_ = youngest_;
+  }
+
+ private:
+  /// So many can flush, as they do to leave, or be owed a loss when there is no memory to be had.
+  static constexpr std::size_t usual_threads = 64;
+
+  struct Loss {
+    std::uint64_t send = 0;
+    Error error;
+  };
+
+  static void fail(Flush& flush, const Error& error) {
+    if (flush.loss) return;
+    flush.loss = error;
+    flush.failed.store(true, std::memory_order_release);
+  }
+
+  std::vector<Flush*> under_way_;  ///< At most one for each thread.
+  /// Of the losses that no flush has reported: the first to be noted, and that of the latest send.
+  std::optional<Loss> first_;
+  std::optional<Loss> youngest_;
+  NodeReserve<sizeof(Error) + 64> reserve_{usual_threads};
+  /// For each thread, the first loss of its own sends since it last flushed.
+  std::pmr::map<Thread, Error> owed_{&reserve_};
+};
+
+}  // namespace orrery::rank

@@ -1,0 +1,233 @@
+// A session's life: attaching, losing and regaining an agent, and leaving.
+#include "rank/session/session.hpp"
+
+#include "base/settings.hpp"
+#include "rank/session/priority.hpp"
+
+namespace orrery::rank {
+namespace {
+
+/// Asks again for a while if the agent is on its way out or being replaced.
+Outcome<Attachment> attach_first(const Session::Placer& place, const Arena& arena,
+                                 SharedSettings settings, bootstrap::Placement& placement) {
+  std::optional<Deadline> deadline;
+  for (bool placed = false;; placed = placement.slot != wire::no_slot) {
+    if (!placed) {
+      auto found = place();
+      if (!found) return tl::unexpected(found.error());
+      placement = std::move(*found);
+    }
+    auto attachment = attach(placement, arena, {.settings = settings});
+    if (attachment) return std::move(*attachment);
+    if (!deadline) deadline.emplace(lease_duration);
+    if (attachment.error().lasting || deadline->passed()) {
+      return tl::unexpected(attachment.error().reason);
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+/// A small arena is left to the application.
+ByteSpan memory_for_bouncing(Arena& arena) {
+  return arena.bytes().size() >= gibibyte ? arena.take(BounceBuffers::total_bytes) : ByteSpan{};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
+  occupy_closed_streams();
+  const auto settings = Settings::from_environment();
+  if (!settings) return error(Operation::join, Cause::bad_setting, settings.error());
+  const auto arena = Arena::of_this_process(Operation::join);
+  if (!arena) return tl::unexpected(arena.error());
+  bootstrap::Placement placement;
+  auto attachment = attach_first(place, **arena, SharedSettings::of(*settings), placement);
+  if (!attachment) return error(Operation::join, Cause::system, attachment.error());
+
+  std::shared_ptr<Session> session(
+      new Session(std::move(placement), **arena, std::move(*attachment), settings->buffered_bytes),
+      std::mem_fn(&Session::disown));
+  const auto started = session->watchdog_.start(session->attachments_.back());
+  if (!started) return error(Operation::join, Cause::system, started.error());
+  // Only now, so that the watchdog and the couriers keep their priority.
+  if (settings->give_way) give_way_to_agent();
+  return session;
+}
+
+Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
+                 std::uint64_t buffered_bytes)
+    : channel_(&first.channel()),
+      commands_(channel_->commands),
+      reports_(channel_->reports),
+      copy_budget_(buffered_bytes),
+      copies_(buffered_bytes),
+      bounce_buffers_(memory_for_bouncing(arena)),
+      arena_(arena),
+      peers_(first.table.ranks.size()),
+      restarted_(first.reply.restarted != 0 || placement.restarted),
+      job_(std::move(first.table)),
+      world_(new Members(Members::Origin::world)),
+      watchdog_(*this, std::move(placement), arena) {
+  make_spare_requests();
+  world_->hold();
+  for (const wire::PeerId peer : job_.ranks) world_->table.append(peer);
+  world_->size = static_cast<int>(job_.ranks.size());
+  world_->self = world_->table.rank_of(first.reply.self);
+  use(std::move(first));
+  meet_itself();
+}
+
+Session::~Session() {
+  watchdog_.stop();
+  Arena::give_back(bounce_buffers_.memory());
+  world_->release();
+}
+
+void Session::disown() {
+  if (inherited()) return;
+  Lock held(lock_);
+  disowned_ = true;
+  unlock_or_destroy(std::move(held));
+}
+
+void Session::unlock_or_destroy(Lock held) {
+  const bool unused = disowned_ && handle_count_ == 0;
+  held.unlock();
+  if (unused) delete this;
+}
+
+void Session::use(Attachment attachment) {
+  channel_ = &attachment.channel();
+  commands_ = ipc::RingWriter(channel_->commands);
+  reports_ = ipc::RingReader(channel_->reports);
+  next_report_ = &channel_->reports.word_at(0);
+  polled_channel_ = channel_;
+  layout_ = attachment.reply.cores;
+  attachment.table = {};
+  attachments_.push_back(std::move(attachment));
+}
+
+void Session::meet_itself() {
+  const wire::AttachReply& reply = attachments_.back().reply;
+  const wire::EndpointAddress& own = reply.address;
+  peers_.acquaint(reply.self, wire::incarnation_of(own.agent, own.slot, own.generation));
+}
+
+wire::AttachReply Session::identity() {
+  const Lock held(lock_);
+  return attachments_.back().reply;
+}
+
+bool Session::lose_agent() {
+  const Lock held(lock_);
+  if (phase() == Phase::closed) return false;
+  attachments_.back().retire();
+  // The agent may have died holding the reports' lock, so that is not asked for.
+  read_reports();
+  fail_unfinished(Cause::agent_lost);
+  sent_in_vain_ |= std::exchange(has_sent_, false);
+  phase_ = phase() == Phase::attached ? Phase::orphaned : Phase::closed;
+  wake_sleepers();
+  return phase() == Phase::orphaned;
+}
+
+const Attachment* Session::adopt(Attachment attachment) {
+  const Lock held(lock_);
+  if (phase() != Phase::orphaned) return nullptr;
+  wake_sleepers();
+  const wire::EndpointAddress former = attachments_.back().reply.address;
+  use(std::move(attachment));
+  peers_.start_over();
+  const wire::AttachReply& reply = attachments_.back().reply;
+  if (!reply.address.agent.shares_ledger_with(former.agent)) {
+    names_date_from_ = Epoch{epoch().value + 1};
+    peers_.forget_peers();
+    peers_.acquaint(reply.self, wire::incarnation_of(former.agent, former.slot, former.generation));
+  }
+  has_events_ = false;
+  untold_from_ = Context{};
+  groups_.note_new_agent();
+  looked_ahead_to_ = 0;
+  epoch_ = Epoch{epoch().value + 1};
+  ++disturbances_;
+  // The call may have come after the request to attach. The ring is new, so this has room.
+  if (!receiving_) write(wire::StopReceivingCommand{});
+  phase_ = Phase::attached;
+  return &attachments_.back();
+}
+
+void Session::fail_unfinished(Cause cause) {
+  for (std::uint32_t id = 0; id < requests_.capacity(); ++id) {
+    RequestState& request = requests_[{id}];
+    request.claims = false;
+    if (request.finished()) continue;
+    request.matched = false;
+    request.completion = {};
+    finish(request, cause);
+  }
+  publish_news();
+}
+
+void Session::stop_receiving() {
+  const Lock held = lock_with_room(sizeof(wire::StopReceivingCommand));
+  receiving_ = false;
+  if (phase() == Phase::attached) write(wire::StopReceivingCommand{});
+}
+
+bool Session::has_stopped_receiving() {
+  const Lock held(lock_);
+  return !receiving_;
+}
+
+Result<> Session::leave() {
+  const std::lock_guard only_one(leave_mutex_);
+  if (phase() == Phase::closed) return leave_result_;
+  takes_copies_ = false;
+  const Instant called_at = Clock::now();
+  // A broken group's word of the culprit may still be waiting for a link. A partner that heard of
+  // this leave first would blame the leaver. The wait fits into what a leave has left of its 5 s.
+  constexpr Duration time_to_pass_on_blame = 250ms;
+  wait_until([&] { return awaited_by_leave_ == 0; }, Deadline(time_to_pass_on_blame));
+  stop_receiving();
+  // The farewell cancels what is unfinished, so no loss may cut the other sends short.
+  Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
+  Result<> left = say_farewell(Clock::now() - called_at, !flushed);
+  watchdog_.stop();
+
+  const Lock held(lock_);
+  attachments_.back().retire();
+  fail_unfinished(Cause::closed);
+  phase_ = Phase::closed;
+  wake_sleepers();
+  leave_result_ = std::move(flushed ? left : flushed);
+  return leave_result_;
+}
+
+Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {
+  wire::LeaveCommand command{
+      .flush_failed = flush_failed,
+      .flush_ms = static_cast<std::uint16_t>(std::min<Duration>(flush_time, 1min) / 1ms)};
+  Lock held = lock_with_room(sizeof(command));
+  if (phase() == Phase::orphaned) {
+    phase_ = Phase::closed;
+    return error(Operation::leave, Cause::agent_lost);
+  }
+  // An error may name any rank of the job.
+  RequestState& request = submit({Operation::leave, world_, any_source}, command, {});
+  phase_ = Phase::leaving;
+  const bool sent_in_vain = sent_in_vain_;
+  held.unlock();
+  wait(request);
+  if (sent_in_vain) {
+    return error(Operation::leave,
+                 Refusal{Cause::agent_lost, "what was sent before that may have been dropped"});
+  }
+  if (request.cause != Cause::none) return tl::unexpected(request.error());
+  return {};
+}
+
+void Session::await_leaving() {
+  wait_until([&] { return phase() != Phase::leaving; }, Deadline(forever));
+}
+
+}  // namespace orrery::rank

@@ -1,0 +1,362 @@
+// All that stands behind one Endpoint: its queues to the agent, and its requests.
+//
+// One lock guards it, held for nanoseconds and never while waiting. What a waiting thread looks at
+// is atomic, so waiting and testing take the lock only when there is a report to read.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <mutex>
+
+#include "base/invariant.hpp"
+#include "rank/memory/allocation_holds.hpp"
+#include "rank/session/attachment.hpp"
+#include "rank/memory/bounce_buffers.hpp"
+#include "rank/memory/copy_budget.hpp"
+#include "rank/memory/copy_pool.hpp"
+#include "rank/api/deadline.hpp"
+#include "rank/session/flush_ledger.hpp"
+#include "rank/collective/group_log.hpp"
+#include "rank/session/watchdog.hpp"
+#include "rank/session/peer_log.hpp"
+#include "rank/session/request_table.hpp"
+#include "rank/session/sightings.hpp"
+#include "rank/session/spin_lock.hpp"
+#include "ipc/memory_map.hpp"
+#include "wire/closed_contexts.hpp"
+#include "wire/reports.hpp"
+
+namespace orrery::rank {
+
+inline wire::Extent extent_of(ByteView bytes) {
+  return {reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size()};
+}
+
+/// What the library remembers of a command. `peer` is a rank of `members`, or `any_source`.
+struct Intent {
+  Operation operation{};
+  Members* members = nullptr;
+  Rank peer = no_rank;
+  bool claims = false;
+  bool buffered = false;  ///< A buffer-only send, which has a copy of its own.
+  bool urgent = false;    ///< It may have one of the numbers that are kept back.
+  /// For a step of a collective, its group's. It is refused if a loss has broken that.
+  const wire::Fingerprint* fingerprint = nullptr;
+};
+
+class Session {
+ public:
+  using Lock = std::unique_lock<SpinLock>;
+  using Placer = std::function<Outcome<bootstrap::Placement>()>;
+
+  /// Sleepers are woken, so this only limits the harm of an agent that forgets to.
+  static constexpr Duration longest_nap = 100ms;
+  /// The sends to one lost peer end within moments of each other, and should fail only one flush.
+  static constexpr Duration patience_after_loss = 200ms;
+  static constexpr Duration patience_after_sighting = 500ms;
+
+  // Its life (session.cpp).
+
+  /// The session outlives the last of these pointers for as long as any Request refers to it.
+  static Result<std::shared_ptr<Session>> open(const Placer& place);
+  /// For good, under this agent and all later ones.
+  void stop_receiving();
+  bool has_stopped_receiving();
+  /// Any later call gives the result of the first.
+  Result<> leave();
+  /// Returns once the agent has let go of this process's memory, if `leave` has begun.
+  void await_leaving();
+  /// For the watchdog. Fails every unfinished request. Returns whether a successor is wanted.
+  bool lose_agent();
+  /// For the watchdog. Null if the endpoint has left meanwhile.
+  const Attachment* adopt(Attachment attachment);
+
+  /// In a forked child, nothing else may be called.
+  [[nodiscard]] bool inherited() const { return fork_guard_.inherited(); }
+  [[nodiscard]] Epoch epoch() const { return epoch_.load(std::memory_order_acquire); }
+  /// The first epoch whose agent had the present one's names for peers.
+  [[nodiscard]] Epoch names_date_from() const { return names_date_from_.load(); }
+  [[nodiscard]] wire::AttachReply identity();
+  [[nodiscard]] bool restarted() const { return restarted_; }
+  [[nodiscard]] const wire::JobTable& job() const { return job_; }
+  [[nodiscard]] const ipc::MemoryMap& memory_map() const { return memory_map_; }
+  [[nodiscard]] Members& world() { return *world_; }
+
+  // Commands (session_commands.cpp). Each request returned belongs to a handle.
+
+  template <Plain Command>
+  RequestState& post(const Intent& intent, Command command, ByteView payload = {}) {
+    const Lock held = lock_with_room(sizeof(Command));
+    if (const Refusal refusal = admit(intent)) [[unlikely]] {
+      return create_refused(intent, refusal);
+    }
+    // Another thread may just have acknowledged a successor, for whom the step is not meant.
+    if constexpr (requires { command.context; }) {
+      if (intent.fingerprint != nullptr && groups_.culprit(*intent.fingerprint, command.context))
+        return create_refused(intent, {Cause::peer_returned});
+    }
+    ++handle_count_;
+    return submit(intent, command, payload);
+  }
+  /// Sends a command that has no completion, unless the agent of `epoch` is gone.
+  template <Plain Command>
+  void notify(Epoch epoch, const Command& command) {
+    const Lock held = lock_with_room(sizeof(Command));
+    if (phase() == Phase::attached && epoch == this->epoch()) write(command);
+  }
+  RequestState& refuse(const Intent& intent, Refusal refusal);
+  /// Whether the agent keeps as many envelopes of dropped sends as there can be requests.
+  [[nodiscard]] bool has_dropped_too_many() const {
+    const ipc::Channel& channel = *polled_channel_.load(std::memory_order_acquire);
+    return phase() == Phase::attached &&
+           channel.dropped_sends.load(std::memory_order_relaxed) >= wire::request_limit;
+  }
+  Result<> send_buffered(Intent intent, wire::SendCommand command, ByteView data);
+  /// The claim lasts until it is dropped, so a receive that fails can be made again.
+  RequestState& receive_claimed(const RequestState& claim, ByteSpan buffer, Refusal refusal);
+  void cancel(RequestState& request, bool abandon = false);
+  /// Ends a handle's ownership, once nothing can touch the buffer. May destroy the session.
+  void drop(RequestState& request);
+  /// The same without waiting or cancelling, for a request that has no buffer.
+  void detach(RequestState& request, Owner heir = Owner::nobody);
+  void acknowledge(const PeerEvent& event, bool give_up);
+
+  // Regions (session_regions.cpp).
+
+  Result<Key> expose(ByteSpan memory, Access access);
+  /// Nothing can touch the region any more.
+  void forget_region(Key key);
+
+  // Reports, and waiting for them (session_reports.cpp).
+
+  /// Takes in whatever the agent has reported.
+  void progress() {
+    if (ipc::Ring::poll(*next_report_.load(std::memory_order_acquire))) try_to_drain();
+  }
+  /// The same for the watchdog, which must never wait. False if another thread was in the way.
+  bool try_progress();
+  /// Makes progress until `condition`, which may read only what is atomic. Returns whether it held.
+  /// One that depends on more than this session is looked at again at least every `nap`.
+  template <typename Condition>
+  bool wait_until(const Condition& condition, const Deadline& deadline,
+                  Duration nap = longest_nap) {
+    const auto holds = [&] { return condition() || (progress(), condition()); };
+    return holds() || (!deadline.immediate() && spin_then_sleep(std::cref(holds), deadline, nap));
+  }
+  bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
+    return wait_until([&] { return request.finished(); }, deadline);
+  }
+  /// Whether a wait that has timed out should go on, as the receive's message is known to be held
+  /// back at the cap on envelopes. True only once.
+  bool take_sighting(RequestState& request, const Deadline& missed);
+  /// Changes whenever a request may have finished.
+  [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
+
+  /// After a loss, it waits for the other sends for at most `patience`.
+  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss,
+                 FlushLedger::Thread thread = FlushLedger::this_thread());
+  void announce(RequestState& request, std::uint64_t cookie);
+  std::size_t take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline);
+  std::optional<PeerEvent> next_event(const Deadline& deadline);
+
+  // For groups.
+
+  Lock lock() { return Lock(lock_); }
+  /// Under the lock.
+  [[nodiscard]] const PeerLog& peers() const { return peers_; }
+  /// Under the lock.
+  [[nodiscard]] const wire::ClosedContexts& closed_contexts() const { return closed_; }
+  /// For good, under this agent and all later ones. It can't fail.
+  void close_context(Context context, std::uint64_t value);
+  /// Under the lock.
+  GroupLog& groups() { return groups_; }
+  /// For the watchdog, which must never wait: tells the agent of the groups that losses have broken,
+  /// and a new one of the closed contexts, as far as it can. False if it should be called again
+  /// soon.
+  bool try_to_tell_of_breakage();
+  /// Changes whenever `peers`, `closed_contexts` or the epoch does.
+  [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }
+  /// Held, and before the lock, while any group's members change.
+  std::mutex& membership_mutex() { return membership_mutex_; }
+  Enrolled& enrolled() { return enrolled_; }
+
+ private:
+  ///     attached <--> orphaned
+  ///        |             |
+  ///     leaving  -->   closed
+  enum class Phase : std::uint8_t { attached, orphaned, leaving, closed };
+
+  /// The numbers past this are kept for what must not be refused: withdrawing, leaving, and the
+  /// steps of a collective, for which others wait.
+  static constexpr std::uint32_t ordinary_request_limit = wire::request_limit - 1024;
+  /// As many are kept for the same when there is no memory for more.
+  static constexpr std::uint32_t spare_requests = 128;
+  /// A payload goes into the command ring while the agent is less than this far behind. Past that,
+  /// payloads would fill the ring, and this thread would wait for the agent instead of computing.
+  static constexpr std::size_t inline_backlog_limit = ipc::Ring::capacity / 16;
+
+  Session(bootstrap::Placement placement, Arena& arena, Attachment first,
+          std::uint64_t buffered_bytes);
+  ~Session();
+  void disown();
+  /// Unlocks, and destroys the session if nothing refers to it any more.
+  void unlock_or_destroy(Lock held);
+  [[nodiscard]] Phase phase() const { return phase_.load(std::memory_order_acquire); }
+  void use(Attachment attachment);
+  void meet_itself();
+  Result<> say_farewell(Duration flush_time, bool flush_failed);
+  void fail_unfinished(Cause cause);
+
+  /// Waits, without the lock, while the command ring is full.
+  Lock lock_with_room(std::size_t length) {
+    Lock held(lock_);
+    if (!commands_.has_room(length)) [[unlikely]] {
+      await_room(held, length);
+    }
+    return held;
+  }
+  void await_room(Lock& held, std::size_t length);
+
+  // The rest is called under the lock, except for the waits.
+
+  Refusal admit(const Intent& intent) {
+    const bool usual = phase() == Phase::attached && requests_.in_use() < ordinary_request_limit &&
+                       requests_.spare() > spare_requests;
+    return usual && (intent.members == nullptr || is_current(*intent.members))
+               ? Refusal{}
+               : admit_unusual(intent);
+  }
+  [[nodiscard]] bool is_current(const Members& members) const {
+    return members.epoch.load(std::memory_order_relaxed) == epoch();
+  }
+  Refusal admit_unusual(const Intent& intent);
+  void make_spare_requests();
+  Refusal admit_buffered(const Intent& intent) {
+    return takes_copies_ ? admit(intent) : Refusal{Cause::closed};
+  }
+  Refusal admit_copy(const Intent& intent, std::size_t length);
+  RequestState& create_refused(const Intent& intent, Refusal refusal);
+  RequestState& begin(const Intent& intent);
+
+  template <Plain Command>
+  RequestState& submit(const Intent& intent, Command& command, ByteView payload) {
+    RequestState& request = begin(intent);
+    command.request = request.id;
+    if constexpr (requires { command.buffer; }) holds_.begin(request.id, command.buffer);
+    if constexpr (requires { command.source; }) {
+      command.source =
+          intent.peer == any_source ? wire::any_peer : intent.members->table.peer_of(intent.peer);
+    } else if constexpr (requires { command.peer; }) {
+      command.peer = intent.members->table.peer_of(intent.peer);
+    }
+    if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) sightings_.note_posted(command);
+    if constexpr (std::is_same_v<Command, wire::SendCommand>) {
+      if (!payload.empty() && !commands_.backlog_below(inline_backlog_limit))
+        payload = divert(intent, request, command, payload);
+    }
+    write(command, payload);
+    return request;
+  }
+  ByteView divert(const Intent& intent, RequestState& request, wire::SendCommand& command,
+                  ByteView payload);
+  template <Plain Command>
+  void write(const Command& command, ByteView payload = {}) {
+    const bool written = commands_.write(command, payload);
+    ORRERY_INVARIANT(written);
+    wake_agent();
+  }
+  /// Rings if the agent is in that state.
+  void wake_agent(ipc::AgentState from = ipc::AgentState::asleep);
+  void end_claim(RequestState& claim);
+  void release(RequestState& request);
+  void take_back_cookie(RequestState& request);
+  // These three are false if the command ring has filled up.
+  bool tell_of_breakage() { return tell_of_closed_contexts() && tell_of_broken_groups(); }
+  bool tell_of_closed_contexts();
+  bool tell_of_broken_groups();
+
+  void try_to_drain();
+  /// False if the agent is busy with the reports.
+  bool drain();
+  void read_reports();
+  void prefetch_requests();
+  void look_ahead_for_losses();
+  void take_completion(const wire::CompletionReport& report, ByteView payload);
+  [[nodiscard]] bool is_rank(wire::PeerId peer) const {
+    return world_->table.rank_of(peer) != no_rank;
+  }
+  void take_peer_report(const wire::PeerReport& report);
+  /// Every posted request ends here, once.
+  void finish(RequestState& request, Cause cause);
+  void finish_buffered(RequestState& request);
+  void list_finished(RequestState& request);
+  void publish_news();
+  void wake_sleepers();
+  bool spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline, Duration nap);
+  void end_batching();
+  void sleep_unless(const std::function<bool()>& holds, Duration nap);
+
+  const ForkGuard fork_guard_;
+  SpinLock lock_;
+  std::atomic<Phase> phase_ = Phase::attached;
+  std::atomic<Epoch> epoch_;
+  ipc::Channel* channel_;
+  ipc::RingWriter commands_;
+  ipc::RingReader reports_;
+  RequestTable requests_;
+  std::size_t handle_count_ = 0;
+  std::atomic<std::size_t> awaited_by_leave_ = 0;
+  bool disowned_ = false;
+
+  // What waiting threads poll, apart from what every post writes.
+  alignas(cache_line_bytes) std::atomic<std::uint32_t*> next_report_;
+  std::atomic<ipc::Channel*> polled_channel_;  ///< `channel_`, for use without the lock.
+  std::atomic<std::uint64_t> news_ = 0;
+  std::atomic<std::uint64_t> disturbances_ = 0;
+  std::atomic<std::uint64_t> buffered_settled_ = 0;  ///< How many from the first have finished.
+  std::atomic<bool> has_finished_ = false;
+  std::atomic<bool> has_events_ = false;
+  std::atomic<wire::CoreLayout> layout_;
+
+  alignas(cache_line_bytes) RequestList finished_;  ///< Announced, and not yet taken.
+  RequestList buffered_;                            ///< Unfinished, oldest first.
+  std::uint64_t buffered_count_ = 0;
+  /// Until a leave begins. Its flush would not cover a later send, and its farewell would cancel
+  /// it.
+  std::atomic<bool> takes_copies_ = true;
+  FlushLedger flushes_;
+  std::vector<FlushLedger::Thread> senders_;  ///< Of buffer-only sends, by request number.
+  CopyBudget copy_budget_;
+  CopyPool copies_;
+  BounceBuffers bounce_buffers_;
+  Arena& arena_;
+  AllocationHolds holds_{arena_};
+  const ipc::MemoryMap memory_map_ = ipc::MemoryMap::of_this_process();
+
+  std::uint32_t sleep_ticket_ = 0;
+  Sightings sightings_;
+  PeerLog peers_;
+  wire::ClosedContexts closed_;
+  std::optional<Context> untold_from_;  ///< The watchdog has yet to tell those from here up.
+  GroupLog groups_;
+  std::uint64_t looked_ahead_to_ = 0;    ///< In the report ring.
+  std::uint64_t disturbances_told_ = 0;  ///< The watchdog's own.
+  /// For each operation, what all posts share that find no memory even for their refusal.
+  std::array<RequestState, static_cast<std::size_t>(Operation::allreduce) + 1> last_resorts_;
+  std::atomic<Epoch> names_date_from_;
+  bool receiving_ = true;
+  bool has_sent_ = false;  ///< Successfully, through the present agent.
+  /// Peers drop what it sent through an agent that is lost, and the application may not know that.
+  bool sent_in_vain_ = false;
+  const bool restarted_;
+  const wire::JobTable job_;
+  Members* world_;
+  std::mutex membership_mutex_;
+  Enrolled enrolled_;
+  std::mutex leave_mutex_;
+  Result<> leave_result_;              ///< Under that mutex.
+  std::list<Attachment> attachments_;  ///< The last one is current.
+  Watchdog watchdog_;
+};
+
+}  // namespace orrery::rank

@@ -1,0 +1,303 @@
+// The way from the application to the agent.
+#include <sys/eventfd.h>
+
+#include "rank/session/session.hpp"
+#include "rank/session/wait_policy.hpp"
+
+namespace orrery::rank {
+namespace {
+
+constexpr Refusal over_budget{
+    Cause::try_again,
+    "unfinished buffer-only sends leave this one no room in ORRERY_BUFFERED_BYTES"};
+constexpr Refusal beyond_budget{Cause::try_again,
+                                "this message alone is longer than ORRERY_BUFFERED_BYTES"};
+
+}  // namespace
+
+void Session::await_room(Lock& held, std::size_t length) {
+  const Instant spin_end = Clock::now() + WaitPolicy::times_for(layout_).sleep_after;
+  while (phase() == Phase::attached && !commands_.has_room(length)) {
+    wake_agent();
+    drain();
+    held.unlock();
+    if (Clock::now() < spin_end) {
+      std::this_thread::yield();
+    } else {
+      std::this_thread::sleep_for(50us);
+    }
+    held.lock();
+  }
+}
+
+void Session::wake_agent(ipc::AgentState from) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (channel_->agent_state.load(std::memory_order_relaxed) == from &&
+      channel_->agent_state.compare_exchange_strong(from, ipc::AgentState::awake))
+      [[unlikely]] {
+    ::eventfd_write(attachments_.back().doorbell.get(), 1);
+  }
+}
+
+Refusal Session::admit_unusual(const Intent& intent) {
+  if (phase() == Phase::orphaned) return {Cause::agent_lost};
+  if (phase() != Phase::attached) return {Cause::closed};
+  if (intent.members != nullptr && !is_current(*intent.members)) return {Cause::agent_lost};
+  drain();
+  const bool urgent = intent.urgent || intent.operation == Operation::withdraw;
+  // The very last number is for leaving.
+  if (requests_.in_use() >= (urgent ? wire::request_limit - 1 : ordinary_request_limit))
+    return {Cause::try_again, "the endpoint has too many requests"};
+  make_spare_requests();
+  return requests_.spare() > (urgent ? 1 : spare_requests) ? Refusal{} : out_of_memory;
+}
+
+void Session::make_spare_requests() {
+  if (requests_.spare() > spare_requests || requests_.capacity() == wire::request_limit) return;
+  found_memory_for([&] {
+    holds_.reserve(requests_.capacity() + RequestTable::chunk_length);
+    senders_.resize(requests_.capacity() + RequestTable::chunk_length);
+    requests_.grow();
+  });
+}
+
+/// A caller that only ever sends must still get its blocks back, so this takes in reports.
+Refusal Session::admit_copy(const Intent& intent, std::size_t length) {
+  if (const Refusal refusal = admit_buffered(intent)) return refusal;
+  if (!copy_budget_.could_ever_admit(length)) return beyond_budget;
+  const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
+  if (copies_.has_spare(length) && copy_budget_.admits(peer, length)) return {};
+  drain();
+  return copy_budget_.admits(peer, length) ? Refusal{} : over_budget;
+}
+
+RequestState& Session::begin(const Intent& intent) {
+  RequestState& request = requests_.take();
+  request.session = this;
+  request.pending.store(true, std::memory_order_relaxed);
+  request.owner = Owner::handle;
+  request.operation = intent.operation;
+  request.claims = intent.claims;
+  request.announced = false;
+  request.peer = intent.peer;
+  request.detail = "";
+  if (intent.peer == any_source) {
+    request.members = intent.members;
+    request.members->hold();
+  }
+  return request;
+}
+
+/// For a payload that finds the agent behind. Returns what is to go into the ring all the same.
+ByteView Session::divert(const Intent& intent, RequestState& request, wire::SendCommand& command,
+                         ByteView payload) {
+  constexpr std::size_t tiny_bytes = 256;
+  // A tiny payload gets a bounce buffer too, for when it has to wait in the agent for its turn.
+  if (!intent.buffered) request.copy = bounce_buffers_.copy(payload);
+  if (!request.copy.empty()) command.buffer = extent_of(request.copy);
+  const bool fits =
+      payload.size() <= tiny_bytes && commands_.backlog_below(ipc::Ring::capacity * 7 / 8);
+  return fits ? payload : ByteView{};
+}
+
+RequestState& Session::refuse(const Intent& intent, Refusal refusal) {
+  const Lock held(lock_);
+  return create_refused(intent, refusal);
+}
+
+/// It lives outside the table, so that a full table can be reported too.
+RequestState& Session::create_refused(const Intent& intent, Refusal refusal) {
+  ++handle_count_;
+  auto* refused = new (std::nothrow) RequestState{.session = this,
+                                                  .operation = intent.operation,
+                                                  .cause = refusal.cause,
+                                                  .peer = intent.peer,
+                                                  .detail = refusal.detail};
+  if (refused != nullptr) return *refused;
+  RequestState& shared = last_resorts_.at(static_cast<std::size_t>(intent.operation));
+  if (shared.session == nullptr) {
+    shared.session = this;
+    shared.operation = intent.operation;
+    shared.cause = out_of_memory.cause;
+    shared.peer = no_rank;
+    shared.detail = out_of_memory.detail;
+  }
+  return shared;
+}
+
+Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteView data) {
+  intent.buffered = true;
+  const auto refused = [&](Refusal refusal) {
+    return error(Operation::send, refusal, intent.peer);
+  };
+  const bool rides_inline = data.size() <= wire::inline_limit;
+  const ByteView payload = rides_inline ? data : ByteView{};
+
+  Lock held = lock_with_room(sizeof(command));
+  if (const Refusal refusal = admit_copy(intent, data.size())) return refused(refusal);
+  std::byte* block = copies_.take(data.size());
+  if (block == nullptr) return refused({Cause::system, "there is no memory for the copy"});
+  const ByteSpan copy{block, data.size()};
+  const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
+  if (!found_memory_for([&] { copy_budget_.take(peer, copy.size()); })) {
+    copies_.give_back(copy);
+    return refused(out_of_memory);
+  }
+
+  if (rides_inline) {
+    copy_bytes(block, data);
+  } else {
+    held.unlock();
+    copy_bytes(block, data);
+    held = lock_with_room(sizeof(command));
+    if (const Refusal refusal = admit_buffered(intent)) {
+      copies_.give_back(copy);
+      copy_budget_.give_back(peer, copy.size());
+      return refused(refusal);
+    }
+  }
+
+  command.buffer = extent_of(copy);
+  RequestState& request = submit(intent, command, payload);
+  request.owner = Owner::flush;
+  request.copy = copy;
+  request.charged = peer;
+  senders_[request.id.value] = FlushLedger::this_thread();
+  request.mark = buffered_count_++;
+  buffered_.push_back(request);
+  return {};
+}
+
+RequestState& Session::receive_claimed(const RequestState& claim, ByteSpan buffer,
+                                       Refusal refusal) {
+  const Intent intent{.operation = Operation::receive, .peer = claim.completion.peer};
+  wire::ReceiveClaimedCommand command{.claim = claim.id, .buffer = extent_of(buffer)};
+  const Lock held = lock_with_room(sizeof(command));
+  if (const Refusal unusual = admit(intent)) {
+    refusal = unusual;
+  } else if (!claim.claims) {
+    refusal = {Cause::agent_lost};
+  }
+  if (refusal) return create_refused(intent, refusal);
+  ++handle_count_;
+  return submit(intent, command, {});
+}
+
+/// Discards the message, unless that has been received.
+void Session::end_claim(RequestState& claim) {
+  claim.claims = false;
+  claim.pending.store(true, std::memory_order_relaxed);
+  write(wire::ReceiveClaimedCommand{.request = claim.id, .claim = claim.id});
+}
+
+void Session::cancel(RequestState& request, bool abandon) {
+  const Lock held = lock_with_room(sizeof(wire::CancelCommand));
+  if (phase() != Phase::attached || request.finished()) return;
+  write(wire::CancelCommand{.abandon = abandon, .request = request.id});
+}
+
+void Session::drop(RequestState& request) {
+  // Its cookie may point to whatever is dropping it, so another thread must not get that now.
+  if (request.announced) {
+    const Lock held(lock_);
+    take_back_cookie(request);
+  }
+  if (!request.finished() && !wait(request, Deadline({}))) [[unlikely]] {
+    cancel(request, true);
+    wait(request);
+  }
+  arena_.reclaim();
+  detach(request);
+}
+
+void Session::take_back_cookie(RequestState& request) {
+  request.announced = false;
+  if (!request.listed) return;
+  finished_.remove(request);
+  has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
+}
+
+void Session::detach(RequestState& request, Owner heir) {
+  Lock held(lock_);
+  if (request.claims) [[unlikely]] {
+    await_room(held, sizeof(wire::ReceiveClaimedCommand));
+    if (request.claims && phase() == Phase::attached) end_claim(request);
+  }
+  request.owner = heir;
+  if (heir == Owner::leave && !request.finished()) ++awaited_by_leave_;
+  if (request.finished()) release(request);
+  --handle_count_;
+  unlock_or_destroy(std::move(held));
+}
+
+void Session::release(RequestState& request) {
+  if (request.id == RequestState::never_posted) [[unlikely]] {
+    if (&request != &last_resorts_.at(static_cast<std::size_t>(request.operation))) delete &request;
+  } else {
+    requests_.give_back(request);
+  }
+}
+
+void Session::acknowledge(const PeerEvent& event, bool give_up) {
+  const wire::AcknowledgeCommand command{
+      .give_up = give_up, .peer = wire::PeerId::unpack(event.peer), .serial = event.serial};
+  Lock held(lock_);
+  // Once it has this command, the agent confirms the peer's parts of any collective that it does
+  // not know to be broken.
+  while (phase() == Phase::attached && !(tell_of_breakage() && commands_.has_room(sizeof(command))))
+    await_room(held, sizeof(wire::BreakGroupsCommand));
+  if (phase() != Phase::attached || event.epoch != epoch().value) return;
+  if (!peers_.knows(event)) return;
+  if (peers_.acknowledge(event) && command.peer == attachments_.back().reply.self)
+    sent_in_vain_ = false;
+  write(command);
+}
+
+void Session::close_context(Context context, std::uint64_t value) {
+  const wire::CloseContextsCommand command{.first = context, .last = context, .value = value};
+  const Lock held = lock_with_room(sizeof(command));
+  if (closed_.find(context)) return;
+  // Without memory for the record, the present agent at least is told.
+  found_memory_for([&] { closed_.close({context, context, value}); });
+  ++disturbances_;
+  if (phase() == Phase::attached) write(command);
+}
+
+bool Session::try_to_tell_of_breakage() {
+  const bool has_reports = ipc::Ring::poll(*next_report_.load(std::memory_order_acquire));
+  if (!has_reports && disturbances() == disturbances_told_) return true;
+  const Lock held(lock_, std::try_to_lock);
+  if (!held) return false;
+  if (phase() != Phase::attached) return true;
+  look_ahead_for_losses();
+  const bool told = tell_of_breakage();
+  if (told) disturbances_told_ = disturbances();
+  return told;
+}
+
+bool Session::tell_of_closed_contexts() {
+  while (untold_from_) {
+    const auto run = closed_.first_from(*untold_from_);
+    if (!run) break;
+    if (!commands_.has_room(sizeof(wire::CloseContextsCommand))) return false;
+    write(wire::CloseContextsCommand{.first = run->first, .last = run->last, .value = run->value});
+    untold_from_ = Context{run->last.value + 1};
+    if (*untold_from_ == Context{}) break;
+  }
+  untold_from_.reset();
+  return true;
+}
+
+bool Session::tell_of_broken_groups() {
+  while (const auto* block = groups_.next_to_tell()) {
+    if (!commands_.has_room(sizeof(wire::BreakGroupsCommand))) return false;
+    write(wire::BreakGroupsCommand{.fingerprint = block->fingerprint.value,
+                                   .first = block->first,
+                                   .culprit = block->culprit,
+                                   .contexts = block->contexts});
+    groups_.note_told();
+  }
+  return true;
+}
+
+}  // namespace orrery::rank

@@ -1,0 +1,317 @@
+// The way from the agent to the application.
+#include "rank/memory/page_check.hpp"
+#include "rank/session/session.hpp"
+#include "rank/session/wait_policy.hpp"
+
+namespace orrery::rank {
+namespace {
+
+constexpr std::size_t reports_ahead = 32;
+constexpr const char* black_hole_detail =
+    "small packets pass but large ones are lost, so check the MTU along the path";
+
+/// False if the buffer has gone bad since its post.
+bool place(std::uint64_t address, ByteView payload) {
+  auto* buffer = reinterpret_cast<std::byte*>(address);
+  if (!is_usable({buffer, payload.size()}, Use::write)) return false;
+  copy_bytes(buffer, payload);
+  return true;
+}
+
+/// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
+class CoreOffer {
+ public:
+  explicit CoreOffer(ipc::SharedCoreSet& cores) : cores_(cores) { cores_.insert(core_); }
+  CoreOffer(const CoreOffer&) = delete;
+  CoreOffer& operator=(const CoreOffer&) = delete;
+  ~CoreOffer() { cores_.erase(core_); }
+
+ private:
+  ipc::SharedCoreSet& cores_;
+  const unsigned core_ = ::sched_getcpu();
+};
+
+}  // namespace
+
+void Session::try_to_drain() {
+  const Lock held(lock_);
+  drain();
+}
+
+bool Session::try_progress() {
+  const Lock held(lock_, std::try_to_lock);
+  return held && drain();
+}
+
+bool Session::drain() {
+  if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return true;
+  if (!channel_->try_lock_reports()) return false;
+  const std::uint64_t start = reports_.position();
+  read_reports();
+  channel_->unlock_reports();
+  // The agent may have found the ring full, and gone to sleep on the rest.
+  if (reports_.position() - start >= ipc::Ring::capacity / 4) wake_agent();
+  return true;
+}
+
+void Session::read_reports() {
+  const bool deep = requests_.in_use() >= RequestTable::cached_count;
+  for (std::size_t count = 0;; ++count) {
+    if (deep && count % reports_ahead == 0) prefetch_requests();
+    ByteView record = reports_.read();
+    if (record.empty()) break;
+    if (static_cast<wire::ReportKind>(record[0]) == wire::ReportKind::completion) [[likely]] {
+      const auto report = take<wire::CompletionReport>(record);
+      ORRERY_INVARIANT(report && report->unplaced <= record.size());
+      take_completion(*report, record.first(report->unplaced));
+    } else if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::retracted) {
+      const auto report = take<wire::PeerReport>(record);
+      ORRERY_INVARIANT(report.has_value());
+      take_peer_report(*report);
+    }
+  }
+  reports_.release();
+  next_report_.store(&channel_->reports.word_at(reports_.position()), std::memory_order_release);
+  publish_news();
+}
+
+/// So that the next reports miss the cache together, and not one after another.
+void Session::prefetch_requests() {
+  ipc::RingReader reader = reports_;
+  for (std::size_t count = 0; count < reports_ahead; ++count) {
+    ByteView record = reader.read();
+    const auto report = take<wire::CompletionReport>(record);
+    if (!report || report->kind != wire::ReportKind::completion) return;
+    if (report->request.value < requests_.capacity()) prefetch(requests_[report->request]);
+    if (report->unplaced != 0) prefetch_line(reinterpret_cast<std::byte*>(report->address));
+  }
+}
+
+/// For an application that computes, while a member waits for it in a group that is broken. The
+/// reports stay where they are, since placing a payload could hold the watchdog up.
+void Session::look_ahead_for_losses() {
+  ipc::RingReader reader(channel_->reports, std::max(looked_ahead_to_, reports_.position()));
+  for (ByteView record = reader.read(); !record.empty(); record = reader.read()) {
+    if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::peer) continue;
+    const auto report = take<wire::PeerReport>(record);
+    if (!report) continue;
+    const bool while_away = report->change == PeerChange::lost
+                                ? report->own_absence != 0
+                                : peers_.was_lost_while_away(report->peer);
+    groups_.note_loss(report->peer, while_away);
+  }
+  looked_ahead_to_ = reader.position();
+}
+
+void Session::take_completion(const wire::CompletionReport& report, ByteView payload) {
+  ORRERY_INVARIANT(report.request.value < requests_.capacity());
+  RequestState& request = requests_[report.request];
+  ORRERY_INVARIANT(!request.finished());
+  const Cause cause = place(report.address, payload) ? report.cause : Cause::bad_buffer;
+
+  request.matched = report.matched != 0;
+  request.completion = {
+      .peer =
+          request.members != nullptr ? request.members->table.rank_of(report.peer) : request.peer,
+      .incarnation = report.incarnation,
+      .tag = report.tag,
+      .length = report.length,
+      .immediate = request.operation == Operation::group ? report.peer.packed() : report.value,
+      .protocol = report.protocol};
+  if (cause == Cause::peer_unreachable && peers_.is_behind_black_hole(report.peer))
+    request.detail = black_hole_detail;
+  if (cause == Cause::bad_buffer && request.operation == Operation::receive && request.matched)
+    request.detail = "the message that it had matched is lost";
+  if (cause == Cause::none) {
+    has_sent_ |= request.operation == Operation::send;
+    if (request.operation == Operation::group && !is_rank(report.peer))
+      peers_.acquaint(report.peer, report.incarnation);
+  }
+  const auto sighting = wire::Sighting::in(report);
+  if (sighting && request.operation == Operation::receive)
+    found_memory_for([&] { sightings_.add(*sighting); });
+  finish(request, cause);
+}
+
+bool Session::take_sighting(RequestState& request, const Deadline& missed) {
+  if (missed.immediate()) return false;
+  const Lock held(lock_);
+  return sightings_.take(request.id);
+}
+
+void Session::take_peer_report(const wire::PeerReport& report) {
+  if (report.kind == wire::ReportKind::acquaintance)
+    return peers_.acquaint(report.peer, report.incarnation);
+  if (report.kind == wire::ReportKind::vacancy) return peers_.forget_machine(report.peer.machine);
+  if (epoch() != Epoch{} && is_rank(report.peer)) {
+    const wire::AgentId& agent_id = job_.machines[report.peer.machine.value];
+    peers_.acquaint(report.peer, wire::incarnation_of(agent_id, report.peer.slot, 0));
+  }
+  peers_.record({.change = report.change,
+                 .cause = report.cause,
+                 .never_heard = report.never_heard != 0,
+                 .rank = world_->table.rank_of(report.peer),
+                 .incarnation = report.incarnation,
+                 .peer = report.peer.packed(),
+                 .serial = report.serial,
+                 .epoch = epoch().value},
+                report.black_hole != 0, report.own_absence != 0);
+  // A return implies a loss, even if none was reported.
+  groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
+  has_events_ = true;
+  ++disturbances_;
+}
+
+void Session::finish(RequestState& request, Cause cause) {
+  request.cause = cause;
+  if (cause != Cause::none) request.claims = false;
+  holds_.end(request.id);
+  if (!sightings_.empty()) sightings_.take(request.id);
+  if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
+  if (request.owner != Owner::flush && !request.copy.empty())
+    bounce_buffers_.give_back(std::exchange(request.copy, {}));
+  request.pending.store(false, std::memory_order_release);
+  switch (request.owner) {
+    case Owner::handle:
+      if (request.announced) list_finished(request);
+      return;
+    case Owner::flush: finish_buffered(request); return release(request);
+    case Owner::leave: --awaited_by_leave_; return release(request);
+    case Owner::nobody: return release(request);
+  }
+}
+
+void Session::finish_buffered(RequestState& request) {
+  if (request.cause != Cause::none) [[unlikely]] {
+    Error loss = request.error();
+    loss.operation = Operation::flush;
+    flushes_.note_loss(request.mark, loss, senders_[request.id.value]);
+  }
+  copies_.give_back(request.copy);
+  copy_budget_.give_back(request.charged, request.copy.size());
+  request.copy = {};
+  buffered_.remove(request);
+  const RequestState* oldest = buffered_.front();
+  buffered_settled_.store(oldest != nullptr ? oldest->mark : buffered_count_,
+                          std::memory_order_release);
+}
+
+void Session::list_finished(RequestState& request) {
+  finished_.push_back(request);
+  has_finished_.store(true, std::memory_order_relaxed);
+}
+
+void Session::publish_news() {
+  news_.store(news_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+}
+
+/// For changes that don't come through the report ring. For those that do, the agent wakes them.
+void Session::wake_sleepers() {
+  if (channel_->rank_asleep.load() != 0 && channel_->rank_asleep.exchange(0) != 0) {
+    ipc::wake_all_on(channel_->rank_asleep);
+  }
+}
+
+bool Session::spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline,
+                              Duration nap) {
+  const wire::CoreLayout layout = layout_.load(std::memory_order_relaxed);
+  const int spins_per_look_at_clock = layout == wire::CoreLayout::full ? 1 : 32;
+  std::optional<WaitPolicy> policy;
+  std::optional<CoreOffer> offer;
+  for (;;) {
+    for (int spin = 0; spin < spins_per_look_at_clock; ++spin) {
+      spin_pause();
+      if (holds()) return true;
+    }
+    const Instant now = Clock::now();
+    if (!policy) policy.emplace(now, layout);
+    if (deadline.passed(now)) return holds();
+    const WaitPolicy::Move move = policy->next(now);
+    if (!offer && policy->offers_core()) {
+      offer.emplace(polled_channel_.load(std::memory_order_acquire)->waiting_cores);
+      end_batching();
+    }
+    if (move == WaitPolicy::Move::yield) std::this_thread::yield();
+    if (move == WaitPolicy::Move::sleep) sleep_unless(holds, std::min(nap, deadline.left(now)));
+  }
+}
+
+void Session::end_batching() {
+  const Lock held(lock_);
+  wake_agent(ipc::AgentState::batching);
+}
+
+/// Every report is either drained here, or written after the word was set, and then the agent
+/// wakes all sleepers. So a thread that drains another's completion has nobody to wake. Each
+/// sleeper sets a value of its own, or it could sleep through a wake-up that a second sleeper has
+/// hidden by setting the word again.
+void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
+  Lock held(lock_);
+  std::atomic<std::uint32_t>& word = channel_->rank_asleep;
+  const std::uint32_t sequence = (sleep_ticket_ += 2) | 1;
+  word.store(sequence);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (!drain()) nap = std::min<Duration>(nap, 50us);
+  held.unlock();
+  if (!holds()) ipc::sleep_on(word, sequence, nap);
+}
+
+Result<> Session::flush(const Deadline& deadline, Timeout patience, FlushLedger::Thread thread) {
+  Lock held(lock_);
+  FlushLedger::Flush flush{.count = buffered_count_, .thread = thread};
+  flushes_.begin(flush);
+  held.unlock();
+  const auto settled = [&] {
+    return buffered_settled_.load(std::memory_order_acquire) >= flush.count;
+  };
+  const auto decided = [&] { return settled() || flush.failed.load(std::memory_order_acquire); };
+  if (wait_until(decided, deadline) && !settled())
+    wait_until(settled, Deadline(std::min<Timeout>(patience, deadline.left())));
+
+  held.lock();
+  flushes_.end(flush);
+  if (flush.loss) return tl::unexpected(std::move(*flush.loss));
+  if (!settled()) return error(Operation::flush, Cause::timed_out);
+  return {};
+}
+
+void Session::announce(RequestState& request, std::uint64_t cookie) {
+  const Lock held(lock_);
+  request.mark = cookie;
+  request.announced = true;
+  if (!request.finished() || request.listed) return;
+  list_finished(request);
+  wake_sleepers();
+}
+
+std::size_t Session::take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline) {
+  const auto worth_a_look = [&] {
+    return has_finished_.load(std::memory_order_relaxed) || phase() == Phase::closed;
+  };
+  // A short answer is taken for all there is, so those that an earlier call has noticed won't do.
+  if (worth_a_look()) progress();
+  std::size_t count = 0;
+  while (count == 0 && !cookies.empty() && wait_until(worth_a_look, deadline)) {
+    const Lock held(lock_);
+    for (; count < cookies.size() && finished_.front() != nullptr; ++count) {
+      cookies[count] = finished_.front()->mark;
+      finished_.remove(*finished_.front());
+    }
+    has_finished_.store(finished_.front() != nullptr, std::memory_order_relaxed);
+    if (phase() == Phase::closed) break;
+  }
+  return count;
+}
+
+std::optional<PeerEvent> Session::next_event(const Deadline& deadline) {
+  progress();
+  while (wait_until([&] { return has_events_.load() || phase() == Phase::closed; }, deadline)) {
+    const Lock held(lock_);
+    const auto event = peers_.take_event();
+    has_events_ = peers_.has_events();
+    if (event || phase() == Phase::closed) return event;
+  }
+  return std::nullopt;
+}
+
+}  // namespace orrery::rank

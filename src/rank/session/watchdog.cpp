@@ -1,0 +1,95 @@
+#include "rank/session/watchdog.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/suspension.hpp"
+#include "rank/session/session.hpp"
+#include "ipc/death_mark.hpp"
+
+namespace orrery::rank {
+namespace {
+
+constexpr Duration heartbeat = ipc::pulse_interval / 2;
+constexpr Duration drain_retry_interval = 1ms;
+
+void discard_notice(const Descriptor& socket) {
+  wire::RingFullNotice notice;
+  ::recv(socket.get(), &notice, sizeof(notice), MSG_DONTWAIT);
+}
+
+/// Whether any of `watched` became ready in time.
+bool poll_for(std::span<pollfd> watched, Duration time) {
+  return ::poll(watched.data(), watched.size(), static_cast<int>(time / 1ms)) > 0;
+}
+
+}  // namespace
+
+Outcome<> Watchdog::start(const Attachment& first) {
+  attachment_ = &first;
+  stop_event_ = Descriptor(::eventfd(0, EFD_CLOEXEC));
+  if (!stop_event_) return system_failure("create an event");
+  return thread_.start("orrery-keeper", [this] { run(); });
+}
+
+void Watchdog::stop() {
+  if (!thread_.started()) return;
+  ::eventfd_write(stop_event_.get(), 1);
+  thread_.join();
+  stop_event_ = {};
+}
+
+void Watchdog::run() {
+  while (attachment_ != nullptr && watch(*attachment_)) {
+    attachment_ = session_.lose_agent() ? attach_again() : nullptr;
+  }
+}
+
+bool Watchdog::watch(const Attachment& attachment) {
+  ipc::Channel& channel = attachment.channel();
+  const ipc::DeathMark mark(channel.rank_death);
+  std::array watched{pollfd{stop_event_.get(), POLLIN}, pollfd{attachment.agent.get(), POLLIN},
+                     pollfd{attachment.socket.get(), POLLIN | POLLRDHUP}};
+  const auto& [stop, process, socket] = watched;
+  ipc::PulseWatch agent(ipc::pulse_interval);
+  bool ring_full = false;
+  while (true) {
+    ipc::heartbeat(channel.rank_pulse, Clock::now());
+    attachment.pager->start_if_asked();
+    const bool told = session_.try_to_tell_of_breakage();
+    if (poll_for(watched, ring_full || !told ? drain_retry_interval : heartbeat)) {
+      if (stop.revents != 0) return false;
+      if (process.revents != 0 || socket.revents != POLLIN) return true;
+      discard_notice(attachment.socket);
+      ring_full = true;
+    }
+    if (ring_full) ring_full = !session_.try_progress();
+    const Duration silence = agent.feel(channel.agent_pulse, Clock::now()).length();
+    if (silence > ipc::pulse_interval && is_suspended(attachment.agent)) {
+      agent = ipc::PulseWatch(ipc::pulse_interval);
+    } else if (silence >= lease_duration) {
+      ::syscall(SYS_pidfd_send_signal, attachment.agent.get(), SIGKILL, nullptr, 0);
+    }
+  }
+}
+
+const Attachment* Watchdog::attach_again() {
+  const wire::EndpointAddress former = session_.identity().address;
+  std::array stop{pollfd{stop_event_.get(), POLLIN}};
+  for (Duration pause = 10ms; !poll_for(stop, pause); pause = std::min(2 * pause, 2 * heartbeat)) {
+    auto attachment =
+        attach(placement_, arena_,
+               {.settings = former.settings,
+                .former = former,
+                .has_stopped_receiving = [this] { return session_.has_stopped_receiving(); },
+                .interrupt = stop_event_.get()});
+    if (attachment) return session_.adopt(std::move(*attachment));
+  }
+  return nullptr;
+}
+
+}  // namespace orrery::rank

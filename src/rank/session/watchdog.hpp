@@ -1,0 +1,41 @@
+#pragma once
+
+#include "rank/session/attachment.hpp"
+#include "rank/session/quiet_thread.hpp"
+
+namespace orrery::rank {
+
+/// A session's thread. It shows the agent that this process runs, however long the application
+/// computes, and it sees to it that a lost agent is gone for good before anything is failed.
+/// When the report ring fills up, it takes the reports in, so that no completion waits for a call.
+///
+///     watching --(silent for a lease, and not suspended: kill it)--> watching
+///     watching --(it has exited, or closed the socket)--> attaching --(a successor)--> watching
+class Watchdog {
+ public:
+  Watchdog(Session& session, bootstrap::Placement placement, const Arena& arena)
+      : session_(session), placement_(std::move(placement)), arena_(arena) {}
+  Watchdog(const Watchdog&) = delete;
+  Watchdog& operator=(const Watchdog&) = delete;
+  ~Watchdog() { stop(); }
+
+  Outcome<> start(const Attachment& first);
+  /// Returns once the thread has ended.
+  void stop();
+
+ private:
+  void run();
+  /// Returns true once the agent can't touch this process any more, and false if stopped.
+  bool watch(const Attachment& attachment);
+  /// Null if stopped.
+  const Attachment* attach_again();
+
+  Session& session_;
+  const bootstrap::Placement placement_;
+  const Arena& arena_;
+  const Attachment* attachment_ = nullptr;
+  Descriptor stop_event_;
+  QuietThread thread_;
+};
+
+}  // namespace orrery::rank

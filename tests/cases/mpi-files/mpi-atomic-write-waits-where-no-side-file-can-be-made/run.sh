@@ -1,0 +1,13 @@
+#!/bin/bash
+# Bug: One rank holds a lock of its own on a file until another, on another machine, has written to it in atomic mode. If no file can be made
+#   in that file's folder, the write waits for ever. Under a plain mpirun it ends, as that takes no lock, and so is not atomic.
+# Promise: docs/mpi.md: `orrery run` starts "an Open MPI program unchanged".
+# Cause: Without a side file, only the lock on the data keeps the ranks apart. With CONTROL=1 the rank takes no lock.
+. "$(dirname "$0")/../../lib.sh"
+mpicc.openmpi -O1 -w "$here/../mpi-atomic-write-waits-for-another-ranks-own-lock/case.c" -o "$work/case" || cannot "case.c does not compile"
+# Not even root can make a file in that folder.
+exec 9> "$work/file"
+said=$(timeout -k 2 60 "$orrery" run --machines 2 -- "$work/case" "/proc/$$/fd/9" ${CONTROL:+control} 2> "$work/job" < /dev/null | xargs)
+[[ $said == locked* ]] || cannot "the job did not start: $(cat "$work/job")"
+[ "$said" = "locked written" ] || broken "the write had not ended after 10 s"
+held "the write ended"

@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Bug: An MPI program uses windows under a plain `orrery run`, and the path between two machines is cut for 5 s. Open MPI's TCP would have
+#   waited, but MPI_Win_fence fails and ends the job.
+# Promise: docs/mpi.md: on the default path, windows wait out a cut as Open MPI's own messages do.
+# Cause: The windows' component took every loss as final.
+# Fix: It keeps what it has sent, and sends it again once the peer is back (src/mpi/osc/exchange.cpp).
+. "$(dirname "$0")/../../lib.sh"
+mpicc.openmpi -O1 "$here/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
+hosts 3
+export OMPI_MCA_mpi_yield_when_idle=1
+touch "$work/job"
+for m in 0 1 2; do
+  on $m timeout -k 5 60 "$orrery" run --machines 3 --machine-index $m --meet "$(address 0):7000" \
+    -- "$work/ranks" "$work/enough" >> "$work/job" 2>&1 < /dev/null &
+done
+for _ in {1..600}; do [ "$(grep -c '^ready' "$work/job")" = 3 ] && break; sleep 0.05; done
+[ "$(grep -c '^ready' "$work/job")" = 3 ] || cannot "the job did not start"
+sever 1 2
+sleep 5
+heal
+touch "$work/enough"
+wait
+finished=$(grep -c '^done' "$work/job")
+((finished == 3)) || broken "$finished of 3 ranks finished: $(grep -m1 -E 'lost|aborted' "$work/job")"
+held "all 3 ranks waited, and every sum was right"

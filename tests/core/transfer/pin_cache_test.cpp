@@ -1,0 +1,93 @@
+#include "core/transfer/pin_cache.hpp"
+
+#include <gtest/gtest.h>
+
+namespace orrery::core {
+namespace {
+
+constexpr std::uint64_t chunk = PinCache::chunk_bytes;
+constexpr SessionId session{1};
+
+constexpr wire::Extent chunks(std::uint64_t first, std::uint64_t count = 1) {
+  return {first * chunk, count * chunk};
+}
+
+/// The cache only counts, and asks nothing of the world.
+class NoHost final : public Host {
+  void complete(SessionId, const wire::CompletionReport&, ByteView) override {}
+  void announce(SessionId, const wire::PeerReport&) override {}
+  bool read(SessionId, std::uint64_t, ByteSpan) override { return false; }
+  bool write(SessionId, std::uint64_t, ByteView) override { return false; }
+  void release(SessionId) override {}
+  void send_datagram(const wire::NetworkAddress&, ByteView) override {}
+  void dial(wire::MachineId, const wire::NetworkAddress&, const wire::Greeting&) override {}
+  std::size_t transmit(wire::MachineId, ByteView) override { return 0; }
+  void disconnect(wire::MachineId) override {}
+  void send_slice(wire::MachineId, const SliceJob&) override {}
+  void expect_slice(wire::MachineId, const SliceJob&) override {}
+  void forget_slice(wire::MachineId, wire::SliceId) override {}
+  std::uint64_t random() override { return 0; }
+};
+
+class Pins : public testing::Test {
+ protected:
+  /// How much had to be registered.
+  std::uint64_t use(wire::Extent memory, SessionId user = session) {
+    const std::uint64_t registered = cache_.pin(user, memory).value();
+    cache_.unpin(user, memory);
+    return registered;
+  }
+
+  NoHost host_;
+  Environment environment_{host_, {.pinned_bytes = 4 * chunk}};
+  const Statistics& statistics_ = environment_.statistics;
+  PinCache cache_{environment_};
+};
+
+TEST_F(Pins, ARegistrationServesAgainButOnlyItsOwnProcess) {
+  EXPECT_EQ(use({chunk - 1, 2}), 2 * chunk);
+  EXPECT_EQ(use(chunks(1)), 0);
+  EXPECT_EQ(use(chunks(1), SessionId{2}), chunk);
+  cache_.forget(session);
+  EXPECT_EQ(statistics_.pinned_bytes, chunk);
+  EXPECT_EQ(use(chunks(1)), chunk);
+}
+
+TEST_F(Pins, TheLeastRecentlyUsedGoesFirst) {
+  for (const std::uint64_t index : {0, 1, 2, 3, 0, 4}) use(chunks(index));
+  EXPECT_EQ(statistics_.registration_evictions, 1);
+  EXPECT_EQ(use(chunks(0)), 0);
+  EXPECT_EQ(use(chunks(1)), chunk);
+  EXPECT_EQ(statistics_.pinned_peak_bytes, 4 * chunk);
+}
+
+TEST_F(Pins, WhatIsInUseIsNotEvictedAndARefusalHoldsNothing) {
+  ASSERT_TRUE(cache_.pin(session, chunks(0, 3)));
+  EXPECT_FALSE(cache_.pin(session, chunks(8, 2)));
+  EXPECT_EQ(use(chunks(20)), chunk);
+  EXPECT_EQ(use(chunks(0, 3)), 0);
+}
+
+TEST_F(Pins, ARegionWaitsForSlicesAndThenComesBeforeThem) {
+  ASSERT_TRUE(cache_.pin(session, chunks(0, 2)));
+  ASSERT_TRUE(cache_.reserve(4 * chunk));
+  EXPECT_FALSE(cache_.reserve(1));
+  EXPECT_FALSE(cache_.try_claim(4 * chunk));
+  cache_.unpin(session, chunks(0, 2));
+  EXPECT_FALSE(cache_.pin(session, chunks(0)));
+  EXPECT_TRUE(cache_.try_claim(4 * chunk));
+  cache_.give_back(4 * chunk, true);
+  EXPECT_EQ(statistics_.pinned_bytes, 0);
+  EXPECT_EQ(statistics_.pinned_peak_bytes, 4 * chunk);
+}
+
+TEST_F(Pins, SlicesThatOverlapInTimeDoNotKeepARegionWaiting) {
+  ASSERT_TRUE(cache_.pin(session, chunks(0)));
+  ASSERT_TRUE(cache_.reserve(4 * chunk));
+  EXPECT_FALSE(cache_.pin(session, chunks(0)));
+  cache_.unpin(session, chunks(0));
+  EXPECT_TRUE(cache_.try_claim(4 * chunk));
+}
+
+}  // namespace
+}  // namespace orrery::core
