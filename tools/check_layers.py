@@ -8,18 +8,19 @@ from pathlib import Path
 # What each folder may include beside itself. "types" is include/orrery/types.hpp, the vocabulary
 # that every layer shares, and "interface" is the rest of include/orrery.
 _BOTTOM = {"types", "base", "wire"}
-_BELOW_LAUNCH = _BOTTOM | {"core", "transport", "agent", "bootstrap", "interface", "rank"}
+_BELOW_LAUNCH = _BOTTOM | {"core", "os", "ipc", "agent", "bootstrap", "interface", "rank"}
 MAY_INCLUDE = {
     "types": set(),
     "interface": {"types"},
     "base": {"types"},
     "wire": {"types", "base"},
     "core": _BOTTOM,
-    "transport": _BOTTOM,
-    "agent": _BOTTOM | {"core", "transport"},
-    "bootstrap": _BOTTOM | {"core", "transport", "agent"},
-    "rank": _BOTTOM | {"transport", "bootstrap", "interface"},
-    "provider": _BOTTOM | {"transport", "bootstrap", "interface", "rank"},
+    "os": _BOTTOM,
+    "ipc": _BOTTOM,
+    "agent": _BOTTOM | {"core", "os", "ipc"},
+    "bootstrap": _BOTTOM | {"core", "os", "ipc", "agent"},
+    "rank": _BOTTOM | {"os", "ipc", "bootstrap", "interface"},
+    "provider": _BOTTOM | {"os", "ipc", "bootstrap", "interface", "rank"},
     "mpi": _BOTTOM | {"interface"},
     "launch": _BELOW_LAUNCH,
     "cli": _BELOW_LAUNCH | {"launch"},

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Rewrites the README's known issues and the journal's index from tests/cases and journal/.
 
-A file tests/cases/NAME/open has one of the KINDS on its first line, and then what a user must know.
+A file tests/cases/AREA/NAME/open has one of the KINDS on its first line, and then what a user must know.
 With --check nothing is written, and the status is 1 if a list is out of date or a case has no page."""
 import re
 import sys
@@ -16,17 +16,17 @@ BEGIN, END = "<!-- tools/list_bugs.py writes from here. -->\n", "<!-- It writes 
 
 
 def open_bugs():
-    for marker in sorted(CASES.glob("*/open")):
+    for marker in sorted(CASES.glob("*/*/open")):
         kind, _, text = marker.read_text().partition("\n")
         if kind not in KINDS:
             sys.exit(f"The first line of {marker.relative_to(ROOT)} must be one of: {'; '.join(KINDS)}")
-        yield marker.parent.name, kind, " ".join(text.split())
+        yield marker.parent.relative_to(CASES), kind, " ".join(text.split())
 
 
 def known_issues():
     bugs, lines = list(open_bugs()), []
     for kind in KINDS:
-        entries = [f"- {text} Test: [`{name}`](tests/cases/{name}/run.sh)." for name, its_kind, text in bugs if its_kind == kind]
+        entries = [f"- {text} Test: [`{case.name}`](tests/cases/{case}/run.sh)." for case, its_kind, text in bugs if its_kind == kind]
         if entries:
             lines += [f"**{kind}**", "", *entries, ""]
     return "\n" + "\n".join(lines) + "\n"
@@ -37,27 +37,30 @@ def readme():
     return before + BEGIN + known_issues() + END + rest.split(END)[1]
 
 
-def heading_for(page):
-    if (CASES / page.stem / "open").exists():
-        return "Open bugs"
-    return "Closed bugs" if "**How it showed" in page.read_text() else "Designs and measurements"
+def page_of(case):
+    return JOURNAL / "bugs" / case.parent.name / f"{case.name}.md"
+
+
+def links(pages):
+    titles = (re.match(r"#* *(.*)", page.read_text())[1] for page in pages)
+    return [f"- [{title}]({page.relative_to(JOURNAL)})" for title, page in zip(titles, pages)]
 
 
 def index():
-    lines = ["# The journal", "", "One page for each bug and each design decision. `tools/list_bugs.py` writes this index."]
-    pages = [page for page in sorted(JOURNAL.glob("*.md")) if page.name != "README.md"]
-    for heading in ("Open bugs", "Closed bugs", "Designs and measurements"):
-        lines += ["", f"## {heading}", ""]
-        for page in pages:
-            if heading_for(page) == heading:
-                title = re.match(r"#* *(.*)", page.read_text())[1]
-                lines.append(f"- [{title}]({page.name})")
+    decisions = [page for page in sorted(JOURNAL.glob("*.md")) if page.name != "README.md"]
+    still_open = [page_of(marker.parent) for marker in sorted(CASES.glob("*/*/open")) if page_of(marker.parent).exists()]
+    sections = {"Designs and measurements": decisions, "Open bugs": still_open}
+    for area in sorted((JOURNAL / "bugs").iterdir()):
+        sections[f"Closed bugs: {area.name}"] = [page for page in sorted(area.glob("*.md")) if page not in still_open]
+    lines = ["# The journal", "", "One page for each design decision and each bug. `tools/list_bugs.py` writes this index."]
+    for heading, pages in sections.items():
+        lines += ["", f"## {heading}", "", *links(pages)]
     return "\n".join(lines) + "\n"
 
 
 def main():
-    faults = [f"journal/{script.parent.name}.md is missing" for script in sorted(CASES.glob("*/run.sh"))
-              if not (JOURNAL / f"{script.parent.name}.md").exists()]
+    pages = [page_of(script.parent) for script in sorted(CASES.glob("*/*/run.sh"))]
+    faults = [f"{page.relative_to(ROOT)} is missing" for page in pages if not page.exists()]
     for path, text in ((ROOT / "README.md", readme()), (JOURNAL / "README.md", index())):
         if "--check" not in sys.argv:
             path.write_text(text)

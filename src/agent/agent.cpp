@@ -142,7 +142,8 @@ void Agent::copy_a_piece() {
   const bool reads_expected = engine_time() - engine_.accessed_at() < chain_time;
   cores_.set_waiting(sessions_.waiting_cores());
   const std::size_t bytes = reads_expected ? piece_bytes_beside_reads : piece_bytes;
-  lane_porters_.run([this, bytes] { bulk_lanes_.workers().work_here(bytes); }, [] { return false; });
+  lane_porters_.run([this, bytes] { bulk_lanes_.workers().work_here(bytes); },
+                    [] { return false; });
 }
 
 /// Here every system call is taken from a rank's compute. So each round sends to a machine once,
@@ -304,8 +305,8 @@ void Agent::watch_ranks_without_owner() {
     const bool awaited = endpoint != nullptr && !endpoint->session;
     if (awaited && (impatient || awaited_.is_gone(slot))) engine_.rank_exited({slot});
   }
-  const bool expects_ranks =
-      std::ranges::any_of(seats, [](const core::SlotState& seat) { return seat.endpoint != nullptr; });
+  const bool expects_ranks = std::ranges::any_of(
+      seats, [](const core::SlotState& seat) { return seat.endpoint != nullptr; });
   const bool was_needed = sessions_.ever_attached() || !seats.empty() || awaited_.is_gone({0});
   if (sessions_.empty() && !expects_ranks && (was_needed || impatient)) finish();
 }
@@ -325,8 +326,7 @@ void Agent::warn_of_doubt() const {
 void Agent::tell_owner_of_job_age() {
   const wire::JobBeginning news{now_ - engine_.job_age()};
   if (job_began_at_ - news.at < wire::JobBeginning::least_change) return;
-  if (os::send_some(owner_, bytes_of(news), MSG_DONTWAIT) == sizeof(news))
-    job_began_at_ = news.at;
+  if (os::send_some(owner_, bytes_of(news), MSG_DONTWAIT) == sizeof(news)) job_began_at_ = news.at;
 }
 
 void Agent::tell_owner_of_rejoins() {
@@ -344,8 +344,7 @@ void Agent::tell_owner_of_stop() {
   wire::StopOrder order = engine_.stop_order();
   if (order.passed_on != 0 && engine_.stop_may_reach_more()) order.passed_on = 0;
   if (order == told_stop_) return;
-  if (os::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order))
-    told_stop_ = order;
+  if (os::send_some(owner_, bytes_of(order), MSG_DONTWAIT) == sizeof(order)) told_stop_ = order;
 }
 
 void Agent::tell_owner_of_ending() {

@@ -23,8 +23,7 @@ class Copier {
     ByteQueue bytes;  ///< Of a read, or what an atomic has found.
   };
 
-  Copier(const ipc::RankMemory& memory, Porters& porters)
-      : memory_(memory), porters_(porters) {}
+  Copier(const ipc::RankMemory& memory, Porters& porters) : memory_(memory), porters_(porters) {}
 
   /// The number must rise whenever the agent has taken in operations. So each is older than the
   /// look that it relies on.

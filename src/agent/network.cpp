@@ -30,8 +30,8 @@ Network::Network(const Secret& secret, os::AgentSockets sockets, const Poller& p
                                                  engine.directory().self().id)
                 : nullptr),
       datagrams_(std::move(sockets.datagrams), secret),
-      discovery_(engine.directory().self().card, secret),
-      acceptor_(secret, engine.directory().self().card.incarnation, std::move(sockets.streams),
+      discovery_(engine.directory().self().agent_id, secret),
+      acceptor_(secret, engine.directory().self().agent_id.incarnation, std::move(sockets.streams),
                 poller),
       replies_(poller),
       spare_(::eventfd(0, EFD_CLOEXEC)) {
@@ -197,7 +197,8 @@ bool Network::discard_slice(wire::MachineId machine, wire::SliceId slice) {
 }
 
 void Network::recall_slice(wire::SliceId slice) {
-  if (bulk_lanes_.recall(slice) && card_) card_->forget_target(engine_.directory().self().id, slice);
+  if (bulk_lanes_.recall(slice) && card_)
+    card_->forget_target(engine_.directory().self().id, slice);
 }
 
 void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
@@ -209,8 +210,8 @@ void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
 }
 
 /// The engine's time is that of `round`. If a pause has come since, a pong of a new ping would
-/// carry the old time, and the next heartbeat would make its receiver think that its clock had stood
-/// still.
+/// carry the old time, and the next heartbeat would make its receiver think that its clock had
+/// stood still.
 void Network::take_datagrams(const os::Datagrams& from, Instant round) {
   constexpr Duration oldest_round = 500ms;
   const auto is_stale = [&] { return Clock::now() - round >= oldest_round; };
@@ -249,7 +250,7 @@ void Network::queue_slice(wire::MachineId machine, const SliceEnd& source) {
 }
 
 void Network::dial_lane(wire::MachineId machine, std::uint64_t lane) {
-  start_dial(engine_.directory()[machine].card.address, engine_.bulk_greeting(machine),
+  start_dial(engine_.directory()[machine].agent_id.address, engine_.bulk_greeting(machine),
              {machine, lane});
 }
 

@@ -3,11 +3,11 @@
 
 #include <deque>
 
+#include "agent/acceptor.hpp"
 #include "agent/bulk/bulk_lanes.hpp"
 #include "agent/checked_stream.hpp"
 #include "agent/discovery.hpp"
 #include "agent/emulation/emulated_card.hpp"
-#include "agent/acceptor.hpp"
 #include "agent/replies.hpp"
 #include "core/engine.hpp"
 #include "os/datagrams.hpp"

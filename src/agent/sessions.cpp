@@ -250,8 +250,7 @@ void Sessions::greet_applicant() {
 std::size_t Sessions::couriers_per_rank() const {
   if (!settings_.couriers) return 0;
   // The two copy workers that the kernel places seldom serve one rank at once.
-  const std::size_t useful =
-      plan_.cores == wire::CoreLayout::unknown ? 1 : ipc::courier_limit;
+  const std::size_t useful = plan_.cores == wire::CoreLayout::unknown ? 1 : ipc::courier_limit;
   // They only save a copy, so they leave ranks and connections what those need, and at least half.
   const std::size_t ranks =
       std::max<std::size_t>(engine_.directory().ranks_on(plan_.machine), active_.size());
@@ -272,8 +271,8 @@ void Sessions::hear_applicant(Applicant applicant) {
   if (!files) return;
   const auto id = open_session(applicant, request, std::move(*files));
   const auto attached = id.and_then([&](core::SessionId session) {
-    const bool returns = request.survivor != 0 &&
-                         request.former.agent.shares_ledger_with(engine_.directory().self().agent_id);
+    const bool returns = request.survivor != 0 && request.former.agent.shares_ledger_with(
+                                                      engine_.directory().self().agent_id);
     return engine_.attach(session, returns ? request.former.slot : request.slot,
                           request.survivor != 0, {applicant.process, request.launched_as},
                           request.stopped_receiving == 0);
@@ -282,8 +281,7 @@ void Sessions::hear_applicant(Applicant applicant) {
   if (!attached) {
     const wire::AttachReply refusal{.refusal = attached.error(),
                                     .address = {.settings = SharedSettings::of(settings_)}};
-    std::ignore =
-        ipc::send_packet(id ? session->socket : applicant.socket, bytes_of(refusal));
+    std::ignore = ipc::send_packet(id ? session->socket : applicant.socket, bytes_of(refusal));
     if (!id) return;
     destroy(std::move(by_id_.back()));
     by_id_.pop_back();
@@ -346,16 +344,15 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
     return tl::unexpected(AttachRefusal::bad_memory);
   }
   auto& shared = *reinterpret_cast<ipc::Channel*>(channel->bytes().data());
-  ipc::RankMemory memory(
-      {.process = applicant.process,
-       .guard_address = request.guard_address,
-       .arena = std::move(*arena),
-       .arena_file = shared_arena,
-       .memory_file = take_file(files, AttachDescriptor::memory),
-       .map = ipc::MemoryMap(take_file(files, AttachDescriptor::map)),
-       .death_mark = &shared.rank_death,
-       .pager = ipc::PagerLine(&shared.page_request)},
-      settings_.cross_memory);
+  ipc::RankMemory memory({.process = applicant.process,
+                          .guard_address = request.guard_address,
+                          .arena = std::move(*arena),
+                          .arena_file = shared_arena,
+                          .memory_file = take_file(files, AttachDescriptor::memory),
+                          .map = ipc::MemoryMap(take_file(files, AttachDescriptor::map)),
+                          .death_mark = &shared.rank_death,
+                          .pager = ipc::PagerLine(&shared.page_request)},
+                         settings_.cross_memory);
   auto session = std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
                                            std::move(*channel), std::move(memory), porters_);
   // Each session can keep one busy, and the ranks may yet take all the threads that are allowed.

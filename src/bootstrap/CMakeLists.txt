@@ -1,4 +1,4 @@
-orrery_layer(bootstrap orrery_transport ${CMAKE_DL_LIBS})
+orrery_layer(bootstrap orrery_os orrery_ipc ${CMAKE_DL_LIBS})
 
 # Only PMIx's headers: the library is loaded at run time, and only by processes that need it.
 pkg_check_modules(pmix REQUIRED pmix)

@@ -44,8 +44,7 @@ std::vector<Interface> running_interfaces() {
 
 std::vector<Interface> outward_interfaces() {
   std::vector<Interface> interfaces = running_interfaces();
-  std::erase_if(interfaces,
-                [](const Interface& one) { return os::is_loopback(one.address); });
+  std::erase_if(interfaces, [](const Interface& one) { return os::is_loopback(one.address); });
   return interfaces;
 }
 

@@ -48,7 +48,8 @@ Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret,
                                     Cores cores, int errors, std::vector<pid_t> awaited = {}) {
   const auto settings = Settings::from_environment();
   if (!settings) return tl::unexpected(settings.error());
-  wire::JobTable table{.machines = {post.new_agent_id({})}, .settings = SharedSettings::of(*settings)};
+  wire::JobTable table{.machines = {post.new_agent_id({})},
+                       .settings = SharedSettings::of(*settings)};
   table.machines[0].job = random_value<std::uint64_t>();
   if (slot != wire::no_slot) table.ranks.push_back({.slot = slot});
   return start_detached_agent({.post = post,

@@ -145,7 +145,7 @@ class Session {
 struct Notice {
   struct Head {
     std::uint64_t version = wire::version;  ///< First, in every version.
-    wire::AgentId agent_id;                        ///< Rank 0's `job` is the job's.
+    wire::AgentId agent_id;                 ///< Rank 0's `job` is the job's.
     std::array<char, 64> agent_name{};
     std::array<char, 256> failure{};  ///< Why it can't join. All else then means nothing.
     Proof given_secret{};             ///< See `fingerprint_of`.

@@ -89,7 +89,8 @@ bool show(JobAccess& job, const StatusOptions& options) {
   const Detail detail = options.all ? Detail::full : Detail::fitting;
   if (options.watch && !options.json)
     fmt::print("{}", ::isatty(STDOUT_FILENO) ? clear_screen : "\n");
-  fmt::print("{}", options.json ? as_json(job_snapshot, findings) : as_text(job_snapshot, findings, detail));
+  fmt::print("{}", options.json ? as_json(job_snapshot, findings)
+                                : as_text(job_snapshot, findings, detail));
   std::fflush(stdout);
   return std::ranges::any_of(job_snapshot.machines,
                              [](const MachineSight& sight) { return sight.header.has_value(); });

@@ -1,8 +1,8 @@
 // How much of one rank's work an agent takes on before it looks at everybody else's again.
 #pragma once
 
-#include "core/transfer/puller.hpp"
 #include "core/batch_limit.hpp"
+#include "core/transfer/puller.hpp"
 
 namespace orrery::core {
 
@@ -13,7 +13,8 @@ class CommandBatch {
   /// A command that starts a fetch brings over ten times the work, though in later rounds.
   static constexpr std::size_t most_pulls = 16;
 
-  CommandBatch(Endpoint& endpoint, Directory& directory, const Puller& puller, BatchLimit batch_limit)
+  CommandBatch(Endpoint& endpoint, Directory& directory, const Puller& puller,
+               BatchLimit batch_limit)
       : endpoint_(endpoint),
         directory_(directory),
         puller_(puller),

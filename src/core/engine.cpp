@@ -74,7 +74,8 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   // The predecessor's death and the arrival itself are no news to the newcomer.
   read_all_of_own_stream();
   const wire::AgentId& agent_id = directory_.self().agent_id;
-  const bool has_lost_agent = survivor || was_stood_in_for(agent_id, endpoints_.seats(), slot, owner);
+  const bool has_lost_agent =
+      survivor || was_stood_in_for(agent_id, endpoints_.seats(), slot, owner);
   const auto seated = lifecycle_.seat(slot, survivor, owner);
   if (!seated) return tl::unexpected(seated.error());
   lifecycle_.set_receiving(**seated, receiving);

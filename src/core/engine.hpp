@@ -4,13 +4,13 @@
 // What the engine wants done, it asks of its Host.
 #pragma once
 
+#include "core/command_batch.hpp"
+#include "core/endpoint/rank_lifecycle.hpp"
+#include "core/endpoint/resolver.hpp"
+#include "core/endpoint/sweeper.hpp"
 #include "core/message/lookahead.hpp"
 #include "core/message/recaller.hpp"
-#include "core/endpoint/resolver.hpp"
 #include "core/message/responder.hpp"
-#include "core/endpoint/sweeper.hpp"
-#include "core/endpoint/rank_lifecycle.hpp"
-#include "core/command_batch.hpp"
 
 namespace orrery::core {
 
@@ -218,7 +218,9 @@ class Engine final : LinkObserver {
   void member_forsaken(wire::PeerId member, Cause cause) override {
     peer_failures_.forsake(member, cause);
   }
-  void predecessors_forsaken(wire::PeerId member) override { peer_failures_.forsake_predecessors(member); }
+  void predecessors_forsaken(wire::PeerId member) override {
+    peer_failures_.forsake_predecessors(member);
+  }
   void link_interrupted(Machine& machine) override;
   [[nodiscard]] bool is_awaited(const Machine& machine) override;
   void replies_outlast_a_stop(const Machine& machine) override;
@@ -248,20 +250,21 @@ class Engine final : LinkObserver {
   Recaller recaller_{environment_, directory_, endpoints_, admission_};
   Collector collector_{environment_, directory_, links_, endpoints_};
   Receiver receiver_{environment_, directory_, links_,  endpoints_,
-               admission_,   searcher_,  puller_, collector_};
+                     admission_,   searcher_,  puller_, collector_};
   Responder responder_{environment_, directory_, links_,  endpoints_, pins_, regions_,
-                 sender_,      egress_,    puller_, receiver_,     rota_};
+                       sender_,      egress_,    puller_, receiver_,  rota_};
   PeerFailures peer_failures_{environment_, directory_, endpoints_, admission_,
-                 receiver_,       sender_,    puller_,    ledger_};
+                              receiver_,    sender_,    puller_,    ledger_};
   Resolver resolver_{environment_, directory_, detector_, endpoints_, peer_failures_};
   Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, puller_};
-  RankLifecycle lifecycle_{environment_,
-                   directory_,
-                   links_,
-                   detector_,
-                   endpoints_,
-                   ledger_,
-                   {receiver_, sender_, puller_, responder_, regions_, pins_, peer_failures_}};
+  RankLifecycle lifecycle_{
+      environment_,
+      directory_,
+      links_,
+      detector_,
+      endpoints_,
+      ledger_,
+      {receiver_, sender_, puller_, responder_, regions_, pins_, peer_failures_}};
   ByteQueue own_frames_;  ///< Taken from this machine's own stream, and yet to be read.
   bool left_frames_unread_ = false;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.

@@ -4,8 +4,8 @@
 #include "base/time.hpp"
 #include "core/agent_clock.hpp"
 #include "core/host.hpp"
-#include "core/pacing/host_load.hpp"
 #include "core/insight/tracer.hpp"
+#include "core/pacing/host_load.hpp"
 
 namespace orrery::core {
 

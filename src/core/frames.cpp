@@ -114,17 +114,18 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
       return read<RecallFrame>(machine, bytes, Urgency::awaited, to(recaller_));
     case FrameKind::resume:
       return read<ResumeFrame>(machine, bytes, Urgency::idle,
-                                   [&](const ResumeFrame& frame, ByteView) {
-                                     if (frame.resume != Resume::retries)
-                                       return sender_.receive(machine, frame);
-                                     try_again();
-                                     return true;
-                                   });
+                               [&](const ResumeFrame& frame, ByteView) {
+                                 if (frame.resume != Resume::retries)
+                                   return sender_.receive(machine, frame);
+                                 try_again();
+                                 return true;
+                               });
     case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(sender_));
     case FrameKind::pass: return read<PassFrame>(machine, bytes, Urgency::idle, to(searcher_));
     case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(responder_));
     case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(responder_));
-    case FrameKind::slice_ack: return read<SliceAckFrame>(machine, bytes, Urgency::idle, to(egress_));
+    case FrameKind::slice_ack:
+      return read<SliceAckFrame>(machine, bytes, Urgency::idle, to(egress_));
     case FrameKind::data:
       return read<DataFrame>(
           machine, bytes, Urgency::idle, [&](const DataFrame& frame, ByteView payload) {
@@ -132,7 +133,8 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
                                                   : to(puller_)(frame, payload);
           });
     case FrameKind::finish: return read<FinishFrame>(machine, bytes, Urgency::idle, to(sender_));
-    case FrameKind::member: return read<MemberFrame>(machine, bytes, Urgency::awaited, to(peer_failures_));
+    case FrameKind::member:
+      return read<MemberFrame>(machine, bytes, Urgency::awaited, to(peer_failures_));
     case FrameKind::death_notice:
       return read<DeathNoticeFrame>(machine, bytes, Urgency::awaited, to(peer_failures_));
     case FrameKind::last_word:

@@ -13,8 +13,7 @@ Outcome<Descriptor> open_meeting_point(const JobPlan& plan) {
   if (!os::is_loopback(*plan.contact) || spells_loopback(plan.options.meet)) {
     return os::listen_at(*plan.contact);
   }
-  return os::resolve(fmt::format("0.0.0.0:{}", plan.contact->port))
-      .and_then(os::listen_at);
+  return os::resolve(fmt::format("0.0.0.0:{}", plan.contact->port)).and_then(os::listen_at);
 }
 
 Acceptor::Acceptor(EventLoop& loop, Descriptor listener, const Secret& secret, Admit admit)
@@ -31,9 +30,9 @@ void Acceptor::accept() {
   Descriptor socket = os::accept_from(listener_);
   if (!socket) return;
   if (strangers_.size() == stranger_limit) remove(strangers_.begin());
-  const auto stranger = strangers_.emplace_hint(
-      strangers_.end(), arrivals_++,
-      Stranger{std::move(socket), os::Handshake::as_acceptor(secret_)});
+  const auto stranger =
+      strangers_.emplace_hint(strangers_.end(), arrivals_++,
+                              Stranger{std::move(socket), os::Handshake::as_acceptor(secret_)});
   if (meeting_is_over_) stranger->second.handshake.refuse_newcomers();
   loop_.watch(stranger->second.socket, [this, stranger] { advance(stranger); });
 }

@@ -21,9 +21,9 @@ Hub::Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point, Owner o
     : loop_(loop), plan_(plan), owner_(std::move(owner)), seats_(plan.options.machines) {
   if (meeting_point) {
     acceptor_.emplace(loop, std::move(meeting_point), plan.secret,
-                       [this](Descriptor socket, const wire::Greeting& greeting) {
-                         admit(std::move(socket), greeting);
-                       });
+                      [this](Descriptor socket, const wire::Greeting& greeting) {
+                        admit(std::move(socket), greeting);
+                      });
   }
   loop.after(plan.meeting_patience(), [this] { give_up_meeting(); });
 }

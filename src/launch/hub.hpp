@@ -8,8 +8,8 @@
 
 #include <list>
 
-#include "launch/link.hpp"
 #include "launch/acceptor.hpp"
+#include "launch/link.hpp"
 
 namespace orrery::launch {
 

@@ -7,9 +7,9 @@
 #include "base/suspension.hpp"
 #include "launch/descendants.hpp"
 #include "launch/mpi/open_mpi.hpp"
+#include "launch/process_lock.hpp"
 #include "launch/rank_environment.hpp"
 #include "launch/signals.hpp"
-#include "launch/process_lock.hpp"
 
 namespace orrery::launch {
 namespace {

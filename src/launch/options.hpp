@@ -54,7 +54,8 @@ struct Options {
   /// earlier path added 13 ms to a step where Open MPI added 140, and this one's step has not been
   /// measured. It is off since that path gave wrong answers, this one is new, and small messages
   /// within a machine are slower. Turn it on for overlap, or to survive a loss. See
-  /// journal/mpi-on-its-own-transports.md and journal/bugs/mpi/mpi-provider-path-gives-wrong-answers.md.
+  /// journal/mpi-on-its-own-transports.md and
+  /// journal/bugs/mpi/mpi-provider-path-gives-wrong-answers.md.
   MpiTransport mpi_transport = MpiTransport::open_mpi;
   /// Prints the process ids and addresses that a debugger or `--rejoin` needs. It is off to leave
   /// the output to the program. It changes nothing else, so it has no figure and no journal entry.

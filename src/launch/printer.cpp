@@ -10,8 +10,8 @@
 #include <condition_variable>
 #include <deque>
 
-#include "launch/thread.hpp"
 #include "launch/process_lock.hpp"
+#include "launch/thread.hpp"
 
 namespace orrery::launch {
 namespace {

@@ -8,8 +8,8 @@
 #include "launch/coordinator.hpp"
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/output.hpp"
-#include "launch/signals.hpp"
 #include "launch/process_lock.hpp"
+#include "launch/signals.hpp"
 
 namespace orrery::launch {
 namespace {

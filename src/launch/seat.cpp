@@ -42,8 +42,8 @@ Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, I
 
 /// The agent's sockets and agent id: at `--listen` if it names a host, and else at `reachable`.
 Outcome<std::pair<bootstrap::AgentPost, wire::AgentId>> open_post(const JobPlan& plan,
-                                                               wire::MachineId machine,
-                                                               wire::NetworkAddress reachable) {
+                                                                  wire::MachineId machine,
+                                                                  wire::NetworkAddress reachable) {
   reachable.port = 0;
   auto post = bootstrap::AgentPost::open(plan.listen.value_or(reachable));
   if (!post) return tl::unexpected(post.error());
@@ -77,15 +77,14 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
 }
 
 Outcome<wire::JobTable> fetch_table(const Descriptor& agent) {
-  return os::receive_reply(agent, Clock::now() + answer_patience)
-      .and_then(wire::JobTable::decode);
+  return os::receive_reply(agent, Clock::now() + answer_patience).and_then(wire::JobTable::decode);
 }
 
 void ask_witnesses(wire::JobTable& table, wire::MachineId machine, const Secret& secret) {
   for (const wire::AgentId& witness : table.witnesses_for(machine)) {
     const auto theirs =
         os::dial_and_greet(witness.address, secret, {.purpose = wire::Purpose::table},
-                                  Clock::now() + witness_patience)
+                           Clock::now() + witness_patience)
             .and_then(fetch_table);
     if (theirs) table.catch_up_with(*theirs);
   }

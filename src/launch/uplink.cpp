@@ -104,8 +104,7 @@ void Uplink::dial() {
   if (!socket || os::local_address(*socket) == *plan_.contact) return;
   ++greeting_->hello.connection;
   const auto added = dials_.insert(
-      dials_.end(),
-      {std::move(*socket), os::Handshake::as_dialler(plan_.secret, *greeting_)});
+      dials_.end(), {std::move(*socket), os::Handshake::as_dialler(plan_.secret, *greeting_)});
   loop_.watch(added->socket, [this, added] { advance(added); });
   advance(added);
 }

@@ -6,8 +6,8 @@
 
 namespace orrery::wire {
 
-/// Names an envelope or access by the stream position just past it. Whoever quotes a sequence number
-/// thereby acknowledges the stream up to there.
+/// Names an envelope or access by the stream position just past it. Whoever quotes a sequence
+/// number thereby acknowledges the stream up to there.
 using SequenceNumber = Strong<struct SequenceKind, std::uint64_t>;
 /// Chosen by the puller, and never used twice.
 using SliceId = Strong<struct SliceKind, std::uint64_t>;

@@ -6,11 +6,11 @@
 namespace orrery::wire {
 
 enum class Purpose : std::uint32_t {
-  control,  ///< The answer is a Hello, and then frames flow both ways.
-  bulk,     ///< Slices flow from the dialler.
-  table,    ///< The answer is a 64-bit length, and the agent's current JobTable.
-  meeting,  ///< Between launchers, at start-up.
-  snapshot,   ///< The answer is a 64-bit length, and a Snapshot.
+  control,   ///< The answer is a Hello, and then frames flow both ways.
+  bulk,      ///< Slices flow from the dialler.
+  table,     ///< The answer is a 64-bit length, and the agent's current JobTable.
+  meeting,   ///< Between launchers, at start-up.
+  snapshot,  ///< The answer is a 64-bit length, and a Snapshot.
 };
 
 /// Where one side of a link stands. Positions count the bytes of a control stream, and carry on

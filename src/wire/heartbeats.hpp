@@ -65,9 +65,9 @@ static_assert(Plain<Failure>);
 
 /// News only ever asks a machine to look for itself. Nobody is given up on another's word.
 enum class NoticeKind : std::uint8_t {
-  look,       ///< Ping `subject`, and pass this on while hops are left. A zombie is sent one
-              ///< about its own place.
-  introduce,  ///< Tell `subject` to look at the sender, who can't reach it.
+  look,              ///< Ping `subject`, and pass this on while hops are left. A zombie is sent one
+                     ///< about its own place.
+  introduce,         ///< Tell `subject` to look at the sender, who can't reach it.
   ask_for_agent_id,  ///< Answer with a `look` if you know a successor of `subject`.
   /// The low half of `version` has a bit for each slot of `subject` whose first rank has left, and
   /// the high half for each that is filled again. `overdue` numbers the group of slots.
@@ -87,6 +87,7 @@ struct Notice {
 inline constexpr std::size_t notices_per_heartbeat = 19;
 inline constexpr std::size_t failures_per_heartbeat = 100;
 inline constexpr std::size_t heartbeat_limit =
-    sizeof(Heartbeat) + std::max(notices_per_heartbeat * sizeof(Notice), failures_per_heartbeat * sizeof(Failure));
+    sizeof(Heartbeat) +
+    std::max(notices_per_heartbeat * sizeof(Notice), failures_per_heartbeat * sizeof(Failure));
 
 }  // namespace orrery::wire

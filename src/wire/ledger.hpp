@@ -30,7 +30,7 @@ struct LedgerLine {
   std::uint16_t generation = 0;  ///< The first of its tenure.
   Duration seated_at{};          ///< Of an alias's tenure.
   std::uint8_t successor_due = 0;      ///< As in a MemberFrame.
-  std::uint8_t has_death_notice = 0;       ///< Whether a rank has died in this slot of this machine.
+  std::uint8_t has_death_notice = 0;   ///< Whether a rank has died in this slot of this machine.
   std::uint8_t stopped_receiving = 0;  ///< Of an endpoint of this machine.
   std::array<std::byte, 5> unused{};
   Incarnation last_dead;

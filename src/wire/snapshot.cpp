@@ -46,7 +46,8 @@ Outcome<Snapshot> Snapshot::decode(ByteView bytes) {
     return record.slot.value >= snapshot.endpoints.size();
   };
   if (std::ranges::any_of(snapshot.operations, stray) ||
-      std::ranges::any_of(snapshot.messages, stray) || std::ranges::any_of(snapshot.losses, stray)) {
+      std::ranges::any_of(snapshot.messages, stray) ||
+      std::ranges::any_of(snapshot.losses, stray)) {
     return failure("the agent's census names an endpoint that it doesn't have");
   }
   return snapshot;

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "os/socket_pair.hpp"
 #include "os/socket.hpp"
+#include "os/socket_pair.hpp"
 
 namespace orrery::agent {
 namespace {

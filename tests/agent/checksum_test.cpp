@@ -58,8 +58,7 @@ TEST(Checksum, AnAgentThatHasItHangsUpOnOneWithout) {
   const Secret secret(SteadyJob::phrase);
   const wire::JobTable table =
       os::dial_and_greet(job.agent_address(), secret, {wire::Purpose::table}, deadline)
-          .and_then(
-              [&](const Descriptor& socket) { return os::receive_reply(socket, deadline); })
+          .and_then([&](const Descriptor& socket) { return os::receive_reply(socket, deadline); })
           .and_then(wire::JobTable::decode)
           .value();
   // An agent of another job, with the lowest incarnation, which makes it the one that dials.

@@ -11,9 +11,9 @@
 #include "agent/acceptor.hpp"
 #include "agent/sessions.hpp"
 #include "agent/steady_job.hpp"
-#include "rank/session/attachment.hpp"
 #include "ipc/local_socket.hpp"
 #include "os/datagrams.hpp"
+#include "rank/session/attachment.hpp"
 
 namespace orrery::test {
 namespace {

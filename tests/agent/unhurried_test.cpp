@@ -17,10 +17,11 @@ Instant patience() {
 class UnhurriedHeartbeats : public testing::Test {
  protected:
   void ping(std::uint64_t stamp, bool unhurried) const {
-    const wire::Heartbeat heartbeat{.sender = {.job = {1}, .incarnation = {1}, .address = sockets_.address},
-                          .wanted = agent_.incarnation,
-                          .stamp = stamp,
-                          .unhurried = unhurried};
+    const wire::Heartbeat heartbeat{
+        .sender = {.job = {1}, .incarnation = {1}, .address = sockets_.address},
+        .wanted = agent_.incarnation,
+        .stamp = stamp,
+        .unhurried = unhurried};
     datagrams_.send(agent_.address, bytes_of(heartbeat));
   }
 
@@ -38,18 +39,16 @@ class UnhurriedHeartbeats : public testing::Test {
 
  private:
   wire::AgentId ask_for_agent_id() {
-    const Descriptor socket =
-        os::dial_and_greet(job_.agent_address(), secret_, {.purpose = wire::Purpose::table},
-                                  patience())
-            .value();
+    const Descriptor socket = os::dial_and_greet(job_.agent_address(), secret_,
+                                                 {.purpose = wire::Purpose::table}, patience())
+                                  .value();
     const auto table = os::receive_reply(socket, patience()).value();
     return wire::JobTable::decode(table).value().machines.at(1);
   }
 
   const Secret secret_{SteadyJob::phrase};
   const wire::AgentId agent_ = ask_for_agent_id();
-  os::AgentSockets sockets_ =
-      os::resolve("127.0.0.1").and_then(os::open_agent_sockets).value();
+  os::AgentSockets sockets_ = os::resolve("127.0.0.1").and_then(os::open_agent_sockets).value();
   const os::Datagrams datagrams_{std::move(sockets_.datagrams), secret_};
 };
 

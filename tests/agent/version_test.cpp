@@ -36,7 +36,7 @@ wire::NetworkAddress any_port() {
 TEST(WireVersion, AnAgentSaysOnceThatItRefusesHeartbeatsOfAnother) {
   SteadyJob job;
   const os::Datagrams future(os::open_agent_sockets(any_port()).value().datagrams,
-                                    Secret(SteadyJob::phrase), future_version);
+                             Secret(SteadyJob::phrase), future_version);
   const std::string refusal =
       fmt::format("refusing an agent that speaks wire version {}, as this one speaks {}",
                   future_version, wire::version);

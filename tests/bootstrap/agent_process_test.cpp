@@ -67,7 +67,8 @@ TEST(OwnedAgent, LeavesItsOwnerTheAgeOfTheJobThatItHasLearnt) {
   const OwnedAgent agent = start_owned_agent({.post = post, .table = table}).value();
   ASSERT_TRUE(ipc::send_packet(agent.owner, bytes_of(wire::start_signal)));
   os::Datagrams(std::move(peer.network.datagrams), {})
-      .send(post.network.address, bytes_of(wire::Heartbeat{.sender = table.machines[1], .job_age = 1h}));
+      .send(post.network.address,
+            bytes_of(wire::Heartbeat{.sender = table.machines[1], .job_age = 1h}));
   ASSERT_TRUE(await_news(agent, Clock::now() + 1min));
 
   // It dies with a packet unread.

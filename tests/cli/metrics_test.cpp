@@ -30,9 +30,8 @@ TEST(Metrics, EachMachineOfAHostServesAtThePortPlusItsNumber) {
   }
   ASSERT_TRUE(taken);
 
-  WaitingJob job(orrery_run("--machines 2 --metrics " + os::to_string(first),
-                            {WAITING_RANKS, "mismatch"}),
-                 2);
+  WaitingJob job(
+      orrery_run("--machines 2 --metrics " + os::to_string(first), {WAITING_RANKS, "mismatch"}), 2);
   job.status_with("tag_mismatch");
   EXPECT_THAT(job.errors(), HasSubstr("machine 0 has no metrics"));
   EXPECT_THAT(scrape(second),

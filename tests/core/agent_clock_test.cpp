@@ -85,8 +85,9 @@ TEST(AgentClock, APeerWhoseClockLeapsCostsNobodyElseALease) {
   Simulated world({.machines = 3});
   world.run_for(2s);
   Agent& agent = world.agent(0);
-  const wire::Heartbeat leap{
-      .sender = world.agent(1).agent_id(), .wanted = agent.agent_id().incarnation, .uptime_ms = 60'000};
+  const wire::Heartbeat leap{.sender = world.agent(1).agent_id(),
+                             .wanted = agent.agent_id().incarnation,
+                             .uptime_ms = 60'000};
   agent.engine().datagram(bytes_of(leap));
   world.run_for(5s);
   EXPECT_TRUE(world.rank(0).reports.empty());

@@ -11,7 +11,9 @@ class Turns : public testing::Test {
       sender.send(receiver.id(), {.tag = tag, .protocol = protocol});
     world.run_for(100ms);
   }
-  core::CommandBatch next_turn() { return receiver.agent().engine().batch_for(receiver.endpoint()); }
+  core::CommandBatch next_turn() {
+    return receiver.agent().engine().batch_for(receiver.endpoint());
+  }
   bool admits(core::CommandBatch& turn, Tag tag) {
     return turn.admits(bytes_of(wire::ReceiveCommand{.source = sender.id(), .tag = tag}));
   }

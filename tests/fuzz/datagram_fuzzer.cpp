@@ -4,15 +4,14 @@
 #include <vector>
 
 #include "fuzz/input.hpp"
-#include "os/socket_pair.hpp"
 #include "os/datagrams.hpp"
+#include "os/socket_pair.hpp"
 
 namespace orrery::fuzz {
 namespace {
 
 std::vector<std::byte> overhear(const Secret& secret, ByteView content) {
-  static const auto tap =
-      os::resolve("127.0.0.1").and_then(os::open_agent_sockets).value();
+  static const auto tap = os::resolve("127.0.0.1").and_then(os::open_agent_sockets).value();
   os::Datagrams(Descriptor(::dup(tap.datagrams.get())), secret).send(tap.address, content);
   require(os::await(tap.datagrams, POLLIN, Clock::now() + 1min).has_value(),
           "a datagram crosses loopback");

@@ -37,7 +37,8 @@ class Findings : public testing::Test {
 
 TEST_F(Findings, APeerCannotFetchTheBufferOfARead) {
   const SequenceNumber sequence = post(AccessCommand{.peer = peer, .buffer = {page_bytes, 100}});
-  hear(FetchFrame{.protocol = Protocol::pull, .source = sequence.value, .length = 100, .reach = 100});
+  hear(FetchFrame{
+      .protocol = Protocol::pull, .source = sequence.value, .length = 100, .reach = 100});
   EXPECT_TRUE(rig.host.connections[peer.machine].sending.empty());
 }
 

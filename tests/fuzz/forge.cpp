@@ -210,7 +210,7 @@ Record Forge::answer(MachineId machine) {
     case 1: return frame_of(NackFrame{.nack = input_.below<Nack>(4), .sequence = sequence});
     case 2:
       return frame_of(ResumeFrame{.resume = input_.below<Resume>(2),
-                                      .target = {input_.below<std::uint16_t>(2)}});
+                                  .target = {input_.below<std::uint16_t>(2)}});
     case 3: {
       const FetchFrame fetch = recent(asked.fetches);
       const Cause refusal = cause();
@@ -291,10 +291,10 @@ Forge::Asked& Forge::overhear(MachineId machine) {
       asked.sequences.emplace_back(SequenceNumber{asked.position - bytes.size()}, frame.length);
     }
   };
-  while (
-      take_frame<AcknowledgementFrame, EnvelopeFrame, NackFrame, ResumeFrame, AccessFrame,
-                 FetchFrame, SliceAckFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
-                 DeathNoticeFrame, RecallFrame, SearchFrame, PassFrame, LastWordFrame>(bytes, hear)) {
+  while (take_frame<AcknowledgementFrame, EnvelopeFrame, NackFrame, ResumeFrame, AccessFrame,
+                    FetchFrame, SliceAckFrame, DataFrame, FinishFrame, MemberFrame, RosterFrame,
+                    DeathNoticeFrame, RecallFrame, SearchFrame, PassFrame, LastWordFrame>(bytes,
+                                                                                          hear)) {
   }
   transmitted.drop_front(transmitted.size() - bytes.size());
   return asked;

@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "fuzz/input.hpp"
-#include "os/socket_pair.hpp"
 #include "os/handshake.hpp"
+#include "os/socket_pair.hpp"
 
 namespace orrery::fuzz {
 namespace {

@@ -5,8 +5,8 @@
 #include "agent/checked_stream.hpp"
 #include "fuzz/input.hpp"
 #include "fuzz/pretended_memory.hpp"
-#include "os/socket_pair.hpp"
 #include "os/socket.hpp"
+#include "os/socket_pair.hpp"
 
 namespace orrery::fuzz {
 namespace {

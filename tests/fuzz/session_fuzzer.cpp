@@ -23,8 +23,8 @@ class LocalAgent final : core::Host {
   LocalAgent()
       : name(fmt::format("orrery-fuzz-{}", random_value<std::uint64_t>())),
         engine_(*this, settings_, Rig::job_table(), Rig::self, now_),
-        sessions_(settings_, plan, *Rig::job_table(), ipc::listen_locally(name).value(),
-                  poller_, engine_, cores_) {}
+        sessions_(settings_, plan, *Rig::job_table(), ipc::listen_locally(name).value(), poller_,
+                  engine_, cores_) {}
 
   void turn(Duration time = {}) {
     if (engine_.advance(now_ += time)) sessions_.tick(now_);

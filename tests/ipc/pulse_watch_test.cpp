@@ -50,7 +50,7 @@ TEST_F(PulseOfABusyProcess, IsNotMissedWhileItComputes) {
 TEST_F(PulseOfABusyProcess, IsMissedFromItsLastBeatOnceItIsStopped) {
   for (int looks = 0; looks < 20; ++looks) look();
   let_it_compute();
-  beat(pulse_, now_ + interval);
+  heartbeat(pulse_, now_ + interval);
   look();
   stop_it();
   for (int looks = 1; looks <= 20; ++looks) EXPECT_EQ(look().length(), looks * interval);

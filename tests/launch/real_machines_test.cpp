@@ -8,8 +8,8 @@
 #include <list>
 #include <thread>
 
-#include "launch/command.hpp"
 #include "launch/acceptor.hpp"
+#include "launch/command.hpp"
 #include "os/handshake.hpp"
 #include "wire/job_table.hpp"
 
@@ -54,8 +54,7 @@ class RealMachines : public testing::Test {
   /// Starts a machine that rejoins through an informant which gives it `table`, and is then gone.
   Command& rejoin_with(const wire::JobTable& table, int index, const Words& program,
                        const std::string& policy = "continue", int resets = 0) {
-    const Descriptor listener =
-        os::resolve("127.0.0.1").and_then(os::listen_at).value();
+    const Descriptor listener = os::resolve("127.0.0.1").and_then(os::listen_at).value();
     Command& launcher =
         start(fmt::format("--on-failure {} --machine-index {} --rejoin {}", policy, index,
                           os::to_string(os::local_address(listener).value())),

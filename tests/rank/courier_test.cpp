@@ -10,8 +10,8 @@
 
 #include "ipc/couriers.hpp"
 #include "ipc/own_memory.hpp"
-#include "os/socket_pair.hpp"
 #include "os/socket.hpp"
+#include "os/socket_pair.hpp"
 
 namespace orrery::rank {
 namespace {

@@ -101,7 +101,8 @@ class ScaleRun final : Observer {
     return sum / world_.sites();
   }
 
-  /// Bytes of heartbeats and news for each machine and second, over a time with one step at its start.
+  /// Bytes of heartbeats and news for each machine and second, over a time with one step at its
+  /// start.
   double datagram_rate(int duration) {
     const auto sent = [&](Agent& agent) {
       return world_.network.traffic(agent.site()).datagram_bytes;

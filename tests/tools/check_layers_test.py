@@ -33,7 +33,7 @@ class CheckLayers(unittest.TestCase):
     def test_rejects_the_others_and_says_where(self):
         for path, included in [
             ("src/base/a.hpp", "wire/b.hpp"),
-            ("src/transport/a.cpp", "core/b.hpp"),
+            ("src/os/a.cpp", "core/b.hpp"),
             ("src/rank/a.cpp", "agent/b.hpp"),
             ("src/agent/a.cpp", "orrery/orrery.hpp"),
             ("src/launch/a.cpp", "provider/b.hpp"),

@@ -53,7 +53,8 @@ std::optional<std::uint64_t> BulkLanes::send(wire::MachineId machine, const Slic
   return machine != self_ ? added : std::nullopt;
 }
 
-std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine, const core::SliceJob& job) {
+std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
+                                                 const core::SliceJob& job) {
   std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
   const bool fast =
       cores_.layout() != wire::CoreLayout::unknown && job.memory.length >= fast_slice_bytes;

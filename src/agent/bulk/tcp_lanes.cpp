@@ -111,8 +111,7 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
 }
 
 Lane::Step ReceivingLane::read_header() {
-  const auto count =
-      os::receive_some(file_, writable_bytes_of(header_).subspan(header_read_));
+  const auto count = os::receive_some(file_, writable_bytes_of(header_).subspan(header_read_));
   if (!count) return Step::broke;
   header_read_ += *count;
   if (header_read_ < sizeof(header_)) return Step::waits;

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "agent/emulation/alarm.hpp"
+#include "agent/emulation/port.hpp"
 #include "agent/poller.hpp"
 #include "core/host.hpp"
-#include "agent/emulation/port.hpp"
 
 namespace orrery::agent {
 

@@ -8,8 +8,8 @@ namespace {
 class Exposition {
  public:
   explicit Exposition(const wire::AgentId& agent_id)
-      : labels_(fmt::format(R"(orrery_job="{:016x}",machine="{}")", agent_id.job, agent_id.machine.value)) {
-  }
+      : labels_(fmt::format(R"(orrery_job="{:016x}",machine="{}")", agent_id.job,
+                            agent_id.machine.value)) {}
 
   void add(std::string_view name, std::string_view meaning, std::uint64_t value) {
     describe(name, meaning);

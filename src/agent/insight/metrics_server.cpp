@@ -39,8 +39,7 @@ void MetricsServer::admit() {
 
 bool MetricsServer::hear(Scraper& scraper, Instant now) {
   std::array<char, kibibyte> piece{};
-  const auto length =
-      os::receive_some(scraper.socket, std::as_writable_bytes(std::span{piece}));
+  const auto length = os::receive_some(scraper.socket, std::as_writable_bytes(std::span{piece}));
   if (!length) return false;
   scraper.request.append(piece.data(), *length);
   if (!scraper.request.ends_with("\r\n\r\n")) return scraper.request.size() < request_limit;

@@ -16,15 +16,14 @@ constexpr std::uint64_t least_own_files = 19;
 constexpr std::uint64_t files_per_courier = 5;
 constexpr std::uint64_t files_per_machine = 17;  // A control stream, and eight lanes each way.
 constexpr std::uint64_t files_to_spare = 64;
-/// A rank with its watchdog and its porter, and an agent with its launcher. Couriers and copy workers come
-/// on top.
+/// A rank with its watchdog and its porter, and an agent with its launcher. Couriers and copy
+/// workers come on top.
 constexpr std::uint64_t tasks_per_rank = 3;
 constexpr std::uint64_t tasks_per_machine = 8;
 constexpr std::uint64_t tasks_per_job = 4;
 /// The user's other processes count against the limit too.
 constexpr std::uint64_t tasks_to_spare = 1000;
-constexpr std::uint64_t pipe_pages_per_courier =
-    2 * ipc::CourierLine::pipe_bytes / page_bytes;
+constexpr std::uint64_t pipe_pages_per_courier = 2 * ipc::CourierLine::pipe_bytes / page_bytes;
 /// For the PMIx server's files, and Open MPI's windows between ranks of one machine.
 constexpr std::uint64_t shm_bytes_per_rank = 4 * mebibyte;
 

@@ -33,16 +33,17 @@ void find_silent_machines(const JobSnapshot& job_snapshot, std::vector<Finding>&
     if (!job_snapshot.parties[party].seen) unseen.push_back(party);
   }
   const MachineSight& first = job_snapshot.machines[silent.front()];
-  findings.push_back(
-      {Kind::silent_machine, unseen,
-       fmt::format("No answer from machine{} {}{}. At {}: {}.", silent.size() > 1 ? "s" : "",
-                   format_ranges(silent), unseen.empty() ? "" : ", with " + job_snapshot.name_of(unseen),
-                   first.address, first.header.error())});
+  findings.push_back({Kind::silent_machine, unseen,
+                      fmt::format("No answer from machine{} {}{}. At {}: {}.",
+                                  silent.size() > 1 ? "s" : "", format_ranges(silent),
+                                  unseen.empty() ? "" : ", with " + job_snapshot.name_of(unseen),
+                                  first.address, first.header.error())});
 }
 
 /// A receive and a message that wait side by side, with the source right, differ in tag or context.
 /// If they differ in both, they probably have nothing to do with each other.
-std::optional<Finding> compare(const JobSnapshot& job_snapshot, const Entry& receive, const Entry& message) {
+std::optional<Finding> compare(const JobSnapshot& job_snapshot, const Entry& receive,
+                               const Entry& message) {
   const Label wanted = receive.label();
   const Label offered = message.label();
   const bool same_context = wanted.context == offered.context;
@@ -58,7 +59,8 @@ std::optional<Finding> compare(const JobSnapshot& job_snapshot, const Entry& rec
                   "with {} lies unmatched.",
                   same_context ? "tag" : "context", job_snapshot.name_of(receive.party),
                   format_age(receive.pending.age_milliseconds), in_words(wanted),
-                  job_snapshot.name_of(receive.peer), job_snapshot.name_of(message.peer), in_words(offered))};
+                  job_snapshot.name_of(receive.peer), job_snapshot.name_of(message.peer),
+                  in_words(offered))};
 }
 
 /// At most one for each receiver, from the oldest few messages of each source.

@@ -72,16 +72,17 @@ class Painter {
   void add_lists(std::size_t machine, const wire::Snapshot& snapshot) {
     std::map<wire::MachineId, std::size_t> linked;
     for (const wire::SnapshotLink& link : snapshot.links) {
-      const std::size_t place = linked[link.id] = places_[{link.agent_id.job, link.agent_id.machine}];
+      const std::size_t place = linked[link.id] =
+          places_[{link.agent_id.job, link.agent_id.machine}];
       if (link.lost != 0)
         job_snapshot_.machines[machine].lost_machines.push_back(static_cast<int>(place));
     }
     const auto peer_of = [&](wire::PeerId peer) {
       if (peer == wire::any_peer) return anybody;
       const auto found = linked.find(peer.machine);
-      return party_at(
-          found != linked.end() ? found->second : places_[{snapshot.header.agent_id.job, peer.machine}],
-          peer.slot);
+      return party_at(found != linked.end() ? found->second
+                                            : places_[{snapshot.header.agent_id.job, peer.machine}],
+                      peer.slot);
     };
     const auto add = [&](auto& list, const auto& records) {
       for (const auto& record : records) {

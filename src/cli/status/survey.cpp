@@ -17,14 +17,13 @@ Outcome<std::vector<std::byte>> ask(const wire::NetworkAddress& agent, const Sec
                                     wire::Purpose purpose, Duration patience) {
   const Instant deadline = Clock::now() + patience;
   return os::dial_and_greet(agent, secret, {.purpose = purpose}, deadline)
-      .and_then(
-          [&](const Descriptor& socket) { return os::receive_reply(socket, deadline); });
+      .and_then([&](const Descriptor& socket) { return os::receive_reply(socket, deadline); });
 }
 
 /// The agent there may be the card's successor, but not a stranger who has the same secret.
 Response ask_for_snapshot(const wire::AgentId& agent_id, const Secret& secret, Duration patience) {
-  auto snapshot =
-      ask(agent_id.address, secret, wire::Purpose::snapshot, patience).and_then(wire::Snapshot::decode);
+  auto snapshot = ask(agent_id.address, secret, wire::Purpose::snapshot, patience)
+                      .and_then(wire::Snapshot::decode);
   if (!snapshot) return {agent_id, std::move(snapshot)};
   const wire::AgentId answered = snapshot->header.agent_id;
   if (answered.job != agent_id.job || answered.machine != agent_id.machine) {
@@ -53,7 +52,8 @@ std::vector<Response> ask_all(const std::vector<wire::AgentId>& agent_ids, const
 
 std::vector<Response> survey(const JobAccess& job, Duration patience) {
   const auto place_of = [&](const wire::AgentId& agent_id) {
-    return std::tuple{agent_id.job != job.table.machines.front().job, agent_id.job, agent_id.machine};
+    return std::tuple{agent_id.job != job.table.machines.front().job, agent_id.job,
+                      agent_id.machine};
   };
   std::map<decltype(place_of({})), Response> places;
   std::set<Incarnation> asked;

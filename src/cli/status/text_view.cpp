@@ -67,14 +67,16 @@ std::string sizes_of(const Group& group) {
 
 class Writer {
  public:
-  Writer(const JobSnapshot& job_snapshot, Detail detail) : job_snapshot_(job_snapshot), detail_(detail) {}
+  Writer(const JobSnapshot& job_snapshot, Detail detail)
+      : job_snapshot_(job_snapshot), detail_(detail) {}
 
   std::string write(const std::vector<Finding>& findings) && {
     write_heading();
     write_findings(findings);
     write_entries("Waiting operations", job_snapshot_.operations, &Party::operations,
                   &Writer::operation_row);
-    write_entries("Unmatched messages", job_snapshot_.messages, &Party::messages, &Writer::message_row);
+    write_entries("Unmatched messages", job_snapshot_.messages, &Party::messages,
+                  &Writer::message_row);
     write_losses();
     write_budgets();
     return std::move(text_);
@@ -97,8 +99,8 @@ class Writer {
       const Party& party = job_snapshot_.parties[index];
       if (party.rank != no_rank || party.process != 0) by_state[party.state()].push_back(index);
     }
-    text_ +=
-        fmt::format("Job {} on {}", job_snapshot_.job, count_of(job_snapshot_.machines.size(), "machine"));
+    text_ += fmt::format("Job {} on {}", job_snapshot_.job,
+                         count_of(job_snapshot_.machines.size(), "machine"));
     for (const auto& [state, parties] : by_state) {
       text_ += fmt::format("; {} {}", job_snapshot_.name_of(parties), state);
     }
@@ -118,8 +120,8 @@ class Writer {
         }
       }
       if (!rest.empty()) {
-        text_ +=
-            fmt::format("! And {} more of the kind, at {}.\n", rest.size(), job_snapshot_.name_of(rest));
+        text_ += fmt::format("! And {} more of the kind, at {}.\n", rest.size(),
+                             job_snapshot_.name_of(rest));
       }
       first = last;
     }
@@ -187,9 +189,9 @@ class Writer {
     }
     Table table;
     for (const auto& [key, sides] : rows) {
-      table.add({job_snapshot_.name_of(sides.lost), "lost to " + job_snapshot_.name_of(sides.mourners),
-                 name(std::get<Cause>(key)), std::get<std::string>(key),
-                 count_of(sides.set_aside, "message") + " set aside"});
+      table.add({job_snapshot_.name_of(sides.lost),
+                 "lost to " + job_snapshot_.name_of(sides.mourners), name(std::get<Cause>(key)),
+                 std::get<std::string>(key), count_of(sides.set_aside, "message") + " set aside"});
     }
     text_ += rows.empty() ? "\nLost peers: none\n" : "\nLost peers:\n" + table.text();
   }
@@ -232,8 +234,8 @@ class Writer {
                      ? ""
                      : "has lost machine " + format_ranges(sight.lost_machines)});
     }
-    text_ +=
-        fits(job_snapshot_.machines.size()) ? "\nBudgets:\n" : "\nBudgets, where they are fullest:\n";
+    text_ += fits(job_snapshot_.machines.size()) ? "\nBudgets:\n"
+                                                 : "\nBudgets, where they are fullest:\n";
     text_ += table.text();
   }
 
@@ -244,7 +246,8 @@ class Writer {
 
 }  // namespace
 
-std::string as_text(const JobSnapshot& job_snapshot, const std::vector<Finding>& findings, Detail detail) {
+std::string as_text(const JobSnapshot& job_snapshot, const std::vector<Finding>& findings,
+                    Detail detail) {
   return Writer(job_snapshot, detail).write(findings);
 }
 

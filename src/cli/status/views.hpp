@@ -10,7 +10,8 @@ enum class Detail : std::uint8_t {
   full,
 };
 
-std::string as_text(const JobSnapshot& job_snapshot, const std::vector<Finding>& findings, Detail detail);
+std::string as_text(const JobSnapshot& job_snapshot, const std::vector<Finding>& findings,
+                    Detail detail);
 /// One line, never summarised. docs/inspecting.md describes the fields.
 std::string as_json(const JobSnapshot& job_snapshot, const std::vector<Finding>& findings);
 

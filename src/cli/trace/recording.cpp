@@ -53,8 +53,8 @@ class FileReader {
  private:
   void attach(const wire::TraceEvent& event) {
     const wire::AgentId& agent_id = header_.agent_id;
-    const Rank rank =
-        ranks_.try_emplace({agent_id.job, {agent_id.machine, event.slot}}, event.rank).first->second;
+    const Rank rank = ranks_.try_emplace({agent_id.job, {agent_id.machine, event.slot}}, event.rank)
+                          .first->second;
     abandon_transfers(event.slot, event.time);
     owners_[event.slot] = event.incarnation;
     recording_.endpoints[event.incarnation] = {rank, agent_id.job, {agent_id.machine, event.slot}};

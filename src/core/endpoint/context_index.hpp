@@ -7,9 +7,9 @@
 #include <span>
 #include <vector>
 
+#include "core/endpoint/context_members.hpp"
 #include "core/match/posted_queue.hpp"
 #include "core/match/unexpected_queue.hpp"
-#include "core/endpoint/context_members.hpp"
 
 namespace orrery::core {
 

@@ -8,18 +8,18 @@
 #include <optional>
 #include <set>
 
+#include "core/endpoint/context_index.hpp"
+#include "core/endpoint/leave_deadline.hpp"
 #include "core/host.hpp"
 #include "core/match/payload_store.hpp"
 #include "core/membership/machine.hpp"
 #include "core/membership/machine_set.hpp"
 #include "core/membership/notice.hpp"
-#include "core/endpoint/context_index.hpp"
 #include "core/message/backpressure.hpp"
-#include "core/endpoint/leave_deadline.hpp"
 #include "core/message/searches.hpp"
 #include "wire/broken_groups.hpp"
-#include "wire/snapshot.hpp"
 #include "wire/closed_contexts.hpp"
+#include "wire/snapshot.hpp"
 
 namespace orrery::core {
 
@@ -224,9 +224,9 @@ struct Endpoint {
   std::uint64_t envelopes = 0;  ///< Those that count towards the machine's cap.
   /// The others. The limit on requests bounds them, and they take nobody's room.
   std::uint64_t claims_past_cap = 0;
-  std::set<wire::MachineId> declined;    ///< Machines that were told to send no payloads.
+  std::set<wire::MachineId> declined;            ///< Machines that were told to send no payloads.
   std::map<wire::MachineId, Backpressure> held;  ///< The same for envelopes.
-  wire::MachineId last_offered;          ///< Of those.
+  wire::MachineId last_offered;                  ///< Of those.
   Searches searches;
 
   std::map<wire::PeerId, Quarantine> quarantined;

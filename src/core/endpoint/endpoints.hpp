@@ -6,10 +6,10 @@
 #include <tl/expected.hpp>
 
 #include "base/invariant.hpp"
+#include "core/endpoint/endpoint.hpp"
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
 #include "core/membership/rank_liveness.hpp"
-#include "core/endpoint/endpoint.hpp"
 
 namespace orrery::core {
 
@@ -21,7 +21,8 @@ struct SlotState {
   /// The processes that have left and have a successor here, oldest first. Those that followed one
   /// another share a frame, so only a stop or a death adds one.
   std::vector<wire::MemberFrame> earlier_leavers;
-  std::optional<wire::DeathNoticeFrame> death_notice;  ///< Of the last rank to die here, under any agent.
+  std::optional<wire::DeathNoticeFrame>
+      death_notice;                             ///< Of the last rank to die here, under any agent.
   std::vector<wire::LastWordFrame> last_words;  ///< Of the last process to leave.
   /// It follows the last process that lived to the end of its leave. Addresses carry it.
   std::uint16_t generation_after_leave = 0;

@@ -1,7 +1,7 @@
 #include "core/endpoint/peer_failures.hpp"
 
-#include "core/membership/absence.hpp"
 #include "core/endpoint/lasting_loss.hpp"
+#include "core/membership/absence.hpp"
 
 namespace orrery::core {
 namespace {
@@ -15,7 +15,8 @@ void collect(const Machine& machine, std::vector<wire::PeerId>& peers, Wanted wa
   }
 }
 
-/// A sender that has left will never resume, and its sequence numbers may be of an earlier agent's stream.
+/// A sender that has left will never resume, and its sequence numbers may be of an earlier agent's
+/// stream.
 auto sent_past(const Machine& machine, std::uint64_t position) {
   return [&machine, position](const Envelope& envelope) {
     return envelope.source.machine == machine.id && !envelope.orphaned &&
@@ -50,7 +51,8 @@ void sort_into_send_order(std::vector<Kept>& messages) {
 }  // namespace
 
 PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
-               Admission& admission, Receiver& receiver, Sender& sender, Puller& puller, Ledger& ledger)
+                           Admission& admission, Receiver& receiver, Sender& sender, Puller& puller,
+                           Ledger& ledger)
     : environment_(environment),
       directory_(directory),
       endpoints_(endpoints),
@@ -62,7 +64,7 @@ PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpo
 
 template <typename Dropped>
 void PeerFailures::drop_set_aside(Endpoint& endpoint, Quarantine& quarantine, Cause cause,
-                            Dropped dropped) {
+                                  Dropped dropped) {
   std::erase_if(quarantine.set_aside, [&](const Kept& message) {
     if (message.envelope.orphaned || !dropped(message.envelope)) return false;
     admission_.drop(endpoint, message.envelope, cause);
@@ -94,7 +96,8 @@ bool PeerFailures::receive(Machine& machine, const wire::MemberFrame& frame) {
 }
 
 /// A roster names every start that has left. So one that it skips after a leaver has died.
-void PeerFailures::mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uint16_t generation) {
+void PeerFailures::mourn_skipped_successor(Machine& machine, wire::Slot slot,
+                                           std::uint16_t generation) {
   const Member& member = machine.make_member(slot);
   if (member.state != MemberState::left || !directory_.is_rank({machine.id, slot})) return;
   const Incarnation last = member.last_leaver.value_or(member.incarnation);
@@ -517,7 +520,8 @@ void PeerFailures::lose(wire::PeerId peer, Cause cause) {
   puller_.abort(peer, cause);
 }
 
-void PeerFailures::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause) {
+void PeerFailures::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> peers,
+                              Cause cause) {
   // An endpoint that was out of touch has lost messages to itself too. Any other news of its own
   // slot is known to it already, or is of its predecessor.
   const bool out_of_touch = cause == Cause::self_stopped || cause == Cause::agent_lost;
@@ -557,7 +561,7 @@ void PeerFailures::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> 
 }
 
 void PeerFailures::announce_loss(Endpoint& endpoint, wire::PeerId peer,
-                           const Quarantine& quarantine) {
+                                 const Quarantine& quarantine) {
   Incarnation lost = lost_incarnation(peer, quarantine.cause);
   if (directory_.find(peer)->successor_due && endpoint.session) {
     // The library would take the successor for the incarnation that the application has known.
@@ -575,7 +579,7 @@ void PeerFailures::announce_loss(Endpoint& endpoint, wire::PeerId peer,
 }
 
 void PeerFailures::fence_set_aside(Endpoint& endpoint, const Machine& machine,
-                             std::uint64_t acknowledged) {
+                                   std::uint64_t acknowledged) {
   for (auto entry = endpoint.quarantined.lower_bound({machine.id, {}});
        entry != endpoint.quarantined.end() && entry->first.machine == machine.id; ++entry) {
     drop_set_aside(endpoint, entry->second, Cause::peer_unreachable,
@@ -584,7 +588,7 @@ void PeerFailures::fence_set_aside(Endpoint& endpoint, const Machine& machine,
 }
 
 void PeerFailures::set_messages_aside(Endpoint& endpoint, std::span<const wire::PeerId> peers,
-                                Cause cause) {
+                                      Cause cause) {
   const auto quarantined = [&](const Envelope& envelope) {
     return !envelope.orphaned && endpoint.quarantine(envelope.source) != nullptr;
   };
@@ -609,7 +613,7 @@ void PeerFailures::set_messages_aside(Endpoint& endpoint, std::span<const wire::
 /// A leave is the cause even if a cut had hidden it, as that says that the leaver's messages
 /// remain.
 void PeerFailures::report_return(Endpoint& endpoint, wire::PeerId peer, Quarantine& quarantine,
-                           bool follows_leave) {
+                                 bool follows_leave) {
   if (quarantine.returned_serial != 0) return;
   const Incarnation incarnation = directory_.find(peer)->incarnation;
   // An address can be newer than the roster that follows it. The stream will catch up.
@@ -629,8 +633,7 @@ void PeerFailures::report_return(Endpoint& endpoint, wire::PeerId peer, Quaranti
   const bool is_stranger =
       !is_rank && !endpoint.heard_from.contains(peer) && !is_providers_member(endpoint, peer);
   // A new agent may not have been told of the members yet.
-  quarantine.returned_as_stranger =
-      is_stranger && same && quarantine.cause != Cause::agent_lost;
+  quarantine.returned_as_stranger = is_stranger && same && quarantine.cause != Cause::agent_lost;
   announce(endpoint, {.change = same ? PeerChange::resumed : PeerChange::restarted,
                       .cause = follows_leave ? Cause::peer_left : quarantine.cause,
                       .peer = peer,

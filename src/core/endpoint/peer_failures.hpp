@@ -1,7 +1,8 @@
 // What the loss and return of a peer mean for each endpoint here.
 //
 //                    lost                    returned               acknowledged
-//   in good standing ----> quarantined, away ----------> quarantined, back ----------> in good standing
+//   in good standing ----> quarantined, away ----------> quarantined, back ----------> in good
+//   standing
 //                               ^------------- lost again ---+
 //
 // While a peer is quarantined, its messages are set aside. Those whose senders were never told of
@@ -9,21 +10,22 @@
 // that a claim held goes back to that claim instead.
 //
 // A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
-// standing to "quarantined, back", and the leaver's messages stay receivable as orphans. A successor
-// that has been announced is lost with its machine, even if it has not joined yet.
+// standing to "quarantined, back", and the leaver's messages stay receivable as orphans. A
+// successor that has been announced is lost with its machine, even if it has not joined yet.
 #pragma once
 
+#include "core/endpoint/last_words.hpp"
 #include "core/membership/ledger.hpp"
 #include "core/message/receiver.hpp"
-#include "core/endpoint/last_words.hpp"
 #include "core/message/sender.hpp"
 
 namespace orrery::core {
 
 class PeerFailures {
  public:
-  PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints, Admission& admission,
-         Receiver& receiver, Sender& sender, Puller& puller, Ledger& ledger);
+  PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
+               Admission& admission, Receiver& receiver, Sender& sender, Puller& puller,
+               Ledger& ledger);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);

@@ -90,7 +90,7 @@ void PeerFailures::move_in(Machine& machine, wire::PeerId foretold) {
 }
 
 std::optional<wire::PeerId> PeerFailures::make_way_for(Machine& machine,
-                                                 const wire::EndpointAddress& address) {
+                                                       const wire::EndpointAddress& address) {
   const auto alias = directory_.alias_for(machine, address.agent, address.slot, address.generation);
   if (!alias) return std::nullopt;
   const wire::PeerId name{*alias, address.slot};
@@ -124,7 +124,7 @@ void PeerFailures::end_foretelling(wire::PeerId peer, Cause loss) {
 }
 
 void PeerFailures::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
-                                const wire::EndpointAddress& address) {
+                                      const wire::EndpointAddress& address) {
   wire::AgentId& latest = endpoint.later_starts.try_emplace(peer, address.agent).first->second;
   if (address.agent.succeeds(latest)) latest = address.agent;
   const Member& member = *directory_.find(peer);
@@ -137,7 +137,7 @@ void PeerFailures::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
 /// A leave ends only once this machine has heard of it or been given up. So if the address tells of
 /// one that is news here, the two machines have lost touch, even if this one has yet to notice.
 void PeerFailures::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
-                              const wire::EndpointAddress& address) {
+                                    const wire::EndpointAddress& address) {
   const Member& member = *directory_.find(peer);
   const Incarnation successor = wire::incarnation_of(address.agent, peer.slot, address.generation);
   if (!member.vouched || member.state == MemberState::left) return;
@@ -157,7 +157,8 @@ void PeerFailures::end_tenure(Machine& machine, wire::Slot slot, bool has_left) 
   const wire::PeerId peer{machine.id, slot};
   Member& member = machine.members[slot.value];
   // The messages of a leaver whose agent was replaced before it was heard of have been dropped.
-  const bool is_whole = !member.vouched || wire::is_start_under(machine.agent_id, member.incarnation);
+  const bool is_whole =
+      !member.vouched || wire::is_start_under(machine.agent_id, member.incarnation);
   if (has_left && is_whole && member.state != MemberState::dead)
     update(machine, slot, {member.incarnation, member.life, MemberState::left});
   if (member.state != MemberState::left) {

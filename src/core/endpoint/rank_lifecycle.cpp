@@ -27,7 +27,8 @@ wire::MemberFrame as_told(const SlotState& seat, wire::MemberFrame frame) {
   return frame;
 }
 
-wire::DeathNoticeFrame death_notice_of(const wire::AgentId& agent, const wire::MemberFrame& member) {
+wire::DeathNoticeFrame death_notice_of(const wire::AgentId& agent,
+                                       const wire::MemberFrame& member) {
   return {.slot = member.slot,
           .incarnation = wire::incarnation_of(agent, member.slot, member.generation),
           .seniority = wire::Seniority::under(agent, member.generation)};
@@ -57,8 +58,9 @@ bool has_sent_roster(const Machine& machine) {
 
 }  // namespace
 
-RankLifecycle::RankLifecycle(Environment& environment, Directory& directory, Links& links, Detector& detector,
-                 Endpoints& endpoints, Ledger& ledger, Holders holders)
+RankLifecycle::RankLifecycle(Environment& environment, Directory& directory, Links& links,
+                             Detector& detector, Endpoints& endpoints, Ledger& ledger,
+                             Holders holders)
     : environment_(environment),
       directory_(directory),
       links_(links),
@@ -100,7 +102,7 @@ void RankLifecycle::inherit(const wire::LedgerLine& line) {
 }
 
 tl::expected<Endpoint*, wire::AttachRefusal> RankLifecycle::seat(wire::Slot slot, bool survivor,
-                                                           wire::Owner owner) {
+                                                                 wire::Owner owner) {
   using wire::AttachRefusal;
   if (slot == wire::no_slot) {
     SlotState* seat = endpoints_.seats().size() < wire::slot_limit ? &add_seat() : reuse_seat();
@@ -271,7 +273,8 @@ void RankLifecycle::note_pause(const wire::RankPause& pause) {
 void RankLifecycle::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
   for (const SlotState& seat : endpoints_.seats()) {
-    if (seat.death_notice && !wire::is_start_under(directory_.self().agent_id, seat.death_notice->incarnation))
+    if (seat.death_notice &&
+        !wire::is_start_under(directory_.self().agent_id, seat.death_notice->incarnation))
       stream.append(*seat.death_notice);
     if (seat.awaited && seat.member.state == MemberState::present) continue;
     const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
@@ -302,7 +305,8 @@ void RankLifecycle::holdup_ended(SessionId session) {
 
 SlotState& RankLifecycle::add_seat() {
   const wire::Slot slot{static_cast<std::uint16_t>(endpoints_.seats().size())};
-  SlotState& seat = endpoints_.seats().emplace_back(SlotState{{.state = MemberState::present, .slot = slot}});
+  SlotState& seat =
+      endpoints_.seats().emplace_back(SlotState{{.state = MemberState::present, .slot = slot}});
   endpoints_.fill(seat);
   return seat;
 }

@@ -14,8 +14,8 @@
 // the write has landed.
 #pragma once
 
-#include "core/membership/detector.hpp"
 #include "core/endpoint/peer_failures.hpp"
+#include "core/membership/detector.hpp"
 #include "core/message/responder.hpp"
 #include "wire/attach.hpp"
 
@@ -35,7 +35,7 @@ class RankLifecycle {
   };
 
   RankLifecycle(Environment& environment, Directory& directory, Links& links, Detector& detector,
-          Endpoints& endpoints, Ledger& ledger, Holders holders);
+                Endpoints& endpoints, Ledger& ledger, Holders holders);
 
   /// Takes over a seat from the earlier agents, before anybody attaches.
   void inherit(const wire::LedgerLine& line);

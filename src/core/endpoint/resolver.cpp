@@ -28,7 +28,8 @@ void Resolver::resolve(Endpoint& endpoint, const wire::ResolveCommand& command) 
   if (directory_.is_self(*machine) || !agent_id.succeeds(machine->agent_id))
     return answer(endpoint, *machine, command);
   machine->named_for_good = true;
-  if (unmet_.insert_or_assign(agent_id.incarnation, Start{machine, agent_id, environment_.now}).second)
+  if (unmet_.insert_or_assign(agent_id.incarnation, Start{machine, agent_id, environment_.now})
+          .second)
     detector_.ping_claimant(agent_id);
   answer_ahead(endpoint, *machine, command);
 }
@@ -83,8 +84,8 @@ Machine* Resolver::machine_at(const wire::EndpointAddress& address) {
 void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveCommand& command) {
   const wire::EndpointAddress& address = command.address;
   const wire::PeerId peer{machine.id, address.slot};
-  const bool is_tenant =
-      machine.agent_id == address.agent && peer_failures_.presume(machine, address.slot, address.generation);
+  const bool is_tenant = machine.agent_id == address.agent &&
+                         peer_failures_.presume(machine, address.slot, address.generation);
   // An address is of one incarnation. It may be news here, but must not be history.
   const Member* member = directory_.find(peer);
   const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
@@ -134,8 +135,8 @@ void Resolver::end_wait(wire::PeerId name, Foretold& foretold) {
   const wire::PeerId peer = directory_.peer_named(name);
   const bool reachable = directory_[peer.machine].link.wanted();
   peer_failures_.end_foretelling(peer, !met        ? Cause::peer_died
-                                : reachable ? Cause::none
-                                            : Cause::peer_unreachable);
+                                       : reachable ? Cause::none
+                                                   : Cause::peer_unreachable);
 }
 
 void Resolver::release(wire::PeerId name, Foretold& foretold, std::vector<Held>& released) {

@@ -11,8 +11,8 @@
 
 #include <variant>
 
-#include "core/membership/detector.hpp"
 #include "core/endpoint/peer_failures.hpp"
+#include "core/membership/detector.hpp"
 
 namespace orrery::core {
 

@@ -20,8 +20,8 @@ wire::Pending describe(const PostedReceive& receive, Context context) {
 
 }  // namespace
 
-SnapshotTaker::SnapshotTaker(const Environment& environment, Directory& directory, Endpoints& endpoints,
-                         Sender& sender, const Puller& puller)
+SnapshotTaker::SnapshotTaker(const Environment& environment, Directory& directory,
+                             Endpoints& endpoints, Sender& sender, const Puller& puller)
     : environment_(environment),
       directory_(directory),
       endpoints_(endpoints),
@@ -36,10 +36,10 @@ SnapshotTaker::SnapshotTaker(const Environment& environment, Directory& director
 wire::Snapshot SnapshotTaker::take() && {
   const Settings& settings = environment_.settings;
   snapshot_.header = {.agent_id = directory_.self().agent_id,
-                    .unexpected_limit = settings.unexpected_bytes,
-                    .envelope_limit = settings.envelope_limit,
-                    .pinned_limit = settings.pinned_bytes,
-                    .statistics = environment_.statistics};
+                      .unexpected_limit = settings.unexpected_bytes,
+                      .envelope_limit = settings.envelope_limit,
+                      .pinned_limit = settings.pinned_bytes,
+                      .statistics = environment_.statistics};
   for (const SlotState& seat : endpoints_.seats()) {
     wire::SnapshotEndpoint& entry = snapshot_.endpoints.emplace_back();
     entry = {.slot = seat.member.slot, .absence = cause_of(seat.member.state)};
@@ -122,17 +122,18 @@ void SnapshotTaker::list_messages(const Endpoint& endpoint) {
     if (entry.second.unexpected.empty() || snapshot_.messages.size() >= end) continue;
     const std::size_t most = std::max<std::size_t>(1, share_ / in_use);
     entry.second.unexpected.for_oldest(most, [&](const Envelope& envelope, Stamp arrived) {
-      snapshot_.messages.push_back({.activity = Activity::send,
-                                  .wait = Wait::receive,
-                                  .protocol = envelope.proposal,
-                                  .at_sender = envelope.at_sender,
-                                  .slot = endpoint.id.slot,
-                                  .peer = envelope.source,
-                                  .context = entry.first,
-                                  .tag = envelope.tag,
-                                  .length = envelope.length,
-                                  .age_milliseconds = arrived.milliseconds_before(environment_.now),
-                                  .sequence = envelope.sequence.value});
+      snapshot_.messages.push_back(
+          {.activity = Activity::send,
+           .wait = Wait::receive,
+           .protocol = envelope.proposal,
+           .at_sender = envelope.at_sender,
+           .slot = endpoint.id.slot,
+           .peer = envelope.source,
+           .context = entry.first,
+           .tag = envelope.tag,
+           .length = envelope.length,
+           .age_milliseconds = arrived.milliseconds_before(environment_.now),
+           .sequence = envelope.sequence.value});
     });
   }
 }
@@ -152,7 +153,7 @@ void SnapshotTaker::list_losses(const Endpoint& endpoint) {
 }
 
 void SnapshotTaker::list(const Endpoint& endpoint, const RequestRecord& record,
-                       wire::Pending operation) {
+                         wire::Pending operation) {
   operation.slot = endpoint.id.slot;
   operation.age_milliseconds = record.posted.milliseconds_before(environment_.now);
   snapshot_.operations.push_back(operation);

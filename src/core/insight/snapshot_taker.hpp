@@ -16,7 +16,7 @@ class SnapshotTaker {
   static constexpr std::size_t job_list_limit = std::size_t{1} << 19;
 
   SnapshotTaker(const Environment& environment, Directory& directory, Endpoints& endpoints,
-              Sender& sender, const Puller& puller);
+                Sender& sender, const Puller& puller);
 
   wire::Snapshot take() &&;
 

@@ -53,9 +53,7 @@ class Lease {
     unanswered_ = 0;
     hurried_ = false;
   }
-  void note_round_trip(Instant pinged_at, Instant now) {
-    round_trip_.sample(pinged_at, now);
-  }
+  void note_round_trip(Instant pinged_at, Instant now) { round_trip_.sample(pinged_at, now); }
 
   /// After `confirm`. Puts off the renewal and the end alike, so a silence has the same slack.
   void prolong(Instant pinged_at) {

@@ -1,7 +1,7 @@
 #include "core/link/links.hpp"
 
-#include "core/membership/absence.hpp"
 #include "core/link/long_link.hpp"
+#include "core/membership/absence.hpp"
 
 namespace orrery::core {
 namespace {
@@ -407,8 +407,7 @@ void Links::watch_lanes(Machine& machine, Duration elapsed) {
 }
 
 void Links::ask_for_pong(Machine& machine) {
-  if (machine.lease.allows_extra_ping(environment_.now))
-    observer_.link_needs_ping(machine);
+  if (machine.lease.allows_extra_ping(environment_.now)) observer_.link_needs_ping(machine);
 }
 
 /// True once a pong shows that the path has been open since a dial went unheard. Tries at fixed

@@ -97,7 +97,8 @@ class Links {
     if (machine.link.wanted()) stream_to(machine).append(frame);
   }
   /// For every linked machine. Where there are many, an idle link waits up to 3.2 s for a turn, or
-  /// for other traffic. When a whole job speaks at once, it would otherwise drown its own heartbeats.
+  /// for other traffic. When a whole job speaks at once, it would otherwise drown its own
+  /// heartbeats.
   template <typename Frame>
   Notice tell_all_at_leisure(const Frame& frame) {
     Notice notice;

@@ -59,7 +59,8 @@ struct Envelope {
   bool at_sender : 1 = false;    ///< Whether the payload has yet to be fetched.
   bool collectable : 1 = false;  ///< Whether that is done without waiting for a receive.
   /// Whether its sender has left cleanly and `source` now names a successor. No loss affects such a
-  /// message. Nobody would answer to its sequence number, so that field holds the sender's incarnation.
+  /// message. Nobody would answer to its sequence number, so that field holds the sender's
+  /// incarnation.
   bool orphaned : 1 = false;
   wire::SequenceNumber sequence;
   wire::PeerId source;

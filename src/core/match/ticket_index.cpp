@@ -20,7 +20,8 @@ void SequenceIndex::add(const Envelopes& envelopes, PoolIndex index) {
   if (index >= held_.size()) held_.resize(envelopes.size());
   held_[index] = true;
   lists_.append(index, hash_of(envelope.source, envelope.sequence), [&](PoolIndex other) {
-    return envelopes[other].source == envelope.source && envelopes[other].sequence == envelope.sequence;
+    return envelopes[other].source == envelope.source &&
+           envelopes[other].sequence == envelope.sequence;
   });
 }
 
@@ -30,8 +31,9 @@ void SequenceIndex::remove(const Envelopes& envelopes, PoolIndex index) {
   lists_.remove(index, hash_of(envelopes[index].source, envelopes[index].sequence));
 }
 
-std::optional<PoolIndex> SequenceIndex::step_towards(const Envelopes& envelopes, wire::PeerId source,
-                                                   wire::SequenceNumber sequence) {
+std::optional<PoolIndex> SequenceIndex::step_towards(const Envelopes& envelopes,
+                                                     wire::PeerId source,
+                                                     wire::SequenceNumber sequence) {
   const auto has_key = [&](PoolIndex index) {
     return envelopes[index].source == source && envelopes[index].sequence == sequence;
   };

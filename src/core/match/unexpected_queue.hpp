@@ -34,9 +34,10 @@ class UnexpectedQueue {
   PoolIndex push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
   PoolIndex find(const Pattern& pattern);
-  /// The envelope with that sequence number if it lacks its payload, or else `no_index`. Nothing if it takes
-  /// more steps.
-  std::optional<PoolIndex> step_towards_recalled(wire::PeerId source, wire::SequenceNumber sequence);
+  /// The envelope with that sequence number if it lacks its payload, or else `no_index`. Nothing if
+  /// it takes more steps.
+  std::optional<PoolIndex> step_towards_recalled(wire::PeerId source,
+                                                 wire::SequenceNumber sequence);
   Envelope take(PoolIndex index);
   /// Does a step of what `find` would have to do. True if no more are needed. Envelopes may come
   /// and go between the steps.

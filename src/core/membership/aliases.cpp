@@ -3,11 +3,13 @@
 
 namespace orrery::core {
 
-std::optional<wire::MachineId> Directory::alias_for(const Machine& machine, const wire::AgentId& agent_id,
-                                                    wire::Slot slot, std::uint16_t generation) {
+std::optional<wire::MachineId> Directory::alias_for(const Machine& machine,
+                                                    const wire::AgentId& agent_id, wire::Slot slot,
+                                                    std::uint16_t generation) {
   // Each launcher of another job's machine has a record of its own.
   const bool may_have_rejoined = in_job(machine.id) && !is_self(machine);
-  const Tenure tenure{may_have_rejoined ? agent_id.seated_at : 0ns, wire::first_of_tenure(generation)};
+  const Tenure tenure{may_have_rejoined ? agent_id.seated_at : 0ns,
+                      wire::first_of_tenure(generation)};
   if (is_rank({machine.id, slot}) || tenure == Tenure{}) return machine.id;
   for (const Alias alias : {Alias{machine.id, {}}, Alias{machine.id, tenure}}) {
     if (aliases_.contains(alias)) continue;
@@ -18,7 +20,8 @@ std::optional<wire::MachineId> Directory::alias_for(const Machine& machine, cons
   return aliases_.at({machine.id, tenure});
 }
 
-void Directory::restore_alias(wire::MachineId id, const Alias& alias, const wire::AgentId& agent_id) {
+void Directory::restore_alias(wire::MachineId id, const Alias& alias,
+                              const wire::AgentId& agent_id) {
   if (id.value >= machines_.size()) machines_.resize(id.value + 1);
   Machine& record = *(machines_[id.value] = std::make_unique<Machine>());
   record.id = id;

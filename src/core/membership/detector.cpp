@@ -38,7 +38,8 @@ constexpr Duration eviction_age = 4400ms;
 
 /// A successor's transfers don't count. They have only just failed, and their answers are to come.
 bool is_waited_for(const Machine& machine, const wire::Failure& failure, const Starts& awaited) {
-  const Incarnation failed = wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
+  const Incarnation failed =
+      wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
   for (auto next = awaited.lower_bound({failure.slot, {}});
        next != awaited.end() && next->first == failure.slot; ++next) {
     if (!wire::is_later(next->second, failed)) return true;
@@ -51,7 +52,8 @@ bool is_over(const Machine& machine, const wire::Failure& failure) {
   if (failure.slot.value >= machine.members.size()) return false;
   const Member& member = machine.members[failure.slot.value];
   return member.can_be_lost() && !machine.has_yet_to_lose(failure) &&
-         member.incarnation == wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
+         member.incarnation ==
+             wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
 }
 
 /// A new connection gets the time to end a stall. Or else each would be dropped for the same death.
@@ -116,7 +118,8 @@ void Detector::receive(ByteView datagram) {
   datagram = datagram.subspan(failure_bytes);
   const wire::AgentId& own = directory_.self().agent_id;
   if (heartbeat->sender.job != own.job && !directory_.is_of_this_post(heartbeat->wanted)) return;
-  if (heartbeat->sender.job != own.job && hear_departures_of_stranger(heartbeat->sender, datagram)) return;
+  if (heartbeat->sender.job != own.job && hear_departures_of_stranger(heartbeat->sender, datagram))
+    return;
   if (heartbeat->sender.job == own.job) {
     heartbeat_writer_.hear_job_age(heartbeat->job_age);
     incarnation_order_.look_for_successor(*heartbeat, datagram);
@@ -226,11 +229,13 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
     confirm(machine, *pinged_at, heartbeat, failures);
 
   // Rosters travel only in streams, which keep them in order with messages.
-  if (heartbeat.wants_connection != 0 || (heartbeat.roster_changed != 0 && directory_.in_job(machine.id))) {
+  if (heartbeat.wants_connection != 0 ||
+      (heartbeat.roster_changed != 0 && directory_.in_job(machine.id))) {
     backdate_opening(link, environment_.now, roster_wanted_at);
     links_.want(machine, roster_wanted_at);
   }
-  const bool half_open = heartbeat.wants_connection != 0 && link.connection == ConnectionState::up &&
+  const bool half_open = heartbeat.wants_connection != 0 &&
+                         link.connection == ConnectionState::up &&
                          heartbeat.connection == link.connection_number;
   if (!half_open) return;
   links_.reconnect(machine);
@@ -307,7 +312,8 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
           sent_at - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
         return;
       }
-      if (notice.subject.succeeds(subject->agent_id)) incarnation_order_.ping_claimant(notice.subject, 0);
+      if (notice.subject.succeeds(subject->agent_id))
+        incarnation_order_.ping_claimant(notice.subject, 0);
       // A suspicion adds nothing to a lease that is being kept. Other news needs a fresh answer.
       const bool suspicion = notice.hops_left > 0 && notice.version == 0;
       if (!suspicion || !subject->lease.held())
@@ -318,11 +324,13 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
     }
     case wire::NoticeKind::departures: return hear_of_departures(*subject, notice);
     case wire::NoticeKind::introduce:
-      heartbeat_writer_.tell(subject->id, {.kind = wire::NoticeKind::look, .subject = sender.agent_id});
+      heartbeat_writer_.tell(subject->id,
+                             {.kind = wire::NoticeKind::look, .subject = sender.agent_id});
       return;
     case wire::NoticeKind::ask_for_agent_id:
       if (subject->agent_id.succeeds(notice.subject) && subject->link.state != LinkState::lost) {
-        heartbeat_writer_.tell(sender.id, {.kind = wire::NoticeKind::look, .subject = subject->agent_id});
+        heartbeat_writer_.tell(sender.id,
+                               {.kind = wire::NoticeKind::look, .subject = subject->agent_id});
       }
       return;
   }
@@ -410,8 +418,9 @@ void Detector::stand_in_for(Machine& machine) {
   });
 }
 
-/// An idle link's leases are renewed just before they are due, by heartbeats that wait for the ticks at
-/// both ends and so wake nobody. If that fails, they come due as if it had never been tried.
+/// An idle link's leases are renewed just before they are due, by heartbeats that wait for the
+/// ticks at both ends and so wake nobody. If that fails, they come due as if it had never been
+/// tried.
 bool Detector::wants_early_renewal(const Machine& machine) const {
   // This is the last tick that leaves one for the ping, and one for the pong.
   const Duration left = Lease::renewal_interval - machine.lease.age(environment_.now);
@@ -481,7 +490,8 @@ void Detector::raise_suspicion(Machine& machine) {
   const bool lost = machine.link.state == LinkState::lost;
   if (lost) {
     // It may have a successor at another address, which has an old address for this machine.
-    tell_some_neighbours({.kind = wire::NoticeKind::ask_for_agent_id, .subject = machine.agent_id}, 1);
+    tell_some_neighbours({.kind = wire::NoticeKind::ask_for_agent_id, .subject = machine.agent_id},
+                         1);
   } else if (!machine.neighbour) {
     // It may hold no lease on this machine, and so not know of the cut.
     tell_some_neighbours({.kind = wire::NoticeKind::introduce, .subject = machine.agent_id},
@@ -534,12 +544,13 @@ void Detector::tell_strangers_of_departures() {
     const LinkState state = machine->link.state;
     if (directory_.stranger_with(machine->agent_id) != machine) continue;
     if (state == LinkState::dormant || state == LinkState::opening)
-      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine), notices);
+      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine),
+                             notices);
   }
 }
 
-/// True if that is what the heartbeat is for. It then has no other effect, and earns its sender no name,
-/// since that of a machine which never gets a link would not be used again.
+/// True if that is what the heartbeat is for. It then has no other effect, and earns its sender no
+/// name, since that of a machine which never gets a link would not be used again.
 bool Detector::hear_departures_of_stranger(const wire::AgentId& sender, ByteView notices) {
   auto notice = take<wire::Notice>(notices);
   if (!notice || notice->kind != wire::NoticeKind::departures) return false;

@@ -6,11 +6,11 @@
 // machines can't cost anyone else a peer.
 #pragma once
 
-#include "core/membership/termination.hpp"
+#include "core/membership/incarnation_order.hpp"
 #include "core/membership/neighbourhood.hpp"
 #include "core/membership/recent_news.hpp"
 #include "core/membership/reunion_turns.hpp"
-#include "core/membership/incarnation_order.hpp"
+#include "core/membership/termination.hpp"
 
 namespace orrery::core {
 
@@ -29,7 +29,9 @@ class Detector {
 
   void ping(Machine& machine) { heartbeat_writer_.ping(machine); }
   /// A start that has not been met takes its machine's place once it answers.
-  void ping_claimant(const wire::AgentId& agent_id) { incarnation_order_.ping_claimant(agent_id, 0); }
+  void ping_claimant(const wire::AgentId& agent_id) {
+    incarnation_order_.ping_claimant(agent_id, 0);
+  }
   /// One of this machine's ranks has failed or returned, which every machine must learn.
   /// It is `overdue` if finding that out has taken a lease.
   void announce_roster_change(bool overdue);
@@ -46,7 +48,9 @@ class Detector {
   }
 
   [[nodiscard]] Duration job_age() const { return heartbeat_writer_.job_age(); }
-  [[nodiscard]] std::optional<wire::AgentId> successor() const { return incarnation_order_.successor(); }
+  [[nodiscard]] std::optional<wire::AgentId> successor() const {
+    return incarnation_order_.successor();
+  }
   [[nodiscard]] bool must_rejoin() const { return incarnation_order_.must_rejoin(); }
   [[nodiscard]] bool is_doubted() const { return incarnation_order_.is_doubted(); }
 

@@ -16,7 +16,8 @@ Directory::Directory(std::shared_ptr<const wire::JobTable> table, wire::MachineI
 }
 
 Machine* Directory::place_of(const wire::AgentId& agent_id) {
-  if (agent_id.job == self().agent_id.job) return in_job(agent_id.machine) ? &(*this)[agent_id.machine] : nullptr;
+  if (agent_id.job == self().agent_id.job)
+    return in_job(agent_id.machine) ? &(*this)[agent_id.machine] : nullptr;
   if (const auto known = strangers_.find(post_of(agent_id)); known != strangers_.end()) {
     return &(*this)[known->second];
   }
@@ -54,7 +55,8 @@ void Directory::restore(wire::MachineId id, const wire::AgentId& agent_id) {
 void Directory::vacate(Machine& machine) {
   const auto place = strangers_.find(post_of(machine.agent_id));
   if (place != strangers_.end() && place->second == machine.id) strangers_.erase(place);
-  machine = {.id = machine.id, .agent_id = machine.agent_id, .link = {.listed = machine.link.listed}};
+  machine = {
+      .id = machine.id, .agent_id = machine.agent_id, .link = {.listed = machine.link.listed}};
   vacancies_.push_back(machine.id);
 }
 

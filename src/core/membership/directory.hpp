@@ -24,13 +24,14 @@ class Directory {
   Machine& self() { return *machines_[self_.value]; }
   [[nodiscard]] bool is_self(const Machine& machine) const { return machine.id == self_; }
 
-  /// The place that an agent id claims, which another incarnation may hold. A machine of another job
-  /// gets a place of its own, for all the agents of one launcher. Null if the agent id is impossible or
-  /// `machine_limit` is reached.
+  /// The place that an agent id claims, which another incarnation may hold. A machine of another
+  /// job gets a place of its own, for all the agents of one launcher. Null if the agent id is
+  /// impossible or `machine_limit` is reached.
   Machine* place_of(const wire::AgentId& agent_id);
   /// The machine of another job that is known by this very agent id, or null.
   Machine* stranger_with(const wire::AgentId& agent_id);
-  /// Takes over an earlier agent's name for a machine, and its agent id unless the table's is later.
+  /// Takes over an earlier agent's name for a machine, and its agent id unless the table's is
+  /// later.
   void restore(wire::MachineId id, const wire::AgentId& agent_id);
   /// Forgets a machine of another job, whose name and record go to a later one. See Sweeper.
   void vacate(Machine& machine);

@@ -60,13 +60,14 @@ wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
 }
 
 void HeartbeatWriter::send(const wire::NetworkAddress& address, const wire::Heartbeat& heartbeat,
-                  std::span<const wire::Notice> notices) {
-  heartbeat.pong != 0 ? send_pong(address, heartbeat, notices) : transmit(address, heartbeat, {}, notices);
+                           std::span<const wire::Notice> notices) {
+  heartbeat.pong != 0 ? send_pong(address, heartbeat, notices)
+                      : transmit(address, heartbeat, {}, notices);
 }
 
 /// A pong renews a lease, so it has to tell of every endpoint that the lease doesn't vouch for.
 void HeartbeatWriter::send_pong(const wire::NetworkAddress& address, wire::Heartbeat pong,
-                       std::span<const wire::Notice> notices) {
+                                std::span<const wire::Notice> notices) {
   const Instant now = environment_.now;
   pong.roster_changed = tidings.roster_changed;
   pong.silence_ms = in_milliseconds(now - tidings.oldest_pulse.value_or(now));
@@ -88,14 +89,15 @@ void HeartbeatWriter::send_pong(const wire::NetworkAddress& address, wire::Heart
 
 /// Notices that the failures leave no room for are left out.
 void HeartbeatWriter::transmit(const wire::NetworkAddress& address, wire::Heartbeat heartbeat,
-                      std::span<const wire::Failure> failures,
-                      std::span<const wire::Notice> notices) {
+                               std::span<const wire::Failure> failures,
+                               std::span<const wire::Notice> notices) {
   describe_clock(heartbeat);
   std::array<std::byte, wire::heartbeat_limit> datagram;
   const std::size_t room = datagram.size() - sizeof(heartbeat) - failures.size_bytes();
   notices = notices.first(std::min(notices.size(), room / sizeof(wire::Notice)));
   std::size_t length = 0;
-  for (const ByteView part : {bytes_of(heartbeat), std::as_bytes(failures), std::as_bytes(notices)}) {
+  for (const ByteView part :
+       {bytes_of(heartbeat), std::as_bytes(failures), std::as_bytes(notices)}) {
     copy_bytes(datagram.data() + length, part);
     length += part.size();
   }
@@ -109,7 +111,8 @@ void HeartbeatWriter::describe_clock(wire::Heartbeat& heartbeat) const {
 }
 
 void HeartbeatWriter::advertise() {
-  wire::Heartbeat heartbeat{.sender = directory_.self().agent_id, .wanted = wire::anybody, .job_age = job_age()};
+  wire::Heartbeat heartbeat{
+      .sender = directory_.self().agent_id, .wanted = wire::anybody, .job_age = job_age()};
   describe_clock(heartbeat);
   environment_.host.multicast(bytes_of(heartbeat));
 }

@@ -38,7 +38,8 @@ class HeartbeatWriter {
   [[nodiscard]] std::uint64_t stamp() const;
   /// When the stamp that `pong` returns was made. Nothing if it can't be one of this agent's.
   [[nodiscard]] std::optional<Instant> ping_time(std::uint64_t pong) const;
-  /// When the heartbeat was sent, by the age of the job. One of another job counts as sent just now.
+  /// When the heartbeat was sent, by the age of the job. One of another job counts as sent just
+  /// now.
   [[nodiscard]] Instant sending_time(const wire::Heartbeat& heartbeat) const;
 
   [[nodiscard]] wire::Heartbeat heartbeat_for(const Machine& machine) const;

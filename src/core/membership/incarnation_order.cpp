@@ -30,7 +30,8 @@ bool IncarnationOrder::settle_identity(Machine& machine, const wire::Heartbeat& 
     return for_us;
   }
   const bool wants_answer = heartbeat.stamp != 0 || heartbeat.wanted == wire::anybody;
-  if (!heartbeat.sender.succeeds(machine.agent_id) || bounds_.may_precede(heartbeat, machine.agent_id)) {
+  if (!heartbeat.sender.succeeds(machine.agent_id) ||
+      bounds_.may_precede(heartbeat, machine.agent_id)) {
     if (wants_answer)
       turn_away(heartbeat.sender, machine.agent_id,
                 machine.link.state == LinkState::lost && machine.lease.ignored());
@@ -43,7 +44,8 @@ bool IncarnationOrder::settle_identity(Machine& machine, const wire::Heartbeat& 
     if (directory_.in_job(machine.id)) bounds_.note(heartbeat);
     // It may be a zombie that will never ping this agent again, and the only one to know
     // others.
-    if (predecessor.address != heartbeat.sender.address) turn_away(predecessor, machine.agent_id, false);
+    if (predecessor.address != heartbeat.sender.address)
+      turn_away(predecessor, machine.agent_id, false);
     if (machine.neighbour) brief(machine);
     return true;
   }
@@ -53,10 +55,10 @@ bool IncarnationOrder::settle_identity(Machine& machine, const wire::Heartbeat& 
 
 void IncarnationOrder::ping_claimant(const wire::AgentId& claimant, std::uint64_t pong) {
   heartbeat_writer_.send(claimant.address, {.sender = directory_.self().agent_id,
-                                  .wanted = claimant.incarnation,
-                                  .stamp = heartbeat_writer_.stamp(),
-                                  .pong = pong,
-                                  .job_age = heartbeat_writer_.job_age()});
+                                            .wanted = claimant.incarnation,
+                                            .stamp = heartbeat_writer_.stamp(),
+                                            .pong = pong,
+                                            .job_age = heartbeat_writer_.job_age()});
 }
 
 void IncarnationOrder::look_for_successor(const wire::Heartbeat& heartbeat, ByteView notices) {
@@ -107,20 +109,22 @@ void IncarnationOrder::brief(const Machine& newcomer) {
   for (const Machine* machine : directory_.met()) {
     const bool rejoined = directory_.in_job(machine->id) && machine->agent_id.rejoined();
     if (!rejoined || machine == &newcomer || directory_.is_self(*machine)) continue;
-    heartbeat_writer_.tell(newcomer.id, {.kind = wire::NoticeKind::look, .subject = machine->agent_id});
+    heartbeat_writer_.tell(newcomer.id,
+                           {.kind = wire::NoticeKind::look, .subject = machine->agent_id});
   }
 }
 
 /// A zombie can't tell a successor from a cut, unless it is told.
 void IncarnationOrder::turn_away(const wire::AgentId& zombie, const wire::AgentId& successor,
-                           bool successor_lost) {
+                                 bool successor_lost) {
   wire::Notice notice{.kind = wire::NoticeKind::look,
                       .overdue = successor_lost,
                       .version = refusal_mark(zombie),
                       .subject = successor};
   if (successor_lost && this->successor()) notice.overdue = lost_to_a_zombie;
-  heartbeat_writer_.send(zombie.address, {.sender = directory_.self().agent_id, .job_age = heartbeat_writer_.job_age()},
-               {&notice, 1});
+  heartbeat_writer_.send(
+      zombie.address,
+      {.sender = directory_.self().agent_id, .job_age = heartbeat_writer_.job_age()}, {&notice, 1});
 }
 
 }  // namespace orrery::core

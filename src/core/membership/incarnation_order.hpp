@@ -8,8 +8,8 @@
 // has met, and tells the other. Only a further start of that machine then unites the job again.
 #pragma once
 
-#include "core/membership/heartbeat_writer.hpp"
 #include "core/link/links.hpp"
+#include "core/membership/heartbeat_writer.hpp"
 #include "core/membership/seat_bounds.hpp"
 #include "core/membership/seat_dispute.hpp"
 
@@ -17,8 +17,12 @@ namespace orrery::core {
 
 class IncarnationOrder {
  public:
-  IncarnationOrder(Environment& environment, Directory& directory, Links& links, HeartbeatWriter& heartbeat_writer)
-      : environment_(environment), directory_(directory), links_(links), heartbeat_writer_(heartbeat_writer) {}
+  IncarnationOrder(Environment& environment, Directory& directory, Links& links,
+                   HeartbeatWriter& heartbeat_writer)
+      : environment_(environment),
+        directory_(directory),
+        links_(links),
+        heartbeat_writer_(heartbeat_writer) {}
 
   /// True if the heartbeat is between the two incarnations that now make up the link.
   bool settle_identity(Machine& machine, const wire::Heartbeat& heartbeat);

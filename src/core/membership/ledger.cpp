@@ -18,7 +18,8 @@ std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
       directory_.restore_alias(line.peer.machine, {line.under, {line.seated_at, line.generation}},
                                line.agent_id);
     } else if (line.kind == LedgerKind::blank) {
-      if (line.peer.slot == wire::no_slot) directory_.restore_vacancy(line.peer.machine, line.agent_id);
+      if (line.peer.slot == wire::no_slot)
+        directory_.restore_vacancy(line.peer.machine, line.agent_id);
     } else if (line.peer.machine == directory_.self().id) {
       seats.push_back(line);
     } else {
@@ -27,7 +28,8 @@ std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
     if (line.kind != LedgerKind::start) written_[line.peer.packed()] = {length_, line};
     ++length_;
   }
-  environment_.host.record(length_++, {.kind = LedgerKind::start, .agent_id = directory_.self().agent_id});
+  environment_.host.record(length_++,
+                           {.kind = LedgerKind::start, .agent_id = directory_.self().agent_id});
   return seats;
 }
 
@@ -53,8 +55,8 @@ void Ledger::restore_member(const LedgerLine& line) {
 void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& member) {
   if (length_ == 0 || directory_.is_self(machine)) return;
   const wire::PeerId peer{machine.id, slot};
-  if (!machine.agent_id.original() || !directory_.is_rank(peer) || written_.contains(peer.packed()) ||
-      !directory_.is_as_presumed(peer, member)) {
+  if (!machine.agent_id.original() || !directory_.is_rank(peer) ||
+      written_.contains(peer.packed()) || !directory_.is_as_presumed(peer, member)) {
     write_machine(machine);
     write({.kind = LedgerKind::member,
            .state = member.state,
@@ -80,7 +82,9 @@ void Ledger::note_vacancy(const Machine& machine) {
   for (wire::PeerId peer{machine.id}; peer.slot.value < machine.members.size(); ++peer.slot.value) {
     if (written_.contains(peer.packed())) write({.kind = LedgerKind::blank, .peer = peer});
   }
-  write({.kind = LedgerKind::blank, .peer = {machine.id, wire::no_slot}, .agent_id = machine.agent_id});
+  write({.kind = LedgerKind::blank,
+         .peer = {machine.id, wire::no_slot},
+         .agent_id = machine.agent_id});
 }
 
 void Ledger::write_machine(const Machine& machine) {
@@ -94,7 +98,8 @@ void Ledger::write_machine(const Machine& machine) {
 }
 
 void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process,
-                       const std::optional<wire::DeathNoticeFrame>& death_notice, bool stopped_receiving) {
+                       const std::optional<wire::DeathNoticeFrame>& death_notice,
+                       bool stopped_receiving) {
   if (length_ == 0) return;
   const Machine& self = directory_.self();
   write({.kind = LedgerKind::member,

@@ -9,13 +9,13 @@
 #include "core/link/black_hole_watch.hpp"
 #include "core/link/byte_progress.hpp"
 #include "core/link/collections.hpp"
-#include "core/membership/departures.hpp"
 #include "core/link/evictions.hpp"
-#include "core/membership/failure_list.hpp"
 #include "core/link/lease.hpp"
-#include "core/membership/peer_clock.hpp"
 #include "core/link/probe.hpp"
 #include "core/link/stream.hpp"
+#include "core/membership/departures.hpp"
+#include "core/membership/failure_list.hpp"
+#include "core/membership/peer_clock.hpp"
 
 namespace orrery::core {
 

@@ -18,7 +18,8 @@ bool SeatBounds::may_precede(const wire::Heartbeat& claim, const wire::AgentId& 
     return false;
   const auto bound = bounds_.find(holder.machine);
   if (bound == bounds_.end() || bound->second.seated_at != holder.seated_at) return false;
-  return claim.sender.seated_at - holder.seated_at <= bound->second.jumps + heartbeat_writer_.adopted_age();
+  return claim.sender.seated_at - holder.seated_at <=
+         bound->second.jumps + heartbeat_writer_.adopted_age();
 }
 
 }  // namespace orrery::core

@@ -13,7 +13,8 @@ namespace orrery::core {
 
 class SeatBounds {
  public:
-  explicit SeatBounds(const HeartbeatWriter& heartbeat_writer) : heartbeat_writer_(heartbeat_writer) {}
+  explicit SeatBounds(const HeartbeatWriter& heartbeat_writer)
+      : heartbeat_writer_(heartbeat_writer) {}
 
   /// For each heartbeat that the holder of a place addresses to this agent.
   void note(const wire::Heartbeat& heartbeat);

@@ -33,7 +33,8 @@ void SeatDispute::compare_clocks(const wire::Heartbeat& heartbeat) {
   // Each side's job age is its own clock plus what it has adopted. The ages are equal now, so the
   // side that has adopted more has the clock that has run less.
   const std::uint32_t offset_ms =
-      wrapped_milliseconds(heartbeat_writer_.adopted_age() - heartbeat.job_age) + heartbeat.uptime_ms;
+      wrapped_milliseconds(heartbeat_writer_.adopted_age() - heartbeat.job_age) +
+      heartbeat.uptime_ms;
   const auto known = witnesses_.find(heartbeat.sender.machine);
   if (known != witnesses_.end() && known->second.incarnation == heartbeat.sender.incarnation) {
     Witness& witness = known->second;
@@ -41,7 +42,8 @@ void SeatDispute::compare_clocks(const wire::Heartbeat& heartbeat) {
     witness.heard_in_dispute = true;
   } else if (heartbeat.wanted == own.incarnation &&
              heartbeat.sender == directory_[heartbeat.sender.machine].agent_id) {
-    witnesses_[heartbeat.sender.machine] = {heartbeat.sender.incarnation, heartbeat_writer_.job_age(), offset_ms};
+    witnesses_[heartbeat.sender.machine] = {heartbeat.sender.incarnation,
+                                            heartbeat_writer_.job_age(), offset_ms};
   }
 }
 

@@ -25,7 +25,8 @@ namespace orrery::core {
 
 class SeatDispute {
  public:
-  SeatDispute(Directory& directory, HeartbeatWriter& heartbeat_writer) : directory_(directory), heartbeat_writer_(heartbeat_writer) {}
+  SeatDispute(Directory& directory, HeartbeatWriter& heartbeat_writer)
+      : directory_(directory), heartbeat_writer_(heartbeat_writer) {}
 
   /// For every heartbeat of the job, after its job age has been adopted.
   void compare_clocks(const wire::Heartbeat& heartbeat);

@@ -37,7 +37,8 @@ bool Termination::exchange_farewells() {
   bool awaits_any = false;
   for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
     if (!directory_.in_job(machine->id) || directory_.is_self(*machine)) continue;
-    if (first) heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine));
+    if (first)
+      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine));
     awaits_any |= !machine->said_farewell && expect_word_from(*machine);
   }
   return !awaits_any;

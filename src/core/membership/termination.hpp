@@ -12,7 +12,7 @@ namespace orrery::core {
 class Termination {
  public:
   Termination(Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
-         const std::vector<Machine*>& neighbours)
+              const std::vector<Machine*>& neighbours)
       : environment_(environment),
         directory_(directory),
         heartbeat_writer_(heartbeat_writer),
@@ -26,7 +26,8 @@ class Termination {
   /// one's word has said the same, or is gone. Any other could take this agent's exit for a loss.
   /// A machine that was lost only lately is not gone, but may be behind a cut that will heal.
   bool exchange_farewells();
-  /// Every heartbeat passes this on, so it reaches a machine no later than the count that covers it.
+  /// Every heartbeat passes this on, so it reaches a machine no later than the count that covers
+  /// it.
   void note_status(std::uint8_t status) {
     if (heartbeat_writer_.tidings.job_status == 0) heartbeat_writer_.tidings.job_status = status;
   }

@@ -40,7 +40,8 @@ bool Admission::may_take(Endpoint& endpoint, const Machine& machine, const Poste
 
 void Admission::send_back(Endpoint& endpoint, Machine& machine, bool overtakes) {
   Backpressure& hold =
-      endpoint.held.try_emplace(machine.id, Backpressure{endpoint.searches.next_serial()}).first->second;
+      endpoint.held.try_emplace(machine.id, Backpressure{endpoint.searches.next_serial()})
+          .first->second;
   if (overtakes) hold.first_late_serial = 0;
   pronounce(machine, wire::Nack::held);
   searcher_.begin(endpoint, machine);
@@ -149,8 +150,7 @@ void Admission::note_renaming(Endpoint& endpoint, wire::MachineId machine) {
   searcher_.look_again(endpoint, machine);
 }
 
-void Admission::send(const Endpoint& endpoint, wire::MachineId machine,
-                     wire::Resume resume) {
+void Admission::send(const Endpoint& endpoint, wire::MachineId machine, wire::Resume resume) {
   links_.reply(directory_[machine],
                wire::ResumeFrame{.resume = resume, .target = endpoint.id.slot});
 }

@@ -8,8 +8,8 @@
 // Searcher finds it there for any receive that waits.
 #pragma once
 
-#include "core/link/links.hpp"
 #include "core/endpoint/endpoints.hpp"
+#include "core/link/links.hpp"
 #include "core/message/searcher.hpp"
 
 namespace orrery::core {

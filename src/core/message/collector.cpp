@@ -7,7 +7,8 @@ namespace {
 
 /// A message moves up when one before it is dropped. Those that lack their payloads have come since
 /// the loss, so they follow all that have lower sequence numbers.
-Envelope* find_set_aside(std::vector<Kept>& messages, std::size_t index, wire::SequenceNumber sequence) {
+Envelope* find_set_aside(std::vector<Kept>& messages, std::size_t index,
+                         wire::SequenceNumber sequence) {
   const auto sequence_of = [](const Kept& message) {
     return message.envelope.orphaned ? wire::SequenceNumber{} : message.envelope.sequence;
   };
@@ -22,7 +23,8 @@ Envelope* find_set_aside(std::vector<Kept>& messages, std::size_t index, wire::S
 void Collector::note(const Endpoint& endpoint, const Kept& message, PoolIndex index) {
   const Envelope& envelope = message.envelope;
   if (!envelope.collectable || !envelope.at_sender || envelope.orphaned) return;
-  add({envelope.sequence, envelope.source, endpoint.id.slot, message.context, index, message.claim});
+  add({envelope.sequence, envelope.source, endpoint.id.slot, message.context, index,
+       message.claim});
 }
 
 bool Collector::receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
@@ -88,7 +90,8 @@ void Collector::add(const Note& note) {
 
 Collector::Found Collector::find(const Note& note) {
   Endpoint* endpoint = endpoints_.seats()[note.target.value].endpoint.get();
-  // A sender that has left may have a new agent, to which the sequence number would name another operation.
+  // A sender that has left may have a new agent, to which the sequence number would name another
+  // operation.
   const Member* source = directory_.find(note.source);
   if (endpoint == nullptr || source == nullptr || source->state == wire::MemberState::left)
     return {};

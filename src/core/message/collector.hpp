@@ -12,8 +12,8 @@
 #include <deque>
 #include <map>
 
-#include "core/link/links.hpp"
 #include "core/endpoint/endpoints.hpp"
+#include "core/link/links.hpp"
 #include "core/pacing/ingress_scheduler.hpp"
 
 namespace orrery::core {

@@ -12,13 +12,15 @@ namespace {
 /// Messages that lack their payloads follow all that have lower sequence numbers.
 std::optional<std::size_t> place_of_recalled(const std::vector<Kept>& set_aside,
                                              const wire::RecallFrame& frame) {
-  const auto found = std::ranges::lower_bound(set_aside, frame.sequence, {}, [](const Kept& message) {
-    return message.envelope.orphaned ? wire::SequenceNumber{} : message.envelope.sequence;
-  });
+  const auto found =
+      std::ranges::lower_bound(set_aside, frame.sequence, {}, [](const Kept& message) {
+        return message.envelope.orphaned ? wire::SequenceNumber{} : message.envelope.sequence;
+      });
   if (found == set_aside.end()) return std::nullopt;
   const Envelope& envelope = found->envelope;
-  const bool is_it = envelope.sequence == frame.sequence && envelope.at_sender && !envelope.orphaned &&
-                     !found->claim && found->context == frame.context && envelope.tag == frame.tag;
+  const bool is_it = envelope.sequence == frame.sequence && envelope.at_sender &&
+                     !envelope.orphaned && !found->claim && found->context == frame.context &&
+                     envelope.tag == frame.tag;
   return is_it ? std::optional<std::size_t>(found - set_aside.begin()) : std::nullopt;
 }
 

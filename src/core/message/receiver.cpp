@@ -78,8 +78,9 @@ void forget_idle_contexts(Endpoint& endpoint) {
 
 }  // namespace
 
-Receiver::Receiver(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-             Admission& admission, Searcher& searcher, Puller& puller, Collector& collector)
+Receiver::Receiver(Environment& environment, Directory& directory, Links& links,
+                   Endpoints& endpoints, Admission& admission, Searcher& searcher, Puller& puller,
+                   Collector& collector)
     : environment_(environment),
       directory_(directory),
       links_(links),
@@ -152,7 +153,7 @@ void Receiver::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& comma
 }
 
 void Receiver::fail_without_message(Endpoint& endpoint, const PostedReceive& receive,
-                                 Claimed& claimed) {
+                                    Claimed& claimed) {
   if (claimed.voided == Cause::message_withdrawn) {
     wire::CompletionReport report = describe(receive, claimed.message.envelope);
     report.cause = std::exchange(claimed.voided, Cause::bad_argument);
@@ -202,7 +203,7 @@ bool Receiver::may_post_in_holdup(Endpoint& endpoint, const wire::ReceiveCommand
 }
 
 bool Receiver::may_post_in_holdup(const Endpoint& endpoint,
-                               const wire::ReceiveClaimedCommand& command) {
+                                  const wire::ReceiveClaimedCommand& command) {
   const auto found = endpoint.claims.find(command.claim);
   if (found == endpoint.claims.end()) return true;
   const Claimed& claimed = found->second;
@@ -255,7 +256,8 @@ void Receiver::conclude(Endpoint& endpoint, const Trial& trial) {
   UnexpectedQueue& unexpected = endpoint.queues(trial.context).unexpected;
   const PoolIndex found =
       unexpected.find({trial.source, receive.pattern.tag, receive.pattern.ignore});
-  if (found != no_index && (unexpected[found].orphaned || unexpected[found].sequence == trial.sequence))
+  if (found != no_index &&
+      (unexpected[found].orphaned || unexpected[found].sequence == trial.sequence))
     return deliver_kept(endpoint, receive, unexpected.take(found));
   const Cause cause = endpoints_.obstacle(endpoint, trial.source);
   endpoints_.fail(endpoint, receive.request,
@@ -336,7 +338,7 @@ bool Receiver::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteV
 
 /// For a message that has just arrived. False if none has taken it, or a claim is next.
 bool Receiver::meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message,
-                          ByteView payload) {
+                             ByteView payload) {
   const Envelope& envelope = message.envelope;
   if (endpoint.quarantine(envelope.source) != nullptr) return false;
   PostedQueue& posted = endpoint.queues(message.context).posted;
@@ -353,7 +355,7 @@ bool Receiver::meets_receive(Endpoint& endpoint, Machine& machine, const Kept& m
 }
 
 bool Receiver::deliver_if_awaited(Endpoint& endpoint, Context context, const Envelope& envelope,
-                               ByteView payload) {
+                                  ByteView payload) {
   // No receive waits in a context that is closed, nor at an endpoint that has stopped receiving.
   if (!endpoint.held.empty() || endpoint.quarantine(envelope.source) != nullptr) return false;
   if (!endpoint.searches.cancels.empty()) return false;
@@ -423,7 +425,7 @@ void Receiver::fail_receives(Endpoint& endpoint, Context context, ObstacleTo obs
 }
 
 std::vector<Context> Receiver::contexts_awaiting(const Endpoint& endpoint,
-                                              std::span<const wire::PeerId> peers) const {
+                                                 std::span<const wire::PeerId> peers) const {
   std::vector<wire::PeerId> names(peers.begin(), peers.end());
   if (std::ranges::any_of(peers, [&](wire::PeerId peer) { return directory_.is_rank(peer); }))
     names.push_back(wire::any_peer);
@@ -486,7 +488,7 @@ void Receiver::break_collectives_of(Endpoint& endpoint, wire::PeerId leaver) {
 }
 
 void Receiver::break_interrupted_collectives(Endpoint& endpoint, wire::PeerId peer,
-                                          const Quarantine& quarantine) {
+                                             const Quarantine& quarantine) {
   std::set<Context> broken;
   for (const Kept& message : quarantine.set_aside) {
     const Envelope& envelope = message.envelope;
@@ -497,7 +499,7 @@ void Receiver::break_interrupted_collectives(Endpoint& endpoint, wire::PeerId pe
 }
 
 void Receiver::break_collectives(Endpoint& endpoint, const std::set<Context>& broken,
-                              wire::PeerId culprit) {
+                                 wire::PeerId culprit) {
   const auto digest_of = [&](wire::PeerId peer) {
     const wire::AgentId& agent_id = directory_[peer.machine].agent_id;
     return wire::digest_of(agent_id.job, {agent_id.machine, peer.slot});
@@ -532,7 +534,8 @@ bool Receiver::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   return true;
 }
 
-void Receiver::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value) {
+void Receiver::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive,
+                              std::uint64_t value) {
   endpoints_.complete(endpoint, {.cause = Cause::group_broken,
                                  .request = receive.request,
                                  .peer = receive.pattern.source,
@@ -578,8 +581,8 @@ void Receiver::tick() {
 }
 
 /// The loss, if any, that keeps a wildcard receive from even looking at what has arrived.
-std::optional<Receiver::Obstacle> Receiver::loss_of_member(const Endpoint& endpoint, Context context,
-                                                     std::uint64_t order) {
+std::optional<Receiver::Obstacle> Receiver::loss_of_member(const Endpoint& endpoint,
+                                                           Context context, std::uint64_t order) {
   if (endpoint.unacknowledged_losses == 0) return std::nullopt;
   for (const auto& [peer, quarantine] : endpoint.quarantined) {
     if (!quarantine.acknowledged && is_member(endpoint, context, order, peer))
@@ -592,7 +595,7 @@ std::optional<Receiver::Obstacle> Receiver::loss_of_member(const Endpoint& endpo
 }
 
 bool Receiver::is_member(const Endpoint& endpoint, Context context, std::uint64_t order,
-                      wire::PeerId peer) const {
+                         wire::PeerId peer) const {
   const auto found = endpoint.members.find(context);
   const bool is_rank = directory_.is_rank(peer);
   return found != endpoint.members.end() ? found->second.has(peer, is_rank, order) : is_rank;
@@ -601,7 +604,7 @@ bool Receiver::is_member(const Endpoint& endpoint, Context context, std::uint64_
 /// A peer whose return is neglected, and that has a message for this wildcard, or may have one at
 /// its own machine.
 std::optional<wire::PeerId> Receiver::neglected_sender(Endpoint& endpoint, Context context,
-                                                    const Pattern& pattern) {
+                                                       const Pattern& pattern) {
   if (!endpoint.may_neglect_return || !pattern.any_source()) return std::nullopt;
   const auto accepted = [&](const Kept& message) {
     return message.context == context &&
@@ -623,8 +626,7 @@ void Receiver::watch_returns(Endpoint& endpoint) {
     endpoint.may_neglect_return = true;
     // A rank that has yet to attach has not been told.
     if (endpoint.session) ++quarantine.ticks_unacknowledged;
-    if (is_neglected(quarantine) &&
-        quarantine.ticks_unacknowledged % ticks_between_searches == 0) {
+    if (is_neglected(quarantine) && quarantine.ticks_unacknowledged % ticks_between_searches == 0) {
       fail_wildcards_for(endpoint, peer, quarantine);
     }
   }
@@ -632,7 +634,7 @@ void Receiver::watch_returns(Endpoint& endpoint) {
 
 /// Fails the receives that `neglected_sender` would. None that names the peer is waiting.
 void Receiver::fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer,
-                               const Quarantine& quarantine) {
+                                  const Quarantine& quarantine) {
   for (const Kept& message : quarantine.set_aside) {
     const Envelope& envelope = message.envelope;
     PostedQueue& posted = endpoint.queues(message.context).posted;
@@ -689,7 +691,7 @@ void Receiver::show(Endpoint& endpoint, const PostedReceive& peek, const Envelop
 /// Gives a kept message to a receive or a claim. A copy that is held up becomes the trial, so no
 /// receive may be given one in a holdup.
 Receiver::Placing Receiver::hand_over(Endpoint& endpoint, const PostedReceive& receive,
-                                const Kept& message) {
+                                      const Kept& message) {
   const Envelope& envelope = message.envelope;
   if (receive.mode == wire::ReceiveMode::claim) {
     endpoint.claims.emplace(receive.request, Claimed{message});
@@ -706,14 +708,15 @@ Receiver::Placing Receiver::hand_over(Endpoint& endpoint, const PostedReceive& r
   if (placing == Placing::done) deliver_kept(endpoint, receive, envelope, payload);
   if (placing == Placing::held_up) {
     endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
-    endpoint.trial = {{receive, message.context, message.claim}, envelope.source, envelope.sequence};
+    endpoint.trial = {
+        {receive, message.context, message.claim}, envelope.source, envelope.sequence};
     held_up_[*endpoint.session] = &endpoint;
   }
   return placing;
 }
 
-void Receiver::deliver_kept(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
-                         ByteView payload) {
+void Receiver::deliver_kept(Endpoint& endpoint, const PostedReceive& receive,
+                            const Envelope& envelope, ByteView payload) {
   deliver(endpoint, receive, envelope, payload);
   admission_.release(endpoint, envelope);
 }
@@ -721,7 +724,7 @@ void Receiver::deliver_kept(Endpoint& endpoint, const PostedReceive& receive, co
 /// False if the receive has failed for its buffer, which leaves the message to another. While that
 /// is not known, the send must not succeed, so the payload is fetched after the holdup.
 bool Receiver::deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
-                            Envelope envelope, ByteView payload) {
+                               Envelope envelope, ByteView payload) {
   const Placing placing = place(endpoint, receive, envelope, payload);
   if (placing == Placing::refused) return false;
   if (placing == Placing::held_up) admission_.defer(machine, envelope);
@@ -732,7 +735,7 @@ bool Receiver::deliver_arrival(Endpoint& endpoint, Machine& machine, const Poste
 /// Leaves in `payload` what the host has yet to place. It does that later for a short one, into
 /// pages that the library has tried. A receive whose buffer is refused has failed.
 Receiver::Placing Receiver::place(Endpoint& endpoint, const PostedReceive& receive,
-                            const Envelope& envelope, ByteView& payload) {
+                                  const Envelope& envelope, ByteView& payload) {
   const ByteView part =
       payload.first(std::min<std::uint64_t>(payload.size(), receive.buffer.length));
   if (part.size() <= wire::inline_limit) return Placing::done;
@@ -746,7 +749,7 @@ Receiver::Placing Receiver::place(Endpoint& endpoint, const PostedReceive& recei
 }
 
 void Receiver::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
-                    ByteView payload) {
+                       ByteView payload) {
   const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
   wire::CompletionReport report = describe(receive, envelope);
   environment_.tracer.reached(wire::Milestone::matched, endpoint.id, report, envelope.proposal,
@@ -775,7 +778,7 @@ void Receiver::deliver(Endpoint& endpoint, const PostedReceive& receive, const E
 /// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even
 /// if a probe has seen it.
 void Receiver::match_without_keeping(Endpoint& endpoint, Machine& machine, Kept message,
-                                  ByteView payload, bool overtakes) {
+                                     ByteView payload, bool overtakes) {
   Envelope& envelope = message.envelope;
   PostedQueue& posted = endpoint.queues(message.context).posted;
   while (endpoint.quarantine(envelope.source) == nullptr) {

@@ -16,7 +16,7 @@ namespace orrery::core {
 class Receiver {
  public:
   Receiver(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-        Admission& admission, Searcher& searcher, Puller& puller, Collector& collector);
+           Admission& admission, Searcher& searcher, Puller& puller, Collector& collector);
 
   void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
   void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);

@@ -43,9 +43,9 @@ Rota::Party accessor(const Machine& machine, const wire::AccessFrame& frame) {
 
 }  // namespace
 
-Responder::Responder(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-               PinCache& pins, Regions& regions, Sender& sender, EgressScheduler& egress, Puller& puller,
-               Receiver& receiver, Rota& rota)
+Responder::Responder(Environment& environment, Directory& directory, Links& links,
+                     Endpoints& endpoints, PinCache& pins, Regions& regions, Sender& sender,
+                     EgressScheduler& egress, Puller& puller, Receiver& receiver, Rota& rota)
     : environment_(environment),
       directory_(directory),
       links_(links),
@@ -171,7 +171,7 @@ void Responder::serve(Machine& machine, const wire::FetchFrame& frame) {
 
 /// A read that a holdup refuses in the stream comes back for a lane, so that is whom to wait for.
 Rota::Party Responder::party_of(const Machine& machine, const wire::FetchFrame& frame,
-                             SessionId session) const {
+                                SessionId session) const {
   Host& host = environment_.host;
   const bool needs_lane =
       frame.protocol != Protocol::eager ||
@@ -190,10 +190,11 @@ bool Responder::receive(Machine& machine, const wire::AccessFrame& frame, ByteVi
   return true;
 }
 
-void Responder::finish(Machine& machine, wire::SequenceNumber sequence, std::optional<Cause> cause) {
+void Responder::finish(Machine& machine, wire::SequenceNumber sequence,
+                       std::optional<Cause> cause) {
   if (!cause) return;
-  links_.reply(machine,
-               wire::FinishFrame{.cause = *cause, .protocol = Protocol::eager, .sequence = sequence});
+  links_.reply(machine, wire::FinishFrame{
+                            .cause = *cause, .protocol = Protocol::eager, .sequence = sequence});
 }
 
 void Responder::sent(wire::MachineId machine, std::uint64_t slice_ack) {
@@ -229,7 +230,8 @@ void Responder::interrupt(wire::MachineId machine) {
   for (const auto& [slice_ack, source] : dropped.mapped()) give_back(source);
 }
 
-void Responder::collect_readers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const {
+void Responder::collect_readers(const Endpoint& endpoint,
+                                std::set<wire::MachineId>& machines) const {
   for (const auto& [machine, sources] : on_lanes_) {
     for (const auto& [slice_ack, source] : sources) {
       if (source.session == endpoint.session) machines.insert(machine);
@@ -238,7 +240,7 @@ void Responder::collect_readers(const Endpoint& endpoint, std::set<wire::Machine
 }
 
 tl::expected<Responder::Source, Cause> Responder::borrow(Machine& machine,
-                                                   const wire::FetchFrame& frame) {
+                                                         const wire::FetchFrame& frame) {
   if (frame.owner == wire::no_slot) {
     const auto loan = sender_.lend(machine, {frame.source}, will_be_confirmed(machine, frame));
     if (!loan) return tl::unexpected(Cause::message_withdrawn);
@@ -284,7 +286,7 @@ void Responder::send_on_lane(Machine& machine, const wire::FetchFrame& frame, So
 }
 
 std::optional<Cause> Responder::perform(Machine& machine, const wire::AccessFrame& frame,
-                                     ByteView payload) {
+                                        ByteView payload) {
   const auto owner = endpoints_.addressed(frame.target, frame.life);
   if (!owner) return owner.error();
   if (frame.mode >= wire::AccessMode::close_context) return touch_context(machine, **owner, frame);
@@ -297,7 +299,7 @@ std::optional<Cause> Responder::perform(Machine& machine, const wire::AccessFram
 
 /// The memory of an access, if it is allowed.
 tl::expected<wire::Extent, Cause> Responder::locate(const Machine& machine, Endpoint& owner,
-                                                 const wire::AccessFrame& frame) {
+                                                    const wire::AccessFrame& frame) {
   const wire::PeerId origin{machine.id, frame.source};
   // Its agent has aborted the access by now, and ends it with the cause of that.
   if (const Member* source = directory_.find(origin);
@@ -314,7 +316,7 @@ tl::expected<wire::Extent, Cause> Responder::locate(const Machine& machine, Endp
 
 /// For an access that has been put off. False if it must be refused.
 bool Responder::keep(const Machine& machine, Endpoint& owner, const wire::AccessFrame& frame,
-                  ByteView payload) {
+                     ByteView payload) {
   if (frame.proposal != Protocol::eager || !is_far(machine)) return false;
   const auto standing = standing_of(machine, owner, frame);
   return standing &&
@@ -325,7 +327,7 @@ bool Responder::keep(const Machine& machine, Endpoint& owner, const wire::Access
 
 /// Nothing unless the origin is in good standing with the owner.
 std::optional<WaitingRoom::Standing> Responder::standing_of(const Machine& machine, Endpoint& owner,
-                                                         const wire::AccessFrame& frame) {
+                                                            const wire::AccessFrame& frame) {
   const wire::PeerId origin{machine.id, frame.source};
   const Member* source = directory_.find(origin);
   if (source == nullptr || !source->can_be_lost() || owner.quarantine(origin) != nullptr)
@@ -352,7 +354,7 @@ bool Responder::resume(Machine& machine, const WaitingRoom::Waiter& waiter) {
 }
 
 std::optional<Cause> Responder::take_turn(Machine& machine, Endpoint& owner, wire::Extent memory,
-                                       const Arrival& access) {
+                                          const Arrival& access) {
   const SessionId session = *owner.session;
   const std::optional<Cause> cause = touch(machine, owner, memory, access);
   if (environment_.host.is_held_up(session))
@@ -361,7 +363,7 @@ std::optional<Cause> Responder::take_turn(Machine& machine, Endpoint& owner, wir
 }
 
 std::optional<Cause> Responder::touch_context(Machine& machine, Endpoint& owner,
-                                           const wire::AccessFrame& frame) {
+                                              const wire::AccessFrame& frame) {
   const Context context{static_cast<std::uint32_t>(frame.key.value)};
   if (context.value < wire::private_contexts) return Cause::bad_argument;
   if (frame.mode == wire::AccessMode::close_context) {
@@ -378,7 +380,7 @@ std::optional<Cause> Responder::touch_context(Machine& machine, Endpoint& owner,
 
 /// The access has been found to be allowed.
 std::optional<Cause> Responder::touch(Machine& machine, Endpoint& owner, wire::Extent memory,
-                                   const Arrival& access) {
+                                      const Arrival& access) {
   const wire::AccessFrame& frame = access.frame;
   const ByteView payload = access.payload;
   const SessionId session = *owner.session;
@@ -415,8 +417,8 @@ std::optional<Cause> Responder::touch(Machine& machine, Endpoint& owner, wire::E
 
 /// Every atomic on this machine's memory, local or remote, passes through here on one thread.
 std::optional<Cause> Responder::apply_atomic(Machine& machine, Endpoint& owner, wire::Extent memory,
-                                          const wire::AccessFrame& frame,
-                                          wire::FinishFrame answer) {
+                                             const wire::AccessFrame& frame,
+                                             wire::FinishFrame answer) {
   Host& host = environment_.host;
   const SessionId session = *owner.session;
   const std::uint64_t width = memory.length;
@@ -436,7 +438,7 @@ std::optional<Cause> Responder::fail_or_await(SessionId session, const LateAnswe
 }
 
 std::optional<Cause> Responder::fail_or_await_store(Endpoint& owner, wire::Slot origin,
-                                                 const LateAnswer& late) {
+                                                    const LateAnswer& late) {
   const auto failure = fail_or_await(*owner.session, late);
   if (!failure) endpoints_.note_late_write(owner, {late.machine->id, origin});
   return failure;

@@ -5,25 +5,25 @@
 // holdup is answered late, and those from afar that find a place in the WaitingRoom.
 #pragma once
 
+#include "core/batch_limit.hpp"
 #include "core/message/answer_queue.hpp"
 #include "core/message/collection_window.hpp"
 #include "core/message/receiver.hpp"
 #include "core/pacing/egress_scheduler.hpp"
 #include "core/transfer/puller.hpp"
 #include "core/transfer/waiting_room.hpp"
-#include "core/batch_limit.hpp"
 
 namespace orrery::core {
 
 class Responder {
  public:
-  /// Slices that one machine may have asked for and not got. Its congestion window keeps it far below this,
-  /// so passing it breaks the protocol.
+  /// Slices that one machine may have asked for and not got. Its congestion window keeps it far
+  /// below this, so passing it breaks the protocol.
   static constexpr std::size_t slice_limit = std::size_t{1} << 20;
 
   Responder(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-         PinCache& pins, Regions& regions, Sender& sender, EgressScheduler& egress, Puller& puller,
-         Receiver& receiver, Rota& rota);
+            PinCache& pins, Regions& regions, Sender& sender, EgressScheduler& egress,
+            Puller& puller, Receiver& receiver, Rota& rota);
 
   /// Each is false if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::FetchFrame& frame);

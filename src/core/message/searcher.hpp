@@ -19,9 +19,9 @@
 
 #include <deque>
 
-#include "core/match/effort.hpp"
-#include "core/link/links.hpp"
 #include "core/endpoint/endpoints.hpp"
+#include "core/link/links.hpp"
+#include "core/match/effort.hpp"
 
 namespace orrery::core {
 

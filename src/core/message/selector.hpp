@@ -5,8 +5,8 @@
 
 #include <array>
 
-#include "core/transfer/pin_cache.hpp"
 #include "core/message/first_uses.hpp"
+#include "core/transfer/pin_cache.hpp"
 
 namespace orrery::core {
 

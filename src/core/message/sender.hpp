@@ -25,15 +25,15 @@
 #include <deque>
 #include <variant>
 
-#include "core/link/links.hpp"
 #include "core/endpoint/endpoints.hpp"
-#include "core/pacing/fair_queue.hpp"
+#include "core/link/links.hpp"
 #include "core/message/held_line.hpp"
 #include "core/message/late_reads.hpp"
 #include "core/message/length_tally.hpp"
 #include "core/message/machine_lists.hpp"
-#include "core/pacing/congestion_window.hpp"
 #include "core/message/selector.hpp"
+#include "core/pacing/congestion_window.hpp"
+#include "core/pacing/fair_queue.hpp"
 
 namespace orrery::core {
 
@@ -224,9 +224,9 @@ class Sender {
     std::deque<Line*> turns;
     PoolQueue sent;
     absl::flat_hash_map<std::uint64_t, PoolIndex> parked;
-    std::deque<wire::SequenceNumber> recalls;   ///< Those that wait for room in the stream.
-    std::size_t recalls_in_stream = 0;  ///< Since all were last acknowledged.
-    std::uint64_t recalls_end = 0;      ///< The stream's position after the last.
+    std::deque<wire::SequenceNumber> recalls;  ///< Those that wait for room in the stream.
+    std::size_t recalls_in_stream = 0;         ///< Since all were last acknowledged.
+    std::uint64_t recalls_end = 0;             ///< The stream's position after the last.
     /// Of unacknowledged requests and the replies that they ask for. Past it, operations wait in
     /// their lines, with the bytes still in the rank. It puts up with a longer queue than slices
     /// do, so that they are the ones to give way.

@@ -259,7 +259,8 @@ void Sender::void_frames_after_stop(Machine& machine) {
     if (!std::exchange(operation.voidable, false)) continue;
     const auto address_past_life = [&]<typename Frame>(const Frame&) {
       return machine.link.stream.amend_unsent<Frame>(
-          operation.sequence.value - operation.window_share, [](Frame& kept) { --kept.life.value; });
+          operation.sequence.value - operation.window_share,
+          [](Frame& kept) { --kept.life.value; });
     };
     if (std::visit(address_past_life, operation.frame)) end_request(operation, operation.doom);
   }

@@ -22,7 +22,8 @@ namespace orrery::core {
 
 class EgressScheduler {
  public:
-  EgressScheduler(Environment& environment, Directory& directory, Links& links, const Sender& sender)
+  EgressScheduler(Environment& environment, Directory& directory, Links& links,
+                  const Sender& sender)
       : environment_(environment), directory_(directory), links_(links), sender_(sender) {}
 
   /// `Responder::slice_limit` bounds what waits.

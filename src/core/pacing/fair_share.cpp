@@ -42,7 +42,8 @@ bool FairShare::is_alone(const User& user) const {
 
 bool FairShare::has_room(const User& user) const {
   // One slow user can fill the window by itself, and must not keep a second from starting.
-  if (congestion_window_.has_room() || is_alone(user) || (user.is_idle() && holders_.size() < 2)) return true;
+  if (congestion_window_.has_room() || is_alone(user) || (user.is_idle() && holders_.size() < 2))
+    return true;
   return user.landed_on_time_ && has_just_landed(user) && user.heard_at_ > overtaken_until_ &&
          congestion_window_.used_bytes() < congestion_window_.window_bytes() + overtaken_bytes_;
 }

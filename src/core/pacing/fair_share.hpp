@@ -80,10 +80,10 @@ class FairShare {
   void let_go(User& user, std::uint64_t bytes);
 
   CongestionWindow congestion_window_{{.least_bytes = 256 * kibibyte,
-                .first_bytes = mebibyte,
-                .most_bytes = 32 * mebibyte,
-                .queueing = 3500us,
-                .leeway = 400us}};
+                                       .first_bytes = mebibyte,
+                                       .most_bytes = 32 * mebibyte,
+                                       .queueing = 3500us,
+                                       .leeway = 400us}};
   std::vector<User*> holders_;
   const User* neediest_ = nullptr;  ///< A holder.
   std::uint64_t served_ = 0;

@@ -24,13 +24,14 @@ bool IngressScheduler::may_ask(const Source& source) const {
          !port_.is_ahead(source.user_) && !source.user_.is_silent();
 }
 
-bool IngressScheduler::may_overdraw(const Source& source, std::uint64_t short_bytes_under_way) const {
+bool IngressScheduler::may_overdraw(const Source& source,
+                                    std::uint64_t short_bytes_under_way) const {
   return !source.local_ && !source.user_.is_silent() && port_.has_room(source.user_) &&
          2 * short_bytes_under_way < source.congestion_window_.window_bytes();
 }
 
 std::uint64_t IngressScheduler::slice_bytes(const Source& source, std::size_t own_transfers,
-                                  std::size_t all_transfers) const {
+                                            std::size_t all_transfers) const {
   const auto part_of = [](std::uint64_t window_bytes, std::uint64_t transfers) {
     return window_bytes / std::max(slices_per_window, transfers / windows_per_round);
   };
@@ -41,7 +42,8 @@ std::uint64_t IngressScheduler::slice_bytes(const Source& source, std::size_t ow
   return std::clamp(bytes / page_bytes * page_bytes, smallest_slice, largest_slice);
 }
 
-void IngressScheduler::asked(Source& source, std::uint64_t bytes, std::size_t own_transfers, Instant now) {
+void IngressScheduler::asked(Source& source, std::uint64_t bytes, std::size_t own_transfers,
+                             Instant now) {
   source.congestion_window_.take(bytes);
   if (!source.local_) port_.take(source.user_, bytes, own_transfers, now);
 }

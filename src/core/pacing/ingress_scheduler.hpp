@@ -23,10 +23,10 @@ class IngressScheduler {
     friend IngressScheduler;
 
     CongestionWindow congestion_window_{{.least_bytes = 128 * kibibyte,
-                  .first_bytes = 256 * kibibyte,
-                  .most_bytes = 32 * mebibyte,
-                  .queueing = 5ms,
-                  .leeway = 1ms}};
+                                         .first_bytes = 256 * kibibyte,
+                                         .most_bytes = 32 * mebibyte,
+                                         .queueing = 5ms,
+                                         .leeway = 1ms}};
     bool local_;
     FairShare::User user_;
   };

@@ -177,7 +177,7 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
   } else {
     ingress_.note_overload(route.source, environment_.host_load.overloaded());
     ingress_.landed(route.source, found->second.range.length, found->second.asked_at,
-                   environment_.now);
+                    environment_.now);
   }
   route.end_stall();
   if (!directory_.is_self(machine)) links_.reply(machine, wire::SliceAckFrame{.slice = slice});
@@ -480,8 +480,8 @@ void Puller::finish(PoolIndex index, ByteView payload) {
     const bool spoilt =
         pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::bad_buffer;
     const Cause cause = spoilt ? Cause::cancelled : as_seen_by_peer(transfer.failure);
-    links_.reply(machine,
-                 wire::FinishFrame{.cause = cause, .protocol = protocol, .sequence = pull.sequence});
+    links_.reply(machine, wire::FinishFrame{
+                              .cause = cause, .protocol = protocol, .sequence = pull.sequence});
   }
   if (pull.purpose == Pull::Purpose::write) {
     regions_.release(pull.key);

@@ -12,9 +12,9 @@
 #pragma once
 
 #include "core/link/links.hpp"
+#include "core/message/machine_lists.hpp"
 #include "core/pacing/fair_queue.hpp"
 #include "core/pacing/ingress_scheduler.hpp"
-#include "core/message/machine_lists.hpp"
 #include "core/transfer/regions.hpp"
 #include "core/transfer/rota.hpp"
 
@@ -30,7 +30,7 @@ struct Pull {
   /// Its `peer` is the source. Its `cause` is the outcome if all goes well. A write has no request.
   wire::CompletionReport report;
   wire::SequenceNumber sequence;  ///< Of the send or write.
-  Key key;              ///< Of the region that is read, or of the local one that is written.
+  Key key;  ///< Of the region that is read, or of the local one that is written.
   std::uint64_t source_offset = 0;
   /// Whether it is of a short message that would have come eagerly, but for a backlog.
   bool left_behind = false;
@@ -124,7 +124,8 @@ class Puller {
     bool rests = false;  ///< Until the next tick, or the end of a holdup.
     bool small = false;  ///< Whether it comes in the control stream.
     bool all_registered = true;
-    bool awaits_death_notice = false;  ///< The source is exiting, and the rank must hear that first.
+    bool awaits_death_notice =
+        false;  ///< The source is exiting, and the rank must hear that first.
     Confirmation confirmation = Confirmation::needless;
     Cause failure = Cause::none;
 
@@ -168,9 +169,9 @@ class Puller {
     FairQueue small;
     IngressScheduler::Source source;
     CongestionWindow small_window{{.least_bytes = 128 * kibibyte,
-                        .first_bytes = 256 * kibibyte,
-                        .most_bytes = 2 * mebibyte,
-                        .queueing = 5ms}};
+                                   .first_bytes = 256 * kibibyte,
+                                   .most_bytes = 2 * mebibyte,
+                                   .queueing = 5ms}};
     std::uint64_t short_bytes = 0;
     std::size_t short_turns = 0;  ///< Those in `large` of transfers that take only one.
     std::map<wire::SliceId, Slice> slices;

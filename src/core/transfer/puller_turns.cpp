@@ -1,6 +1,6 @@
 // Which slice is asked for next.
-#include "core/transfer/puller.hpp"
 #include "core/message/selector.hpp"
+#include "core/transfer/puller.hpp"
 
 namespace orrery::core {
 namespace {
@@ -128,8 +128,8 @@ bool Puller::take_large_turn() {
     if (route.large.empty() || !can_ask(*machine)) continue;
     if (!directory_.is_self(*machine)) transfers += route.large.size();
     if (may_take_large_turn(route) &&
-        (next == nullptr ||
-         IngressScheduler::place_in_line(route.source) < IngressScheduler::place_in_line(next_route->source))) {
+        (next == nullptr || IngressScheduler::place_in_line(route.source) <
+                                IngressScheduler::place_in_line(next_route->source))) {
       next = machine;
       next_route = &route;
     }

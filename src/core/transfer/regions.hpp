@@ -6,8 +6,8 @@
 //     and the card)
 #pragma once
 
-#include "core/transfer/pin_cache.hpp"
 #include "core/endpoint/endpoints.hpp"
+#include "core/transfer/pin_cache.hpp"
 
 namespace orrery::core {
 

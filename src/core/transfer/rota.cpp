@@ -107,8 +107,7 @@ void Rota::invite(const std::vector<Party>& parties) {
       machines.insert(need == Need::landings ? directory_.self().id : peer.machine);
   }
   for (const wire::MachineId machine : machines)
-    links_.reply(directory_[machine],
-                 wire::ResumeFrame{.resume = wire::Resume::retries});
+    links_.reply(directory_[machine], wire::ResumeFrame{.resume = wire::Resume::retries});
 }
 
 }  // namespace orrery::core

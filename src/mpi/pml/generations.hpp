@@ -13,8 +13,8 @@ namespace orrery::mpi::pml {
 
 class Generations {
  public:
-  /// `fork_guard` is a hash of the number and the members. The count may wrap, since each generation
-  /// drops what is left of all the earlier ones.
+  /// `fork_guard` is a hash of the number and the members. The count may wrap, since each
+  /// generation drops what is left of all the earlier ones.
   std::uint16_t next(std::uint64_t fork_guard) { return counts_[fork_guard]++; }
 
   /// Keeps Open MPI from giving out the number of a communicator that it is destroying.

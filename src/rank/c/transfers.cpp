@@ -1,7 +1,7 @@
 // orrery.h: messages, one-sided operations, requests and collectives.
+#include "rank/api/waiting.hpp"
 #include "rank/c/convert.hpp"
 #include "rank/collective/reduction.hpp"
-#include "rank/api/waiting.hpp"
 
 using namespace orrery;
 using namespace orrery::rank::c;

@@ -4,8 +4,8 @@
 
 #include "rank/api/handles.hpp"
 #include "rank/collective/topology.hpp"
-#include "rank/session/session.hpp"
 #include "rank/collective/whereabouts.hpp"
+#include "rank/session/session.hpp"
 #include "wire/blame.hpp"
 #include "wire/contexts.hpp"
 

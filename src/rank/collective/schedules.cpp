@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "rank/collective/collective.hpp"
-#include "rank/memory/page_check.hpp"
 #include "rank/collective/reduction.hpp"
+#include "rank/memory/page_check.hpp"
 
 namespace orrery {
 namespace {

@@ -5,8 +5,8 @@
 #include "base/descriptor.hpp"
 #include "orrery/orrery.hpp"
 #include "rank/memory/allocations_in_use.hpp"
-#include "rank/session/fork_guard.hpp"
 #include "rank/memory/range_allocator.hpp"
+#include "rank/session/fork_guard.hpp"
 
 namespace orrery::rank {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/descriptor.hpp"
-#include "rank/session/quiet_thread.hpp"
 #include "ipc/channel.hpp"
+#include "rank/session/quiet_thread.hpp"
 
 namespace orrery::rank {
 

@@ -1,7 +1,7 @@
 #include "rank/memory/pager.hpp"
 
-#include "rank/memory/page_check.hpp"
 #include "ipc/channel.hpp"
+#include "rank/memory/page_check.hpp"
 
 namespace orrery::rank {
 

@@ -6,9 +6,9 @@
 #include <sys/prctl.h>
 
 #include "bootstrap/environment.hpp"
-#include "rank/api/deadline.hpp"
 #include "ipc/local_socket.hpp"
 #include "ipc/memory_map.hpp"
+#include "rank/api/deadline.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -136,9 +136,8 @@ class Attempt {
     const auto map = ipc::MemoryMap::of_this_process();
     const std::array descriptors{channel_file_.get(), arena_.file().get(), memory.get(),
                                  map.file().get()};
-    const auto sent =
-        ipc::send_packet(made_.socket, bytes_of(request),
-                               std::span{descriptors}.first(memory && map.file() ? 4 : 2));
+    const auto sent = ipc::send_packet(made_.socket, bytes_of(request),
+                                       std::span{descriptors}.first(memory && map.file() ? 4 : 2));
     return sent ? Step{} : passing(sent.error());
   }
 

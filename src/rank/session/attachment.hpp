@@ -5,10 +5,10 @@
 
 #include "base/descriptor.hpp"
 #include "bootstrap/placement.hpp"
+#include "ipc/channel.hpp"
 #include "rank/memory/arena.hpp"
 #include "rank/memory/courier.hpp"
 #include "rank/memory/pager.hpp"
-#include "ipc/channel.hpp"
 #include "wire/attach.hpp"
 #include "wire/job_table.hpp"
 

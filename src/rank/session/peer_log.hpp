@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "orrery/orrery.hpp"
-#include "rank/session/members.hpp"
 #include "rank/memory/node_reserve.hpp"
+#include "rank/session/members.hpp"
 
 namespace orrery::rank {
 

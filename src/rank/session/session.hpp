@@ -9,20 +9,20 @@
 #include <mutex>
 
 #include "base/invariant.hpp"
+#include "ipc/memory_map.hpp"
+#include "rank/api/deadline.hpp"
+#include "rank/collective/group_log.hpp"
 #include "rank/memory/allocation_holds.hpp"
-#include "rank/session/attachment.hpp"
 #include "rank/memory/bounce_buffers.hpp"
 #include "rank/memory/copy_budget.hpp"
 #include "rank/memory/copy_pool.hpp"
-#include "rank/api/deadline.hpp"
+#include "rank/session/attachment.hpp"
 #include "rank/session/flush_ledger.hpp"
-#include "rank/collective/group_log.hpp"
-#include "rank/session/watchdog.hpp"
 #include "rank/session/peer_log.hpp"
 #include "rank/session/request_table.hpp"
 #include "rank/session/sightings.hpp"
 #include "rank/session/spin_lock.hpp"
-#include "ipc/memory_map.hpp"
+#include "rank/session/watchdog.hpp"
 #include "wire/closed_contexts.hpp"
 #include "wire/reports.hpp"
 
@@ -170,9 +170,9 @@ class Session {
   void close_context(Context context, std::uint64_t value);
   /// Under the lock.
   GroupLog& groups() { return groups_; }
-  /// For the watchdog, which must never wait: tells the agent of the groups that losses have broken,
-  /// and a new one of the closed contexts, as far as it can. False if it should be called again
-  /// soon.
+  /// For the watchdog, which must never wait: tells the agent of the groups that losses have
+  /// broken, and a new one of the closed contexts, as far as it can. False if it should be called
+  /// again soon.
   bool try_to_tell_of_breakage();
   /// Changes whenever `peers`, `closed_contexts` or the epoch does.
   [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }

@@ -33,8 +33,7 @@ void Session::await_room(Lock& held, std::size_t length) {
 void Session::wake_agent(ipc::AgentState from) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (channel_->agent_state.load(std::memory_order_relaxed) == from &&
-      channel_->agent_state.compare_exchange_strong(from, ipc::AgentState::awake))
-      [[unlikely]] {
+      channel_->agent_state.compare_exchange_strong(from, ipc::AgentState::awake)) [[unlikely]] {
     ::eventfd_write(attachments_.back().doorbell.get(), 1);
   }
 }

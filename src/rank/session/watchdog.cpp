@@ -8,8 +8,8 @@
 #include <csignal>
 
 #include "base/suspension.hpp"
-#include "rank/session/session.hpp"
 #include "ipc/death_mark.hpp"
+#include "rank/session/session.hpp"
 
 namespace orrery::rank {
 namespace {

@@ -13,8 +13,7 @@ using testing::StartsWith;
 
 class MetricsServerTest : public testing::Test {
  protected:
-  MetricsServerTest()
-      : MetricsServerTest(os::listen_at(bootstrap::loopback_address()).value()) {}
+  MetricsServerTest() : MetricsServerTest(os::listen_at(bootstrap::loopback_address()).value()) {}
 
   Descriptor send(std::string_view text) {
     Descriptor socket = os::dial(address).value();

@@ -49,7 +49,7 @@ class Scene {
 
  private:
   wire::SnapshotEndpoint& add(std::vector<wire::Pending> wire::Snapshot::*list, int rank, int peer,
-                            wire::Pending pending) {
+                              wire::Pending pending) {
     const wire::PeerId place = job.table.ranks[rank];
     pending.slot = place.slot;
     pending.peer = peer < 0 ? wire::any_peer : job.table.ranks[peer];
@@ -120,9 +120,9 @@ TEST(Diagnosis, MpiRanksOfHostsWithTablesOfTheirOwnAreOneJob) {
         .links = {{.agent_id = other, .id = {1}}},
         .operations = {{.activity = Activity::receive, .peer = {{1}}, .age_milliseconds = old}}};
   };
-  const JobSnapshot job_snapshot =
-      JobSnapshot::of({.table = {.machines = {here}}},
-                  {{here, snapshot_of(here, there, {4})}, {there, snapshot_of(there, here, {9})}});
+  const JobSnapshot job_snapshot = JobSnapshot::of(
+      {.table = {.machines = {here}}},
+      {{here, snapshot_of(here, there, {4})}, {there, snapshot_of(there, here, {9})}});
   EXPECT_THAT(diagnose(job_snapshot).at(0).text, HasSubstr("rank 9 waits to receive from rank 4"));
 }
 

@@ -66,7 +66,8 @@ TEST(Links, ADialThatIsLostOnWakingIsRepeatedWithinTheLull) {
   }
 }
 
-/// One waiting heartbeat both shows the pause and opens the link, and each of the others shows more.
+/// One waiting heartbeat both shows the pause and opens the link, and each of the others shows
+/// more.
 TEST(Links, APauseWithTheClockCountsOnceAgainstAFirstContact) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     for (const Duration latency : {1ms, 5ms, 20ms, 60ms}) {

@@ -12,9 +12,9 @@ constexpr std::uint64_t bytes_per_millisecond = 170 * kibibyte;
 /// The mean turnaround of a settled window, whose four slices take these shares of that mean.
 Duration settled_turnaround(const std::array<double, 4>& shares) {
   CongestionWindow congestion_window({.least_bytes = 128 * kibibyte,
-               .first_bytes = 256 * kibibyte,
-               .most_bytes = 32 * mebibyte,
-               .queueing = queueing});
+                                      .first_bytes = 256 * kibibyte,
+                                      .most_bytes = 32 * mebibyte,
+                                      .queueing = queueing});
   congestion_window.wake({}, round_trip);
   Duration mean{};
   for (int round = 0; round < 100; ++round) {
@@ -22,7 +22,8 @@ Duration settled_turnaround(const std::array<double, 4>& shares) {
     mean = slice * shares.size() * 1000 / bytes_per_millisecond * 1us;
     congestion_window.take(slice * shares.size());
     for (const double share : shares) {
-      congestion_window.resize(slice, std::chrono::duration_cast<Duration>(mean * share), round_trip);
+      congestion_window.resize(slice, std::chrono::duration_cast<Duration>(mean * share),
+                               round_trip);
     }
     congestion_window.give_back(slice * shares.size());
   }
@@ -46,9 +47,9 @@ TEST(CongestionWindow, TheTimeThatOnePayloadTakesOnASlowLinkIsNoRest) {
   constexpr std::uint64_t least = 80 * kibibyte;
   constexpr std::uint64_t payload = 60 * kibibyte;
   CongestionWindow congestion_window({.least_bytes = least,
-               .first_bytes = least,
-               .most_bytes = 2 * mebibyte,
-               .queueing = queueing});
+                                      .first_bytes = least,
+                                      .most_bytes = 2 * mebibyte,
+                                      .queueing = queueing});
   Instant now{};
   for (const Duration probed : {Duration{100us}, Duration{100ms}, Duration{100ms}}) {
     congestion_window.note_round_trip(now, probed);

@@ -139,7 +139,8 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
 /// a name that was given for an address under a later start stands for that start's endpoint.
 Agent& FailureCheck::addressee(Agent& here, wire::PeerId peer) {
   Agent& latest = world_.agent_named(here, peer.machine);
-  Agent* there = latest.agent_id().original() ? &latest : &world_.agent_believed(here, peer.machine);
+  Agent* there =
+      latest.agent_id().original() ? &latest : &world_.agent_believed(here, peer.machine);
   if (const auto named = addresses_.find({&here, peer}); named != addresses_.end()) {
     for (Agent* start : named->second) {
       if (start->agent_id().succeeds(there->agent_id())) there = start;
@@ -289,7 +290,8 @@ void FailureCheck::check_pair_told(Agent& one, Agent& other) {
 
 /// This stands for a wildcard that each of the listener's processes posts as early as it can.
 void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const Process* only) {
-  if (listener.state() != Agent::State::running || listener.agent_id().job != lost.agent_id().job) return;
+  if (listener.state() != Agent::State::running || listener.agent_id().job != lost.agent_id().job)
+    return;
   if (&addressee(listener, {lost.agent_id().machine, wire::no_slot}) != &lost) return;
   const bool succeeded = only != nullptr && lost.occupant(only->id().slot) != only;
   for (wire::Slot slot; slot.value < world_.ranks_per_machine; ++slot.value) {
@@ -388,7 +390,8 @@ Duration FailureCheck::check_reunited(bool after_first_contacts) {
       // A machine of another job is owed news of restarts only once something has been posted
       // between the two.
       const Agent& here = process.agent();
-      if (here.agent_id().job != there.agent_id().job && !first_posts_.contains(pair_of(here, there)) &&
+      if (here.agent_id().job != there.agent_id().job &&
+          !first_posts_.contains(pair_of(here, there)) &&
           !first_posts_.contains(pair_of(there, here)))
         continue;
       // The successor of a leaver comes without a loss, so the standing may be good all along.
@@ -427,7 +430,8 @@ bool FailureCheck::is_explained(const Operation& operation) {
     const Process& named = world_.processes[operation.operand];
     return cause == Cause::none || !named.present() || world_.superseded(named.agent()) ||
            world_.superseded(process.agent()) ||
-           process.agent().engine().directory()[peer.machine].agent_id.succeeds(named.agent().agent_id());
+           process.agent().engine().directory()[peer.machine].agent_id.succeeds(
+               named.agent().agent_id());
   }
   if (operation.kind == Kind::leave) {
     return cause == Cause::none || (cause == Cause::peer_unreachable &&

@@ -21,7 +21,8 @@ void LeaveCheck::posted(Operation& operation) {
   Agent& here = operation.owner->agent();
   Leave& leave = pending_[operation.number] = {.operation = &operation};
   for (const core::Machine* machine : here.engine().directory().met()) {
-    if (machine->agent_id != here.agent_id() && machine->link.wanted() && machine->has_live_members())
+    if (machine->agent_id != here.agent_id() && machine->link.wanted() &&
+        machine->has_live_members())
       leave.linked.push_back(&world_.agent_believed(here, machine->id));
   }
 }

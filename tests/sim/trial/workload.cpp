@@ -141,7 +141,8 @@ void Workload::announced(Process& process, const wire::PeerReport& report) {
 
 /// A process outside the job's table has to be resolved first, which this sets in motion.
 std::optional<wire::PeerId> Workload::name_for(Process& namer, Process& other) {
-  if (namer.agent().agent_id().job == other.agent().agent_id().job && namer.agent().is_rank(other.id())) {
+  if (namer.agent().agent_id().job == other.agent().agent_id().job &&
+      namer.agent().is_rank(other.id())) {
     return other.id();
   }
   const std::pair key{namer.number(), other.number()};

@@ -45,7 +45,8 @@ void World::start_job(Site first, std::size_t machines) {
     }
   }
   for (const wire::AgentId& agent_id : table->machines) {
-    sites_[site_of(agent_id)].agent = &agents.emplace_back(*this, site_of(agent_id), table, agent_id.machine);
+    sites_[site_of(agent_id)].agent =
+        &agents.emplace_back(*this, site_of(agent_id), table, agent_id.machine);
     agents.back().inherit({});
   }
 }
@@ -71,7 +72,8 @@ Agent& World::agent_named(Agent& namer, wire::MachineId machine) {
 }
 
 Agent& World::agent_named(Agent& namer, wire::PeerId peer) {
-  if (!namer.in_job(peer.machine) || namer.is_rank(peer) || peer.machine == namer.agent_id().machine)
+  if (!namer.in_job(peer.machine) || namer.is_rank(peer) ||
+      peer.machine == namer.agent_id().machine)
     return agent_named(namer, peer.machine);
   wire::AgentId original = namer.table().machines[peer.machine.value];
   original.seated_at = 0ns;
@@ -79,15 +81,17 @@ Agent& World::agent_named(Agent& namer, wire::PeerId peer) {
 }
 
 Agent& World::last_with_ledger_of(const wire::AgentId& agent_id) {
-  return *std::find_if(agents.rbegin(), agents.rend(),
-                       [&](const Agent& other) { return other.agent_id().shares_ledger_with(agent_id); });
+  return *std::find_if(agents.rbegin(), agents.rend(), [&](const Agent& other) {
+    return other.agent_id().shares_ledger_with(agent_id);
+  });
 }
 
 const Process* World::last_tenant_before(const Agent& agent, wire::Slot slot) const {
   const Process* last = nullptr;
   for (const Agent& earlier : agents) {
     if (&earlier == &agent) break;
-    if (earlier.agent_id().shares_ledger_with(agent.agent_id()) && earlier.occupant(slot) != nullptr)
+    if (earlier.agent_id().shares_ledger_with(agent.agent_id()) &&
+        earlier.occupant(slot) != nullptr)
       last = earlier.occupant(slot);
   }
   return last;
@@ -104,7 +108,8 @@ bool World::names(const Process& namer, wire::PeerId name, const Process& other)
   if (!here.alive() && !here.in_job(name.machine)) {
     const auto line = std::ranges::find(here.ledger(), wire::PeerId{name.machine, wire::no_slot},
                                         &wire::LedgerLine::peer);
-    return line != here.ledger().end() && line->agent_id.shares_ledger_with(other.agent().agent_id());
+    return line != here.ledger().end() &&
+           line->agent_id.shares_ledger_with(other.agent().agent_id());
   }
   return agent_named(here, name.machine).site() == other.agent().site();
 }

@@ -52,8 +52,8 @@ int main(int, char** arguments) {
     const bool is_stop = !result && (result.error().cause == Cause::peer_stopped ||
                                      result.error().cause == Cause::self_stopped);
     const char* nack = took > limit                      ? "broken"
-                          : is_stop || operation == "reply" ? "held"
-                                                            : "cannot";
+                       : is_stop || operation == "reply" ? "held"
+                                                         : "cannot";
     say("%s: the last ended %.1f s after the stop began, and they gave %s", nack, took,
         outcome(result));
     set("done");

@@ -30,6 +30,5 @@ int main(int count, char**) {
   std::string nack;
   for (Duration pause = 1200ms; pause <= 1600ms && nack.empty(); pause += 20ms)
     nack = verdict_on(pause, count > 1);
-  fmt::print("{}\n",
-             nack.empty() ? "held: the stop was reported in time" : "broken: " + nack);
+  fmt::print("{}\n", nack.empty() ? "held: the stop was reported in time" : "broken: " + nack);
 }

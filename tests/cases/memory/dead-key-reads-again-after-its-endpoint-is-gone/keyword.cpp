@@ -58,7 +58,8 @@ int main(int, char** arguments) {
     further.reset();
     word = 2222;
     while (records.size() < 1000)
-      records.emplace_back(new std::array<std::uint64_t, 64>)->fill(control ? 1 : agent_id.key.value);
+      records.emplace_back(new std::array<std::uint64_t, 64>)
+          ->fill(control ? 1 : agent_id.key.value);
   }
   must(world.barrier());
   if (!owner) {

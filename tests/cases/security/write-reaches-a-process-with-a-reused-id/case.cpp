@@ -20,8 +20,8 @@ namespace {
 
 std::uint64_t guard = 0;
 std::uint64_t word = 0;
-auto* const death_mark = static_cast<ipc::Fuses*>(mmap(
-    nullptr, sizeof(ipc::Fuses), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+auto* const death_mark = static_cast<ipc::Fuses*>(
+    mmap(nullptr, sizeof(ipc::Fuses), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
 pid_t rank = 0;
 bool armed = false;
 
@@ -72,10 +72,10 @@ int main(int count, char**) {
   const auto address = reinterpret_cast<std::uintptr_t>(&word);
   const auto memory =
       ipc::RankMemory::open({.process = rank,
-                                   .guard_address = reinterpret_cast<std::uintptr_t>(&guard),
-                                   .memory_file = memory_of(rank),
-                                   .death_mark = death_mark},
-                                  count == 1);
+                             .guard_address = reinterpret_cast<std::uintptr_t>(&guard),
+                             .memory_file = memory_of(rank),
+                             .death_mark = death_mark},
+                            count == 1);
   if (!memory) return 2;
   armed = true;
   const std::uint64_t payload = 42;

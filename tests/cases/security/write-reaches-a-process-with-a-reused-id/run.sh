@@ -6,7 +6,7 @@
 #   choose ids. The control is the path of ORRERY_CROSS_MEMORY=off.
 . "$(dirname "$0")/../../lib.sh"
 g++ -std=c++20 -DFMT_HEADER_ONLY=1 -I"$checkout"/{src,include} "$here/case.cpp" -Wl,--wrap=process_vm_writev,--wrap=pwrite \
-  "$build"/src/{transport/liborrery_transport,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs libsodium) \
+  "$build"/src/{ipc/liborrery_ipc,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs libsodium) \
   -o "$work/case" || cannot "case.cpp does not compile"
 verdict=$(timeout 30 unshare --pid --fork --kill-child --mount-proc "$work/case" ${CONTROL:+control}) || cannot "ids can't be chosen here"
 ${verdict%%:*} "${verdict#*: }"

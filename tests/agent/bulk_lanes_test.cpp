@@ -24,7 +24,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
 
   SliceEnd end_in(ByteSpan buffer, std::size_t slice) {
     const wire::Extent extent{test::address_of(&buffer[slice * slice_bytes]), slice_bytes};
-    return {{.slice = {slice}, .receipt = slice, .memory = extent, .registered = true},
+    return {{.slice = {slice}, .slice_ack = slice, .memory = extent, .registered = true},
             &memory,
             nullptr,
             &holdup};
@@ -76,8 +76,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   const ByteSpan pool = std::get<1>(GetParam()) ? own.arena.bytes() : ordinary.bytes();
   const ByteSpan source = pool.first(slice_count * slice_bytes);
   const ByteSpan target = pool.last(slice_count * slice_bytes);
-  const Descriptor listener =
-      os::resolve("127.0.0.1").and_then(os::listen_at).value();
+  const Descriptor listener = os::resolve("127.0.0.1").and_then(os::listen_at).value();
   Holdup holdup;
   Cores cores{wire::CoreLayout::unknown, {}};
   BulkLanes bulk_lanes{cores, {}, way == Way::checked};
@@ -229,14 +228,12 @@ TEST(BulkLanes, IdleLanesTakeTurns) {
   const test::OwnMemory own;
   const ipc::RankMemory memory = own.open().value();
   const wire::Extent extent{test::address_of(own.arena.bytes().data()), page_bytes};
-  const Descriptor listener =
-      os::resolve("127.0.0.1").and_then(os::listen_at).value();
+  const Descriptor listener = os::resolve("127.0.0.1").and_then(os::listen_at).value();
   Cores cores(wire::CoreLayout::unknown, {});
   BulkLanes bulk_lanes(cores, {}, false);
   std::vector<Descriptor> far_ends;
   while (const auto lane = bulk_lanes.add_lane(machine, {.memory = extent, .lanes_due = 3})) {
-    bulk_lanes.dialled(machine, *lane,
-                   os::local_address(listener).and_then(os::dial).value());
+    bulk_lanes.dialled(machine, *lane, os::local_address(listener).and_then(os::dial).value());
     ASSERT_TRUE(os::await(listener, POLLIN, Clock::now() + 1min));
     far_ends.push_back(os::accept_from(listener));
   }

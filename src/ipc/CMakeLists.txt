@@ -1,0 +1,1 @@
+orrery_layer(ipc orrery_wire)

@@ -1,0 +1,1 @@
+orrery_layer(os orrery_wire)

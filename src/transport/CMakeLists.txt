@@ -1,1 +1,0 @@
-orrery_layer(transport orrery_wire)
