@@ -13,7 +13,7 @@ class Simulated : public CheckedWorld {
  public:
   using CheckedWorld::CheckedWorld;
   ~Simulated() {
-    nack();
+    verdict();
     EXPECT_EQ(timeline.violation(), "");
     for (const auto& [bug, how] : timeline.open_bugs()) EXPECT_TRUE(meets.contains(bug)) << how;
   }

@@ -19,7 +19,7 @@ class Sender {
     return receive;
   }
   Protocol protocol_of(const Operation& receive) {
-    EXPECT_TRUE(world_.run_until([&] { return receive.succeeded(); }, 10s)) << world_.nack();
+    EXPECT_TRUE(world_.run_until([&] { return receive.succeeded(); }, 10s)) << world_.verdict();
     world_.run_for(5ms);
     return receive.report.value().protocol;
   }

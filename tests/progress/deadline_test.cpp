@@ -50,7 +50,7 @@ class Traffic {
   /// Waits for every transfer, and returns the largest time over its bound.
   double worst_over_bound() {
     const auto done = [&] { return std::ranges::all_of(receives_, &Operation::succeeded); };
-    EXPECT_TRUE(world.run_until(done, 60s)) << world.nack();
+    EXPECT_TRUE(world.run_until(done, 60s)) << world.verdict();
     const std::vector<double> wire = bench::wire_times(transfers_, starts_, capacity_);
     double worst = 0;
     for (std::size_t index = 0; index < wire.size(); ++index) {

@@ -35,16 +35,16 @@ class Checks : public testing::Test {
 TEST_F(Checks, ATransferHasTwiceItsWireTimePlus50Milliseconds) {
   Operation& receive = transfer(megabyte);
   pretend_it_took(receive, 66ms);
-  EXPECT_EQ(world.nack(), "");
+  EXPECT_EQ(world.verdict(), "");
   pretend_it_took(receive, 67ms);
-  EXPECT_THAT(world.nack(), HasSubstr("promise 5"));
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
 }
 
 TEST_F(Checks, BeingSlowEarnsNoOverlap) {
   Operation& first = transfer(megabyte);
   for (int count = 0; count < 5; ++count) transfer(megabyte);
   pretend_it_took(first, 70ms);
-  EXPECT_THAT(world.nack(), HasSubstr("promise 5"));
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
 }
 
 TEST_F(Checks, ADatagramThatWasLostLongAgoExcusesNothing) {
@@ -53,7 +53,7 @@ TEST_F(Checks, ADatagramThatWasLostLongAgoExcusesNothing) {
   world.network.shape.loss = 0;
   world.run_for(3s);
   pretend_it_took(transfer(8), 51ms);
-  EXPECT_THAT(world.nack(), HasSubstr("promise 5"));
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
 }
 
 TEST_F(Checks, ACutExcusesOnlyItsOwnMachinesAndOnlyBeforeTheDeadline) {
@@ -62,14 +62,14 @@ TEST_F(Checks, ACutExcusesOnlyItsOwnMachinesAndOnlyBeforeTheDeadline) {
   world.run_for(60ms);
   world.cut({0}, {1});
   pretend_it_took(receive, 100ms);
-  EXPECT_THAT(world.nack(), HasSubstr("promise 5"));
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
 }
 
 TEST_F(Checks, ATransferThatOverlapsACutIsCountedApart) {
   Operation& receive = transfer(8);
   world.cut({0}, {1});
   pretend_it_took(receive, 100ms);
-  EXPECT_EQ(world.nack(), "");
+  EXPECT_EQ(world.verdict(), "");
   EXPECT_EQ(world.progress.timings().slow_apart, 1);
 }
 
@@ -79,14 +79,14 @@ TEST_F(Checks, APeersDeathDoesNotExplainABadBuffer) {
   ASSERT_TRUE(world.run_until([&] { return send.done(); }, 5s));
   send.report->cause = Cause::bad_buffer;
   world.failures.completed(send);
-  EXPECT_THAT(world.nack(), HasSubstr("bad_buffer for no reason"));
+  EXPECT_THAT(world.verdict(), HasSubstr("bad_buffer for no reason"));
 }
 
 TEST_F(Checks, AResetEarnsOnlyTheRoundTripsOfAFirstContact) {
   Operation& receive = transfer(8);
   world.reset_a_connection(0);
   pretend_it_took(receive, 52ms);
-  EXPECT_THAT(world.nack(), HasSubstr("promise 5"));
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
 }
 
 TEST_F(Checks, ABadArgumentDoesNotExplainItself) {
@@ -97,7 +97,7 @@ TEST_F(Checks, ABadArgumentDoesNotExplainItself) {
   ASSERT_TRUE(receive.succeeded());
   receive.report->cause = Cause::bad_argument;
   world.failures.completed(receive);
-  EXPECT_THAT(world.nack(), HasSubstr("bad_argument for no reason"));
+  EXPECT_THAT(world.verdict(), HasSubstr("bad_argument for no reason"));
 }
 
 TEST_F(Checks, ABadBufferForAnotherTagDoesNotExplainACancelledSend) {
@@ -107,7 +107,7 @@ TEST_F(Checks, ABadBufferForAnotherTagDoesNotExplainACancelledSend) {
   world.kill(world.rank(1));
   send.report->cause = Cause::cancelled;
   world.failures.completed(send);
-  EXPECT_THAT(world.nack(), HasSubstr("cancelled for no reason"));
+  EXPECT_THAT(world.verdict(), HasSubstr("cancelled for no reason"));
 }
 
 TEST_F(Checks, ALateAttachExplainsAStopOnlyWhileItIsNews) {
@@ -119,10 +119,10 @@ TEST_F(Checks, ALateAttachExplainsAStopOnlyWhileItIsNews) {
                               .peer = agent.attach({0}, true)->id()};
   world.run_for(5s);
   world.failures.announced(world.rank(0), stop);
-  EXPECT_EQ(world.nack(), "");
+  EXPECT_EQ(world.verdict(), "");
   world.run_for(1ms);
   world.failures.announced(world.rank(0), stop);
-  EXPECT_THAT(world.nack(), HasSubstr("falsely told"));
+  EXPECT_THAT(world.verdict(), HasSubstr("falsely told"));
 }
 
 TEST_F(Checks, ADeathDoesNotExplainARestartThatNeverCame) {
@@ -132,7 +132,7 @@ TEST_F(Checks, ADeathDoesNotExplainARestartThatNeverCame) {
   world.messages.announced(world.rank(0), {.change = PeerChange::restarted,
                                            .peer = dead.id(),
                                            .incarnation = wire::successor_of(dead.incarnation())});
-  EXPECT_THAT(world.nack(), HasSubstr("never was"));
+  EXPECT_THAT(world.verdict(), HasSubstr("never was"));
 }
 
 TEST_F(Checks, ADeadRanksClaimExplainsNoEnvelopePastTheCap) {
@@ -142,14 +142,14 @@ TEST_F(Checks, ADeadRanksClaimExplainsNoEnvelopePastTheCap) {
   world.run_for(1s);
   ++world.agent(1).attach({0})->endpoint().claims_past_cap;
   world.run_for(1s);
-  EXPECT_THAT(world.nack(), HasSubstr("past the cap"));
+  EXPECT_THAT(world.verdict(), HasSubstr("past the cap"));
 }
 
 TEST_F(Checks, AnEnvelopeMayNotOutlastItsRank) {
   ++world.rank(1).endpoint().envelopes;
   world.rank(1).leave();
   world.run_for(1s);
-  EXPECT_THAT(world.nack(), HasSubstr("still has envelopes"));
+  EXPECT_THAT(world.verdict(), HasSubstr("still has envelopes"));
 }
 
 TEST_F(Checks, AHoldupGivesAnErrorNoTime) {
@@ -160,7 +160,7 @@ TEST_F(Checks, AHoldupGivesAnErrorNoTime) {
   rank.holdups.emplace_back(world.now(), world.now() + 7s);
   world.run_for(6s);
   world.failures.posted(receive);
-  EXPECT_THAT(world.nack(), HasSubstr("1.00 s late"));
+  EXPECT_THAT(world.verdict(), HasSubstr("1.00 s late"));
 }
 
 TEST_F(Checks, AnOpenBugAccountsOnlyForWhatAHoldupHasPutOff) {
@@ -168,10 +168,10 @@ TEST_F(Checks, AnOpenBugAccountsOnlyForWhatAHoldupHasPutOff) {
   world.rank(1).holdups.emplace_back(receive.posted.time, receive.posted.time + 1s);
   world.run_for(2s);
   pretend_it_took(receive, 1100ms);
-  EXPECT_THAT(world.nack(), HasSubstr("promise 5"));
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
   EXPECT_EQ(world.timeline.violation(), "");
   pretend_it_took(receive, 1200ms);
-  world.nack();
+  world.verdict();
   EXPECT_THAT(world.timeline.violation(), HasSubstr("promise 5"));
 }
 
@@ -192,7 +192,7 @@ TEST_F(Checks, AnAcknowledgedLossAllowsAHoleBeforeALeaversMessage) {
   world.run_for(3s);
   receiver.acknowledge(*std::ranges::find(receiver.reports, sender.id(), &wire::PeerReport::peer));
   EXPECT_TRUE(receiver.receive(sender.id(), {}).succeeded());
-  EXPECT_EQ(world.nack(), "");
+  EXPECT_EQ(world.verdict(), "");
 }
 
 /// Rank 0 has links to both other machines, and leaves just after machine 1 has been cut off.
@@ -218,7 +218,7 @@ TEST_F(LeaveChecks, ALeaveHasFiveSeconds) {
   Operation& leave = leave_behind_a_cut();
   world.run_for(1s);
   delay_completion(leave, 5s);
-  EXPECT_EQ(world.nack(), "");
+  EXPECT_EQ(world.verdict(), "");
 }
 
 TEST_F(LeaveChecks, ASecondFaultDoesNotExtendThem) {
@@ -226,7 +226,7 @@ TEST_F(LeaveChecks, ASecondFaultDoesNotExtendThem) {
   world.run_for(1s);
   world.crash(2, false);
   delay_completion(leave, 5100ms);
-  EXPECT_THAT(world.nack(), HasSubstr("0.10 s late"));
+  EXPECT_THAT(world.verdict(), HasSubstr("0.10 s late"));
 }
 
 TEST_F(LeaveChecks, NorDoesTheHealingOfTheCut) {
@@ -234,7 +234,7 @@ TEST_F(LeaveChecks, NorDoesTheHealingOfTheCut) {
   world.run_for(1s);
   world.timeline.after(3800ms, [&] { world.heal(*cut); });
   delay_completion(leave, 5100ms);
-  EXPECT_THAT(world.nack(), HasSubstr("0.10 s late"));
+  EXPECT_THAT(world.verdict(), HasSubstr("0.10 s late"));
 }
 
 TEST_F(LeaveChecks, ALeaveThatNeverEndsIsLate) {
@@ -243,7 +243,7 @@ TEST_F(LeaveChecks, ALeaveThatNeverEndsIsLate) {
   std::erase(world.observers, &world.leaves);
   world.run_for(5s);
   world.leaves.conclude(false);
-  EXPECT_THAT(world.nack(), HasSubstr("1.00 s late"));
+  EXPECT_THAT(world.verdict(), HasSubstr("1.00 s late"));
 }
 
 /// A rank attaches after a pause of 4 s. After `gap` come a pause of `second` and a stop of 0.6 s.
@@ -301,7 +301,7 @@ class LateJoinerChecks : public testing::Test {
 };
 
 TEST_F(LateJoinerChecks, ALivePeerGoesWithTheAgentOnlyAtTheJoin) {
-  EXPECT_EQ(world.nack(), "");
+  EXPECT_EQ(world.verdict(), "");
   EXPECT_THAT(verdict_on_loss_of(0), HasSubstr("falsely told"));
 }
 
@@ -321,7 +321,7 @@ TEST_F(LateJoinerChecks, NorDoesAnOperationFailForItThen) {
   ASSERT_TRUE(send.ended_with(Cause::peer_left));
   send.report->cause = Cause::agent_lost;
   world.failures.completed(send);
-  EXPECT_THAT(world.nack(), HasSubstr("agent_lost for no reason"));
+  EXPECT_THAT(world.verdict(), HasSubstr("agent_lost for no reason"));
 }
 
 /// Of two messages that have arrived, the first is recalled, and its sender never hears the answer.
@@ -345,7 +345,7 @@ std::string verdict_on_unanswered_recall(bool arrives) {
   world.crash(0, false);
   EXPECT_FALSE(first.done());
   EXPECT_TRUE(receiver.receive(sender.id(), {.context = of_mpi}).succeeded());
-  return world.nack();
+  return world.verdict();
 }
 
 TEST(RecallChecks, OneOfUnknownOutcomeAllowsAHoleOnlyIfItTookTheMessage) {
@@ -395,7 +395,7 @@ class RepeatedLossChecks : public testing::Test {
     world.run_for(100ms);
     EXPECT_TRUE(target.stuck_at && wildcard->ended_with(Cause::peer_died));
   }
-  const std::string& nack() {
+  const std::string& verdict() {
     world.run_for(2s);
     return world.timeline.violation();
   }
@@ -408,20 +408,20 @@ class RepeatedLossChecks : public testing::Test {
 
 TEST_F(RepeatedLossChecks, ItIsNoNewsOfTheSuccessorsEnd) {
   world.kill(*writer);
-  EXPECT_EQ(nack(), "");
+  EXPECT_EQ(verdict(), "");
 }
 
 TEST_F(RepeatedLossChecks, TheSameErrorIsOnceTheSuccessorHasDied) {
   world.kill(*writer);
   world.run_for(100ms);
   world.accesses.completed(*wildcard);
-  EXPECT_THAT(nack(), HasSubstr("after the news of its origin's end"));
+  EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
 }
 
 TEST_F(RepeatedLossChecks, SoIsOneWithAnotherCause) {
   wildcard->report->cause = Cause::peer_unreachable;
   world.accesses.completed(*wildcard);
-  EXPECT_THAT(nack(), HasSubstr("after the news of its origin's end"));
+  EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
 }
 
 TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
@@ -462,7 +462,7 @@ std::string verdict_on_second_restart(Duration lead) {
   world.restart_leaver(second);
   world.run_for(6s);
   EXPECT_EQ(world.timeline.violation(), "");
-  return world.nack();
+  return world.verdict();
 }
 
 TEST(OpenBugs, ARestartThatACutHidesIsNamedAfterTwoLeaversInOneRoster) {

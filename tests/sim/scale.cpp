@@ -57,8 +57,8 @@ class ScaleRun final : Observer {
     for (const Operation& operation : world_.history | std::views::drop(last_step)) {
       world_.timeline.require(operation.done() || operation.wildcard(), "{} hangs", operation);
     }
-    if (!world_.nack().empty()) {
-      fmt::print(stderr, "{}\n", world_.nack());
+    if (!world_.verdict().empty()) {
+      fmt::print(stderr, "{}\n", world_.verdict());
       return 1;
     }
     fmt::print("{},{},{:.1f},{:.1f},{:.0f},{:.0f},{:.0f},{},{}\n", size, size * ranks_per_machine,

@@ -10,7 +10,7 @@
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
 #include "core/match/reach.hpp"
-#include "core/match/ticket_index.hpp"
+#include "core/match/sequence_index.hpp"
 
 namespace orrery::core {
 

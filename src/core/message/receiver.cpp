@@ -149,7 +149,7 @@ void Receiver::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& comma
   if (claimed.voided != Cause::none) return fail_without_message(endpoint, receive, claimed);
   const Kept message{claimed.message.envelope, claimed.message.context, command.claim};
   if (hand_over(endpoint, receive, message) == Placing::done)
-    note_slice_ack(endpoint, command.claim, command.request);
+    note_receipt(endpoint, command.claim, command.request);
 }
 
 void Receiver::fail_without_message(Endpoint& endpoint, const PostedReceive& receive,
@@ -169,7 +169,7 @@ void Receiver::fail_without_message(Endpoint& endpoint, const PostedReceive& rec
 }
 
 /// Once a receive has had the message, another is the caller's mistake.
-void Receiver::note_slice_ack(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive) {
+void Receiver::note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive) {
   Claimed& claimed = endpoint.claims.at(claim);
   claimed.voided = Cause::bad_argument;
   if (endpoint.requests[receive.value].place == RequestRecord::Place::none) return;
@@ -271,7 +271,7 @@ void Receiver::conclude_claimed(Endpoint& endpoint, const Trial& trial) {
     fail_without_message(endpoint, trial.receive, claimed);
   } else {
     deliver_kept(endpoint, trial.receive, claimed.message.envelope);
-    note_slice_ack(endpoint, *trial.claim, request);
+    note_receipt(endpoint, *trial.claim, request);
   }
 }
 

@@ -68,7 +68,7 @@ class Receiver {
   void post(Endpoint& endpoint, Context context, const PostedReceive& receive, bool waits);
   bool is_refused(Endpoint& endpoint, Context context, const PostedReceive& receive);
   void fail_without_message(Endpoint& endpoint, const PostedReceive& receive, Claimed& claimed);
-  void note_slice_ack(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive);
+  void note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive);
   void postpone_receives(Endpoint& endpoint, Context context);
   bool is_hopeless(Endpoint& endpoint, Context context, const PostedReceive& receive);
   void fail_hopeless_postponed(Endpoint& endpoint);

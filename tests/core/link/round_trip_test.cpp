@@ -30,7 +30,7 @@ TEST(RoundTrip, OneSampleThatIsTooShortIsUndoneByTheNext) {
   EXPECT_EQ(after({10us, 10ms}), 10ms);
 }
 
-TEST(RoundTrip, AnPongThatIsReadBeforeTheClockIsNoSample) {
+TEST(RoundTrip, APongThatIsReadBeforeTheClockIsNoSample) {
   EXPECT_EQ(after({10ms, 0ms, 0ms, 10ms}), 10ms);
 }
 

@@ -265,7 +265,7 @@ TEST_F(Held, ALineOfTheSameMachineIsShownALittleAtATime) {
   world.after_flush = {};
 }
 
-TEST_F(Held, AMessageThatWentBackDuringAnQuarantineIsNotOvertaken) {
+TEST_F(Held, AMessageThatWentBackDuringAQuarantineIsNotOvertaken) {
   world.talk(neighbour, receiver);
   world.stop(neighbour);
   world.run_for(5s);

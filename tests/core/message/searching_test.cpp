@@ -149,7 +149,7 @@ TEST_F(Searching, TheHeirOfACancelledReceiveSkipsNoMessage) {
   expect_to_get(heir, second, 2 * round_trip);
 }
 
-TEST_F(Searching, TheLineOfAnQuarantinedNeighbourHidesNoMessageFromAWildcard) {
+TEST_F(Searching, TheLineOfAQuarantinedNeighbourHidesNoMessageFromAWildcard) {
   world.stop(neighbour);
   world.run_for(5s);
   receiver.acknowledge(receiver.reports.front());

@@ -18,7 +18,7 @@ class CheckedWorld : public World {
 
   /// Runs the checks that need hindsight. Returns the first violation, or nothing. Those of open
   /// bugs come last.
-  const std::string& nack(bool drained = false) {
+  const std::string& verdict(bool drained = false) {
     for (Observer* observer : observers) {
       if (timeline.violation().empty()) observer->conclude(drained);
     }

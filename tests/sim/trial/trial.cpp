@@ -105,9 +105,9 @@ class Trial {
     world_.run_for(settling_time);
     drain();
     check_reunited();
-    world_.nack(true);
+    world_.verdict(true);
     end_job();
-    return {world_.nack(),
+    return {world_.verdict(),
             world_.timeline.violation().empty() && !world_.timeline.open_bugs().empty(),
             digest(),
             world_.history.size(),

@@ -30,8 +30,8 @@ int main(int, char** arguments) {
   const double start = now();
   const auto result = request.wait(60s);
   const double took = now() - start;
-  const char* nack = result ? "cannot" : took > 5 ? "broken" : "held";
-  say("%s: %.1f s after the stop, the transfer gave: %s", nack, took, outcome(result));
+  const char* verdict = result ? "cannot" : took > 5 ? "broken" : "held";
+  say("%s: %.1f s after the stop, the transfer gave: %s", verdict, took, outcome(result));
   set("done");
   _exit(0);
 }

@@ -51,10 +51,10 @@ int main(int, char** arguments) {
     const double limit = rank == victim ? std::max(5.0, stop_ms / 1000.0 + 0.5) : 5;
     const bool is_stop = !result && (result.error().cause == Cause::peer_stopped ||
                                      result.error().cause == Cause::self_stopped);
-    const char* nack = took > limit                      ? "broken"
-                       : is_stop || operation == "reply" ? "held"
-                                                         : "cannot";
-    say("%s: the last ended %.1f s after the stop began, and they gave %s", nack, took,
+    const char* verdict = took > limit                      ? "broken"
+                          : is_stop || operation == "reply" ? "held"
+                                                            : "cannot";
+    say("%s: the last ended %.1f s after the stop began, and they gave %s", verdict, took,
         outcome(result));
     set("done");
   }

@@ -20,15 +20,16 @@ std::string verdict_on(Duration pause, bool clock_runs) {
   world.run_for(100ms);
   world.cut({0}, {1});
   world.run_for(6s);
-  return world.nack();
+  return world.verdict();
 }
 
 }  // namespace
 
 int main(int count, char**) {
   // The machine reads the pings that have waited in any order, so this tries several pauses.
-  std::string nack;
-  for (Duration pause = 1200ms; pause <= 1600ms && nack.empty(); pause += 20ms)
-    nack = verdict_on(pause, count > 1);
-  fmt::print("{}\n", nack.empty() ? "held: the stop was reported in time" : "broken: " + nack);
+  std::string verdict;
+  for (Duration pause = 1200ms; pause <= 1600ms && verdict.empty(); pause += 20ms)
+    verdict = verdict_on(pause, count > 1);
+  fmt::print("{}\n",
+             verdict.empty() ? "held: the stop was reported in time" : "broken: " + verdict);
 }

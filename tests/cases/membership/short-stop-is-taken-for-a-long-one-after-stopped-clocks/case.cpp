@@ -25,6 +25,6 @@ int main(int count, char**) {
   world.run_for(600ms);
   world.resume(newcomer);
   world.run_for(5s);
-  const std::string& nack = world.nack();
-  fmt::print("{}\n", nack.empty() ? "held: the stop caused no error" : "broken: " + nack);
+  const std::string& verdict = world.verdict();
+  fmt::print("{}\n", verdict.empty() ? "held: the stop caused no error" : "broken: " + verdict);
 }

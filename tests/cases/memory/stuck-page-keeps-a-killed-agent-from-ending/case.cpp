@@ -22,8 +22,8 @@ using namespace orrery;
 using namespace std::chrono_literals;
 constexpr std::size_t length = 16 << 20, page = 4096;
 
-[[noreturn]] void say(const std::string& nack) {
-  std::puts(nack.c_str());
+[[noreturn]] void say(const std::string& verdict) {
+  std::puts(verdict.c_str());
   std::fflush(stdout);
   std::ofstream{"over"};
   std::_Exit(0);

@@ -21,7 +21,7 @@ int main(int count, char**) {
   world.run_for(20ms);
   for (int posted = 0; posted < 128; ++posted) partner.receive(busy.id(), {.length = length});
   world.run_for(2s);
-  const bool held = world.nack().empty();
+  const bool held = world.verdict().empty();
   fmt::print("{}: the worst transfer took {:.2f} of its bound\n", held ? "held" : "broken",
              world.progress.timings().worst);
 }

@@ -23,7 +23,7 @@ int main(int count, char**) {
   world.run_for(1ms);
   transfer(1, 16);
   world.run_for(2s);
-  const bool held = world.nack().empty();
+  const bool held = world.verdict().empty();
   fmt::print("{}: the worst transfer took {:.2f} of its bound\n", held ? "held" : "broken",
              world.progress.timings().worst);
 }

@@ -25,8 +25,8 @@ static void finish(World& world, const Operation& operation) {
 /// The checks of the simulation judge every transfer by the contract.
 static void judge(const char* name, CheckedWorld& world) {
   world.run_for(6s);
-  const std::string nack = world.nack();
-  fmt::print("{}: worst {:.2f} of the bound. {}\n", name, world.progress.timings().worst, nack);
+  const std::string verdict = world.verdict();
+  fmt::print("{}: worst {:.2f} of the bound. {}\n", name, world.progress.timings().worst, verdict);
 }
 
 static void play(const char* name, bool with_blocks) {

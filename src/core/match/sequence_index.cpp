@@ -1,4 +1,4 @@
-#include "core/match/ticket_index.hpp"
+#include "core/match/sequence_index.hpp"
 
 namespace orrery::core {
 namespace {
