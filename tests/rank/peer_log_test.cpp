@@ -24,6 +24,10 @@ class PeerLogTest : public testing::Test {
     while (const auto event = log.take_event()) taken.emplace_back(event->serial, event->change);
     return taken;
   }
+  bool points_to_witness(Rank culprit, Rank witness) {
+    return log.points_to_witness(members.size(), members.peer_of(culprit),
+                                 members.peer_of(witness));
+  }
   Rank lost_to_a_new_group() { return log.lost_member(members, log.now()); }
 
   PeerLog log;
@@ -32,22 +36,35 @@ class PeerLogTest : public testing::Test {
 };
 
 TEST_F(PeerLogTest, PointsToTheEndOfALossThatWasLostHereLast) {
-  EXPECT_FALSE(log.points_to_witness(members, Rank{0}, Rank{2}));
+  EXPECT_FALSE(points_to_witness(Rank{0}, Rank{2}));
   for (const PeerChange change : {lost, resumed}) record(12, change);
-  EXPECT_TRUE(log.points_to_witness(members, Rank{0}, Rank{2}));
-  EXPECT_FALSE(log.points_to_witness(members, Rank{2}, Rank{0}));
-  EXPECT_FALSE(log.points_to_witness(members, Rank{2}, Rank{2}));
+  EXPECT_TRUE(points_to_witness(Rank{0}, Rank{2}));
+  EXPECT_FALSE(points_to_witness(Rank{2}, Rank{0}));
+  EXPECT_FALSE(points_to_witness(Rank{2}, Rank{2}));
   for (const PeerChange change : {lost, restarted}) record(10, change);
-  EXPECT_FALSE(log.points_to_witness(members, Rank{0}, Rank{2}));
+  EXPECT_FALSE(points_to_witness(Rank{0}, Rank{2}));
 }
 
 TEST_F(PeerLogTest, PointsToNoWitnessAfterLosingMostMembersAtOnce) {
   for (const PeerChange change : {lost, resumed}) {
     for (const std::uint32_t peer : {11, 12}) record(peer, change);
   }
-  EXPECT_FALSE(log.points_to_witness(members, Rank{0}, Rank{2}));
+  EXPECT_FALSE(points_to_witness(Rank{0}, Rank{2}));
   for (const PeerChange change : {lost, resumed}) record(12, change);
-  EXPECT_TRUE(log.points_to_witness(members, Rank{0}, Rank{2}));
+  EXPECT_TRUE(points_to_witness(Rank{0}, Rank{2}));
+}
+
+TEST_F(PeerLogTest, CountsOutsidersAndFindsThemByTheirDigests) {
+  for (const PeerChange change : {lost, resumed}) {
+    for (const std::uint32_t peer : {11, 12}) record(peer, change);
+  }
+  const wire::PeerId outsider{{7}, {1}};
+  log.acquaint(outsider, {100});
+  log.note_digest(outsider, {5});
+  EXPECT_TRUE(points_to_witness(Rank{0}, Rank{2}));
+  EXPECT_EQ(log.outsider_with({5}), outsider);
+  log.forget_machine(outsider.machine);
+  EXPECT_EQ(log.outsider_with({5}), std::nullopt);
 }
 
 TEST_F(PeerLogTest, JudgesTheNextBearerOfANameByItsOwnIncarnation) {

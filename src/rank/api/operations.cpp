@@ -132,6 +132,12 @@ RequestState& GroupState::try_context(Context context, Rank at) {
   return session_->post(intent_in(context, Operation::probe, at), command);
 }
 
+RequestState& GroupState::try_context(Context context, wire::PeerId at) {
+  const wire::AccessCommand command{
+      .mode = wire::AccessMode::try_context, .peer = at, .key = {context.value}};
+  return session_->post({.operation = Operation::probe, .urgent = true}, command);
+}
+
 RequestState& GroupState::ask_for_last_word(Context context, Rank leaver) {
   const wire::AccessCommand command{
       .mode = wire::AccessMode::try_context, .key = {context.value}, .expected = 1};

@@ -128,26 +128,45 @@ Result<Completion> Collective::await(Request& request, Rank partner) {
 }
 
 void Collective::notice_breakage() {
-  if (!group_.broken()) return;
+  if (failed() || !group_.broken()) return;
+  if (CollectiveHistory& history = group_.history(); history.in_doubt && history.heard) {
+    wire::Blame blame = *history.heard;
+    history.in_doubt = !weigh(blame);
+    group_.correct(blame);
+  }
   const Rank culprit = *group_.history().broken_by;
   fail(Cause::group_broken, culprit,
        culprit != no_rank ? "that member was lost, or failed a collective"
                           : "another group of this context has failed");
 }
 
-/// The loss of the witness here may be long past, so the culprit is cleared only if it is there.
 void Collective::fail_as_told(std::uint64_t value, Rank closed_at, std::string_view detail) {
   if (failed()) return;
   wire::Blame blame = group_.blame_in(value, closed_at);
-  const Rank doubted = group_.doubted_culprit(blame);
-  if (doubted != no_rank && answers(doubted)) std::swap(blame.culprit, blame.witness);
+  const bool weighed = weigh(blame);
+  const bool had_heard = group_.history().heard.has_value();
   group_.believe(blame);
+  if (!weighed && !had_heard && group_.history().heard) {
+    group_.history().in_doubt = true;
+    const Session::Lock held = group_.session().lock();
+    found_memory_for([&] { group_.session().groups().in_doubt().insert(context_); });
+  }
   fail(Cause::group_broken, *group_.history().broken_by, detail);
 }
 
-bool Collective::answers(Rank member) {
-  const Question question(&group_.try_context(context_, member));
-  group_.session().wait_until([&] { return question->finished() || group_.broken(); },
+/// The loss of the witness here may be long past, so the culprit is cleared only if it is there.
+bool Collective::weigh(wire::Blame& blame) {
+  const auto doubted = group_.doubted_culprit(blame);
+  if (doubted == wire::any_peer) return false;
+  if (doubted && answers(*doubted)) std::swap(blame.culprit, blame.witness);
+  return true;
+}
+
+bool Collective::answers(wire::PeerId peer) {
+  const Question question(&group_.try_context(context_, peer));
+  // A loss that is known at first hand makes the answer needless.
+  const bool was_broken = group_.broken();
+  group_.session().wait_until([&] { return question->finished() || group_.broken() != was_broken; },
                               Deadline(time_to_answer));
   return question->finished() &&
          (question->cause == Cause::none || question->cause == Cause::group_broken);

@@ -55,8 +55,11 @@ class Collective {
   void notice_breakage();
   /// For a value that the agent of the member `closed_at` has given.
   void fail_as_told(std::uint64_t value, Rank closed_at, std::string_view detail);
-  /// Whether that member can be reached now.
-  bool answers(Rank member);
+  /// Swaps the two ends if it was the witness who was cut off. Returns false if it takes the
+  /// culprit's answer to tell, and this group can't ask it.
+  bool weigh(wire::Blame& blame);
+  /// Whether that peer can be reached now.
+  bool answers(wire::PeerId peer);
   void look_for_farewell(Rank leaver);
   void wait_for_stores_of_culprit();
   void fail(Cause cause, Rank culprit, std::string_view detail);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "rank/session/members.hpp"
 #include "wire/broken_groups.hpp"
@@ -25,6 +26,9 @@ class GroupLog {
   /// The member whose loss has broken the group.
   [[nodiscard]] std::optional<Rank> culprit(wire::Fingerprint fingerprint, Context context) const;
 
+  /// The closed contexts whose blame is in doubt here, while its culprit could not be asked.
+  std::set<Context>& in_doubt() { return in_doubt_; }
+
   /// Broken groups of which the agent has yet to be told, or null.
   [[nodiscard]] const wire::BrokenGroups::Block* next_to_tell() const {
     return untold_.empty() ? nullptr : &untold_.front();
@@ -45,6 +49,7 @@ class GroupLog {
   std::multimap<wire::Fingerprint, Intact> intact_;
   wire::BrokenGroups untold_;
   wire::BrokenGroups told_;
+  std::set<Context> in_doubt_;
 };
 
 }  // namespace orrery::rank

@@ -198,6 +198,10 @@ void GroupState::append(std::span<const wire::PeerId> peers, std::span<const Add
     members_.table.append(peer);
   }
   members_.size = static_cast<int>(members_.table.size());
+  for (const wire::PeerId peer : peers) {
+    if (session_->world().table.rank_of(peer) == no_rank)
+      session_->note_digest(peer, digest_of_member(members_.table.rank_of(peer)));
+  }
   if (self() == no_rank) members_.self = members_.table.rank_of(own);
 }
 
@@ -288,17 +292,34 @@ wire::Blame GroupState::blame_in(std::uint64_t value, Rank closed_at) {
   return {digest_of_member({static_cast<std::int32_t>(value)}), digest_of_member(closed_at)};
 }
 
-Rank GroupState::doubted_culprit(wire::Blame blame) {
+std::optional<wire::PeerId> GroupState::peer_with(wire::Digest digest) const {
+  if (const Rank member = member_with(digest); member != no_rank)
+    return members_.table.peer_of(member);
+  for (const wire::PeerId rank : session_->job().ranks) {
+    if (wire::digest_of(session_->job().machines.front().job, rank) == digest) return rank;
+  }
+  return std::nullopt;
+}
+
+std::optional<wire::PeerId> GroupState::doubted_culprit(wire::Blame blame) {
+  const wire::PeerId own = session_->identity().self;
   const Session::Lock held = session_->lock();
-  const Rank culprit = member_with(blame.culprit);
-  const Rank witness = member_with(blame.witness);
-  if (culprit == no_rank || witness == no_rank || witness == self()) return no_rank;
-  return session_->peers().points_to_witness(members_.table, culprit, witness) ? culprit : no_rank;
+  const PeerLog& peers = session_->peers();
+  auto witness = peer_with(blame.witness);
+  if (!witness) witness = peers.outsider_with(blame.witness);
+  if (!witness || witness == own || blame.culprit == blame.witness) return std::nullopt;
+  const wire::PeerId culprit = peer_with(blame.culprit).value_or(wire::any_peer);
+  if (!peers.points_to_witness(session_->job().ranks.size(), culprit, *witness))
+    return std::nullopt;
+  return culprit;
 }
 
 void GroupState::believe(wire::Blame blame) {
   consult_log();
-  if (broken()) return;
+  if (!broken()) correct(blame);
+}
+
+void GroupState::correct(wire::Blame blame) {
   const Session::Lock held = session_->lock();
   break_for(blame);
 }
@@ -381,6 +402,7 @@ void GroupState::look_for_losses() {
     history_.broken_by = was_away ? self() : lost;
   } else if (const auto closed = session_->closed_contexts().find(collective_context())) {
     break_for(wire::Blame::unpack(*closed).value_or(wire::Blame{}));
+    history_.in_doubt = session_->groups().in_doubt().contains(collective_context());
   }
 }
 

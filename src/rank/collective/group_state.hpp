@@ -21,6 +21,7 @@ struct CollectiveHistory {
   std::optional<Rank> broken_by;
   /// If that is another's word, and no loss or failure here. It is passed on whole.
   std::optional<wire::Blame> heard;
+  bool in_doubt = false;  ///< Whether `heard` is to be weighed once the culprit is a member.
   bool bade_farewell = false;
   bool waited_for_culprit = false;  ///< For a write of it that may have been stuck here.
   std::vector<std::byte> scratch;
@@ -50,10 +51,13 @@ class GroupState {
   [[nodiscard]] bool has_a_member_twice() const { return members_.has_one_twice.load(); }
   /// What a value says that the agent of the member `closed_at` has given.
   wire::Blame blame_in(std::uint64_t value, Rank closed_at);
-  /// The culprit, if this endpoint's own losses point to the witness instead. Or else `no_rank`.
-  Rank doubted_culprit(wire::Blame blame);
+  /// The culprit, if this endpoint's own losses point to the witness instead. Neither need be a
+  /// member. It is `any_peer` for a culprit that is out of this group's reach.
+  std::optional<wire::PeerId> doubted_culprit(wire::Blame blame);
   /// Breaks the group for that, unless a loss that is known here has.
   void believe(wire::Blame blame);
+  /// Breaks the group for that, whomever it has blamed so far.
+  void correct(wire::Blame blame);
   /// The value to close the context with, once the group is broken.
   std::uint64_t blame_to_pass_on();
 
@@ -73,6 +77,8 @@ class GroupState {
   /// Fails with `group_broken` if the context is closed at that member. Only `Session::detach`
   /// ends it without waiting for the answer.
   RequestState& try_context(Context context, Rank at);
+  /// The same for a peer that need not be a member.
+  RequestState& try_context(Context context, wire::PeerId at);
   /// The same for a member that has left. The agent here answers, by what that leave has told it.
   /// It answers for any other member too, and never while a write of that one is stuck here.
   RequestState& ask_for_last_word(Context context, Rank leaver);
@@ -118,6 +124,8 @@ class GroupState {
   [[nodiscard]] wire::Digest digest_of_member(Rank rank) const;
   /// It is `no_rank` for a member of another group, or one that is yet to be added here.
   [[nodiscard]] Rank member_with(wire::Digest digest) const;
+  /// Looks among the members and the job's ranks.
+  [[nodiscard]] std::optional<wire::PeerId> peer_with(wire::Digest digest) const;
   void break_for(wire::Blame blame);
   void look_for_culprit_among_newcomers();
 

@@ -4,7 +4,9 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 
+#include "base/invariant.hpp"
 #include "bootstrap/environment.hpp"
 #include "ipc/local_socket.hpp"
 #include "ipc/memory_map.hpp"
@@ -108,7 +110,7 @@ class Attempt {
         return lasting(system_failure("keep memory from forked children").value());
       }
     }
-    channel_file_ = std::move(*file);
+    made_.channel_file = std::move(*file);
     made_.channel_memory = std::move(*channel);
     made_.guard = std::move(*guard);
     return {};
@@ -134,7 +136,7 @@ class Attempt {
         .proof = placement_.secret.prove(wire::rank_purpose, {challenge.nonce})};
     const Descriptor memory(::open("/proc/self/mem", O_RDWR | O_CLOEXEC));
     const auto map = ipc::MemoryMap::of_this_process();
-    const std::array descriptors{channel_file_.get(), arena_.file().get(), memory.get(),
+    const std::array descriptors{made_.channel_file.get(), arena_.file().get(), memory.get(),
                                  map.file().get()};
     const auto sent = ipc::send_packet(made_.socket, bytes_of(request),
                                        std::span{descriptors}.first(memory && map.file() ? 4 : 2));
@@ -195,7 +197,6 @@ class Attempt {
   const AttachOptions options_;
   const Deadline deadline_{attach_patience};
   const Nonce nonce_ = random_value<Nonce>();
-  Descriptor channel_file_;
   std::vector<Descriptor> received_;
   Attachment made_;
 };
@@ -209,6 +210,32 @@ void Attachment::retire() {
   socket = {};
   doorbell = {};
   agent = {};
+}
+
+Outcome<ChannelView> ChannelView::of(const Attachment& first) {
+  return Mapping::of_shared_memory(first.channel_file).map([](Mapping mapping) {
+    return ChannelView(std::move(mapping));
+  });
+}
+
+ChannelView::ChannelView(Mapping mapping) : mapping_(std::move(mapping)) {
+  keep_private();
+}
+
+/// The call is raw because ThreadSanitizer takes `mmap` for a write, which would race with polls.
+/// It can't meet a limit, as the process ends up with as many mappings and bytes as before.
+void ChannelView::switch_to(const Attachment& next) {
+  const ByteSpan bytes = mapping_.bytes();
+  const long result = ::syscall(SYS_mmap, bytes.data(), bytes.size(), PROT_READ | PROT_WRITE,
+                                MAP_SHARED | MAP_FIXED, next.channel_file.get(), 0L);
+  ORRERY_INVARIANT(result != -1);
+  keep_private();
+}
+
+/// Neither a forked child nor a core dump gets the channel.
+void ChannelView::keep_private() {
+  for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
+    ::madvise(mapping_.bytes().data(), mapping_.bytes().size(), advice);
 }
 
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,

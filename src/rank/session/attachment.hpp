@@ -19,11 +19,12 @@ struct Attachment {
   [[nodiscard]] ipc::Channel& channel() const {
     return *reinterpret_cast<ipc::Channel*>(channel_memory.bytes().data());
   }
-  /// Lets go of everything but the channel, which other threads may still be looking at. No
-  /// thread of the library touches a buffer afterwards.
+  /// Lets go of everything but the channel, which the pager may still be looking at. No thread of
+  /// the library touches a buffer afterwards.
   void retire();
 
   Mapping channel_memory;
+  Descriptor channel_file;  ///< Open until the session has mapped it too.
   Mapping guard;
   Descriptor socket;
   Descriptor doorbell;
@@ -32,6 +33,25 @@ struct Attachment {
   wire::JobTable table;
   std::vector<std::unique_ptr<Courier>> couriers;  ///< As many as the agent wants.
   Pager::Pointer pager;
+};
+
+/// The session's own mapping of its current channel. Threads poll it without a lock, so it could
+/// never be unmapped safely. Instead, each agent's channel takes the addresses of the one before.
+class ChannelView {
+ public:
+  static Outcome<ChannelView> of(const Attachment& first);
+  /// Shows the channel of `next` from now on, and lets go of the previous one's pages.
+  void switch_to(const Attachment& next);
+
+  ipc::Channel* operator->() const {
+    return reinterpret_cast<ipc::Channel*>(mapping_.bytes().data());
+  }
+
+ private:
+  explicit ChannelView(Mapping mapping);
+  void keep_private();
+
+  Mapping mapping_;
 };
 
 struct AttachFailure {

@@ -1,5 +1,6 @@
 #include "rank/session/peer_log.hpp"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
@@ -24,6 +25,20 @@ void PeerLog::forget_machine(wire::MachineId name) {
 
 void PeerLog::acquaint(wire::PeerId peer, Incarnation incarnation) {
   known_.try_emplace(peer.packed(), Incarnations{incarnation, incarnation});
+}
+
+void PeerLog::note_digest(wire::PeerId peer, wire::Digest digest) {
+  if (const auto found = known_.find(peer.packed()); found != known_.end())
+    found->second.digest = digest;
+}
+
+std::optional<wire::PeerId> PeerLog::outsider_with(wire::Digest digest) const {
+  std::optional<wire::PeerId> found;
+  for (const auto& [packed, known] : known_) {
+    const wire::PeerId peer = wire::PeerId::unpack(packed);
+    if (known.digest == digest && (!found || outage_of(peer) > outage_of(*found))) found = peer;
+  }
+  return found;
 }
 
 void PeerLog::correct(PeerEvent& event) {
@@ -103,14 +118,15 @@ PeerLog::Stamp PeerLog::outage_of(wire::PeerId peer) const {
   return found != peers_.end() ? found->second.outage : 0;
 }
 
-bool PeerLog::points_to_witness(const RankTable& members, Rank culprit, Rank witness) const {
-  const Stamp outage = outage_of(members.peer_of(witness));
-  if (outage <= outage_of(members.peer_of(culprit))) return false;
-  if (was_lost_while_away(members.peer_of(witness))) return false;
-  std::size_t lost_with_it = 0;
-  for (Rank rank{0}; std::cmp_less(rank.value, members.size()); ++rank.value)
-    lost_with_it += outage_of(members.peer_of(rank)) == outage ? 1 : 0;
-  return 2 * lost_with_it <= members.size();
+bool PeerLog::points_to_witness(std::size_t ranks, wire::PeerId culprit,
+                                wire::PeerId witness) const {
+  const Stamp outage = outage_of(witness);
+  if (outage <= outage_of(culprit) || was_lost_while_away(witness)) return false;
+  const auto lost_with_it =
+      std::ranges::count_if(peers_, [&](const auto& peer) { return peer.second.outage == outage; });
+  const auto outsiders = std::ranges::count_if(
+      known_, [](const auto& peer) { return peer.second.digest.has_value(); });
+  return std::cmp_less_equal(2 * lost_with_it, ranks + outsiders);
 }
 
 Rank PeerLog::lost_member(const RankTable& members, Stamp since,

@@ -6,6 +6,7 @@
 #include "orrery/orrery.hpp"
 #include "rank/memory/node_reserve.hpp"
 #include "rank/session/members.hpp"
+#include "wire/blame.hpp"
 
 namespace orrery::rank {
 
@@ -26,6 +27,10 @@ class PeerLog {
   void record(PeerEvent event, bool black_hole = false, bool own_absence = false);
   /// The application starts out with that incarnation, unless it knows the peer already.
   void acquaint(wire::PeerId peer, Incarnation incarnation);
+  /// For an acquaintance that is no rank of this job.
+  void note_digest(wire::PeerId peer, wire::Digest digest);
+  /// The acquaintance that was noted with that digest. Of several, it is the one lost last.
+  [[nodiscard]] std::optional<wire::PeerId> outsider_with(wire::Digest digest) const;
   /// For a new agent, which has the same names for peers.
   void start_over();
   /// For one that has not.
@@ -50,9 +55,11 @@ class PeerLog {
   /// One that was added later counts from its own stamp in `added_at`.
   [[nodiscard]] Rank lost_member(const RankTable& members, Stamp since,
                                  std::span<const Stamp> added_at = {}) const;
-  /// Whether the losses here suggest that it was the `witness` who was cut off, and not the member
-  /// that it has lost. They don't if this endpoint has lost most members along with the witness.
-  [[nodiscard]] bool points_to_witness(const RankTable& members, Rank culprit, Rank witness) const;
+  /// Whether the losses here suggest that it was the `witness` who was cut off, and not the peer
+  /// that it has lost. They don't if this endpoint has lost most of the job's `ranks` and of the
+  /// outsiders along with the witness.
+  [[nodiscard]] bool points_to_witness(std::size_t ranks, wire::PeerId culprit,
+                                       wire::PeerId witness) const;
 
  private:
   static constexpr std::size_t nodes_for_a_peer = 5;
@@ -63,6 +70,7 @@ class PeerLog {
   struct Incarnations {
     Incarnation latest;
     Incarnation acknowledged;
+    std::optional<wire::Digest> digest;  ///< Only an outsider has one.
   };
 
   void correct(PeerEvent& event);

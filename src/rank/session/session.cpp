@@ -43,11 +43,14 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
   bootstrap::Placement placement;
   auto attachment = attach_first(place, **arena, SharedSettings::of(*settings), placement);
   if (!attachment) return error(Operation::join, Cause::system, attachment.error());
+  auto channel = ChannelView::of(*attachment);
+  if (!channel) return error(Operation::join, Cause::system, channel.error());
 
   std::shared_ptr<Session> session(
-      new Session(std::move(placement), **arena, std::move(*attachment), settings->buffered_bytes),
+      new Session(std::move(placement), **arena, std::move(*attachment), std::move(*channel),
+                  settings->buffered_bytes),
       std::mem_fn(&Session::disown));
-  const auto started = session->watchdog_.start(session->attachments_.back());
+  const auto started = session->watchdog_.start(session->attachment_);
   if (!started) return error(Operation::join, Cause::system, started.error());
   // Only now, so that the watchdog and the couriers keep their priority.
   if (settings->give_way) give_way_to_agent();
@@ -55,8 +58,8 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
 }
 
 Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
-                 std::uint64_t buffered_bytes)
-    : channel_(&first.channel()),
+                 ChannelView channel, std::uint64_t buffered_bytes)
+    : channel_(std::move(channel)),
       commands_(channel_->commands),
       reports_(channel_->reports),
       copy_budget_(buffered_bytes),
@@ -73,7 +76,7 @@ Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
   for (const wire::PeerId peer : job_.ranks) world_->table.append(peer);
   world_->size = static_cast<int>(job_.ranks.size());
   world_->self = world_->table.rank_of(first.reply.self);
-  use(std::move(first));
+  use(first);
   meet_itself();
 }
 
@@ -96,32 +99,31 @@ void Session::unlock_or_destroy(Lock held) {
   if (unused) delete this;
 }
 
-void Session::use(Attachment attachment) {
-  channel_ = &attachment.channel();
+void Session::use(Attachment& attachment) {
+  std::swap(attachment_, attachment);
   commands_ = ipc::RingWriter(channel_->commands);
   reports_ = ipc::RingReader(channel_->reports);
   next_report_ = &channel_->reports.word_at(0);
-  polled_channel_ = channel_;
-  layout_ = attachment.reply.cores;
-  attachment.table = {};
-  attachments_.push_back(std::move(attachment));
+  layout_ = attachment_.reply.cores;
+  attachment_.table = {};
+  attachment_.channel_file = {};
 }
 
 void Session::meet_itself() {
-  const wire::AttachReply& reply = attachments_.back().reply;
+  const wire::AttachReply& reply = attachment_.reply;
   const wire::EndpointAddress& own = reply.address;
   peers_.acquaint(reply.self, wire::incarnation_of(own.agent, own.slot, own.generation));
 }
 
 wire::AttachReply Session::identity() {
   const Lock held(lock_);
-  return attachments_.back().reply;
+  return attachment_.reply;
 }
 
 bool Session::lose_agent() {
   const Lock held(lock_);
   if (phase() == Phase::closed) return false;
-  attachments_.back().retire();
+  attachment_.retire();
   // The agent may have died holding the reports' lock, so that is not asked for.
   read_reports();
   fail_unfinished(Cause::agent_lost);
@@ -135,10 +137,11 @@ const Attachment* Session::adopt(Attachment attachment) {
   const Lock held(lock_);
   if (phase() != Phase::orphaned) return nullptr;
   wake_sleepers();
-  const wire::EndpointAddress former = attachments_.back().reply.address;
-  use(std::move(attachment));
+  channel_.switch_to(attachment);
+  const wire::EndpointAddress former = attachment_.reply.address;
+  use(attachment);
   peers_.start_over();
-  const wire::AttachReply& reply = attachments_.back().reply;
+  const wire::AttachReply& reply = attachment_.reply;
   if (!reply.address.agent.shares_ledger_with(former.agent)) {
     names_date_from_ = Epoch{epoch().value + 1};
     peers_.forget_peers();
@@ -153,7 +156,7 @@ const Attachment* Session::adopt(Attachment attachment) {
   // The call may have come after the request to attach. The ring is new, so this has room.
   if (!receiving_) write(wire::StopReceivingCommand{});
   phase_ = Phase::attached;
-  return &attachments_.back();
+  return &attachment_;
 }
 
 void Session::fail_unfinished(Cause cause) {
@@ -195,7 +198,7 @@ Result<> Session::leave() {
   watchdog_.stop();
 
   const Lock held(lock_);
-  attachments_.back().retire();
+  attachment_.retire();
   fail_unfinished(Cause::closed);
   phase_ = Phase::closed;
   wake_sleepers();

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <mutex>
 
 #include "base/invariant.hpp"
@@ -33,6 +32,7 @@ inline wire::Extent extent_of(ByteView bytes) {
 }
 
 /// What the library remembers of a command. `peer` is a rank of `members`, or `any_source`.
+/// Without `members`, the command names its peer itself.
 struct Intent {
   Operation operation{};
   Members* members = nullptr;
@@ -107,9 +107,8 @@ class Session {
   RequestState& refuse(const Intent& intent, Refusal refusal);
   /// Whether the agent keeps as many envelopes of dropped sends as there can be requests.
   [[nodiscard]] bool has_dropped_too_many() const {
-    const ipc::Channel& channel = *polled_channel_.load(std::memory_order_acquire);
     return phase() == Phase::attached &&
-           channel.dropped_sends.load(std::memory_order_relaxed) >= wire::request_limit;
+           channel_->dropped_sends.load(std::memory_order_relaxed) >= wire::request_limit;
   }
   Result<> send_buffered(Intent intent, wire::SendCommand command, ByteView data);
   /// The claim lasts until it is dropped, so a receive that fails can be made again.
@@ -170,6 +169,8 @@ class Session {
   void close_context(Context context, std::uint64_t value);
   /// Under the lock.
   GroupLog& groups() { return groups_; }
+  /// Under the lock. The peer is not of this job, and a blame would call it by that digest.
+  void note_digest(wire::PeerId peer, wire::Digest digest) { peers_.note_digest(peer, digest); }
   /// For the watchdog, which must never wait: tells the agent of the groups that losses have
   /// broken, and a new one of the closed contexts, as far as it can. False if it should be called
   /// again soon.
@@ -195,14 +196,15 @@ class Session {
   /// payloads would fill the ring, and this thread would wait for the agent instead of computing.
   static constexpr std::size_t inline_backlog_limit = ipc::Ring::capacity / 16;
 
-  Session(bootstrap::Placement placement, Arena& arena, Attachment first,
+  Session(bootstrap::Placement placement, Arena& arena, Attachment first, ChannelView channel,
           std::uint64_t buffered_bytes);
   ~Session();
   void disown();
   /// Unlocks, and destroys the session if nothing refers to it any more.
   void unlock_or_destroy(Lock held);
   [[nodiscard]] Phase phase() const { return phase_.load(std::memory_order_acquire); }
-  void use(Attachment attachment);
+  /// Leaves the previous attachment in the argument, so that it is destroyed without the lock.
+  void use(Attachment& attachment);
   void meet_itself();
   Result<> say_farewell(Duration flush_time, bool flush_failed);
   void fail_unfinished(Cause cause);
@@ -247,7 +249,7 @@ class Session {
       command.source =
           intent.peer == any_source ? wire::any_peer : intent.members->table.peer_of(intent.peer);
     } else if constexpr (requires { command.peer; }) {
-      command.peer = intent.members->table.peer_of(intent.peer);
+      if (intent.members != nullptr) command.peer = intent.members->table.peer_of(intent.peer);
     }
     if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) sightings_.note_posted(command);
     if constexpr (std::is_same_v<Command, wire::SendCommand>) {
@@ -300,7 +302,7 @@ class Session {
   SpinLock lock_;
   std::atomic<Phase> phase_ = Phase::attached;
   std::atomic<Epoch> epoch_;
-  ipc::Channel* channel_;
+  ChannelView channel_;
   ipc::RingWriter commands_;
   ipc::RingReader reports_;
   RequestTable requests_;
@@ -310,7 +312,6 @@ class Session {
 
   // What waiting threads poll, apart from what every post writes.
   alignas(cache_line_bytes) std::atomic<std::uint32_t*> next_report_;
-  std::atomic<ipc::Channel*> polled_channel_;  ///< `channel_`, for use without the lock.
   std::atomic<std::uint64_t> news_ = 0;
   std::atomic<std::uint64_t> disturbances_ = 0;
   std::atomic<std::uint64_t> buffered_settled_ = 0;  ///< How many from the first have finished.
@@ -354,8 +355,8 @@ class Session {
   std::mutex membership_mutex_;
   Enrolled enrolled_;
   std::mutex leave_mutex_;
-  Result<> leave_result_;              ///< Under that mutex.
-  std::list<Attachment> attachments_;  ///< The last one is current.
+  Result<> leave_result_;  ///< Under that mutex.
+  Attachment attachment_;
   Watchdog watchdog_;
 };
 

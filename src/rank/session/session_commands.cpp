@@ -34,7 +34,7 @@ void Session::wake_agent(ipc::AgentState from) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (channel_->agent_state.load(std::memory_order_relaxed) == from &&
       channel_->agent_state.compare_exchange_strong(from, ipc::AgentState::awake)) [[unlikely]] {
-    ::eventfd_write(attachments_.back().doorbell.get(), 1);
+    ::eventfd_write(attachment_.doorbell.get(), 1);
   }
 }
 
@@ -247,8 +247,7 @@ void Session::acknowledge(const PeerEvent& event, bool give_up) {
     await_room(held, sizeof(wire::BreakGroupsCommand));
   if (phase() != Phase::attached || event.epoch != epoch().value) return;
   if (!peers_.knows(event)) return;
-  if (peers_.acknowledge(event) && command.peer == attachments_.back().reply.self)
-    sent_in_vain_ = false;
+  if (peers_.acknowledge(event) && command.peer == attachment_.reply.self) sent_in_vain_ = false;
   write(command);
 }
 

@@ -228,7 +228,7 @@ bool Session::spin_then_sleep(const std::function<bool()>& holds, const Deadline
     if (deadline.passed(now)) return holds();
     const WaitPolicy::Move move = policy->next(now);
     if (!offer && policy->offers_core()) {
-      offer.emplace(polled_channel_.load(std::memory_order_acquire)->waiting_cores);
+      offer.emplace(channel_->waiting_cores);
       end_batching();
     }
     if (move == WaitPolicy::Move::yield) std::this_thread::yield();
