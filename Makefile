@@ -56,6 +56,7 @@ test: packages
 
 # By themselves too, since many hold Orrery to deadlines. Those that need root are skipped without it.
 cases: build-release
+	@tools/install-other-mpis.sh
 	@/usr/bin/python3 tests/cases/run-all $(ARGS)
 
 fuzz: configure-fuzz

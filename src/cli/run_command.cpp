@@ -83,7 +83,7 @@ void add_launch_options(CLI::App& parser, launch::Options& options) {
   parser.add_option("--ranks-per-machine", options.ranks_per_machine, "Processes on each machine")
       ->capture_default_str();
   add_choice(parser, "--pmix", options.pmix, {"auto", "on", "off"},
-             "Host the PMIx server that MPI programs need");
+             "Host the servers for PMIx and PMI that MPI programs need");
   add_choice(parser, "--mpi-transport", options.mpi_transport, {"open-mpi", "orrery"},
              "What carries MPI's messages: Open MPI's shared memory and TCP, or Orrery")
       // The path over Orrery once had this name.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bootstrap/listen_address.hpp"
+#include "launch/mpi/server_host.hpp"
 #include "launch/output.hpp"
 #include "wire/job_table.hpp"
 
@@ -99,9 +100,9 @@ void Hub::hear(Member& member, Message message) {
   }
   if (state_ != State::running) return;
   if (message.kind == ready && ++ready_ == seats_.size()) broadcast({ready});
-  if (message.kind == fence) add_to_fence(member, std::move(message.body));
   if (message.kind == fence_broken) break_fences();
   if (message.kind == rejoined) dismiss(message.body);
+  if (message.kind == fence) add_to_fence(member, std::move(message));
 }
 
 void Hub::lose(Member& member) {
@@ -270,9 +271,11 @@ void Hub::give_up_meeting() {
                               seated_ + missing.size() < seats_.size() ? " and more" : "")});
 }
 
-void Hub::add_to_fence(Member& member, std::vector<std::byte> part) {
+void Hub::add_to_fence(Member& member, Message part) {
   if (fences_broken_ || member.fence_part) return member.link->send({Message::Kind::fence_broken});
-  member.fence_part = std::move(part);
+  if (fence_parts_ > 0 && part.status != fence_protocol_) return stop({.reason = mixed_libraries});
+  fence_protocol_ = part.status;
+  member.fence_part = std::move(part.body);
   if (++fence_parts_ < seats_.size()) return;
 
   Message whole{Message::Kind::fence};

@@ -1,5 +1,5 @@
 // The one place that every machine has a link to. It holds the meeting, and afterwards passes on
-// orders to stop, joins PMIx fences, and gives the verdict once every machine has finished.
+// orders to stop, joins MPI's fences, and gives the verdict once every machine has finished.
 // The agents never need it, so a job can outlive it.
 //
 //   meeting ── all have joined ──> running ── a stop, or a link lost under `stop` ──> stopping
@@ -73,7 +73,7 @@ class Hub {
   void blame_unless_cut();
   void blame();
 
-  void add_to_fence(Member& member, std::vector<std::byte> part);
+  void add_to_fence(Member& member, Message part);
   void break_fences();
   void broadcast(const Message& message);
 
@@ -87,6 +87,7 @@ class Hub {
   std::size_t seated_ = 0;
   std::size_t ready_ = 0;
   std::size_t fence_parts_ = 0;
+  std::int32_t fence_protocol_ = 0;  ///< Of those parts.
   bool fences_broken_ = false;
   std::optional<Failure> first_failure_;
   std::optional<Failure> cause_of_stop_;  ///< The first of the failures that stop the job.

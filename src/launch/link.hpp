@@ -16,7 +16,7 @@ struct Message {
     join,          ///< To the hub, first: a Join.
     table,         ///< From the hub, once all have joined: the JobTable.
     ready,         ///< On one host: this agent has started. From the hub: all have.
-    fence,         ///< To the hub, a machine's part of a PMIx fence. From it, all the parts.
+    fence,         ///< To the hub, a machine's part of a fence. From it, all the parts.
     fence_broken,  ///< To the hub: this machine can't fence again. From it: so none can finish.
     failed,        ///< A rank has failed, and the job goes on. From the hub: the first so far.
     stop,          ///< The job must end, for this failure.
@@ -29,7 +29,7 @@ struct Message {
   };
 
   Kind kind{};
-  std::int32_t status = 0;
+  std::int32_t status = 0;  ///< In a part of a fence, its MpiProtocol.
   std::vector<std::byte> body;
   Instant at;  ///< Of a failure. The Link converts it to the receiver's clock.
 

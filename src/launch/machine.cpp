@@ -1,7 +1,5 @@
 #include "launch/machine.hpp"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 #include "base/suspension.hpp"
@@ -83,17 +81,15 @@ void Machine::start_agent() {
   loop_.post([this] { start_ranks(); });
 }
 
-Outcome<> Machine::start_pmix() {
-  const auto fence = [this](std::vector<std::byte> part) {
-    if (hub_is_gone_) return pmix_->finish_fence(std::nullopt);
-    tell_hub({.kind = Message::Kind::fence, .body = std::move(part)});
+Outcome<> Machine::start_mpi_servers() {
+  const auto fence = [this](MpiProtocol protocol, std::vector<std::byte> part) {
+    if (hub_is_gone_) return mpi_->finish_fence(std::nullopt);
+    tell_hub({Message::Kind::fence, static_cast<std::int32_t>(protocol), std::move(part)});
   };
   const auto abort = [this](const Failure& failure) { fail(failure); };
-  const auto connected = [this](Rank rank) { on_mpi_beginning(rank); };
-  pmix_.emplace(loop_, seat_.table, plan_.secret, PmixServer::Host{fence, abort, connected});
-  const std::filesystem::path folder = plan_.folder_of(place_.id);
-  if (::mkdir(folder.c_str(), S_IRWXU) != 0) return system_failure("create " + folder.string());
-  return pmix_->start(place_.id, folder, plan_.on_one_host());
+  const auto connected = std::bind_front(&Machine::on_mpi_beginning, this);
+  return mpi_.emplace(loop_, plan_, seat_.table, place_.id, ServerHost{fence, abort, connected})
+      .start();
 }
 
 void Machine::start_ranks() {
@@ -102,7 +98,8 @@ void Machine::start_ranks() {
   watch_agent(0s);
   const ProcessLock turn = ProcessLock::at_spawning(place_.id.value);
   if (!plan_.folder.empty()) {
-    if (const auto started = start_pmix(); !started) return fail({.reason = started.error()});
+    if (const auto started = start_mpi_servers(); !started)
+      return fail({.reason = started.error()});
   }
   for (RankProcess& rank : ranks_) start_rank(rank);
 }
@@ -118,8 +115,8 @@ void Machine::start_rank(RankProcess& rank) {
   if (!output || !errors) return fail({.reason = output ? errors.error() : output.error()});
   auto environment = rank_environment(plan_, place_, seat_, rank.rank);
   environment.set(bootstrap::variable::restarted, rank.last_group != 0 ? "1" : "0");
-  if (pmix_) {
-    const auto introduced = pmix_->introduce(rank.rank, environment);
+  if (mpi_) {
+    const auto introduced = mpi_->introduce(rank.rank, environment);
     if (!introduced) return fail({.reason = introduced.error()});
   }
   const int input = rank.rank.value == 0 ? STDIN_FILENO : bootstrap::null_device;
@@ -186,10 +183,10 @@ void Machine::on_message(std::optional<Message> message) {
   verdict_.hear_hub(*message);
   if (message->kind == ready && plan_.on_one_host()) {
     start_ranks();
-  } else if (message->kind == fence && pmix_ && !stopping) {
-    pmix_->finish_fence(std::move(message->body));
-  } else if (message->kind == fence_broken && pmix_ && !stopping) {
-    pmix_->finish_fence(std::nullopt);
+  } else if (message->kind == fence && mpi_ && !stopping) {
+    mpi_->finish_fence(std::move(message->body));
+  } else if (message->kind == fence_broken && mpi_ && !stopping) {
+    mpi_->finish_fence(std::nullopt);
   } else if (message->kind == stop) {
     pass_stop_on(message->status);
     stop_for(message->as_failure());
@@ -202,7 +199,7 @@ void Machine::lose_hub() {
   verdict_.give_up_hub();
   if (state_ == State::stopping) return;
   hub_is_gone_ = true;
-  if (pmix_) pmix_->finish_fence(std::nullopt);
+  if (mpi_) mpi_->finish_fence(std::nullopt);
   if (stops_at_failure() && !verdict_.hub_has_decided()) fail({.reason = "machine 0 is gone"});
 }
 
@@ -259,7 +256,7 @@ Failure Machine::failure_of(const RankProcess& rank, const Ending& ending) {
 void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   rank.output.drain();
   rank.errors.drain();
-  const bool in_mpi = pmix_ && pmix_->is_connected(rank.slot);
+  const bool in_mpi = mpi_ && mpi_->is_connected(rank.slot);
   const bool failed = !ending.clean() || in_mpi;
   const bool restarts = !ending.clean() && plan_.options.on_failure == FailurePolicy::restart;
   const Failure failure = failure_of(rank, ending);
@@ -287,7 +284,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
 }
 
 std::optional<Failure> Machine::spend_restart(RankProcess& rank, Failure failure) {
-  if (rank.began_mpi || (pmix_ && pmix_->is_connected(rank.slot))) {
+  if (rank.began_mpi || (mpi_ && mpi_->is_connected(rank.slot))) {
     failure.reason += ", and MPI cannot restart a rank";
   } else if (!rank.restarts.spend(Clock::now())) {
     failure.reason += ", and has used up its restarts";
@@ -354,15 +351,16 @@ void Machine::replace_agent() {
 void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   rank.over = exit;
   check_mpi_can_begin();
-  if (pmix_ && !rank.began_mpi && state_ == State::running) tell_hub({Message::Kind::fence_broken});
+  if (mpi_ && state_ == State::running) mpi_->lose_rank();
+  if (mpi_ && !rank.began_mpi && state_ == State::running) tell_hub({Message::Kind::fence_broken});
   if (++retired_ < ranks_.size() || state_ == State::stopping) return;
   state_ = State::lingering;
   tell_hub({Message::Kind::fence_broken});
   await_last_output();
 }
 
-void Machine::on_mpi_beginning(Rank rank) {
-  if (rank == Rank{0}) report(describe_mpi_transport(plan_));
+void Machine::on_mpi_beginning(MpiProtocol protocol, Rank rank) {
+  if (rank == Rank{0}) report(describe_mpi_transport(plan_, protocol));
   const auto process = std::ranges::find(ranks_, rank, &RankProcess::rank);
   if (process != ranks_.end()) process->began_mpi = true;
   check_mpi_can_begin();

@@ -12,7 +12,7 @@
 #include "launch/agent_supervisor.hpp"
 #include "launch/children.hpp"
 #include "launch/job_clock.hpp"
-#include "launch/mpi/pmix_server.hpp"
+#include "launch/mpi/servers.hpp"
 #include "launch/output.hpp"
 #include "launch/restart_budget.hpp"
 #include "launch/verdict.hpp"
@@ -66,7 +66,7 @@ class Machine {
   /// For a loop that the system has refused something. Its processes end with this one.
   [[noreturn]] void give_up() const;
   void start_agent();
-  Outcome<> start_pmix();
+  Outcome<> start_mpi_servers();
   void start_ranks();
   void start_rank(RankProcess& rank);
 
@@ -88,7 +88,7 @@ class Machine {
   void on_agent_ending(const Ending& ending);
   void replace_agent();
   void retire(RankProcess& rank, const wire::RankExit& exit);
-  void on_mpi_beginning(Rank rank);
+  void on_mpi_beginning(MpiProtocol protocol, Rank rank);
   /// Stops the job if a rank is in MPI_Init, and another has ended without ever getting there.
   void check_mpi_can_begin();
 
@@ -150,7 +150,7 @@ class Machine {
   bool link_has_ended_ = !seat_.hub;
   bool hub_is_replaced_ = false;
   bool knows_of_rejoin_ = false;
-  std::optional<PmixServer> pmix_;
+  std::optional<MpiServers> mpi_;
   AgentSupervisor agent_;
   RestartBudget agent_restarts_;
   std::list<RankProcess> ranks_;

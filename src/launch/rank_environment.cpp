@@ -1,6 +1,7 @@
 #include "launch/rank_environment.hpp"
 
 #include "launch/mpi/open_mpi.hpp"
+#include "launch/mpi/servers.hpp"
 
 namespace orrery::launch {
 
@@ -19,10 +20,7 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
   environment.set(variable::rank_cores, fmt::to_string(fmt::join(own, ",")));
   environment.set(variable::spare_cores, fmt::to_string(fmt::join(machine.cores.spare, ",")));
   environment.set(Secret::variable, plan.phrase);
-  // A PMIx server that started this launcher knows nothing of its ranks.
-  for (const char* prefix : {"PMIX_NAMESPACE", "PMIX_RANK", "PMIX_SERVER_URI"}) {
-    environment.remove_prefixed(prefix);
-  }
+  forbid_running_alone(plan, environment);
   configure_open_mpi(plan, machine, seat.table.machines[machine.id.value].address, environment);
   if (!plan.folder.empty()) tell_place_as_mpirun_does(seat.table, rank, environment);
   return environment;

@@ -1,5 +1,3 @@
-pkg_check_modules(ompi REQUIRED IMPORTED_TARGET GLOBAL ompi-c)
-
 # Open MPI looks for each component in a file named mca_KIND_NAME.so. All of those are links to one
 # library, so that the components share their state. The folder is Orrery's own, which no Open MPI
 # searches unless it is told to.
@@ -9,7 +7,9 @@ add_library(orrery-mpi MODULE ${sources})
 target_include_directories(orrery-mpi PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(orrery-mpi PRIVATE orrery PkgConfig::ompi open-pal open-rte mca_common_ompio
                                          event_core)
-target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_VERSION="${ompi_VERSION}")
+target_link_libraries(orrery-mpi PRIVATE open_mpi_build)
+# A package's headers keep their old dates, so only this recompiles everything after an upgrade.
+target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_BUILD=${open_mpi_digest})
 # Open MPI's headers were configured for a compare-and-swap of 16 bytes.
 target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
 # They also spin on a volatile bool. With this check g++ reads that only once, and spins for ever.

@@ -3,7 +3,7 @@
 namespace orrery::mpi {
 
 /// For a component's `mca_register_component_params`, which is the first thing that Open MPI calls.
-/// It declines, and says why, in any version but the one whose internal headers were compiled in.
+/// It declines, and says why, in any build of Open MPI but the one whose headers were compiled in.
 int require_own_version();
 
 }  // namespace orrery::mpi

@@ -9,13 +9,20 @@ foreach(program IN ITEMS mpi_ranks mpi_answers)
   target_link_libraries(${program} PRIVATE PkgConfig::open_mpi)
 endforeach()
 
+# The same program with MPICH, whose library doesn't run clean under the sanitizers.
+pkg_check_modules(mpich REQUIRED mpich)
+add_executable(mpich_ranks mpi_ranks.c)
+target_include_directories(mpich_ranks SYSTEM PRIVATE ${mpich_INCLUDE_DIRS})
+target_link_libraries(mpich_ranks PRIVATE mpich)
+set_target_properties(mpich_ranks PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
+
 # libpmix doesn't run clean under the sanitizers.
 pkg_check_modules(pmix_client REQUIRED IMPORTED_TARGET pmix)
 add_executable(pmix_intruder pmix_intruder.c)
 target_link_libraries(pmix_intruder PRIVATE PkgConfig::pmix_client)
 set_target_properties(pmix_intruder PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
 
-set_target_properties(native_ranks mpi_ranks mpi_answers pmix_intruder
+set_target_properties(native_ranks mpi_ranks mpi_answers mpich_ranks pmix_intruder
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 add_library(test_commands STATIC command.cpp)
@@ -32,5 +39,6 @@ add_dependencies(test_commands orrery_command orrery-agent native_ranks mpi_rank
 
 orrery_tests(launch orrery_launch test_commands)
 target_compile_definitions(launch_test PRIVATE MPI_ANSWERS="$<TARGET_FILE:mpi_answers>"
+                                               MPICH_RANKS="$<TARGET_FILE:mpich_ranks>"
                                                PMIX_INTRUDER="$<TARGET_FILE:pmix_intruder>")
-add_dependencies(launch_test mpi_answers pmix_intruder)
+add_dependencies(launch_test mpi_answers mpich_ranks pmix_intruder)

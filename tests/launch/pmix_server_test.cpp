@@ -67,6 +67,14 @@ TEST(PmixServer, WithoutItMpiFailsRatherThanRunningAlone) {
   Command job(orrery_run("--machines 2 --pmix off", {MPI_RANKS}));
   EXPECT_GT(job.wait(), 0);
   EXPECT_EQ(job.output(), "");
+  EXPECT_THAT(job.errors(), HasSubstr("give it --pmix on"));
+}
+
+TEST(PmixServer, NoVariableMakesTheRanksRunAlone) {
+  Command job(orrery_run(two_by_two, {MPI_RANKS}),
+              {{"OMPI_MCA_ess", "singleton"}, {"OMPI_MCA_pmix", "isolated"}});
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "of 4, 2 on its host, sum 6"), SizeIs(4));
 }
 
 TEST(PmixServer, AMissingComponentIsNeverPassedOver) {
@@ -79,6 +87,7 @@ TEST(PmixServer, AMissingComponentIsNeverPassedOver) {
 
 TEST(PmixServer, ProgramsAreToldApartByWhatTheyLink) {
   EXPECT_EQ(launch::linkage_of(MPI_RANKS), launch::Linkage::mpi);
+  EXPECT_EQ(launch::linkage_of(MPICH_RANKS), launch::Linkage::mpi);
   EXPECT_EQ(launch::linkage_of(NATIVE_RANKS), launch::Linkage::native);
   EXPECT_EQ(launch::linkage_of("/bin/sh"), launch::Linkage::unknown);
   EXPECT_EQ(launch::linkage_of(WITH_SLURM), launch::Linkage::unknown);

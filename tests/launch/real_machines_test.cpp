@@ -510,5 +510,14 @@ TEST_F(RealMachines, MpiRanksFindEachOther) {
   }
 }
 
+TEST_F(RealMachines, MpichRunsAsOneJobOnMachinesThatDiffer) {
+  Command& first = meet(0, 2, "--ranks-per-machine 1", {MPICH_RANKS});
+  Command& second = meet(1, 2, "--ranks-per-machine 3", {MPICH_RANKS});
+  EXPECT_EQ(first.wait(), 0);
+  EXPECT_EQ(second.wait(), 0);
+  EXPECT_THAT(first.output(), HasSubstr("rank 0 of 4, 1 on its host, sum 6"));
+  EXPECT_THAT(find_all(second.output(), "of 4, 3 on its host, sum 6"), SizeIs(3));
+}
+
 }  // namespace
 }  // namespace orrery::test

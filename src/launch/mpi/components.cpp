@@ -1,22 +1,53 @@
 #include "launch/mpi/components.hpp"
 
+#include <algorithm>
+#include <fstream>
+
 #include "bootstrap/installation.hpp"
 #include "launch/mpi/linkage.hpp"
+#include "open_mpi_build.hpp"
 
 namespace orrery::launch {
+namespace {
+
+std::string fingerprint_of(const std::filesystem::path& library) {
+  std::string bytes(open_mpi_build::fingerprint_length, '\0');
+  std::ifstream(library, std::ios::binary)
+      .seekg(open_mpi_build::fingerprint_offset)
+      .read(bytes.data(), std::ssize(bytes));
+  return bytes;
+}
+
+/// Whether it is a library of some MPI, other than those that the components were compiled for.
+bool is_of_another_build(const std::filesystem::path& library) {
+  using namespace open_mpi_build;
+  const std::string name = library.filename();
+  if (name.starts_with("libopen-pal.so")) return fingerprint_of(library) != libopen_pal;
+  if (name.starts_with("libopen-rte.so")) return fingerprint_of(library) != libopen_rte;
+  return is_mpi_library(library) && fingerprint_of(library) != libmpi;
+}
+
+std::string describe_mpi(const std::filesystem::path& library) {
+  const std::string version = open_mpi_version_in(library);
+  if (version.empty()) return "another MPI";
+  return version == open_mpi_build::version ? "another build of it" : version;
+}
+
+}  // namespace
 
 Outcome<std::filesystem::path> find_components_for(const std::filesystem::path& program) {
-  const auto library = bootstrap::find_installed("lib/orrery/liborrery-mpi.so");
-  if (!library) return failure("Orrery's components for Open MPI are not installed");
-  auto version = open_mpi_version_of(program);
+  const auto components = bootstrap::find_installed("lib/orrery/liborrery-mpi.so");
+  if (!components) return failure("Orrery's components for Open MPI are not installed");
+  auto libraries = libraries_of(program);
   // A script or an interpreter will most likely get the library that the components would. If it
   // gets another, they find that out by themselves.
-  if (!version) version = open_mpi_version_of(*library);
-  if (version && *version != ORRERY_OPEN_MPI_VERSION) {
+  if (std::ranges::none_of(libraries, is_mpi_library)) libraries = libraries_of(*components);
+  const auto mpi = std::ranges::find_if(libraries, is_mpi_library);
+  if (mpi != libraries.end() && std::ranges::any_of(libraries, is_of_another_build)) {
     return failure("Orrery's components were built for Open MPI {}, and this program uses {}",
-                   ORRERY_OPEN_MPI_VERSION, version->empty() ? "another MPI" : *version);
+                   open_mpi_build::version, describe_mpi(*mpi));
   }
-  return library->parent_path();
+  return components->parent_path();
 }
 
 }  // namespace orrery::launch

@@ -8,7 +8,7 @@
 namespace orrery::launch {
 
 /// Their folder, or why the program must do without them. They use Open MPI's internal structures,
-/// so they fit only the very version that they were built for.
+/// so they fit only the very build that they were built for.
 Outcome<std::filesystem::path> find_components_for(const std::filesystem::path& program);
 
 }  // namespace orrery::launch

@@ -103,18 +103,26 @@ std::string list_libraries(const std::filesystem::path& file) {
 
 }  // namespace
 
-std::optional<std::string> open_mpi_version_of(const std::filesystem::path& file) {
-  if (needed_libraries(std::ifstream(file, std::ios::binary)).empty()) return std::nullopt;
+std::vector<std::filesystem::path> libraries_of(const std::filesystem::path& file) {
+  std::vector<std::filesystem::path> libraries;
+  if (needed_libraries(std::ifstream(file, std::ios::binary)).empty()) return libraries;
   std::istringstream lines(list_libraries(file));
   // Such as "libmpi.so.40 => /lib/libmpi.so.40 (0x7f0000000000)", or only its second half.
   for (std::string line; std::getline(lines >> std::ws, line);) {
     const std::size_t arrow = line.find(" => ");
     const std::size_t start = arrow == std::string::npos ? 0 : arrow + 4;
-    const std::filesystem::path library = line.substr(start, line.rfind(" (0x") - start);
-    if (!library.filename().string().starts_with("libmpi.so")) continue;
-    return exported_text(std::ifstream(library, std::ios::binary), "ompi_version_string");
+    libraries.emplace_back(line.substr(start, line.rfind(" (0x") - start));
   }
-  return std::nullopt;
+  return libraries;
+}
+
+bool is_mpi_library(const std::filesystem::path& library) {
+  const std::string name = library.filename();
+  return name.starts_with("libmpi.so") || name.starts_with("libmpich.so");
+}
+
+std::string open_mpi_version_in(const std::filesystem::path& library) {
+  return exported_text(std::ifstream(library, std::ios::binary), "ompi_version_string");
 }
 
 bool uses_only_mpi(const std::filesystem::path& program) {
@@ -130,7 +138,9 @@ Linkage linkage_of(const std::filesystem::path& program) {
     return std::ranges::any_of(libraries,
                                [&](const std::string& name) { return name.starts_with(prefix); });
   };
-  if (links("libmpi.so") || links("libmpi_")) return Linkage::mpi;
+  // The libraries for Fortran and C++ count too.
+  const auto names = {"libmpi.so", "libmpi_", "libmpich", "libmpifort", "libmpicxx"};
+  if (std::ranges::any_of(names, links)) return Linkage::mpi;
   return links("liborrery.so") ? Linkage::native : Linkage::unknown;
 }
 

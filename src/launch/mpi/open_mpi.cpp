@@ -27,6 +27,18 @@ void set_parameter(Environment& environment, std::string_view name, const std::s
   environment.set(own_choices, fmt::format("{}[{}={}]", earlier, variable, value));
 }
 
+/// With other choices, a rank of Open MPI 4 can run as a job of its own, so these overrule the
+/// user. Each of the other `schizo` components guesses who has started the rank.
+void insist_on_launcher(const JobPlan& plan, Environment& environment) {
+  // Open MPI prints the name of a component that it can't find.
+  const char* clients = plan.folder.empty() ? no_server_notice : "^isolated,s1,s2,cray,flux";
+  for (const auto& [name, value] :
+       {std::pair{"schizo", "ompi"}, {"ess", "pmi"}, {"pmix", clients}}) {
+    environment.remove(fmt::format("OMPI_MCA_{}", name));
+    set_parameter(environment, name, value);
+  }
+}
+
 /// A user who names a `pml` gets that one, whatever `--mpi-transport` says.
 bool runs_over_orrery(const JobPlan& plan) {
   if (!plan.mpi_components) return false;
@@ -126,10 +138,7 @@ bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
 
 void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
                         const wire::NetworkAddress& agent_address, Environment& environment) {
-  // Without these, a rank that finds no PMIx server silently runs as a job of its own. So does
-  // one in a batch job, as each of the other `schizo` components guesses who has started it.
-  set_parameter(environment, "schizo", "ompi");
-  set_parameter(environment, "ess", "pmi");
+  insist_on_launcher(plan, environment);
   if (plan.folder.empty()) return;
 
   set_parameter(environment, "hwloc_base_binding_policy", "none");
@@ -198,7 +207,11 @@ void give_pmix_a_home(const JobPlan& plan) {
   if (::getpwuid(::geteuid()) == nullptr) ::setenv("HOME", "/", 0);
 }
 
-std::string describe_mpi_transport(const JobPlan& plan) {
+std::string describe_mpi_transport(const JobPlan& plan, MpiProtocol protocol) {
+  if (protocol == MpiProtocol::pmi) {
+    return "this MPI is not Open MPI, so it runs on its own transports, with none of Orrery's "
+           "promises";
+  }
   if (!plan.mpi_components) {
     return fmt::format(
         "{}. So MPI runs on Open MPI's own transports and one-sided components, with none of "

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/job_plan.hpp"
+#include "launch/mpi/server_host.hpp"
 
 namespace orrery::launch {
 
@@ -29,6 +30,6 @@ void wait_for_stopped_mpi_ranks(const JobPlan& plan);
 void give_pmix_a_home(const JobPlan& plan);
 
 /// A line that tells the user what carries the job's MPI messages.
-std::string describe_mpi_transport(const JobPlan& plan);
+std::string describe_mpi_transport(const JobPlan& plan, MpiProtocol protocol);
 
 }  // namespace orrery::launch

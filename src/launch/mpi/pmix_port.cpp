@@ -1,5 +1,6 @@
 #include "launch/mpi/pmix_port.hpp"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/syscall.h>
@@ -10,12 +11,16 @@
 #include <fstream>
 
 #include "launch/output.hpp"
+#include "os/socket.hpp"
 #include "os/socket_owner.hpp"
 
 namespace orrery::launch {
 namespace {
 
 std::atomic<bool> guarding = false;
+/// These are set before libpmix starts the thread that accepts connections.
+std::function<void(Descriptor)> pmi_server;
+std::string port_address;
 
 /// Has the kernel hold back a connection until it sends something, for as long as it can: hours.
 void defer_silent_connections(int listener) {
@@ -26,16 +31,43 @@ void defer_silent_connections(int listener) {
 }
 
 void on_listening(int listener) {
+  Descriptor borrowed(listener);
+  const auto address = os::local_address(borrowed);
+  borrowed.release();
+  if (address && port_address.empty()) port_address = os::to_string(*address);
   defer_silent_connections(listener);
   if (os::can_find_socket_owners(listener)) return;
   guarding = false;
   report("this kernel doesn't say who owns a TCP socket, so other users can reach the PMIx port");
 }
 
+/// Each request of PMI-1 starts with these letters, and PMIx starts with a binary header. This
+/// waits for the first bytes, as libpmix would.
+bool speaks_pmi(int connection) {
+  std::string start = "    ";
+  TEMP_FAILURE_RETRY(::recv(connection, start.data(), start.size(), MSG_PEEK | MSG_WAITALL));
+  return start == "cmd=";
+}
+
+/// Whether the connection is for libpmix. Any other is closed, or handed to the PMI-1 server.
+bool admit(int connection) {
+  Descriptor caller(connection);
+  if (guarding && os::user_at_other_end(connection) != ::geteuid()) return false;
+  if (!speaks_pmi(connection)) return caller.release() >= 0;
+  ::fcntl(connection, F_SETFL, O_NONBLOCK);
+  pmi_server(std::move(caller));
+  return false;
+}
+
 }  // namespace
 
-void guard_pmix_port() {
+void guard_pmix_port(std::function<void(Descriptor)> serve_pmi) {
+  pmi_server = std::move(serve_pmi);
   guarding = true;
+}
+
+std::string pmix_port_address() {
+  return port_address;
 }
 
 }  // namespace orrery::launch
@@ -49,14 +81,12 @@ extern "C" {
   return result;
 }
 
-/// A refused connection looks like none at all, so that libpmix goes on waiting.
+/// A connection that isn't admitted looks like none at all, so that libpmix goes on waiting.
 [[gnu::visibility("default")]] int accept(int listener, sockaddr* address, socklen_t* length) {
   const int connection = ::accept4(listener, address, length, SOCK_CLOEXEC);
-  if (connection < 0 || !orrery::launch::guarding ||
-      orrery::os::user_at_other_end(connection) == ::geteuid()) {
+  if (connection < 0 || !orrery::launch::pmi_server || orrery::launch::admit(connection)) {
     return connection;
   }
-  ::close(connection);
   errno = EAGAIN;
   return -1;
 }

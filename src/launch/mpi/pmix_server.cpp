@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "bootstrap/listen_address.hpp"
-#include "launch/mpi/pmix_port.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -72,7 +71,7 @@ struct PmixServer::Upcalls {
     if (flag != nullptr) *static_cast<std::atomic<bool>*>(flag) = connected;
     if (connected) {
       running_server->loop_.post([number = static_cast<std::int32_t>(rank->rank)] {
-        running_server->host_.connected(Rank{number});
+        running_server->host_.connected(MpiProtocol::pmix, Rank{number});
       });
     }
     return PMIX_OPERATION_SUCCEEDED;
@@ -83,9 +82,7 @@ struct PmixServer::Upcalls {
                              const char* /*message*/, pmix_proc_t* /*targets*/,
                              std::size_t /*target_count*/, pmix_op_cbfunc_t /*answer*/,
                              void* /*context*/) {
-    const int visible_status = status & 0xff;
-    Failure failure{visible_status != 0 ? visible_status : exit_status::failed,
-                    fmt::format("rank {} aborted with code {}", rank->rank, status)};
+    Failure failure = aborted_by(Rank{static_cast<std::int32_t>(rank->rank)}, status);
     running_server->loop_.post(
         [failure = std::move(failure)] { running_server->host_.abort(failure); });
     return PMIX_SUCCESS;
@@ -107,7 +104,7 @@ struct PmixServer::Upcalls {
 };
 
 PmixServer::PmixServer(EventLoop& loop, const wire::JobTable& table, const Secret& secret,
-                       Host host)
+                       ServerHost host)
     : loop_(loop), table_(table), host_(std::move(host)), job_name_(name_job(table, secret)) {}
 
 Outcome<> PmixServer::start(wire::MachineId machine, const std::filesystem::path& folder,
@@ -132,7 +129,6 @@ Outcome<> PmixServer::start(wire::MachineId machine, const std::filesystem::path
       pmix_info(PMIX_SERVER_TMPDIR, text_value(folder.c_str())),
       pmix_info(PMIX_SYSTEM_TMPDIR, text_value(folder.c_str())),
   };
-  guard_pmix_port();
   return pmix_
       ->check("start the PMIx server",
               pmix_->server_init(&upcalls, settings.data(), settings.size()))
@@ -203,7 +199,7 @@ Outcome<> PmixServer::introduce(Rank rank, bootstrap::Environment& environment) 
 
 void PmixServer::queue_fence(Fence fence) {
   fences_.push_back(std::move(fence));
-  if (fences_.size() == 1) host_.fence(std::move(fences_.front().part));
+  if (fences_.size() == 1) host_.fence(MpiProtocol::pmix, std::move(fences_.front().part));
 }
 
 void PmixServer::finish_fence(std::optional<std::vector<std::byte>> parts) {
@@ -218,7 +214,7 @@ void PmixServer::finish_fence(std::optional<std::vector<std::byte>> parts) {
   } else {
     fence.answer(PMIX_ERR_UNREACH, nullptr, 0, fence.context, nullptr, nullptr);
   }
-  if (!fences_.empty()) host_.fence(std::move(fences_.front().part));
+  if (!fences_.empty()) host_.fence(MpiProtocol::pmix, std::move(fences_.front().part));
 }
 
 }  // namespace orrery::launch

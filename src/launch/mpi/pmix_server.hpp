@@ -2,12 +2,14 @@
 // other. Each simulated machine has its own, which is what makes it a host in MPI's eyes.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 
 #include "bootstrap/environment.hpp"
 #include "bootstrap/pmix_library.hpp"
-#include "launch/link.hpp"
+#include "launch/event_loop.hpp"
+#include "launch/mpi/server_host.hpp"
 #include "wire/job_table.hpp"
 
 namespace orrery::launch {
@@ -16,16 +18,7 @@ namespace orrery::launch {
 /// fence that will never end, and its files go with the job's folder anyway.
 class PmixServer {
  public:
-  /// Called on the event loop's thread.
-  struct Host {
-    /// Takes this machine's part of a fence. `finish_fence` answers it.
-    std::function<void(std::vector<std::byte>)> fence;
-    std::function<void(const Failure&)> abort;
-    /// A rank has initialized PMIx, as MPI_Init does and Orrery's own library doesn't.
-    std::function<void(Rank)> connected;
-  };
-
-  PmixServer(EventLoop& loop, const wire::JobTable& table, const Secret& secret, Host host);
+  PmixServer(EventLoop& loop, const wire::JobTable& table, const Secret& secret, ServerHost host);
   PmixServer(const PmixServer&) = delete;
 
   /// Keeps its files in `folder`.
@@ -37,6 +30,9 @@ class PmixServer {
   void finish_fence(std::optional<std::vector<std::byte>> parts);
   /// Whether the rank has initialized PMIx and not finalized it, so that others may wait for it.
   [[nodiscard]] bool is_connected(wire::Slot slot) const { return connected_[slot.value]; }
+  [[nodiscard]] bool has_clients() const {
+    return std::ranges::any_of(connected_, std::identity{});
+  }
 
  private:
   struct Fence {
@@ -53,7 +49,7 @@ class PmixServer {
 
   EventLoop& loop_;
   const wire::JobTable& table_;
-  Host host_;
+  ServerHost host_;
   std::string job_name_;
   const bootstrap::PmixLibrary* pmix_ = nullptr;
   std::vector<std::atomic<bool>> connected_;  ///< By slot.
