@@ -4,6 +4,7 @@
 #   make demo      build without the tests, and run a Larkspur job sized to this host
 #   make install   the same build, installed under PREFIX
 #   make deb       the same build, as a Debian package in build/release
+#   make gate      the checks of a few minutes that come before each merge
 #   make test      formatting, layering, lint, and the tests plain and under the sanitizers
 #   make cases     replay each known bug: fixed ones must hold, open ones may fail (ARGS=--help)
 #   make fuzz      run each libFuzzer target for a minute (FUZZ_SECONDS, FUZZERS=engine)
@@ -11,12 +12,14 @@
 #   make faults    check the promises under about 800 faults, as root (PLAN=short, ARGS=--help)
 #   make promises  the independent check of the promises, as root (ARGS=--help)
 #   make format    rewrite the sources in the project's format
-#   make lint      run clang-tidy (FILES=src/core narrows it to the paths that match)
+#   make lint      run the linters (FILES=src/core narrows clang-tidy to the paths that match)
 
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 PRESETS ?= release address thread
-# The presets are tested side by side, and many tests start several processes.
+# The tests with these labels only compute, so load can't change their outcome.
+PURE = ^(core|progress|sim|wire)$$
+# The others start several processes each, and the presets are tested side by side.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 FUZZ_SECONDS ?= 60
 FUZZERS ?= $(patsubst tests/fuzz/%_fuzzer.cpp,%,$(wildcard tests/fuzz/*_fuzzer.cpp))
@@ -26,9 +29,12 @@ PLAN ?= all
 
 SOURCES = $(shell find $(wildcard include src tests bench examples) -name '*.[ch]' -o -name '*.[ch]pp')
 SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target
+LAST_WORDS = { tools/last_words.py build/*/results-*.xml; exit 1; }
+# setarch: the sanitizers of g++ 12 can't cope with the address randomization of recent kernels.
+CTEST = $$(setarch -R true 2> /dev/null && echo setarch -R) ctest --output-on-failure --no-tests=error
 MAKEFLAGS += --no-print-directory
 
-.PHONY: all product demo install deb test cases fuzz compare faults promises
+.PHONY: all product demo install deb gate test build-cases cases fuzz compare faults promises
 .PHONY: format check-format check-layers check-lists check-faults lint packages clean
 
 all: build-release
@@ -48,11 +54,19 @@ install: product
 deb: product
 	cd build/release && cpack
 
+gate: packages
+	@$(SIDE_BY_SIDE) check-format check-layers check-lists build-release
+	@$(SIDE_BY_SIDE) pure-tests-release process-tests-release TEST_JOBS=$$(( 2 * $(TEST_JOBS) )) || $(LAST_WORDS)
+
 test: packages
-	@$(SIDE_BY_SIDE) check-format check-layers check-lists lint $(PRESETS:%=build-%)
-	@$(SIDE_BY_SIDE) $(PRESETS:%=test-%) || { tools/last_words.py $(PRESETS:%=build/%/results.xml); exit 1; }
+	@$(SIDE_BY_SIDE) check-format check-layers check-lists lint $(PRESETS:%=build-%) $(if $(filter release,$(PRESETS)),build-cases)
+	@$(SIDE_BY_SIDE) $(PRESETS:%=pure-tests-%) || $(LAST_WORDS)
+	@$(SIDE_BY_SIDE) $(PRESETS:%=process-tests-%) || $(LAST_WORDS)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
+
+build-cases: build-release
+	ninja -C build/release -j$(JOBS) cases
 
 # By themselves too, since many hold Orrery to deadlines. Those that need root are skipped without it.
 cases: build-release
@@ -88,8 +102,9 @@ check-layers: packages
 check-lists: packages
 	@/usr/bin/python3 tools/list_bugs.py --check
 
-lint: configure-release
-	@tools/lint.sh build/release '$(FILES)' $(JOBS)
+lint: configure-lint
+	@tools/lint.sh build/lint '$(FILES)' $(JOBS)
+	@tools/lint_new_files.sh build/lint $(JOBS)
 
 packages:
 	@tools/install-packages.sh
@@ -103,7 +118,11 @@ configure-%: packages
 build-%: configure-%
 	ninja -C build/$* -j$(JOBS)
 
-# setarch: the sanitizers of g++ 12 can't cope with the address randomization of recent kernels.
 test-%: build-%
-	$$(setarch -R true 2> /dev/null && echo setarch -R) ctest --test-dir build/$* \
-	  --parallel $(TEST_JOBS) --output-on-failure --output-junit results.xml --no-tests=error
+	@$(MAKE) pure-tests-$* process-tests-$*
+
+pure-tests-%: build-%
+	$(CTEST) --test-dir build/$* --label-regex '$(PURE)' --parallel $$(( ($(JOBS) + 1) / 2 )) --output-junit results-pure.xml
+
+process-tests-%: build-%
+	$(CTEST) --test-dir build/$* --label-exclude '$(PURE)' --parallel $(TEST_JOBS) --output-junit results-processes.xml

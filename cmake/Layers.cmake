@@ -18,6 +18,11 @@ function(orrery_tests folder)
                                                   ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${folder}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${folder}_test PRIVATE GTest::gmock_main ${ARGN})
+  # Parsing the same headers is a third to a half of the time that a test's file takes.
+  list(LENGTH sources count)
+  if(count GREATER 6)
+    target_precompile_headers(${folder}_test PRIVATE <gmock/gmock.h>)
+  endif()
   gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder}
                                                                          TIMEOUT 300)
 endfunction()

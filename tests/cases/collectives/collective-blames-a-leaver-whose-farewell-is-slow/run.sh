@@ -3,8 +3,7 @@
 # Promise: docs/api.md, Collectives: `group_broken` "names that member". (A23)
 # Cause: A leave waits only 250 ms for the farewell that names the culprit, and cancels it if it still has no link. The news of the leave did not carry the blame. With CONTROL=1 nothing is paused, and the survivors stay.
 . "$(dirname "$0")/../../lib.sh"
-here=$here/../first-collective-blames-a-survivor-that-has-left
-native case.cpp
+native ../first-collective-blames-a-survivor-that-has-left/case.cpp
 for paused in 0 1 3 4 5 6 0 1 3 4 5 6; do
   arguments=(leave $paused)
   [ -n "${CONTROL:-}" ] && arguments=(stay)

@@ -9,7 +9,7 @@
 #   With CONTROL=1 the frozen machine's cable is pulled as well, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
 native computes.cpp
-mpicc.openmpi -O1 "$here/steps.c" -o "$work/steps" || cannot "steps.c does not compile"
+mpi_program steps.c
 hosts 4
 programs=(steps steps computes computes)
 for m in 0 1 2 3; do

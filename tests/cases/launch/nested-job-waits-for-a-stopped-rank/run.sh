@@ -3,7 +3,7 @@
 # Promise: docs/contract.md, 4: an operation that involves a stopped rank fails within 5 s.
 # Cause: The inner launcher took the outer one's ORRERY_ALLOW_STOPPED=on for the user's. With CONTROL=1 a shell starts the inner job.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/driver.c" -o "$work/driver" || cannot "driver.c does not compile"
+mpi_program driver.c
 native stop.cpp
 driver=("$work/driver")
 [ -n "${CONTROL:-}" ] && driver=(sh -c)

@@ -5,7 +5,7 @@
 # Cause: Failed reads stopped waiting for their bytes only at a tick that found the connection up, and the stop is forgotten after 6 s.
 #   With CONTROL=1 there is no reset.
 . "$(dirname "$0")/../../lib.sh"
-here=$here/../slow-stream-holds-back-the-errors-of-a-stop native case.cpp
+native ../slow-stream-holds-back-the-errors-of-a-stop/case.cpp
 hosts 2
 export STAGE=$work
 await() { timeout ${2:-30} sh -c "until [ -e '$work/$1' ]; do sleep 0.02; done" || { cat "$work/log"; cannot "the job never reached '$1'"; }; }

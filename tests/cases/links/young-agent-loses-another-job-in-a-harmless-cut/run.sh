@@ -9,10 +9,7 @@
 # Fix: Date it back only for a machine of the job. That was tried, and makes this case and the seed pass. With CONTROL=1 the agent is 5 s
 #   old.
 . "$(dirname "$0")/../../lib.sh"
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/young.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/young" || cannot "young.cpp does not compile"
+simulation young.cpp
 timeout 90 "$work/young" ${CONTROL:+control} > "$work/log"
 cat "$work/log"
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || cannot "the program gave no verdict"

@@ -10,10 +10,7 @@
 #   young-agent-loses-another-job-in-a-harmless-cut, fails the existing test Detector/ATenthOfTheMachines. With CONTROL=1 no datagram is
 #   repeated.
 . "$(dirname "$0")/../../lib.sh"
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/flood.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/flood" || cannot "flood.cpp does not compile"
+simulation flood.cpp
 timeout 90 "$work/flood" ${CONTROL:+control} > "$work/log"
 cat "$work/log"
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || cannot "the program gave no verdict"

@@ -5,8 +5,7 @@
 # Cause: The pick comes while no probe waits, and one that has passed others can't be kept.
 # Fix: A cancel waits until the held machines have looked for its receive (Searcher::cancel).
 . "$(dirname "$0")/../../lib.sh"
-here=$here/../short-probes-never-see-past-the-cap
-native polls.cpp
+native ../short-probes-never-see-past-the-cap/polls.cpp
 # measure PILE: sets `said`.
 measure() {
   said=$(timeout 60 "$orrery" run --network long-haul --envelope-limit 16 --machines 2 -- "$work/polls" "$1" 1000 100 2 < /dev/null) || cannot "the job failed"

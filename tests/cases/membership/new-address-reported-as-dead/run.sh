@@ -11,10 +11,7 @@
 #   stream must then be refused, or kept as a leaver's orphans, and not be put down to the successor. Not tried. With CONTROL=1 the stream
 #   begins after the restart.
 . "$(dirname "$0")/../../lib.sh"
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/address.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/address" || cannot "address.cpp does not compile"
+simulation address.cpp
 timeout 90 "$work/address" ${CONTROL:+control} > "$work/log"
 cat "$work/log"
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || cannot "the program gave no verdict"

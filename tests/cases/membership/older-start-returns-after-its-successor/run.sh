@@ -14,10 +14,7 @@
 #   the claimant's launcher must rejoin with new ranks, as after a won SeatDispute. The case passes if the older ranks are not heard and the
 #   successor's message is delivered. Not tried. With CONTROL=1 the clock runs on.
 . "$(dirname "$0")/../../lib.sh"
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/older.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/older" || cannot "older.cpp does not compile"
+simulation older.cpp
 timeout 90 "$work/older" ${CONTROL:+control} > "$work/log"
 cat "$work/log"
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || cannot "the program gave no verdict"

@@ -23,7 +23,7 @@ int main() {
   std::printf("ready %d\n", static_cast<int>(self));
   std::fflush(stdout);
   Request waiting;
-  if (self != 0) waiting = world.receive(Rank{self == 1 ? 2U : 1U}, Tag{1}, {});
+  if (self != 0) waiting = world.receive(Rank{self == 1 ? 2 : 1}, Tag{1}, {});
   const std::string end = std::string{std::getenv("PAUSE")} + ".end";
   while (!std::filesystem::exists(end)) {
     if (self != 0 && waiting.test()) {

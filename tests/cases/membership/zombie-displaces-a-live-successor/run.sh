@@ -12,10 +12,7 @@
 #   one. The simulation's `seat_again` must follow. The simulation never runs the launcher, so a change there alone is no fix, though this
 #   case would pass. The launcher's part needs a test on real processes. Not tried. With CONTROL=1 the zombie's clock runs on.
 . "$(dirname "$0")/../../lib.sh"
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/zombie.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/zombie" || cannot "zombie.cpp does not compile"
+simulation zombie.cpp
 timeout 90 "$work/zombie" ${CONTROL:+control} > "$work/log"
 cat "$work/log"
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || cannot "the program gave no verdict"

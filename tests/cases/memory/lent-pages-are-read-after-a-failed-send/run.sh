@@ -6,9 +6,6 @@
 # Cause: The pages are lent to the kernel, which reads them as they land. In the control the message is too short to be lent.
 # Fix: See journal/bugs/memory/lent-pages-are-read-after-a-failed-send.md.
 . "$(dirname "$0")/../../lib.sh"
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/case.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/case" || cannot "case.cpp does not compile"
+simulation case.cpp
 verdict=$(timeout 90 "$work/case" ${CONTROL:+control}) || cannot "the program gave no verdict"
 ${verdict%%:*} "${verdict#*: }"

@@ -19,9 +19,6 @@ for stuck in $kinds; do
   figures+=" $late"
 done
 
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/simulated.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/simulated" || cannot "simulated.cpp does not compile"
+simulation simulated.cpp
 verdict=$(timeout 90 "$work/simulated" ${CONTROL:+control}) || cannot "the program gave no verdict"
 ${verdict%%:*} "the errors came after$figures ms, and in the simulation ${verdict#*: }"

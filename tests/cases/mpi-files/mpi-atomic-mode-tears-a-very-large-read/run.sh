@@ -4,7 +4,7 @@
 # Cause: Open MPI divides an access into cycles of 512 MB, and the lock is taken and given up for each.
 #   With CONTROL=1 the read has 500 MB.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/large.c" -o "$work/large" || cannot "large.c does not compile"
+mpi_program large.c -w
 megabytes=520
 [ -z "${CONTROL:-}" ] || megabytes=500
 for path in "" "--mpi-transport orrery"; do

@@ -3,7 +3,7 @@
 # Promise: Contract: no wrong answers. docs/mpi.md doesn't list it among Open MPI's wrong answers.
 # Cause: Open MPI's ompio takes no lock for atomic mode on a local file system. With CONTROL=1 a barrier parts the write from the read.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/torn.c" -o "$work/torn" || cannot "torn.c does not compile"
+mpi_program torn.c -w
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 1 -- "$work/torn" "$work/file" \
     ${CONTROL:+control} 2> "$work/job" < /dev/null) || { cat "$work/job"; cannot "the job failed"; }

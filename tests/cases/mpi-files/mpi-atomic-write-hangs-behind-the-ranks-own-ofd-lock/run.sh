@@ -4,8 +4,8 @@
 # Cause: find_own_obstacle in src/mpi/io/file_lock.cpp knew the rank's locks by l_pid, which is -1 for this kind.
 #   With CONTROL=1 the rank uses F_SETLK.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/own.c" -o "$work/own" || cannot "own.c does not compile"
-mpicc.openmpi -O1 -w -rdynamic "$here/kept.c" -o "$work/kept" || cannot "kept.c does not compile"
+mpi_program own.c -w
+mpi_program kept.c -w -rdynamic
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 [ "$(timeout 60 mpirun.openmpi --bind-to none -n 1 "$work/own" "$work/file")" = written ] || cannot "the write did not end under mpirun"
 for path in "" "--mpi-transport orrery"; do

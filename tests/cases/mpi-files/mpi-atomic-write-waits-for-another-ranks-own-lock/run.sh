@@ -5,11 +5,11 @@
 # Cause: Atomic mode locks the bytes of the file itself. With CONTROL=1 the rank takes no lock.
 # Fix: The members also lock a side file, and go around the program's locks.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/case.c" -o "$work/case" || cannot "case.c does not compile"
+mpi_program case.c -w
 said=$(timeout -k 2 60 "$orrery" run --ranks-per-machine 2 -- "$work/case" "$work/file" ${CONTROL:+control} 2> "$work/job" < /dev/null | xargs)
 [[ $said == locked* ]] || cannot "the job did not start: $(cat "$work/job")"
 [ "$said" = "locked written" ] || broken "the write had not ended after 10 s"
-mpicc.openmpi -O1 -w -rdynamic "$here/apart.c" -o "$work/apart" || cannot "apart.c does not compile"
+mpi_program apart.c -w -rdynamic
 try() {
   said=$(timeout -k 2 60 "$orrery" run "$@" -- "$work/apart" "$(mktemp -d -p "$work")/file" 2> "$work/job" < /dev/null | xargs)
   [ "$said" = "apart apart apart apart apart apart apart" ] || { cat "$work/job"; broken "with $*, the accesses under the program's locks were: $said"; }

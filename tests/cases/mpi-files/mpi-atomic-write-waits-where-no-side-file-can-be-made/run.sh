@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md: `orrery run` starts "an Open MPI program unchanged".
 # Cause: Without a side file, only the lock on the data keeps the ranks apart. With CONTROL=1 the rank takes no lock.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/../mpi-atomic-write-waits-for-another-ranks-own-lock/case.c" -o "$work/case" || cannot "case.c does not compile"
+mpi_program ../mpi-atomic-write-waits-for-another-ranks-own-lock/case.c -w
 # Not even root can make a file in that folder.
 exec 9> "$work/file"
 said=$(timeout -k 2 60 "$orrery" run --machines 2 -- "$work/case" "/proc/$$/fd/9" ${CONTROL:+control} 2> "$work/job" < /dev/null | xargs)

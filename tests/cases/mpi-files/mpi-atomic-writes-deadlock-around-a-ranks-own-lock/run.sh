@@ -6,7 +6,7 @@
 #   With CONTROL=1 the rank takes no lock.
 # Open MPI's parameter fs_ufs_lock_algorithm stands in for the file system: 2 locks as on NFS, and 3 locks ranges.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/case.c" -o "$work/case" || cannot "case.c does not compile"
+mpi_program case.c -w
 try() {
   local locks=$1 owner=$2; shift 2
   said=$(OMPI_MCA_fs_ufs_lock_algorithm=$locks timeout -k 2 60 "$orrery" run "$@" -- "$work/case" "$work/file" $owner ${CONTROL:+control} 2> "$work/job" < /dev/null | xargs)

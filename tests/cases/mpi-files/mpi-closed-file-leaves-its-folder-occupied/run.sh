@@ -5,13 +5,13 @@
 # Cause: close in src/mpi/io/repairs.cpp closes the pointer after Open MPI's barrier, and the last member removes it by its path.
 #   With CONTROL=1 a barrier follows the closing. With PLAIN=1 mpirun starts the program.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/case.c" -o "$work/case" || cannot "case.c does not compile"
+mpi_program case.c -w
 start=("$orrery" run --machines 2 --ranks-per-machine 2 --)
 [ "${PLAIN:-}" ] && start=(mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none -n 4)
 read -r kept littered < <(timeout -k 2 120 "${start[@]}" "$work/case" "$work" ${CONTROL:+control} 2> "$work/job" < /dev/null)
 [ "${littered:-}" ] || cannot "the job did not end: $(cat "$work/job")"
 ((kept + littered == 0)) || broken "$kept of 100 emptied folders could not be removed, and $littered of 100 renamed ones kept a hidden file"
-mpicc.openmpi -O1 -w "$here/moved.c" -o "$work/moved" || cannot "moved.c does not compile"
+mpi_program moved.c -w
 said=$(timeout -k 2 120 "${start[@]}" "$work/moved" "$work" 2> "$work/job" < /dev/null)
 [ "$said" = empty ] || broken "a folder that was renamed while its file was open was: ${said:-not closed}"
 held "every folder was empty"

@@ -3,7 +3,7 @@
 # Promise: docs/mpi.md, Files: the last member to close removes it. Until then it must stay, as on NFS its removal would fail the others' calls (P29).
 # Cause: Open MPI's close returns as soon as its barrier has failed, without closing the shared pointer.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/leaving.c" -o "$work/leaving" || cannot "leaving.c does not compile"
+mpi_program leaving.c -w
 for loss in 1 0; do
   mkdir "$work/$loss"
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 90 "$orrery" run --mpi-transport orrery --on-failure continue --machines 3 --ranks-per-machine 1 \

@@ -4,7 +4,7 @@
 # Cause: The lock is set with F_SETLK, so the process loses it when it closes any descriptor of the file.
 #   With CONTROL=1 the thread opens and closes another file.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/closing.c" -o "$work/closing" || cannot "closing.c does not compile"
+mpi_program closing.c -w -pthread
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 1 -- "$work/closing" "$work/file${path:+2}" ${CONTROL:+control} \
     2> "$work/job" < /dev/null)

@@ -3,7 +3,7 @@
 # Promise: Contract: no wrong answers.
 # Cause: Open MPI's MPI_File_read_all sets the count to what was asked for, and so do the aggregators of its other collective reads.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/counts.c" -o "$work/counts" || cannot "counts.c does not compile"
+mpi_program counts.c -w
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 2 -- "$work/counts" "$work/file" \
     2> "$work/job" < /dev/null | sort -u | xargs)

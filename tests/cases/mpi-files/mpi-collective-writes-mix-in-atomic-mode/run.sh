@@ -3,7 +3,7 @@
 # Promise: docs/mpi.md: "In atomic mode each read and write takes a lock". Contract: no wrong answers.
 # Cause: Open MPI's aggregators seem to merge the ranks' pieces in no fixed order, before any lock is taken. With CONTROL=1 the writes are not collective.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/coll.c" -o "$work/coll" || cannot "coll.c does not compile"
+mpi_program coll.c -w
 for path in "--mpi-transport orrery" ""; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 2 -- "$work/coll" "$work/file" \
     ${CONTROL:+control} 2> "$work/job" < /dev/null) || { cat "$work/job"; cannot "the job failed"; }

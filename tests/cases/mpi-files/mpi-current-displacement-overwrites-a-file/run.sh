@@ -4,7 +4,7 @@
 # Promise: Contract: no wrong answers.
 # Cause: The shared pointer was taken for the displacement, though it counts from the present view's start, and leaves out its holes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/sections.c" -o "$work/sections" || cannot "sections.c does not compile"
+mpi_program sections.c -w
 wrong=0
 for path in "" "--mpi-transport orrery"; do
   for layout in "--machines 2" "--ranks-per-machine 2"; do

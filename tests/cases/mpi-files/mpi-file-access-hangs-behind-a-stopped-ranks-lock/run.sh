@@ -5,7 +5,7 @@
 # Cause: Open MPI takes a blocking lock on the whole file for each access there, and one on the shared pointer for that view.
 # Open MPI's parameter fs_ufs_lock_algorithm stands in for the file system: 2 locks as on NFS, and 3 locks ranges.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -rdynamic "$here/locks.c" -o "$work/locks" || cannot "locks.c does not compile"
+mpi_program locks.c -w -rdynamic
 
 # try MACHINES LOCKS CALL: prints what rank 0 said.
 try() {

@@ -4,7 +4,7 @@
 # Cause: A lock's holder could not be named, so after a stop any lock that lasted was taken for the lost rank's.
 # Open MPI's parameter fs_ufs_lock_algorithm stands in for the file system: 2 locks as on NFS, and 3 locks ranges.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -rdynamic "$here/survivors.c" -o "$work/survivors" || cannot "survivors.c does not compile"
+mpi_program survivors.c -w -rdynamic
 
 # try LOCKS CALL STOP: prints what rank 0 said.
 try() {

@@ -10,7 +10,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 -w "$here/file.c" -o "$work/file" || cannot "file.c does not compile"
+mpi_program file.c -w
 victim=0; [ "${CONTROL:-}" ] && victim=-1
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 25 "$orrery" run --mpi-transport orrery --on-failure continue --machines 2 --ranks-per-machine 2 \
   -- "$work/file" "$work/data" write $victim < /dev/null 2>&1 | grep -a '^rank\|^orrery:' | tee "$work/out"

@@ -3,7 +3,7 @@
 # Promise: A correct program runs unchanged (P1), and doesn't hang (P14).
 # Cause: Open MPI names its side files after the file, and puts one of those names into a buffer of 256 bytes. With CONTROL=1 the names are short.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/names.c" -o "$work/names" || cannot "names.c does not compile"
+mpi_program names.c -w
 orrery=$(realpath "$orrery")
 mkdir "$work/files" && cd "$work/files"
 folder=$(printf "%0200d/%0200d" 0 0)

@@ -3,7 +3,7 @@
 # Promise: A correct program that meets no lasting fault doesn't hang (P14). docs/mpi.md doesn't list it among Open MPI's hangs.
 # Cause: Open MPI's component 'posix' seems to ask for the rest of a short read for ever. With CONTROL=1 the read ends with the file.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/past.c" -o "$work/past" || cannot "past.c does not compile"
+mpi_program past.c -w
 wrong=
 for path in "" "--mpi-transport orrery"; do
   said=$(timeout -k 2 60 "$orrery" run $path --machines 1 --ranks-per-machine 1 -- "$work/past" "$work/file" ${CONTROL:+control} 2> "$work/job" < /dev/null)

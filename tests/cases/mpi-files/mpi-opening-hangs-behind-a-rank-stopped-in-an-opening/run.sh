@@ -5,7 +5,7 @@
 # Cause: In each opening, Open MPI's component 'lockedfile' tries locks on NAME.locktest.RANK with F_SETLKW. A survivor now has the stopped rank's number.
 #   With CONTROL=1 the stop comes just before that lock.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -rdynamic "$here/opening.c" -o "$work/opening" || cannot "opening.c does not compile"
+mpi_program opening.c -w -rdynamic
 said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --on-failure continue --machines 3 --ranks-per-machine 1 \
   -- "$work/opening" "$work/file" ${CONTROL:+control} 2> "$work/job" < /dev/null | xargs)
 [ "$said" = "succeeded succeeded" ] || broken "the survivors said: $said"

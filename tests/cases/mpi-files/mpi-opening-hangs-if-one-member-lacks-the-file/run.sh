@@ -3,7 +3,7 @@
 # Promise: Contract 4: "It never hangs".
 # Cause: That member leaves Open MPI's opening early, and nobody tells the others.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/folders.c" -o "$work/folders" || cannot "folders.c does not compile"
+mpi_program folders.c -w -pthread
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 1 -- "$work/folders" "$work/file${path:+2}" \
     2> "$work/job" < /dev/null | sort -u | xargs)

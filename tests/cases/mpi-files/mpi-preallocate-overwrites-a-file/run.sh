@@ -3,7 +3,7 @@
 # Promise: Contract: no lost data.
 # Cause: Open MPI reads the file and writes it back, through the root's view and pointer, and without going back between the two.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/space.c" -o "$work/space" || cannot "space.c does not compile"
+mpi_program space.c -w -pthread
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 1 -- "$work/space" "$work/file${path:+2}" \
     2> "$work/job" < /dev/null | sort -u | xargs)

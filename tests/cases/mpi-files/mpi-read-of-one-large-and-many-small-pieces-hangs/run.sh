@@ -5,7 +5,7 @@
 # Cause: Nonblocking reads now use Open MPI's blocking ones, whose data sieving makes no progress on a piece that is longer than its buffer.
 #   With CONTROL=1 the piece has 60 MB.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/pieces.c" -o "$work/pieces" || cannot "pieces.c does not compile"
+mpi_program pieces.c -w
 megabytes=68
 [ -z "${CONTROL:-}" ] || megabytes=60
 for call in iread read_all read; do

@@ -4,7 +4,7 @@
 # Promise: A correct program that meets no lasting fault doesn't hang (P14), and runs unchanged (P1).
 # Cause: The system grants a lock for reading even while one for writing is wanted, and the readers' locks overlap. With CONTROL=1 the mode is off.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/poll.c" -o "$work/poll" || cannot "poll.c does not compile"
+mpi_program poll.c -w
 late=
 for path in "" "--mpi-transport orrery"; do
   took=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 4 -- "$work/poll" "$work/file" 4194304 \

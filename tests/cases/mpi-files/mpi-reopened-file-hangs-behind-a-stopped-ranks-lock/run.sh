@@ -5,7 +5,7 @@
 # Cause: may_be_a_lost_ranks (src/mpi/io/file_lock.cpp) asked only about the members of this handle's communicator, and the lock is the file's.
 # Open MPI's parameter fs_ufs_lock_algorithm stands in for NFS.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -rdynamic "$here/reopen.c" -o "$work/reopen" || cannot "reopen.c does not compile"
+mpi_program reopen.c -w -rdynamic
 
 # try MANNER: leaves what the survivors said in $work/MANNER.
 try() {

@@ -3,7 +3,7 @@
 # Promise: Contract: no wrong answers.
 # Cause: Open MPI mixes up bytes, units and copies of the view's pattern. For the shared pointer it ignores the view.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/ends.c" -o "$work/ends" || cannot "ends.c does not compile"
+mpi_program ends.c -w -pthread
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 1 -- "$work/ends" "$work/file${path:+2}" \
     2> "$work/job" < /dev/null | sort -u | xargs)

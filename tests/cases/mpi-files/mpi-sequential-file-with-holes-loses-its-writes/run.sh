@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md: MPI programs run unchanged, except for the calls that it lists.
 # Cause: Open MPI's data sieving fails with EBADF on such a file, and its aggregator drops the error. CONTROL=1 leaves MPI_MODE_SEQUENTIAL out.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/case.c" -o "$work/case" || cannot "case.c does not compile"
+mpi_program case.c
 said=$(timeout 60 "$orrery" run --machines 3 -- "$work/case" "$work/file" ordered < /dev/null)
 case $said in
   right*) held "${said#*: }" ;;

@@ -4,7 +4,7 @@
 # Cause: Open MPI's sharedfp/lockedfile guards the pointer with a blocking lock on a side file, which the lost rank still holds. src/mpi/io/checks.cpp doesn't cover it.
 # The stop must fall into the lock, so twelve jobs try. With CONTROL=1 they call MPI_File_write_at, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/shared.c" -o "$work/shared" || cannot "shared.c does not compile"
+mpi_program shared.c -w -pthread
 for ((try = 0; try < 12; ++try)); do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 20 "$orrery" run --mpi-transport orrery --on-failure continue --machines 2 --ranks-per-machine 1 \
     -- "$work/shared" "$work/file$try" stop $((100000 + 1013 * try)) ${CONTROL:+control} < /dev/null > "$work/out$try" 2>&1 &

@@ -3,7 +3,7 @@
 # Promise: A correct program runs unchanged (P1), and doesn't hang (P14).
 # Cause: Open MPI has one list for the requests of all files, and refuses the call unless that is empty. No mutex guards it either.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/requests.c" -o "$work/requests" || cannot "requests.c does not compile"
+mpi_program requests.c -w -pthread
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 1 -- "$work/requests" "$work/file${path:+2}" \
     2> "$work/job" < /dev/null | sort -u | xargs)

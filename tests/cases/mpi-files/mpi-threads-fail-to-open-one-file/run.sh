@@ -5,7 +5,7 @@
 # Cause: keep_pointer_apart (src/mpi/io/shared_pointer.cpp) renamed the side file of one handle while the members of the other have yet to open it
 #   under the same name. With CONTROL=1 Orrery's component for files is left out.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/readers.c" -o "$work/readers" || cannot "readers.c does not compile"
+mpi_program readers.c -w -pthread
 echo x > "$work/input"
 [ -n "${CONTROL:-}" ] && export OMPI_MCA_io=ompio
 for path in "" "--mpi-transport orrery"; do

@@ -3,7 +3,7 @@
 # Promise: docs/mpi.md: `orrery run` starts "an Open MPI program unchanged". A plain mpirun gets it right.
 # Cause: Orrery's calls on the shared pointer didn't take the file's mutex, which Open MPI's collective ones rely on.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread -rdynamic "$here/append.c" -o "$work/append" || cannot "append.c does not compile"
+mpi_program append.c -w -pthread -rdynamic
 said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/append" "$work/file" < /dev/null) || broken "the job ended with $?"
 [[ $said == *interleaved* ]] || cannot "the second thread did not start"

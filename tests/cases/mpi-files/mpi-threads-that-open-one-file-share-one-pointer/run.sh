@@ -3,7 +3,7 @@
 # Promise: docs/mpi.md: "Each handle also has a shared pointer of its own". Contract: no wrong answers.
 # Cause: Open MPI gives both the same side file, which can be renamed only once all members have it open.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/pointers.c" -o "$work/pointers" || cannot "pointers.c does not compile"
+mpi_program pointers.c -w -pthread
 echo x > "$work/input"
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 1 -- "$work/pointers" "$work/input" 100 \

@@ -4,7 +4,7 @@
 # Promise: Contract: no wrong answers.
 # Cause: Open MPI keeps the pointer in a side file, whose name doesn't tell two handles apart.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/twice.c" -o "$work/twice" || cannot "twice.c does not compile"
+mpi_program twice.c -w
 mkdir "$work/a" "$work/b"
 wrong=0
 for path in "" "--mpi-transport orrery"; do

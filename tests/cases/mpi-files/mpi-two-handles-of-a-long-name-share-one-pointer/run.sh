@@ -3,7 +3,7 @@
 # Promise: docs/mpi.md: "Each handle also has a shared pointer of its own". Contract: no wrong answers.
 # Cause: keep_pointer_apart (src/mpi/io/shared_pointer.cpp) lengthens the side file's name, and ignores ENAMETOOLONG. With CONTROL=1 the names are shorter.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/twice.c" -o "$work/twice" || cannot "twice.c does not compile"
+mpi_program twice.c -w
 orrery=$(realpath "$orrery")
 cd "$work"
 wrong=

@@ -5,8 +5,8 @@
 # Cause: A lock on the whole file covers the marks beyond the data. Those are set with F_OFD_SETLK, which conflicts with the process's own ordinary lock.
 #   With CONTROL=1 the rank takes no lock.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/own.c" -o "$work/own" || cannot "own.c does not compile"
-mpicc.openmpi -O1 -w -rdynamic "$here/kept.c" -o "$work/kept" || cannot "kept.c does not compile"
+mpi_program own.c -w
+mpi_program kept.c -w -rdynamic
 try() {
   local mode=$1; shift
   said=$(timeout -k 2 60 "$orrery" run "$@" --machines 1 --ranks-per-machine 1 -- "$work/own" "$work/file" $mode ${CONTROL:+control} 2> "$work/job" < /dev/null)

@@ -4,7 +4,7 @@
 # Cause: Nonblocking writes of such a file are made by Open MPI's blocking one, which ignores the system's error.
 # Open MPI's parameter fs_ufs_lock_algorithm stands in for the file system: 2 locks as on NFS, and 3 locks ranges.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/full.c" -o "$work/full" || cannot "full.c does not compile"
+mpi_program full.c -w
 for locks in 2 3; do
   said=$(OMPI_MCA_fs_ufs_lock_algorithm=$locks OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --machines 1 \
     --ranks-per-machine 1 -- "$work/full" "$work/file-$locks" 2> "$work/job" < /dev/null) || { cat "$work/job"; broken "the job failed"; }

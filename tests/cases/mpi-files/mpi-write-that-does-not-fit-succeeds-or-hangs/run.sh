@@ -3,7 +3,7 @@
 # Promise: Contract: no false success. A correct program doesn't hang (P14).
 # Cause: Open MPI ignores the failure of a write, and its nonblocking ones ask for the rest of a short write for ever.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/limit.c" -o "$work/limit" || cannot "limit.c does not compile"
+mpi_program limit.c -w
 for path in "" "--mpi-transport orrery"; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 2 -- "$work/limit" "$work/file" \
     2> "$work/job" < /dev/null | sort -u | xargs)

@@ -5,7 +5,7 @@
 # Cause: The peer hears of the death when it begins, and the launcher only once the kernel has freed the memory. Agent::note_departure covers that gap only
 #   for native ranks (is_rank). So the stop marks the dying rank as `asked`, and its failure doesn't count. With CONTROL=1 the messages go over Open MPI.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/ranks.c" -o "$work/ranks" || cannot "ranks.c does not compile"
+mpi_program ranks.c
 transport=orrery; [ -z "${CONTROL:-}" ] || transport=open-mpi
 wrong=0
 for layout in "--machines 2" "--ranks-per-machine 2"; do

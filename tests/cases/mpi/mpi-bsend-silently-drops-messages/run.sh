@@ -11,7 +11,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/bsend.c" -o "$work/bsend" || cannot "bsend.c does not compile"
+mpi_program bsend.c
 count=2400000; [ "${CONTROL:-}" ] && count=1000000
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 120 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/bsend" $count "$work/sent" < /dev/null 2>&1 | tee "$work/out"

@@ -3,7 +3,7 @@
 #   0's fence was suspected of naming rank 1.
 # Promise: Contract 4: a pause of up to 2 s causes no error, and peers that were not involved carry on.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/beside.c" -o "$work/beside" || cannot "beside.c does not compile"
+mpi_program beside.c
 hosts 3
 : > "$work/job"
 for m in 0 1 2; do

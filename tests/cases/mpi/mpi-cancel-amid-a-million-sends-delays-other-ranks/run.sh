@@ -4,7 +4,7 @@
 # Promise: The contract, 5: a posted transfer finishes within twice its wire time plus 50 ms.
 # Cause: TicketIndex::find takes in all the envelopes that it passes, in one step.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/middle.c" -o "$work/middle" || cannot "middle.c does not compile"
+mpi_program middle.c
 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 240 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 2 \
   -- "$work/middle" ${CONTROL:+control} < /dev/null > "$work/said" 2>&1
 status=$?

@@ -5,7 +5,7 @@
 # Cause: Messenger::serve (src/mpi/pml/messenger.cpp) refuses a recall for a communicator that is gone. MPI_Finalize then drops the message, which lets the send succeed.
 # With CONTROL=1 the receiver frees the communicator only after the cancel, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/cancel.c" -o "$work/cancel" || cannot "cancel.c does not compile"
+mpi_program cancel.c
 for end in barrier finalize; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 10 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
     -- "$work/cancel" $end ${CONTROL:+control} < /dev/null > "$work/$end" 2>&1

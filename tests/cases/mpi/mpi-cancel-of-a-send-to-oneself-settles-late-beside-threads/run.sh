@@ -5,7 +5,7 @@
 # Cause: Messenger::cancel waits until the transfer is no longer under way. Another thread may have ended it, and not yet completed the request.
 #   CONTROL=1 uses one thread.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -pthread "$here/case.c" -o "$work/case" || cannot "case.c does not compile"
+mpi_program case.c -pthread
 threads=4
 [ -z "${CONTROL:-}" ] || threads=1
 said=$(timeout 60 "$orrery" run --mpi-transport orrery --machines 1 -- "$work/case" $threads < /dev/null)

@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md: `orrery run` starts an Open MPI program unchanged.
 # Cause: MPI_Cancel only posted the recall, which the rank answered in some later call (src/mpi/pml/messenger.cpp).
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/cancel.c" -o "$work/cancel" || cannot "cancel.c does not compile"
+mpi_program cancel.c
 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 90 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/cancel" < /dev/null > "$work/said" 2>&1
 status=$?

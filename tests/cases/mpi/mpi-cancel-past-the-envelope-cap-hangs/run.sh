@@ -3,7 +3,7 @@
 # Promise: MPI: a wait for a request that is marked for cancellation returns. The contract: the cap causes no silent stall.
 # Cause: The receiving rank looked for the message among those that had arrived, and so refused the recall.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/cap.c" -o "$work/cap" || cannot "cap.c does not compile"
+mpi_program cap.c
 ORRERY_ENVELOPE_LIMIT=64 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/cap" < /dev/null > "$work/said" 2>&1
 status=$?

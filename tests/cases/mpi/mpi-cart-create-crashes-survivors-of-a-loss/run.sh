@@ -5,7 +5,7 @@
 #   Only Orrery's errors lead there.
 # The death must fall into the last step of the call, so twenty jobs try. With CONTROL=1 they call MPI_Comm_dup, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -pthread "$here/cart.c" -o "$work/cart" || cannot "cart.c does not compile"
+mpi_program cart.c -pthread
 for ((try = 0; try < 20; ++try)); do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 10 "$orrery" run --mpi-transport orrery --on-failure continue --machines 2 --ranks-per-machine 3 \
     -- "$work/cart" $((30000 + 1013 * try)) ${CONTROL:+control} < /dev/null > "$work/out$try" 2>&1

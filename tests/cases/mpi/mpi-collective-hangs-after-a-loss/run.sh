@@ -9,7 +9,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1  # Open MPI listens on every interface.
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/survivors.c" -o "$work/survivors" || cannot "survivors.c does not compile"
+mpi_program survivors.c
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 20 "$orrery" run --mpi-transport provider --on-failure continue --machines 2 --ranks-per-machine 2 \
   -- "$work/survivors" > "$work/said" 2>&1 < /dev/null
 status=$?

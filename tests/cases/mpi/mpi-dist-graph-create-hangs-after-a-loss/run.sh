@@ -5,7 +5,7 @@
 #   Orrery's receive fails at once with a count of 0 (src/mpi/pml/calls.cpp), so the loop never ends.
 # The death must fall into that exchange, so twelve jobs try. With CONTROL=1 they call MPI_Dist_graph_create_adjacent, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w -pthread "$here/graph.c" -o "$work/graph" || cannot "graph.c does not compile"
+mpi_program graph.c -w -pthread
 for ((try = 0; try < 12; ++try)); do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 20 "$orrery" run --mpi-transport orrery --on-failure continue --machines 2 --ranks-per-machine 2 \
     -- "$work/graph" $((100000 + 7013 * try)) ${CONTROL:+control} < /dev/null > "$work/out$try" 2>&1 &

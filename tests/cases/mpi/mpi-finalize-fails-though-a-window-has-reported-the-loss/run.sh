@@ -4,7 +4,7 @@
 # Cause: fence in src/mpi/pml/farewell.cpp asks only Messenger::failures, and the windows' errors aren't counted there.
 # With CONTROL=1 a receive reports the loss too, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/told.c" -o "$work/told" || cannot "told.c does not compile"
+mpi_program told.c -w
 for call in fence request; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --on-failure continue --machines 2 --ranks-per-machine 1 \
     -- "$work/told" $call ${CONTROL:+control} < /dev/null > "$work/out" 2>&1

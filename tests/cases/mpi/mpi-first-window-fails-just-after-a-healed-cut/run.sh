@@ -4,7 +4,7 @@
 # Cause: Conference::await (src/mpi/osc/conference.cpp) gives up as soon as the lookout misses a member, and the agents notice a return later than Open MPI's TCP does.
 # That takes luck, so six jobs try. With CONTROL=1 the ranks wait 3 s after the barrier, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/first.c" -o "$work/first" || cannot "first.c does not compile"
+mpi_program first.c
 hosts 3
 export OMPI_MCA_mpi_yield_when_idle=1
 touch "$work/job"

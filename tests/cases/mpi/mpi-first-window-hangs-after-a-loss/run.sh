@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/first.c" -o "$work/first" || cannot "first.c does not compile"
+mpi_program first.c
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 25 "$orrery" run ${CONTROL:+--mpi-transport orrery} --on-failure continue --machines 3 --ranks-per-machine 1 \
   -- "$work/first" > "$work/out" 2>&1 < /dev/null
 (($(grep -c "^making" "$work/out") == 2)) || cannot "the survivors did not come that far"

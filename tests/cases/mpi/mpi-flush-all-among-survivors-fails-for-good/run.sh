@@ -4,7 +4,7 @@
 # Cause: Origin::take_error never clears the error of a lost target, and Origin::mark_all includes every target that has one (src/mpi/osc/origin.cpp).
 # With CONTROL=1 the program is the same, but its flushes name rank 1, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/flush.c" -o "$work/flush" || cannot "flush.c does not compile"
+mpi_program flush.c
 for path in open-mpi orrery; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 12 "$orrery" run --mpi-transport $path --on-failure continue --machines 3 --ranks-per-machine 1 \
     -- "$work/flush" ${CONTROL:+control} < /dev/null

@@ -5,7 +5,7 @@
 # Cause: Open MPI passes the rank on unchecked, and Origin::take_error (src/mpi/osc/origin.cpp) reads roster_[-2], before the vector's start.
 # With CONTROL=1 the last rank skips that flush, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/flush.c" -o "$work/flush" || cannot "flush.c does not compile"
+mpi_program flush.c
 export OMPI_MCA_mpi_yield_when_idle=1
 timeout -k 2 20 "$orrery" run --machines 1 --ranks-per-machine 4 -- "$work/flush" ${CONTROL:+control} < /dev/null > "$work/out" 2>&1
 timeout -k 2 20 "$orrery" run --mpi-transport orrery --machines 4 --ranks-per-machine 1 -- "$work/flush" ${CONTROL:+control} < /dev/null >> "$work/out" 2>&1

@@ -5,7 +5,7 @@
 # Cause: Some of the algorithms among which Open MPI chooses mishandle such types.
 # Fix: The launcher chooses others. The case also makes the remaining collectives, so that a later choice harms none of them.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/columns.c" -o "$work/columns" || cannot "columns.c does not compile"
+mpi_program columns.c -w
 for path in open-mpi orrery; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 140 "$orrery" run --mpi-transport $path --machines 1 --ranks-per-machine 5 \
     -- "$work/columns" < /dev/null > "$work/said" 2>&1

@@ -4,13 +4,13 @@
 # Cause: The launcher forces the algorithm linear_sync, whose senders wait for a word from the root. Open MPI lets the root return at once for its count of 0.
 #   With CONTROL=1 the column has a row. With PLAIN=1 mpirun starts the program.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/case.c" -o "$work/case" || cannot "case.c does not compile"
+mpi_program case.c -w
 start=("$orrery" run --ranks-per-machine 4 --)
 [ "${PLAIN:-}" ] && start=(mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none -n 4)
 said=$(timeout -k 2 20 "${start[@]}" "$work/case" "${CONTROL:-0}" 2> "$work/job" < /dev/null | xargs)
 [[ $said == started* ]] || cannot "the job did not start: $(cat "$work/job")"
 [ "$said" = "started gathered" ] || broken "the gather had not ended after 20 s"
-mpicc.openmpi -O1 -w "$here/next.c" -o "$work/next" || cannot "next.c does not compile"
+mpi_program next.c -w
 for path in "" "--mpi-transport orrery"; do
   said=$(timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 2 -- "$work/next" 2> "$work/job" < /dev/null)
   [ "$said" = 32 ] || broken "${path:+over Orrery, }${said:-none} of 32 gathers after one of nothing were right"

@@ -5,7 +5,7 @@
 # Cause: The linear gathers that the launcher chooses end at the first error. With CONTROL=1 no part is too long.
 # Fix: src/mpi/coll/gather.cpp takes every part, and then fails.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/long.c" -o "$work/long" || cannot "long.c does not compile"
+mpi_program long.c
 for path in "" "--mpi-transport orrery"; do
   said=$(timeout -k 2 60 "$orrery" run $path --machines 2 --ranks-per-machine 2 -- "$work/long" ${CONTROL:+control} 2> "$work/job" < /dev/null | xargs)
   grep -q "MPI runs" "$work/job" || cannot "the job did not start: $(cat "$work/job")"

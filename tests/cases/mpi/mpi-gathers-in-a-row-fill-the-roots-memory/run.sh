@@ -4,7 +4,7 @@
 # Cause: The launcher forced the plain linear gather, so all ranks ran ahead of the root, and ob1 kept all their messages there.
 # Fix: It chooses the linear gather in which the root asks for each part. The case checks that no rank runs ahead.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/gathers.c" -o "$work/gathers" || cannot "gathers.c does not compile"
+mpi_program gathers.c
 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 240 "$orrery" run --machines 1 --ranks-per-machine 4 -- "$work/gathers" \
   < /dev/null > "$work/said" 2>&1
 status=$?

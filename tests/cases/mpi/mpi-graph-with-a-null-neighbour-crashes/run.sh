@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md: that is an error at every member.
 # Cause: Open MPI's check lets MPI_PROC_NULL pass. Its own code, and Orrery's in src/mpi/pml/topologies.cpp, then used it as an index.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/line.c" -o "$work/line" || cannot "line.c does not compile"
+mpi_program line.c -w
 failed=
 for path in "" "--mpi-transport orrery"; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run $path --machines 1 --ranks-per-machine 3 -- "$work/line" < /dev/null > "$work/said" 2>&1

@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md: `orrery run` starts an Open MPI program unchanged. MPI: the tag keeps such calls apart.
 # Cause: The leaders' messages kept only 29 bits of the tag (src/mpi/pml/creation.cpp). With CONTROL=1 the tags differ in a lower bit.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -pthread "$here/tags.c" -o "$work/tags" || cannot "tags.c does not compile"
+mpi_program tags.c -pthread
 for bit in $([ "${CONTROL:-}" ] && echo 28 || echo 29 30); do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 2 \
     -- "$work/tags" $bit < /dev/null > "$work/said" 2>&1

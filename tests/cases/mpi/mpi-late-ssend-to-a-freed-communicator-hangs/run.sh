@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/late.c" -o "$work/late" || cannot "late.c does not compile"
+mpi_program late.c
 late=0; [ "${CONTROL:-}" ] && late=1
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 2 25 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/late" $late < /dev/null > "$work/out" 2>&1

@@ -8,7 +8,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/idup.c" -o "$work/idup" || cannot "idup.c does not compile"
+mpi_program idup.c
 failed=0
 for path in "" "--mpi-transport orrery"; do
   OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 2 60 "$orrery" run $path --machines 1 --ranks-per-machine 4 \

@@ -8,7 +8,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/making.c" -o "$work/making" || cannot "making.c does not compile"
+mpi_program making.c
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 25 "$orrery" run ${CONTROL:+--mpi-transport orrery} --on-failure continue --machines 3 --ranks-per-machine 1 \
   -- "$work/making" > "$work/out" 2>&1 < /dev/null
 (($(grep -c "the fence failed" "$work/out") == 2)) || cannot "the survivors were not told by the fence"

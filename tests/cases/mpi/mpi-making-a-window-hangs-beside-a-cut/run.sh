@@ -4,7 +4,7 @@
 # Cause: Conference::has_lost_one (src/mpi/osc/conference.cpp) knows only this rank's own losses. Nobody tells it of a cut between two other members, as the messages' component does.
 # With CONTROL=1 the job runs over Orrery, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/beside.c" -o "$work/beside" || cannot "beside.c does not compile"
+mpi_program beside.c -w
 hosts 3
 export OMPI_MCA_mpi_yield_when_idle=1
 touch "$work/job"

@@ -10,7 +10,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/stale.c" -o "$work/stale" || cannot "stale.c does not compile"
+mpi_program stale.c
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 25 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/stale" ${CONTROL:+control} < /dev/null 2>&1 | tee "$work/out"
 grep -q "got 111" "$work/out" && broken "the receive got the freed communicator's message"

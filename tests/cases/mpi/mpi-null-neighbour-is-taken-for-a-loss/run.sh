@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md: "A communicator that has lost nobody doesn't fail".
 # Cause: Open MPI's blocking collectives pass that neighbour on to the messaging component, which took the refusal of such a rank for a loss.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 -w "$here/line.c" -o "$work/line" || cannot "line.c does not compile"
+mpi_program line.c -w
 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport orrery --machines 1 --ranks-per-machine 3 -- "$work/line" < /dev/null > "$work/said" 2>&1
 status=$?
 grep -q "MPI runs over Orrery" "$work/said" || cannot "the job did not start"

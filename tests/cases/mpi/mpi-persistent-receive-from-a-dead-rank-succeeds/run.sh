@@ -6,7 +6,7 @@
 #   that has ended, and Orrery's own wait_all (src/mpi/pml/waits.cpp) was used only with threads.
 # With CONTROL=1 the requests are not persistent, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/halo.c" -o "$work/halo" || cannot "halo.c does not compile"
+mpi_program halo.c
 for call in waitall testall; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 12 "$orrery" run --mpi-transport orrery --on-failure continue --machines 2 --ranks-per-machine 1 \
     -- "$work/halo" $call ${CONTROL:+control} < /dev/null

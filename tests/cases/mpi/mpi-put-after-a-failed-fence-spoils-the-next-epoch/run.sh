@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md, Windows: "the survivors go on among themselves". Contract 4: peers that were not involved carry on.
 # Cause: The put's error was also kept for the end of its epoch, which only another fence would have ended (Window::access).
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/fence.c" -o "$work/fence" || cannot "fence.c does not compile"
+mpi_program fence.c
 for path in open-mpi orrery; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport $path --on-failure continue --machines 3 --ranks-per-machine 1 \
     -- "$work/fence" "$work/over-$path" < /dev/null

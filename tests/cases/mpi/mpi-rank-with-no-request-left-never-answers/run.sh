@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/full.c" -o "$work/full" || cannot "full.c does not compile"
+mpi_program full.c
 limit=3000000; [ "${CONTROL:-}" ] && limit=1000
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 120 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/full" "$work/flag" $limit < /dev/null 2>&1 | tee "$work/out"

@@ -8,7 +8,7 @@
 #   node ids is not enough: where treematch does reorder bound ranks, it gives wrong neighbours, under a plain mpirun too.
 export ORRERY_BIND=core  # The default, which lib.sh would turn off.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/ring.c" -o "$work/ring" || cannot "ring.c does not compile"
+mpi_program ring.c
 hosts 1  # Open MPI listens on every interface.
 unset ORRERY_SECRET
 on 0 timeout -k 5 30 "$orrery" run --machines 2 -- "$work/ring" > "$work/said" 2>&1 < /dev/null

@@ -5,7 +5,7 @@
 # Cause: The husks in a held line counted as dropped sends, and Messenger::post waited for room without end.
 # Fix: A send that is recalled from a held line leaves it at once.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/husks.c" -o "$work/husks" || cannot "husks.c does not compile"
+mpi_program husks.c
 export ORRERY_ENVELOPE_LIMIT=64
 OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 280 "$orrery" run --mpi-transport orrery --machines 1 --ranks-per-machine 3 \
   -- "$work/husks" 2300 < /dev/null > "$work/said" 2>&1

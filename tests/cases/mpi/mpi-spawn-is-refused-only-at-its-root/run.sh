@@ -8,7 +8,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/spawn.c" -o "$work/spawn" || cannot "spawn.c does not compile"
+mpi_program spawn.c
 ranks=2; [ "${CONTROL:-}" ] && ranks=1
 for path in "--mpi-transport orrery" ""; do
   OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 12 "$orrery" run $path --machines 1 --ranks-per-machine $ranks \

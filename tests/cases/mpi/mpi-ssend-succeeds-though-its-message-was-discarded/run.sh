@@ -10,7 +10,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/ssend.c" -o "$work/ssend" || cannot "ssend.c does not compile"
+mpi_program ssend.c
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 25 "$orrery" run --mpi-transport orrery --on-failure continue --machines 3 --ranks-per-machine 1 \
   -- "$work/ssend" ${CONTROL:+control} < /dev/null 2>&1 | tee "$work/out"
 grep -q "^ssend:" "$work/out" || cannot "the job did not finish"

@@ -9,7 +9,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 "$here/start.c" -o "$work/start" || cannot "start.c does not compile"
+mpi_program start.c
 count=2400000; [ "${CONTROL:-}" ] && count=1000000
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 120 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 1 \
   -- "$work/start" $count "$work/sent" < /dev/null 2>&1 | tee "$work/out"

@@ -5,7 +5,7 @@
 # Cause: Only the receiving rank could take a message out of matching, and only the first in line.
 # Fix: The agents take it out (Outbox::recall).
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/cancel.c" -o "$work/cancel" || cannot "cancel.c does not compile"
+mpi_program cancel.c
 for machines in 2 1; do
   OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 90 "$orrery" run --mpi-transport orrery --machines $machines --ranks-per-machine $((3 - machines)) \
     -- "$work/cancel" "$work/returned-$machines" < /dev/null > "$work/said" 2>&1

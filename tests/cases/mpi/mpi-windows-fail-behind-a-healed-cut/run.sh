@@ -5,7 +5,7 @@
 # Cause: The windows' component took every loss as final.
 # Fix: It keeps what it has sent, and sends it again once the peer is back (src/mpi/osc/exchange.cpp).
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi -O1 "$here/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
+mpi_program ranks.c
 hosts 3
 export OMPI_MCA_mpi_yield_when_idle=1
 touch "$work/job"

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib.sh"
 hosts 1
 unset ORRERY_SECRET
-mpicc.openmpi -O1 -w -pthread "$here/../mpi-programs/peers.c" -o "$work/peers" || cannot "no Open MPI"
+mpi_program ../mpi-programs/peers.c -w -pthread
 wrong=()
 for name in unsigned_max real16_sum complex32_sum inter_unlike_types stride_minus_one local_copy alltoallw_alone ialltoallv_in_place inter_ibarrier read_all_past_end; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 20 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 2 \

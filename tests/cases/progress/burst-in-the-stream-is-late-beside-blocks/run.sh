@@ -3,9 +3,6 @@
 # Promise: docs/contract.md 5: "a posted transfer finishes within twice its wire time plus 50 ms".
 # Cause: The control stream carries one socketful in each pass through the blocks' queue at the port. The control has sockets of 256 KB.
 . "$(dirname "$0")/../../lib.sh"
-[ -e "$build/tests/sim/liborrery_sim.a" ] || cannot "the simulation is not built"
-g++ -std=c++20 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout"/{tests,src,include} "$here/case.cpp" "$build/tests/sim/liborrery_sim.a" \
-  "$build"/src/{core/liborrery_core,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs absl_flat_hash_map libsodium) \
-  -o "$work/case" || cannot "case.cpp does not compile"
+simulation case.cpp
 verdict=$(timeout 90 "$work/case" ${CONTROL:+control}) || cannot "the program gave no verdict"
 ${verdict%%:*} "${verdict#*: }"

@@ -4,9 +4,7 @@
 # Promise: docs/contract.md 5: "twice its wire time plus 50 ms", where each overlapping transfer counts with min(S_j, S).
 # Cause: The first window grew with the round trip, so three messages on each link went eagerly, which is 12 MB outside the ports' windows.
 . "$(dirname "$0")/../../lib.sh"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout/tests" -I"$checkout/src" -I"$checkout/include" "$here/scenario.cpp" \
-  "$build/tests/sim/liborrery_sim.a" "$build"/src/{core,wire,base}/liborrery_*.a -lsodium \
-  $(pkg-config --libs absl_flat_hash_map absl_btree) -o "$work/scenario" || cannot "scenario.cpp does not compile"
+simulation scenario.cpp
 verdict=$(timeout 90 "$work/scenario") || cannot "the scenario did not end well"
 echo "$verdict"
 # Any words after the figure are a violation.

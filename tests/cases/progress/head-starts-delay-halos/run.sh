@@ -9,9 +9,7 @@
 #   empty, this case passes with 0.34, and so does tests/progress. It should also end the row `fetching-ahead` of docs/limits.md,
 #   which was not tried.
 . "$(dirname "$0")/../../lib.sh"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout/tests" -I"$checkout/src" -I"$checkout/include" "$here/scenario.cpp" \
-  "$build/tests/sim/liborrery_sim.a" "$build"/src/{core,wire,base}/liborrery_*.a -lsodium \
-  $(pkg-config --libs absl_flat_hash_map absl_btree) -o "$work/scenario" || cannot "scenario.cpp does not compile"
+simulation scenario.cpp
 verdict=$(timeout 90 "$work/scenario") || cannot "the scenario did not end well"
 echo "$verdict"
 # Any words after the figure are a violation.

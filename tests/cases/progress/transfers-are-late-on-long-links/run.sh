@@ -11,9 +11,7 @@
 # Fix: (1) Call prepare_lanes for every new connection on a long link, in Outbox::reopen_lanes. (2) Remove the quadrupling. Both were tried,
 #   give 0.66 and 0.85, and pass tests/progress. (3) Have the lane throw the failed write's slice away instead of reconnecting. Not tried.
 . "$(dirname "$0")/../../lib.sh"
-g++ -std=c++20 -O1 -DNDEBUG -DFMT_HEADER_ONLY=1 -I"$checkout/tests" -I"$checkout/src" -I"$checkout/include" "$here/scenario.cpp" \
-  "$build/tests/sim/liborrery_sim.a" "$build"/src/{core,wire,base}/liborrery_*.a -lsodium \
-  $(pkg-config --libs absl_flat_hash_map absl_btree) -o "$work/scenario" || cannot "scenario.cpp does not compile"
+simulation scenario.cpp
 verdict=$(timeout 90 "$work/scenario") || cannot "the scenario did not end well"
 echo "$verdict"
 # Any words after the figure are a violation.
