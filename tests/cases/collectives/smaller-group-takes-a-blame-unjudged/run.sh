@@ -6,7 +6,7 @@
 #   It runs twice at once: as one job, and as four jobs of one rank. With CONTROL=1 the group of all hears of it first.
 . "$(dirname "$0")/../../lib.sh"
 native members.cpp
-cd "$work"
+cd "$work" || exit 2
 hosts 4
 : > "$work/log"
 for m in 0 1 2 3; do
