@@ -63,12 +63,6 @@ class Agent final : core::Host {
   [[nodiscard]] Instant engine_time() const { return now_ - suspended_; }
   void miss_ended_survivors();
   void finish();
-  /// For a copy. What has come in since the last one may follow a change of the rank's mappings.
-  Session& session_for_copy(core::SessionId id) {
-    Session& session = sessions_[id];
-    session.copier.note_batch(network_.arrivals() + sessions_.turns());
-    return session;
-  }
   SliceEnd end_of(const core::SliceJob& job) {
     Session& session = sessions_[job.session];
     return {job, &session.memory, &session.couriers, &session.copier.holdup()};
@@ -77,7 +71,7 @@ class Agent final : core::Host {
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override {
     ++operations_;
-    session_for_copy(session).reporter.complete(report, payload);
+    sessions_[session].reporter.complete(report, payload);
   }
   void announce(core::SessionId session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
@@ -98,14 +92,14 @@ class Agent final : core::Host {
   void note_departure(wire::PeerId endpoint) override;
   bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override {
     ++operations_;
-    return session_for_copy(session).copier.read(address, into);
+    return sessions_[session].copier.read(address, into);
   }
   bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override {
-    return session_for_copy(session).copier.write(address, bytes);
+    return sessions_[session].copier.write(address, bytes);
   }
   bool update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) override {
     ++operations_;
-    return session_for_copy(session).copier.update(atomic, found);
+    return sessions_[session].copier.update(atomic, found);
   }
   bool is_held_up(core::SessionId session) override {
     return sessions_[session].copier.is_held_up();

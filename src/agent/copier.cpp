@@ -22,26 +22,14 @@ bool Copier::run(Job job, Porters::Size size) {
 template <typename Job>
 bool Copier::copy(wire::Extent extent, Job job) {
   address_ = extent.address;
-  found_part_ = memory_.mapped(extent) != nullptr ? extent : wire::Extent{};
-  const auto look_and_copy = [this, job] {
-    if (found_part_.length > 0) found_part_ = memory_.shared_part();
-    return job();
-  };
-  if (!run(look_and_copy, Porters::Size::small)) {
-    holdup_.cover(extent);
-    return false;
-  }
-  if (found_part_.length > 0) shared_part_ = found_part_;
-  return succeeded_;
+  if (run(job, Porters::Size::small)) return succeeded_;
+  holdup_.cover(extent);
+  return false;
 }
 
 bool Copier::read(std::uint64_t address, ByteSpan into) {
   if (into.empty()) return true;
   const wire::Extent extent{address, into.size()};
-  if (const std::byte* source = direct(extent)) {
-    copy_bytes(into.data(), {source, into.size()});
-    return true;
-  }
   if (is_held_up()) return false;
   buffer_.clear();
   buffer_.extend(into.size());
@@ -53,10 +41,6 @@ bool Copier::read(std::uint64_t address, ByteSpan into) {
 bool Copier::write(std::uint64_t address, ByteView bytes) {
   if (bytes.empty()) return true;
   const wire::Extent extent{address, bytes.size()};
-  if (std::byte* target = direct(extent)) {
-    copy_bytes(target, bytes);
-    return true;
-  }
   if (is_held_up()) return false;
   buffer_.clear();
   buffer_.append(bytes);
@@ -64,12 +48,6 @@ bool Copier::write(std::uint64_t address, ByteView bytes) {
 }
 
 bool Copier::update(const core::Atomic& atomic, std::uint64_t& found) {
-  const std::uint64_t address = atomic.word.address;
-  if (direct(atomic.word) != nullptr) {
-    return atomic.apply(
-        found, [&](ByteSpan into) { return read(address, into); },
-        [&](ByteView bytes) { return write(address, bytes); });
-  }
   if (is_held_up()) return false;
   file_of_word_ = ipc::MemoryMap::unknown_file;
   const auto apply = [this, atomic] {

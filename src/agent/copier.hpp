@@ -13,8 +13,9 @@ namespace orrery::agent {
 /// fails and begins a holdup, while its copy goes on. Until that is lifted, calls that need a
 /// porter fail and touch nothing.
 ///
-/// With a copy in the arena, the porter also looks how much of that the rank shares. That part
-/// is copied directly for the rest of the batch.
+/// Every copy goes by the rank's addresses, also in the arena. The rank may replace its pages at
+/// any time without telling the agent, so nothing about them is remembered from one copy to the
+/// next.
 class Copier {
  public:
   /// How the copy ended that began a holdup.
@@ -25,11 +26,6 @@ class Copier {
 
   Copier(const ipc::RankMemory& memory, Porters& porters) : memory_(memory), porters_(porters) {}
 
-  /// The number must rise whenever the agent has taken in operations. So each is older than the
-  /// look that it relies on.
-  void note_batch(std::uint64_t number) {
-    if (std::exchange(batch_, number) != number) shared_part_ = {};
-  }
   [[nodiscard]] bool read(std::uint64_t address, ByteSpan into);
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes);
   [[nodiscard]] bool update(const core::Atomic& atomic, std::uint64_t& found);
@@ -54,23 +50,16 @@ class Copier {
   bool run(Job job, Porters::Size size = Porters::Size::any);
   template <typename Job>
   bool copy(wire::Extent extent, Job job);
-  [[nodiscard]] std::byte* direct(wire::Extent extent) const {
-    const bool is_shared = shared_part_.holds(extent.address - shared_part_.address, extent.length);
-    return is_shared ? memory_.mapped(extent) : nullptr;
-  }
 
   const ipc::RankMemory& memory_;
   Porters& porters_;
   Holdup holdup_;
-  std::uint64_t batch_ = 0;
-  wire::Extent shared_part_;
 
   // A porter has these while it works.
   std::uint64_t address_ = 0;
   ByteQueue buffer_;
   std::vector<ipc::RankMemory::Piece> pieces_;
   bool succeeded_ = false;
-  wire::Extent found_part_;
   /// Of the last atomic's word. The control thread reads it in a holdup too.
   std::atomic<std::uint64_t> file_of_word_ = ipc::MemoryMap::unknown_file;
 };

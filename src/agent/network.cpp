@@ -376,7 +376,6 @@ void Network::read_control_through_card(wire::MachineId machine) {
 
 /// On a connection with checksums, `arrived` may lie in `reading_`.
 void Network::take_bytes(wire::MachineId machine, ByteView arrived) {
-  ++arrivals_;
   Control& control = control_of(machine);
   if (control.checks) control.checks->reader.append(arrived);
   reading_.clear();

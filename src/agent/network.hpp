@@ -27,8 +27,6 @@ class Network {
   [[nodiscard]] std::size_t unread_streams() const { return unread_.size(); }
   /// Offers it those of the next in turn.
   void resume_reading();
-  /// How often bytes have been taken from a control stream.
-  [[nodiscard]] std::uint64_t arrivals() const { return arrivals_; }
   /// False if there are results or frames to take first.
   [[nodiscard]] bool prepare_to_sleep() const;
   void tick(Instant now);
@@ -128,7 +126,6 @@ class Network {
   Descriptor spare_;  ///< Given up for a connection that would otherwise find no descriptor.
   std::vector<Control> controls_;  ///< By machine.
   std::uint64_t last_serial_ = 0;
-  std::uint64_t arrivals_ = 0;
   int ticks_without_descriptors_ = 0;       ///< In a row.
   std::optional<Instant> lanes_return_at_;  ///< While they have been given up.
   bool warned_of_version_ = false;

@@ -140,7 +140,6 @@ std::size_t Sessions::take_commands(Session& session) {
   }
   if (count == 0 && session.copier.is_held_up()) return 0;
   session.commands.release();
-  ++turns_;
   // A turn that only prepared for its first command is work too.
   return std::max<std::size_t>(count, 1);
 }

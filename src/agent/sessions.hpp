@@ -56,8 +56,6 @@ class Sessions {
   /// Takes a batch of commands from each rank. Returns how many there were.
   std::size_t take_commands();
   [[nodiscard]] bool has_commands() const;
-  /// How many such batches have been taken.
-  [[nodiscard]] std::uint64_t turns() const { return turns_; }
   void flush(Instant now);
   /// Tells the engine of the holdups that have ended. False if none has.
   bool lift_holdups(Instant now);
@@ -115,7 +113,6 @@ class Sessions {
   std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended in a holdup.
   std::vector<std::byte> steady_record_;             ///< The command of a rank that is held up.
   bool any_ended_ = false;
-  std::uint64_t turns_ = 0;
   /// Last, so that its threads stop before the sessions go.
   Porters porters_{{.looks = 100, .looks_at_sleep = 8}};
 };

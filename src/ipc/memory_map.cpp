@@ -117,15 +117,6 @@ std::optional<bool> MemoryMap::look_up_file(wire::Extent memory, SharedFile file
   return look_for(memory, {all_rights, file});
 }
 
-std::uint64_t MemoryMap::open_bytes_of(SharedFile file) const {
-  for (std::uint64_t next = file.address;;) {
-    Query query{.wanted_rights = all_rights, .address = next};
-    if (::ioctl(file_.get(), query_request, &query) != 0 || !shows(query, file))
-      return next - file.address;
-    next = query.end;
-  }
-}
-
 std::uint64_t MemoryMap::file_at(std::uint64_t address) const {
   Query query{.address = address};
   if (::ioctl(file_.get(), query_request, &query) != 0) return unknown_file;

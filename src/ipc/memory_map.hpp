@@ -45,8 +45,6 @@ class MemoryMap {
   /// The same with the rights to read and write, and in either way as above.
   [[nodiscard]] std::optional<bool> ask_about_file(wire::Extent memory, SharedFile file) const;
   [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
-  /// How much of the file, from its start, has those rights. It needs Linux 6.11, and is else 0.
-  [[nodiscard]] std::uint64_t open_bytes_of(SharedFile file) const;
   /// The inode of the file that is shared at that address, or one of the two values below.
   [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const;
   static constexpr std::uint64_t no_file = UINT64_MAX;

@@ -40,15 +40,12 @@ bool RankMemory::find_way_in() const {
 }
 
 std::byte* RankMemory::shared(wire::Extent memory) const {
-  std::byte* view = mapped(memory);
-  if (view == nullptr) return nullptr;
+  const wire::Extent arena{parts_.arena_file.address, parts_.arena.bytes().size()};
+  const std::uint64_t offset = memory.address - arena.address;
+  if (!arena.holds(offset, memory.length)) return nullptr;
   auto answer = parts_.map.ask_about_file(memory, parts_.arena_file);
   if (!answer) answer = parts_.map.look_up_file(memory, parts_.arena_file);
-  return answer.value_or(false) ? view : nullptr;
-}
-
-wire::Extent RankMemory::shared_part() const {
-  return {parts_.arena_file.address, parts_.map.open_bytes_of(parts_.arena_file)};
+  return answer.value_or(false) ? parts_.arena.bytes().data() + offset : nullptr;
 }
 
 /// Through a layered file system, other files than the arena may go by two inodes.

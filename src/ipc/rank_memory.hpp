@@ -45,18 +45,9 @@ class RankMemory {
   /// Both at once. Nothing if there is no way in.
   static std::optional<RankMemory> open(Parts parts, bool try_cross_memory);
 
-  /// The agent's own view of the arena, whatever the rank has there by now. Null unless the memory
-  /// lies wholly in it. This alone never waits.
-  [[nodiscard]] std::byte* mapped(wire::Extent memory) const {
-    const wire::Extent arena{parts_.arena_file.address, parts_.arena.bytes().size()};
-    const std::uint64_t offset = memory.address - arena.address;
-    return arena.holds(offset, memory.length) ? parts_.arena.bytes().data() + offset : nullptr;
-  }
-
-  /// The same, and null unless the rank still has those very pages, with all rights.
+  /// The agent's own view of memory in the arena. Null unless the kernel says that the rank has
+  /// those very pages now, with all rights. The answer holds for operations that began before it.
   [[nodiscard]] std::byte* shared(wire::Extent memory) const;
-  /// The start of the arena, for as far as that holds. Empty unless the kernel has a quick answer.
-  [[nodiscard]] wire::Extent shared_part() const;
 
   [[nodiscard]] pid_t process() const { return parts_.process; }
   [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }

@@ -218,6 +218,36 @@ TEST(BulkLanes, ShortSlicesShareATurn) {
   EXPECT_EQ(std::ranges::count(events, LaneEvent::Kind::sent, &LaneEvent::kind), 4);
 }
 
+TEST(BulkLanes, PagesThatAreReplacedInTheMiddleOfASliceAreUsedForTheRest) {
+  const test::OwnMemory own;
+  const ipc::RankMemory memory = own.open().value();
+  // The only core is the control thread's, so the slice moves only when the test says so.
+  Cores cores(wire::CoreLayout::spare, ipc::CoreSet().set(::sched_getcpu()));
+  BulkLanes bulk_lanes{cores, {}, false};
+  const ByteSpan source = own.arena.bytes().first(mebibyte);
+  const ByteSpan target = own.arena.bytes().last(mebibyte);
+  const auto end_in = [&](ByteSpan bytes) {
+    const wire::Extent extent{test::address_of(bytes.data()), bytes.size()};
+    return SliceEnd{{.slice = {1}, .memory = extent, .registered = true}, &memory};
+  };
+  bulk_lanes.board().expect({}, end_in(target));
+  bulk_lanes.send({}, end_in(source));
+  bulk_lanes.workers().dispatch();
+  for (const ByteSpan replaced : {target, source}) {
+    bulk_lanes.workers().work_here(128 * kibibyte);
+    ASSERT_NE(::mmap(replaced.data(), replaced.size(), PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+              MAP_FAILED);
+    std::ranges::fill(source, std::byte{7});
+    std::this_thread::sleep_for(5ms);
+    bulk_lanes.workers().work_here(128 * kibibyte);
+  }
+  std::ranges::fill(source, std::byte{8});
+  while (!bulk_lanes.board().has_events()) bulk_lanes.workers().work_here(128 * kibibyte);
+  EXPECT_EQ(target[128 * kibibyte], std::byte{7});
+  EXPECT_EQ(target.back(), std::byte{8});
+}
+
 INSTANTIATE_TEST_SUITE_P(BulkLanes, Lanes,
                          testing::Combine(testing::Values(Way::local, Way::network, Way::checked),
                                           testing::Bool()));

@@ -49,11 +49,11 @@ TEST_P(RankMemoryBy, KeepsToThePagesRights) {
 TEST_P(RankMemoryBy, MapsOnlyWhatLiesWhollyInTheArena) {
   const std::uint64_t start = address_of(own.arena.bytes().data());
   const std::uint64_t length = own.arena.bytes().size();
-  *memory.mapped({start + length - 1, 1}) = std::byte{7};
+  *memory.shared({start + length - 1, 1}) = std::byte{7};
   EXPECT_EQ(own.arena.bytes().back(), std::byte{7});
-  EXPECT_EQ(memory.mapped({start + length - 1, 2}), nullptr);
-  EXPECT_EQ(memory.mapped({start - 1, 2}), nullptr);
-  EXPECT_EQ(memory.mapped({start + 8, ~std::uint64_t{0} - 3}), nullptr);
+  EXPECT_EQ(memory.shared({start + length - 1, 2}), nullptr);
+  EXPECT_EQ(memory.shared({start - 1, 2}), nullptr);
+  EXPECT_EQ(memory.shared({start + 8, ~std::uint64_t{0} - 3}), nullptr);
 }
 
 TEST_P(RankMemoryBy, ABadPieceFailsAlone) {

@@ -10,7 +10,7 @@
 The look must come after the operation was issued, and may wait for the rank's lock on its address space:
 
 - A lane looks as each slice begins.
-- For the control thread, a porter makes the first copy after each batch of commands or frames, and looks at the whole arena. The rest of that batch is copied directly.
+- For the control thread, a porter makes the first copy after each batch of commands or frames, and looks at the whole arena. The rest of that batch is copied directly. That [had gaps](remote-read-sees-replaced-pages.md), and is gone.
 - A payload of up to 8 KB takes the report ring, whatever its buffer.
 
 `mseal` would have cost nothing, but needs Linux 6.10, and would forbid a program's `mprotect` too.

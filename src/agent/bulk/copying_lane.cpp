@@ -3,7 +3,7 @@
 namespace orrery::agent {
 
 Lane::Step CopyingLane::step(ByteSpan scratch) {
-  const SliceEnd* source = current();
+  SliceEnd* source = current();
   if (source == nullptr) return Step::waits;
   const core::SliceJob& job = source->job;
   if (copied_ == 0) target_ = claim(job.slice);
@@ -13,8 +13,9 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
     return Step::moved;
   }
   ORRERY_INVARIANT(target_->job.memory.length == job.memory.length);
-  if (copied_ == 0 && source->direct != nullptr && turn_to(&*target_))
-    target_->look_for_direct_way();
+  if (turn_to(source)) source->review_direct_way();
+  if (source->direct != nullptr && turn_to(&*target_))
+    copied_ == 0 ? target_->look_for_direct_way() : target_->review_direct_way();
 
   const auto helped = copy_through_ranks(*source, pieces_per_errand * scratch.size());
   const Cause cause = helped ? *helped : copy_in_agent(*source, scratch);

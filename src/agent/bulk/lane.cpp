@@ -198,7 +198,7 @@ std::deque<SliceEnd> SourceLane::take_waiting() {
   return std::exchange(waiting_, {});
 }
 
-const SliceEnd* SourceLane::current() {
+SliceEnd* SourceLane::current() {
   if (current_) return &*current_;
   std::unique_lock lock(mutex_);
   if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;

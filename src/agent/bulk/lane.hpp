@@ -25,9 +25,18 @@ struct SliceEnd {
   Holdup* holdup = nullptr;
   /// Null unless the slice may move with no staging copy: registered, and mapped by the agent.
   std::byte* direct = nullptr;
+  Instant looked_at{};
 
   /// For the lane, as the slice begins. This may wait for the rank, as a copy does.
-  void look_for_direct_way() { direct = job.registered ? memory->shared(job.memory) : nullptr; }
+  void look_for_direct_way() {
+    direct = job.registered ? memory->shared(job.memory) : nullptr;
+    if (direct != nullptr) looked_at = Clock::now();
+  }
+  /// For the lane, before each step. A slice may stall for seconds, in which the rank may replace,
+  /// move or protect the pages. So `direct` is trusted only for about as long as one copy takes.
+  void review_direct_way() {
+    if (direct != nullptr && Clock::now() - looked_at > 1ms) look_for_direct_way();
+  }
 
   [[nodiscard]] wire::SourceState read(std::uint64_t offset, ByteSpan into) const {
     if (memory->read(job.memory.address + offset, into)) return wire::SourceState::intact;
@@ -205,7 +214,7 @@ class SourceLane : public Lane {
 
  protected:
   /// The slice under way, or else the next. Null if there is none.
-  const SliceEnd* current();
+  SliceEnd* current();
   /// False if it has been recalled.
   bool finish_current();
   void end_turn() override;

@@ -24,8 +24,9 @@ std::size_t share_out(std::size_t& moved, std::size_t most, std::size_t& progres
 }  // namespace
 
 Lane::Step SendingLane::step(ByteSpan scratch) {
-  const SliceEnd* source = current();
+  SliceEnd* source = current();
   if (source == nullptr) return Step::waits;
+  source->review_direct_way();
   if (const auto step = lend(*source, pieces_per_errand * scratch.size())) return *step;
   const std::size_t length = source->job.memory.length;
   const ByteView piece = next_piece(*source, scratch);
@@ -95,6 +96,7 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
   if (header_read_ < sizeof(header_)) {
     if (const Step step = read_header(); step != Step::moved) return step;
   }
+  if (target_) target_->review_direct_way();
   if (const auto step = hand_to_courier(pieces_per_errand * scratch.size())) return *step;
   const Step step = read_body(scratch);
   if (trailer_read_ < sizeof(trailer_)) return step;

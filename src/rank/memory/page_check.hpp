@@ -15,8 +15,7 @@ bool is_usable(ByteView bytes, Use use);
 /// For memory that is left to the agent, and may be far longer than what is used of it.
 bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use);
 
-/// Whether the program has mapped something else over that part of the allocator's arena. For a
-/// moment, the agent may still rely on its own mapping, and would use the old pages.
+/// Whether the program has mapped something else over that part of the allocator's arena.
 bool hides_arena(const ipc::MemoryMap& map, ByteView bytes);
 
 }  // namespace orrery::rank
