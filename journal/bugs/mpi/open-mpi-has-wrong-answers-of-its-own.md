@@ -7,7 +7,7 @@ goes wrong under a plain `mpirun` too. [docs/mpi.md](../../../docs/mpi.md#what-o
 
 **Cause.** Open MPI 4.1.4's collectives, operators, datatypes and files, and for the three its component `ob1`.
 
-**Fix.** [A choice of algorithms](mpi-gather-of-columns-gives-wrong-values.md) cures four of the 16, and [`read_all_past_end` is fixed](../mpi-files/mpi-collective-read-counts-past-the-end.md) too. The rest would take collectives and datatypes of our own, or a later Open MPI.
+**Fix.** [A choice of algorithms](mpi-gather-of-columns-gives-wrong-values.md) cures four of the 16, and [`read_all_past_end` is fixed](../mpi-files/mpi-collective-read-counts-past-the-end.md) too. [Collectives of our own](mpi-collectives-mishandle-datatypes.md) cure seven more. The rest would take operators and datatypes of our own, or a later Open MPI.
 `--mpi-transport orrery` avoids the three. These choices were tried for the silent ones that remain:
 
 | Case | Choice | Outcome |

@@ -1,8 +1,10 @@
-// A component for collectives that offers none of its own. Open MPI calls such a component at the
-// moments that are needed to guard its ports, and to mend and check the collectives of the others.
+// The component for collectives. It mends, replaces and checks those that Open MPI's own components
+// have chosen. Open MPI also calls it at the moments that are needed to guard its ports.
 #include "mpi/coll/checks.hpp"
 #include "mpi/coll/gather.hpp"
 #include "mpi/coll/ports.hpp"
+#include "mpi/coll/request.hpp"
+#include "mpi/coll/table.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
 
@@ -23,6 +25,11 @@ int open_component() {
   return OMPI_SUCCESS;
 }
 
+int close_component() {
+  coll::CollectiveRequest::stop_progress();
+  return OMPI_SUCCESS;
+}
+
 /// Otherwise only the root of MPI_Comm_spawn or its like is refused, and the rest wait for it. Open
 /// MPI's own parameter for this makes MPI_Finalize crash.
 void refuse_other_jobs() {
@@ -36,14 +43,14 @@ void refuse_other_jobs() {
 int initialize(bool /*progress_threads*/, bool /*threads*/) {
   refuse_other_jobs();
   open_ports_to_job();
-  const bool has_work = is_gather_linear() || pml::Messenger::instance != nullptr;
-  return has_work ? OMPI_SUCCESS : OMPI_ERR_NOT_AVAILABLE;
+  return OMPI_SUCCESS;
 }
 
 mca_coll_base_module_t* offer_module(MPI_Comm /*comm*/, int* priority) {
-  mca_coll_base_module_t* module = OBJ_NEW(mca_coll_base_module_t);
-  module->coll_module_enable = [](mca_coll_base_module_t* /*module*/, MPI_Comm comm) -> int {
+  mca_coll_base_module_t* module = coll::Module::make();
+  module->coll_module_enable = [](mca_coll_base_module_t* self, MPI_Comm comm) -> int {
     mend_gather(comm);
+    coll::mend_collectives(comm, *static_cast<coll::Module*>(self));
     if (pml::Messenger::instance == nullptr) return OMPI_SUCCESS;
     // This is the last step in the making of a communicator.
     pml::Communicator::of(comm)->failures_after_making = pml::Messenger::instance->failures();
@@ -61,6 +68,7 @@ extern "C" {
 [[gnu::visibility("default")]] mca_coll_base_component_t mca_coll_orrery_component{
     .collm_version = {MCA_COLL_BASE_VERSION_2_0_0, .mca_component_name = "orrery",
                       .mca_open_component = orrery::mpi::open_component,
+                      .mca_close_component = orrery::mpi::close_component,
                       .mca_register_component_params = orrery::mpi::require_own_version},
     .collm_init_query = orrery::mpi::initialize,
     .collm_comm_query = orrery::mpi::offer_module};

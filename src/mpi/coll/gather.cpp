@@ -31,17 +31,10 @@ int take_part(void* place, int count, MPI_Datatype type, int rank, MPI_Comm comm
   return error != OMPI_SUCCESS ? error : receive(place, count, type, rank, comm);
 }
 
-bool is_empty(int count, MPI_Datatype type) {
-  return count == 0 || type->super.size == 0;
-}
-
 /// If the root asks for each part, no rank runs ahead of it.
 template <bool root_asks>
 int gather(const void* part, int part_count, MPI_Datatype part_type, void* all, int count,
            MPI_Datatype type, int root, MPI_Comm comm, mca_coll_base_module_t* /*module*/) {
-  // A rank whose count is 0 never comes here, so one whose type is empty must do nothing either.
-  if (part == MPI_IN_PLACE ? is_empty(count, type) : is_empty(part_count, part_type))
-    return OMPI_SUCCESS;
   if (ompi_comm_rank(comm) != root)
     return give_part<root_asks>(part, part_count, part_type, root, comm);
   const std::ptrdiff_t stride = (type->super.ub - type->super.lb) * count;
@@ -81,12 +74,9 @@ mca_coll_base_module_gather_fn_t chosen_gather() {
 
 }  // namespace
 
-bool is_gather_linear() {
-  return chosen_gather() != nullptr;
-}
-
 void mend_gather(MPI_Comm comm) {
-  if (is_gather_linear() && OMPI_COMM_IS_INTRA(comm)) comm->c_coll->coll_gather = chosen_gather();
+  if (chosen_gather() != nullptr && OMPI_COMM_IS_INTRA(comm))
+    comm->c_coll->coll_gather = chosen_gather();
 }
 
 }  // namespace orrery::mpi

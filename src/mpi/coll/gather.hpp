@@ -6,10 +6,7 @@
 
 namespace orrery::mpi {
 
-/// Whether the environment chooses one of those, as the launcher's does.
-bool is_gather_linear();
-
-/// Does nothing unless it does.
+/// Does nothing unless the environment chooses one of those, as the launcher's does.
 void mend_gather(MPI_Comm comm);
 
 }  // namespace orrery::mpi

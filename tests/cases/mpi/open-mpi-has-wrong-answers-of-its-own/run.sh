@@ -9,10 +9,10 @@ hosts 1
 unset ORRERY_SECRET
 mpi_program ../mpi-programs/peers.c -w -pthread
 wrong=()
-for name in unsigned_max real16_sum complex32_sum inter_unlike_types stride_minus_one local_copy alltoallw_alone ialltoallv_in_place inter_ibarrier read_all_past_end; do
+for name in unsigned_max real16_sum complex32_sum stride_minus_one read_all_past_end; do
   said=$(OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 20 "$orrery" run --mpi-transport orrery --machines 2 --ranks-per-machine 2 \
     -- "$work/peers" $name 2>&1 < /dev/null)
   [[ $said == *done* && $said != *WRONG* ]] || wrong+=($name)
 done
-((${#wrong[@]} == 0)) || broken "${#wrong[@]} of 10 cases went wrong: ${wrong[*]}"
-held "all 10 cases were right"
+((${#wrong[@]} == 0)) || broken "${#wrong[@]} of 5 cases went wrong: ${wrong[*]}"
+held "all 5 cases were right"

@@ -1,0 +1,63 @@
+#include "mpi/coll/block.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace orrery::mpi::coll {
+namespace {
+
+/// Packs or unpacks a block, a part at a time.
+class Convertor {
+ public:
+  Convertor(const Block& block, bool packing) : packing_(packing) {
+    OBJ_CONSTRUCT(&state_, opal_convertor_t);
+    const auto prepare = packing ? opal_convertor_copy_and_prepare_for_send
+                                 : opal_convertor_copy_and_prepare_for_recv;
+    prepare(ompi_mpi_local_convertor, &block.type->super, block.count, block.buffer, 0, &state_);
+  }
+  Convertor(const Convertor&) = delete;
+  Convertor& operator=(const Convertor&) = delete;
+  ~Convertor() { OBJ_DESTRUCT(&state_); }
+
+  /// Returns how many bytes were converted, which is none at the end of the block.
+  std::size_t convert(char* packed, std::size_t length) {
+    iovec part{packed, length};
+    std::uint32_t parts = 1;
+    (packing_ ? opal_convertor_pack : opal_convertor_unpack)(&state_, &part, &parts, &length);
+    return length;
+  }
+
+ private:
+  opal_convertor_t state_;
+  bool packing_;
+};
+
+void copy_between_layouts(const Block& from, const Block& to) {
+  Convertor packer(from, true);
+  Convertor unpacker(to, false);
+  std::array<char, 16384> packed;
+  while (const std::size_t length = packer.convert(packed.data(), packed.size())) {
+    if (unpacker.convert(packed.data(), length) < length) return;
+  }
+}
+
+}  // namespace
+
+int copy(const Block& from, const Block& to) {
+  const int outcome = from.bytes() > to.bytes() ? MPI_ERR_TRUNCATE : MPI_SUCCESS;
+  const std::size_t length = std::min(from.bytes(), to.bytes());
+  if (length == 0 || (from.buffer == to.buffer && from.type == to.type)) return outcome;
+  if (from.is_contiguous() && to.is_contiguous()) {
+    std::memmove(to.first_byte(), from.first_byte(), length);
+  } else if (from.type == to.type) {
+    ompi_datatype_copy_content_same_ddt(to.type, std::min(from.count, to.count),
+                                        static_cast<char*>(to.buffer),
+                                        static_cast<char*>(from.buffer));
+  } else {
+    copy_between_layouts(from, to);
+  }
+  return outcome;
+}
+
+}  // namespace orrery::mpi::coll

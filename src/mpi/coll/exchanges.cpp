@@ -1,0 +1,206 @@
+#include "mpi/coll/exchanges.hpp"
+
+// This needs the configuration that the header above has brought in.
+#include <ompi/mca/topo/topo.h>
+
+#include <algorithm>
+#include <bit>
+#include <span>
+
+namespace orrery::mpi::coll {
+namespace {
+
+/// The size of the remote group, which in an intracommunicator is the only one.
+int peer_count(MPI_Comm comm) {
+  return comm->c_remote_group->grp_proc_count;
+}
+
+bool is_root(MPI_Comm comm, int root) {
+  return root == (OMPI_COMM_IS_INTER(comm) ? MPI_ROOT : comm->c_my_rank);
+}
+
+/// Calls `visit` for each peer but this rank. Each rank begins with another, to spread the load.
+void for_each_peer(MPI_Comm comm, auto visit) {
+  const int peers = peer_count(comm);
+  for (int step = OMPI_COMM_IS_INTER(comm) ? 0 : 1; step < peers; ++step) {
+    visit((comm->c_my_rank + step) % peers);
+  }
+}
+
+void send_unless_empty(Schedule& schedule, const Block& block, int to, Channel channel) {
+  if (!block.is_empty()) schedule.send(block, to, channel);
+}
+
+void receive_unless_empty(Schedule& schedule, const Block& block, int from, Channel channel) {
+  if (!block.is_empty()) schedule.receive(block, from, channel);
+}
+
+void send_to_all(Schedule& schedule, const Layout& out, Channel channel) {
+  for_each_peer(channel.comm,
+                [&](int peer) { send_unless_empty(schedule, out[peer], peer, channel); });
+}
+
+void receive_from_all(Schedule& schedule, const Layout& in, Channel channel) {
+  for_each_peer(channel.comm,
+                [&](int peer) { receive_unless_empty(schedule, in[peer], peer, channel); });
+}
+
+/// Each group's leader collects the other group's blocks without their gaps, and broadcasts them.
+void allgather_between_groups(Schedule& schedule, const Block& part, const Layout& all) {
+  MPI_Comm comm = schedule.comm();
+  const Channel channel = schedule.ordered_channel();
+  send_unless_empty(schedule, part, 0, channel);
+  std::vector<std::size_t> starts{0};
+  for (int peer = 0; peer < peer_count(comm); ++peer) {
+    starts.push_back(starts.back() + all[peer].bytes());
+  }
+  if (starts.back() == 0) return;
+  const Block packed = schedule.scratch(starts.back());
+  const auto packed_part = [&](int peer) { return packed.items(starts[peer], all[peer].bytes()); };
+  if (comm->c_my_rank == 0) {
+    for_each_peer(
+        comm, [&](int peer) { receive_unless_empty(schedule, packed_part(peer), peer, channel); });
+    schedule.wait();
+  }
+  broadcast_by_tree(schedule, packed, 0, schedule.reserve_channel(comm->c_local_comm));
+  for_each_peer(comm, [&](int peer) { schedule.copy(packed_part(peer), all[peer]); });
+}
+
+/// In round r, the ranks whose numbers add up to r swap their blocks. So the only extra memory is
+/// a copy of one block.
+void alltoall_in_place(Schedule& schedule, const Layout& blocks) {
+  MPI_Comm comm = schedule.comm();
+  const Channel channel = schedule.reserve_channel(comm);
+  std::size_t longest = 0;
+  for_each_peer(comm, [&](int peer) { longest = std::max(longest, blocks[peer].bytes()); });
+  const Block room = schedule.scratch(longest);
+  const int size = peer_count(comm);
+  for (int round = 0; round < size; ++round) {
+    const int peer = (round + size - comm->c_my_rank) % size;
+    const Block block = blocks[peer];
+    if (peer == comm->c_my_rank || block.is_empty()) continue;
+    const Block packed = room.items(0, block.bytes());
+    schedule.copy(block, packed);
+    schedule.receive(block, peer, channel);
+    schedule.send(packed, peer, channel);
+    schedule.wait();
+  }
+}
+
+/// Calls `visit` with the index and the rank of each source, or of each destination. Two ranks may
+/// be neighbours more than once, and then the order of the calls pairs their blocks. In a grid the
+/// block for the upper neighbour is what that one gets from below, so it is sent first.
+void for_each_neighbour(MPI_Comm comm, bool destinations, auto visit) {
+  const mca_topo_base_module_t& topology = *comm->c_topo;
+  if (OMPI_COMM_IS_CART(comm)) {
+    for (int axis = 0; axis < topology.mtc.cart->ndims; ++axis) {
+      int lower = MPI_PROC_NULL;
+      int upper = MPI_PROC_NULL;
+      topology.topo.cart.cart_shift(comm, axis, 1, &lower, &upper);
+      if (!destinations) visit(2 * axis, lower);
+      visit(2 * axis + 1, upper);
+      if (destinations) visit(2 * axis, lower);
+    }
+    return;
+  }
+  std::span<const int> ranks;
+  if (OMPI_COMM_IS_GRAPH(comm)) {
+    const auto& graph = *topology.mtc.graph;
+    const int first = comm->c_my_rank == 0 ? 0 : graph.index[comm->c_my_rank - 1];
+    ranks = {graph.edges + first, graph.edges + graph.index[comm->c_my_rank]};
+  } else {
+    const auto& graph = *topology.mtc.dist_graph;
+    ranks =
+        destinations ? std::span(graph.out, graph.outdegree) : std::span(graph.in, graph.indegree);
+  }
+  for (int index = 0; const int rank : ranks) visit(index++, rank);
+}
+
+}  // namespace
+
+void gather(Schedule& schedule, const Block& part, const Layout& all, int root) {
+  const Channel channel = schedule.ordered_channel();
+  if (root == MPI_PROC_NULL) return;
+  if (!is_root(channel.comm, root)) return send_unless_empty(schedule, part, root, channel);
+  receive_from_all(schedule, all, channel);
+  if (root != MPI_ROOT && part.buffer != MPI_IN_PLACE) schedule.copy(part, all[root]);
+}
+
+void scatter(Schedule& schedule, const Layout& all, const Block& part, int root) {
+  const Channel channel = schedule.ordered_channel();
+  if (root == MPI_PROC_NULL) return;
+  if (!is_root(channel.comm, root)) return receive_unless_empty(schedule, part, root, channel);
+  send_to_all(schedule, all, channel);
+  if (root != MPI_ROOT && part.buffer != MPI_IN_PLACE) schedule.copy(all[root], part);
+}
+
+void allgather(Schedule& schedule, const Block& part, const Layout& all) {
+  MPI_Comm comm = schedule.comm();
+  if (OMPI_COMM_IS_INTER(comm)) return allgather_between_groups(schedule, part, all);
+  const Channel channel = schedule.ordered_channel();
+  const Block own = all[comm->c_my_rank];
+  const Block source = part.buffer == MPI_IN_PLACE ? own : part;
+  receive_from_all(schedule, all, channel);
+  for_each_peer(comm, [&](int peer) { send_unless_empty(schedule, source, peer, channel); });
+  schedule.copy(source, own);
+}
+
+void alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
+  if (out.is_in_place()) return alltoall_in_place(schedule, in);
+  const Channel channel = schedule.ordered_channel();
+  receive_from_all(schedule, in, channel);
+  send_to_all(schedule, out, channel);
+  const int rank = channel.comm->c_my_rank;
+  if (OMPI_COMM_IS_INTRA(channel.comm)) schedule.copy(out[rank], in[rank]);
+}
+
+/// Open MPI returns early from a call whose blocks have one length, if that is zero. In the other
+/// calls even an empty block is a message, as there, so a receiver may offer more than is sent.
+void exchange_with_neighbours(Schedule& schedule, const Layout& out, const Layout& in) {
+  const Channel channel = schedule.ordered_channel();
+  const auto is_message = [&](const Layout& blocks, int index, int rank) {
+    return rank != MPI_PROC_NULL && !(in.has_one_length() && blocks[index].is_empty());
+  };
+  for_each_neighbour(channel.comm, false, [&](int index, int rank) {
+    if (is_message(in, index, rank)) schedule.receive(in[index], rank, channel);
+  });
+  for_each_neighbour(channel.comm, true, [&](int index, int rank) {
+    if (is_message(out, index, rank)) schedule.send(out[index], rank, channel);
+  });
+}
+
+void broadcast_by_tree(Schedule& schedule, const Block& data, int root, Channel channel) {
+  const int size = peer_count(channel.comm);
+  const int distance = (channel.comm->c_my_rank - root + size) % size;
+  const auto top_bit = static_cast<int>(std::bit_floor(static_cast<unsigned>(distance)));
+  if (distance != 0) {
+    schedule.receive(data, (root + distance - top_bit) % size, channel);
+    schedule.wait();
+  }
+  for (int bit = std::max(2 * top_bit, 1); distance + bit < size; bit *= 2) {
+    schedule.send(data, (root + distance + bit) % size, channel);
+  }
+}
+
+void broadcast(Schedule& schedule, void* buffer, int count, MPI_Datatype type, int root) {
+  const Block data(buffer, count, type);
+  if (OMPI_COMM_IS_INTER(schedule.comm())) {
+    scatter(schedule, Layout::repeated(buffer, count, type), data, root);
+  } else if (!data.is_empty()) {
+    broadcast_by_tree(schedule, data, root, schedule.reserve_channel(schedule.comm()));
+  }
+}
+
+/// Each group's leader hears from all of the other group, and then tells its own.
+void barrier_between_groups(Schedule& schedule) {
+  MPI_Comm comm = schedule.comm();
+  const Channel channel = schedule.ordered_channel();
+  schedule.send({}, 0, channel);
+  if (comm->c_my_rank == 0) {
+    for_each_peer(comm, [&](int peer) { schedule.receive({}, peer, channel); });
+    schedule.wait();
+  }
+  broadcast_by_tree(schedule, {}, 0, schedule.reserve_channel(comm->c_local_comm));
+}
+
+}  // namespace orrery::mpi::coll

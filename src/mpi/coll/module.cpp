@@ -1,0 +1,24 @@
+#include "mpi/coll/module.hpp"
+
+#include <memory>
+
+namespace orrery::mpi::coll {
+namespace {
+
+void construct(Module* module) {
+  std::construct_at(&module->reserved_tags);
+}
+
+void destruct(Module* module) {
+  std::destroy_at(&module->reserved_tags);
+}
+
+OBJ_CLASS_INSTANCE(Module, mca_coll_base_module_t, construct, destruct);
+
+}  // namespace
+
+Module* Module::make() {
+  return OBJ_NEW(Module);
+}
+
+}  // namespace orrery::mpi::coll

@@ -1,0 +1,27 @@
+// What the component keeps for each communicator.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "mpi/open_mpi.hpp"
+
+namespace orrery::mpi::coll {
+
+using Table = mca_coll_base_comm_coll_t;
+
+struct Module : mca_coll_base_module_t {
+  /// Open MPI releases it with the communicator.
+  static Module* make();
+  /// Open MPI keeps a module beside each collective, and MPI_Ialltoall is always Orrery's.
+  static Module& of(MPI_Comm comm) {
+    return *static_cast<Module*>(comm->c_coll->coll_ialltoall_module);
+  }
+
+  /// The collectives that Open MPI has chosen, which still do most of the blocking calls.
+  Table inherited;
+  /// How many tags have been reserved, for each root that `Schedule::reserve_channel` was given.
+  std::map<int, std::uint32_t> reserved_tags;
+};
+
+}  // namespace orrery::mpi::coll

@@ -1,0 +1,204 @@
+#include "mpi/coll/reductions.hpp"
+
+#include <array>
+#include <bit>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "mpi/coll/exchanges.hpp"
+
+namespace orrery::mpi::coll {
+namespace {
+
+Block terms_of(const void* in, const Block& result) {
+  return {in == MPI_IN_PLACE ? result.buffer : in, result.count, result.type};
+}
+
+/// A channel within this rank's own group.
+Channel reserve_local_channel(Schedule& schedule) {
+  MPI_Comm comm = schedule.comm();
+  return schedule.reserve_channel(OMPI_COMM_IS_INTER(comm) ? comm->c_local_comm : comm);
+}
+
+void send_and_wait(Schedule& schedule, const Block& block, int to, Channel channel) {
+  schedule.send(block, to, channel);
+  schedule.wait();
+}
+
+void receive_and_wait(Schedule& schedule, const Block& block, int from, Channel channel) {
+  schedule.receive(block, from, channel);
+  schedule.wait();
+}
+
+/// A binomial tree towards rank 0, at which the returned block holds the result.
+Block reduce_to_leader(Schedule& schedule, const Block& terms, MPI_Op op, Channel channel) {
+  const int rank = channel.comm->c_my_rank;
+  std::array<std::optional<Block>, 2> spares;
+  Block partial = terms;
+  for (int bit = 1; bit < ompi_comm_size(channel.comm); bit *= 2) {
+    if ((rank & bit) != 0) {
+      send_and_wait(schedule, partial, rank - bit, channel);
+      break;
+    }
+    if (rank + bit >= ompi_comm_size(channel.comm)) continue;
+    if (!spares[0]) spares[0] = schedule.scratch_like(terms);
+    receive_and_wait(schedule, *spares[0], rank + bit, channel);
+    schedule.reduce(partial, *spares[0], op);
+    partial = *spares[0];
+    std::swap(spares[0], spares[1]);
+  }
+  return partial;
+}
+
+void swap_between_leaders(Schedule& schedule, const Block& own, const Block& remote,
+                          Channel channel) {
+  schedule.receive(remote, 0, channel);
+  send_and_wait(schedule, own, 0, channel);
+}
+
+/// The root's fellows take no part, and Open MPI returns early at those whose count is zero. So the
+/// tags are counted for each root.
+void reduce_between_groups(Schedule& schedule, const Block& terms, const Block& result, MPI_Op op,
+                           int root) {
+  const Channel across = schedule.reserve_channel(schedule.comm(), root);
+  if (root == MPI_ROOT) return schedule.receive(result, 0, across);
+  const Block total = reduce_to_leader(schedule, terms, op, reserve_local_channel(schedule));
+  if (across.comm->c_my_rank == 0) schedule.send(total, root, across);
+}
+
+void allreduce_between_groups(Schedule& schedule, const Block& terms, const Block& result,
+                              MPI_Op op) {
+  const Channel across = schedule.reserve_channel(schedule.comm());
+  const Channel local = reserve_local_channel(schedule);
+  const Block total = reduce_to_leader(schedule, terms, op, local);
+  if (local.comm->c_my_rank == 0) swap_between_leaders(schedule, total, result, across);
+  broadcast_by_tree(schedule, result, 0, local);
+}
+
+/// The first ranks pair up until a power of two is left, and the odd one of a pair stands for both.
+void allreduce_by_recursive_doubling(Schedule& schedule, const Block& terms, const Block& result,
+                                     MPI_Op op) {
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  const int rank = channel.comm->c_my_rank;
+  const int size = ompi_comm_size(channel.comm);
+  const auto doublers = static_cast<int>(std::bit_floor(static_cast<unsigned>(size)));
+  const int pairs = size - doublers;
+  const bool is_paired = rank < 2 * pairs;
+  if (is_paired && rank % 2 == 0) {
+    send_and_wait(schedule, terms, rank + 1, channel);
+    return schedule.receive(result, rank + 1, channel);
+  }
+  schedule.copy(terms, result);
+  if (size == 1) return;
+  Block partial = result;
+  Block spare = schedule.scratch_like(result);
+  if (is_paired) {
+    receive_and_wait(schedule, spare, rank - 1, channel);
+    schedule.reduce(spare, partial, op);
+  }
+  const int index = is_paired ? rank / 2 : rank - pairs;
+  for (int bit = 1; bit < doublers; bit *= 2) {
+    const int other = index ^ bit;
+    const int peer = other < pairs ? 2 * other + 1 : other + pairs;
+    schedule.receive(spare, peer, channel);
+    send_and_wait(schedule, partial, peer, channel);
+    if (peer > rank) std::swap(partial, spare);
+    schedule.reduce(spare, partial, op);
+  }
+  if (is_paired) schedule.send(partial, rank - 1, channel);
+  schedule.copy(partial, result);
+}
+
+}  // namespace
+
+void reduce(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
+            int root) {
+  const Block result(out, count, type);
+  if (root == MPI_PROC_NULL || result.is_empty()) return;
+  const Block terms = terms_of(in, result);
+  MPI_Comm comm = schedule.comm();
+  if (OMPI_COMM_IS_INTER(comm)) return reduce_between_groups(schedule, terms, result, op, root);
+  const Channel channel = schedule.reserve_channel(comm);
+  const Block total = reduce_to_leader(schedule, terms, op, channel);
+  if (comm->c_my_rank == 0) {
+    root == 0 ? schedule.copy(total, result) : schedule.send(total, root, channel);
+  } else if (comm->c_my_rank == root) {
+    schedule.receive(result, 0, channel);
+  }
+}
+
+void allreduce(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type,
+               MPI_Op op) {
+  const Block result(out, count, type);
+  if (result.is_empty()) return;
+  const auto algorithm = OMPI_COMM_IS_INTER(schedule.comm()) ? allreduce_between_groups
+                                                             : allreduce_by_recursive_doubling;
+  algorithm(schedule, terms_of(in, result), result, op);
+}
+
+/// A group's leader gets the whole result, and scatters it.
+void reduce_scatter(Schedule& schedule, const void* in, void* out, const int* counts,
+                    MPI_Datatype type, MPI_Op op) {
+  MPI_Comm comm = schedule.comm();
+  const int size = ompi_comm_size(comm);
+  const Block terms =
+      terms_of(in, Block(out, std::accumulate(counts, counts + size, std::size_t{0}), type));
+  if (terms.is_empty()) return;
+  const Channel local = reserve_local_channel(schedule);
+  const Channel across = OMPI_COMM_IS_INTER(comm) ? schedule.reserve_channel(comm) : Channel{};
+  Block total = reduce_to_leader(schedule, terms, op, local);
+  const Block result(out, counts[comm->c_my_rank], type);
+  if (comm->c_my_rank != 0) return schedule.receive(result, 0, local);
+  if (OMPI_COMM_IS_INTER(comm)) {
+    const Block own = std::exchange(total, schedule.scratch_like(terms));
+    swap_between_leaders(schedule, own, total, across);
+  }
+  std::ptrdiff_t first = counts[0];
+  for (int rank = 1; rank < size; first += counts[rank++]) {
+    schedule.send(total.items(first, counts[rank]), rank, local);
+  }
+  schedule.copy(total.items(0, counts[0]), result);
+}
+
+void reduce_scatter_block(Schedule& schedule, const void* in, void* out, int count,
+                          MPI_Datatype type, MPI_Op op) {
+  const std::vector<int> counts(ompi_comm_size(schedule.comm()), count);
+  reduce_scatter(schedule, in, out, counts.data(), type, op);
+}
+
+/// The partial result passes along the ranks.
+void scan(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type, MPI_Op op) {
+  const Block result(out, count, type);
+  if (result.is_empty()) return;
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  const int rank = channel.comm->c_my_rank;
+  schedule.copy(terms_of(in, result), result);
+  if (rank > 0) {
+    const Block earlier = schedule.scratch_like(result);
+    receive_and_wait(schedule, earlier, rank - 1, channel);
+    schedule.reduce(earlier, result, op);
+  }
+  if (rank + 1 < ompi_comm_size(channel.comm)) schedule.send(result, rank + 1, channel);
+}
+
+void exscan(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type,
+            MPI_Op op) {
+  const Block result(out, count, type);
+  if (result.is_empty()) return;
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  const int rank = channel.comm->c_my_rank;
+  const bool is_last = rank + 1 == ompi_comm_size(channel.comm);
+  if (rank == 0) {
+    if (!is_last) schedule.send(terms_of(in, result), 1, channel);
+    return;
+  }
+  if (is_last) return schedule.receive(result, rank - 1, channel);
+  const Block partial = schedule.scratch_like(result);
+  schedule.copy(terms_of(in, result), partial);
+  receive_and_wait(schedule, result, rank - 1, channel);
+  schedule.reduce(result, partial, op);
+  schedule.send(partial, rank + 1, channel);
+}
+
+}  // namespace orrery::mpi::coll

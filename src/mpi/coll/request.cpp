@@ -1,0 +1,98 @@
+#include "mpi/coll/request.hpp"
+
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <utility>
+
+#include "mpi/pml/transfer.hpp"
+
+namespace orrery::mpi::coll {
+namespace {
+
+/// The requests that have started and not ended. They are in one of the two lists.
+std::atomic<std::size_t> unfinished = 0;
+std::mutex arrivals_mutex;
+std::vector<CollectiveRequest*> arrivals;
+/// Only the call that has set `advancing` uses this list. That keeps out the other threads, and a
+/// progress loop that runs within a send.
+std::vector<CollectiveRequest*> active;
+std::atomic_flag advancing;
+
+std::once_flag joined_progress_loop;
+
+}  // namespace
+
+CollectiveRequest::CollectiveRequest(MPI_Comm comm, Mode mode)
+    : ompi_coll_base_nbc_request_t{}, schedule_(comm, mode) {
+  OBJ_CONSTRUCT(handle(), ompi_request_t);
+  OMPI_REQUEST_INIT(handle(), mode == Mode::persistent);
+  super.req_type = OMPI_REQUEST_COLL;
+  super.req_status = ompi_status_empty;
+  super.req_start = start_all;
+  super.req_free = release;
+  // MPI_Ialltoallw would retain a datatype for each member of this, or for each neighbour if it has
+  // a topology, and so read past the end of the program's arrays. The schedule retains its own.
+  super.req_mpi_object.comm = MPI_COMM_NULL;
+}
+
+CollectiveRequest::~CollectiveRequest() {
+  OMPI_REQUEST_FINI(handle());
+  OBJ_DESTRUCT(handle());
+}
+
+CollectiveRequest& CollectiveRequest::of(MPI_Request handle) {
+  return *static_cast<CollectiveRequest*>(reinterpret_cast<ompi_coll_base_nbc_request_t*>(handle));
+}
+
+void CollectiveRequest::start() {
+  super.req_complete = REQUEST_PENDING;
+  super.req_state = OMPI_REQUEST_ACTIVE;
+  schedule_.rewind();
+  if (advance()) return;
+  std::call_once(joined_progress_loop, opal_progress_register, progress);
+  const std::scoped_lock held(arrivals_mutex);
+  arrivals.push_back(this);
+  ++unfinished;
+}
+
+int CollectiveRequest::start_all(std::size_t count, MPI_Request* handles) {
+  for (MPI_Request handle : std::span(handles, count)) of(handle).start();
+  return OMPI_SUCCESS;
+}
+
+/// MPI forbids freeing the request of a collective that is under way.
+int CollectiveRequest::release(MPI_Request* handle) {
+  if (!pml::has_ended(*handle)) return MPI_ERR_REQUEST;
+  delete &of(std::exchange(*handle, MPI_REQUEST_NULL));
+  return OMPI_SUCCESS;
+}
+
+bool CollectiveRequest::advance() {
+  if (!schedule_.advance()) return false;
+  super.req_status.MPI_ERROR = schedule_.error();
+  // Open MPI's own exchange orders nothing that came before it.
+  __atomic_fetch_add(&super.req_complete, 0, __ATOMIC_RELEASE);
+  ompi_request_complete(handle(), true);
+  return true;
+}
+
+int CollectiveRequest::progress() {
+  if (unfinished == 0 || advancing.test_and_set(std::memory_order_acquire)) return 0;
+  if (unfinished != active.size()) {
+    const std::scoped_lock held(arrivals_mutex);
+    active.insert(active.end(), arrivals.begin(), arrivals.end());
+    arrivals.clear();
+  }
+  const std::size_t ended =
+      std::erase_if(active, [](CollectiveRequest* request) { return request->advance(); });
+  if (ended > 0) unfinished -= ended;
+  advancing.clear(std::memory_order_release);
+  return static_cast<int>(ended);
+}
+
+void CollectiveRequest::stop_progress() {
+  opal_progress_unregister(progress);
+}
+
+}  // namespace orrery::mpi::coll

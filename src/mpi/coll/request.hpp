@@ -1,0 +1,41 @@
+// The request of a nonblocking or persistent collective. Open MPI's progress loop advances it.
+#pragma once
+
+#include "mpi/coll/schedule.hpp"
+
+// Open MPI's header for operators can be read only as C, and the next one needs nothing from it.
+#define OMPI_OP_H
+#include <ompi/mca/coll/base/coll_base_util.h>
+
+namespace orrery::mpi::coll {
+
+/// MPI's functions take each collective's request for one of this base, and write to its fields.
+class CollectiveRequest : ompi_coll_base_nbc_request_t {
+ public:
+  /// The program owns the request, and frees it through its handle.
+  CollectiveRequest(MPI_Comm comm, Mode mode);
+  CollectiveRequest(const CollectiveRequest&) = delete;
+  CollectiveRequest& operator=(const CollectiveRequest&) = delete;
+
+  Schedule& schedule() { return schedule_; }
+  MPI_Request handle() { return &super; }
+  /// Takes the steps up to the first wait, and leaves the rest to the progress loop.
+  void start();
+
+  /// Leaves the progress loop, before the component is unloaded.
+  static void stop_progress();
+
+ private:
+  ~CollectiveRequest();
+
+  static CollectiveRequest& of(MPI_Request handle);
+  static int start_all(std::size_t count, MPI_Request* handles);
+  static int release(MPI_Request* handle);
+  static int progress();
+  /// Returns whether the collective has ended. The program may then free the request at any time.
+  bool advance();
+
+  Schedule schedule_;
+};
+
+}  // namespace orrery::mpi::coll

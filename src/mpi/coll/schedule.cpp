@@ -1,0 +1,165 @@
+#include "mpi/coll/schedule.hpp"
+
+// This needs the configuration that the header above has brought in.
+#include <ompi/mca/coll/base/coll_tags.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "mpi/coll/module.hpp"
+#include "mpi/pml/transfer.hpp"
+
+namespace orrery::mpi::coll {
+namespace {
+
+/// Open MPI sets these tags aside for a vendor's library of collectives, whose place this takes.
+constexpr int shared_tag = MCA_COLL_BASE_TAG_HCOLL_BASE;
+constexpr std::uint32_t reserved_tag_count = 1U << 28;
+
+constexpr std::size_t usual_steps = 16;
+
+int apply(const Block& left, const Block& right, MPI_Op op) {
+  const Table& local = *MPI_COMM_SELF->c_coll;
+  for (std::size_t done = 0; done < left.count; done += INT_MAX) {
+    const int count = static_cast<int>(std::min<std::size_t>(left.count - done, INT_MAX));
+    const int error =
+        local.coll_reduce_local(left.items(done, count).buffer, right.items(done, count).buffer,
+                                count, left.type, op, local.coll_reduce_local_module);
+    if (error != MPI_SUCCESS) return error;
+  }
+  return MPI_SUCCESS;
+}
+
+}  // namespace
+
+Schedule::Schedule(MPI_Comm comm, Mode mode) : comm_(comm), mode_(mode) {
+  steps_.reserve(usual_steps);
+  posted_.reserve(usual_steps);
+  retain(comm);
+}
+
+Schedule::~Schedule() {
+  for (opal_object_t* object : retained_) OBJ_RELEASE(object);
+}
+
+/// The members may start their persistent collectives in different orders.
+Channel Schedule::ordered_channel() {
+  return mode_ == Mode::persistent ? reserve_channel(comm_) : Channel{comm_, shared_tag};
+}
+
+/// A blocking collective ends before the next begins, so all its messages are in order.
+Channel Schedule::reserve_channel(MPI_Comm comm, int root) {
+  if (mode_ == Mode::blocking) return {comm, shared_tag};
+  if (comm != comm_) retain(comm);
+  const auto number = static_cast<int>(Module::of(comm).reserved_tags[root]++ % reserved_tag_count);
+  return {comm, shared_tag - 2 * number - (root == MPI_UNDEFINED ? 1 : 2)};
+}
+
+Block Schedule::scratch(std::size_t bytes) {
+  char* memory = scratch_.emplace_back(allocate(bytes)).get();
+  lacks_memory_ = lacks_memory_ || memory == nullptr;
+  return {memory, bytes, MPI_BYTE};
+}
+
+/// An operator may treat an item as a struct. So the buffer is aligned as one, and there is room
+/// for the padding at either end.
+Block Schedule::scratch_like(const Block& block) {
+  constexpr std::ptrdiff_t padding = 64;
+  const opal_datatype_t& type = block.type->super;
+  const std::ptrdiff_t last =
+      (static_cast<std::ptrdiff_t>(block.count) - 1) * extent_of(block.type);
+  const std::ptrdiff_t low = (type.true_lb + std::min<std::ptrdiff_t>(last, 0)) & -padding;
+  const std::ptrdiff_t high = type.true_ub + std::max<std::ptrdiff_t>(last, 0) + padding;
+  return {place(scratch(high - low).buffer, -low), block.count, block.type};
+}
+
+void Schedule::send(const Block& from, int to, Channel channel) {
+  add({.kind = Step::Kind::send, .peer = to, .from = from, .channel = channel});
+}
+
+void Schedule::receive(const Block& to, int from, Channel channel) {
+  add({.kind = Step::Kind::receive, .peer = from, .to = to, .channel = channel});
+}
+
+void Schedule::copy(const Block& from, const Block& to) {
+  add({.kind = Step::Kind::copy, .from = from, .to = to});
+}
+
+void Schedule::reduce(const Block& left, const Block& right, MPI_Op op) {
+  retain(op);
+  add({.kind = Step::Kind::reduce, .from = left, .to = right, .op = op});
+}
+
+void Schedule::wait() {
+  add({.kind = Step::Kind::wait});
+}
+
+void Schedule::add(const Step& step) {
+  for (MPI_Datatype type : {step.from.type, step.to.type}) {
+    if (!ompi_datatype_is_predefined(type)) retain(type);
+  }
+  steps_.push_back(step);
+}
+
+void Schedule::retain(void* object) {
+  if (mode_ == Mode::blocking) return;
+  retained_.push_back(static_cast<opal_object_t*>(object));
+  OBJ_RETAIN(object);
+}
+
+void Schedule::rewind() {
+  next_ = 0;
+  error_ = MPI_SUCCESS;
+  if (lacks_memory_) note(MPI_ERR_NO_MEM);
+}
+
+bool Schedule::advance() {
+  while (next_ < steps_.size()) {
+    if (steps_[next_].kind == Step::Kind::wait && !reap()) return false;
+    if (next_ < steps_.size()) note(take(steps_[next_++]));
+  }
+  return reap();
+}
+
+int Schedule::run() {
+  rewind();
+  while (!advance()) ompi_request_wait_completion(posted_.back());
+  return error_;
+}
+
+int Schedule::take(const Step& step) {
+  const auto& [kind, peer, from, to, channel, op] = step;
+  MPI_Request request = nullptr;
+  int error = MPI_SUCCESS;
+  switch (kind) {
+    case Step::Kind::send:
+      error = mca_pml.pml_isend(from.buffer, from.count, from.type, peer, channel.tag,
+                                MCA_PML_BASE_SEND_STANDARD, channel.comm, &request);
+      break;
+    case Step::Kind::receive:
+      error = mca_pml.pml_irecv(to.buffer, to.count, to.type, peer, channel.tag, channel.comm,
+                                &request);
+      break;
+    case Step::Kind::copy: return coll::copy(from, to);
+    case Step::Kind::reduce: return apply(from, to, op);
+    case Step::Kind::wait: return MPI_SUCCESS;
+  }
+  if (error == MPI_SUCCESS) posted_.push_back(request);
+  return error;
+}
+
+bool Schedule::reap() {
+  for (; !posted_.empty() && pml::has_ended(posted_.back()); posted_.pop_back()) {
+    note(posted_.back()->req_status.MPI_ERROR);
+    ompi_request_free(&posted_.back());
+  }
+  return posted_.empty();
+}
+
+void Schedule::note(int error) {
+  if (error == MPI_SUCCESS) return;
+  if (error_ == MPI_SUCCESS || error_ == MPI_ERR_TRUNCATE) error_ = error;
+  if (error != MPI_ERR_TRUNCATE) next_ = steps_.size();
+}
+
+}  // namespace orrery::mpi::coll

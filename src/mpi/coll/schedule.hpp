@@ -1,0 +1,97 @@
+// One rank's share of a collective, as a list of steps: send, receive, copy, reduce and wait.
+//
+// An algorithm only adds steps. The same list then serves a blocking call, a nonblocking one, or
+// each start of a persistent one. Its messages go through Open MPI's `pml`, and so over whichever
+// transport the job has.
+#pragma once
+
+#include <array>
+#include <memory_resource>
+#include <vector>
+
+#include "mpi/coll/block.hpp"
+
+namespace orrery::mpi::coll {
+
+enum class Mode { blocking, nonblocking, persistent };
+
+/// The communicator and the tag of a collective's messages.
+struct Channel {
+  MPI_Comm comm = nullptr;
+  int tag = 0;
+};
+
+class Schedule {
+ public:
+  Schedule(MPI_Comm comm, Mode mode);
+  Schedule(const Schedule&) = delete;
+  Schedule& operator=(const Schedule&) = delete;
+  ~Schedule();
+
+  [[nodiscard]] MPI_Comm comm() const { return comm_; }
+
+  /// For messages that come before the first wait. Those are posted in the order of the calls, so
+  /// all collectives can share one tag, and a member that has nothing to do may skip the call.
+  /// Every member must ask for this even so if the collective is persistent.
+  Channel ordered_channel();
+  /// For later messages, which may pass those of an earlier collective. All members of `comm` must
+  /// ask for it. If a root of an intercommunicator is given, only the root and the remote group do.
+  Channel reserve_channel(MPI_Comm comm, int root = MPI_UNDEFINED);
+
+  /// Room for as many bytes, for as long as the schedule lasts.
+  Block scratch(std::size_t bytes);
+  /// Room for a block of the same count and type.
+  Block scratch_like(const Block& block);
+
+  void send(const Block& from, int to, Channel channel);
+  void receive(const Block& to, int from, Channel channel);
+  void copy(const Block& from, const Block& to);
+  /// Replaces each item of `right` by `left op right`. The blocks have the same count and type.
+  void reduce(const Block& left, const Block& right, MPI_Op op);
+  /// The later steps wait until all earlier messages have completed. The schedule ends with one.
+  void wait();
+
+  /// Makes ready to take the steps from the first.
+  void rewind();
+  /// Takes the steps that need no waiting, and returns whether the collective has ended. After a
+  /// truncation it goes on, so that no message is left for the next collective. After any other
+  /// error it only waits for the messages that it has posted.
+  bool advance();
+  /// Takes all the steps, and returns the error.
+  int run();
+  [[nodiscard]] int error() const { return error_; }
+
+ private:
+  struct Step {
+    enum class Kind { send, receive, copy, reduce, wait };
+    Kind kind;
+    int peer = 0;
+    Block from = {};
+    Block to = {};
+    Channel channel = {};
+    MPI_Op op = nullptr;
+  };
+
+  void add(const Step& step);
+  /// The program may free a datatype, an operator or a communicator while a collective uses it.
+  void retain(void* object);
+  int take(const Step& step);
+  /// Frees the messages that have completed, and returns whether that was all of them.
+  bool reap();
+  void note(int error);
+
+  MPI_Comm comm_;
+  Mode mode_;
+  /// The lists of a collective with a few peers fit in here, which spares it the heap.
+  std::array<std::byte, 2048> room_;
+  std::pmr::monotonic_buffer_resource lists_{room_.data(), room_.size()};
+  std::pmr::vector<Step> steps_{&lists_};
+  std::pmr::vector<MPI_Request> posted_{&lists_};
+  std::pmr::vector<opal_object_t*> retained_{&lists_};
+  std::vector<Scratch> scratch_;
+  bool lacks_memory_ = false;
+  std::size_t next_ = 0;
+  int error_ = MPI_SUCCESS;
+};
+
+}  // namespace orrery::mpi::coll
