@@ -20,6 +20,7 @@ So did a Fortran program on MPICH 4, mpi4py on MPICH 5, MPICH 4 and Open MPI 4 u
 
 **What is left.** A wrapper that clears the environment, such as `env -i`, leaves a library nothing by which to know its launcher, and the program runs alone, as under `mpirun`.
 The launcher could search its descendants' memory maps for MPI libraries. That would miss short programs and static ones, blame those that load MPI and never start it, and cost every other job.
+An MPICH that speaks PMIx looks like Open MPI from behind a script, so the launcher's line about the transport would be wrong for it. No such build was tried.
 
 **The cost for other programs.** `orrery run --machines 2`, unbound on four cores of a busy host, 40 runs of each version in turn. The figures are the median and the range, in ms.
 A script's job has as many listening sockets as before, and its rank as many descriptors.

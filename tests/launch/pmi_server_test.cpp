@@ -53,6 +53,12 @@ TEST(PmiServer, WithoutItMpichFailsAndSaysWhy) {
   EXPECT_THAT(job.errors(), HasSubstr("give it --pmix on"));
 }
 
+TEST(PmiServer, TheLauncherSaysThatMpichDoesNotRunOverOrrery) {
+  Command job(orrery_run_over_provider(two_by_two, shell(MPICH_RANKS)));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(job.errors(), HasSubstr("so it runs on its own transports"));
+}
+
 TEST(PmiServer, AnAbortEndsTheJobWithItsCodeUnderAnyPolicy) {
   Command job(orrery_run("--machines 2 --on-failure continue", {MPICH_RANKS, "abort"}));
   EXPECT_EQ(job.wait(), 7);

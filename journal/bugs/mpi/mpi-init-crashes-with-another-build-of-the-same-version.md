@@ -7,6 +7,8 @@
 **Fix.** CMake records the 960 bytes that follow the ELF header in each of `libmpi`, `libopen-pal` and `libopen-rte`. They hold the sizes of the segments, and the build id if there is one.
 The launcher compares them with the files that the program would load, and each component with what is mapped, before Open MPI calls anything else of it.
 
+With `--mpi-transport orrery`, the job falls back on Open MPI's transports and says so, as it does for another version. Making that an error was built and dropped, since the manual promises the fall-back.
+
 **Options.** These were argued, not measured.
 
 | Compare | Why not |

@@ -16,6 +16,10 @@ for start in "" "sh -c"; do
 done
 job --mpi-transport orrery -- "$ring"
 ((status == 0 && right == 2)) || { cat "$work/said"; broken "--mpi-transport orrery gave $status"; }
+grep -aq "So MPI runs on Open MPI's own transports" "$work/said" || broken "the fall-back was silent"
+# Behind a script the launcher can't see the library, and so can't fall back.
+job --mpi-transport orrery -- sh -c "$ring"
+((status == 1 && right == 0)) && grep -aq "Orrery's components" "$work/said" || { cat "$work/said"; broken "behind a script it gave $status"; }
 
 # Open MPI's own tool lists every component that accepts it.
 OMPI_MCA_mca_base_component_path=$build/lib/orrery:SYSTEM_DEFAULT "$checkout/build/other-mpis/openmpi-4.1.4/bin/ompi_info" > "$work/listed" 2>&1 ||
