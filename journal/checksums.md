@@ -44,4 +44,15 @@ setting, at 53f96fc on a quiet 32-core virtual machine (AMD EPYC), two alternati
 
 Lanes with checksums do without couriers, and the last row shows that this accounts for most of the loss.
 
-**So it is off by default.** It lengthens the median step by about 17%, where the rule allowed 1%.
+**So it was off by default.** It lengthened the median step by about 17%, where the rule allowed 1%.
+
+**That rule was wrong.** Promise 1 says "exactly the bytes sent", Larkspur moves 250 GB in a step, and a wrong answer is no price for speed. The checksum is now the
+default. A walk through every socket that leads to another machine found three more holes, which the setting had never covered:
+
+- **The launchers' links** carry the job's table, PMIx fences and exit statuses. A flipped bit changed a status or a fence's data in silence. Each message is now a
+  record, and a bad one resets the connection, which the link already survives (`Links.AMessageThatIsDamagedInAnyByteIsNotHeardAndComesAgain`).
+- **An agent's table and snapshot,** which a machine that rejoins and `orrery status` ask for. They are a record too, and are asked for again.
+- **A damaged handshake** gave no wrong bytes, but a launcher took it for a wrong secret and ended. It now gives up after four
+  (`RealMachines.ARejoinAsksAgainAfterADamagedAnswerOrTable`).
+
+Datagrams and greetings were covered already, by the proof of the secret.

@@ -1,10 +1,6 @@
 #include "agent/checked_stream.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
-#if __has_include(<xxh_x86dispatch.h>)
-#include <xxh_x86dispatch.h>  // Turns the calls below into ones that use AVX where there is any.
-#endif
 
 #include <atomic>
 
@@ -20,12 +16,8 @@ using wire::RecordHeader;
 /// A control stream has a writer for each machine, so its records are kept small.
 constexpr std::size_t control_record_bytes = 64 * kibibyte;
 
-std::uint64_t checksum(ByteView content, std::uint64_t count) {
-  return XXH3_64bits_withSeed(content.data(), content.size(), count);
-}
-
 bool is_plausible(const RecordHeader& header) {
-  return header.complement == ~header.length && header.length <= wire::record_limit;
+  return header.has_sound_length() && header.length <= wire::record_limit;
 }
 
 }  // namespace
@@ -37,9 +29,7 @@ ByteSpan CheckedWriter::begin(std::size_t length) {
 
 void CheckedWriter::seal() {
   const ByteView content = unsent_.bytes().subspan(sizeof(RecordHeader));
-  const auto length = static_cast<std::uint32_t>(content.size());
-  const RecordHeader header{length, ~length, checksum(content, count_++)};
-  copy_bytes(unsent_.bytes().data(), bytes_of(header));
+  copy_bytes(unsent_.bytes().data(), bytes_of(RecordHeader::of(content, count_++)));
 }
 
 std::optional<std::size_t> CheckedWriter::drain(const Descriptor& socket) {
@@ -77,7 +67,7 @@ std::optional<ByteView> CheckedReader::next() {
   corrupt_ = !is_plausible(*header);
   if (corrupt_ || header->length > bytes.size()) return std::nullopt;
   const ByteView content = bytes.first(header->length);
-  corrupt_ = header->checksum != checksum(content, count_++);
+  corrupt_ = !header->matches(content, count_++);
   if (corrupt_) return std::nullopt;
   unread_.drop_front(sizeof(RecordHeader) + content.size());
   return content;

@@ -6,6 +6,7 @@
 #include "agent/poller.hpp"
 #include "base/byte_queue.hpp"
 #include "os/socket.hpp"
+#include "wire/records.hpp"
 
 namespace orrery::agent {
 
@@ -16,13 +17,13 @@ class Replies {
 
   explicit Replies(const Poller& poller) : poller_(poller) {}
 
-  /// Sends a 64-bit length and the body, and then closes the socket.
+  /// Sends the body as one checked record, and then closes the socket.
   void start(Descriptor socket, ByteView body) {
     if (replies_.size() == reply_limit) replies_.erase(replies_.begin());
     poller_.watch(socket, EPOLLOUT, {Source::reply, ++last_number_});
     Reply& reply = replies_[last_number_];
     reply.socket = std::move(socket);
-    reply.unsent.append(bytes_of(std::uint64_t{body.size()}));
+    reply.unsent.append(bytes_of(wire::RecordHeader::of(body)));
     reply.unsent.append(body);
   }
 

@@ -1,1 +1,1 @@
-orrery_layer(base fmt::fmt-header-only tl::expected PkgConfig::sodium Threads::Threads)
+orrery_layer(base fmt::fmt-header-only tl::expected PkgConfig::isal PkgConfig::sodium Threads::Threads)

@@ -45,10 +45,9 @@ struct Settings {
   /// It is empty, and so off, since a small message then costs 589 ns instead of 212, and the files
   /// grow. Set it to explain a slow or hanging run. See journal/seeing-inside.md.
   std::string trace_folder;
-  /// Catches and repairs the damage that TCP's 16 bits let through. How often a real network does
-  /// such damage was not measured. It is off since it lengthens Larkspur's median step by about
-  /// 17%. Turn it on for cards or links that you don't trust. See journal/checksums.md.
-  bool checksum = false;
+  /// Catches and repairs the damage that TCP's 16 bits let through. Without it, a receive can
+  /// succeed with bytes that the network has changed. See journal/checksums.md.
+  bool checksum = true;
 
   /// The defaults, overridden by whatever ORRERY_* variables are set. Refuses a variable that
   /// looks like a misspelt setting. Any other may be the application's own.

@@ -5,14 +5,15 @@
 #include <algorithm>
 
 #include "os/socket.hpp"
+#include "wire/records.hpp"
 
 namespace orrery::launch {
 namespace {
 
+/// Each message is one checked record, of this and the body.
 struct Header {
   Message::Kind kind{};
   std::int32_t status = 0;
-  std::uint64_t length = 0;
   Instant at;
 };
 
@@ -68,10 +69,13 @@ Failure Message::as_failure() const {
 }
 
 Frame encode(const Message& message) {
-  const Header header{message.kind, message.status, message.body.size(), message.at};
-  auto frame = std::make_shared<std::vector<std::byte>>(sizeof(header) + message.body.size());
-  copy_bytes(frame->data(), bytes_of(header));
-  copy_bytes(frame->data() + sizeof(header), message.body);
+  const Header header{message.kind, message.status, message.at};
+  auto frame = std::make_shared<std::vector<std::byte>>(sizeof(wire::RecordHeader) +
+                                                        sizeof(header) + message.body.size());
+  const ByteSpan content = ByteSpan{*frame}.subspan(sizeof(wire::RecordHeader));
+  copy_bytes(content.data(), bytes_of(header));
+  copy_bytes(content.data() + sizeof(header), message.body);
+  copy_bytes(frame->data(), bytes_of(wire::RecordHeader::of(content)));
   return frame;
 }
 
@@ -156,9 +160,7 @@ void Link::read_some() {
   if (arrival.count <= 0) {
     // An orderly close is that of its process, unless it came before the connection was taken up.
     const bool closed = arrival.count == 0 && !write_failed_ && has_spoken_;
-    if (closed || peer_ != Peer::remote) return end();
-    if (!patience_) patience_ = patience_after_reset;
-    return disconnect();
+    return closed ? end() : lose_connection();
   }
   has_spoken_ = true;
   silence_ = {};
@@ -183,17 +185,34 @@ void Link::read_some() {
 
 std::optional<Message> Link::take_message() {
   ByteView rest = incoming_;
-  const auto header = take<Header>(rest);
-  if (header && header->length > body_limit) {
+  const auto record = take<wire::RecordHeader>(rest);
+  if (!record) return std::nullopt;
+  if (!record->has_sound_length()) return reset_after_damage();
+  if (record->length < sizeof(Header) || record->length > sizeof(Header) + body_limit) {
     end();
     return std::nullopt;
   }
-  if (!header || rest.size() < header->length) return std::nullopt;
-  const ByteView body = rest.first(header->length);
-  Message message{header->kind, header->status, {body.begin(), body.end()}, header->at};
-  rest = rest.subspan(body.size());
+  if (rest.size() < record->length) return std::nullopt;
+  ByteView body = rest.first(record->length);
+  if (!record->matches(body)) return reset_after_damage();
+  const Header header = *take<Header>(body);
+  Message message{header.kind, header.status, {body.begin(), body.end()}, header.at};
+  rest = rest.subspan(record->length);
   incoming_ = std::vector(rest.begin(), rest.end());
   return message;
+}
+
+/// The next connection repeats the message. An orderly close would say that this process has ended.
+std::nullopt_t Link::reset_after_damage() {
+  os::abort_on_close(socket_);
+  lose_connection();
+  return std::nullopt;
+}
+
+void Link::lose_connection() {
+  if (peer_ != Peer::remote) return end();
+  if (!patience_) patience_ = patience_after_reset;
+  disconnect();
 }
 
 void Link::hear_pulse(const Message& message, Instant arrived_at) {

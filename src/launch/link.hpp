@@ -1,5 +1,5 @@
 // The link between a machine and the hub: a socket pair on one host, and otherwise one TCP
-// connection after another. Each message arrives once and in order, or the link ends.
+// connection after another. Each message arrives once, intact and in order, or the link ends.
 // No message makes its receiver start anything that it wasn't told to locally.
 #pragma once
 
@@ -98,6 +98,8 @@ class Link {
   void write_some();
   void read_some();
   std::optional<Message> take_message();
+  std::nullopt_t reset_after_damage();
+  void lose_connection();
   void hear_pulse(const Message& message, Instant arrived_at);
   void disconnect();
 

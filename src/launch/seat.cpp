@@ -20,11 +20,12 @@ tl::unexpected<Failure> failed(std::string reason) {
   return tl::unexpected(Failure{.reason = std::move(reason)});
 }
 
-/// Keeps dialling while nobody answers, since machines start in any order. Gives up at once on
-/// somebody who answers wrongly, unless that is an earlier job whose meeting is over.
+/// Keeps dialling while nobody answers, since machines start in any order. Gives up on
+/// somebody who keeps answering wrongly, unless that is an earlier job whose meeting is over.
 Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, Instant deadline) {
   const std::string address = os::to_string(*plan.contact);
   std::string reason = fmt::format("nobody answers at {}", address);
+  int wrong_answers = 0;
   for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
     auto socket = os::dial(*plan.contact);
     // A socket can connect to itself, when the kernel picks the very port that it dials.
@@ -35,7 +36,7 @@ Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, I
     if (greeted) return socket;
     if (!handshake.answered_wrongly()) continue;
     reason = fmt::format("cannot greet {}: {}", address, greeted.error());
-    if (!handshake.newcomers_are_refused()) break;
+    if (!handshake.newcomers_are_refused() && ++wrong_answers == os::tries_against_damage) break;
   }
   return tl::unexpected(reason);
 }
@@ -101,7 +102,7 @@ Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(const Job
     const auto reply = os::receive_reply(*agent, Clock::now() + answer_patience);
     auto table = reply.and_then(wire::JobTable::decode);
     if (table) return std::pair{std::move(*table), *reachable};
-    // The connection may only have been reset.
+    // The connection may only have been reset, or the reply damaged.
     std::this_thread::sleep_for(Uplink::redial_pause);
     if (reply || Clock::now() >= deadline)
       return failure("cannot fetch the job's table: {}", table.error());

@@ -18,6 +18,10 @@
 
 namespace orrery::os {
 
+/// A handshake or a reply that the network has damaged looks like that of a stranger, or of another
+/// version. So a dialler gives up only after this many wrong ones.
+inline constexpr int tries_against_damage = 4;
+
 class Handshake {
  public:
   static Handshake as_dialler(const Secret& secret, const wire::Greeting& greeting);
@@ -34,7 +38,7 @@ class Handshake {
 
   /// Whether `advance` is waiting to write, rather than to read.
   [[nodiscard]] bool wants_to_write() const { return (step_ == Step::answer) != dialler_; }
-  /// For a dialler that has failed: whether the answer came and was wrong, as it will be again.
+  /// For a dialler that has failed: whether the answer came and was wrong.
   [[nodiscard]] bool answered_wrongly() const {
     return step_ == Step::answer && moved_ == sizeof(Answer);
   }

@@ -11,6 +11,8 @@
 
 #include "base/settings.hpp"
 
+#include "wire/records.hpp"
+
 namespace orrery::os {
 namespace {
 
@@ -306,12 +308,17 @@ Outcome<> receive_all(const Descriptor& socket, ByteSpan bytes, Instant deadline
 
 Outcome<std::vector<std::byte>> receive_reply(const Descriptor& socket, Instant deadline) {
   constexpr std::uint64_t reply_limit = 64 * mebibyte;
-  std::uint64_t length = 0;
-  const auto received = receive_all(socket, writable_bytes_of(length), deadline);
+  constexpr std::string_view damaged = "the agent's answer was damaged on its way";
+  wire::RecordHeader header;
+  auto received = receive_all(socket, writable_bytes_of(header), deadline);
   if (!received) return tl::unexpected(received.error());
-  if (length > reply_limit) return failure("the agent's answer is too long");
-  std::vector<std::byte> bytes(length);
-  return receive_all(socket, bytes, deadline).map([&] { return std::move(bytes); });
+  if (!header.has_sound_length()) return failure("{}", damaged);
+  if (header.length > reply_limit) return failure("the agent's answer is too long");
+  std::vector<std::byte> bytes(header.length);
+  received = receive_all(socket, bytes, deadline);
+  if (!received) return tl::unexpected(received.error());
+  if (!header.matches(bytes)) return failure("{}", damaged);
+  return bytes;
 }
 
 }  // namespace orrery::os

@@ -74,7 +74,7 @@ std::optional<std::size_t> receive_parts(const Descriptor& socket, std::span<con
 Outcome<> await(const Descriptor& socket, short events, Instant deadline);
 Outcome<> send_all(const Descriptor& socket, ByteView bytes, Instant deadline);
 Outcome<> receive_all(const Descriptor& socket, ByteSpan bytes, Instant deadline);
-/// An agent's table or snapshot: a 64-bit length, and that many bytes.
+/// An agent's table or snapshot: one checked record. Fails if that has been damaged.
 Outcome<std::vector<std::byte>> receive_reply(const Descriptor& socket, Instant deadline);
 
 }  // namespace orrery::os

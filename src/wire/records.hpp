@@ -1,17 +1,27 @@
-// What follows a greeting that says `checked`, in both directions.
+// The checked record, which carries control streams, launchers' messages and agents' replies.
 #pragma once
 
+#include "base/checksum.hpp"
 #include "wire/frames.hpp"
 
 namespace orrery::wire {
 
-/// Followed by `length` bytes: part of a control stream, or a SlicePiece and its bytes.
+/// Followed by `length` bytes of content.
 struct RecordHeader {
   std::uint32_t length = 0;
   /// Of the length. A damaged one would otherwise leave the reader waiting for bytes.
   std::uint32_t complement = 0;
-  /// XXH3, seeded with the number of records before it, so that none can be lost or repeated.
-  std::uint64_t checksum = 0;
+  std::uint64_t sum = 0;
+
+  /// Where a stream numbers its records, none can be lost or repeated unnoticed.
+  static RecordHeader of(ByteView content, std::uint64_t number = 0) {
+    const auto length = static_cast<std::uint32_t>(content.size());
+    return {length, ~length, checksum(content, number)};
+  }
+  [[nodiscard]] bool has_sound_length() const { return complement == ~length; }
+  [[nodiscard]] bool matches(ByteView content, std::uint64_t number = 0) const {
+    return sum == checksum(content, number);
+  }
 };
 
 /// A slice's pieces follow each other on one lane, until they add up to its length.

@@ -11,7 +11,8 @@ using testing::HasSubstr;
 using testing::Not;
 
 TEST(Checksum, WithoutItDamageReachesTheApplication) {
-  SteadyJob job({{"ORRERY_AGENT", DAMAGED_AGENT}, {"DAMAGE_ONLY_PAYLOADS", "1"}});
+  SteadyJob job(
+      {{"ORRERY_AGENT", DAMAGED_AGENT}, {"DAMAGE_ONLY_PAYLOADS", "1"}, {"ORRERY_CHECKSUM", "off"}});
   EXPECT_EQ(job.wait(), 1);
   EXPECT_THAT(job.errors(), HasSubstr("wrong bytes"));
 }
@@ -19,8 +20,7 @@ TEST(Checksum, WithoutItDamageReachesTheApplication) {
 class ChecksumOver : public testing::TestWithParam<const char*> {};
 
 TEST_P(ChecksumOver, DamageCostsOnlyTime) {
-  SteadyJob job(
-      {{"ORRERY_AGENT", DAMAGED_AGENT}, {"ORRERY_CHECKSUM", "on"}, {"ORRERY_NETWORK", GetParam()}});
+  SteadyJob job({{"ORRERY_AGENT", DAMAGED_AGENT}, {"ORRERY_NETWORK", GetParam()}});
   job.await("damaged bytes from machine \\d will be sent again \\((32) so far", 2);
   EXPECT_EQ(job.finish(), 0);
 }
@@ -28,14 +28,15 @@ TEST_P(ChecksumOver, DamageCostsOnlyTime) {
 INSTANTIATE_TEST_SUITE_P(Network, ChecksumOver, testing::Values("native", "ethernet-25"));
 
 TEST(Checksum, ASoundNetworkRaisesNoAlarm) {
-  SteadyJob job(Variables{{"ORRERY_CHECKSUM", "on"}});
+  SteadyJob job;
   EXPECT_TRUE(job.advances(10));
   EXPECT_EQ(job.finish(), 0);
   EXPECT_THAT(job.errors(), Not(HasSubstr("damaged")));
 }
 
 TEST(Checksum, ARankThatAsksForItIsRefusedByAnAgentWithout) {
-  Command job(orrery_run("--machines 2", {"env", "ORRERY_CHECKSUM=on", NATIVE_RANKS, "sum"}));
+  Command job(orrery_run("--machines 2 --checksum off",
+                         {"env", "ORRERY_CHECKSUM=on", NATIVE_RANKS, "sum"}));
   EXPECT_EQ(job.wait(), 1);
   EXPECT_THAT(job.errors(),
               HasSubstr("ORRERY_CHECKSUM is 'on' for this process but 'off' for its agent"));
@@ -46,14 +47,14 @@ TEST(Checksum, AnAgentWithoutItDoesNotStartInAJobThatHasIt) {
   const auto agent = std::filesystem::path(ORRERY_COMMAND).replace_filename("orrery-agent");
   std::ofstream(scratch / "agent") << "#!/bin/sh\nORRERY_CHECKSUM=off exec " << agent << '\n';
   std::filesystem::permissions(scratch / "agent", std::filesystem::perms::owner_all);
-  Command job(orrery_run("--checksum on", {"sleep", "20"}), {{"ORRERY_AGENT", scratch / "agent"}});
+  Command job(orrery_run("", {"sleep", "20"}), {{"ORRERY_AGENT", scratch / "agent"}});
   EXPECT_NE(job.wait(), 0);
   EXPECT_THAT(job.errors(),
               HasSubstr("ORRERY_CHECKSUM is 'off' for this agent but 'on' for its job"));
 }
 
 TEST(Checksum, AnAgentThatHasItHangsUpOnOneWithout) {
-  SteadyJob job(Variables{{"ORRERY_CHECKSUM", "on"}});
+  SteadyJob job;
   const Instant deadline = Clock::now() + 1min;
   const Secret secret(SteadyJob::phrase);
   const wire::JobTable table =

@@ -21,7 +21,7 @@ class WildRank {
     const rank::Arena& arena = *rank::Arena::of_this_process(Operation::join).value();
     // The agent may not have noticed the predecessor's end yet.
     EXPECT_TRUE(eventually([&] {
-      return rank::attach(placement, arena)
+      return rank::attach(placement, arena, {.settings = SharedSettings::of({})})
           .map([&](auto made) { tie = std::move(made); })
           .has_value();
     }));

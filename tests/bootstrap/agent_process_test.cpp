@@ -17,7 +17,8 @@ namespace {
 TEST(OwnedAgent, BeginsItsLeasesAtTheStartSignalAndExitsWithItsOwner) {
   const AgentPost post = AgentPost::open(loopback_address()).value();
   const AgentPost peer = AgentPost::open(loopback_address()).value();
-  const wire::JobTable table{.machines = {post.new_agent_id({0}), peer.new_agent_id({1})}};
+  const wire::JobTable table{.machines = {post.new_agent_id({0}), peer.new_agent_id({1})},
+                             .settings = SharedSettings::of({})};
   OwnedAgent agent = start_owned_agent({.post = post, .table = table}).value();
 
   const auto challenged_within = [&](Duration patience) {
@@ -35,8 +36,9 @@ TEST(OwnedAgent, HasRoomForThousandsOfDescriptorsBeforeItNeedsThem) {
   const AgentPost post = AgentPost::open(loopback_address()).value();
   const AgentPost peer = AgentPost::open(loopback_address()).value();
   OwnedAgent agent =
-      start_owned_agent(
-          {.post = post, .table = {.machines = {post.new_agent_id({0}), peer.new_agent_id({1})}}})
+      start_owned_agent({.post = post,
+                         .table = {.machines = {post.new_agent_id({0}), peer.new_agent_id({1})},
+                                   .settings = SharedSettings::of({})}})
           .value();
   ASSERT_TRUE(ipc::send_packet(agent.owner, bytes_of(wire::start_signal)));
   ASSERT_TRUE(os::await(peer.network.datagrams, POLLIN, Clock::now() + 1min));
@@ -63,7 +65,8 @@ bool await_news(const OwnedAgent& agent, Instant deadline) {
 TEST(OwnedAgent, LeavesItsOwnerTheAgeOfTheJobThatItHasLearnt) {
   const AgentPost post = AgentPost::open(loopback_address()).value();
   AgentPost peer = AgentPost::open(loopback_address()).value();
-  const wire::JobTable table{.machines = {post.new_agent_id({0}), peer.new_agent_id({1})}};
+  const wire::JobTable table{.machines = {post.new_agent_id({0}), peer.new_agent_id({1})},
+                             .settings = SharedSettings::of({})};
   const OwnedAgent agent = start_owned_agent({.post = post, .table = table}).value();
   ASSERT_TRUE(ipc::send_packet(agent.owner, bytes_of(wire::start_signal)));
   os::Datagrams(std::move(peer.network.datagrams), {})

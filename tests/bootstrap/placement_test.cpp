@@ -70,10 +70,10 @@ TEST_F(Placement, LoneJobsWithOneSecretTalkByAddress) {
 }
 
 TEST_F(Placement, AnAddressFromAJobWithOtherSharedSettingsIsRefused) {
-  Variables checked = secret_;
-  checked["ORRERY_CHECKSUM"] = "on";
-  Command first({NATIVE_RANKS, "endpoint", home_ / "", "a", "b", "rank"}, checked);
-  Command second({NATIVE_RANKS, "endpoint", home_ / "", "b", "a", "rank"}, secret_);
+  Variables unchecked = secret_;
+  unchecked["ORRERY_CHECKSUM"] = "off";
+  Command first({NATIVE_RANKS, "endpoint", home_ / "", "a", "b", "rank"}, secret_);
+  Command second({NATIVE_RANKS, "endpoint", home_ / "", "b", "a", "rank"}, unchecked);
   EXPECT_EQ(first.wait(), 1);
   EXPECT_EQ(second.wait(), 1);
   EXPECT_THAT(first.errors(),

@@ -68,12 +68,12 @@ TEST(Slurm, ANativeJobSpansTwoNodes) {
 TEST(Slurm, NodesThatDifferInASharedSettingAreRefusedAtEveryRank) {
   if (::geteuid() != 0) GTEST_SKIP() << "starting Slurm needs root";
   const std::string task =
-      fmt::format("[ $SLURM_NODEID = 1 ] && export ORRERY_CHECKSUM=on; exec {} sum", NATIVE_RANKS);
+      fmt::format("[ $SLURM_NODEID = 1 ] && export ORRERY_CHECKSUM=off; exec {} sum", NATIVE_RANKS);
   Command job(
       {WITH_SLURM, "srun", "--mpi=pmix", "--nodes=2", "--ntasks-per-node=2", "sh", "-c", task},
       beside_pmix);
   EXPECT_EQ(job.wait(), 1);
-  EXPECT_THAT(find_all(job.errors(), "(ORRERY_CHECKSUM is 'on' for rank 2 but 'off' for rank 0)"),
+  EXPECT_THAT(find_all(job.errors(), "(ORRERY_CHECKSUM is 'off' for rank 2 but 'on' for rank 0)"),
               SizeIs(4));
 }
 
@@ -123,7 +123,7 @@ INSTANTIATE_TEST_SUITE_P(
                "rank 2 cannot join: .*ORRERY_CHECKSUM", 3},
         Mishap{"AnotherRankHasABadSetting", "[ $SLURM_PROCID = 1 ] && export ORRERY_CHECKSUM=maybe",
                "allreduce.* failed", 3},
-        Mishap{"ARankEndsBeforeItAttaches", "[ $SLURM_PROCID = 1 ] && export ORRERY_CHECKSUM=on",
+        Mishap{"ARankEndsBeforeItAttaches", "[ $SLURM_PROCID = 1 ] && export ORRERY_CHECKSUM=off",
                "allreduce.* failed", 3}));
 
 }  // namespace

@@ -99,6 +99,7 @@ struct Process {
     wire::AttachRequest request{.slot = slot,
                                 .guard_address = PretendedMemory::guard_address,
                                 .arena_address = PretendedMemory::arena_address,
+                                .settings = SharedSettings::of({}),
                                 .proof = proof};
     input.spoil(writable_bytes_of(request));
     ByteView packet = bytes_of(request);

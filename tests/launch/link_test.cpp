@@ -56,6 +56,27 @@ TEST_F(Links, WhatALostConnectionHeldArrivesOnceAndInOrder) {
   EXPECT_THAT(machine_.heard, ElementsAre(7));
 }
 
+TEST_F(Links, AMessageThatIsDamagedInAnyByteIsNotHeardAndComesAgain) {
+  const Message message{.kind = Message::Kind::failed, .status = 5, .body{3, std::byte{1}}};
+  const Frame sound = encode(message);
+  for (std::size_t place = 0; place < sound->size(); ++place) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+    const Descriptor network(ends[1]);
+    hub_.link.connect(Descriptor(ends[0]));
+    std::vector damaged = *sound;
+    damaged[place] ^= std::byte{0x10};
+    ASSERT_EQ(::send(network.get(), damaged.data(), damaged.size(), 0), damaged.size());
+    loop_.run_until([&] { return !hub_.link.socket() || !hub_.heard.empty(); });
+    ASSERT_THAT(hub_.heard, ElementsAre()) << place;
+    ASSERT_FALSE(hub_.link.ended()) << place;
+  }
+  machine_.link.send(sound);
+  connect(hub_, machine_);
+  settle();
+  EXPECT_THAT(hub_.heard, ElementsAre(5));
+}
+
 TEST_F(Links, TheHubOfAnotherJobIsNotTakenForItsOwn) {
   connect(hub_, machine_);
   machine_.say(1);

@@ -12,6 +12,7 @@
 #include "launch/command.hpp"
 #include "os/handshake.hpp"
 #include "wire/job_table.hpp"
+#include "wire/records.hpp"
 
 namespace orrery::test {
 namespace {
@@ -41,7 +42,7 @@ class RealMachines : public testing::Test {
 
   /// No agent is at any of its addresses.
   static wire::JobTable table_of_a_dead_job(std::uint16_t machines) {
-    wire::JobTable table;
+    wire::JobTable table{.settings = SharedSettings::of({})};
     const auto job = random_value<std::uint64_t>();
     for (wire::MachineId id; id.value < machines; ++id.value) {
       table.machines.push_back(
@@ -69,8 +70,8 @@ class RealMachines : public testing::Test {
     const Descriptor caller = os::accept_from(listener);
     EXPECT_TRUE(os::Handshake::as_acceptor(secret_).complete(caller, deadline));
     const std::vector<std::byte> bytes = table.encode();
-    const std::uint64_t length = bytes.size();
-    for (const ByteView part : {bytes_of(length), ByteView{bytes}})
+    const auto header = wire::RecordHeader::of(bytes);
+    for (const ByteView part : {bytes_of(header), ByteView{bytes}})
       EXPECT_TRUE(os::send_all(caller, part, deadline));
     return launcher;
   }
@@ -151,7 +152,7 @@ TEST_F(RealMachines, TheWrongSecretOrShapeIsRefusedAndHarmsNobody) {
 
 TEST_F(RealMachines, AJobWhoseMachinesDifferInASharedSettingIsRefused) {
   const std::map<std::string, std::string> refusals{
-      {"--checksum on", "ORRERY_CHECKSUM is 'on' on machine 1 but 'off' on machine 0"},
+      {"--checksum off", "ORRERY_CHECKSUM is 'off' on machine 1 but 'on' on machine 0"},
       {"--network ethernet-1",
        "ORRERY_NETWORK is 'ethernet-1' on machine 1 but 'native' on machine 0"}};
   for (const auto& [option, refusal] : refusals) {
@@ -167,21 +168,48 @@ TEST_F(RealMachines, AJobWhoseMachinesDifferInASharedSettingIsRefused) {
 }
 
 TEST_F(RealMachines, MayDifferInTheirOwnBudgetsAndChoices) {
-  meet(0, 2, "--checksum on", {NATIVE_RANKS, "sum"});
-  meet(1, 2, "--checksum on --unexpected-bytes 1M --protocol pipeline --couriers off",
+  meet(0, 2, "--checksum off", {NATIVE_RANKS, "sum"});
+  meet(1, 2, "--checksum off --unexpected-bytes 1M --protocol pipeline --couriers off",
        {NATIVE_RANKS, "sum"});
   for (Command& launcher : launchers_) EXPECT_EQ(launcher.wait(), 0);
 }
 
 TEST_F(RealMachines, AMachineCannotRejoinWithOtherSharedSettings) {
   const Words program = shell("echo ready; exec sleep 600");
-  Command& first = meet(0, 2, "--checksum on --on-failure continue -v", program);
-  meet(1, 2, "--checksum on --on-failure continue", program).await("ready");
+  Command& first = meet(0, 2, "--checksum off --on-failure continue -v", program);
+  meet(1, 2, "--checksum off --on-failure continue", program).await("ready");
   const std::string agent = first.await(R"(agent of machine 0 is process \d+ at (.*)\n)")[0];
   Command& late = start("--machine-index 1 --rejoin " + agent, {"true"});
   EXPECT_EQ(late.wait(), 2);
   EXPECT_THAT(late.errors(),
-              HasSubstr("ORRERY_CHECKSUM is 'off' on this machine but 'on' in the job"));
+              HasSubstr("ORRERY_CHECKSUM is 'on' on this machine but 'off' in the job"));
+}
+
+TEST_F(RealMachines, ARejoinAsksAgainAfterADamagedAnswerOrTable) {
+  const Descriptor listener = os::resolve("127.0.0.1").and_then(os::listen_at).value();
+  Command& launcher = start(
+      "--machine-index 1 --rejoin " + os::to_string(os::local_address(listener).value()), {"true"});
+  const Instant deadline = Clock::now() + 30s;
+  const auto next_caller = [&](const Secret& secret) {
+    EXPECT_TRUE(os::await(listener, POLLIN, deadline));
+    Descriptor caller = os::accept_from(listener);
+    std::ignore = os::Handshake::as_acceptor(secret).complete(caller, deadline);
+    return caller;
+  };
+  // To the dialler, a damaged proof is that of another secret.
+  next_caller(Secret("not the secret of this job"));
+  wire::JobTable table = table_of_a_dead_job(2);
+  table.settings.checksum = 0;
+  const auto header = wire::RecordHeader::of(table.encode());
+  for (const std::uint8_t damage : {1, 0}) {
+    table.settings.checksum = damage;
+    const Descriptor caller = next_caller(secret_);
+    EXPECT_TRUE(os::send_all(caller, bytes_of(header), deadline));
+    EXPECT_TRUE(os::send_all(caller, table.encode(), deadline));
+  }
+  // Only the sound table differs from this machine in a setting.
+  EXPECT_EQ(launcher.wait(), 2);
+  EXPECT_THAT(launcher.errors(), HasSubstr("'on' on this machine but 'off' in the job"));
 }
 
 TEST_F(RealMachines, AMeetingThatNeverFillsNamesWhoIsMissing) {

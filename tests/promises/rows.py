@@ -142,7 +142,7 @@ plain("A34", "refusals", 2, 1)
 plain("A35", "joining", 2, 2, "--on-failure restart")
 plain("A37 A65", "events", 3, 1, "--on-failure restart")
 plain("A42", "budgets", 2, 1, "--buffered-bytes 1M --pinned-bytes 16M --envelope-limit 64")
-plain("A45", "allocations", 2, 2, "--couriers off")
+plain("A45", "allocations", 2, 2, "--couriers off --checksum off")
 plain("A47", "cost_of_cookies", 1, 1)
 plain("A58", "freed_memory", 2, 1)
 plain("A62", "given_up", 2, 1, "--network ethernet-1")
@@ -185,8 +185,8 @@ def crossings(b):
 
     Path("job.toml").write_text('pinned_bytes = "4G"\n')
     command = f"{b.orrery} settings --settings job.toml --buffered-bytes 1M"
-    shown = b.start(command, ORRERY_CHECKSUM="on").ends_well()
-    for line in "=4G .*job.toml", "=1M .*--buffered-bytes", "=on .*from ORRERY_CHECKSUM":
+    shown = b.start(command, ORRERY_CHECKSUM="off").ends_well()
+    for line in "=4G .*job.toml", "=1M .*--buffered-bytes", "=off .*from ORRERY_CHECKSUM":
         must(re.search(line, shown), shown)
 
 
@@ -371,8 +371,8 @@ def damage(b):
     Path("rules").write_text("table ip t { chain c { type filter hook output priority 0; %s; }; }" % rule)
     Path("enough").touch()
     under = f"unshare --net sh -c 'nft -f rules && {OWN_NETWORK}' sh"
-    must(b.native("exchange", 2, 1, under=under).status() != 0, "the trial damaged nothing")
-    b.native("exchange", 2, 1, "--checksum on", under=under).holds()
+    must(b.native("exchange", 2, 1, "--checksum off", under=under).status() != 0, "the trial damaged nothing")
+    b.native("exchange", 2, 1, under=under).holds()
 
 
 @trial("C15", by_name_only=True)

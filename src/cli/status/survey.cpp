@@ -16,8 +16,13 @@ constexpr std::size_t thread_limit = 64;
 Outcome<std::vector<std::byte>> ask(const wire::NetworkAddress& agent, const Secret& secret,
                                     wire::Purpose purpose, Duration patience) {
   const Instant deadline = Clock::now() + patience;
-  return os::dial_and_greet(agent, secret, {.purpose = purpose}, deadline)
-      .and_then([&](const Descriptor& socket) { return os::receive_reply(socket, deadline); });
+  for (int tries = 1;; ++tries) {
+    auto reply = os::dial_and_greet(agent, secret, {.purpose = purpose}, deadline)
+                     .and_then([&](const Descriptor& socket) {
+                       return os::receive_reply(socket, deadline);
+                     });
+    if (reply || tries == os::tries_against_damage || Clock::now() >= deadline) return reply;
+  }
 }
 
 /// The agent there may be the card's successor, but not a stranger who has the same secret.

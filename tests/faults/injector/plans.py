@@ -377,6 +377,7 @@ def full(random):
         *_endings(),
         _bulk("bulk-polling", settings=POLLING),
         _bulk("bulk-spare-cores", pinned=True),
+        _bulk("bulk-unchecked", settings={**POLLING, "ORRERY_CHECKSUM": "off"}),
     ]
 
 

@@ -11,7 +11,7 @@
 . "$(dirname "$0")/../../lib.sh"
 command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
 native ranks.cpp
-odd=$([ -n "${CONTROL:-}" ] && echo ORRERY_CHECKSUM=on || echo ORRERY_LISTEN=ib0)
+odd=$([ -n "${CONTROL:-}" ] && echo ORRERY_CHECKSUM=off || echo ORRERY_LISTEN=ib0)
 timeout 90 "$checkout/tests/bootstrap/with_slurm.sh" timeout 20 srun --mpi=pmix -N 2 -n 4 \
   sh -c "[ \$SLURMD_NODENAME = second ] && export $odd; exec $work/ranks" > "$work/job" 2>&1
 status=$?

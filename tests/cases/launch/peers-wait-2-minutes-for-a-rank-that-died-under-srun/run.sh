@@ -10,7 +10,7 @@
 . "$(dirname "$0")/../../lib.sh"
 command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
 native ranks.cpp
-odd=$([ -n "${CONTROL:-}" ] && echo off || echo on)
+odd=$([ -n "${CONTROL:-}" ] && echo on || echo off)
 timeout 90 "$checkout/tests/bootstrap/with_slurm.sh" timeout 30 srun --label --mpi=pmix -N 2 -n 4 \
   sh -c "[ \$SLURM_PROCID = 1 ] && export ORRERY_CHECKSUM=$odd; exec $work/ranks" > "$work/job" 2>&1
 grep -E '^[0-3]: (join|rank)' "$work/job" || cannot "the job did not start"
