@@ -4,8 +4,8 @@
 #include <array>
 #include <cstring>
 
+#include "mpi/op/kernels.hpp"
 #include "mpi/osc/operators.h"
-#include "mpi/osc/quadruple.hpp"
 
 namespace orrery::mpi::osc {
 namespace {
@@ -14,8 +14,8 @@ const std::array<MPI_Op, 12> operators{MPI_MAX,  MPI_MIN,  MPI_SUM,    MPI_PROD,
                                        MPI_LAND, MPI_BAND, MPI_LOR,    MPI_BOR,
                                        MPI_LXOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC};
 
-/// In place of a function of Open MPI's.
-constexpr std::uint8_t own_quadruple = 255;
+/// The functions from this one on are Orrery's kernels, in the order of `op::Number`.
+constexpr int first_kernel = 128;
 
 /// Elements as they lie in an array: aligned, and with their gaps.
 std::vector<char> spread(const Arithmetic& shape, const char* packed, std::size_t count) {
@@ -48,11 +48,9 @@ std::optional<Arithmetic> Arithmetic::of(MPI_Op op, MPI_Datatype type) {
   MPI_Datatype element = ompi_datatype_get_single_predefined_type_from_args(type);
   const auto* listed = std::ranges::find(operators, op);
   if (element == nullptr || listed == operators.end()) return std::nullopt;
-  // Open MPI's tables have the wrong sign for these two.
-  if (element == MPI_UNSIGNED_LONG) element = MPI_UINT64_T;
-  if (element == MPI_OFFSET) element = MPI_INT64_T;
-  const int function =
-      is_quadruple(op, element) ? own_quadruple : orrery_find_operator_function(op, element);
+  const std::optional<op::Number> number = op::find_kernel(op, element);
+  const int function = number ? first_kernel + static_cast<int>(*number)
+                              : orrery_find_operator_function(op, element);
   if (function < 0) return std::nullopt;
   const Pieces pieces = flatten(1, element);
   if (pieces.empty()) return std::nullopt;
@@ -69,8 +67,9 @@ std::optional<Arithmetic> Arithmetic::of(MPI_Op op, MPI_Datatype type) {
 void Arithmetic::apply(const char* operands, char* values, std::size_t length) const {
   const int count = static_cast<int>(length / size);
   if (count == 0) return;
-  if (function == own_quadruple) {
-    return apply_in_quadruple(operators.at(op), size, operands, values, length);
+  if (function >= first_kernel) {
+    const auto number = static_cast<op::Number>(function - first_kernel);
+    return op::reduce(operators.at(op), number, values, operands, values, count);
   }
   std::vector<char> terms = spread(*this, operands, count);
   std::vector<char> results = spread(*this, values, count);
