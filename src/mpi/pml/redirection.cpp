@@ -1,5 +1,6 @@
 #include "mpi/pml/redirection.hpp"
 
+#include "mpi/interposition.hpp"
 #include "mpi/open_mpi.hpp"
 
 // This needs the configuration that the header above has brought in.
@@ -37,7 +38,7 @@ bool make_writable(const void* code) {
 bool redirect(const char* name, const void* replacement) {
   if (!open_patcher()) return false;
   Dl_info open_mpi{};
-  if (::dladdr(OBJ_CLASS(ompi_communicator_t)->cls_name, &open_mpi) == 0) return false;
+  if (::dladdr(within_libmpi(), &open_mpi) == 0) return false;
   void* library = ::dlopen(open_mpi.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
   if (library == nullptr) return false;
   const void* function = ::dlsym(library, name);

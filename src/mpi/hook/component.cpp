@@ -1,0 +1,42 @@
+// A component that Open MPI calls at the end of MPI_Init, on either transport. It wraps those of
+// Open MPI's functions that give wrong answers, and for which there is no kind of component.
+#include <cstdio>
+
+#include "mpi/hook/communicators.hpp"
+#include "mpi/hook/datatypes.hpp"
+#include "mpi/hook/ob1.hpp"
+#include "mpi/interposition.hpp"
+#include "mpi/open_mpi.hpp"
+#include "mpi/version.hpp"
+
+// This needs the configuration that the headers above have brought in.
+#include <ompi/mca/hook/hook.h>
+
+namespace orrery::mpi::hook {
+namespace {
+
+void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
+  const bool mended = mend_datatypes() && mend_communicators() && mend_ob1();
+  if (mended || ompi_comm_rank(MPI_COMM_WORLD) != 0) return;
+  std::fputs(
+      "orrery: this Open MPI was linked so that Orrery can't wrap its functions, and keeps some "
+      "wrong answers of its own; see docs/mpi.md\n",
+      stderr);
+}
+
+/// This is the last component that MPI_Finalize closes.
+int close_component() {
+  end_interpositions();
+  return OMPI_SUCCESS;
+}
+
+}  // namespace
+}  // namespace orrery::mpi::hook
+
+extern "C" {
+[[gnu::visibility("default")]] ompi_hook_base_component_t mca_hook_orrery_component{
+    .hookm_version = {OMPI_HOOK_BASE_VERSION_1_0_0, .mca_component_name = "orrery",
+                      .mca_close_component = orrery::mpi::hook::close_component,
+                      .mca_register_component_params = orrery::mpi::require_own_version},
+    .hookm_mpi_init_bottom = orrery::mpi::hook::mend_open_mpi};
+}

@@ -1,0 +1,53 @@
+#include "mpi/hook/datatypes.hpp"
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "mpi/interposition.hpp"
+#include "mpi/open_mpi.hpp"
+
+namespace orrery::mpi::hook {
+namespace {
+
+decltype(opal_datatype_add)* own_add = nullptr;
+
+std::ptrdiff_t extent_of(const opal_datatype_t& type) {
+  return type.ub - type.lb;
+}
+
+/// Open MPI takes a stride of -1 to mean the part's own extent. So it is shown a part whose extent
+/// is -1, and the upper bound is then put right. Only vectors have a stride apart from the extent,
+/// and they have one part, whose first copy is the highest.
+std::int32_t add_backwards(opal_datatype_t* whole, const opal_datatype_t* part, std::size_t count,
+                           std::ptrdiff_t at) {
+  opal_datatype_t shrunk = *part;
+  shrunk.ub = shrunk.lb - 1;
+  const std::int32_t error = own_add(whole, &shrunk, count, at, -1);
+  whole->ub = at + part->ub;
+  if ((whole->flags & OPAL_DATATYPE_FLAG_USER_UB) == 0) {
+    const std::ptrdiff_t alignment = whole->align;
+    whole->ub += (alignment - extent_of(*whole) % alignment) % alignment;
+  }
+  return error;
+}
+
+std::int32_t add(opal_datatype_t* whole, const opal_datatype_t* part, std::size_t count,
+                 std::ptrdiff_t at, std::ptrdiff_t stride) {
+  const bool mistaken = stride == -1 && count > 1 && extent_of(*part) != -1;
+  const std::int32_t error =
+      mistaken ? add_backwards(whole, part, count, at) : own_add(whole, part, count, at, stride);
+  // An empty part can move the bounds, and Open MPI would still copy an array in one piece.
+  if (std::cmp_not_equal(extent_of(*whole), whole->size)) {
+    whole->flags &= ~OPAL_DATATYPE_FLAG_NO_GAPS;
+  }
+  return error;
+}
+
+}  // namespace
+
+bool mend_datatypes() {
+  return interpose(within_libmpi(), "opal_datatype_add", add, own_add);
+}
+
+}  // namespace orrery::mpi::hook

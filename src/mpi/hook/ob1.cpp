@@ -1,0 +1,140 @@
+#include "mpi/hook/ob1.hpp"
+
+#include "mpi/open_mpi.hpp"
+
+// These need the configuration that the header above has brought in.
+#include <ompi/mca/pml/base/base.h>
+#include <ompi/mca/pml/base/pml_base_request.h>
+#include <opal/mca/btl/base/base.h>
+#include <opal/mca/btl/btl.h>
+
+#include <cstring>
+#include <mutex>
+#include <shared_mutex>
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "mpi/interposition.hpp"
+
+namespace orrery::mpi::hook {
+namespace {
+
+using Request = mca_pml_base_request_t;
+
+using StartBuffered = int(Request*, void* path, std::size_t first_length);
+using Accept = void(Request*, mca_btl_base_module_t*, mca_btl_base_segment_t*, std::size_t);
+using StartReceive = void(Request*);
+using CreateGroup = int(MPI_Comm, MPI_Group, int tag, MPI_Comm*);
+
+StartBuffered* own_start_buffered = nullptr;
+Accept* own_accept_rendezvous = nullptr;
+Accept* own_accept_get = nullptr;
+mca_btl_base_module_recv_cb_fn_t own_match_small = nullptr;
+StartReceive* own_start_receive = nullptr;
+CreateGroup* own_create_group = nullptr;
+
+/// A large buffered send leaves its convertor pointing at the copy in the attached buffer. If the
+/// request is persistent, its next start would send that again instead of the program's data.
+int start_buffered(Request* request, void* path, std::size_t first_length) {
+  if (request->req_ompi.req_persistent) {
+    opal_convertor_prepare_for_send(&request->req_convertor, &request->req_datatype->super,
+                                    request->req_count, request->req_addr);
+  }
+  return own_start_buffered(request, path, first_length);
+}
+
+/// Both kinds of a large message's header have its length here, after the fields for matching.
+std::uint64_t length_in(const mca_btl_base_segment_t& header) {
+  constexpr std::size_t offset = 16;
+  std::uint64_t length = 0;
+  std::memcpy(&length, static_cast<const char*>(header.seg_addr.pval) + offset, sizeof(length));
+  return length;
+}
+
+/// A large message has matched. `ob1` would transfer all of it straight into a contiguous buffer,
+/// however short. For a convertor that isn't marked as homogeneous it has the message sent in
+/// fragments instead, and unpacks only what fits.
+template <Accept*& own_accept>
+void accept(Request* request, mca_btl_base_module_t* transport, mca_btl_base_segment_t* segments,
+            std::size_t segment_count) {
+  const std::size_t capacity = request->req_count * request->req_datatype->super.size;
+  opal_convertor_t& convertor = request->req_convertor;
+  if (length_in(*segments) > capacity &&
+      (capacity == 0 || opal_convertor_need_buffers(&convertor) == 0)) {
+    // The convertor of an empty receive may not have been prepared at all.
+    convertor.local_size = capacity;
+    convertor.flags &= ~CONVERTOR_HOMOGENEOUS;
+  }
+  own_accept(request, transport, segments, segment_count);
+}
+
+/// A small message has arrived. One from this rank itself has its payload in a second segment,
+/// which `ob1` counts as one byte, so that a receive which is too short for it succeeds. This joins
+/// the segments.
+void match_small(mca_btl_base_module_t* transport, mca_btl_base_tag_t tag,
+                 mca_btl_base_descriptor_t* message, void* context) {
+  if (message->des_segment_count == 1) return own_match_small(transport, tag, message, context);
+  std::vector<char> bytes;
+  for (const auto& segment : std::span(message->des_segments, message->des_segment_count)) {
+    const auto* start = static_cast<const char*>(segment.seg_addr.pval);
+    bytes.insert(bytes.end(), start, start + segment.seg_len);
+  }
+  mca_btl_base_segment_t whole{.seg_addr = {.pval = bytes.data()}, .seg_len = bytes.size()};
+  mca_btl_base_descriptor_t joined = *message;
+  joined.des_segments = &whole;
+  joined.des_segment_count = 1;
+  own_match_small(transport, tag, &joined, context);
+}
+
+/// A probe reads the header of the message that it has found after it has given up the matching
+/// lock. By then another thread may have received that message, and its memory may hold the next
+/// one. So no receive starts during a probe.
+void start_receive(Request* request) {
+  static std::shared_mutex unexpected_messages;
+  // A receive can run callbacks, which may probe or receive.
+  thread_local bool holds_lock = false;
+  if (holds_lock) return own_start_receive(request);
+  std::unique_lock alone(unexpected_messages, std::defer_lock);
+  std::shared_lock together(unexpected_messages, std::defer_lock);
+  const bool probes =
+      request->req_type == MCA_PML_REQUEST_PROBE || request->req_type == MCA_PML_REQUEST_IPROBE;
+  probes ? alone.lock() : together.lock();
+  holds_lock = true;
+  own_start_receive(request);
+  holds_lock = false;
+}
+
+/// Open MPI would send this call's messages on the parent with the program's own tag, where the
+/// program's receives can take them. Those never match a negative tag, and the collectives leave
+/// nearly the lower half of the negative ones free. Open MPI orders concurrent calls by such a tag
+/// alone, so it depends on the parent too.
+int create_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* result) {
+  constexpr std::int64_t free_tags = (1 << 30) - 4096;
+  constexpr std::int64_t tags_per_parent = 1 << 14;
+  const std::int64_t offset = (parent->c_contextid * tags_per_parent + tag) % free_tags;
+  return own_create_group(parent, group, static_cast<int>(INT32_MIN + offset), result);
+}
+
+}  // namespace
+
+bool mend_ob1() {
+  const mca_pml_base_component_t& selected = mca_pml_base_selected_component;
+  if (std::string_view(selected.pmlm_version.mca_component_name) != "ob1") return true;
+  constexpr int tag_of_small = MCA_BTL_TAG_PML + 1;
+  own_match_small =
+      std::exchange(mca_btl_base_active_message_trigger[tag_of_small].cbfunc, match_small);
+  const auto* ob1 = reinterpret_cast<const void*>(selected.pmlm_init);
+  return interpose(within_libmpi(), "ompi_comm_create_group", create_group, own_create_group) &&
+         interpose(ob1, "mca_pml_ob1_send_request_start_buffered", start_buffered,
+                   own_start_buffered) &&
+         interpose(ob1, "mca_pml_ob1_recv_request_progress_rndv", accept<own_accept_rendezvous>,
+                   own_accept_rendezvous) &&
+         interpose(ob1, "mca_pml_ob1_recv_request_progress_rget", accept<own_accept_get>,
+                   own_accept_get) &&
+         (!ompi_mpi_thread_multiple ||
+          interpose(ob1, "mca_pml_ob1_recv_req_start", start_receive, own_start_receive));
+}
+
+}  // namespace orrery::mpi::hook
