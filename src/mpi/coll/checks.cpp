@@ -16,7 +16,8 @@ int checked(Arguments... arguments) {
   MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
   pml::Messenger& messenger = *pml::Messenger::instance;
   const pml::Communicator& home = *pml::Communicator::of(comm);
-  if (messenger.refuses(comm, MPI_PROC_NULL, pml::some_collective_tag)) return pml::error_of_loss;
+  if (messenger.would_fail(comm, MPI_PROC_NULL, pml::some_collective_tag))
+    return pml::error_of_loss;
   const std::uint64_t failures = messenger.failures();
   const int error = (home.unchecked_collectives.*entry)(arguments...);
   const bool harmed = blocking && messenger.failures() != failures && home.broken();

@@ -45,6 +45,10 @@ CollectiveRequest& CollectiveRequest::of(MPI_Request handle) {
   return *static_cast<CollectiveRequest*>(reinterpret_cast<ompi_coll_base_nbc_request_t*>(handle));
 }
 
+MPI_Comm CollectiveRequest::comm_of(MPI_Request handle) {
+  return handle->req_free == release ? of(handle).schedule_.comm() : handle->req_mpi_object.comm;
+}
+
 void CollectiveRequest::start() {
   super.req_complete = REQUEST_PENDING;
   super.req_state = OMPI_REQUEST_ACTIVE;

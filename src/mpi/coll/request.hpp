@@ -22,6 +22,9 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
   /// Takes the steps up to the first wait, and leaves the rest to the progress loop.
   void start();
 
+  /// The communicator of any collective's request, whether it is Orrery's or Open MPI's.
+  static MPI_Comm comm_of(MPI_Request handle);
+
   /// Leaves the progress loop, before the component is unloaded.
   static void stop_progress();
 

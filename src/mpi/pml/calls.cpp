@@ -4,6 +4,7 @@
 
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/repairs.hpp"
+#include "mpi/pml/reports.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
@@ -87,6 +88,7 @@ int finish(MPI_Request request, MPI_Status* status) {
   while (!has_ended(request)) ompi_request_wait_completion(request);
   if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, request->req_status, false);
   const int error = request->req_status.MPI_ERROR;
+  note_report_of(request);
   release(&request);
   return error;
 }
@@ -119,6 +121,7 @@ int receive(void* buffer, std::size_t count, MPI_Datatype type, int from, int ta
 
 int begin_receive(void* buffer, std::size_t count, MPI_Datatype type, int from, int tag,
                   MPI_Comm comm, MPI_Request* request) {
+  remember_receive(comm, from);
   const int error = begin({Kind::receive, buffer, count, type, from, tag, comm}, request);
   if (error == OMPI_SUCCESS)
     repairs.after_nonblocking_receive(*request, __builtin_return_address(0));

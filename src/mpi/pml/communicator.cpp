@@ -108,7 +108,7 @@ bool Communicator::refuses(int rank, int tag, const Peers& peers) const {
 
 void Communicator::note_report(int rank, int tag, const Peers& peers) {
   if (is_collective(tag) && !reported_.empty()) return;
-  const bool names_one = !is_collective(tag) && rank != MPI_ANY_SOURCE;
+  const bool names_one = names_a_rank(rank, tag);
   for (const Rank member : names_one ? std::span(named_).subspan(rank, 1) : std::span(named_)) {
     if (peers.is_lost(member)) reported_.insert(member);
   }

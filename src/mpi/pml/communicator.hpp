@@ -20,6 +20,11 @@ constexpr bool is_collective(int tag) {
   return tag < MPI_ANY_TAG;
 }
 
+/// Whether a message is the program's own, and has a particular rank at its other end.
+constexpr bool names_a_rank(int rank, int tag) {
+  return !is_collective(tag) && rank != MPI_ANY_SOURCE;
+}
+
 /// None of Open MPI's has this one.
 inline constexpr int some_collective_tag = -3;
 
@@ -76,7 +81,7 @@ class Communicator {
   /// Whether a call with this rank and tag fails without being posted.
   /// A wildcard does until some call has reported the loss, and for good if nobody else is left.
   [[nodiscard]] bool refuses(int rank, int tag, const Peers& peers) const;
-  /// A call with this rank and tag has failed for a loss. One that names a rank tells of that rank
+  /// A call with this rank and tag has reported a loss. One that names a rank tells of that rank
   /// alone. A collective fails for good, so it tells nothing once any loss has been reported.
   void note_report(int rank, int tag, const Peers& peers);
 

@@ -2,12 +2,14 @@
 #include <cstdio>
 #include <cstring>
 
+#include "mpi/interposition.hpp"
 #include "mpi/modex.hpp"
 #include "mpi/pml/calls.hpp"
 #include "mpi/pml/creation.hpp"
 #include "mpi/pml/farewell.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/redirection.hpp"
+#include "mpi/pml/reports.hpp"
 #include "mpi/pml/topologies.hpp"
 #include "mpi/pml/waits.hpp"
 #include "mpi/version.hpp"
@@ -44,6 +46,7 @@ int enable(bool /*enabled*/) {
         "'patcher', and a system that lets a process change its own code");
   }
   take_over_farewell();
+  watch_reports();
   return OMPI_SUCCESS;
 }
 
@@ -112,6 +115,7 @@ mca_pml_base_module_t* initialize(int* priority, bool /*progress_threads*/, bool
 /// The endpoint leaves here, after the small sends that it still holds have been delivered.
 int finalize() {
   end_redirections();
+  end_interpositions();
   give_back_waits();
   const bool complete = end_farewell();
   delete std::exchange(Messenger::instance, nullptr);

@@ -100,11 +100,10 @@ void Messenger::start_carrier(Transfer& transfer) {
   carrier->activate();
   carrier->hold();
   carrier->disown();
-  if (refuses(call.comm, call.peer, call.tag)) {
+  if (would_fail(call.comm, call.peer, call.tag)) {
     transfer.req_status.MPI_ERROR = error_of_loss;
   } else if (!carrier->prepare() || post(*carrier) == Transfer::Posted::ended) {
     transfer.req_status.MPI_ERROR = carrier->req_status.MPI_ERROR;
-    if (carrier->failed_for_loss()) note_report(call.comm, call.peer, call.tag);
   }
   carrier->let_go();
   transfer.complete();
@@ -175,17 +174,24 @@ int Messenger::progress() {
   return static_cast<int>(ended_.size());
 }
 
-bool Messenger::refuses(MPI_Comm comm, int rank, int tag) {
+bool Messenger::would_fail(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
   take_news();
   if (!Communicator::of(comm)->refuses(rank, tag, *peers_)) return false;
-  Communicator::of(comm)->note_report(rank, tag, *peers_);
   ++failures_;
   return true;
 }
 
+bool Messenger::refuses(MPI_Comm comm, int rank, int tag) {
+  if (!would_fail(comm, rank, tag)) return false;
+  note_report(comm, rank, tag);
+  return true;
+}
+
+/// The communicator of a nonblocking collective may have been freed by now.
 void Messenger::note_report(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
+  if (!communicators_.contains(comm)) return;
   take_news();
   Communicator::of(comm)->note_report(rank, tag, *peers_);
   ++failures_;
@@ -292,7 +298,10 @@ void Messenger::end(Transfer& transfer) {
       abandon_broken_collectives();
     }
     if (transfer.owned()) {
-      home.note_report(transfer.call().peer, transfer.call().tag, *peers_);
+      // This loss has had its turn with the wildcards. Other failures count once they are reported.
+      if (transfer.call().peer == MPI_ANY_SOURCE && !is_collective(transfer.call().tag)) {
+        home.note_report(MPI_ANY_SOURCE, transfer.call().tag, *peers_);
+      }
       ++failures_;
     }
   }

@@ -34,7 +34,9 @@ class Messenger {
   /// Returns how many transfers have ended.
   int progress();
 
-  /// Whether a call fails for a loss without being posted. It must then report that.
+  /// Whether a call fails for a loss without being posted.
+  bool would_fail(MPI_Comm comm, int rank, int tag);
+  /// The same, for a call that then reports the loss to the program at once.
   bool refuses(MPI_Comm comm, int rank, int tag);
   /// For a call that has failed by itself, and is about to say so.
   void note_report(MPI_Comm comm, int rank, int tag);

@@ -12,6 +12,7 @@
 
 #include "mpi/pml/await_success.hpp"
 #include "mpi/pml/redirection.hpp"
+#include "mpi/pml/reports.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
@@ -82,7 +83,7 @@ int wait_any(int count, MPI_Request* requests, int* index, MPI_Status* status) {
   if (misuse != MPI_SUCCESS) return misuse;
   if (count == 0) return report_nothing(index, status);
   if (ompi_request_wait_any(count, requests, index, status) == OMPI_SUCCESS) return MPI_SUCCESS;
-  return ompi_errhandler_request_invoke(1, &requests[*index], call);
+  return report_failed_requests(1, &requests[*index], call);
 }
 
 int test_any(int count, MPI_Request* requests, int* index, int* over, MPI_Status* status) {
@@ -102,18 +103,19 @@ int test_any(int count, MPI_Request* requests, int* index, int* over, MPI_Status
   }
   *index = static_cast<int>(found - all.begin());
   if (ompi_request_wait(&*found, status) == OMPI_SUCCESS) return MPI_SUCCESS;
-  return ompi_errhandler_request_invoke(1, &*found, call);
+  return report_failed_requests(1, &*found, call);
 }
 
 /// Open MPI frees a request whose error it reports, so it is given a stand-in.
 int report_and_keep(MPI_Request request, const char* call) {
+  note_report_of(request);
   ompi_request_t stand_in{};
   stand_in.req_type = request->req_type;
   stand_in.req_status = request->req_status;
   stand_in.req_mpi_object = request->req_mpi_object;
   stand_in.req_free = [](MPI_Request*) -> int { return OMPI_SUCCESS; };
   MPI_Request handle = &stand_in;
-  return ompi_errhandler_request_invoke(1, &handle, call);
+  return hand_over_errors(1, &handle, call);
 }
 
 int get_status(MPI_Request request, int* over, MPI_Status* status) {

@@ -1,0 +1,80 @@
+#include "mpi/pml/reports.hpp"
+
+// This needs the configuration that the header above has brought in.
+#include <ompi/errhandler/errhandler.h>
+
+#include <span>
+#include <string_view>
+
+#include "mpi/coll/request.hpp"
+#include "mpi/interposition.hpp"
+#include "mpi/pml/messenger.hpp"
+
+namespace orrery::mpi::pml {
+namespace {
+
+/// Of this thread's latest nonblocking receive.
+thread_local MPI_Comm latest_comm = nullptr;
+thread_local int latest_source = MPI_PROC_NULL;
+
+/// Whether the next call of an error handler is for requests. Open MPI calls that of MPI_COMM_WORLD
+/// for a nonblocking collective, whichever communicator that was on.
+thread_local bool for_requests = false;
+
+int report_error(ompi_errhandler_t* handler, void* object, int kind, int error, const char* call) {
+  const bool of_call = !std::exchange(for_requests, false) && kind == OMPI_ERRHANDLER_TYPE_COMM;
+  // Open MPI turns an error in the making of a communicator into the second of these.
+  const bool of_loss = error == error_of_loss || error == MPI_ERR_INTERN;
+  if (of_call && of_loss && Messenger::instance != nullptr) {
+    auto* comm = static_cast<MPI_Comm>(object);
+    if (call != nullptr && std::string_view(call).starts_with("MPI_Sendrecv")) {
+      if (comm == latest_comm && !ompi_comm_peer_invalid(comm, latest_source))
+        Messenger::instance->note_report(comm, latest_source, 0);
+    } else {
+      Messenger::instance->note_report(comm, MPI_PROC_NULL, some_collective_tag);
+    }
+  }
+  return ompi_errhandler_invoke(handler, object, kind, error, call);
+}
+
+}  // namespace
+
+/// Where that fails, a receive from any source may fail for a loss that was reported already.
+void watch_reports() {
+  interpose(within_libmpi(), "ompi_errhandler_invoke", reinterpret_cast<void*>(report_error));
+  interpose(within_libmpi(), "ompi_errhandler_request_invoke",
+            reinterpret_cast<void*>(report_failed_requests));
+}
+
+void note_report_of(MPI_Request request) {
+  if (request->req_status.MPI_ERROR == MPI_SUCCESS || !has_ended(request)) return;
+  if (request->req_type == OMPI_REQUEST_COLL) {
+    Messenger::instance->note_report(coll::CollectiveRequest::comm_of(request), MPI_PROC_NULL,
+                                     some_collective_tag);
+  } else if (request->req_type == OMPI_REQUEST_PML) {
+    const auto& transfer = *static_cast<Transfer*>(request);
+    const Call& call = transfer.call();
+    if (transfer.failed_for_loss() && names_a_rank(call.peer, call.tag)) {
+      Messenger::instance->note_report(call.comm, call.peer, call.tag);
+    }
+  }
+}
+
+int report_failed_requests(int count, MPI_Request* requests, const char* call) {
+  for (MPI_Request request : std::span(requests, count)) note_report_of(request);
+  return hand_over_errors(count, requests, call);
+}
+
+int hand_over_errors(int count, MPI_Request* requests, const char* call) {
+  for_requests = true;
+  const int error = ompi_errhandler_request_invoke(count, requests, call);
+  for_requests = false;
+  return error;
+}
+
+void remember_receive(MPI_Comm comm, int source) {
+  latest_comm = comm;
+  latest_source = source;
+}
+
+}  // namespace orrery::mpi::pml
