@@ -7,7 +7,7 @@ There were none with one opening, with locks that have a length, or with Open MP
 
 **Cause.** Such a lock covers the turns, which keep separate handles apart. Only the members of one opening have a side file in common.
 
-**Still open.** A second lock that all openings share was built in two ways, and neither was kept. It is in an empty file that is named after the data's device and inode.
+**A limit, and no wrong answer.** MPI promises nothing between separate openings, and `mpirun` tears these reads too, so no further fix is planned. A second lock that all openings share was built in two ways, and neither was kept. It is in an empty file that is named after the data's device and inode.
 Each access takes it last, on the same range. Every access has to, as the program's lock may come or go at any time. Both ways pass the case.
 
 In the load, four ranks on one host opened the file separately, wrote and read 64 KB, and locked and unlocked all of it at random, for 2 or 3 s. The cores were crowded, so the rates are rough.

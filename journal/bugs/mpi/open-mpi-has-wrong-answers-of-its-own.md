@@ -1,14 +1,14 @@
 # Open MPI has wrong answers of its own
 
 **How it showed.** Of the 34 programs in `tests/cases/mpi-programs/peers.c`, 16 go wrong over Orrery, and three more on Open MPI's own transports. Each of them
-goes wrong under a plain `mpirun` too. [docs/mpi.md](../../../docs/mpi.md#what-open-mpi-itself-gets-wrong) names them.
+goes wrong under a plain `mpirun` too.
 
 **Found by.** The audit of 99c9612.
 
 **Cause.** Open MPI 4.1.4's collectives, operators, datatypes and files, and for the three its component `ob1`.
 
-**Fix.** [A choice of algorithms](mpi-gather-of-columns-gives-wrong-values.md) cures four of the 16, and [`read_all_past_end` is fixed](../mpi-files/mpi-collective-read-counts-past-the-end.md) too. [Collectives of our own](mpi-collectives-mishandle-datatypes.md) cure seven more. The rest would take operators and datatypes of our own, or a later Open MPI.
-`--mpi-transport orrery` avoids the three. These choices were tried for the silent ones that remain:
+**Fix.** [A choice of algorithms](mpi-gather-of-columns-gives-wrong-values.md) cures four of the 16, and [`read_all_past_end` is fixed](../mpi-files/mpi-collective-read-counts-past-the-end.md) too. [Collectives of our own](mpi-collectives-mishandle-datatypes.md) cure seven more. The rest took [operators](mpi-reductions-misread-some-datatypes.md) and [datatypes](mpi-vector-with-a-stride-of-minus-one-goes-forwards.md),
+and the three [wrappers around `ob1`](mpi-own-transports-mishandle-messages.md). Before that, these choices of parameters were tried:
 
 | Case | Choice | Outcome |
 |---|---|---|
@@ -20,4 +20,4 @@ goes wrong under a plain `mpirun` too. [docs/mpi.md](../../../docs/mpi.md#what-o
 
 **Cost.** None.
 
-**Test.** `tests/cases/open-mpi-has-wrong-answers-of-its-own`, which is marked as open.
+**Test.** The case of this name, and those of the pages above.
