@@ -17,7 +17,8 @@ void expect_promises_kept(const TrialPlan& plan) {
   EXPECT_EQ(run_trial(plan).violation, "")
       << "replay with: simulate --verbose --seed " << plan.seed << " --machines " << plan.machines
       << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "")
-      << (plan.leavers ? " --leavers" : "") << (plan.piles ? " --piles" : "");
+      << (plan.leavers ? " --leavers" : "") << (plan.piles ? " --piles" : "")
+      << (plan.addresses ? " --addresses" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -44,6 +45,12 @@ TEST(Simulation, OutagesInQuickSuccessionKeepThePromises) {
 TEST(Simulation, LeaversThatAreRestartedKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     expect_promises_kept({.seed = seed, .leavers = true});
+  }
+}
+
+TEST(Simulation, AddressesThatOutrunARestartKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    expect_promises_kept({.seed = seed, .addresses = true});
   }
 }
 

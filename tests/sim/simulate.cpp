@@ -20,6 +20,7 @@ int main(int count, char** arguments) {
   app.add_flag("--holdups", plan.holdups, "favour copies of ranks' memory that take long");
   app.add_flag("--stints", plan.stints, "have agents read only a few frames at a time");
   app.add_flag("--piles", plan.piles, "favour long lines at a small cap on envelopes");
+  app.add_flag("--addresses", plan.addresses, "favour addresses that outrun news of a restart");
   app.add_flag("--verbose", plan.verbose, "print every event");
   CLI11_PARSE(app, count, arguments);
 

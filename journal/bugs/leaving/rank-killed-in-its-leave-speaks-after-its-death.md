@@ -13,6 +13,6 @@ A first attempt let the death stand, and dropped the messages at that endpoint. 
 
 **Cost.** One more bit of an address has a meaning.
 
-**What remains.** Writes and atomics that such a leaver had under way are no longer refused after its successor's address. Nor are those of a rank that died before it, if the stream has yet to tell of that too.
+**What remained.** Writes and atomics that such a leaver had under way [could land after its successor's address](killed-leavers-store-lands-after-its-successors-address.md).
 
 **Test.** The case of this name.

@@ -232,6 +232,9 @@ struct Endpoint {
   std::map<wire::PeerId, Quarantine> quarantined;
   /// The starts under which it has been given peers' addresses, before those were met.
   std::map<wire::PeerId, wire::AgentId> later_starts;
+  /// The latest incarnation of each peer that an address has named before the stream did. Accesses
+  /// of earlier ones are refused, whether or not the peer counts as lost.
+  std::map<wire::PeerId, Incarnation> named_successors;
   std::size_t unacknowledged_losses = 0;
   /// Those that had left when it attached to a new agent, so that their messages went with the old
   /// one. No event tells of them, so they count as lost until it has acknowledged its own loss.

@@ -56,6 +56,13 @@ class PeerFailures {
   void lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
                         const wire::EndpointAddress& address);
 
+  /// From now on, no access of an incarnation before `named` reaches the endpoint's memory.
+  void refuse_predecessors(Endpoint& endpoint, wire::PeerId peer, Incarnation named);
+  /// Ends the peer's large writes to the endpoint that are under way.
+  void end_writes_of(Endpoint& endpoint, wire::PeerId peer) {
+    puller_.end_writes(peer, endpoint, Cause::bad_key);
+  }
+
   /// Each endpoint's contexts and claims are walked once for all of them.
   void lose(std::span<Machine* const> machines, Cause cause);
   /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.

@@ -41,6 +41,7 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
     if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
   }
   endpoint.later_starts.erase(from);
+  endpoint.named_successors.erase(from);
   if (endpoint.bygone_leavers.erase(from) > 0) endpoint.bygone_leavers.insert(to);
   if (endpoint.heard_from.erase(from) > 0) endpoint.heard_from.insert(to);
   if (auto entry = endpoint.quarantined.extract(from)) {
@@ -132,6 +133,16 @@ void PeerFailures::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
       !wire::is_start_under(address.agent, member.incarnation)) {
     quarantine(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : Cause::peer_died);
   }
+}
+
+/// A leaver's messages stay receivable, so an address can't always make the peer lost. Its stores
+/// need not land, though: a leave fails those that are under way.
+void PeerFailures::refuse_predecessors(Endpoint& endpoint, wire::PeerId peer, Incarnation named) {
+  if (!wire::is_later(named, directory_.find(peer)->incarnation) && directory_.find(peer)->vouched)
+    return;
+  Incarnation& latest = endpoint.named_successors.try_emplace(peer, named).first->second;
+  if (!wire::is_later(latest, named)) latest = named;
+  end_writes_of(endpoint, peer);
 }
 
 /// A leave ends only once this machine has heard of it or been given up. So if the address tells of

@@ -95,10 +95,11 @@ void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveC
       (member != nullptr && (member->foretold || wire::is_later(member->incarnation, named)));
   const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
   if (cause == Cause::none) endpoint.unenrolled.insert(machine.id);
-  endpoints_.complete(
+  const bool may_be_news = cause == Cause::none && !directory_.is_self(machine);
+  if (may_be_news) peer_failures_.refuse_predecessors(endpoint, peer, named);
+  endpoints_.complete_as_news(
       endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
-  if (cause == Cause::none && !directory_.is_self(machine))
-    peer_failures_.lose_predecessor(endpoint, peer, address);
+  if (may_be_news) peer_failures_.lose_predecessor(endpoint, peer, address);
 }
 
 /// For an address of a start that has not been met.
@@ -108,7 +109,9 @@ void Resolver::answer_ahead(Endpoint& endpoint, Machine& machine,
   const auto peer = peer_failures_.make_way_for(machine, address);
   if (!peer) return endpoints_.fail(endpoint, command.request, Cause::try_again);
   const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
-  endpoints_.complete(endpoint, {.request = command.request, .peer = *peer, .incarnation = named});
+  peer_failures_.end_writes_of(endpoint, *peer);
+  endpoints_.complete_as_news(endpoint,
+                              {.request = command.request, .peer = *peer, .incarnation = named});
   if (directory_.find(*peer) == nullptr) peer_failures_.foretell(*peer, address);
   if (directory_.find(*peer)->foretold) {
     Foretold& foretold =

@@ -18,12 +18,11 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
   return frame.confirms == machine.link.connection_mark();
 }
 
-/// Whether the address of a successor has made the owner lose the peer that this stream speaks for.
-bool is_lost_to_later_start(Endpoint& owner, const Machine& machine, wire::PeerId peer) {
-  const Quarantine* quarantine = owner.quarantine(peer);
-  if (quarantine == nullptr) return false;
-  if (peer.slot.value < machine.members.size() &&
-      quarantine->awaits_successor_of(machine.members[peer.slot.value])) {
+/// Whether the owner has had the address of a successor to the peer that this stream speaks for.
+bool has_known_successor(const Endpoint& owner, const Machine& machine, wire::PeerId peer) {
+  const auto named = owner.named_successors.find(peer);
+  if (named != owner.named_successors.end() && peer.slot.value < machine.members.size() &&
+      wire::is_later(named->second, machine.members[peer.slot.value].incarnation)) {
     return true;
   }
   const auto later = owner.later_starts.find(peer);
@@ -307,7 +306,7 @@ tl::expected<wire::Extent, Cause> Responder::locate(const Machine& machine, Endp
     return tl::unexpected(Cause::peer_died);
   }
   // A zombie may wait for the answer, and no event would explain an error that blames its peer.
-  if (is_lost_to_later_start(owner, machine, origin)) return tl::unexpected(Cause::bad_key);
+  if (has_known_successor(owner, machine, origin)) return tl::unexpected(Cause::bad_key);
   // No region has that key. The provider asks with it whether it is kept lost.
   if (frame.key.value == 0 && keeps_lost(owner, origin))
     return tl::unexpected(Cause::peer_unreachable);

@@ -68,6 +68,13 @@ bool repeats_old_loss(const Operation& operation) {
          std::ranges::any_of(process.endpoint().quarantined, is_that_loss);
 }
 
+bool is_successor(const Process& later, const Process& earlier) {
+  const Agent& agent = earlier.agent();
+  if (later.agent().site() != agent.site() || later.id().slot != earlier.id().slot) return false;
+  if (&later.agent() == &agent) return later.number() > earlier.number();
+  return agent.is_rank(earlier.id()) && later.agent().agent_id().succeeds(agent.agent_id());
+}
+
 }  // namespace
 
 void AccessCheck::posted(Operation& operation) {
@@ -102,6 +109,8 @@ void AccessCheck::note_news(const Operation& operation) {
 
 void AccessCheck::completed(Operation& operation) {
   note_news(operation);
+  if (operation.kind == Operation::Kind::resolve && operation.succeeded())
+    introduced_[operation.owner].insert(&world_.processes[operation.operand]);
   if (operation.kind != Operation::Kind::access) return;
   auto& effects = effects_[operation.region];
   const auto effect = effects.find(operation.number);
@@ -128,6 +137,7 @@ void AccessCheck::storing(Region& region, std::uint64_t offset, ByteView bytes, 
     check_applicable(effect, {offset, bytes.size()});
     check_late_store(operation);
     check_origin_is_not_lost(operation);
+    check_origin_has_no_successor(operation);
     effect.stored.push_back({offset, bytes.size()});
   }
   world_.timeline.require(explained,
@@ -225,6 +235,14 @@ void AccessCheck::check_origin_is_not_lost(const Operation& operation) {
         standing.state != Standing::State::lost || standing.lost_serial != report.serial ||
             standing.lost_at <= operation.posted.time,
         "promise 3: {} took effect after the news of its origin's loss", operation);
+  }
+}
+
+/// The address of a later start tells of the origin's end too, whether or not an event does.
+void AccessCheck::check_origin_has_no_successor(const Operation& operation) {
+  for (const Process* other : introduced_[operation.region->owner]) {
+    world_.timeline.require(!is_successor(*other, *operation.owner),
+                            "promise 3: {} took effect after the address of {}", operation, *other);
   }
 }
 

@@ -44,6 +44,7 @@ class AccessCheck final : public Observer {
   void note_news(const Operation& operation);
   void check_late_store(const Operation& operation);
   void check_origin_is_not_lost(const Operation& operation);
+  void check_origin_has_no_successor(const Operation& operation);
   bool has_heard_of_end(const Process& target, const Process& origin, Step since);
   void check_success(const Effect& effect);
   void check_refusal(const Operation& operation);
@@ -54,6 +55,8 @@ class AccessCheck final : public Observer {
   std::map<std::pair<const Process*, wire::PeerId>, std::uint64_t> news_;
   /// The same for the failure to resolve another's address.
   std::map<std::pair<const Process*, const Process*>, Step> refuted_;
+  /// The processes whose addresses each process has resolved.
+  std::map<const Process*, std::set<const Process*>> introduced_;
   std::map<std::pair<const Process*, wire::PeerId>, Repeat> repeats_;
   /// The steps at which each send began and ended that has failed with `peer_left`.
   std::map<std::pair<const Process*, wire::PeerId>, std::vector<std::pair<Step, Step>>> refusals_;

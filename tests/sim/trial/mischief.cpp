@@ -60,6 +60,7 @@ void Mischief::strike(Site site) {
   if (temper_ == Temper::leavers && random_.one_in(2)) return make_rank_leave(site);
   if (temper_ == Temper::holdups && random_.one_in(2)) return hold_up(site);
   if (temper_ == Temper::stuck_writers && random_.one_in(2)) return end_a_stuck_writer(site);
+  if (temper_ == Temper::addresses && random_.one_in(2)) return replace_a_writer(site);
   if (choice < 3) return world_.reset_a_connection(site);
   if (choice < 7) return cut(site);
   if (choice < 8) return cut_a_tenth(site);
@@ -251,6 +252,54 @@ void Mischief::end_a_stuck_writer(Site site) {
     target->receive(*writers_name, {});
     writer->access(*targets_name, exposing.region, {wire::AccessMode::write, 0, length});
     world_.timeline.after(random_.up_to(8 * world_.network.shape.latency + 20ms), end_writer);
+  });
+}
+
+/// A cut holds up the stores of one or more starts of a rank, while their target gets the address
+/// of a later start.
+void Mischief::replace_a_writer(Site site) {
+  Process* writer = running_process(site);
+  Process* target = running_process(another_site(site));
+  if (writer == nullptr || target == nullptr || !writer->agent().is_rank(writer->id())) return;
+  const Operation& exposing = target->expose(random_.one_of({page_bytes, 256 * kibibyte}));
+  world_.timeline.after(10ms, [=, this, &exposing] {
+    if (relented_ || !exposing.succeeded()) return;
+    const Duration cut_at = random_.up_to(8 * world_.network.shape.latency);
+    world_.timeline.after(cut_at, [=, this] {
+      if (!relented_) cut(site, random_.between(0s, harmless_length));
+    });
+    write_and_end(*writer, *target, *exposing.region, random_.between(1, 3));
+  });
+}
+
+void Mischief::write_and_end(Process& writer, Process& target, Region& region,
+                             std::size_t restarts) {
+  const auto works = [this](const Process& process) {
+    return !relented_ && process.state == Process::State::running && process.receiving &&
+           process.agent().state() == Agent::State::running && !world_.superseded(process.agent());
+  };
+  if (!works(writer) || !works(target)) return;
+  if (restarts == 0) return void(target.resolve(writer));
+  if (const auto name = workload_.name_for(writer, target)) {
+    writer.access(*name, &region, {wire::AccessMode::write, 0, region.memory.length});
+    writer.access(*name, &region, {wire::AccessMode::fetch_add});
+  }
+  const Duration lifetime = random_.up_to(8 * world_.network.shape.latency);
+  world_.timeline.after(lifetime, [=, this, &writer, &target, &region] {
+    if (!works(writer)) return;
+    const bool leaves = random_.one_in(2);
+    if (leaves) {
+      writer.stop_receiving();
+      writer.leave();
+    }
+    if (!leaves || writer.state == Process::State::leaving) world_.kill(writer);
+    world_.timeline.after(1ms, [=, this, &writer, &target, &region] {
+      Agent& agent = writer.agent();
+      if (relented_ || agent.state() != Agent::State::running || world_.superseded(agent)) return;
+      Process* successor = leaves ? world_.restart_leaver(writer) : agent.attach(writer.id().slot);
+      world_.after_fault();
+      if (successor != nullptr) write_and_end(*successor, target, region, restarts - 1);
+    });
   });
 }
 

@@ -13,6 +13,7 @@ enum class Temper : std::uint8_t {
   leavers,        ///< Anything, and many ranks that leave, fail and are restarted.
   holdups,        ///< Anything, and many ranks whose memory is slow, often across another fault.
   stuck_writers,  ///< Anything, and many ranks that end while their writes are stuck.
+  addresses,      ///< Anything, and many writers whose successors' addresses outrun their stores.
 };
 
 class Mischief {
@@ -44,6 +45,8 @@ class Mischief {
   void stop_and_cut(Site site);
   void hold_up(Site site);
   void end_a_stuck_writer(Site site);
+  void replace_a_writer(Site site);
+  void write_and_end(Process& writer, Process& target, Region& region, std::size_t restarts);
   void kill_rank(Site site);
   void kill(Process& process);
   void make_rank_leave(Site site);

@@ -22,11 +22,11 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note =
-      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}\n", plan.seed,
-                  plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
-                  plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
-                  plan.stints ? " --stints" : "", plan.piles ? " --piles" : "");
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}\n",
+                           plan.seed, plan.machines, plan.stops ? " --stops" : "",
+                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
+                           plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "",
+                           plan.piles ? " --piles" : "", plan.addresses ? " --addresses" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -81,6 +81,7 @@ Layout some_layout(const TrialPlan& plan) {
 }
 
 Temper some_temper(const TrialPlan& plan, Random& random) {
+  if (plan.addresses) return Temper::addresses;
   if (plan.stops) return Temper::stops;
   if (plan.flaps) return Temper::flaps;
   if (plan.leavers && plan.holdups) return Temper::stuck_writers;

@@ -19,6 +19,7 @@ struct TrialPlan {
   bool holdups = false;      ///< Favours copies that the agent has to leave behind.
   bool stints = false;       ///< Whether every batch ends as early as it can.
   bool piles = false;        ///< Favours long lines at a small cap on envelopes.
+  bool addresses = false;    ///< Favours addresses that tell of a restart before the stream does.
   bool verbose = false;
 };
 
