@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rewrites the README's known issues and the journal's index from tests/cases and journal/.
+"""Rewrites the open bugs in docs/limits.md, the README's wrong answers and the journal's index from tests/cases and journal/.
 
 A file tests/cases/AREA/NAME/open has one of the KINDS on its first line, and then what a user must know.
 With --check nothing is written, and the status is 1 if a list is out of date or a case has no page."""
@@ -10,6 +10,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 CASES = ROOT / "tests" / "cases"
 JOURNAL = ROOT / "journal"
+LIMITS = ROOT / "docs" / "limits.md"
 # Worst first.
 KINDS = ["Wrong answers and lost data", "Security", "Hangs and crashes", "Late errors and false losses", "Late transfers", "Other"]
 BEGIN, END = "<!-- tools/list_bugs.py writes from here. -->\n", "<!-- It writes up to here. -->\n"
@@ -23,18 +24,23 @@ def open_bugs():
         yield marker.parent.relative_to(CASES), kind, " ".join(text.split())
 
 
-def known_issues():
-    bugs, lines = list(open_bugs()), []
-    for kind in KINDS:
-        entries = [f"- {text} Test: [`{case.name}`](tests/cases/{case}/run.sh)." for case, its_kind, text in bugs if its_kind == kind]
-        if entries:
-            lines += [f"**{kind}**", "", *entries, ""]
-    return "\n" + "\n".join(lines) + "\n"
+def entries(kind, root):
+    return [f"- {text} Test: [`{case.name}`]({root}tests/cases/{case}/run.sh)." for case, its_kind, text in open_bugs() if its_kind == kind]
+
+
+def with_list(path, lines):
+    before, rest = path.read_text().split(BEGIN)
+    return before + BEGIN + "\n" + "\n".join(lines) + "\n" + END + rest.split(END)[1]
 
 
 def readme():
-    before, rest = (ROOT / "README.md").read_text().split(BEGIN)
-    return before + BEGIN + known_issues() + END + rest.split(END)[1]
+    wrong = entries(KINDS[0], "")
+    return with_list(ROOT / "README.md", ["These wrong answers are open:", "", *wrong, ""] if wrong else ["No known wrong answer is open.", ""])
+
+
+def limits():
+    lines = [line for kind in KINDS if entries(kind, "../") for line in (f"### {kind}", "", *entries(kind, "../"), "")]
+    return with_list(LIMITS, lines)
 
 
 def page_of(case):
@@ -61,7 +67,7 @@ def index():
 def main():
     pages = [page_of(script.parent) for script in sorted(CASES.glob("*/*/run.sh"))]
     faults = [f"{page.relative_to(ROOT)} is missing" for page in pages if not page.exists()]
-    for path, text in ((ROOT / "README.md", readme()), (JOURNAL / "README.md", index())):
+    for path, text in ((ROOT / "README.md", readme()), (LIMITS, limits()), (JOURNAL / "README.md", index())):
         if "--check" not in sys.argv:
             path.write_text(text)
         elif not path.exists() or path.read_text() != text:
