@@ -6,7 +6,7 @@
 #   to the whole host. With CONTROL=1 nothing is sent to dead hosts.
 . "$(dirname "$0")/../../lib.sh"
 g++ -std=c++20 -DFMT_HEADER_ONLY=1 -I"$checkout"/{src,include} "$here/case.cpp" \
-  "$build"/src/{os/liborrery_os,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs libsodium) \
+  "$build"/src/{os/liborrery_os,wire/liborrery_wire,base/liborrery_base}.a $(pkg-config --libs libisal libsodium) \
   -o "$work/case" || cannot "case.cpp does not compile"
 hosts 1
 verdict=$(on 0 timeout 20 "$work/case" "$(address 0)" ${CONTROL:+control}) || cannot "the program gave no verdict"
