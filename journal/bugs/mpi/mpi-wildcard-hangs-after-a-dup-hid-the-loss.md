@@ -10,8 +10,7 @@ A program could hide a loss in the same way: with a failed request that it frees
 - Failing the making when its allreduce has failed would have cured only the dup, and was not built.
 - Noting the report when a failed request is freed can't tell a wait from `MPI_Request_free`, and doesn't see collectives.
 - Open MPI calls the handler of `MPI_COMM_WORLD` for a failed nonblocking collective on any communicator. So requests are credited one by one, and that call is not counted.
-- The request of `MPI_Comm_idup` doesn't name its communicator. Its failure is not counted, so a wildcard fails once more than it needs to, which is the safe side.
 
 **Cost.** Two stores for each nonblocking receive, and one comparison for each blocking call.
 
-**Test.** The case of this name. `steps.c` is the race, and `untold.c` stages 28 ways in which a failure is told or not. Of its first 22, six went wrong without the fix.
+**Test.** The case of this name. `steps.c` is the race, and `untold.c` stages 34 ways in which a failure is told or not. Of its first 22, six went wrong without the fix.

@@ -17,6 +17,10 @@ OBJ_CLASS_INSTANCE(Module, mca_coll_base_module_t, construct, destruct);
 
 }  // namespace
 
+bool Module::is_in(MPI_Comm comm) {
+  return comm->c_coll->coll_ialltoall_module->super.obj_class == OBJ_CLASS(Module);
+}
+
 Module* Module::make() {
   return OBJ_NEW(Module);
 }

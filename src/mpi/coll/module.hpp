@@ -13,6 +13,7 @@ using Table = mca_coll_base_comm_coll_t;
 struct Module : mca_coll_base_module_t {
   /// Open MPI releases it with the communicator.
   static Module* make();
+  static bool is_in(MPI_Comm comm);
   /// Open MPI keeps a module beside each collective, and MPI_Ialltoall is always Orrery's.
   static Module& of(MPI_Comm comm) {
     return *static_cast<Module*>(comm->c_coll->coll_ialltoall_module);

@@ -73,8 +73,13 @@ int CollectiveRequest::release(MPI_Request* handle) {
 }
 
 bool CollectiveRequest::advance() {
-  if (!schedule_.advance()) return false;
-  super.req_status.MPI_ERROR = schedule_.error();
+  std::optional<int> outcome;
+  while (!outcome) {
+    if (!schedule_.advance()) return false;
+    outcome = judge_ ? judge_(schedule_.error()) : schedule_.error();
+    if (!outcome) schedule_.rewind();
+  }
+  super.req_status.MPI_ERROR = *outcome;
   // Open MPI's own exchange orders nothing that came before it.
   __atomic_fetch_add(&super.req_complete, 0, __ATOMIC_RELEASE);
   ompi_request_complete(handle(), true);

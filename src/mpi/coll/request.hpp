@@ -1,6 +1,9 @@
 // The request of a nonblocking or persistent collective. Open MPI's progress loop advances it.
 #pragma once
 
+#include <functional>
+#include <optional>
+
 #include "mpi/coll/schedule.hpp"
 
 // Open MPI's header for operators can be read only as C, and the next one needs nothing from it.
@@ -19,6 +22,10 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
 
   Schedule& schedule() { return schedule_; }
   MPI_Request handle() { return &super; }
+  /// Has the schedule run in rounds. `judge` gets the error of each, and returns the request's own
+  /// once no further round is needed.
+  using Judge = std::function<std::optional<int>(int error)>;
+  void repeat_until(Judge judge) { judge_ = std::move(judge); }
   /// Takes the steps up to the first wait, and leaves the rest to the progress loop.
   void start();
 
@@ -39,6 +46,7 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
   bool advance();
 
   Schedule schedule_;
+  Judge judge_;
 };
 
 }  // namespace orrery::mpi::coll

@@ -108,11 +108,11 @@ void start_receive(Request* request) {
 
 /// Open MPI would send this call's messages on the parent with the program's own tag, where the
 /// program's receives can take them. Those never match a negative tag, and the collectives leave
-/// nearly the lower half of the negative ones free. Open MPI orders concurrent calls by such a tag
+/// the lowest of those free. Open MPI orders concurrent calls by such a tag
 /// alone, so it depends on the parent too.
 int create_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* result) {
-  constexpr std::int64_t free_tags = (1 << 30) - 4096;
-  constexpr std::int64_t tags_per_parent = 1 << 14;
+  constexpr std::int64_t free_tags = 1 << 28;
+  constexpr std::int64_t tags_per_parent = 1 << 12;
   const std::int64_t offset = (parent->c_contextid * tags_per_parent + tag) % free_tags;
   return own_create_group(parent, group, static_cast<int>(INT32_MIN + offset), result);
 }

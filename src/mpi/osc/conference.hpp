@@ -4,8 +4,8 @@
 // are abandoned once the exchange or the lookout has lost one. Every member starts all of them in
 // any case, so that one which has seen no loss finds the others' parts, and their error.
 //
-// They are made of plain messages. Open MPI matches its own nonblocking collectives by the order in
-// which they start, and a pending MPI_Comm_idup starts some at any time.
+// They are made of plain messages, which can be abandoned after a loss, and which keep out of the
+// order in which Open MPI matches its own nonblocking collectives.
 #pragma once
 
 #include <chrono>

@@ -11,6 +11,7 @@
 #include <cstdio>
 
 #include "mpi/io/checks.hpp"
+#include "mpi/numbers.hpp"
 #include "mpi/pml/assembly.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/redirection.hpp"
@@ -30,28 +31,15 @@ tl::unexpected<int> report_loss(MPI_Comm parent) {
   return tl::unexpected(error_of_loss);
 }
 
-/// As in Open MPI, the parent holds the place. The limit is returned if there is none.
-std::uint32_t reserve_number(MPI_Comm parent, std::uint32_t number) {
-  while (number < mca_pml.pml_max_contextid &&
-         !opal_pointer_array_test_and_set_item(&ompi_mpi_communicators, static_cast<int>(number),
-                                               parent)) {
-    ++number;
-  }
-  return number;
-}
-
 /// Returns a number that every member has reserved.
 tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_Comm parent) {
   for (std::uint32_t least = ompi_mpi_communicators.lowest_free;;) {
     const std::uint32_t own = reserve_number(parent, least);
-    const bool reserved = own < mca_pml.pml_max_contextid;
     const std::optional<Assembly::Range> all = assembly.compare(own);
-    if (reserved && all && all->lowest == all->highest) return own;
-    if (reserved) {
-      opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(own), nullptr);
-    }
+    if (is_number(own) && all && all->lowest == all->highest) return own;
+    release_number(own);
     if (!all) return report_loss(parent);
-    if (all->highest >= mca_pml.pml_max_contextid) return tl::unexpected(MPI_ERR_INTERN);
+    if (!is_number(all->highest)) return tl::unexpected(MPI_ERR_INTERN);
     least = all->highest;
   }
 }
@@ -60,8 +48,7 @@ tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_C
 Outcome establish(MPI_Comm made, MPI_Comm parent, const Assembly& assembly) {
   const auto number = agree_on_number(assembly, parent);
   if (!number) return tl::unexpected(number.error());
-  made->c_contextid = *number;
-  opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(*number), made);
+  assign_number(made, *number);
   const bool added = Messenger::instance->add(made);
   if (added) OMPI_COMM_SET_PML_ADDED(made);
   const std::optional<Assembly::Range> all_added = assembly.compare(added ? 1 : 0);
@@ -207,11 +194,7 @@ int create_intercommunicator(MPI_Comm local, int leader, MPI_Comm bridge, int ot
   const Outcome made = make_intercommunicator(local, leader, bridge, other_leader, tag);
   *result = made.value_or(MPI_COMM_NULL);
   if (!made) return OMPI_ERRHANDLER_INVOKE(local, made.error(), name);
-  // MPI_Finalize frees what is left by number, and Open MPI makes up for that in this way.
-  if (OMPI_COMM_CID_IS_LOWER(*result, local)) {
-    OMPI_COMM_SET_EXTRA_RETAIN(*result);
-    OBJ_RETAIN(*result);
-  }
+  keep_until_finalize(*result, local);
   return MPI_SUCCESS;
 }
 

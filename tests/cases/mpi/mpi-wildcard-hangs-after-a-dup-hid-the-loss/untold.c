@@ -6,7 +6,7 @@
 #include <stdio.h>
 
 // The first collective is Open MPI's, and the second Orrery's.
-enum { RECEIVE, SEND, ALLREDUCE, ALLTOALLV, KINDS };
+enum { RECEIVE, SEND, ALLREDUCE, ALLTOALLV, IDUP, KINDS };
 enum { KEEP, FREE, WAIT, WAITALL, WAITANY, GET_STATUS, ENDINGS };
 enum { SENDRECV, BARRIER, DUP, BLOCKING_CALLS };
 enum { VICTIM = 2 };
@@ -17,6 +17,8 @@ static void begin(int kind, MPI_Comm comm, MPI_Request* request) {
   if (kind == SEND) MPI_Issend(NULL, 0, MPI_INT, VICTIM, 0, comm, request);
   static int words[3];
   static const int ones[] = {1, 1, 1}, places[] = {0, 1, 2};
+  static MPI_Comm copy;
+  if (kind == IDUP) MPI_Comm_idup(comm, &copy, request);
   if (kind == ALLREDUCE) MPI_Iallreduce(MPI_IN_PLACE, &word, 1, MPI_INT, MPI_SUM, comm, request);
   if (kind == ALLTOALLV)
     MPI_Ialltoallv(ones, ones, places, MPI_INT, words, ones, places, MPI_INT, comm, request);

@@ -1,0 +1,44 @@
+// The numbers of communicators, which Open MPI calls context ids. Each is a place in a table of the
+// process, and all members of a communicator must find the same place free.
+#pragma once
+
+#include <cstdint>
+
+#include "mpi/open_mpi.hpp"
+
+namespace orrery::mpi {
+
+inline bool is_number(std::uint32_t number) {
+  return number < mca_pml.pml_max_contextid;
+}
+
+/// Reserves the first free number from `least` on. As in Open MPI, the parent holds the place.
+/// The result is no number if none is left.
+inline std::uint32_t reserve_number(MPI_Comm parent, std::uint32_t least) {
+  while (is_number(least) && !opal_pointer_array_test_and_set_item(
+                                 &ompi_mpi_communicators, static_cast<int>(least), parent)) {
+    ++least;
+  }
+  return least;
+}
+
+/// Takes any result of `reserve_number`.
+inline void release_number(std::uint32_t number) {
+  if (!is_number(number)) return;
+  opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(number), nullptr);
+}
+
+inline void assign_number(MPI_Comm made, std::uint32_t reserved) {
+  made->c_contextid = reserved;
+  opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(reserved), made);
+}
+
+/// For a new intercommunicator. MPI_Finalize frees what is left by number, and Open MPI makes up
+/// for that in this way.
+inline void keep_until_finalize(MPI_Comm made, MPI_Comm parent) {
+  if (!OMPI_COMM_CID_IS_LOWER(made, parent)) return;
+  OMPI_COMM_SET_EXTRA_RETAIN(made);
+  OBJ_RETAIN(made);
+}
+
+}  // namespace orrery::mpi
