@@ -18,7 +18,7 @@ So did a Fortran program on MPICH 4, mpi4py on MPICH 5, MPICH 4 and Open MPI 4 u
 
 **Wrong guesses.** Setting both protocols' variables looked harmless, but [MPICH 5 refuses that](bugs/mpi/mpich-5-refuses-a-launcher-with-two-protocols.md).
 
-**What is left.** A wrapper that clears the environment, such as `env -i`, leaves a library nothing by which to know its launcher, and the program runs alone, as under `mpirun`.
+**What was left,** until the launcher learnt to [find singletons](finding-singletons.md). A wrapper that clears the environment, such as `env -i`, leaves a library nothing by which to know its launcher, and the program runs alone, as under `mpirun`.
 The launcher could search its descendants' memory maps for MPI libraries. That would miss short programs and static ones, blame those that load MPI and never start it, and cost every other job.
 An MPICH that speaks PMIx looks like Open MPI from behind a script, so the launcher's line about the transport would be wrong for it. No such build was tried.
 

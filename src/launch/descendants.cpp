@@ -17,18 +17,6 @@ namespace {
 /// For all parents together. One that is deep in the kernel may take any time to stop.
 constexpr Duration patience = 1s;
 
-/// None where the kernel keeps no such lists.
-std::vector<pid_t> children_of(pid_t parent) {
-  std::vector<pid_t> children;
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", parent), error), end;
-       thread != end; thread.increment(error)) {
-    std::ifstream list(thread->path() / "children");
-    for (pid_t child = 0; list >> child;) children.push_back(child);
-  }
-  return children;
-}
-
 /// The first character of that field's value, or 0 if the process is gone.
 char status_of(pid_t process, std::string_view field) {
   std::ifstream status(fmt::format("/proc/{}/status", process));
@@ -66,6 +54,17 @@ void resume_children(pid_t parent) {
 }
 
 }  // namespace
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::vector<pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", parent), error), end;
+       thread != end; thread.increment(error)) {
+    std::ifstream list(thread->path() / "children");
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
 
 void suspend_descendants() {
   const Instant deadline = Clock::now() + patience;

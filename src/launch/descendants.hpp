@@ -1,8 +1,15 @@
-// Suspending and resuming the processes that a signal to a rank's process group doesn't reach, such
-// as a program under `timeout`.
+// Finding, suspending and resuming the processes that a signal to a rank's process group doesn't
+// reach, such as a program under `timeout`.
 #pragma once
 
+#include <sys/types.h>
+
+#include <vector>
+
 namespace orrery::launch {
+
+/// Returns none where the kernel keeps no such lists.
+std::vector<pid_t> children_of(pid_t parent);
 
 // A shell with job control takes its child's stop for that child's end. So it must be stopped
 // before the child is, and go on only after the child has. A debugger would see the stop in any

@@ -92,6 +92,23 @@ Outcome<> Machine::start_mpi_servers() {
       .start();
 }
 
+/// Once a rank has called MPI_Init, whatever else it runs is its own business.
+void Machine::watch_for_singletons() {
+  const auto awaits_ranks = [this] {
+    return state_ == State::running && std::ranges::any_of(ranks_, [](const RankProcess& rank) {
+             return !rank.began_mpi && !rank.over;
+           });
+  };
+  const auto is_exempt = [this](pid_t child) {
+    const pid_t group = alive_.contains(child) ? child : ::getpgid(child);
+    const auto rank = std::ranges::find(ranks_, group, &RankProcess::last_group);
+    return child == agent_.process() || (rank != ranks_.end() && rank->began_mpi);
+  };
+  singletons_.emplace(
+      loop_, plan_, place_.id, mpi_ ? mpi_->job_name() : "",
+      SingletonWatch::Host{awaits_ranks, is_exempt, std::bind_front(&Machine::fail, this)});
+}
+
 void Machine::start_ranks() {
   if (state_ != State::running) return;
   agent_.release();
@@ -101,6 +118,7 @@ void Machine::start_ranks() {
     if (const auto started = start_mpi_servers(); !started)
       return fail({.reason = started.error()});
   }
+  if (SingletonWatch::is_needed(plan_, seat_.table)) watch_for_singletons();
   for (RankProcess& rank : ranks_) start_rank(rank);
 }
 

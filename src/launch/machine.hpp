@@ -13,6 +13,7 @@
 #include "launch/children.hpp"
 #include "launch/job_clock.hpp"
 #include "launch/mpi/servers.hpp"
+#include "launch/mpi/singleton_watch.hpp"
 #include "launch/output.hpp"
 #include "launch/restart_budget.hpp"
 #include "launch/verdict.hpp"
@@ -67,6 +68,7 @@ class Machine {
   [[noreturn]] void give_up() const;
   void start_agent();
   Outcome<> start_mpi_servers();
+  void watch_for_singletons();
   void start_ranks();
   void start_rank(RankProcess& rank);
 
@@ -151,6 +153,7 @@ class Machine {
   bool hub_is_replaced_ = false;
   bool knows_of_rejoin_ = false;
   std::optional<MpiServers> mpi_;
+  std::optional<SingletonWatch> singletons_;
   AgentSupervisor agent_;
   RestartBudget agent_restarts_;
   std::list<RankProcess> ranks_;

@@ -10,6 +10,6 @@ Open MPI 4 mistranslates that error as "Buffer type mismatch", so the ranks also
 **Not chosen.** `OMPI_MCA_pml=none` fails too, but gives no reason, does nothing for an MPICH that is built on libpmix, and would yield to a user's own `pml`.
 
 **What is left.** Where a server exists and a wrapper cuts the rank off from it, as `unshare -n` does, libpmix still answers `PMIX_ERR_UNREACH`. With Open MPI 5.0.11 every rank but 0 then failed in `MPI_Init`,
-so the job fails. Rank 0 ran alone up to `MPI_Finalize`. No setting was found that fails only that path.
+so the job fails. Rank 0 ran alone up to `MPI_Finalize`. No setting was found that fails only that path. [That has its own page](mpi-5-rank-0-runs-alone-in-another-network.md).
 
 **Test.** `tests/cases/mpi/mpi-5-ranks-run-alone-without-a-server`.

@@ -33,6 +33,8 @@ class PmixServer {
   [[nodiscard]] bool has_clients() const {
     return std::ranges::any_of(connected_, std::identity{});
   }
+  /// The PMIx namespace of the ranks.
+  [[nodiscard]] const std::string& job_name() const { return job_name_; }
 
  private:
   struct Fence {

@@ -22,6 +22,8 @@ class MpiServers {
   /// Adds the variables by which the rank finds either server.
   Outcome<> introduce(Rank rank, bootstrap::Environment& environment) const;
 
+  [[nodiscard]] const std::string& job_name() const { return pmix_.job_name(); }
+
   /// With every machine's part, or with nothing if the fence is broken. The hub joins only parts
   /// of one protocol.
   void finish_fence(std::optional<std::vector<std::byte>> parts);

@@ -1,0 +1,20 @@
+// Telling from outside whether a process runs MPI as a singleton, which is MPI's word for a process
+// that has found no launcher and so takes itself for a job of one rank.
+//
+// Such a process never calls the launcher, so the evidence comes from /proc. Its environment shows
+// that it can find no launcher, and its MPI library's variables show that MPI_Init has begun.
+// journal/finding-singletons.md has the other options.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+namespace orrery::launch {
+
+/// Says why the process can't reach a launcher, if it is a singleton. `job` is the PMIx namespace
+/// that this process serves. A process that has ended, or may not be inspected, is no singleton.
+std::optional<std::string> explain_singleton(pid_t process, const std::string& job);
+
+}  // namespace orrery::launch
