@@ -16,6 +16,8 @@ It clears the flag whenever size and extent differ.
 | Preload a library with `MPI_Type_vector` | Not built. Fortran calls the `PMPI_` names, and the preload would reach every child process. |
 | Rebuild the type at its commit | Not built. The types made from it, and `MPI_Type_get_extent`, use the wrong bounds before that. |
 
+Reading the constructors showed one more fault. An `hvector` of 70,000 adjoining blocks of 70,000 bytes had the size 605,032,704, from a product of two ints. It is now built as a plain vector.
+
 A wrong guess: the optimiser that runs at a commit merges neighbouring elements with much arithmetic on strides, and looked likely to mishandle negative ones. The random types found nothing there.
 
 **Cost.** One more call for each part of a datatype that is being built. None for messages.

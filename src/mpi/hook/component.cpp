@@ -4,6 +4,7 @@
 
 #include "mpi/hook/communicators.hpp"
 #include "mpi/hook/datatypes.hpp"
+#include "mpi/hook/external32.hpp"
 #include "mpi/hook/ob1.hpp"
 #include "mpi/interposition.hpp"
 #include "mpi/open_mpi.hpp"
@@ -16,6 +17,7 @@ namespace orrery::mpi::hook {
 namespace {
 
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
+  mend_external32();
   const bool mended = mend_datatypes() && mend_communicators() && mend_ob1();
   if (mended || ompi_comm_rank(MPI_COMM_WORLD) != 0) return;
   std::fputs(

@@ -11,6 +11,7 @@ namespace orrery::mpi::hook {
 namespace {
 
 decltype(opal_datatype_add)* own_add = nullptr;
+decltype(ompi_datatype_create_hvector)* own_create_hvector = nullptr;
 
 std::ptrdiff_t extent_of(const opal_datatype_t& type) {
   return type.ub - type.lb;
@@ -44,10 +45,20 @@ std::int32_t add(opal_datatype_t* whole, const opal_datatype_t* part, std::size_
   return error;
 }
 
+/// Where the blocks adjoin, Open MPI would multiply `count` and `length` as ints.
+std::int32_t create_hvector(int count, int length, std::ptrdiff_t stride,
+                            const ompi_datatype_t* part, ompi_datatype_t** result) {
+  if (stride != length * extent_of(part->super))
+    return own_create_hvector(count, length, stride, part, result);
+  return ompi_datatype_create_vector(count, length, length, part, result);
+}
+
 }  // namespace
 
 bool mend_datatypes() {
-  return interpose(within_libmpi(), "opal_datatype_add", add, own_add);
+  return interpose(within_libmpi(), "opal_datatype_add", add, own_add) &&
+         interpose(within_libmpi(), "ompi_datatype_create_hvector", create_hvector,
+                   own_create_hvector);
 }
 
 }  // namespace orrery::mpi::hook

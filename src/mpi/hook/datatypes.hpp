@@ -4,7 +4,7 @@
 
 namespace orrery::mpi::hook {
 
-/// Returns whether that function could be wrapped.
+/// Returns whether the functions could be wrapped.
 bool mend_datatypes();
 
 }  // namespace orrery::mpi::hook

@@ -7,13 +7,6 @@
 namespace orrery::mpi::op {
 namespace {
 
-/// Fortran's REAL*16 is IEEE binary128. On x86 a long double has the same size and another format.
-#ifdef __SIZEOF_FLOAT128__
-using Quadruple = __float128;
-#else
-using Quadruple = long double;
-#endif
-
 /// The standard leaves std::complex undefined for __float128.
 struct Complex {
   Quadruple real;

@@ -10,6 +10,13 @@
 
 namespace orrery::mpi::op {
 
+/// Fortran's REAL*16 is IEEE binary128. On x86 a long double has the same size and another format.
+#ifdef __SIZEOF_FLOAT128__
+using Quadruple = __float128;
+#else
+using Quadruple = long double;
+#endif
+
 /// The C++ type that such a datatype really holds. The values mean the same in every process.
 enum class Number : std::uint8_t { int8, int64, uint64, quadruple, quadruple_complex };
 

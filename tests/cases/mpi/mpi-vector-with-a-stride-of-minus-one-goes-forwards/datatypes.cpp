@@ -213,12 +213,23 @@ void check(Shape shape) {
   if (between(0, 15) == 0) check_transfers(shape, 150000 / shape.places.size() + 1);
 }
 
+void check_huge_vector() {
+  constexpr int side = 70000;
+  Shape square{{}, "an hvector of more than 2^32 adjoining bytes"};
+  MPI_Type_create_hvector(side, side, side, MPI_CHAR, &square.type);
+  MPI_Count size = 0;
+  MPI_Type_size_x(square.type, &size);
+  expect(size == MPI_Count{side} * side && square.extent() == size, "the size", square);
+  MPI_Type_free(&square.type);
+}
+
 }  // namespace
 
 int main(int, char** arguments) {
   MPI_Init(nullptr, nullptr);
   MPI_Comm_rank(MPI_COMM_WORLD, &self);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  check_huge_vector();
   const int seeds = std::atoi(arguments[1]);
   for (int seed = 0; seed < seeds; ++seed) {
     engine.seed(seed);

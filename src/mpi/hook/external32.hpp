@@ -1,0 +1,10 @@
+// Corrects how floating-point numbers of 16 bytes are converted to and from "external32", where
+// they are big-endian IEEE binary128. Open MPI garbles all of them.
+#pragma once
+
+namespace orrery::mpi::hook {
+
+/// Must come before the program makes any datatype.
+void mend_external32();
+
+}  // namespace orrery::mpi::hook

@@ -1,0 +1,67 @@
+// Packs numbers of 16 bytes as "external32", checks the bytes, and unpacks them. It prints WRONG
+// for each wrong result, then "done". With an argument, it packs both formats through one datatype.
+#include <mpi.h>
+
+#include <array>
+#include <cstdio>
+#include <vector>
+
+namespace {
+
+/// 1.5 and -(1 + 2^-63) in big-endian binary128.
+constexpr std::array<unsigned char, 32> wanted{0x3f, 0xff, 0x80, 0, 0, 0,    0,    0, 0, 0, 0,
+                                               0,    0,    0,    0, 0, 0xbf, 0xff, 0, 0, 0, 0,
+                                               0,    0,    0,    2, 0, 0,    0,    0, 0, 0};
+
+/// `count` items of `type` must cover the places 0 and `second` of an array.
+template <typename Number>
+void check(const char* name, MPI_Datatype type, int count, int second) {
+  std::vector<Number> numbers(second + 1);
+  numbers[0] = 1.5;
+  numbers[second] = -(1 + Number{0x1p-63});
+  std::array<unsigned char, 32> packed{};
+  MPI_Aint position = 0;
+  MPI_Pack_external("external32", numbers.data(), count, type, packed.data(), packed.size(),
+                    &position);
+  if (packed != wanted) std::printf("WRONG: the bytes of %s\n", name);
+  std::vector<Number> unpacked(second + 1);
+  position = 0;
+  MPI_Unpack_external("external32", wanted.data(), wanted.size(), &position, unpacked.data(), count,
+                      type);
+  if (unpacked != numbers) std::printf("WRONG: the values of %s\n", name);
+}
+
+template <typename Number>
+void check_all(const char* name, MPI_Datatype real, MPI_Datatype complex) {
+  MPI_Datatype spaced;
+  MPI_Type_vector(2, 1, 3, real, &spaced);
+  MPI_Type_commit(&spaced);
+  check<Number>(name, real, 2, 1);
+  check<Number>(name, complex, 1, 1);
+  check<Number>(name, spaced, 1, 3);
+  MPI_Type_free(&spaced);
+}
+
+void pack_both_formats() {
+  const int lengths[] = {1, 1};
+  const MPI_Aint places[] = {0, 16};
+  const MPI_Datatype members[] = {MPI_LONG_DOUBLE, MPI_REAL16};
+  MPI_Datatype both;
+  MPI_Type_create_struct(2, lengths, places, members, &both);
+  MPI_Type_commit(&both);
+  const long double numbers[2] = {};
+  char packed[32];
+  MPI_Aint position = 0;
+  MPI_Pack_external("external32", numbers, 1, both, packed, sizeof(packed), &position);
+}
+
+}  // namespace
+
+int main(int count, char** /*arguments*/) {
+  MPI_Init(nullptr, nullptr);
+  if (count > 1) pack_both_formats();
+  check_all<long double>("long double", MPI_LONG_DOUBLE, MPI_C_LONG_DOUBLE_COMPLEX);
+  check_all<__float128>("quadruple precision", MPI_REAL16, MPI_COMPLEX32);
+  std::puts("done");
+  return MPI_Finalize();
+}
