@@ -14,13 +14,45 @@ What every member does know is the call, the communicator, whether the call is i
 | Pack every buffer that has gaps | It is right, but adds a copy of the whole buffer to ordinary transposes. Kept only where Open MPI's choice of algorithm needs it. |
 | **Own schedules where Open MPI's algorithm is plain anyway, and local adapters before the tuned ones** | Chosen. |
 
-**Schedules.** An algorithm adds steps to a list: send, receive, copy, reduce, wait. One executor runs the list for a blocking call, from the progress loop for a nonblocking one, and again for each start of a persistent one.
+**Schedules.** An algorithm adds steps to a list: send, receive, copy, reduce, wait. A blocking call takes each step as it is added. The progress loop runs the list for a nonblocking one, and again for each start of a persistent one.
 Open MPI's nonblocking exchanges, its `v` and `w` forms and its calls among neighbours already send each block straight to its receiver, so taking those over changes no message pattern.
 
-**Adapters.** The blocking broadcast, gather, scatter, allgathers and all-to-alls of one group stay with Open MPI. A rank changes only how it describes its bytes, so the others needn't know.
+**Adapters.** The blocking broadcast, gather, scatters, allgathers and all-to-alls of one group stay with Open MPI. A rank changes only how it describes its bytes, so the others needn't know.
 For the faulty local copy it passes a duplicate of the type without the flag that selects the faulty packer, which copies nothing. The first guess had been that the general unpacker was at fault, which would have hurt messages too. Printing each step showed the packer's count of parts drop to zero.
 
 **Reductions** are ours if the operator is the program's, since only such an operator takes a derived type. Choosing by the type's bounds would have left more calls with Open MPI, but would hang where the members' layouts differ.
 
 **Tags.** Messages that are posted when the call starts share one tag, as the order of the calls matches them. So a member that Open MPI lets return early can't fall out of step. Later messages need a tag of their own.
 Those come from a counter of Orrery's, since `MPI_Comm_idup` draws on Open MPI's from the progress loop, at moments that differ between the members. A reduction between groups counts for each root, as the root's fellows may skip it.
+
+## What it costs
+
+Microseconds for a call in a loop, on four ranks of one machine with Open MPI's shared memory. Each run gives the best of 31 batches, and the table has the median and the range of five runs, taken in turn with and without `OMPI_MCA_coll=^orrery`.
+The host was shared and overloaded, so a difference within the ranges means nothing.
+
+| Call | 8 B, Open MPI | 8 B, now | 256 KB, Open MPI | 256 KB, now |
+|---|---|---|---|---|
+| `MPI_Allreduce` | 2.32 (1.89 to 2.49) | 2.18 (1.78 to 2.38) | 400 (328 to 543) | 457 (365 to 491) |
+| `MPI_Bcast` | 0.33 (0.29 to 0.34) | 0.32 (0.24 to 0.35) | 104 (77 to 128) | 107 (94 to 125) |
+| `MPI_Allgather` | 2.20 (1.72 to 2.43) | 2.21 (2.02 to 2.35) | 229 (147 to 284) | 229 (202 to 273) |
+| `MPI_Alltoall` | 1.73 (1.05 to 1.82) | 1.63 (1.45 to 1.74) | 163 (125 to 190) | 168 (143 to 183) |
+| `MPI_Scatterv` | 0.32 (0.25 to 0.49) | 0.36 (0.25 to 0.49) | 78 (65 to 82) | 80 (77 to 83) |
+| `MPI_Gatherv` | 0.31 (0.18 to 0.39) | 0.41 (0.27 to 0.52) | 90 (71 to 94) | 95 (71 to 100) |
+| `MPI_Alltoallw` | 3.14 (2.24 to 3.27) | 1.75 (1.49 to 1.79) | 168 (150 to 185) | 176 (144 to 188) |
+| `MPI_Neighbor_alltoall` | 1.43 (0.91 to 1.47) | 1.57 (1.45 to 1.65) | 97 (89 to 108) | 109 (92 to 116) |
+| `MPI_Ialltoall` | 2.28 (2.01 to 2.34) | 1.89 (1.60 to 2.06) | 156 (151 to 180) | 165 (136 to 171) |
+| `MPI_Allreduce`, own operator | 2.29 (1.89 to 2.40) | 2.62 (2.44 to 2.72) | 446 (400 to 488) | 418 (389 to 445) |
+| `MPI_Reduce`, own operator | 0.35 (0.29 to 0.39) | 0.51 (0.42 to 0.54) | 161 (134 to 196) | 137 (98 to 142) |
+| `MPI_Reduce_scatter`, own operator | 2.48 (1.88 to 2.59) | 1.91 (1.66 to 1.93) | 284 (253 to 308) | 232 (205 to 266) |
+| `MPI_Allgather` between groups | 3.39 (2.54 to 3.50) | 2.16 (1.75 to 2.24) | 287 (259 to 301) | 175 (167 to 177) |
+
+So a short blocking call that used plain sends and receives pays 0.1 to 0.3 us for its requests. Over Orrery, with four ranks and their agent on four busy cores, most calls were level.
+`MPI_Gatherv` went from 209 to 287 us at 8 B and from 675 to 543 at 256 KB, and the allgather between groups from 763 to 830 at 256 KB, as medians of three runs. Larger communicators were not timed.
+
+The first version was slower in three places, at 256 KB:
+
+| First version | us | Open MPI | Remedy |
+|---|---|---|---|
+| `MPI_Scatterv` as a schedule, which posts all sends at once | 104 to 135 | 71 to 86 | It went back to Open MPI, behind an adapter. `MPI_Gatherv` stays, as it must go on past a truncation. |
+| `MPI_Reduce` with two temporary buffers at the root | 342 to 419 | 136 to 171 | The result buffer is one of the two. The cost was probably page faults, since `malloc` gives two such buffers back to the system. |
+| `MPI_Reduce_scatter` as a reduction and a scatter | 1,722 to 2,098 | 259 to 302 | Each share goes straight to its rank. The bounds of 4 ranks and 1 KB were argued, and not tuned. |

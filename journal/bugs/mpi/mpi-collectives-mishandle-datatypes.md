@@ -19,6 +19,7 @@ These turned up on the way:
 
 - Temporary buffers have no room for a type whose extent is negative.
 - A persistent collective doesn't retain its datatypes, and crashes if the program frees one.
+- A nonblocking collective doesn't retain its communicator, and crashes if the program frees that before the wait.
 - `MPI_Ialltoallw` on a topology retains a datatype for each neighbour and not for each member, and so reads past the program's arrays.
 - The nonblocking all-to-alls among neighbours use one tag and one order for both directions, which swaps the blocks along an axis of one or two ranks that wraps around.
 - `MPI_Allgather` in place chooses its algorithm by the send count, which MPI says is ignored.

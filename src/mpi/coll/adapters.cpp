@@ -4,6 +4,7 @@
 #include <climits>
 
 #include "mpi/coll/block.hpp"
+#include "mpi/coll/inherited.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
@@ -101,7 +102,7 @@ int begin_broadcast(void* buffer, int count, MPI_Datatype type, int root, MPI_Co
                     MPI_Request* request, mca_coll_base_module_t* module) {
   *request = &ompi_request_empty;
   if (Block(buffer, count, type).is_empty()) return MPI_SUCCESS;
-  return inherited(comm).coll_ibcast(buffer, count, type, root, comm, request, module);
+  return call_inherited<&Table::coll_ibcast>(buffer, count, type, root, comm, request, module);
 }
 
 int gather(const void* part, int part_count, MPI_Datatype part_type, void* all, int count,
@@ -121,6 +122,19 @@ int scatter(const void* all, int count, MPI_Datatype type, void* part, int part_
   const SourceType source(own, comm->c_my_rank == root && !in_place ? part_type : type);
   return inherited(comm).coll_scatter(all, count, source.get(), part, part_count, part_type, root,
                                       comm, module);
+}
+
+int scatterv(const void* all, const int* counts, const int* displacements, MPI_Datatype type,
+             void* part, int part_count, MPI_Datatype part_type, int root, MPI_Comm comm,
+             mca_coll_base_module_t* module) {
+  const bool is_root = comm->c_my_rank == root;
+  if (is_root ? type->super.size == 0 : Block(part, part_count, part_type).is_empty()) {
+    return MPI_SUCCESS;
+  }
+  const bool copies = is_root && part != MPI_IN_PLACE;
+  const SourceType source(Block(all, copies ? counts[root] : 0, type), part_type);
+  return inherited(comm).coll_scatterv(all, counts, displacements, source.get(), part, part_count,
+                                       part_type, root, comm, module);
 }
 
 /// Bruck's allgather makes too little room for a type whose extent is negative.
@@ -206,6 +220,7 @@ void install_adapters(MPI_Comm comm) {
   table.coll_ibcast = begin_broadcast;
   table.coll_gather = gather;
   table.coll_scatter = scatter;
+  table.coll_scatterv = scatterv;
   table.coll_allgather = allgather;
   table.coll_allgatherv = allgatherv;
   table.coll_alltoall = alltoall;

@@ -1,5 +1,6 @@
 #include "mpi/coll/reductions.hpp"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <numeric>
@@ -10,6 +11,10 @@
 
 namespace orrery::mpi::coll {
 namespace {
+
+// A message between every two ranks pays if they are this few, or its bytes this many.
+constexpr int few_ranks = 4;
+constexpr std::size_t long_share = 1024;
 
 Block terms_of(const void* in, const Block& result) {
   return {in == MPI_IN_PLACE ? result.buffer : in, result.count, result.type};
@@ -31,23 +36,23 @@ void receive_and_wait(Schedule& schedule, const Block& block, int from, Channel 
   schedule.wait();
 }
 
-/// A binomial tree towards rank 0, at which the returned block holds the result.
-Block reduce_to_leader(Schedule& schedule, const Block& terms, MPI_Op op, Channel channel) {
-  const int rank = channel.comm->c_my_rank;
-  std::array<std::optional<Block>, 2> spares;
+/// A binomial tree towards rank 0, at which the returned block holds the result. If the caller has
+/// a `destination` for that, apart from the terms, it serves as one of the two buffers.
+Block reduce_to_leader(Schedule& schedule, const Block& terms, MPI_Op op, Channel channel,
+                       std::optional<Block> destination = {}) {
+  const auto rank = static_cast<unsigned>(channel.comm->c_my_rank);
+  const auto followers = static_cast<unsigned>(ompi_comm_size(channel.comm)) - rank - 1;
+  const int children = std::min<int>(std::countr_zero(rank), std::bit_width(followers));
+  std::array<std::optional<Block>, 2> buffers{destination};
   Block partial = terms;
-  for (int bit = 1; bit < ompi_comm_size(channel.comm); bit *= 2) {
-    if ((rank & bit) != 0) {
-      send_and_wait(schedule, partial, rank - bit, channel);
-      break;
-    }
-    if (rank + bit >= ompi_comm_size(channel.comm)) continue;
-    if (!spares[0]) spares[0] = schedule.scratch_like(terms);
-    receive_and_wait(schedule, *spares[0], rank + bit, channel);
-    schedule.reduce(partial, *spares[0], op);
-    partial = *spares[0];
-    std::swap(spares[0], spares[1]);
+  for (int child = 0; child < children; ++child) {
+    std::optional<Block>& next = buffers[(children - 1 - child) % 2];
+    if (!next) next = schedule.scratch_like(terms);
+    receive_and_wait(schedule, *next, static_cast<int>(rank) + (1 << child), channel);
+    schedule.reduce(partial, *next, op);
+    partial = *next;
   }
+  if (rank != 0) send_and_wait(schedule, partial, static_cast<int>(rank & (rank - 1)), channel);
   return partial;
 }
 
@@ -110,6 +115,35 @@ void allreduce_by_recursive_doubling(Schedule& schedule, const Block& terms, con
   schedule.copy(partial, result);
 }
 
+/// Each rank gets everybody's terms for its own share, and combines those.
+void reduce_scatter_directly(Schedule& schedule, const Block& terms, const Block& result,
+                             const int* counts, MPI_Op op) {
+  const Channel channel = schedule.ordered_channel();
+  const int rank = channel.comm->c_my_rank;
+  const int size = ompi_comm_size(channel.comm);
+  std::vector<Block> shares = schedule.scratches_like(result, result.is_empty() ? 0 : size);
+  for (int peer = 0; peer < std::ssize(shares); ++peer) {
+    if (peer != rank) schedule.receive(shares[peer], peer, channel);
+  }
+  Block own;
+  std::ptrdiff_t first = 0;
+  for (int peer = 0; peer < size; first += counts[peer++]) {
+    const Block share = terms.items(first, counts[peer]);
+    if (peer == rank) own = share;
+    if (peer != rank && !share.is_empty()) schedule.send(share, peer, channel);
+  }
+  if (result.is_empty()) return;
+  // The last share is overwritten, so it can't be the program's own terms.
+  if (rank == size - 1) {
+    schedule.copy(own, shares[rank]);
+  } else {
+    shares[rank] = own;
+  }
+  schedule.wait();
+  for (int peer = size - 2; peer >= 0; --peer) schedule.reduce(shares[peer], shares.back(), op);
+  schedule.copy(shares.back(), result);
+}
+
 }  // namespace
 
 void reduce(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
@@ -120,7 +154,9 @@ void reduce(Schedule& schedule, const void* in, void* out, int count, MPI_Dataty
   MPI_Comm comm = schedule.comm();
   if (OMPI_COMM_IS_INTER(comm)) return reduce_between_groups(schedule, terms, result, op, root);
   const Channel channel = schedule.reserve_channel(comm);
-  const Block total = reduce_to_leader(schedule, terms, op, channel);
+  const bool has_room = comm->c_my_rank == root && in != MPI_IN_PLACE;
+  const Block total = reduce_to_leader(schedule, terms, op, channel,
+                                       has_room ? std::optional(result) : std::nullopt);
   if (comm->c_my_rank == 0) {
     root == 0 ? schedule.copy(total, result) : schedule.send(total, root, channel);
   } else if (comm->c_my_rank == root) {
@@ -137,7 +173,8 @@ void allreduce(Schedule& schedule, const void* in, void* out, int count, MPI_Dat
   algorithm(schedule, terms_of(in, result), result, op);
 }
 
-/// A group's leader gets the whole result, and scatters it.
+/// Between groups, and for short shares among many ranks, a leader gets the whole result and
+/// scatters it.
 void reduce_scatter(Schedule& schedule, const void* in, void* out, const int* counts,
                     MPI_Datatype type, MPI_Op op) {
   MPI_Comm comm = schedule.comm();
@@ -145,10 +182,13 @@ void reduce_scatter(Schedule& schedule, const void* in, void* out, const int* co
   const Block terms =
       terms_of(in, Block(out, std::accumulate(counts, counts + size, std::size_t{0}), type));
   if (terms.is_empty()) return;
+  const Block result(out, counts[comm->c_my_rank], type);
+  if (OMPI_COMM_IS_INTRA(comm) && (size <= few_ranks || terms.bytes() / size >= long_share)) {
+    return reduce_scatter_directly(schedule, terms, result, counts, op);
+  }
   const Channel local = reserve_local_channel(schedule);
   const Channel across = OMPI_COMM_IS_INTER(comm) ? schedule.reserve_channel(comm) : Channel{};
   Block total = reduce_to_leader(schedule, terms, op, local);
-  const Block result(out, counts[comm->c_my_rank], type);
   if (comm->c_my_rank != 0) return schedule.receive(result, 0, local);
   if (OMPI_COMM_IS_INTER(comm)) {
     const Block own = std::exchange(total, schedule.scratch_like(terms));

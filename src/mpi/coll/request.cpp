@@ -50,7 +50,8 @@ MPI_Comm CollectiveRequest::comm_of(MPI_Request handle) {
 }
 
 void CollectiveRequest::start() {
-  super.req_complete = REQUEST_PENDING;
+  // Another thread may have taken the steps of the last start.
+  static_cast<void>(__atomic_exchange_n(&super.req_complete, REQUEST_PENDING, __ATOMIC_ACQUIRE));
   super.req_state = OMPI_REQUEST_ACTIVE;
   schedule_.rewind();
   if (advance()) return;
@@ -79,11 +80,15 @@ bool CollectiveRequest::advance() {
     outcome = judge_ ? judge_(schedule_.error()) : schedule_.error();
     if (!outcome) schedule_.rewind();
   }
-  super.req_status.MPI_ERROR = *outcome;
+  complete(*outcome);
+  return true;
+}
+
+void CollectiveRequest::complete(int error) {
+  super.req_status.MPI_ERROR = error;
   // Open MPI's own exchange orders nothing that came before it.
   __atomic_fetch_add(&super.req_complete, 0, __ATOMIC_RELEASE);
   ompi_request_complete(handle(), true);
-  return true;
 }
 
 int CollectiveRequest::progress() {

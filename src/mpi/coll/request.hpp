@@ -44,6 +44,7 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
   static int progress();
   /// Returns whether the collective has ended. The program may then free the request at any time.
   bool advance();
+  void complete(int error);
 
   Schedule schedule_;
   Judge judge_;

@@ -18,6 +18,23 @@ constexpr std::uint32_t reserved_tag_count = 1U << 28;
 
 constexpr std::size_t usual_steps = 16;
 
+/// The memory that a block takes, relative to its buffer.
+struct Span {
+  std::ptrdiff_t start;
+  std::ptrdiff_t bytes;
+};
+
+/// An operator may treat an item as a struct. So this keeps the buffer's alignment, and leaves room
+/// for padding after the last item.
+Span span_of(const Block& block) {
+  constexpr std::ptrdiff_t alignment = 64;
+  const opal_datatype_t& type = block.type->super;
+  const auto last = (static_cast<std::ptrdiff_t>(block.count) - 1) * extent_of(block.type);
+  const std::ptrdiff_t start = (type.true_lb + std::min<std::ptrdiff_t>(last, 0)) & -alignment;
+  const std::ptrdiff_t end = (type.true_ub + std::max<std::ptrdiff_t>(last, 0)) & -alignment;
+  return {start, end + 2 * alignment - start};
+}
+
 int apply(const Block& left, const Block& right, MPI_Op op) {
   const Table& local = *MPI_COMM_SELF->c_coll;
   for (std::size_t done = 0; done < left.count; done += INT_MAX) {
@@ -33,7 +50,7 @@ int apply(const Block& left, const Block& right, MPI_Op op) {
 }  // namespace
 
 Schedule::Schedule(MPI_Comm comm, Mode mode) : comm_(comm), mode_(mode) {
-  steps_.reserve(usual_steps);
+  if (mode != Mode::blocking) steps_.reserve(usual_steps);
   posted_.reserve(usual_steps);
   retain(comm);
 }
@@ -58,19 +75,23 @@ Channel Schedule::reserve_channel(MPI_Comm comm, int root) {
 Block Schedule::scratch(std::size_t bytes) {
   char* memory = scratch_.emplace_back(allocate(bytes)).get();
   lacks_memory_ = lacks_memory_ || memory == nullptr;
+  if (lacks_memory_) note(MPI_ERR_NO_MEM);
   return {memory, bytes, MPI_BYTE};
 }
 
-/// An operator may treat an item as a struct. So the buffer is aligned as one, and there is room
-/// for the padding at either end.
 Block Schedule::scratch_like(const Block& block) {
-  constexpr std::ptrdiff_t padding = 64;
-  const opal_datatype_t& type = block.type->super;
-  const std::ptrdiff_t last =
-      (static_cast<std::ptrdiff_t>(block.count) - 1) * extent_of(block.type);
-  const std::ptrdiff_t low = (type.true_lb + std::min<std::ptrdiff_t>(last, 0)) & -padding;
-  const std::ptrdiff_t high = type.true_ub + std::max<std::ptrdiff_t>(last, 0) + padding;
-  return {place(scratch(high - low).buffer, -low), block.count, block.type};
+  const Span span = span_of(block);
+  return {place(scratch(span.bytes).buffer, -span.start), block.count, block.type};
+}
+
+std::vector<Block> Schedule::scratches_like(const Block& block, int how_many) {
+  const Span span = span_of(block);
+  const void* memory = scratch(how_many * span.bytes).buffer;
+  std::vector<Block> blocks(how_many, block);
+  for (int index = 0; index < how_many; ++index) {
+    blocks[index].buffer = place(memory, index * span.bytes - span.start);
+  }
+  return blocks;
 }
 
 void Schedule::send(const Block& from, int to, Channel channel) {
@@ -95,6 +116,11 @@ void Schedule::wait() {
 }
 
 void Schedule::add(const Step& step) {
+  if (mode_ == Mode::blocking) {
+    if (step.kind == Step::Kind::wait) finish();
+    if (!has_failed()) note(take(step));
+    return;
+  }
   for (MPI_Datatype type : {step.from.type, step.to.type}) {
     if (!ompi_datatype_is_predefined(type)) retain(type);
   }
@@ -114,16 +140,15 @@ void Schedule::rewind() {
 }
 
 bool Schedule::advance() {
-  while (next_ < steps_.size()) {
+  for (; next_ < steps_.size() && !has_failed(); ++next_) {
     if (steps_[next_].kind == Step::Kind::wait && !reap()) return false;
-    if (next_ < steps_.size()) note(take(steps_[next_++]));
+    note(take(steps_[next_]));
   }
   return reap();
 }
 
-int Schedule::run() {
-  rewind();
-  while (!advance()) ompi_request_wait_completion(posted_.back());
+int Schedule::finish() {
+  while (!reap()) ompi_request_wait_completion(posted_.back());
   return error_;
 }
 
@@ -157,9 +182,7 @@ bool Schedule::reap() {
 }
 
 void Schedule::note(int error) {
-  if (error == MPI_SUCCESS) return;
-  if (error_ == MPI_SUCCESS || error_ == MPI_ERR_TRUNCATE) error_ = error;
-  if (error != MPI_ERR_TRUNCATE) next_ = steps_.size();
+  if (error != MPI_SUCCESS && !has_failed()) error_ = error;
 }
 
 }  // namespace orrery::mpi::coll

@@ -1,8 +1,8 @@
 // One rank's share of a collective, as a list of steps: send, receive, copy, reduce and wait.
 //
-// An algorithm only adds steps. The same list then serves a blocking call, a nonblocking one, or
-// each start of a persistent one. Its messages go through Open MPI's `pml`, and so over whichever
-// transport the job has.
+// An algorithm only adds steps, and so serves all three forms of its collective. A blocking one
+// takes each step as it is added. The others keep the list, for the progress loop and for each
+// start. The messages go through Open MPI's `pml`, and so over whichever transport the job has.
 #pragma once
 
 #include <array>
@@ -42,6 +42,8 @@ class Schedule {
   Block scratch(std::size_t bytes);
   /// Room for a block of the same count and type.
   Block scratch_like(const Block& block);
+  /// Room for several, in one allocation.
+  std::vector<Block> scratches_like(const Block& block, int how_many);
 
   void send(const Block& from, int to, Channel channel);
   void receive(const Block& to, int from, Channel channel);
@@ -57,8 +59,8 @@ class Schedule {
   /// truncation it goes on, so that no message is left for the next collective. After any other
   /// error it only waits for the messages that it has posted.
   bool advance();
-  /// Takes all the steps, and returns the error.
-  int run();
+  /// Waits for the messages that have been posted, and returns the error.
+  int finish();
   [[nodiscard]] int error() const { return error_; }
 
  private:
@@ -79,6 +81,9 @@ class Schedule {
   /// Frees the messages that have completed, and returns whether that was all of them.
   bool reap();
   void note(int error);
+  [[nodiscard]] bool has_failed() const {
+    return error_ != MPI_SUCCESS && error_ != MPI_ERR_TRUNCATE;
+  }
 
   MPI_Comm comm_;
   Mode mode_;

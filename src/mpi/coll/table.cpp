@@ -4,6 +4,7 @@
 
 #include "mpi/coll/adapters.hpp"
 #include "mpi/coll/exchanges.hpp"
+#include "mpi/coll/inherited.hpp"
 #include "mpi/coll/predefined_operator.h"
 #include "mpi/coll/reductions.hpp"
 #include "mpi/coll/request.hpp"
@@ -20,7 +21,7 @@ struct Entries<algorithm> {
   static int blocking(Arguments... arguments, MPI_Comm comm, mca_coll_base_module_t* /*module*/) {
     Schedule schedule(comm, Mode::blocking);
     algorithm(schedule, arguments...);
-    return schedule.run();
+    return schedule.finish();
   }
 
   static int nonblocking(Arguments... arguments, MPI_Comm comm, MPI_Request* handle,
@@ -83,9 +84,9 @@ using TypedAtOffsets = Calls<const int*, const MPI_Aint*, const MPI_Datatype*>;
 /// A predefined operator takes only predefined datatypes, which Open MPI's reductions get right.
 template <auto entry, auto own, typename... Arguments>
 int choose_by_operator(Arguments... arguments) {
-  const std::tuple all(arguments...);
-  if (!orrery_is_predefined_operator(std::get<MPI_Op>(all))) return own(arguments...);
-  return (Module::of(std::get<MPI_Comm>(all)).inherited.*entry)(arguments...);
+  MPI_Op op = std::get<MPI_Op>(std::tuple(arguments...));
+  return orrery_is_predefined_operator(op) ? call_inherited<entry>(arguments...)
+                                           : own(arguments...);
 }
 
 template <auto entry, auto own>
@@ -117,7 +118,7 @@ void take_exchanges(Table& table) {
   // Open MPI's persistent collectives go on using a datatype that the program has freed.
   table.coll_bcast_init = Entries<broadcast>::persistent;
   ORRERY_TAKE_ALL(gatherv, Varying::gather);
-  ORRERY_TAKE_ALL(scatterv, Varying::scatter);
+  ORRERY_TAKE_REQUESTS(scatterv, Varying::scatter);
   ORRERY_TAKE_ALL(alltoallw, Typed::alltoall);
 }
 
@@ -129,6 +130,8 @@ void share_reductions(Table& table) {
 }
 
 void mend_within_group(Table& table) {
+  table.coll_ibarrier = call_inherited<&Table::coll_ibarrier>;
+  table.coll_barrier_init = call_inherited<&Table::coll_barrier_init>;
   ORRERY_SHARE(scan);
   ORRERY_SHARE(exscan);
   ORRERY_TAKE_ALL(neighbor_allgather, Plain::neighbor_allgather);
@@ -143,6 +146,7 @@ void mend_within_group(Table& table) {
 void mend_between_groups(Table& table) {
   table.coll_gather = Entries<Plain::gather>::blocking;
   table.coll_scatter = Entries<Plain::scatter>::blocking;
+  table.coll_scatterv = Entries<Varying::scatter>::blocking;
   table.coll_allgather = Entries<Plain::allgather>::blocking;
   table.coll_allgatherv = Entries<Varying::allgather>::blocking;
   table.coll_alltoall = Entries<Plain::alltoall>::blocking;

@@ -33,6 +33,10 @@ TEST_P(MpiCollectives, SoAreAllToAllsOfManyRanks) {
   expect_right(1, 17, {"4", "16", "1", "alltoall"});
 }
 
+TEST_P(MpiCollectives, SoAreScatteredReductionsOfManyRanks) {
+  expect_right(1, 7, {"5", "48", "1", "reduce_scatter"});
+}
+
 INSTANTIATE_TEST_SUITE_P(, MpiCollectives, testing::Values("orrery", "open-mpi"),
                          [](const auto& test) { return test.index == 0 ? "orrery" : "open_mpi"; });
 

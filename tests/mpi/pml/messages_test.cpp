@@ -93,7 +93,10 @@ INSTANTIATE_TEST_SUITE_P(
            Words{"small0", "stopped"}, Words{"large0", "killed"},
            Words{"large3", "killed", "threads"}, Words{"large4", "killed"},
            Words{"small6", "killed"}, Words{"small8", "killed"}, Words{"inter0", "killed"},
-           Words{"absent", "killed"}, Words{"leader0", "killed"}, Words{"leader1", "killed"},
+           Words{"small11", "stopped"}, Words{"large11", "killed"},
+           Words{"large12", "killed", "threads"}, Words{"large13", "killed"},
+           Words{"large14", "killed"}, Words{"inter12", "killed"}, Words{"absent", "killed"},
+           Words{"leader0", "killed"}, Words{"leader1", "killed"},
            Words{"absent_leader0", "killed"}, Words{"file", "killed"}, Words{"waits", "killed"},
            Words{"waits", "killed", "threads"}),
     [](const auto& test) { return fmt::to_string(fmt::join(test.param, "_")); });

@@ -2,6 +2,7 @@
 // calls that involve it. Each survivor says when it was through MPI_Finalize.
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <filesystem>
@@ -41,16 +42,17 @@ void lose_victim() {
 }
 
 /// Those in which every rank needs something from every other.
+int wait(auto begin) {
+  MPI_Request request;
+  const int error = begin(&request);
+  return error != MPI_SUCCESS ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
 std::vector<std::function<int()>> collectives(MPI_Comm comm, int count) {
   static Ints out;
   static Ints in;
   out.resize(large * static_cast<std::size_t>(size));
   in.resize(out.size());
-  const auto wait = [](auto begin) {
-    MPI_Request request;
-    const int error = begin(&request);
-    return error != MPI_SUCCESS ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
-  };
   return {
       [=] { return MPI_Allreduce(out.data(), in.data(), count, MPI_INT, MPI_SUM, comm); },
       [=] { return MPI_Barrier(comm); },
@@ -87,6 +89,29 @@ std::vector<std::function<int()>> collectives(MPI_Comm comm, int count) {
       }};
 }
 
+/// Those that Orrery does by schedules of its own, and in which each rank needs every other.
+std::vector<std::function<int()>> scheduled_collectives(MPI_Comm comm, int count) {
+  static Ints out(large * static_cast<std::size_t>(size));
+  static Ints in(out.size());
+  static const Ints counts(size, count);
+  int between_groups = 0;
+  MPI_Comm_test_inter(comm, &between_groups);
+  const void* source = between_groups != 0 ? out.data() : MPI_IN_PLACE;
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create([](void*, void*, int*, MPI_Datatype*) {}, 0, &op);
+  return {
+      [=] { return wait(std::bind_front(MPI_Ibarrier, comm)); },
+      [=] {
+        return wait(std::bind_front(MPI_Ialltoall, source, count, MPI_INT, in.data(), count,
+                                    MPI_INT, comm));
+      },
+      [=] {
+        return wait(std::bind_front(MPI_Iallreduce, source, in.data(), count, MPI_INT, op, comm));
+      },
+      [=] { return MPI_Allreduce(source, in.data(), count, MPI_INT, op, comm); },
+      [=] { return MPI_Reduce_scatter(source, in.data(), counts.data(), MPI_INT, op, comm); }};
+}
+
 /// A barrier among the survivors, on a communicator that they make after the loss.
 MPI_Comm recover() {
   MPI_Group all;
@@ -104,7 +129,8 @@ MPI_Comm recover() {
 /// One of them is under way when the loss is found, and all are tried afterwards. Nobody leaves
 /// before the end, so no survivor is freed from a collective by another's MPI_Finalize.
 void fail_collectives(MPI_Comm comm, std::size_t first, int count) {
-  const auto all = collectives(comm, count);
+  auto all = collectives(comm, count);
+  std::ranges::copy(scheduled_collectives(comm, count), std::back_inserter(all));
   lose_victim();
   CHECK(all[first]() != MPI_SUCCESS);
   for (const auto& collective : all) CHECK(collective() != MPI_SUCCESS);
@@ -322,7 +348,8 @@ int main(int count, char** arguments) {
   } else {
     // As in "small3", or "inter0": the size of the messages or the communicator, and an index.
     MPI_Comm comm = name.starts_with("inter") ? bridge(world, size / 2) : world;
-    fail_collectives(comm, name.back() - '0', name.starts_with("large") ? large / 4 : 1);
+    const std::size_t first = std::stoul(std::string(name.substr(5)));
+    fail_collectives(comm, first, name.starts_with("large") ? large / 4 : 1);
   }
   // It fails only if no other call has told of the loss.
   CHECK((MPI_Finalize() == MPI_SUCCESS) == (name != "finalize"));

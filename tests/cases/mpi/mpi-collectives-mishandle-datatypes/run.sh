@@ -15,7 +15,7 @@ for transport in orrery open-mpi; do
   done
   for ranks in 1 4 17; do
     said=$("${run[@]}" --ranks-per-machine $ranks -- "$work/siblings" 2> "$work/job" < /dev/null) &&
-      [ "$said" = "wrong: 0 0 0 0" ] || wrong+=("siblings.c with $ranks ranks on $transport (${said:-no answer});")
+      [ "$said" = "wrong: 0 0 0 0 0" ] || wrong+=("siblings.c with $ranks ranks on $transport (${said:-no answer});")
   done
 done
 ((${#wrong[@]} == 0)) || broken "these went wrong: ${wrong[*]}"

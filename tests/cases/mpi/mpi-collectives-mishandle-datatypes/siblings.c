@@ -84,16 +84,36 @@ static int gatherv_after_truncation(void) {
   return wrong;
 }
 
+// MPI lets a program free a communicator whose collectives are under way.
+static int freed_communicators(void) {
+  int wrong = 0;
+  for (int call = 0; call < 8; ++call) {
+    int one = 1, got = call % 4 == 0 || rank != 0 ? 0 : size;
+    MPI_Comm copy;
+    MPI_Request request;
+    MPI_Comm_dup(WORLD, &copy);
+    if (call % 4 == 0) MPI_Iallreduce(&one, &got, 1, MPI_INT, MPI_SUM, copy, &request);
+    if (call % 4 == 1) MPI_Ibcast(&got, 1, MPI_INT, 0, copy, &request);
+    if (call % 4 == 2) MPI_Ibarrier(copy, &request), got = size;
+    if (call % 4 == 3) MPI_Iscan(&one, &got, 1, MPI_INT, MPI_SUM, copy, &request);
+    MPI_Comm_free(&copy);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    wrong += got != (call % 4 == 3 ? rank + 1 : size);
+  }
+  return wrong;
+}
+
 int main(void) {
   MPI_Init(NULL, NULL);
   MPI_Comm_rank(WORLD, &rank);
   MPI_Comm_size(WORLD, &size);
-  int wrong[4], sums[4];
+  int wrong[5], sums[5];
   wrong[0] = own_blocks();
   wrong[1] = long_broadcast();
   wrong[2] = grid_of_one();
   wrong[3] = gatherv_after_truncation();
-  MPI_Reduce(wrong, sums, 4, MPI_INT, MPI_SUM, 0, WORLD);
-  if (rank == 0) printf("wrong: %d %d %d %d\n", sums[0], sums[1], sums[2], sums[3]);
+  wrong[4] = freed_communicators();
+  MPI_Reduce(wrong, sums, 5, MPI_INT, MPI_SUM, 0, WORLD);
+  if (rank == 0) printf("wrong: %d %d %d %d %d\n", sums[0], sums[1], sums[2], sums[3], sums[4]);
   return MPI_Finalize();
 }

@@ -1,0 +1,35 @@
+#include "mpi/coll/inherited.hpp"
+
+#include <atomic>
+
+namespace orrery::mpi::coll {
+namespace {
+
+/// Open MPI's `libnbc` makes these requests, all with the same function. Any that has another, from
+/// a component that the user has chosen, is left alone.
+std::atomic<ompi_request_free_fn_t> free_as_open_mpi_does = nullptr;
+
+/// Open MPI uses a request again, so it gets its own function back.
+int free_with_communicator(MPI_Request* handle) {
+  MPI_Request request = *handle;
+  if (!REQUEST_COMPLETE(request)) return MPI_ERR_REQUEST;
+  MPI_Comm comm = request->req_mpi_object.comm;
+  request->req_free = free_as_open_mpi_does;
+  const int error = ompi_request_free(handle);
+  OBJ_RELEASE(comm);
+  return error;
+}
+
+}  // namespace
+
+/// A collective that has nothing to do gives a request of another type.
+void keep_communicator(MPI_Request request) {
+  if (request->req_type != OMPI_REQUEST_COLL) return;
+  ompi_request_free_fn_t known = nullptr;
+  const bool is_first = free_as_open_mpi_does.compare_exchange_strong(known, request->req_free);
+  if (!is_first && known != request->req_free) return;
+  OBJ_RETAIN(request->req_mpi_object.comm);
+  request->req_free = free_with_communicator;
+}
+
+}  // namespace orrery::mpi::coll
