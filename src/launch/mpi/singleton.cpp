@@ -127,8 +127,10 @@ const char* inspect(const fs::path& process, const std::string& job) {
     const bool has_begun = count(state) > 0 || count(file.variable("ompi_instance_count")) > 0;
     return has_begun ? obstacles.pmix : nullptr;
   }
-  const bool has_begun = image.is_library ? count(file.zeroed_variables()) >= bytes_set_by_init
-                                          : count(file.variable("MPIR_Process")) > 0;
+  // MPI_Init fills MPICH's table of settings first, and its main structure only much later.
+  const bool has_begun =
+      image.is_library ? count(file.zeroed_variables()) >= bytes_set_by_init
+                       : file.variable("MPIR_Process") && count(file.variable("cvar_table")) > 0;
   const bool has_pmix = image.has_libpmix && !obstacles.insists_on_pmi && obstacles.pmix == nullptr;
   return has_begun && !has_pmix ? obstacles.pmi : nullptr;
 }

@@ -66,7 +66,7 @@ void SingletonWatch::search() {
     }
     for (const pid_t child : children_of(process)) processes.push_back(child);
   }
-  search_after(std::min(2 * pause_, longest_pause));
+  search_after(std::min(pause_ + pause_ / 4, longest_pause));
 }
 
 }  // namespace orrery::launch
