@@ -105,7 +105,7 @@ void Machine::watch_for_singletons() {
     return child == agent_.process() || (rank != ranks_.end() && rank->began_mpi);
   };
   singletons_.emplace(
-      loop_, plan_, place_.id, mpi_ ? mpi_->job_name() : "",
+      loop_, plan_, place_.id, mpi_ ? mpi_->job_name() : no_server_namespace,
       SingletonWatch::Host{awaits_ranks, is_exempt, std::bind_front(&Machine::fail, this)});
 }
 

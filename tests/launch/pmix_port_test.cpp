@@ -51,6 +51,7 @@ TEST_F(PmixPort, AnotherUserCannotAbortTheJob) {
   EXPECT_EQ(intruder.wait(), 0);
   EXPECT_THAT(intruder.output(), HasSubstr("refused"));
   EXPECT_EQ(finish_job(), 0);
+  EXPECT_THAT(job.errors(), HasSubstr("refused another user's process"));
 }
 
 TEST_F(PmixPort, AnotherUserCannotStallMpiInit) {

@@ -55,6 +55,15 @@ TEST(PmixServer, MpiInitFailsOnOtherMachinesThoughTheEndedRanksNeighbourIsBusy) 
   EXPECT_GT(job.wait(), 0);
 }
 
+TEST(PmixServer, ASecondMpiProcessOfOneRankStopsTheJob) {
+  // Rank 1 keeps the first process in MPI_Init.
+  Command job(orrery_run(
+      "--machines 2",
+      shell(fmt::format("[ $ORRERY_RANK = 1 ] && exec sleep 600; {0} & {0}; wait", MPI_RANKS))));
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.errors(), HasSubstr("a process of rank 0 called MPI_Init, though another has"));
+}
+
 TEST(PmixServer, SurvivorsCanFinalize) {
   for (const char* shape : {"--machines 3", two_by_two}) {
     Command job(orrery_run(shape + std::string(" --on-failure continue"), {MPI_RANKS, "die"}));

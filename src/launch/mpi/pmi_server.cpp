@@ -173,8 +173,9 @@ Outcome<std::string> PmiServer::greet(Client& client, const Request& request) {
     return "";
   }
   if (connected_[slot]) {
-    return failure("of rank {} called MPI_Init, though another has and is not past MPI_Finalize",
-                   ranks_[slot].value);
+    host_.abort(initialized_twice(ranks_[slot]));
+    disconnect(client);
+    return "";
   }
   connected_[slot] = true;
   client.slot = wire::Slot{static_cast<std::uint16_t>(slot)};

@@ -20,6 +20,7 @@ namespace {
 std::atomic<bool> guarding = false;
 /// These are set before libpmix starts the thread that accepts connections.
 std::function<void(Descriptor)> pmi_server;
+std::function<void()> on_first_stranger;
 std::string port_address;
 
 /// Has the kernel hold back a connection until it sends something, for as long as it can: hours.
@@ -52,7 +53,10 @@ bool speaks_pmi(int connection) {
 /// Whether the connection is for libpmix. Any other is closed, or handed to the PMI-1 server.
 bool admit(int connection) {
   Descriptor caller(connection);
-  if (guarding && os::user_at_other_end(connection) != ::geteuid()) return false;
+  if (guarding && os::user_at_other_end(connection) != ::geteuid()) {
+    if (const auto tell = std::exchange(on_first_stranger, nullptr)) tell();
+    return false;
+  }
   if (!speaks_pmi(connection)) return caller.release() >= 0;
   ::fcntl(connection, F_SETFL, O_NONBLOCK);
   pmi_server(std::move(caller));
@@ -61,7 +65,8 @@ bool admit(int connection) {
 
 }  // namespace
 
-void guard_pmix_port(std::function<void(Descriptor)> serve_pmi) {
+void guard_pmix_port(std::function<void(Descriptor)> serve_pmi, std::function<void()> on_stranger) {
+  on_first_stranger = std::move(on_stranger);
   pmi_server = std::move(serve_pmi);
   guarding = true;
 }

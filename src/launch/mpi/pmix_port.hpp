@@ -15,8 +15,9 @@ namespace orrery::launch {
 
 /// Call it just before the server starts. From then on, a port that this process opens hands over
 /// only those connections that come from the same user, and only once they have sent something.
-/// Those that speak PMI-1 go to `serve_pmi` instead of libpmix, on libpmix's thread.
-void guard_pmix_port(std::function<void(Descriptor)> serve_pmi);
+/// Those that speak PMI-1 go to `serve_pmi` instead of libpmix, on libpmix's thread. That
+/// thread also calls `on_stranger`, for the first connection of another user.
+void guard_pmix_port(std::function<void(Descriptor)> serve_pmi, std::function<void()> on_stranger);
 
 /// As "HOST:PORT", once the server has started.
 std::string pmix_port_address();

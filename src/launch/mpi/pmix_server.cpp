@@ -68,9 +68,11 @@ struct PmixServer::Upcalls {
   template <bool connected>
   static pmix_status_t note(const pmix_proc_t* rank, void* flag, pmix_op_cbfunc_t /*answer*/,
                             void* /*context*/) {
-    if (flag != nullptr) *static_cast<std::atomic<bool>*>(flag) = connected;
+    const bool again =
+        flag != nullptr && static_cast<std::atomic<bool>*>(flag)->exchange(connected);
     if (connected) {
-      running_server->loop_.post([number = static_cast<std::int32_t>(rank->rank)] {
+      running_server->loop_.post([again, number = static_cast<std::int32_t>(rank->rank)] {
+        if (again) return running_server->host_.abort(initialized_twice(Rank{number}));
         running_server->host_.connected(MpiProtocol::pmix, Rank{number});
       });
     }

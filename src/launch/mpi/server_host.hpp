@@ -28,10 +28,20 @@ inline Failure aborted_by(Rank rank, int code) {
           fmt::format("rank {} aborted with code {}", rank.value, code)};
 }
 
+/// The other ranks can't tell a rank's two processes apart, and would wait for the wrong one.
+inline Failure initialized_twice(Rank rank) {
+  return {.reason = fmt::format("a process of rank {} called MPI_Init, though another has and is "
+                                "not past MPI_Finalize",
+                                rank.value)};
+}
+
 /// Given to MPI libraries as the value of a setting, which they print as they refuse it. So it has
 /// no comma or colon, at which they would split it.
 inline constexpr const char* no_server_notice =
     "(orrery run has no server for MPI in this job; give it --pmix on)";
+
+/// The PMIx namespace of a job that has no server.
+inline constexpr const char* no_server_namespace = "orrery-has-no-server";
 
 inline constexpr const char* mixed_libraries =
     "the ranks use different MPI libraries, of which one speaks PMIx and another PMI";

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "launch/mpi/pmix_port.hpp"
+#include "launch/output.hpp"
 
 namespace orrery::launch {
 
@@ -15,7 +16,7 @@ void forbid_running_alone(const JobPlan& plan, bootstrap::Environment& environme
   if (!plan.folder.empty()) return;
   // With neither of these, a library concludes that it was started by hand. A namespace without a
   // rank is an error to libpmix. A port without a colon is one to MPICH.
-  environment.set("PMIX_NAMESPACE", "orrery-has-no-server");
+  environment.set("PMIX_NAMESPACE", no_server_namespace);
   environment.set("PMI_PORT", no_server_notice);
   // MPICH 5 prints the bad port only with this.
   environment.set_default("PMI_DEBUG", "1");
@@ -46,8 +47,11 @@ ServerHost MpiServers::watch_protocols(const ServerHost& host) {
 Outcome<> MpiServers::start() {
   const std::filesystem::path folder = plan_.folder_of(machine_);
   if (::mkdir(folder.c_str(), S_IRWXU) != 0) return system_failure("create " + folder.string());
-  guard_pmix_port([this](Descriptor caller) {
+  const auto serve_pmi = [this](Descriptor caller) {
     loop_.post([this, socket = caller.release()] { pmi_.serve(Descriptor(socket)); });
+  };
+  guard_pmix_port(serve_pmi, [this] {
+    loop_.post([] { report("refused another user's process at the port for MPI_Init"); });
   });
   return pmix_.start(machine_, folder, plan_.on_one_host());
 }

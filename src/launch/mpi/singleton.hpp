@@ -14,7 +14,8 @@
 namespace orrery::launch {
 
 /// Says why the process can't reach a launcher, if it is a singleton. `job` is the PMIx namespace
-/// that this process serves. A process that has ended, or may not be inspected, is no singleton.
+/// that this launcher gives its ranks. A process that has ended, or may not be inspected, is no
+/// singleton.
 std::optional<std::string> explain_singleton(pid_t process, const std::string& job);
 
 }  // namespace orrery::launch

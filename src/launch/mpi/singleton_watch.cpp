@@ -18,6 +18,13 @@ constexpr Duration longest_pause = 4s;
 /// A user has only 128 instances of inotify, so a host's further machines rely on the timer.
 constexpr int machines_with_inotify = 16;
 
+/// What this thread has used.
+Duration processor_time() {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 }  // namespace
 
 bool SingletonWatch::is_needed(const JobPlan& plan, const wire::JobTable& table) {
@@ -26,7 +33,11 @@ bool SingletonWatch::is_needed(const JobPlan& plan, const wire::JobTable& table)
 
 SingletonWatch::SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::MachineId machine,
                                std::string job, Host host)
-    : loop_(loop), machine_(machine), job_(std::move(job)), host_(std::move(host)) {
+    : loop_(loop),
+      machine_(machine),
+      job_(std::move(job)),
+      host_(std::move(host)),
+      least_pause_(shortest_pause) {
   if (!plan.on_one_host() || machine.value < machines_with_inotify) {
     inotify_ = Descriptor(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
     ::inotify_add_watch(inotify_.get(), topology_folder, IN_OPEN);
@@ -38,7 +49,7 @@ SingletonWatch::SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::Machi
 void SingletonWatch::on_topology_read() {
   std::array<char, 4096> events{};
   if (::read(inotify_.get(), events.data(), events.size()) <= 0) return;
-  if (pause_ > shortest_pause) search_after(shortest_pause);
+  if (pause_ > least_pause_) search_after(least_pause_);
 }
 
 void SingletonWatch::search_after(Duration pause) {
@@ -54,6 +65,7 @@ void SingletonWatch::search() {
     inotify_ = {};
     return;
   }
+  const Duration used_before = processor_time();
   std::vector<pid_t> processes = children_of(::getpid());
   std::erase_if(processes, host_.is_exempt);
   while (!processes.empty()) {
@@ -66,7 +78,8 @@ void SingletonWatch::search() {
     }
     for (const pid_t child : children_of(process)) processes.push_back(child);
   }
-  search_after(std::min(pause_ + pause_ / 4, longest_pause));
+  least_pause_ = std::max(shortest_pause, 2 * (processor_time() - used_before));
+  search_after(std::max(least_pause_, std::min(pause_ + pause_ / 4, longest_pause)));
 }
 
 }  // namespace orrery::launch

@@ -25,7 +25,7 @@ class SingletonWatch {
   /// Whether the job's program may be a wrapper, and a job of one rank would be wrong.
   static bool is_needed(const JobPlan& plan, const wire::JobTable& table);
 
-  /// `job` is the PMIx namespace that this machine serves, if any.
+  /// `job` is the PMIx namespace that this launcher gives its ranks.
   SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::MachineId machine, std::string job,
                  Host host);
   SingletonWatch(const SingletonWatch&) = delete;
@@ -40,6 +40,7 @@ class SingletonWatch {
   std::string job_;
   Host host_;
   Descriptor inotify_;
+  Duration least_pause_;     ///< It keeps the searches to a third of one core.
   Duration pause_{};         ///< What the timer was last set to.
   std::uint64_t timer_ = 0;  ///< The number of the only timer that counts.
 };

@@ -8,6 +8,7 @@ mpi_program work.c
 mpicc.mpich -O1 "$here/work.c" -o "$work/mpich" || cannot "MPICH is not installed"
 gcc -O1 $(pkg-config --cflags-only-I mpich) "$here/work.c" -l:libmpich.a -lhwloc -lucp -lucs -lm -o "$work/static" || cannot "MPICH has no static library"
 gcc -O1 -shared -fPIC -Dmain=work $(pkg-config --cflags-only-I mpich) "$here/work.c" -lmpich -o "$work/plugin.so" || cannot "the plugin does not compile"
+mpicc.openmpi -O1 -shared -fPIC -Dmain=work "$here/work.c" -o "$work/open-mpi-plugin.so" || cannot "the plugin does not compile"
 hosts 1
 unset ORRERY_SECRET
 clear="env -i PATH=$PATH"
@@ -33,10 +34,17 @@ refused -- bash -c "unset \${!PMI_*}; $work/mpich"
 refused -- sh -c "[ \$ORRERY_RANK = 3 ] && exec $clear $work/mpich; exec $work/mpich"
 refused -- python3 -c "import subprocess; subprocess.run(['$work/mpich'], env={})"
 refused -- $clear python3 -c "import ctypes; ctypes.CDLL('$work/plugin.so', ctypes.RTLD_GLOBAL).work(1, None)"
+for plugin in plugin open-mpi-plugin; do
+  refused -- python3 -c "import ctypes, os; os.environ.clear(); os.environ['PATH'] = '$PATH'; ctypes.CDLL('$work/$plugin.so', ctypes.RTLD_GLOBAL).work(1, None)"
+done
 
 for program in work mpich static; do accepted -- $clear "$work/$program" without-init; done
 accepted -- $clear sh -c 'ompi_info --all > /dev/null'
 accepted -- sh -c "$work/mpich short && $clear $work/mpich short"
+# Scripts remove these variables after MPI_Init, for the sake of the tools that they run.
+accepted -- python3 -c "
+import ctypes, os, time
+mpi = ctypes.CDLL('libmpich.so', ctypes.RTLD_GLOBAL); mpi.MPI_Init(None, None); os.environ.clear(); time.sleep(0.5); mpi.MPI_Finalize()"
 accepted -- $clear mpiexec.mpich -n 2 "$work/mpich" short
 accepted -- $clear mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none -n 1 "$work/work" short
 held "no rank ran alone, and no sound job was stopped"

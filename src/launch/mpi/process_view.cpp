@@ -1,0 +1,106 @@
+#include "launch/mpi/process_view.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+namespace orrery::launch {
+
+namespace fs = std::filesystem;
+using bootstrap::Environment;
+
+ProcessView::ProcessView(pid_t process) : folder_(fmt::format("/proc/{}", process)) {}
+
+fs::path ProcessView::program() const {
+  std::error_code ignored;
+  return fs::read_symlink(folder_ / "exe", ignored);
+}
+
+std::vector<ProcessView::Image> ProcessView::images() const {
+  std::vector<Image> images;
+  std::ifstream maps(folder_ / "maps");
+  // Each line reads "START-END RIGHTS OFFSET DEVICE INODE PATH".
+  for (std::string line; std::getline(maps, line);) {
+    const std::size_t slash = line.find('/');
+    if (slash == std::string::npos) continue;
+    std::uint64_t address = 0;
+    std::uint64_t offset = 0;
+    std::string unused;
+    std::istringstream(line) >> std::hex >> address >> unused >> unused >> offset;
+    if (offset == 0) images.push_back({line.substr(slash), address});
+  }
+  return images;
+}
+
+ElfFile ProcessView::open(const Image& image) const {
+  // The kernel gives the path from this process's root if it can, and else from a container's.
+  const fs::path inside = folder_ / "root" / image.file.relative_path();
+  std::error_code ignored;
+  return ElfFile(fs::exists(inside, ignored) ? inside : image.file);
+}
+
+std::string ProcessView::read(std::uint64_t address, std::uint64_t length) const {
+  if (!memory_) memory_ = Descriptor(::open((folder_ / "mem").c_str(), O_RDONLY | O_CLOEXEC));
+  std::string bytes(length, '\0');
+  const ssize_t got = ::pread(memory_.get(), bytes.data(), length, static_cast<off_t>(address));
+  bytes.resize(std::max<ssize_t>(got, 0));
+  return bytes;
+}
+
+bool ProcessView::is_in_another_network() const {
+  std::error_code error;
+  const fs::path its_own = fs::read_symlink(folder_ / "ns/net", error);
+  return !error && its_own != fs::read_symlink("/proc/self/ns/net", error);
+}
+
+std::optional<Environment> ProcessView::first_environment() const {
+  Environment environment;
+  std::ifstream file(folder_ / "environ");
+  for (std::string entry; std::getline(file, entry, '\0');) {
+    if (entry.find('=') == std::string::npos) return std::nullopt;
+    environment.put(entry);
+  }
+  return environment;
+}
+
+/// A program that names the variable has a copy of its own, which the C library uses too.
+std::optional<std::uint64_t> ProcessView::find_environ(const std::vector<Image>& images) const {
+  const auto libc = std::ranges::find_if(
+      images, [](const Image& image) { return image.file.filename() == "libc.so.6"; });
+  for (const auto image : {std::ranges::find(images, program(), &Image::file), libc}) {
+    if (image == images.end()) return std::nullopt;
+    if (const auto found = open(*image).variable("__environ")) return image->address + found->start;
+  }
+  return std::nullopt;
+}
+
+std::optional<Environment> ProcessView::present_environment(
+    const std::vector<Image>& images) const {
+  constexpr std::uint64_t entry_limit = 256;
+  const auto pointer_at = [this](std::uint64_t address) -> std::optional<std::uint64_t> {
+    std::uint64_t pointer = 0;
+    const std::string bytes = read(address, sizeof(pointer));
+    if (bytes.copy(reinterpret_cast<char*>(&pointer), sizeof(pointer)) < sizeof(pointer))
+      return std::nullopt;
+    return pointer;
+  };
+  const auto variable = find_environ(images);
+  const auto list = variable ? pointer_at(*variable) : std::nullopt;
+  if (!list) return std::nullopt;
+  Environment environment;
+  if (*list == 0) return environment;
+  for (std::uint64_t place = *list; const auto entry = pointer_at(place); place += sizeof(place)) {
+    // A `setenv` may have moved the list meanwhile.
+    if (*entry == 0)
+      return pointer_at(*variable) == list ? std::optional(environment) : std::nullopt;
+    const std::string bytes = read(*entry, entry_limit);
+    const std::string text = bytes.substr(0, bytes.find('\0'));
+    if (text.find('=') == std::string::npos) break;
+    environment.put(text);
+  }
+  return std::nullopt;
+}
+
+}  // namespace orrery::launch

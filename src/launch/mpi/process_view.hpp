@@ -1,0 +1,44 @@
+// Reading another process's environment and variables through /proc. The process runs on meanwhile,
+// and what can't be read, as after its end, reads as empty.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/descriptor.hpp"
+#include "bootstrap/environment.hpp"
+#include "launch/mpi/elf_file.hpp"
+
+namespace orrery::launch {
+
+class ProcessView {
+ public:
+  /// A file that the process has mapped.
+  struct Image {
+    std::filesystem::path file;  ///< As the process names it.
+    std::uint64_t address = 0;   ///< Of the file's first byte.
+  };
+
+  explicit ProcessView(pid_t process);
+
+  [[nodiscard]] std::filesystem::path program() const;
+  [[nodiscard]] std::vector<Image> images() const;
+  [[nodiscard]] ElfFile open(const Image& image) const;
+  /// Returns fewer bytes, or none, if the rest is not mapped.
+  [[nodiscard]] std::string read(std::uint64_t address, std::uint64_t length) const;
+  [[nodiscard]] bool is_in_another_network() const;
+
+  /// What the process was started with. Returns nothing if it has overwritten that, as
+  /// `setproctitle` does.
+  [[nodiscard]] std::optional<bootstrap::Environment> first_environment() const;
+  /// What `getenv` sees now, with long values cut short. Returns nothing if that can't be found.
+  [[nodiscard]] std::optional<bootstrap::Environment> present_environment(
+      const std::vector<Image>& images) const;
+
+ private:
+  [[nodiscard]] std::optional<std::uint64_t> find_environ(const std::vector<Image>& images) const;
+
+  std::filesystem::path folder_;
+  mutable Descriptor memory_;  ///< Opened by the first read.
+};
+
+}  // namespace orrery::launch
