@@ -1,7 +1,11 @@
 cmake_minimum_required(VERSION 3.25)
 project(Orrery VERSION 0.1.0 LANGUAGES C CXX)
 
-option(ORRERY_BUILD_TESTS "Build the tests" ON)
+include(CMakeDependentOption)
+option(ORRERY_WITH_OPEN_MPI "Build the components for Open MPI" ${PROJECT_IS_TOP_LEVEL})
+option(ORRERY_WITH_LIBFABRIC "Build the provider for libfabric" ${PROJECT_IS_TOP_LEVEL})
+cmake_dependent_option(ORRERY_BUILD_TESTS "Build the tests" ON
+                       "PROJECT_IS_TOP_LEVEL;ORRERY_WITH_OPEN_MPI;ORRERY_WITH_LIBFABRIC" OFF)
 # Sanitizers find misuse of memory, and races. They are off since they slow every call, by how much
 # was not measured. The presets `address` and `thread` turn them on, for testing a change.
 # journal/what-fuzzing-found.md says what they can't see.
@@ -30,11 +34,20 @@ add_subdirectory(src/ipc)
 add_subdirectory(src/agent)
 add_subdirectory(src/bootstrap)
 add_subdirectory(src/rank)
-add_subdirectory(src/provider)
+if(ORRERY_WITH_LIBFABRIC)
+  add_subdirectory(src/provider)
+endif()
 include(cmake/OpenMpiBuild.cmake)
-add_subdirectory(src/mpi)
+if(ORRERY_WITH_OPEN_MPI)
+  add_subdirectory(src/mpi)
+endif()
 add_subdirectory(src/launch)
 add_subdirectory(src/cli)
+
+# A project that includes this one gets the library, the agent and the command, and nothing else.
+if(NOT PROJECT_IS_TOP_LEVEL)
+  return()
+endif()
 
 add_subdirectory(bench)
 include(cmake/Install.cmake)

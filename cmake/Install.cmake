@@ -6,12 +6,11 @@ include(CMakePackageConfigHelpers)
 set_target_properties(orrery-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
 install(TARGETS orrery_command orrery-agent orrery-bench)
 install(TARGETS orrery EXPORT OrreryTargets)
-install(TARGETS orrery-fi DESTINATION lib/libfabric)
 install(DIRECTORY include/ TYPE INCLUDE)
 
 set(documents ${CMAKE_INSTALL_DATAROOTDIR}/doc/orrery)
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md LICENSE DESTINATION ${documents})
-install(DIRECTORY docs examples journal DESTINATION ${documents} PATTERN CMakeLists.txt EXCLUDE)
+install(DIRECTORY docs examples DESTINATION ${documents} PATTERN CMakeLists.txt EXCLUDE)
 
 # find_package(Orrery). Versions are compatible as long as the library's soname stays.
 install(EXPORT OrreryTargets NAMESPACE Orrery:: DESTINATION lib/cmake/Orrery)

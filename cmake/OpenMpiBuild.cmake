@@ -1,10 +1,16 @@
 # Finds Open MPI, and records which build of it that is in the generated header open_mpi_build.hpp.
-pkg_check_modules(ompi REQUIRED IMPORTED_TARGET GLOBAL ompi-c)
+# Without Open MPI the fingerprints are empty, and there are no components to fit.
+set(fingerprint_length 0)
+set(open_mpi_libraries "")
+if(ORRERY_WITH_OPEN_MPI)
+  pkg_check_modules(ompi REQUIRED IMPORTED_TARGET GLOBAL ompi-c)
+  set(open_mpi_libraries mpi open-pal open-rte)
+  set(fingerprint_length 960)
+endif()
 
 set(fingerprint_offset 64)
-set(fingerprint_length 960)
 set(open_mpi_digest "")
-foreach(name IN ITEMS mpi open-pal open-rte)
+foreach(name IN LISTS open_mpi_libraries)
   unset(library)
   find_library(library ${name} HINTS ${ompi_LIBRARY_DIRS} NO_CACHE REQUIRED)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${library})

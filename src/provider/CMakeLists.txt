@@ -13,3 +13,4 @@ set_target_properties(orrery-fi PROPERTIES
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libfabric
                       INSTALL_RPATH "$ORIGIN/..")
 add_dependencies(orrery-fi orrery-agent)
+install(TARGETS orrery-fi DESTINATION lib/libfabric)

@@ -6,6 +6,8 @@ target_compile_options(orrery_rank PRIVATE -fno-semantic-interposition)
 add_library(orrery SHARED $<TARGET_OBJECTS:orrery_rank>)
 target_include_directories(orrery INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                             $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+add_library(Orrery::orrery ALIAS orrery)
+add_dependencies(orrery orrery-agent)
 target_compile_features(orrery INTERFACE cxx_std_20)
 target_link_libraries(orrery PUBLIC tl::expected PRIVATE orrery_bootstrap orrery_os orrery_ipc)
 target_link_options(orrery PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map

@@ -3,7 +3,7 @@ if(ORRERY_SANITIZERS)
   return()
 endif()
 
-foreach(check IN ITEMS cmake pkg_config exports mpi comma colon bench deb)
+foreach(check IN ITEMS cmake fetch_content pkg_config exports mpi comma colon bench deb)
   add_test(NAME install.${check} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed.sh
                                          ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR} ${check})
   # Installing writes its manifest into the build tree.

@@ -35,6 +35,16 @@ check_cmake() {
   done
 }
 
+# A whole second build would take minutes, so this checks what would be built.
+check_fetch_content() {
+  from_readme cpp
+  cmake -G Ninja -S "$source/tests/install/outside" -B fetched -DCHECKOUT="$source" -DLANGUAGE=CXX -DSOURCE="$scratch/hello.cpp"
+  [[ $(ninja -C fetched -t commands hello) == *"-o _deps/orrery-build/bin/orrery-agent "* ]]
+  ninja -C fetched -t commands all > commands
+  grep -q -- "-o _deps/orrery-build/bin/orrery " commands
+  [[ -z $(grep -E "gtest|libmpi|libfabric|$source/(tests|bench|examples)/" commands) ]]
+}
+
 check_pkg_config() {
   from_readme c
   read -ra flags < <(PKG_CONFIG_PATH=$prefix/lib/pkgconfig pkg-config --cflags --libs orrery)
