@@ -1,12 +1,15 @@
 #include "ipc/memory_map.hpp"
 
 #include <fcntl.h>
+#include <sys/auxv.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <cerrno>
 #include <charconv>
+#include <numeric>
 #include <string>
 
 namespace orrery::ipc {
@@ -86,7 +89,34 @@ std::string text_of(const Descriptor& file) {
   }
 }
 
+/// Asks `mremap` to grow the pages in place, by so much that it can't: they would run over the main
+/// thread's stack. It says EFAULT unless they are one mapping, and else that they meet a limit.
+std::optional<bool> is_one_mapping(std::uint64_t start, std::uint64_t length) {
+  static const std::uint64_t top_of_stack = ::getauxval(AT_EXECFN);
+  if (start >= top_of_stack || length >= top_of_stack - start) return std::nullopt;
+  if (::syscall(SYS_mremap, start, length, top_of_stack, 0L, 0L) != -1) return std::nullopt;
+  if (errno == ENOMEM || errno == EAGAIN) return true;
+  return errno == EFAULT ? std::optional{false} : std::nullopt;
+}
+
 }  // namespace
+
+std::optional<std::uint64_t> bytes_in_first_mapping(wire::Extent memory) {
+  static const auto page = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
+  const std::uint64_t lead = memory.address % page;
+  const std::uint64_t all = (lead + memory.length + page - 1) / page;
+  // A binary search that tries all pages first. The first `inside` are in it, and `beyond` are not.
+  std::uint64_t inside = 0;
+  for (std::uint64_t beyond = all + 1, pages = all; beyond - inside > 1;
+       pages = std::midpoint(inside, beyond)) {
+    const auto answer = is_one_mapping(memory.address - lead, pages * page);
+    if (!answer) return std::nullopt;
+    (*answer ? inside : beyond) = pages;
+  }
+  // A mapping that can never grow, such as a device's, gives EFAULT for any length.
+  if (inside == 0) return std::nullopt;
+  return std::min(inside * page - lead, memory.length);
+}
 
 MemoryMap MemoryMap::of_this_process() {
   return MemoryMap(Descriptor(::open("/proc/self/maps", O_RDONLY | O_CLOEXEC)));

@@ -65,4 +65,8 @@ class MemoryMap {
   std::unique_ptr<std::mutex> reading_ = std::make_unique<std::mutex>();
 };
 
+/// How much of that memory of this process lies in the same mapping as its first byte. It touches
+/// no page, and hardly depends on the number of mappings. Nothing if the kernel won't say.
+std::optional<std::uint64_t> bytes_in_first_mapping(wire::Extent memory);
+
 }  // namespace orrery::ipc

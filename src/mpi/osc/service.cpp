@@ -3,10 +3,10 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 #include <thread>
 
+#include "base/signal_sets.hpp"
 #include "mpi/osc/lookout.hpp"
 #include "mpi/osc/window.hpp"
 
@@ -49,8 +49,7 @@ Service::~Service() {
 
 /// The thread takes none of the program's signals.
 int Service::start_thread() {
-  sigset_t signals;
-  ::sigfillset(&signals);
+  const sigset_t signals = all_signals_but_faults();
   pthread_attr_t attributes;
   ::pthread_attr_init(&attributes);
   ::pthread_attr_setsigmask_np(&attributes, &signals);

@@ -66,6 +66,7 @@ inline std::size_t length_of(std::size_t count, std::size_t each) {
 /// Fails unless the caller's array can be read, which no array with an absurd count can.
 template <typename Value>
 Result<> check_array(Operation operation, const Value* values, std::size_t count) {
+  install_fault_guard();  // The process may have no endpoint yet.
   if (count <= INT32_MAX && is_usable(std::as_bytes(std::span{values, count}), Use::read))
     return {};
   return error(operation, Cause::bad_argument, "the array is not as long as its count says");

@@ -2,15 +2,20 @@
 // spent on it. Nothing tells the library when memory is unmapped, so no answer is remembered.
 #pragma once
 
-#include "base/bytes.hpp"
-#include "ipc/memory_map.hpp"
+#include "rank/memory/fault_guard.hpp"
 
 namespace orrery::rank {
 
-using ipc::Use;
+/// Rules out the commonest mistakes, a null pointer and a negative length, without a signal.
+inline bool is_plausible(ByteView bytes) {
+  const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
+  return bytes.empty() || (start >= page_bytes && start + bytes.size() > start);
+}
 
-/// For memory that the library is about to touch. Asks the kernel, which also faults the pages in.
-bool is_usable(ByteView bytes, Use use);
+/// For memory that the library is about to use. It faults the pages in, with no system call.
+inline bool is_usable(ByteView bytes, Use use) {
+  return is_plausible(bytes) && guarded_touch(bytes, use);
+}
 
 /// For memory that is left to the agent, and may be far longer than what is used of it.
 bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use);

@@ -2,10 +2,10 @@
 
 #include <link.h>
 
-#include <csignal>
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "base/signal_sets.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -46,8 +46,7 @@ void QuietThread::detach() {
 
 /// A `stack_bytes` of 0 is the default.
 int QuietThread::create(std::size_t stack_bytes) {
-  sigset_t signals;
-  ::sigfillset(&signals);
+  const sigset_t signals = all_signals_but_faults();
   pthread_attr_t attributes;
   ::pthread_attr_init(&attributes);
   ::pthread_attr_setsigmask_np(&attributes, &signals);

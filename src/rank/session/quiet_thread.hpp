@@ -9,7 +9,8 @@
 
 namespace orrery::rank {
 
-/// A thread of the library in somebody else's program: it has a small stack, and takes no signals.
+/// A thread of the library in somebody else's program: it has a small stack, and takes no signals
+/// but those of faults.
 class QuietThread {
  public:
   /// The object must stay where it is until `join`.

@@ -2,6 +2,7 @@
 #include "rank/session/session.hpp"
 
 #include "base/settings.hpp"
+#include "rank/memory/fault_guard.hpp"
 #include "rank/session/priority.hpp"
 
 namespace orrery::rank {
@@ -36,6 +37,7 @@ ByteSpan memory_for_bouncing(Arena& arena) {
 
 Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
   occupy_closed_streams();
+  install_fault_guard();
   const auto settings = Settings::from_environment();
   if (!settings) return error(Operation::join, Cause::bad_setting, settings.error());
   const auto arena = Arena::of_this_process(Operation::join);

@@ -1,5 +1,5 @@
 // The way from the agent to the application.
-#include "rank/memory/page_check.hpp"
+#include "rank/memory/fault_guard.hpp"
 #include "rank/session/session.hpp"
 #include "rank/session/wait_policy.hpp"
 
@@ -12,10 +12,7 @@ constexpr const char* black_hole_detail =
 
 /// False if the buffer has gone bad since its post.
 bool place(std::uint64_t address, ByteView payload) {
-  auto* buffer = reinterpret_cast<std::byte*>(address);
-  if (!is_usable({buffer, payload.size()}, Use::write)) return false;
-  copy_bytes(buffer, payload);
-  return true;
+  return guarded_copy(reinterpret_cast<std::byte*>(address), payload);
 }
 
 /// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.

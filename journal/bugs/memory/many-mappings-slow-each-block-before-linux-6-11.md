@@ -1,0 +1,21 @@
+# Many mappings slowed each block before Linux 6.11
+
+**How it showed.** Without `PROCMAP_QUERY`, a swap of 400 KB took eight times as long with 5,000 mappings. With 20,000 it took 55 ms instead of 0.7.
+
+**Found by.** A tester who refused the newer system calls.
+
+**Cause.** Each post of over 256 KB read all of `/proc/self/maps`, to see that its buffer had the right.
+
+**Fix.** All pages of one mapping have the same rights, so [a guarded touch](../../the-fault-guard.md) of one page answers for it. `mremap` says whether a range is one mapping: asked to grow it in place by an impossible
+amount, it gives `EFAULT` if not, and `ENOMEM` if so. A buffer of several mappings is divided by a binary search. The text is read only past 16 of them, or where `mremap` gives no answer, as for a device's memory.
+
+| Option | |
+|---|---|
+| Populate or touch every page | It costs time by the length, and gives memory to the whole of a buffer that may be far longer than its message. Argued. |
+| Keep the last reading of the map | It misses a page that has been protected since. Argued. |
+| Check only the ends | A bad buffer would take a message. |
+| **One touch and one `mremap` for each mapping** | Chosen. |
+
+**Cost.** On those kernels a long post brings in the first page of each mapping, and takes the lock on the address space for a moment. The way was tried on a newer kernel with the query refused, and not on 6.1 itself.
+
+**Test.** The case, and `PageCheck.*`.

@@ -1,0 +1,32 @@
+// Access to an application's buffer that fails instead of crashing, and makes no system call.
+//
+// It works as a kernel's exception table does. The accesses are a few assembly routines, and a
+// handler for SIGSEGV and SIGBUS makes a routine that has faulted return false. Every other signal
+// goes to the handler that was there before. The calling thread must not block the two signals.
+// journal/the-fault-guard.md has the alternatives.
+#pragma once
+
+#include <functional>
+
+#include "base/bytes.hpp"
+#include "ipc/memory_map.hpp"
+
+namespace orrery::rank {
+
+using ipc::Use;
+
+/// Installs the handler, once for each process. The functions below need it.
+void install_fault_guard();
+
+/// Returns false if either side faults, and some bytes may have been copied by then.
+[[nodiscard]] bool guarded_copy(std::byte* target, ByteView source);
+
+/// Whether every page allows that use. It faults the pages in, but changes no byte, even one that
+/// another thread is writing.
+[[nodiscard]] bool guarded_touch(ByteView bytes, Use use);
+
+/// Calls `read`, and jumps out of it with false if it faults in `bytes`. So it must hold no lock or
+/// resource. A fault resets the floating-point modes, so this is for the library's own threads.
+[[nodiscard]] bool guarded_read(ByteView bytes, const std::function<void()>& read);
+
+}  // namespace orrery::rank
