@@ -28,6 +28,10 @@ bool Copier::copy(wire::Extent extent, Job job) {
 }
 
 bool Copier::read(std::uint64_t address, ByteSpan into) {
+  if (const ByteView copy = memory_.pooled({address, into.size()}); !copy.empty()) {
+    copy_bytes(into.data(), copy);
+    return true;
+  }
   if (into.empty()) return true;
   const wire::Extent extent{address, into.size()};
   if (is_held_up()) return false;

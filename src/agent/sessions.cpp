@@ -305,11 +305,11 @@ void Sessions::hear_applicant(Applicant applicant) {
   if (!ipc::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
 }
 
-/// The mapping only saves system calls. So arenas get at most half of the address space, and none
-/// of a small one. One that doesn't fit is reached like any other memory.
-Outcome<Mapping> Sessions::map_arena(const Descriptor& file) const {
+/// The mapping only saves system calls. So arenas and send pools get at most half of the address
+/// space, and none of a small one. One that doesn't fit is reached like any other memory.
+Outcome<Mapping> Sessions::map_if_it_fits(const Descriptor& file) const {
   std::uint64_t wanted = length_of(file).value_or(0);
-  for (const core::SessionId id : active_) wanted += by_id_[id.value]->memory.arena_bytes();
+  for (const core::SessionId id : active_) wanted += by_id_[id.value]->memory.mapped_bytes();
   constexpr std::uint64_t kept_for_the_agent = 256 * mebibyte;
   if (wanted + std::max(wanted, kept_for_the_agent) > address_space_limit()) return Mapping{};
   auto mapping = Mapping::of_shared_memory(file);
@@ -330,16 +330,19 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
     return tl::unexpected(AttachRefusal::other_settings);
 
   // The kernel drops the descriptors that there is no room for.
-  if (files.size() <= static_cast<std::size_t>(AttachDescriptor::arena) && !has_descriptor_left())
+  if (files.size() <= static_cast<std::size_t>(AttachDescriptor::send_pool) &&
+      !has_descriptor_left())
     return tl::unexpected(AttachRefusal::agent_at_limit);
   auto channel = Mapping::of_shared_memory(take_file(files, AttachDescriptor::channel));
+  auto send_pool = map_if_it_fits(take_file(files, AttachDescriptor::send_pool));
   Descriptor arena_file = take_file(files, AttachDescriptor::arena);
   const auto shared_arena = ipc::SharedFile::at(request.arena_address, arena_file);
   // It is closed at once, since the next descriptor may need its place.
-  auto arena = map_arena(std::exchange(arena_file, {}));
+  auto arena = map_if_it_fits(std::exchange(arena_file, {}));
   auto process = open_process(applicant.process);
   if (!channel && has_address_space_limit()) return tl::unexpected(AttachRefusal::agent_at_limit);
-  if (!channel || channel->bytes().size() < sizeof(ipc::Channel) || !arena || !process) {
+  if (!channel || channel->bytes().size() < sizeof(ipc::Channel) || !arena || !send_pool ||
+      !process) {
     return tl::unexpected(AttachRefusal::bad_memory);
   }
   auto& shared = *reinterpret_cast<ipc::Channel*>(channel->bytes().data());
@@ -347,6 +350,8 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
                           .guard_address = request.guard_address,
                           .arena = std::move(*arena),
                           .arena_file = shared_arena,
+                          .send_pool = std::move(*send_pool),
+                          .pool_address = request.pool_address,
                           .memory_file = take_file(files, AttachDescriptor::memory),
                           .map = ipc::MemoryMap(take_file(files, AttachDescriptor::map)),
                           .death_mark = &shared.rank_death,
@@ -394,6 +399,7 @@ void Sessions::destroy(std::unique_ptr<Session> session) {
   if (copier.holdup().is_kept() || (copier.is_held_up() && !copier.lift()))
     return lingering_.push_back(std::move(session));
   unmapper_.unmap(session->memory.take_arena());
+  unmapper_.unmap(session->memory.take_send_pool());
 }
 
 }  // namespace orrery::agent

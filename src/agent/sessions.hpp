@@ -85,7 +85,7 @@ class Sessions {
 
   void greet_applicant();
   [[nodiscard]] std::size_t couriers_per_rank() const;
-  [[nodiscard]] Outcome<Mapping> map_arena(const Descriptor& file) const;
+  [[nodiscard]] Outcome<Mapping> map_if_it_fits(const Descriptor& file) const;
   void hear_applicant(Applicant applicant);
   tl::expected<core::SessionId, wire::AttachRefusal> open_session(
       Applicant& applicant, const wire::AttachRequest& request, std::vector<Descriptor> files);

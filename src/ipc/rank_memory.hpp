@@ -25,6 +25,8 @@ class RankMemory {
     std::uint64_t guard_address = 0;
     Mapping arena;
     SharedFile arena_file;  ///< Where the rank has mapped it.
+    Mapping send_pool;
+    std::uint64_t pool_address = 0;  ///< Where the rank has mapped that.
     Descriptor memory_file;
     MemoryMap map;  ///< That file ignores the pages' rights, so they are looked up here.
     Fuses* death_mark = nullptr;
@@ -49,8 +51,19 @@ class RankMemory {
   /// those very pages now, with all rights. The answer holds for operations that began before it.
   [[nodiscard]] std::byte* shared(wire::Extent memory) const;
 
+  /// The bytes of a copy that the library has made. Empty unless the memory lies wholly in the send
+  /// pool. It never waits.
+  [[nodiscard]] ByteView pooled(wire::Extent memory) const {
+    const ByteView pool = parts_.send_pool.bytes();
+    const std::uint64_t offset = memory.address - parts_.pool_address;
+    const bool inside = wire::Extent{0, pool.size()}.holds(offset, memory.length);
+    return inside ? pool.subspan(offset, memory.length) : ByteView{};
+  }
+
   [[nodiscard]] pid_t process() const { return parts_.process; }
-  [[nodiscard]] std::size_t arena_bytes() const { return parts_.arena.bytes().size(); }
+  [[nodiscard]] std::size_t mapped_bytes() const {
+    return parts_.arena.bytes().size() + parts_.send_pool.bytes().size();
+  }
 
   [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const {
     return parts_.map.file_at(address);
@@ -76,6 +89,7 @@ class RankMemory {
 
   /// For the end of the rank's session. No other thread may be using this memory.
   Mapping take_arena() { return std::move(parts_.arena); }
+  Mapping take_send_pool() { return std::move(parts_.send_pool); }
 
  private:
   using Pieces = std::span<const iovec>;

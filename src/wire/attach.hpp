@@ -30,6 +30,7 @@ struct AttachRequest {
   /// in each cross-process copy, which therefore fails in any other process with the same id.
   std::uint64_t guard_address = 0;
   std::uint64_t arena_address = 0;  ///< Where the rank has mapped the arena.
+  std::uint64_t pool_address = 0;   ///< Where the rank has mapped the send pool.
   Rank launched_as = no_rank;       ///< See Owner.
   SharedSettings settings;          ///< This process's, which must equal the agent's.
   Nonce nonce{};
@@ -38,10 +39,11 @@ struct AttachRequest {
 
 /// The last two may be left out.
 enum class AttachDescriptor : std::uint8_t {
-  channel,  ///< Shared memory that holds a Channel.
-  arena,    ///< Shared memory behind the allocator.
-  memory,   ///< /proc/self/mem, open for reading and writing, for where process_vm_readv is denied.
-  map,      ///< /proc/self/maps, for the rights that the one before ignores.
+  channel,    ///< Shared memory that holds a Channel.
+  arena,      ///< Shared memory behind the allocator.
+  send_pool,  ///< Shared memory with the bytes of short sends and writes.
+  memory,  ///< /proc/self/mem, open for reading and writing, for where process_vm_readv is denied.
+  map,     ///< /proc/self/maps, for the rights that the one before ignores.
 };
 
 enum class AttachRefusal : std::uint8_t {

@@ -12,7 +12,7 @@ using RequestId = Strong<struct RequestKind, std::uint32_t>;
 /// Both sides index tables by request, so a rank takes the lowest numbers it can.
 inline constexpr std::uint32_t request_limit = 1U << 21;
 
-/// Payloads up to this size ride in the rings, right after their record.
+/// Payloads up to this size may ride in the rings, right after their record.
 inline constexpr std::size_t inline_limit = 8 * kibibyte;
 
 enum class CommandKind : std::uint8_t {
@@ -33,8 +33,9 @@ enum class CommandKind : std::uint8_t {
   break_groups,
 };
 
-/// May be followed by a copy of the payload, if that is within `inline_limit`. Even then, `buffer`
-/// must stay as it is until the completion: a receiver may decline the copy and ask again later.
+/// `buffer` is the application's, or a copy of that in the send pool. It must stay as it is until
+/// the completion, even if a copy of a tiny payload follows: a receiver may decline and ask again
+/// later.
 struct SendCommand {
   CommandKind kind = CommandKind::send;
   Protocol protocol{};
@@ -100,6 +101,7 @@ enum class AccessMode : std::uint8_t {
   try_context,
 };
 
+/// A write's `buffer` may lie in the send pool, as a send's may.
 /// For an atomic, `buffer.length` is the width and `buffer.address` is unused. The completion's
 /// `value` is what it found.
 struct AccessCommand {

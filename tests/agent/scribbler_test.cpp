@@ -19,9 +19,10 @@ class WildRank {
  public:
   explicit WildRank(const bootstrap::Placement& placement) {
     const rank::Arena& arena = *rank::Arena::of_this_process(Operation::join).value();
+    const rank::SendPool send_pool = rank::SendPool::create().value();
     // The agent may not have noticed the predecessor's end yet.
     EXPECT_TRUE(eventually([&] {
-      return rank::attach(placement, arena, {.settings = SharedSettings::of({})})
+      return rank::attach(placement, {arena, send_pool}, {.settings = SharedSettings::of({})})
           .map([&](auto made) { tie = std::move(made); })
           .has_value();
     }));

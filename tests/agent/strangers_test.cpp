@@ -51,9 +51,10 @@ class Strangers : public testing::Test {
         });
   }
   auto attach(const char* phrase) {
-    return rank::attach({name, Secret(phrase)},
-                        *rank::Arena::of_this_process(Operation::join).value(),
-                        {.settings = SharedSettings::of({})});
+    return rank::attach(
+        {name, Secret(phrase)},
+        {*rank::Arena::of_this_process(Operation::join).value(), rank::SendPool::create().value()},
+        {.settings = SharedSettings::of({})});
   }
 
   SteadyJob job;

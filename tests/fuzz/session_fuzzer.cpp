@@ -107,9 +107,10 @@ struct Process {
 
     const Descriptor tiny = create_shared_memory("tiny", 64).value();
     const Descriptor unsealed(::memfd_create("unsealed", MFD_CLOEXEC));
-    std::vector files{channel_file.get(), memory.arena.get(), memory.file.get(), memory.map.get()};
+    std::vector files{channel_file.get(), memory.arena.get(), tiny.get(), memory.file.get(),
+                      memory.map.get()};
     while (input.one_in(16)) {
-      files.resize(1 + input.below(4), tiny.get());
+      files.resize(1 + input.below(5), tiny.get());
       files[input.below(files.size())] =
           input.among({tiny.get(), unsealed.get(), socket.get(), channel_file.get()});
     }

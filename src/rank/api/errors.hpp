@@ -16,6 +16,7 @@ struct Refusal {
 };
 
 /// Its words are few enough for a string to hold them without allocating.
+inline constexpr Refusal unreadable_data{Cause::bad_buffer, "the data is not readable"};
 inline constexpr Refusal out_of_memory{Cause::system, "out of memory"};
 
 /// An error that finds no memory for its detail does without.

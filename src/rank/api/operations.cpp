@@ -7,23 +7,11 @@
 namespace orrery::rank {
 namespace {
 
-constexpr Refusal unreadable{Cause::bad_buffer, "the data is not readable"};
 constexpr Refusal unwritable{Cause::bad_buffer, "the buffer is not writable"};
-
-ByteView inline_part(ByteView data) {
-  return data.size() <= wire::inline_limit ? data : ByteView{};
-}
 
 /// The library copies no more than this much of a buffer itself.
 ByteView own_part(ByteView buffer) {
   return buffer.first(std::min(buffer.size(), wire::inline_limit));
-}
-
-Refusal check_data(const Session& session, ByteView data) {
-  const bool good = inline_part(data).empty()
-                        ? is_mapped(session.memory_map(), data, Use::read)
-                        : is_usable(data, Use::read) && !hides_arena(session.memory_map(), data);
-  return good ? Refusal{} : unreadable;
 }
 
 Refusal check_buffer(const Session& session, ByteView buffer) {
@@ -42,21 +30,33 @@ Refusal check_source(const GroupState& group, Rank rank) {
   return rank == any_source ? Refusal{} : check_rank(group, rank);
 }
 
-Refusal check_send(const GroupState& group, Rank to, ByteView data, SendOptions options) {
+Refusal check_send(const GroupState& group, Rank to, SendOptions options) {
   if (options.protocol > Protocol::pipeline) return {Cause::bad_argument, "no such protocol"};
   if (group.session().has_dropped_too_many())
     return {Cause::try_again, "too many dropped sends still wait for their receivers to have room"};
-  const Refusal refusal = check_rank(group, to);
-  return refusal ? refusal : check_data(group.session(), data);
+  return check_rank(group, to);
 }
 
 template <Plain Command>
-Request post_unless(Refusal refusal, Session& session, const Intent& intent, const Command& command,
-                    ByteView payload = {}) {
+Request post_unless(Refusal refusal, Session& session, const Intent& intent,
+                    const Command& command) {
   if (refusal) [[unlikely]] {
     return Handles::request(session.refuse(intent, refusal));
   }
-  return Handles::request(session.post(intent, command, payload));
+  return Handles::request(session.post(intent, command));
+}
+
+/// The same for a command that takes `data` away, from the send pool if it can.
+template <Plain Command>
+Request post_unless(Refusal refusal, Session& session, const Intent& intent, Command command,
+                    ByteView data, Protocol wish) {
+  if (!refusal) [[likely]] {
+    command.buffer = extent_of(data);
+    const std::optional<ByteSpan> copy = session.copy_to_pool(data, wish);
+    if (copy && (!copy->empty() || is_mapped(session.memory_map(), data, Use::read)))
+      return Handles::request(session.post(intent, command, *copy));
+  }
+  return Handles::request(session.refuse(intent, refusal ? refusal : unreadable_data));
 }
 
 /// Leaves `probe` finished, and holding the message if it claims one.
@@ -81,7 +81,6 @@ Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, Ta
   return found;
 }
 
-/// `landing` is the buffer of a read.
 Request access(GroupState& group, Operation operation, Remote place, wire::AccessCommand command,
                Refusal refusal) {
   if (!group.has(place.owner)) refusal = {Cause::bad_rank};
@@ -108,15 +107,14 @@ Request atomic(GroupState& group, wire::AccessMode mode, Remote target, Width wi
 
 Request GroupState::send(Context context, Rank to, Tag tag, ByteView data, SendOptions options,
                          bool synchronous) {
-  return post_unless(check_send(*this, to, data, options), *session_,
+  return post_unless(check_send(*this, to, options), *session_,
                      intent_in(context, Operation::send, to),
                      wire::SendCommand{.protocol = options.protocol,
                                        .synchronous = synchronous,
                                        .context = context,
                                        .tag = tag,
-                                       .immediate = options.immediate,
-                                       .buffer = extent_of(data)},
-                     inline_part(data));
+                                       .immediate = options.immediate},
+                     data, options.protocol);
 }
 
 void GroupState::close_context(Context context, Rank at, std::uint64_t value) {
@@ -170,10 +168,11 @@ Request Group::send_synchronous(Rank to, Tag tag, ConstBytes data, SendOptions o
 }
 
 Result<> Group::send_buffered(Rank to, Tag tag, ConstBytes data, SendOptions options) const {
-  rank::Refusal refusal = rank::check_send(*state_, to, data, options);
-  if (!refusal && data.size() > wire::inline_limit && !rank::is_usable(data, rank::Use::read)) {
-    refusal = rank::unreadable;
-  }
+  rank::Refusal refusal = rank::check_send(*state_, to, options);
+  // A bad buffer must not pass for one that is too long for the budget.
+  const bool is_bad = data.size() > wire::inline_limit ? !rank::is_usable(data, rank::Use::read)
+                                                       : !rank::is_plausible(data);
+  if (!refusal && is_bad) refusal = rank::unreadable_data;
   if (refusal) return rank::error(Operation::send, refusal, to);
   return state_->session().send_buffered(state_->intent(Operation::send, to),
                                          {.protocol = options.protocol,
@@ -213,9 +212,11 @@ Request Group::read(Remote source, Bytes buffer) const {
 }
 
 Request Group::write(Remote target, ConstBytes data) const {
-  return rank::access(*state_, Operation::write, target,
-                      {.mode = AccessMode::write, .buffer = rank::extent_of(data)},
-                      rank::check_data(state_->session(), data));
+  return rank::post_unless(
+      rank::check_rank(*state_, target.owner), state_->session(),
+      state_->intent(Operation::write, target.owner),
+      wire::AccessCommand{.mode = AccessMode::write, .key = target.key, .offset = target.offset},
+      data, Protocol::automatic);
 }
 
 Request Group::fetch_add(Remote target, std::uint64_t addend, Width width) const {

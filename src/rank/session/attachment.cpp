@@ -76,8 +76,8 @@ Outcome<Mapping> map_guard() {
 
 class Attempt {
  public:
-  Attempt(const bootstrap::Placement& placement, const Arena& arena, AttachOptions options)
-      : placement_(placement), arena_(arena), options_(std::move(options)) {}
+  Attempt(const bootstrap::Placement& placement, SharedMemory memory, AttachOptions options)
+      : placement_(placement), memory_(memory), options_(std::move(options)) {}
 
   tl::expected<Attachment, AttachFailure> run() {
     return connect()
@@ -129,17 +129,18 @@ class Attempt {
         .stopped_receiving = options_.has_stopped_receiving(),
         .former = options_.former.value_or(wire::EndpointAddress{}),
         .guard_address = address_of(made_.guard),
-        .arena_address = reinterpret_cast<std::uintptr_t>(arena_.bytes().data()),
+        .arena_address = reinterpret_cast<std::uintptr_t>(memory_.arena.bytes().data()),
+        .pool_address = reinterpret_cast<std::uintptr_t>(memory_.send_pool.bytes().data()),
         .launched_as = bootstrap::launched_rank(),
         .settings = options_.settings,
         .nonce = nonce_,
         .proof = placement_.secret.prove(wire::rank_purpose, {challenge.nonce})};
     const Descriptor memory(::open("/proc/self/mem", O_RDWR | O_CLOEXEC));
     const auto map = ipc::MemoryMap::of_this_process();
-    const std::array descriptors{made_.channel_file.get(), arena_.file().get(), memory.get(),
-                                 map.file().get()};
+    const std::array descriptors{made_.channel_file.get(), memory_.arena.file().get(),
+                                 memory_.send_pool.file().get(), memory.get(), map.file().get()};
     const auto sent = ipc::send_packet(made_.socket, bytes_of(request),
-                                       std::span{descriptors}.first(memory && map.file() ? 4 : 2));
+                                       std::span{descriptors}.first(memory && map.file() ? 5 : 3));
     return sent ? Step{} : passing(sent.error());
   }
 
@@ -193,7 +194,7 @@ class Attempt {
   }
 
   const bootstrap::Placement& placement_;
-  const Arena& arena_;
+  const SharedMemory memory_;
   const AttachOptions options_;
   const Deadline deadline_{attach_patience};
   const Nonce nonce_ = random_value<Nonce>();
@@ -239,9 +240,9 @@ void ChannelView::keep_private() {
 }
 
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
-                                               const Arena& arena, AttachOptions options) {
+                                               SharedMemory memory, AttachOptions options) {
   occupy_closed_streams();
-  return Attempt(placement, arena, std::move(options)).run();
+  return Attempt(placement, memory, std::move(options)).run();
 }
 
 }  // namespace orrery::rank

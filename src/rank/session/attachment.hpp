@@ -9,6 +9,7 @@
 #include "rank/memory/arena.hpp"
 #include "rank/memory/courier.hpp"
 #include "rank/memory/pager.hpp"
+#include "rank/memory/send_pool.hpp"
 #include "wire/attach.hpp"
 #include "wire/job_table.hpp"
 
@@ -59,6 +60,12 @@ struct AttachFailure {
   bool lasting = false;  ///< Whether asking again is of no use.
 };
 
+/// What a session shares with each of its agents in turn.
+struct SharedMemory {
+  const Arena& arena;
+  const SendPool& send_pool;
+};
+
 struct AttachOptions {
   SharedSettings settings;  ///< This process's. An agent that has others refuses it.
   std::optional<wire::EndpointAddress> former;  ///< Of an endpoint that has outlived an agent.
@@ -69,6 +76,6 @@ struct AttachOptions {
 
 /// One attempt. It is patient with a busy agent, as thousands of ranks may start at once.
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,
-                                               const Arena& arena, AttachOptions options = {});
+                                               SharedMemory memory, AttachOptions options = {});
 
 }  // namespace orrery::rank

@@ -43,7 +43,7 @@ struct alignas(cache_line_bytes) RequestState {
   Members* members = nullptr;  ///< Held while a wildcard needs them to name its source.
   const char* detail = "";
   std::uint64_t mark = 0;  ///< The cookie, or the position among buffer-only sends.
-  ByteSpan copy;           ///< A buffer-only send's copy, or any other send's bounce buffer.
+  ByteSpan copy;           ///< Of the bytes of a send or write, until it has finished.
   RequestState* previous = nullptr;
   RequestState* next = nullptr;
 };

@@ -9,7 +9,7 @@ namespace orrery::rank {
 namespace {
 
 /// Asks again for a while if the agent is on its way out or being replaced.
-Outcome<Attachment> attach_first(const Session::Placer& place, const Arena& arena,
+Outcome<Attachment> attach_first(const Session::Placer& place, SharedMemory memory,
                                  SharedSettings settings, bootstrap::Placement& placement) {
   std::optional<Deadline> deadline;
   for (bool placed = false;; placed = placement.slot != wire::no_slot) {
@@ -18,7 +18,7 @@ Outcome<Attachment> attach_first(const Session::Placer& place, const Arena& aren
       if (!found) return tl::unexpected(found.error());
       placement = std::move(*found);
     }
-    auto attachment = attach(placement, arena, {.settings = settings});
+    auto attachment = attach(placement, memory, {.settings = settings});
     if (attachment) return std::move(*attachment);
     if (!deadline) deadline.emplace(lease_duration);
     if (attachment.error().lasting || deadline->passed()) {
@@ -26,11 +26,6 @@ Outcome<Attachment> attach_first(const Session::Placer& place, const Arena& aren
     }
     std::this_thread::sleep_for(20ms);
   }
-}
-
-/// A small arena is left to the application.
-ByteSpan memory_for_bouncing(Arena& arena) {
-  return arena.bytes().size() >= gibibyte ? arena.take(BounceBuffers::total_bytes) : ByteSpan{};
 }
 
 }  // namespace
@@ -42,15 +37,18 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
   if (!settings) return error(Operation::join, Cause::bad_setting, settings.error());
   const auto arena = Arena::of_this_process(Operation::join);
   if (!arena) return tl::unexpected(arena.error());
+  auto send_pool = SendPool::create();
+  if (!send_pool) return error(Operation::join, Cause::system, send_pool.error());
   bootstrap::Placement placement;
-  auto attachment = attach_first(place, **arena, SharedSettings::of(*settings), placement);
+  auto attachment =
+      attach_first(place, {**arena, *send_pool}, SharedSettings::of(*settings), placement);
   if (!attachment) return error(Operation::join, Cause::system, attachment.error());
   auto channel = ChannelView::of(*attachment);
   if (!channel) return error(Operation::join, Cause::system, channel.error());
 
   std::shared_ptr<Session> session(
-      new Session(std::move(placement), **arena, std::move(*attachment), std::move(*channel),
-                  settings->buffered_bytes),
+      new Session(std::move(placement), **arena, std::move(*send_pool), std::move(*attachment),
+                  std::move(*channel), *settings),
       std::mem_fn(&Session::disown));
   const auto started = session->watchdog_.start(session->attachment_);
   if (!started) return error(Operation::join, Cause::system, started.error());
@@ -59,20 +57,21 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
   return session;
 }
 
-Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
-                 ChannelView channel, std::uint64_t buffered_bytes)
+Session::Session(bootstrap::Placement placement, Arena& arena, SendPool send_pool, Attachment first,
+                 ChannelView channel, const Settings& settings)
     : channel_(std::move(channel)),
       commands_(channel_->commands),
       reports_(channel_->reports),
-      copy_budget_(buffered_bytes),
-      copies_(buffered_bytes),
-      bounce_buffers_(memory_for_bouncing(arena)),
+      copy_budget_(settings.buffered_bytes),
+      copies_(settings.buffered_bytes),
+      send_pool_(std::move(send_pool)),
+      protocol_(settings.protocol),
       arena_(arena),
       peers_(first.table.ranks.size()),
       restarted_(first.reply.restarted != 0 || placement.restarted),
       job_(std::move(first.table)),
       world_(new Members(Members::Origin::world)),
-      watchdog_(*this, std::move(placement), arena) {
+      watchdog_(*this, std::move(placement), {arena, send_pool_}) {
   make_spare_requests();
   world_->hold();
   for (const wire::PeerId peer : job_.ranks) world_->table.append(peer);
@@ -84,7 +83,6 @@ Session::Session(bootstrap::Placement placement, Arena& arena, Attachment first,
 
 Session::~Session() {
   watchdog_.stop();
-  Arena::give_back(bounce_buffers_.memory());
   world_->release();
 }
 

@@ -8,11 +8,11 @@
 #include <mutex>
 
 #include "base/invariant.hpp"
+#include "base/settings.hpp"
 #include "ipc/memory_map.hpp"
 #include "rank/api/deadline.hpp"
 #include "rank/collective/group_log.hpp"
 #include "rank/memory/allocation_holds.hpp"
-#include "rank/memory/bounce_buffers.hpp"
 #include "rank/memory/copy_budget.hpp"
 #include "rank/memory/copy_pool.hpp"
 #include "rank/session/attachment.hpp"
@@ -84,20 +84,26 @@ class Session {
 
   // Commands (session_commands.cpp). Each request returned belongs to a handle.
 
+  /// The request takes over `copy`, which is from `copy_to_pool`.
   template <Plain Command>
-  RequestState& post(const Intent& intent, Command command, ByteView payload = {}) {
+  RequestState& post(const Intent& intent, Command command, ByteSpan copy = {}) {
     const Lock held = lock_with_room(sizeof(Command));
-    if (const Refusal refusal = admit(intent)) [[unlikely]] {
-      return create_refused(intent, refusal);
-    }
+    Refusal refusal = admit(intent);
     // Another thread may just have acknowledged a successor, for whom the step is not meant.
     if constexpr (requires { command.context; }) {
-      if (intent.fingerprint != nullptr && groups_.culprit(*intent.fingerprint, command.context))
-        return create_refused(intent, {Cause::peer_returned});
+      if (!refusal && intent.fingerprint != nullptr &&
+          groups_.culprit(*intent.fingerprint, command.context))
+        refusal = {Cause::peer_returned};
+    }
+    if (refusal) [[unlikely]] {
+      give_back(copy);
+      return create_refused(intent, refusal);
     }
     ++handle_count_;
-    return submit(intent, command, payload);
+    return submit(intent, command, copy);
   }
+  /// The copy is empty if the agent is to read `data` itself. Nothing if that is not readable.
+  std::optional<ByteSpan> copy_to_pool(ByteView data, Protocol wish);
   /// Sends a command that has no completion, unless the agent of `epoch` is gone.
   template <Plain Command>
   void notify(Epoch epoch, const Command& command) {
@@ -192,12 +198,15 @@ class Session {
   static constexpr std::uint32_t ordinary_request_limit = wire::request_limit - 1024;
   /// As many are kept for the same when there is no memory for more.
   static constexpr std::uint32_t spare_requests = 128;
-  /// A payload goes into the command ring while the agent is less than this far behind. Past that,
-  /// payloads would fill the ring, and this thread would wait for the agent instead of computing.
+  /// A payload that fits into the three cache lines which the agent polls follows its command too.
+  static constexpr std::size_t tiny_bytes =
+      3 * cache_line_bytes - ipc::Ring::header_bytes - sizeof(wire::SendCommand);
+  /// It does so while the agent is less than this far behind. Past that, payloads would fill the
+  /// ring, and this thread would wait for the agent instead of computing.
   static constexpr std::size_t inline_backlog_limit = ipc::Ring::capacity / 16;
 
-  Session(bootstrap::Placement placement, Arena& arena, Attachment first, ChannelView channel,
-          std::uint64_t buffered_bytes);
+  Session(bootstrap::Placement placement, Arena& arena, SendPool send_pool, Attachment first,
+          ChannelView channel, const Settings& settings);
   ~Session();
   void disown();
   /// Unlocks, and destroys the session if nothing refers to it any more.
@@ -237,14 +246,21 @@ class Session {
     return takes_copies_ ? admit(intent) : Refusal{Cause::closed};
   }
   Refusal admit_copy(const Intent& intent, std::size_t length);
+  ByteSpan take_from_pool(std::size_t length, Protocol wish);
+  /// For a copy in the send pool or on the heap, or an empty one.
+  void give_back(ByteSpan copy);
   RequestState& create_refused(const Intent& intent, Refusal refusal);
   RequestState& begin(const Intent& intent);
 
   template <Plain Command>
-  RequestState& submit(const Intent& intent, Command& command, ByteView payload) {
+  RequestState& submit(const Intent& intent, Command& command, ByteSpan copy) {
     RequestState& request = begin(intent);
+    request.copy = copy;
     command.request = request.id;
-    if constexpr (requires { command.buffer; }) holds_.begin(request.id, command.buffer);
+    if constexpr (requires { command.buffer; }) {
+      if (!copy.empty()) command.buffer = extent_of(copy);
+      holds_.begin(request.id, command.buffer);
+    }
     if constexpr (requires { command.source; }) {
       command.source =
           intent.peer == any_source ? wire::any_peer : intent.members->table.peer_of(intent.peer);
@@ -252,15 +268,12 @@ class Session {
       if (intent.members != nullptr) command.peer = intent.members->table.peer_of(intent.peer);
     }
     if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) sightings_.note_posted(command);
-    if constexpr (std::is_same_v<Command, wire::SendCommand>) {
-      if (!payload.empty() && !commands_.backlog_below(inline_backlog_limit))
-        payload = divert(intent, request, command, payload);
-    }
-    write(command, payload);
+    const bool rides_along = std::is_same_v<Command, wire::SendCommand> &&
+                             copy.size() <= tiny_bytes &&
+                             commands_.backlog_below(inline_backlog_limit);
+    write(command, rides_along ? copy : ByteView{});
     return request;
   }
-  ByteView divert(const Intent& intent, RequestState& request, wire::SendCommand& command,
-                  ByteView payload);
   template <Plain Command>
   void write(const Command& command, ByteView payload = {}) {
     const bool written = commands_.write(command, payload);
@@ -329,7 +342,8 @@ class Session {
   std::vector<FlushLedger::Thread> senders_;  ///< Of buffer-only sends, by request number.
   CopyBudget copy_budget_;
   CopyPool copies_;
-  BounceBuffers bounce_buffers_;
+  SendPool send_pool_;
+  const Protocol protocol_;  ///< For operations that have no wish of their own.
   Arena& arena_;
   AllocationHolds holds_{arena_};
   const ipc::MemoryMap memory_map_ = ipc::MemoryMap::of_this_process();

@@ -1,8 +1,10 @@
 // The way from the application to the agent.
 #include <sys/eventfd.h>
 
+#include "rank/memory/page_check.hpp"
 #include "rank/session/session.hpp"
 #include "rank/session/wait_policy.hpp"
+#include "wire/frames.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -60,12 +62,11 @@ void Session::make_spare_requests() {
   });
 }
 
-/// A caller that only ever sends must still get its blocks back, so this takes in reports.
 Refusal Session::admit_copy(const Intent& intent, std::size_t length) {
   if (const Refusal refusal = admit_buffered(intent)) return refusal;
   if (!copy_budget_.could_ever_admit(length)) return beyond_budget;
   const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
-  if (copies_.has_spare(length) && copy_budget_.admits(peer, length)) return {};
+  if (copy_budget_.admits(peer, length)) return {};
   drain();
   return copy_budget_.admits(peer, length) ? Refusal{} : over_budget;
 }
@@ -87,16 +88,35 @@ RequestState& Session::begin(const Intent& intent) {
   return request;
 }
 
-/// For a payload that finds the agent behind. Returns what is to go into the ring all the same.
-ByteView Session::divert(const Intent& intent, RequestState& request, wire::SendCommand& command,
-                         ByteView payload) {
-  constexpr std::size_t tiny_bytes = 256;
-  // A tiny payload gets a bounce buffer too, for when it has to wait in the agent for its turn.
-  if (!intent.buffered) request.copy = bounce_buffers_.copy(payload);
-  if (!request.copy.empty()) command.buffer = extent_of(request.copy);
-  const bool fits =
-      payload.size() <= tiny_bytes && commands_.backlog_below(ipc::Ring::capacity * 7 / 8);
-  return fits ? payload : ByteView{};
+/// The bytes are copied without the lock, since a page of them may be slow to come in.
+std::optional<ByteSpan> Session::copy_to_pool(ByteView data, Protocol wish) {
+  if (data.empty() || data.size() > wire::payload_limit) return ByteSpan{};
+  if (!is_plausible(data)) return std::nullopt;
+  Lock held(lock_);
+  const ByteSpan copy = take_from_pool(data.size(), wish);
+  held.unlock();
+  if (copy.empty() || guarded_copy(copy.data(), data)) return copy;
+  held.lock();
+  give_back(copy);
+  return std::nullopt;
+}
+
+/// A caller that only ever sends must still get its copies back, so this takes in reports before
+/// it uses more memory.
+ByteSpan Session::take_from_pool(std::size_t length, Protocol wish) {
+  if (!send_pool_.wants(length, wish == Protocol::automatic ? protocol_ : wish)) return {};
+  ByteSpan copy = send_pool_.take(length);
+  if (!copy.empty()) return copy;
+  drain();
+  do {
+    copy = send_pool_.take(length);
+  } while (copy.empty() && send_pool_.grow());
+  return copy;
+}
+
+void Session::give_back(ByteSpan copy) {
+  if (copy.empty()) return;
+  send_pool_.holds(copy) ? send_pool_.give_back(copy) : copies_.give_back(copy);
 }
 
 RequestState& Session::refuse(const Intent& intent, Refusal refusal) {
@@ -129,37 +149,32 @@ Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteVi
   const auto refused = [&](Refusal refusal) {
     return error(Operation::send, refusal, intent.peer);
   };
-  const bool rides_inline = data.size() <= wire::inline_limit;
-  const ByteView payload = rides_inline ? data : ByteView{};
-
-  Lock held = lock_with_room(sizeof(command));
+  Lock held(lock_);
   if (const Refusal refusal = admit_copy(intent, data.size())) return refused(refusal);
-  std::byte* block = copies_.take(data.size());
-  if (block == nullptr) return refused({Cause::system, "there is no memory for the copy"});
-  const ByteSpan copy{block, data.size()};
+  ByteSpan copy = take_from_pool(data.size(), command.protocol);
+  if (copy.size() != data.size()) {
+    if (!copies_.has_spare(data.size())) drain();
+    std::byte* block = copies_.take(data.size());
+    if (block == nullptr) return refused({Cause::system, "there is no memory for the copy"});
+    copy = {block, data.size()};
+  }
   const wire::PeerId peer = intent.members->table.peer_of(intent.peer);
   if (!found_memory_for([&] { copy_budget_.take(peer, copy.size()); })) {
-    copies_.give_back(copy);
+    give_back(copy);
     return refused(out_of_memory);
   }
 
-  if (rides_inline) {
-    copy_bytes(block, data);
-  } else {
-    held.unlock();
-    copy_bytes(block, data);
-    held = lock_with_room(sizeof(command));
-    if (const Refusal refusal = admit_buffered(intent)) {
-      copies_.give_back(copy);
-      copy_budget_.give_back(peer, copy.size());
-      return refused(refusal);
-    }
+  held.unlock();
+  const bool copied = guarded_copy(copy.data(), data);
+  held = lock_with_room(sizeof(command));
+  if (const Refusal refusal = copied ? admit_buffered(intent) : unreadable_data) {
+    give_back(copy);
+    copy_budget_.give_back(peer, copy.size());
+    return refused(refusal);
   }
 
-  command.buffer = extent_of(copy);
-  RequestState& request = submit(intent, command, payload);
+  RequestState& request = submit(intent, command, copy);
   request.owner = Owner::flush;
-  request.copy = copy;
   request.charged = peer;
   senders_[request.id.value] = FlushLedger::this_thread();
   request.mark = buffered_count_++;

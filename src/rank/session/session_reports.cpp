@@ -165,8 +165,7 @@ void Session::finish(RequestState& request, Cause cause) {
   holds_.end(request.id);
   if (!sightings_.empty()) sightings_.take(request.id);
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
-  if (request.owner != Owner::flush && !request.copy.empty())
-    bounce_buffers_.give_back(std::exchange(request.copy, {}));
+  give_back(request.copy);
   request.pending.store(false, std::memory_order_release);
   switch (request.owner) {
     case Owner::handle:
@@ -184,9 +183,7 @@ void Session::finish_buffered(RequestState& request) {
     loss.operation = Operation::flush;
     flushes_.note_loss(request.mark, loss, senders_[request.id.value]);
   }
-  copies_.give_back(request.copy);
   copy_budget_.give_back(request.charged, request.copy.size());
-  request.copy = {};
   buffered_.remove(request);
   const RequestState* oldest = buffered_.front();
   buffered_settled_.store(oldest != nullptr ? oldest->mark : buffered_count_,

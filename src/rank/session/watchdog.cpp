@@ -82,7 +82,7 @@ const Attachment* Watchdog::attach_again() {
   std::array stop{pollfd{stop_event_.get(), POLLIN}};
   for (Duration pause = 10ms; !poll_for(stop, pause); pause = std::min(2 * pause, 2 * heartbeat)) {
     auto attachment =
-        attach(placement_, arena_,
+        attach(placement_, memory_,
                {.settings = former.settings,
                 .former = former,
                 .has_stopped_receiving = [this] { return session_.has_stopped_receiving(); },

@@ -13,8 +13,8 @@ namespace orrery::rank {
 ///     watching --(it has exited, or closed the socket)--> attaching --(a successor)--> watching
 class Watchdog {
  public:
-  Watchdog(Session& session, bootstrap::Placement placement, const Arena& arena)
-      : session_(session), placement_(std::move(placement)), arena_(arena) {}
+  Watchdog(Session& session, bootstrap::Placement placement, SharedMemory memory)
+      : session_(session), placement_(std::move(placement)), memory_(memory) {}
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;
   ~Watchdog() { stop(); }
@@ -32,7 +32,7 @@ class Watchdog {
 
   Session& session_;
   const bootstrap::Placement placement_;
-  const Arena& arena_;
+  const SharedMemory memory_;
   const Attachment* attachment_ = nullptr;
   Descriptor stop_event_;
   QuietThread thread_;
