@@ -26,6 +26,8 @@ The small-message path gains one test of an empty queue for each round of the ag
 keeper can't run, and its old limit still applies then. It is also the shape that matching in the rank will need: the agent wakes a helper
 thread, which runs the library's own progress function.
 
+The [progress thread](placing-small-payloads.md#the-progress-thread) has since taken this over from the keeper.
+
 ## Result
 
 No request is unready at the first look, with 100,000 or a million messages, reads or writes, on one machine or two.

@@ -34,3 +34,8 @@ A payload of up to 136 B also follows its command, in the three cache lines that
 
 A payload of 8 to 256 KB is copied once more than before, by its own rank. The post waits for a slow page of it, as it did for a shorter one.
 A send that waits keeps its chunk of 16 KB, so 4,096 such sends, each with 16 KB of other traffic after it, fill the pool. Later sends are then slower, and no less sure.
+
+## Gain
+
+Together with [the fault guard](the-fault-guard.md), it took the full step from 1,195 to 832 ms ([the runs](placing-small-payloads.md#the-progress-thread)). The two were not timed apart.
+Most of that is probably the pool's, since the agent then read each bounce buffer through a porter, while the probes had cost 9 ms.

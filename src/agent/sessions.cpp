@@ -145,14 +145,7 @@ std::size_t Sessions::take_commands(Session& session) {
 }
 
 void Sessions::flush(Instant now) {
-  for (const core::SessionId id : active_) {
-    Session& session = (*this)[id];
-    session.reporter.flush(now);
-    // If the socket has no room, the rank has earlier notices to read, which do as well.
-    if (session.reporter.take_ring_full()) [[unlikely]] {
-      std::ignore = ipc::send_packet(session.socket, bytes_of(wire::RingFullNotice{}));
-    }
-  }
+  for (const core::SessionId id : active_) (*this)[id].reporter.flush(now);
   if (any_ended_) remove_ended();
 }
 

@@ -26,6 +26,11 @@ const Silence& PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant
   return silence_;
 }
 
+void Channel::call_progress_thread() {
+  progress_wanted.store(1);
+  wake_all_on(progress_wanted);
+}
+
 void sleep_on(std::atomic<std::uint32_t>& word, std::uint32_t value, Duration timeout) {
   const timespec limit{timeout / 1s, timeout % 1s / 1ns};
   ::syscall(SYS_futex, &word, FUTEX_WAIT, value, &limit, nullptr, 0);

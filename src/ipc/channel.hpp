@@ -56,9 +56,8 @@ struct Channel {
   /// The cores on which a thread of the rank waits in the library. The agent works there first.
   alignas(2 * cache_line_bytes) SharedCoreSet waiting_cores;
 
-  /// Held by the rank from reading reports until it has released them, and by the agent while it
-  /// places payloads that the rank has left lying. Both only ever try it.
-  Word<std::uint32_t> reports_locked;
+  /// Set by whoever calls the rank's progress thread, which sleeps on it and clears it.
+  Word<std::uint32_t> progress_wanted;
 
   Word<std::uint64_t> agent_pulse;
   Word<std::uint64_t> rank_pulse;
@@ -73,8 +72,8 @@ struct Channel {
   Ring commands;
   Ring reports;
 
-  bool try_lock_reports() { return reports_locked.exchange(1, std::memory_order_acquire) == 0; }
-  void unlock_reports() { reports_locked.store(0, std::memory_order_release); }
+  /// Has the rank take its reports in, though its application may be making no call.
+  void call_progress_thread();
 };
 
 inline void heartbeat(std::atomic<std::uint64_t>& pulse, Instant now) {

@@ -1,5 +1,5 @@
 // How an endpoint attaches to its agent: three packets on a local socket, which then stays open so
-// that each side notices the other's end. From then on it carries only RingFullNotices.
+// that each side notices the other's end.
 #pragma once
 
 #include "base/secret.hpp"
@@ -77,11 +77,6 @@ enum class ReplyDescriptor : std::uint8_t {
   table,     ///< A memory file with the encoded JobTable.
   pipes,     ///< From here on, two for each courier: the one that it writes, and the one that it
              ///< reads.
-};
-
-/// Agent to rank: the report ring is full, and more reports are waiting for room.
-struct RingFullNotice {
-  std::uint8_t unused = 0;
 };
 
 inline constexpr std::string_view rank_purpose = "attach: rank";

@@ -5,8 +5,7 @@
 
 namespace orrery::wire {
 
-/// The agent turns a record that the rank has yet to read into `retracted`, to make it again later.
-enum class ReportKind : std::uint8_t { completion = 1, peer, retracted, acquaintance, vacancy };
+enum class ReportKind : std::uint8_t { completion = 1, peer, acquaintance, vacancy };
 
 struct CompletionReport {
   ReportKind kind = ReportKind::completion;
@@ -15,8 +14,7 @@ struct CompletionReport {
   std::uint8_t matched = 0;  ///< Whether a receive or probe had found its message.
   RequestId request;
   PeerId peer = any_peer;  ///< The other party, or the lost member that failed a wildcard.
-  /// How many bytes follow this record that the rank has yet to copy to `address`. If the rank
-  /// is slow to look, the agent copies them itself and sets this to 0.
+  /// How many bytes follow this record for the rank to copy to `address`.
   std::uint32_t unplaced = 0;
   std::uint64_t address = 0;
   Incarnation incarnation;

@@ -35,6 +35,8 @@ class ReporterTest : public testing::Test {
     let_time_pass();
   }
 
+  bool was_called() { return channel->progress_wanted.exchange(0) != 0; }
+
   /// Stands for a PeerReport among the numbers of requests.
   static constexpr std::uint32_t news = UINT32_MAX;
   std::vector<std::uint32_t> take_numbers() {
@@ -46,14 +48,12 @@ class ReporterTest : public testing::Test {
   /// What the library does.
   std::vector<wire::CompletionReport> take_reports() {
     std::vector<wire::CompletionReport> reports;
-    if (!channel->try_lock_reports()) return reports;
     for (ByteView record; !(record = reader.read()).empty();) {
       const auto& report = reports.emplace_back(
           take<wire::CompletionReport>(record).value_or(wire::CompletionReport{.request = {news}}));
       copy_bytes(reinterpret_cast<std::byte*>(report.address), record.first(report.unplaced));
     }
     reader.release();
-    channel->unlock_reports();
     return reports;
   }
 
@@ -67,12 +67,18 @@ class ReporterTest : public testing::Test {
   Instant now;
 };
 
-TEST_F(ReporterTest, APayloadIsPlacedThoughTheRankNeverLooks) {
+TEST_F(ReporterTest, TheProgressThreadIsCalledForPayloadsThatTheRankLeavesLying) {
   std::uint32_t buffer = 0;
   complete(7, &buffer);
-  let_time_pass();
-  EXPECT_EQ(buffer, 7);
-  EXPECT_EQ(take_reports().at(0).unplaced, 0);
+  reporter.flush(now);
+  EXPECT_EQ(reporter.next_visit(now), now + Reporter::lying_limit);
+  take_reports();
+  complete(8, &buffer);
+  reporter.flush(now += Reporter::lying_limit);
+  EXPECT_FALSE(was_called());
+  reporter.flush(now = reporter.next_visit(now).value());
+  EXPECT_TRUE(was_called());
+  EXPECT_EQ(reporter.next_visit(now), std::nullopt);
 }
 
 TEST_F(ReporterTest, NoReportThatDependsOnAHoldupGoesOutInIt) {
@@ -84,8 +90,8 @@ TEST_F(ReporterTest, NoReportThatDependsOnAHoldupGoesOutInIt) {
   EXPECT_FALSE(copier.lift());
   EXPECT_TRUE(take_reports().empty());
   lift();
-  EXPECT_EQ(buffer, 7);
   EXPECT_EQ(take_reports().size(), 2);
+  EXPECT_EQ(buffer, 7);
 }
 
 TEST_F(ReporterTest, AHoldupKeepsEachPeersStoryInOrderAndLetsOthersPass) {
@@ -102,14 +108,12 @@ TEST_F(ReporterTest, AHoldupKeepsEachPeersStoryInOrderAndLetsOthersPass) {
   };
   std::uint32_t stuck = 0;
   const auto free = std::make_unique<std::uint32_t>();
-  // The rank is not looking, so the payloads are still staged when the holdup begins.
   complete(1, free.get());
-  let_time_pass();
+  hold_up(&stuck);
   deliver(slow, 10, &stuck);
   deliver(other, 20, free.get());
   lose(slow, 12);
   lose(other, 22);
-  hold_up(&stuck);
   let_time_pass();
   EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{1, 20, news, 22}));
   EXPECT_EQ(*free, 20);
@@ -125,45 +129,32 @@ TEST_F(ReporterTest, AHoldupKeepsEachPeersStoryInOrderAndLetsOthersPass) {
 TEST_F(ReporterTest, TheEndOfALeavePassesNoPayload) {
   std::uint32_t buffer = 0;
   complete(1, &buffer);
-  let_time_pass();
-  complete(2, &buffer);
-  reporter.complete({.request = {3}}, {});
   reporter.keep_order();
   hold_up(&buffer);
+  complete(2, &buffer);
+  reporter.complete({.request = {3}}, {});
   let_time_pass();
   EXPECT_EQ(take_numbers(), std::vector<std::uint32_t>{1});
   lift();
   EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{2, 3}));
 }
 
-TEST_F(ReporterTest, AReleasedBufferIsNeverWrittenAgain) {
-  std::uint32_t buffer = 0;
-  complete(7, &buffer);
-  reporter.flush(now);
-  ASSERT_EQ(take_reports().size(), 1);
-  EXPECT_EQ(std::exchange(buffer, 0), 7);
-  let_time_pass();
-  EXPECT_EQ(buffer, 0);
-}
-
-TEST_F(ReporterTest, ABadBufferFailsItsOwnReportOnly) {
-  std::uint32_t buffer = 0;
-  complete(1, nullptr);
-  complete(2, &buffer);
-  let_time_pass();
-  const auto reports = take_reports();
-  EXPECT_EQ(reports.at(0).cause, Cause::bad_buffer);
-  EXPECT_EQ(reports.at(1).cause, Cause::none);
-}
-
-TEST_F(ReporterTest, PayloadsLeaveRoomForThousandsOfCompletions) {
-  constexpr std::uint32_t count = 8000;
-  const std::vector payload(wire::inline_limit, std::byte{7});
-  std::vector<std::byte> buffer(payload.size());
-  for (std::uint32_t number = 0; number < count; ++number)
-    reporter.complete({.request = {number}, .address = address_of(buffer.data())}, payload);
-  let_time_pass();
-  EXPECT_EQ(take_reports().size(), count);
+TEST_F(ReporterTest, PayloadsForARankThatTakesNothingAreBounded) {
+  std::vector<std::byte> buffer(wire::inline_limit);
+  const std::vector payload(buffer.size(), std::byte{7});
+  std::uint32_t count = 0;
+  for (; reporter.takes_payload(); ++count) {
+    ASSERT_LT(count * payload.size(), 8 * mebibyte);
+    reporter.complete({.request = {count}, .address = address_of(buffer.data())}, payload);
+  }
+  std::uint32_t taken = 0;
+  for (reporter.flush(now); taken < count; reporter.flush(now)) {
+    const auto reports = take_reports();
+    ASSERT_FALSE(reports.empty());
+    for (const auto& report : reports) ASSERT_EQ(report.request.value, taken++);
+  }
+  EXPECT_EQ(buffer, payload);
+  EXPECT_TRUE(reporter.takes_payload());
 }
 
 /// The rank rings only for an agent that is asleep already.
@@ -185,9 +176,9 @@ TEST_F(ReporterTest, TellsOnceOfEachFullRing) {
     reporter.complete({.request = {number}}, {});
   for (const bool full : {true, true, false}) {
     reporter.flush(now);
-    EXPECT_EQ(reporter.take_ring_full(), full);
+    EXPECT_EQ(was_called(), full);
     reporter.flush(now);
-    EXPECT_FALSE(reporter.take_ring_full());
+    EXPECT_FALSE(was_called());
     take_reports();
   }
 }

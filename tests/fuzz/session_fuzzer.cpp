@@ -149,7 +149,7 @@ void scribble(Input& input, Process& process) {
   Channel& channel = process.channel;
   const std::size_t ahead = input.below(8) * cache_line_bytes + input.below(16) * 4;
   auto* place = static_cast<std::byte*>(input.among<void*>(
-      {&channel.reports.released, &channel.reports_locked, &channel.commands.released,
+      {&channel.reports.released, &channel.progress_wanted, &channel.commands.released,
        &channel.rank_asleep, &channel.agent_state, &channel.rank_pulse,
        channel.reports.at(process.reports.position()) + ahead,
        channel.reports.at(process.reports.position()) + ahead,

@@ -44,9 +44,10 @@ class ChannelView {
   /// Shows the channel of `next` from now on, and lets go of the previous one's pages.
   void switch_to(const Attachment& next);
 
-  ipc::Channel* operator->() const {
-    return reinterpret_cast<ipc::Channel*>(mapping_.bytes().data());
+  ipc::Channel& operator*() const {
+    return *reinterpret_cast<ipc::Channel*>(mapping_.bytes().data());
   }
+  ipc::Channel* operator->() const { return &**this; }
 
  private:
   explicit ChannelView(Mapping mapping);

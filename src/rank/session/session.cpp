@@ -50,9 +50,11 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
       new Session(std::move(placement), **arena, std::move(*send_pool), std::move(*attachment),
                   std::move(*channel), *settings),
       std::mem_fn(&Session::disown));
-  const auto started = session->watchdog_.start(session->attachment_);
+  const auto started =
+      session->progress_thread_.start([own = session.get()] { own->drain_in_background(); })
+          .and_then([&] { return session->watchdog_.start(session->attachment_); });
   if (!started) return error(Operation::join, Cause::system, started.error());
-  // Only now, so that the watchdog and the couriers keep their priority.
+  // Only now, so that the library's threads keep their priority.
   if (settings->give_way) give_way_to_agent();
   return session;
 }
@@ -83,6 +85,7 @@ Session::Session(bootstrap::Placement placement, Arena& arena, SendPool send_poo
 
 Session::~Session() {
   watchdog_.stop();
+  progress_thread_.stop();
   world_->release();
 }
 
@@ -102,8 +105,8 @@ void Session::unlock_or_destroy(Lock held) {
 void Session::use(Attachment& attachment) {
   std::swap(attachment_, attachment);
   commands_ = ipc::RingWriter(channel_->commands);
-  reports_ = ipc::RingReader(channel_->reports);
-  next_report_ = &channel_->reports.word_at(0);
+  reports_.start_over();
+  next_report_ = reports_.word_to_poll();
   layout_ = attachment_.reply.cores;
   attachment_.table = {};
   attachment_.channel_file = {};
@@ -123,9 +126,10 @@ wire::AttachReply Session::identity() {
 bool Session::lose_agent() {
   const Lock held(lock_);
   if (phase() == Phase::closed) return false;
+  drain();
   attachment_.retire();
-  // The agent may have died holding the reports' lock, so that is not asked for.
-  read_reports();
+  reports_.drop_held();
+  placing_in_vain_ = placing_ != nullptr;
   fail_unfinished(Cause::agent_lost);
   sent_in_vain_ |= std::exchange(has_sent_, false);
   phase_ = phase() == Phase::attached ? Phase::orphaned : Phase::closed;
@@ -137,6 +141,8 @@ const Attachment* Session::adopt(Attachment attachment) {
   const Lock held(lock_);
   if (phase() != Phase::orphaned) return nullptr;
   wake_sleepers();
+  // It would otherwise sleep on in the old channel.
+  channel_->call_progress_thread();
   channel_.switch_to(attachment);
   const wire::EndpointAddress former = attachment_.reply.address;
   use(attachment);
@@ -163,12 +169,15 @@ void Session::fail_unfinished(Cause cause) {
   for (std::uint32_t id = 0; id < requests_.capacity(); ++id) {
     RequestState& request = requests_[{id}];
     request.claims = false;
-    if (request.finished()) continue;
-    request.matched = false;
-    request.completion = {};
-    finish(request, cause);
+    if (!request.finished() && &request != placing_) fail_unmatched(request, cause);
   }
   publish_news();
+}
+
+void Session::fail_unmatched(RequestState& request, Cause cause) {
+  request.matched = false;
+  request.completion = {};
+  finish(request, cause);
 }
 
 void Session::stop_receiving() {
@@ -196,6 +205,7 @@ Result<> Session::leave() {
   Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
   Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   watchdog_.stop();
+  progress_thread_.stop();
 
   const Lock held(lock_);
   attachment_.retire();

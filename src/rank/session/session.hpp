@@ -18,6 +18,8 @@
 #include "rank/session/attachment.hpp"
 #include "rank/session/flush_ledger.hpp"
 #include "rank/session/peer_log.hpp"
+#include "rank/session/progress_thread.hpp"
+#include "rank/session/report_reader.hpp"
 #include "rank/session/request_table.hpp"
 #include "rank/session/sightings.hpp"
 #include "rank/session/spin_lock.hpp"
@@ -138,8 +140,6 @@ class Session {
   void progress() {
     if (ipc::Ring::poll(*next_report_.load(std::memory_order_acquire))) try_to_drain();
   }
-  /// The same for the watchdog, which must never wait. False if another thread was in the way.
-  bool try_progress();
   /// Makes progress until `condition`, which may read only what is atomic. Returns whether it held.
   /// One that depends on more than this session is looked at again at least every `nap`.
   template <typename Condition>
@@ -217,6 +217,7 @@ class Session {
   void meet_itself();
   Result<> say_farewell(Duration flush_time, bool flush_failed);
   void fail_unfinished(Cause cause);
+  void fail_unmatched(RequestState& request, Cause cause);
 
   /// Waits, without the lock, while the command ring is full.
   Lock lock_with_room(std::size_t length) {
@@ -291,12 +292,16 @@ class Session {
   bool tell_of_broken_groups();
 
   void try_to_drain();
-  /// False if the agent is busy with the reports.
-  bool drain();
-  void read_reports();
+  void drain();
+  /// For the progress thread, without the lock.
+  void drain_in_background();
+  void place_without_lock(Lock& held, const wire::CompletionReport& report, ByteView payload);
+  void take_report(ByteView record);
+  /// Shows the agent and all other threads how far the reports have been taken.
+  void release_reports();
   void prefetch_requests();
   void look_ahead_for_losses();
-  void take_completion(const wire::CompletionReport& report, ByteView payload);
+  void take_completion(const wire::CompletionReport& report, Cause cause);
   [[nodiscard]] bool is_rank(wire::PeerId peer) const {
     return world_->table.rank_of(peer) != no_rank;
   }
@@ -317,7 +322,7 @@ class Session {
   std::atomic<Epoch> epoch_;
   ChannelView channel_;
   ipc::RingWriter commands_;
-  ipc::RingReader reports_;
+  ReportReader reports_;
   RequestTable requests_;
   std::size_t handle_count_ = 0;
   std::atomic<std::size_t> awaited_by_leave_ = 0;
@@ -348,6 +353,9 @@ class Session {
   AllocationHolds holds_{arena_};
   const ipc::MemoryMap memory_map_ = ipc::MemoryMap::of_this_process();
 
+  /// The request whose payload the progress thread is copying. Only that thread may finish it.
+  RequestState* placing_ = nullptr;
+  bool placing_in_vain_ = false;  ///< Its agent has been lost since.
   std::uint32_t sleep_ticket_ = 0;
   Sightings sightings_;
   PeerLog peers_;
@@ -371,6 +379,7 @@ class Session {
   std::mutex leave_mutex_;
   Result<> leave_result_;  ///< Under that mutex.
   Attachment attachment_;
+  ProgressThread progress_thread_{*channel_};
   Watchdog watchdog_;
 };
 

@@ -10,9 +10,10 @@ constexpr std::size_t reports_ahead = 32;
 constexpr const char* black_hole_detail =
     "small packets pass but large ones are lost, so check the MTU along the path";
 
-/// False if the buffer has gone bad since its post.
-bool place(std::uint64_t address, ByteView payload) {
-  return guarded_copy(reinterpret_cast<std::byte*>(address), payload);
+/// Returns the outcome of the report's request, whose buffer may have gone bad since its post.
+Cause place(const wire::CompletionReport& report, ByteView payload) {
+  auto* buffer = reinterpret_cast<std::byte*>(report.address);
+  return guarded_copy(buffer, payload) ? report.cause : Cause::bad_buffer;
 }
 
 /// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
@@ -35,46 +36,82 @@ void Session::try_to_drain() {
   drain();
 }
 
-bool Session::try_progress() {
-  const Lock held(lock_, std::try_to_lock);
-  return held && drain();
-}
-
-bool Session::drain() {
-  if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return true;
-  if (!channel_->try_lock_reports()) return false;
-  const std::uint64_t start = reports_.position();
-  read_reports();
-  channel_->unlock_reports();
-  // The agent may have found the ring full, and gone to sleep on the rest.
-  if (reports_.position() - start >= ipc::Ring::capacity / 4) wake_agent();
-  return true;
-}
-
-void Session::read_reports() {
+void Session::drain() {
+  if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return;
   const bool deep = requests_.in_use() >= RequestTable::cached_count;
   for (std::size_t count = 0;; ++count) {
     if (deep && count % reports_ahead == 0) prefetch_requests();
-    ByteView record = reports_.read();
+    const ByteView record = reports_.next();
     if (record.empty()) break;
-    if (static_cast<wire::ReportKind>(record[0]) == wire::ReportKind::completion) [[likely]] {
-      const auto report = take<wire::CompletionReport>(record);
-      ORRERY_INVARIANT(report && report->unplaced <= record.size());
-      take_completion(*report, record.first(report->unplaced));
-    } else if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::retracted) {
-      const auto report = take<wire::PeerReport>(record);
-      ORRERY_INVARIANT(report.has_value());
-      take_peer_report(*report);
-    }
+    take_report(record);
   }
-  reports_.release();
-  next_report_.store(&channel_->reports.word_at(reports_.position()), std::memory_order_release);
+  release_reports();
+}
+
+void Session::drain_in_background() {
+  Lock held(lock_);
+  while (phase() == Phase::attached || phase() == Phase::leaving) {
+    const ByteView record = reports_.next();
+    if (record.empty()) break;
+    if (record.size() > sizeof(wire::CompletionReport)) {
+      ByteView payload = record;
+      const auto report = take<wire::CompletionReport>(payload).value();
+      place_without_lock(held, report, payload);
+    } else {
+      take_report(record);
+    }
+    if (reports_.unreleased_bytes() >= ipc::Ring::capacity / 4) release_reports();
+  }
+  release_reports();
+}
+
+/// The payload leaves the ring first, so that the ring can go round while its page is awaited.
+void Session::place_without_lock(Lock& held, const wire::CompletionReport& report,
+                                 ByteView payload) {
+  std::array<std::byte, wire::inline_limit> copy;  // NOLINT(*-member-init)
+  ORRERY_INVARIANT(payload.size() <= copy.size() && report.request.value < requests_.capacity());
+  copy_bytes(copy.data(), payload);
+  placing_ = &requests_[report.request];
+  reports_.begin_placing(report);
+  publish_news();
+  next_report_.store(reports_.word_to_poll(), std::memory_order_release);
+
+  held.unlock();
+  const Cause cause = place(report, std::span{copy}.first(payload.size()));
+  held.lock();
+
+  reports_.end_placing();
+  RequestState& request = *std::exchange(placing_, nullptr);
+  if (std::exchange(placing_in_vain_, false)) {
+    fail_unmatched(request, Cause::agent_lost);
+  } else {
+    take_completion(report, cause);
+  }
+  // A thread may have found the ring empty meanwhile, and gone to sleep.
+  publish_news();
+  wake_sleepers();
+}
+
+void Session::take_report(ByteView record) {
+  if (is_completion(record)) [[likely]] {
+    const auto report = take<wire::CompletionReport>(record);
+    ORRERY_INVARIANT(report && report->unplaced == record.size());
+    take_completion(*report, place(*report, record));
+  } else {
+    take_peer_report(take<wire::PeerReport>(record).value());
+  }
+}
+
+void Session::release_reports() {
+  // The agent may have found the ring full, and gone to sleep on the rest.
+  if (reports_.release() >= ipc::Ring::capacity / 4) wake_agent();
+  next_report_.store(reports_.word_to_poll(), std::memory_order_release);
   publish_news();
 }
 
 /// So that the next reports miss the cache together, and not one after another.
 void Session::prefetch_requests() {
-  ipc::RingReader reader = reports_;
+  ipc::RingReader reader = reports_.ring_reader();
   for (std::size_t count = 0; count < reports_ahead; ++count) {
     ByteView record = reader.read();
     const auto report = take<wire::CompletionReport>(record);
@@ -87,7 +124,8 @@ void Session::prefetch_requests() {
 /// For an application that computes, while a member waits for it in a group that is broken. The
 /// reports stay where they are, since placing a payload could hold the watchdog up.
 void Session::look_ahead_for_losses() {
-  ipc::RingReader reader(channel_->reports, std::max(looked_ahead_to_, reports_.position()));
+  ipc::RingReader reader(channel_->reports,
+                         std::max(looked_ahead_to_, reports_.ring_reader().position()));
   for (ByteView record = reader.read(); !record.empty(); record = reader.read()) {
     if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::peer) continue;
     const auto report = take<wire::PeerReport>(record);
@@ -100,11 +138,10 @@ void Session::look_ahead_for_losses() {
   looked_ahead_to_ = reader.position();
 }
 
-void Session::take_completion(const wire::CompletionReport& report, ByteView payload) {
+void Session::take_completion(const wire::CompletionReport& report, Cause cause) {
   ORRERY_INVARIANT(report.request.value < requests_.capacity());
   RequestState& request = requests_[report.request];
   ORRERY_INVARIANT(!request.finished());
-  const Cause cause = place(report.address, payload) ? report.cause : Cause::bad_buffer;
 
   request.matched = report.matched != 0;
   request.completion = {
@@ -245,7 +282,7 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   const std::uint32_t sequence = (sleep_ticket_ += 2) | 1;
   word.store(sequence);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (!drain()) nap = std::min<Duration>(nap, 50us);
+  drain();
   held.unlock();
   if (!holds()) ipc::sleep_on(word, sequence, nap);
 }

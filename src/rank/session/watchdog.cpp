@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -15,12 +14,7 @@ namespace orrery::rank {
 namespace {
 
 constexpr Duration heartbeat = ipc::pulse_interval / 2;
-constexpr Duration drain_retry_interval = 1ms;
-
-void discard_notice(const Descriptor& socket) {
-  wire::RingFullNotice notice;
-  ::recv(socket.get(), &notice, sizeof(notice), MSG_DONTWAIT);
-}
+constexpr Duration retry_interval = 1ms;
 
 /// Whether any of `watched` became ready in time.
 bool poll_for(std::span<pollfd> watched, Duration time) {
@@ -54,20 +48,12 @@ bool Watchdog::watch(const Attachment& attachment) {
   const ipc::DeathMark mark(channel.rank_death);
   std::array watched{pollfd{stop_event_.get(), POLLIN}, pollfd{attachment.agent.get(), POLLIN},
                      pollfd{attachment.socket.get(), POLLIN | POLLRDHUP}};
-  const auto& [stop, process, socket] = watched;
   ipc::PulseWatch agent(ipc::pulse_interval);
-  bool ring_full = false;
   while (true) {
     ipc::heartbeat(channel.rank_pulse, Clock::now());
     attachment.pager->start_if_asked();
     const bool told = session_.try_to_tell_of_breakage();
-    if (poll_for(watched, ring_full || !told ? drain_retry_interval : heartbeat)) {
-      if (stop.revents != 0) return false;
-      if (process.revents != 0 || socket.revents != POLLIN) return true;
-      discard_notice(attachment.socket);
-      ring_full = true;
-    }
-    if (ring_full) ring_full = !session_.try_progress();
+    if (poll_for(watched, told ? heartbeat : retry_interval)) return watched.front().revents == 0;
     const Duration silence = agent.feel(channel.agent_pulse, Clock::now()).length();
     if (silence > ipc::pulse_interval && is_suspended(attachment.agent)) {
       agent = ipc::PulseWatch(ipc::pulse_interval);

@@ -7,7 +7,6 @@ namespace orrery::rank {
 
 /// A session's thread. It shows the agent that this process runs, however long the application
 /// computes, and it sees to it that a lost agent is gone for good before anything is failed.
-/// When the report ring fills up, it takes the reports in, so that no completion waits for a call.
 ///
 ///     watching --(silent for a lease, and not suspended: kill it)--> watching
 ///     watching --(it has exited, or closed the socket)--> attaching --(a successor)--> watching

@@ -5,6 +5,8 @@
 # Cause: A session kept every attachment, since threads may still poll an old channel without the lock. With CONTROL=1 no agent is killed.
 . "$(dirname "$0")/../../lib.sh"
 native survivor.cpp
+# The C library reserves 64 MB for a thread at its first allocation, which may come in any round.
+export MALLOC_ARENA_MAX=1
 read -r first last growth < <(timeout 60 "$orrery" run --on-failure continue -- "$work/survivor" 2> "$work/errors" < /dev/null)
 [ "${growth:-}" ] || cannot "the rank did not finish: $(tail -1 "$work/errors")"
 ((last - first < 4096)) || broken "after 15 new agents the rank holds $((last / 1024)) MB of shared memory, up from $((first / 1024))"

@@ -1,0 +1,53 @@
+// Rank 1 sends two bytes to one slow page of rank 0, which makes no call until the first is stuck.
+// The argument says who dies meanwhile: the `sender`, a `bystander` or rank 0's `agent`.
+#include <csignal>
+#include <string_view>
+
+#include "../../slow_page.hpp"
+
+static void expect(bool holds, const char* otherwise) {
+  if (!holds) std::printf("wrong: %s\n", otherwise);
+}
+
+int main(int, char** arguments) {
+  const std::string_view victim = arguments[1];
+  const Job job = must(Job::join());
+  const Group world = job.world();
+  const int self = world.rank().value;
+  const Rank doomed{victim == "sender" ? 1 : 2};
+  constexpr std::byte sent{7};
+  if (self != 0) {
+    must(world.receive(Rank{0}, Tag{0}, {}).wait());
+    std::this_thread::sleep_for(300ms);
+    for (int count = 0; self == 1 && count < 2; ++count)
+      must(world.send(Rank{0}, Tag{1}, std::span{&sent, 1}).wait());
+    std::this_thread::sleep_for(300ms);
+    if (Rank{self} == doomed && victim != "agent") std::raise(SIGKILL);
+    std::this_thread::sleep_for(8s);
+    return 0;
+  }
+
+  auto* memory = static_cast<std::byte*>(
+      ::mmap(nullptr, page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  Request first = world.receive(Rank{1}, Tag{1}, std::span{memory, 1});
+  Request second = world.receive(Rank{1}, Tag{1}, std::span{memory + 1, 1});
+  Request vain = world.receive(doomed, Tag{2}, {});
+  const auto agent = static_cast<pid_t>(must(job.statistics()).agent_process);
+  ::madvise(memory, page, MADV_DONTNEED);
+  make_slow(memory, 7s);
+  for (const int other : {1, 2}) must(world.send(Rank{other}, Tag{0}, {}).wait());
+  std::this_thread::sleep_for(1500ms);
+  if (victim == "agent") ::kill(agent, SIGKILL);
+
+  if (victim == "sender") {
+    expect(job.next_event(20s).has_value(), "the loss was never told");
+    expect(first.test() && second.test(), "a message was delivered after its sender's loss");
+  } else {
+    const auto outcome = vain.wait(4s);
+    expect(!outcome && outcome.error().cause != Cause::timed_out, "an error waited for the page");
+    expect(!first.test(), "a receive ended while its buffer could still be written");
+  }
+  const bool delivered = first.wait() && second.wait() && memory[0] == sent && memory[1] == sent;
+  expect(delivered == (victim != "agent"), "the messages ended as they should not");
+  std::puts("finished");
+}

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Bug: None was released. This guards the order of reports while the progress thread waits for a page in which it places a payload.
+# Promise: 1: no message is delivered after its sender's loss has been told. 3: nothing writes a buffer after its completion. 4: errors come within 5 s.
+# Cause: That thread copies without the session's lock, so other threads take later reports meanwhile.
+. "$(dirname "$0")/../../lib.sh"
+native ranks.cpp
+for victim in sender bystander agent; do
+  timeout 60 "$orrery" run --machines 3 --on-failure continue -- "$work/ranks" $victim < /dev/null > "$work/$victim" 2>&1 &
+done
+wait
+for victim in sender bystander agent; do
+  grep -q '^wrong' "$work/$victim" && broken "when the $victim died, $(sed -n 's/^wrong: //p' "$work/$victim" | head -1)"
+  grep -q '^unexpected: no userfaultfd' "$work/$victim" && cannot "there is no userfaultfd"
+  grep -q '^finished' "$work/$victim" || broken "when the $victim died, rank 0 did not finish: $(tail -1 "$work/$victim")"
+done
+held "only the sender's own loss waited for a stuck payload"
