@@ -35,3 +35,26 @@ the fence would let transfers overlap. That needs the agent to call `membarrier`
 **Spinning must yield.** With a rank pinned to one core and eight threads waiting in it, a spinner kept the core from the thread
 whose turn it was. The conformance case with many threads took 120, 128 and 703 ms. Yielding after 20 us of spinning made that
 86, 88 and 98 ms, and costs a short wait nothing.
+
+## In the Larkspur step
+
+This is a profile from after [the fault guard](the-fault-guard.md), [the send pool](the-send-pool.md) and the copy queue: `perf record -g -F 10000` of `orrery bench larkspur --machines 2 --ranks-per-machine 2 --cores-per-machine 2 --steps 6`,
+on a host with a load of about 50. A rank makes 8,000 operations in a step, and the compute between them empties its caches.
+
+| For each rank and step, without waiting | ms |
+|---|---:|
+| Ringing the doorbell of an agent that sleeps | 1.6 |
+| Copying payloads into the pool and out of the ring | 1.0 |
+| Touching receives' buffers | 1.0 |
+| Taking completions | 1.0 |
+| First touches of the pool and the rings, spread over seven steps | 0.6 |
+| All the rest of the library | 2.6 |
+| The progress thread, with its system calls | 0.3 |
+
+That is about 2% of the step, and nearly all of it is cache misses or the doorbell. Three cuts were tried or weighed:
+
+- **Prefetching requests and buffers for every batch of reports,** and not only from 8,192 requests up, gained nothing: 1,837 and 1,864 samples in the library, against 1,818 and 1,809. The misses moved into the walk along the ring.
+- **Prefetching 2 KB of the ring as well** gained nothing either: 1,833 against 1,803. Neither was kept.
+- **Touching the first byte of a receive's page,** whose line an earlier post has fetched, would save most of that row. But it lies outside the buffer, to which valgrind and tagged memory object. It was not built.
+
+One system call was left, for each post from the allocator's memory. It guarded against a view of the agent's that no longer exists, and has gone.

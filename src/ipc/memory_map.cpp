@@ -30,6 +30,9 @@ struct Query {
 };
 constexpr unsigned long query_request = _IOWR('f', 17, Query);
 
+/// About 700 mappings. From here, reading the text costs about as much as the copy that it saves.
+constexpr std::size_t long_text_bytes = 64 * kibibyte;
+
 /// By `Use`: its bit in a query, and its letter in the text, with that letter's place.
 struct Right {
   std::uint64_t bit;
@@ -135,10 +138,6 @@ std::optional<bool> MemoryMap::look_up(wire::Extent memory, Use use) const {
   return look_for(memory, {bit_of(use)});
 }
 
-std::optional<bool> MemoryMap::shares(wire::Extent memory, SharedFile file) const {
-  return ask_for(memory, {bit_of(Use::share), file});
-}
-
 std::optional<bool> MemoryMap::ask_about_file(wire::Extent memory, SharedFile file) const {
   return ask_for(memory, {all_rights, file});
 }
@@ -165,9 +164,10 @@ std::optional<bool> MemoryMap::ask_for(wire::Extent memory, const Wanted& wanted
 }
 
 std::optional<bool> MemoryMap::look_for(wire::Extent memory, const Wanted& wanted) const {
-  const std::lock_guard only_one(*reading_);
+  const std::lock_guard only_one(reading_->mutex);
   const std::string text = text_of(file_);
   if (text.empty()) return std::nullopt;
+  reading_->found_long = text.size() > long_text_bytes;
   std::uint64_t next = memory.address;
   for (std::string_view rest = text; next - memory.address < memory.length;) {
     const auto listed = parse(take_field(rest, '\n'));

@@ -1,6 +1,7 @@
 // What a process may do with its own pages, by the kernel's list of its mappings.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -40,11 +41,11 @@ class MemoryMap {
   [[nodiscard]] std::optional<bool> ask(wire::Extent memory, Use use) const;
   /// The slow half, which reads the list as text.
   [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, Use use) const;
-  /// Whether `memory` still shows that file, with whatever rights. It needs Linux 6.11.
-  [[nodiscard]] std::optional<bool> shares(wire::Extent memory, SharedFile file) const;
-  /// The same with the rights to read and write, and in either way as above.
+  /// Whether `memory` still shows that file, to read and write, in either of those ways.
   [[nodiscard]] std::optional<bool> ask_about_file(wire::Extent memory, SharedFile file) const;
   [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
+  /// Whether the text has been found too long to be read for the sake of speed.
+  [[nodiscard]] bool is_long() const { return reading_->found_long; }
   /// The inode of the file that is shared at that address, or one of the two values below.
   [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const;
   static constexpr std::uint64_t no_file = UINT64_MAX;
@@ -57,12 +58,16 @@ class MemoryMap {
     std::optional<SharedFile> file;
   };
 
+  struct Reading {
+    std::mutex mutex;  ///< Two readers of the text would make each other lose their place.
+    std::atomic<bool> found_long = false;
+  };
+
   [[nodiscard]] std::optional<bool> ask_for(wire::Extent memory, const Wanted& wanted) const;
   [[nodiscard]] std::optional<bool> look_for(wire::Extent memory, const Wanted& wanted) const;
 
   Descriptor file_;
-  /// Two readers of the text would make each other lose their place.
-  std::unique_ptr<std::mutex> reading_ = std::make_unique<std::mutex>();
+  std::unique_ptr<Reading> reading_ = std::make_unique<Reading>();
 };
 
 /// How much of that memory of this process lies in the same mapping as its first byte. It touches

@@ -44,7 +44,7 @@ std::byte* RankMemory::shared(wire::Extent memory) const {
   const std::uint64_t offset = memory.address - arena.address;
   if (!arena.holds(offset, memory.length)) return nullptr;
   auto answer = parts_.map.ask_about_file(memory, parts_.arena_file);
-  if (!answer) answer = parts_.map.look_up_file(memory, parts_.arena_file);
+  if (!answer && !parts_.map.is_long()) answer = parts_.map.look_up_file(memory, parts_.arena_file);
   return answer.value_or(false) ? parts_.arena.bytes().data() + offset : nullptr;
 }
 

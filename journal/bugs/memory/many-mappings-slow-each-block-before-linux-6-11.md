@@ -16,6 +16,8 @@ amount, it gives `EFAULT` if not, and `ENOMEM` if so. A buffer of several mappin
 | Check only the ends | A bad buffer would take a message. |
 | **One touch and one `mremap` for each mapping** | Chosen. |
 
+The agent had the same fault: it read the map for each slice in the allocator's memory, to see that it may use its own mapping. Once it has found the text longer than 64 KB, it treats that memory as ordinary. That took such a swap from 7.7 to 0.4 ms. The length is a guess.
+
 **Cost.** On those kernels a long post brings in the first page of each mapping, and takes the lock on the address space for a moment. The way was tried on a newer kernel with the query refused, and not on 6.1 itself.
 
-**Test.** The case, and `PageCheck.*`.
+**Test.** The case, which compares the quickest of 101 swaps so that load can't fail it, and `PageCheck.*`.

@@ -11,3 +11,5 @@
 **Cost.** One system call for a small send from the allocator's memory.
 
 **Test.** `tests/cases/small-write-from-a-remapped-allocation-sends-old-pages`.
+
+**Since.** The agent now [looks for itself](remote-read-sees-replaced-pages.md) before every use of its own mapping. So the library's check and its system call have gone, and the new pages are sent.

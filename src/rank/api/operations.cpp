@@ -17,8 +17,7 @@ ByteView own_part(ByteView buffer) {
 Refusal check_buffer(const Session& session, ByteView buffer) {
   const bool good =
       is_usable(own_part(buffer), Use::write) &&
-      (buffer.size() <= wire::inline_limit ? !hides_arena(session.memory_map(), buffer)
-                                           : is_mapped(session.memory_map(), buffer, Use::write));
+      (buffer.size() <= wire::inline_limit || is_mapped(session.memory_map(), buffer, Use::write));
   return good ? Refusal{} : unwritable;
 }
 

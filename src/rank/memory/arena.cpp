@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <valgrind/memcheck.h>
 
 #include <algorithm>
@@ -68,14 +67,8 @@ Result<Arena*> Arena::of_this_process(Operation operation) {
   return current_arena.compare_exchange_strong(known, made->get()) ? made->release() : known;
 }
 
-const Arena* Arena::if_made() {
-  return current_arena.load();
-}
-
 Arena::Arena(Descriptor file, Mapping mapping)
     : file_(std::move(file)), mapping_(std::move(mapping)), ranges_(bytes().size()) {
-  struct stat status {};
-  if (::fstat(file_.get(), &status) == 0) inode_ = status.st_ino;
   hide_from_valgrind(bytes());
 }
 

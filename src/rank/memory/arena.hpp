@@ -16,13 +16,10 @@ class Arena {
  public:
   /// Made on first use, and never destroyed. A forked child gets one of its own.
   static Result<Arena*> of_this_process(Operation operation);
-  /// Null if there is none. A forked child may get its parent's.
-  static const Arena* if_made();
 
   Arena(Descriptor file, Mapping mapping);
 
   [[nodiscard]] const Descriptor& file() const { return file_; }
-  [[nodiscard]] std::uint64_t inode() const { return inode_; }
   [[nodiscard]] ByteSpan bytes() const { return mapping_.bytes(); }
 
   /// Aligned to a page if it is that long, and else to a cache line. Empty if there is no room.
@@ -41,7 +38,6 @@ class Arena {
 
   ForkGuard fork_guard_;
   Descriptor file_;
-  std::uint64_t inode_ = 0;
   Mapping mapping_;
   std::mutex mutex_;
   RangeAllocator ranges_;

@@ -1,7 +1,5 @@
 #include "rank/memory/page_check.hpp"
 
-#include "rank/memory/arena.hpp"
-
 namespace orrery::rank {
 namespace {
 
@@ -27,17 +25,7 @@ std::optional<bool> touch_each_mapping(ByteView bytes, Use use) {
 
 }  // namespace
 
-bool hides_arena(const ipc::MemoryMap& map, ByteView bytes) {
-  const Arena* arena = Arena::if_made();
-  if (arena == nullptr) return false;
-  const wire::Extent whole = extent_of(arena->bytes());
-  const wire::Extent memory = extent_of(bytes);
-  return whole.holds(memory.address - whole.address, memory.length) &&
-         !map.shares(memory, {whole.address, arena->inode()}).value_or(true);
-}
-
 bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use) {
-  if (hides_arena(map, bytes)) return false;
   if (bytes.size() <= touching_limit) return is_usable(bytes, use);
   if (!is_plausible(bytes)) return false;
   if (const auto answer = map.ask(extent_of(bytes), use)) return *answer;

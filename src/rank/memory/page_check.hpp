@@ -20,7 +20,4 @@ inline bool is_usable(ByteView bytes, Use use) {
 /// For memory that is left to the agent, and may be far longer than what is used of it.
 bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use);
 
-/// Whether the program has mapped something else over that part of the allocator's arena.
-bool hides_arena(const ipc::MemoryMap& map, ByteView bytes);
-
 }  // namespace orrery::rank

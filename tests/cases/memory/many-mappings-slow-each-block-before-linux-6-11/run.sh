@@ -7,7 +7,10 @@
 native swap.cpp
 gcc -O1 -shared -fPIC "$here/no_query.c" -o "$work/no_query.so" || cannot "no_query.c does not compile"
 [ -n "${CONTROL:-}" ] || preload=$work/no_query.so
-read -r _ few many < <(LD_PRELOAD=${preload:-} timeout -k 5 60 "$orrery" run --machines 2 -- "$work/swap" 2>&1 < /dev/null | grep '^took')
-[ -n "${many:-}" ] || cannot "the job failed"
-((many < 3 * few)) || broken "a swap of 400 KB took $few us, and $many us with 5,000 more mappings"
-held "a swap of 400 KB took $few us, and $many us with 5,000 more mappings"
+for memory in heap allocator; do
+  read -r _ few many < <(LD_PRELOAD=${preload:-} timeout -k 5 60 "$orrery" run --machines 2 -- "$work/swap" $memory 2>&1 < /dev/null | grep '^took')
+  [ -n "${many:-}" ] || cannot "the job failed"
+  echo "$memory: $few us, and then $many us"
+  ((many < 3 * few)) || broken "a swap of 400 KB from the $memory took $few us, and $many us with 5,000 more mappings"
+done
+held "a swap of 400 KB took less than three times as long with 5,000 more mappings"

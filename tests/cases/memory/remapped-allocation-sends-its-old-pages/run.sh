@@ -7,7 +7,6 @@
 #   The library's check of the buffer (MemoryMap::ask) looks at the rights only.
 # Fix: The same query gives the mapping's inode: refuse, or treat as ordinary memory, a part of the arena's range that is no longer the arena.
 . "$(dirname "$0")/../../lib.sh"
-printf "6.11\n$(uname -r)\n" | sort -CV || cannot "before Linux 6.11 this is not fixed"
 native remap.cpp
 timeout -k 5 25 "$orrery" run --machines 1 --ranks-per-machine 2 -- "$work/remap" ${CONTROL:+control} < /dev/null 2>&1 | tee "$work/out"
 grep -q "old pages" "$work/out" && broken "the receive succeeded with bytes that were not in the sender's buffer"
