@@ -1,5 +1,11 @@
 #include "rank/session/holdback.hpp"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
 #include "rank/api/errors.hpp"
 
 namespace orrery::rank {
@@ -12,13 +18,25 @@ bool share_a_page(wire::Extent one, wire::Extent other) {
   return !begins_after(one, other) && !begins_after(other, one);
 }
 
+/// For a buffer within `wire::inline_limit`. One that is not mapped fails at once, so it has none.
+bool has_absent_page(wire::Extent buffer) {
+  const std::uint64_t lead = buffer.address % static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
+  std::array<unsigned char, wire::inline_limit / page_bytes + 1> resident{};
+  resident.fill(1);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  ::mincore(reinterpret_cast<void*>(buffer.address - lead),
+            lead + std::min<std::uint64_t>(buffer.length, wire::inline_limit), resident.data());
+  return std::ranges::any_of(resident, [](unsigned char page) { return (page & 1) == 0; });
+}
+
 }  // namespace
 
 bool Holdback::holds(const wire::CompletionReport& report) {
-  // Whoever placed this one would wait for the same page, and take no other report meanwhile.
-  const bool same_page =
-      report.unplaced != 0 && share_a_page(buffer_, {report.address, report.unplaced});
-  if (!holds_all_ && !same_page && !told_of_.contains(report.peer) &&
+  // Whoever placed such a payload might wait as well, and take no other report meanwhile.
+  const wire::Extent buffer{report.address, report.unplaced};
+  const bool slow =
+      buffer.length != 0 && (share_a_page(buffer_, buffer) || has_absent_page(buffer));
+  if (!holds_all_ && !slow && !told_of_.contains(report.peer) &&
       !(holds_matches_ && report.matched != 0)) {
     return false;
   }
