@@ -56,3 +56,6 @@ The first version was slower in three places, at 256 KB:
 | `MPI_Scatterv` as a schedule, which posts all sends at once | 104 to 135 | 71 to 86 | It went back to Open MPI, behind an adapter. `MPI_Gatherv` stays, as it must go on past a truncation. |
 | `MPI_Reduce` with two temporary buffers at the root | 342 to 419 | 136 to 171 | The result buffer is one of the two. The cost was probably page faults, since `malloc` gives two such buffers back to the system. |
 | `MPI_Reduce_scatter` as a reduction and a scatter | 1,722 to 2,098 | 259 to 302 | Each share goes straight to its rank. The bounds of 4 ranks and 1 KB were argued, and not tuned. |
+
+That table has rank 0 as the root. A review timed another root, and found `MPI_Reduce` with a program's operator at 2.2 us against Open MPI's 0.3 for 4 B, and at 2,340 against 740 for 1 MB, since the result went through rank 0.
+The tree now has the root at its top if the operator commutes.

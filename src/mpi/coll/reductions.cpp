@@ -36,23 +36,26 @@ void receive_and_wait(Schedule& schedule, const Block& block, int from, Channel 
   schedule.wait();
 }
 
-/// A binomial tree towards rank 0, at which the returned block holds the result. If the caller has
-/// a `destination` for that, apart from the terms, it serves as one of the two buffers.
+/// A binomial tree towards `leader`, at which the returned block holds the result. If the caller
+/// has a `destination` for that, apart from the terms, it serves as one of the two buffers. The
+/// terms are combined in the order of the ranks, beginning with the leader's.
 Block reduce_to_leader(Schedule& schedule, const Block& terms, MPI_Op op, Channel channel,
-                       std::optional<Block> destination = {}) {
-  const auto rank = static_cast<unsigned>(channel.comm->c_my_rank);
-  const auto followers = static_cast<unsigned>(ompi_comm_size(channel.comm)) - rank - 1;
-  const int children = std::min<int>(std::countr_zero(rank), std::bit_width(followers));
+                       std::optional<Block> destination = {}, int leader = 0) {
+  const int size = ompi_comm_size(channel.comm);
+  const auto rank_at = [&](unsigned place) { return (leader + static_cast<int>(place)) % size; };
+  const auto place = static_cast<unsigned>((channel.comm->c_my_rank - leader + size) % size);
+  const auto followers = static_cast<unsigned>(size) - place - 1;
+  const int children = std::min<int>(std::countr_zero(place), std::bit_width(followers));
   std::array<std::optional<Block>, 2> buffers{destination};
   Block partial = terms;
   for (int child = 0; child < children; ++child) {
     std::optional<Block>& next = buffers[(children - 1 - child) % 2];
     if (!next) next = schedule.scratch_like(terms);
-    receive_and_wait(schedule, *next, static_cast<int>(rank) + (1 << child), channel);
+    receive_and_wait(schedule, *next, rank_at(place + (1U << child)), channel);
     schedule.reduce(partial, *next, op);
     partial = *next;
   }
-  if (rank != 0) send_and_wait(schedule, partial, static_cast<int>(rank & (rank - 1)), channel);
+  if (place != 0) send_and_wait(schedule, partial, rank_at(place & (place - 1)), channel);
   return partial;
 }
 
@@ -155,12 +158,15 @@ void reduce(Schedule& schedule, const void* in, void* out, int count, MPI_Dataty
   if (OMPI_COMM_IS_INTER(comm)) return reduce_between_groups(schedule, terms, result, op, root);
   const Channel channel = schedule.reserve_channel(comm);
   const bool has_room = comm->c_my_rank == root && in != MPI_IN_PLACE;
+  int commutes = 0;
+  PMPI_Op_commutative(op, &commutes);
+  const int leader = commutes != 0 ? root : 0;
   const Block total = reduce_to_leader(schedule, terms, op, channel,
-                                       has_room ? std::optional(result) : std::nullopt);
-  if (comm->c_my_rank == 0) {
-    root == 0 ? schedule.copy(total, result) : schedule.send(total, root, channel);
+                                       has_room ? std::optional(result) : std::nullopt, leader);
+  if (comm->c_my_rank == leader) {
+    root == leader ? schedule.copy(total, result) : schedule.send(total, root, channel);
   } else if (comm->c_my_rank == root) {
-    schedule.receive(result, 0, channel);
+    schedule.receive(result, leader, channel);
   }
 }
 
