@@ -88,6 +88,8 @@ foreach(machines 1 2)
   endif()
 endforeach()
 conformance(polling.blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll)
+conformance(polling.unchecked_blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll
+            SETTINGS ${unchecked})
 # Alone, since a user may have only so many large pipes, and a rank without them has no courier.
 conformance(couriers Staging*Little LAUNCH ${network} SETTINGS ORRERY_CHECKSUM=off)
 set_tests_properties(conformance.couriers PROPERTIES RUN_SERIAL ON)

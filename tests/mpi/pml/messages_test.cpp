@@ -86,20 +86,23 @@ TEST_P(MpiSurvivors, GetErrorsAndFinalizeInTime) {
   EXPECT_EQ(job.wait(), stops ? 0 : 128 + SIGKILL);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    , MpiSurvivors,
-    Values(Words{"messages", "killed"}, Words{"messages", "killed", "threads"},
-           Words{"stranded", "killed"}, Words{"finalize", "killed"}, Words{"finalize", "stopped"},
-           Words{"small0", "stopped"}, Words{"large0", "killed"},
-           Words{"large3", "killed", "threads"}, Words{"large4", "killed"},
-           Words{"small6", "killed"}, Words{"small8", "killed"}, Words{"inter0", "killed"},
-           Words{"small11", "stopped"}, Words{"large11", "killed"},
-           Words{"large12", "killed", "threads"}, Words{"large13", "killed"},
-           Words{"large14", "killed"}, Words{"inter12", "killed"}, Words{"absent", "killed"},
-           Words{"leader0", "killed"}, Words{"leader1", "killed"},
-           Words{"absent_leader0", "killed"}, Words{"file", "killed"}, Words{"waits", "killed"},
-           Words{"waits", "killed", "threads"}),
-    [](const auto& test) { return fmt::to_string(fmt::join(test.param, "_")); });
+INSTANTIATE_TEST_SUITE_P(, MpiSurvivors,
+                         Values(Words{"messages", "killed"}, Words{"messages", "killed", "threads"},
+                                Words{"stranded", "killed"}, Words{"finalize", "killed"},
+                                Words{"finalize", "stopped"}, Words{"small0", "stopped"},
+                                Words{"large0", "killed"}, Words{"large3", "killed", "threads"},
+                                Words{"large4", "killed"}, Words{"small6", "killed"},
+                                Words{"small8", "killed"}, Words{"inter0", "killed"},
+                                Words{"small11", "stopped"}, Words{"large11", "killed"},
+                                Words{"large12", "killed", "threads"}, Words{"large13", "killed"},
+                                Words{"large14", "killed"}, Words{"inter12", "killed"},
+                                Words{"inter_allgather", "killed"}, Words{"absent", "killed"},
+                                Words{"leader0", "killed"}, Words{"leader1", "killed"},
+                                Words{"absent_leader0", "killed"}, Words{"file", "killed"},
+                                Words{"waits", "killed"}, Words{"waits", "killed", "threads"}),
+                         [](const auto& test) {
+                           return fmt::to_string(fmt::join(test.param, "_"));
+                         });
 
 }  // namespace
 }  // namespace orrery::test

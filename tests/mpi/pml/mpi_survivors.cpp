@@ -137,6 +137,19 @@ void fail_collectives(MPI_Comm comm, std::size_t first, int count) {
   recover();
 }
 
+/// The victim's own group needs nothing of it, and so may succeed, but only with the right result.
+void allgather_between_groups() {
+  const int boundary = size / 2;
+  MPI_Comm both = bridge(world, boundary);
+  Ints ranks(size, -1);
+  lose_victim();
+  const int error = MPI_Allgather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, both);
+  ranks.resize(boundary);
+  CHECK(error != MPI_SUCCESS || (rank >= boundary && ranks == numbered(boundary)));
+  for (const auto& collective : collectives(both, 1)) CHECK(collective() != MPI_SUCCESS);
+  recover();
+}
+
 /// The victim's agent may take the message back before it knows of the loss.
 bool fails_or_is_cancelled(MPI_Request& send) {
   MPI_Status status;
@@ -339,6 +352,8 @@ int main(int count, char** arguments) {
     strand_buffered_sends();
   } else if (name == "file") {
     use_file();
+  } else if (name == "inter_allgather") {
+    allgather_between_groups();
   } else if (name == "absent") {
     make_without_one();
   } else if (name.starts_with("leader") || name == "absent_leader0") {

@@ -8,13 +8,13 @@ mpi_program siblings.c
 export OMPI_MCA_mpi_yield_when_idle=1
 wrong=()
 for transport in orrery open-mpi; do
-  run=(timeout -k 5 60 "$orrery" run --mpi-transport "$transport")
+  run=("$orrery" run --mpi-transport "$transport")
   for name in local_copy inter_unlike_types alltoallw_alone ialltoallv_in_place inter_ibarrier empty_type ialltoallw_in_place; do
-    said=$("${run[@]}" --machines 2 --ranks-per-machine 2 -- "$work/peers" $name 2>&1 < /dev/null) &&
+    said=$(timeout -k 5 20 "${run[@]}" --machines 2 --ranks-per-machine 2 -- "$work/peers" $name 2>&1 < /dev/null) &&
       [[ $said == *done* && $said != *WRONG* ]] || wrong+=("$name on $transport;")
   done
   for ranks in 1 4 17; do
-    said=$("${run[@]}" --ranks-per-machine $ranks -- "$work/siblings" 2> "$work/job" < /dev/null) &&
+    said=$(timeout -k 5 60 "${run[@]}" --ranks-per-machine $ranks -- "$work/siblings" 2> "$work/job" < /dev/null) &&
       [ "$said" = "wrong: 0 0 0 0 0" ] || wrong+=("siblings.c with $ranks ranks on $transport (${said:-no answer});")
   done
 done

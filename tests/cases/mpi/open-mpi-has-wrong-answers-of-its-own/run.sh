@@ -7,7 +7,8 @@
 . "$here/../mpi-programs/everywhere.sh"
 hosts 1
 mpi_program ../mpi-programs/peers.c -w -pthread
-for name in unsigned_max real16_sum complex32_sum stride_minus_one read_all_past_end bsend_restart truncation threads_free_inter; do
-  expect_right_everywhere 4 "$work/peers" $name
+for name in unsigned_max real16_sum complex32_sum stride_minus_one read_all_past_end bsend_restart truncation; do
+  patience=20 expect_right_everywhere 4 "$work/peers" $name
 done
+expect_right_everywhere 4 "$work/peers" threads_free_inter
 held "all 8 programs were right"
