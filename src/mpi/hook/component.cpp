@@ -6,6 +6,7 @@
 #include "mpi/hook/datatypes.hpp"
 #include "mpi/hook/external32.hpp"
 #include "mpi/hook/ob1.hpp"
+#include "mpi/hook/waiting.hpp"
 #include "mpi/interposition.hpp"
 #include "mpi/open_mpi.hpp"
 #include "mpi/version.hpp"
@@ -18,6 +19,7 @@ namespace {
 
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
   mend_external32();
+  mend_waiting();
   const bool mended = mend_datatypes() && mend_communicators() && mend_ob1();
   if (mended || ompi_comm_rank(MPI_COMM_WORLD) != 0) return;
   std::fputs(

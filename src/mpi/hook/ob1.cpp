@@ -5,17 +5,14 @@
 // These need the configuration that the header above has brought in.
 #include <ompi/mca/pml/base/base.h>
 #include <ompi/mca/pml/base/pml_base_request.h>
-#include <opal/mca/btl/base/base.h>
 #include <opal/mca/btl/btl.h>
 
 #include <cstring>
 #include <mutex>
 #include <shared_mutex>
-#include <span>
 #include <string_view>
-#include <utility>
-#include <vector>
 
+#include "mpi/hook/arrivals.hpp"
 #include "mpi/interposition.hpp"
 
 namespace orrery::mpi::hook {
@@ -31,7 +28,6 @@ using CreateGroup = int(MPI_Comm, MPI_Group, int tag, MPI_Comm*);
 StartBuffered* own_start_buffered = nullptr;
 Accept* own_accept_rendezvous = nullptr;
 Accept* own_accept_get = nullptr;
-mca_btl_base_module_recv_cb_fn_t own_match_small = nullptr;
 StartReceive* own_start_receive = nullptr;
 CreateGroup* own_create_group = nullptr;
 
@@ -70,24 +66,6 @@ void accept(Request* request, mca_btl_base_module_t* transport, mca_btl_base_seg
   own_accept(request, transport, segments, segment_count);
 }
 
-/// A small message has arrived. One from this rank itself has its payload in a second segment,
-/// which `ob1` counts as one byte, so that a receive which is too short for it succeeds. This joins
-/// the segments.
-void match_small(mca_btl_base_module_t* transport, mca_btl_base_tag_t tag,
-                 mca_btl_base_descriptor_t* message, void* context) {
-  if (message->des_segment_count == 1) return own_match_small(transport, tag, message, context);
-  std::vector<char> bytes;
-  for (const auto& segment : std::span(message->des_segments, message->des_segment_count)) {
-    const auto* start = static_cast<const char*>(segment.seg_addr.pval);
-    bytes.insert(bytes.end(), start, start + segment.seg_len);
-  }
-  mca_btl_base_segment_t whole{.seg_addr = {.pval = bytes.data()}, .seg_len = bytes.size()};
-  mca_btl_base_descriptor_t joined = *message;
-  joined.des_segments = &whole;
-  joined.des_segment_count = 1;
-  own_match_small(transport, tag, &joined, context);
-}
-
 /// A probe reads the header of the message that it has found after it has given up the matching
 /// lock. By then another thread may have received that message, and its memory may hold the next
 /// one. So no receive starts during a probe.
@@ -122,9 +100,7 @@ int create_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* result) {
 bool mend_ob1() {
   const mca_pml_base_component_t& selected = mca_pml_base_selected_component;
   if (std::string_view(selected.pmlm_version.mca_component_name) != "ob1") return true;
-  constexpr int tag_of_small = MCA_BTL_TAG_PML + 1;
-  own_match_small =
-      std::exchange(mca_btl_base_active_message_trigger[tag_of_small].cbfunc, match_small);
+  mend_arrivals();
   const auto* ob1 = reinterpret_cast<const void*>(selected.pmlm_init);
   return interpose(within_libmpi(), "ompi_comm_create_group", create_group, own_create_group) &&
          interpose(ob1, "mca_pml_ob1_send_request_start_buffered", start_buffered,

@@ -183,15 +183,51 @@ void free_inter() {
   }
 }
 
+/// Making an intercommunicator sets up the messaging component again.
+void truncation_after_inter() {
+  MPI_Comm both;
+  MPI_Intercomm_create(MPI_COMM_SELF, 0, world, other, 0, &both);
+  truncation();
+}
+
+/// The arrival of the message ends the communicator. Each length has a protocol of its own.
+void last_receive() {
+  static std::vector<int> words(100000);
+  for (const int length : {1, 1000, 100000}) {
+    for (const auto send : {MPI_Send, MPI_Ssend}) {
+      MPI_Comm comm;
+      MPI_Request request;
+      MPI_Comm_dup(world, &comm);
+      std::ranges::fill(words, self);
+      if (self == 0) {
+        MPI_Irecv(words.data(), length, MPI_INT, other, 0, comm, &request);
+        MPI_Request_free(&request);
+        MPI_Comm_free(&comm);
+      }
+      MPI_Barrier(world);
+      if (self == 1) {
+        send(words.data(), length, MPI_INT, other, 0, comm);
+        MPI_Comm_free(&comm);
+      }
+      const volatile int& last = words[length - 1];
+      for (int found = 0; last != 1;) MPI_Iprobe(other, 0, world, &found, MPI_STATUS_IGNORE);
+      MPI_Barrier(world);
+    }
+  }
+}
+
 }  // namespace
 
 int main(int, char** arguments) {
   const std::string name = arguments[1];
-  const std::map<std::string, void (*)()> programs{{"restart", restart},
-                                                   {"truncation", truncation},
-                                                   {"threads_probe", threads_probe},
-                                                   {"create_group", create_group},
-                                                   {"free_inter", free_inter}};
+  const std::map<std::string, void (*)()> programs{
+      {"restart", restart},
+      {"truncation", truncation},
+      {"threads_probe", threads_probe},
+      {"create_group", create_group},
+      {"free_inter", free_inter},
+      {"truncation_after_inter", truncation_after_inter},
+      {"last_receive", last_receive}};
   int provided = 0;
   MPI_Init_thread(nullptr, nullptr,
                   name.starts_with("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
