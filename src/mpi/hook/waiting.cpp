@@ -18,7 +18,7 @@ decltype(ompi_sync_wait_mt)* own_wait = nullptr;
 /// `sync`. On a shared core the waking has just preempted that thread, so the spin would last for a
 /// whole time slice. Open MPI clears the flag with a plain store, which ThreadSanitizer would
 /// report.
-[[gnu::no_sanitize("thread")]] int wait(ompi_wait_sync_t* sync) {
+__attribute__((no_sanitize("thread"))) int wait(ompi_wait_sync_t* sync) {
   const int status = own_wait(sync);
   while (sync->signaling) std::this_thread::yield();
   return status;
