@@ -163,6 +163,32 @@ TEST_F(ManyOperations, MessagesAreCompleteAtTheFirstLook) {
   expect_all_done_without_a_call();
 }
 
+TEST_F(ManyOperations, ThatFillTheSendPoolChangeNothingForALaterSend) {
+  constexpr std::size_t length = 8 * kibibyte;
+  play(
+      [&] {
+        const Buffer data = filled(length, 1);
+        Buffer buffer(length);
+        for (std::size_t bytes = 0; bytes < 70 * mebibyte; bytes += length)
+          requests.push_back(group.send_synchronous(self, Tag{1}, std::span{data}));
+        EXPECT_TRUE(group.send(receiver, Tag{2}, fresh_pages(length, PROT_NONE)).refused());
+        // It succeeds before its receive is posted.
+        must(group.send(receiver, Tag{2}, std::span{data}).wait());
+        meet();
+        for (Request& send : requests) {
+          must(group.receive(self, Tag{1}, std::span{buffer}).wait());
+          must(send.wait());
+          ASSERT_TRUE(std::exchange(buffer, Buffer(length)) == data);
+        }
+      },
+      [&] {
+        Buffer buffer(length);
+        meet();
+        must(group.receive(sender, Tag{2}, std::span{buffer}).wait());
+        EXPECT_TRUE(is_filled(buffer, 1));
+      });
+}
+
 TEST_F(ManyOperations, ReadsAreCompleteAtTheFirstLook) {
   const Key key = expose(outgoing);
   for (std::size_t index = 0; index < count; ++index)
