@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <random>
 
 #include "mpi/open_mpi.hpp"
 
@@ -27,6 +28,25 @@ inline void release_number(std::uint32_t number) {
   if (!is_number(number)) return;
   opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(number), nullptr);
 }
+
+/// Where the members go on after they have reserved different numbers. Two makings that have each
+/// reserved the other's number would collide again and again, so later retries jump ahead.
+class Backoff {
+ public:
+  /// All members of a making give the same seed, and other makings another.
+  explicit Backoff(std::uint64_t seed) : jitter_(seed) {}
+
+  /// The least number to reserve next.
+  std::uint32_t after(std::uint32_t highest) {
+    constexpr std::uint32_t longest_jump = 32;
+    const auto further = static_cast<std::uint32_t>(highest + jitter_() % longest_jump);
+    return retries_++ > 0 && is_number(further) ? further : highest;
+  }
+
+ private:
+  std::minstd_rand jitter_;
+  int retries_ = 0;
+};
 
 inline void assign_number(MPI_Comm made, std::uint32_t reserved) {
   made->c_contextid = reserved;

@@ -24,6 +24,8 @@ The first guess for the crash was the third fault. That one is real, but all thr
 | Orrery, 1 | 5.9 | 1.9, 1.9, 3.5, and once 26.5 |
 | Orrery, 2 | 6.2 | 2.1 |
 
-The run of 26.5 s was not traced. The host's load was high then, and a thread that yields gives its core to any other program.
+The run of 26.5 s was first put down to the host's load, but 2 of 10 more runs took over 15 s. Slow makings had communicator numbers near 190, where 12 is usual. Over Orrery, two threads that had each reserved
+the other's number chased each other upwards. `MPI_Intercomm_create` and `MPI_Comm_create_group` now jump ahead at random, as [`MPI_Comm_idup` does](mpi-idup-mixes-with-other-collectives.md).
+The next 24 runs took 1.6 to 4.8 s, and no slow making had a number above 37. No test times this.
 
 **Test.** `truncation_after_inter` and `last_receive` in `mpi-own-transports-mishandle-messages`, which fail each time without the fix, and `threads_free_inter`. All of them now run with freed memory overwritten.

@@ -9,7 +9,6 @@
 #include <cstdio>
 #include <memory>
 #include <optional>
-#include <random>
 #include <vector>
 
 #include "mpi/coll/request.hpp"
@@ -30,7 +29,7 @@ class Activation {
   Activation(coll::Schedule& schedule, std::vector<MPI_Comm> made)
       : parent_(schedule.comm()), made_(std::move(made)) {
     const coll::Channel channel = schedule.reserve_channel(parent_);
-    jitter_.seed(parent_->c_contextid * 65537U - channel.tag);
+    backoff_ = Backoff(parent_->c_contextid * 65537U - channel.tag);
     if (OMPI_COMM_IS_INTER(parent_)) {
       plan_within(schedule, schedule.reserve_channel(parent_->c_local_comm));
       plan_across(schedule, channel);
@@ -55,15 +54,11 @@ class Activation {
     release_number(reserved_);
     if (error != MPI_SUCCESS) return error;
     if (exhausted) return MPI_ERR_INTERN;
-    // Two makings that have each reserved the other's number would otherwise collide again.
-    const int further = highest + static_cast<int>(jitter_() % longest_jump);
-    propose_number(retries_++ > 0 && is_number(further) ? further : highest);
+    propose_number(static_cast<int>(backoff_.after(highest)));
     return std::nullopt;
   }
 
  private:
-  static constexpr int longest_jump = 32;
-
   void plan_merge(coll::Schedule& schedule, int from, coll::Channel channel) {
     const coll::Block heard(heard_.data(), heard_.size(), MPI_INT);
     schedule.receive(heard, from, channel);
@@ -124,8 +119,7 @@ class Activation {
   std::vector<MPI_Comm> made_;
   std::size_t numbered_ = 0;  ///< How many of `made_` have their numbers.
   std::uint32_t reserved_ = 0;
-  int retries_ = 0;
-  std::minstd_rand jitter_;     ///< Every member draws the same values.
+  Backoff backoff_{0};
   std::array<int, 2> range_{};  ///< The highest value so far, and the lowest negated.
   std::array<int, 2> heard_{};
 };

@@ -24,6 +24,8 @@ class Assembly {
 
   /// Returns the range of all the members' values, or nothing if one has been lost.
   [[nodiscard]] std::optional<Range> compare(std::uint32_t value) const;
+  /// It is the same at every member, and tells assemblies apart.
+  [[nodiscard]] Tag tag() const { return tag_; }
 
  private:
   [[nodiscard]] std::optional<Range> trade(Range own, std::size_t distance) const;

@@ -33,6 +33,7 @@ tl::unexpected<int> report_loss(MPI_Comm parent) {
 
 /// Returns a number that every member has reserved.
 tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_Comm parent) {
+  Backoff backoff(assembly.tag().value);
   for (std::uint32_t least = ompi_mpi_communicators.lowest_free;;) {
     const std::uint32_t own = reserve_number(parent, least);
     const std::optional<Assembly::Range> all = assembly.compare(own);
@@ -40,7 +41,7 @@ tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_C
     release_number(own);
     if (!all) return report_loss(parent);
     if (!is_number(all->highest)) return tl::unexpected(MPI_ERR_INTERN);
-    least = all->highest;
+    least = backoff.after(all->highest);
   }
 }
 
