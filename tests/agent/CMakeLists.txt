@@ -6,7 +6,7 @@ target_link_libraries(one_transfer PRIVATE orrery fmt::fmt-header-only)
 
 add_executable(damaged_agent damage.cpp ${PROJECT_SOURCE_DIR}/src/agent/main.cpp)
 target_link_libraries(damaged_agent PRIVATE orrery_agent)
-target_link_options(damaged_agent PRIVATE LINKER:--wrap=recv)
+target_link_options(damaged_agent PRIVATE LINKER:--wrap=recv,--wrap=recvmsg,--wrap=splice)
 
 set_target_properties(steady_ranks one_transfer damaged_agent
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
