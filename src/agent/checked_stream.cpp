@@ -5,79 +5,75 @@
 #include <atomic>
 
 #include "agent/warnings.hpp"
-#include "base/invariant.hpp"
 #include "os/socket.hpp"
 
 namespace orrery::agent {
-namespace {
 
 using wire::RecordHeader;
 
-/// A control stream has a writer for each machine, so its records are kept small.
-constexpr std::size_t control_record_bytes = 64 * kibibyte;
-
-bool is_plausible(const RecordHeader& header) {
-  return header.has_sound_length() && header.length <= wire::record_limit;
-}
-
-}  // namespace
-
-ByteSpan CheckedWriter::begin(std::size_t length) {
-  ORRERY_INVARIANT(!backed_up() && length <= wire::record_limit);
-  return unsent_.extend(sizeof(RecordHeader) + length).subspan(sizeof(RecordHeader));
-}
-
-void CheckedWriter::seal() {
-  const ByteView content = unsent_.bytes().subspan(sizeof(RecordHeader));
-  copy_bytes(unsent_.bytes().data(), bytes_of(RecordHeader::of(content, count_++)));
-}
-
-std::optional<std::size_t> CheckedWriter::drain(const Descriptor& socket) {
-  if (!backed_up()) return 0;
-  const auto sent = os::send_some(socket, unsent_.bytes());
-  unsent_.drop_front(sent.value_or(0));
-  return sent;
-}
-
 std::size_t CheckedWriter::send(const Descriptor& socket, ByteView bytes) {
+  drain(socket);
   std::size_t taken = 0;
-  for (drain(socket); taken < bytes.size() && !backed_up(); drain(socket)) {
-    const ByteSpan content = begin(std::min(bytes.size() - taken, control_record_bytes));
-    copy_bytes(content.data(), bytes.subspan(taken, content.size()));
-    seal();
+  while (taken < bytes.size() && !backed_up()) {
+    const ByteView content =
+        bytes.subspan(taken, std::min<std::size_t>(bytes.size() - taken, wire::record_limit));
+    const auto header = RecordHeader::of(content, count_++);
+    const std::array parts{bytes_of(header), content};
+    std::size_t sent = os::send_parts(socket, parts).value_or(0);
+    for (const ByteView part : parts) {
+      if (sent < part.size()) unsent_.append(part.subspan(sent));
+      sent -= std::min(sent, part.size());
+    }
     taken += content.size();
   }
   return taken;
 }
 
-std::optional<std::size_t> CheckedReader::receive(const Descriptor& socket) {
-  ByteView bytes = unread_.bytes();
-  const auto header = take<RecordHeader>(bytes);
-  ORRERY_INVARIANT(!header || (is_plausible(*header) && header->length > bytes.size()));
-  const std::size_t missing = (header ? header->length : sizeof(RecordHeader)) - bytes.size();
-  const auto count = os::receive_some(socket, unread_.extend(missing));
-  unread_.drop_back(missing - count.value_or(0));
-  return count;
+void CheckedWriter::drain(const Descriptor& socket) {
+  if (!backed_up()) return;
+  unsent_.drop_front(os::send_some(socket, unsent_.bytes()).value_or(0));
+  unsent_.trim(4 * kibibyte);
 }
 
-std::optional<ByteView> CheckedReader::next() {
-  ByteView bytes = unread_.bytes();
-  const auto header = take<RecordHeader>(bytes);
-  if (!header || corrupt_) return std::nullopt;
-  corrupt_ = !is_plausible(*header);
-  if (corrupt_ || header->length > bytes.size()) return std::nullopt;
-  const ByteView content = bytes.first(header->length);
-  corrupt_ = !header->matches(content, count_++);
-  if (corrupt_) return std::nullopt;
-  unread_.drop_front(sizeof(RecordHeader) + content.size());
-  return content;
+bool CheckedReader::unwrap(ByteQueue& buffer, std::size_t checked) {
+  const ByteSpan all = buffer.bytes();
+  std::size_t start = 0;  // Of the content that has passed, which is `checked` bytes long.
+  std::size_t next = checked;
+  while (const auto length = check_record(all.subspan(next))) {
+    // A header lies between the two stretches of content. The shorter one moves to close the gap.
+    const std::size_t content = next + sizeof(RecordHeader);
+    if (checked <= *length) {
+      std::memmove(all.data() + content - checked, all.data() + start, checked);
+      start = content - checked;
+    } else {
+      std::memmove(all.data() + start + checked, all.data() + content, *length);
+    }
+    checked += *length;
+    next = content + *length;
+  }
+  unfinished_.clear();
+  if (!damaged_) unfinished_.append(all.subspan(next));
+  unfinished_.trim(32 * kibibyte);
+  buffer.drop_back(all.size() - start - checked);
+  buffer.drop_front(start);
+  return !damaged_;
 }
 
-void warn_of_corruption(wire::MachineId machine) {
+/// The length of the content of the record that `bytes` start with, if that is whole and sound.
+std::optional<std::size_t> CheckedReader::check_record(ByteView bytes) {
+  const auto header = take<RecordHeader>(bytes);
+  if (!header || damaged_) return std::nullopt;
+  damaged_ = !header->has_sound_length() || header->length > wire::record_limit;
+  if (damaged_ || header->length > bytes.size()) return std::nullopt;
+  damaged_ = !header->matches(bytes.first(header->length), count_++);
+  return damaged_ ? std::nullopt : std::optional<std::size_t>{header->length};
+}
+
+void warn_of_damage(wire::MachineId machine, std::string_view remark) {
   static std::atomic<std::size_t> total = 0;
   if (const std::size_t count = ++total; std::has_single_bit(count)) {
-    warn(fmt::format("damaged bytes from machine {} will be sent again ({} so far)", machine.value,
-                     count));
+    warn(fmt::format("damaged bytes from machine {} will be sent again ({} so far){}",
+                     machine.value, count, remark));
   }
 }
 

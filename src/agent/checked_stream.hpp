@@ -1,24 +1,21 @@
-// With the setting `checksum`, a connection carries records that are each checked before any of
-// their bytes is used. A bad one breaks the connection, so all that is unconfirmed is sent again.
+// With the setting `checksum`, a control stream travels in records that are each checked before any
+// of their bytes is used. A bad one breaks the connection, so all that is unconfirmed is sent
+// again. Records are summed where they lie, and only one that a call leaves unfinished is copied.
 #pragma once
 
 #include "base/byte_queue.hpp"
 #include "base/descriptor.hpp"
+#include "wire/identity.hpp"
 #include "wire/records.hpp"
 
 namespace orrery::agent {
 
-/// Holds at most one record, until the socket has taken it.
 class CheckedWriter {
  public:
-  /// Room for the next record's content, which `seal` then closes. Not while `backed_up`.
-  ByteSpan begin(std::size_t length);
-  void seal();
-  /// How many bytes of the sealed record the socket took, and nothing if the connection has ended.
-  std::optional<std::size_t> drain(const Descriptor& socket);
-
-  /// All of that in one, for as long as the socket keeps up. Returns how much was taken.
+  /// Sends records for as long as the socket keeps up. Returns how much of `bytes` was taken.
   std::size_t send(const Descriptor& socket, ByteView bytes);
+  /// Sends more of a record that the socket has taken only in part.
+  void drain(const Descriptor& socket);
 
   [[nodiscard]] bool backed_up() const { return !unsent_.empty(); }
 
@@ -29,22 +26,23 @@ class CheckedWriter {
 
 class CheckedReader {
  public:
-  void append(ByteView bytes) { unread_.append(bytes); }
-  /// Reads no further than the next header or record. As `os::receive_some`.
-  std::optional<std::size_t> receive(const Descriptor& socket);
+  /// The start of a record that has not arrived whole.
+  [[nodiscard]] ByteView unfinished() const { return unfinished_.bytes(); }
 
-  /// The next record's content, valid until more is appended or received. Nothing if it is not
-  /// whole yet, or if the stream is `corrupt`, which it then stays.
-  std::optional<ByteView> next();
-  [[nodiscard]] bool corrupt() const { return corrupt_; }
+  /// `buffer` holds `checked` bytes of content, then `unfinished()`, and then what has arrived
+  /// since. It is left with only content that has passed. False if a record is damaged, and from
+  /// then on.
+  [[nodiscard]] bool unwrap(ByteQueue& buffer, std::size_t checked);
 
  private:
-  ByteQueue unread_;
+  std::optional<std::size_t> check_record(ByteView bytes);
+
+  ByteQueue unfinished_;
   std::uint64_t count_ = 0;
-  bool corrupt_ = false;
+  bool damaged_ = false;
 };
 
-/// Tells the user of the first corrupt record, the second, the fourth and so on. Any thread may.
-void warn_of_corruption(wire::MachineId machine);
+/// Tells the user of the first damage, the second, the fourth and so on. Any thread may call it.
+void warn_of_damage(wire::MachineId machine, std::string_view remark = {});
 
 }  // namespace orrery::agent

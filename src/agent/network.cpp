@@ -347,16 +347,12 @@ void Network::on_control(wire::MachineId machine, std::uint32_t events) {
 }
 
 void Network::read_control(wire::MachineId machine) {
-  // The engine may drop the connection while it reads, so the bytes are kept apart from it.
-  Control& control = control_of(machine);
-  reading_.clear();
-  if (!control.checks) reading_.append(control.partial.bytes());
-  const auto count = os::receive_some(control.socket, reading_.extend(read_bytes));
+  begin_reading(machine);
+  const auto count = os::receive_some(control_of(machine).socket, reading_.extend(read_bytes));
   if (!count) return engine_.connection_broke(machine);
   reading_.drop_back(read_bytes - *count);
   read_to_limit_ |= *count == read_bytes;
-  if (control.checks) return take_bytes(machine, reading_.bytes());
-  take_frames(machine);
+  take_arrival(machine);
 }
 
 void Network::read_control_through_card(wire::MachineId machine) {
@@ -370,25 +366,26 @@ void Network::read_control_through_card(wire::MachineId machine) {
   const ByteView bytes = reading_.bytes().first(*count);
   card_->after_arrival(machine, *count,
                        [this, machine, copy = std::vector(bytes.begin(), bytes.end())] {
-                         take_bytes(machine, copy);
+                         begin_reading(machine);
+                         reading_.append(copy);
+                         take_arrival(machine);
                        });
 }
 
-/// On a connection with checksums, `arrived` may lie in `reading_`.
-void Network::take_bytes(wire::MachineId machine, ByteView arrived) {
-  Control& control = control_of(machine);
-  if (control.checks) control.checks->reader.append(arrived);
+/// The engine may drop the connection while it reads, so the bytes are kept apart from it.
+void Network::begin_reading(wire::MachineId machine) {
+  const Control& control = control_of(machine);
   reading_.clear();
   reading_.append(control.partial.bytes());
-  if (control.checks) {
-    while (const auto content = control.checks->reader.next()) reading_.append(*content);
-    if (control.checks->reader.corrupt()) {
-      // What came before the damage counts, or a noisy link might never get anywhere.
-      warn_of_corruption(machine);
-      broken_.push_back(machine);
-    }
-  } else {
-    reading_.append(arrived);
+  if (control.checks) reading_.append(control.checks->reader.unfinished());
+}
+
+void Network::take_arrival(wire::MachineId machine) {
+  Control& control = control_of(machine);
+  if (control.checks && !control.checks->reader.unwrap(reading_, control.partial.size())) {
+    // What came before the damage counts, or a noisy link might never get anywhere.
+    warn_of_damage(machine);
+    broken_.push_back(machine);
   }
   take_frames(machine);
 }

@@ -109,7 +109,8 @@ class Network {
   void on_control(wire::MachineId machine, std::uint32_t events);
   void read_control(wire::MachineId machine);
   void read_control_through_card(wire::MachineId machine);
-  void take_bytes(wire::MachineId machine, ByteView arrived);
+  void begin_reading(wire::MachineId machine);
+  void take_arrival(wire::MachineId machine);
   void take_frames(wire::MachineId machine);
 
   const Poller& poller_;

@@ -27,6 +27,8 @@ struct SliceJob {
   /// For the source's end: whether the kernel may go on reading the memory after `slice_sent`,
   /// until the slice has landed or the machine is disconnected.
   bool may_lend = false;
+  /// For the source's end: the memory is a request's buffer, which must not change, not a region.
+  bool is_constant = false;
   /// For the source's end: if the port is shared by connection, how many this machine is due.
   std::uint32_t lanes_due = 0;
   /// For the target's end: the memory matters even if the transfer fails, so the padding of a slice

@@ -18,8 +18,8 @@ inline constexpr Duration pulse_interval = 250ms;
 
 inline constexpr std::size_t courier_limit = 8;
 
-/// One system call that the agent asks of a rank's courier. `asked` and `answered` count them,
-/// and each side sleeps on the other's count.
+/// One system call that the agent asks of a rank's courier, and a checksum of what that has moved.
+/// `asked` and `answered` count them, and each side sleeps on the other's count.
 struct alignas(2 * cache_line_bytes) Errand {
   enum class Kind : std::uint32_t { lend, take };
   /// The result from just before the call until just after it. No call returns this.
@@ -29,10 +29,15 @@ struct alignas(2 * cache_line_bytes) Errand {
   std::atomic<std::uint32_t> asked;
   std::atomic<std::uint32_t> answered;
   std::atomic<Kind> kind;
-  /// These two are the call's iovec, so a length of 0 disarms a call that has yet to begin.
+  /// These two are the call's iovec, so a length of 0 disarms a call or a sum that has yet to
+  /// begin.
   std::atomic<std::uint64_t> address;
   std::atomic<std::uint64_t> length;
   std::atomic<std::int64_t> result;
+  /// A RunningSum, which the courier extends to the end of what it has moved. None if `sum_end` is
+  /// 0.
+  std::atomic<std::uint64_t> sum;
+  std::atomic<std::uint64_t> sum_end;
   std::atomic<Duration> cpu_time;  ///< What the thread has used since its last answer.
 };
 

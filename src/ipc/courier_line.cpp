@@ -94,15 +94,17 @@ std::unique_ptr<CourierLine> CourierLine::open(Errand& errand, pid_t process,
   return opened ? std::move(line) : nullptr;
 }
 
-std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn pass_on) {
+std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn pass_on,
+                                                    RunningSum* sum) {
   const std::unique_lock lock(claim_, std::try_to_lock);
   if (!lock || !outward_.enlarge() || !summon()) return std::nullopt;
   if (outward_dirty_) discard_outward();
   outward_dirty_ = true;
   memory.length = std::min<std::uint64_t>(memory.length, pipe_bytes);
-  const std::int64_t lent = run(Errand::Kind::lend, memory).value_or(0);
+  const std::int64_t lent = run(Errand::Kind::lend, memory, sum).value_or(0);
   if (lent <= 0 || static_cast<std::uint64_t>(lent) > memory.length ||
-      bytes_in(outward_.file) != static_cast<std::size_t>(lent)) {
+      bytes_in(outward_.file) != static_cast<std::size_t>(lent) ||
+      !take_sum(sum, memory.address + lent)) {
     return std::nullopt;
   }
 
@@ -114,17 +116,19 @@ std::optional<CourierLine::Moved> CourierLine::lend(wire::Extent memory, PassOn 
   return moved;
 }
 
-std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wire::Extent memory) {
-  return lend(memory, [&](const Descriptor& pipe, std::size_t length) {
+std::optional<CourierLine::Moved> CourierLine::send(const Descriptor& socket, wire::Extent memory,
+                                                    RunningSum* sum) {
+  const auto pass_on = [&](const Descriptor& pipe, std::size_t length) {
     const ssize_t sent = splice_some(pipe, socket, length, SPLICE_F_MORE);
     if (sent < 0 && errno == EAGAIN) return Moved{.count = 0, .exhausted = true};
     if (sent <= 0) return Moved{};
     return Moved{.count = sent, .exhausted = static_cast<std::size_t>(sent) < length};
-  });
+  };
+  return lend(memory, pass_on, sum);
 }
 
 std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
-                                                       wire::Extent memory) {
+                                                       wire::Extent memory, RunningSum* sum) {
   const std::unique_lock lock(claim_, std::try_to_lock);
   if (!lock || !inward_.enlarge() || !summon()) return std::nullopt;
   const ssize_t count =
@@ -133,10 +137,11 @@ std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
   if (count <= 0) return Moved{};
 
   memory.length = count;
-  const bool taken = memory.length >= least_bytes && run(Errand::Kind::take, memory) == count &&
-                     bytes_in(inward_.file) == 0;
+  const bool taken = memory.length >= least_bytes &&
+                     run(Errand::Kind::take, memory, sum) == count && bytes_in(inward_.file) == 0 &&
+                     take_sum(sum, memory.address + memory.length);
   return Moved{.count = memory.length,
-               .placed = taken || place_leftover(memory),
+               .placed = taken || place_leftover(memory, sum),
                .rank_cpu_time = taken ? cpu_time() : 0ns};
 }
 
@@ -166,12 +171,16 @@ bool CourierLine::summon() {
   return true;
 }
 
-/// Nothing if it takes too long. The courier then stays busy until it does answer.
-std::optional<std::int64_t> CourierLine::run(Errand::Kind kind, wire::Extent memory) {
+/// Nothing if it takes too long. The errand is then disarmed, and the courier stays busy until it
+/// does answer.
+std::optional<std::int64_t> CourierLine::run(Errand::Kind kind, wire::Extent memory,
+                                             const RunningSum* sum) {
   const Instant start = Clock::now();
   errand_.kind.store(kind, std::memory_order_relaxed);
   errand_.address.store(memory.address, std::memory_order_relaxed);
   errand_.length.store(memory.length, std::memory_order_relaxed);
+  errand_.sum.store(sum != nullptr ? sum->value : 0, std::memory_order_relaxed);
+  errand_.sum_end.store(sum != nullptr ? sum->end : 0, std::memory_order_relaxed);
   errand_.asked.store(++asked_, std::memory_order_release);
   wake_all_on(errand_.asked);
 
@@ -182,11 +191,20 @@ std::optional<std::int64_t> CourierLine::run(Errand::Kind kind, wire::Extent mem
     if (answered == asked_) return errand_.result.load(std::memory_order_relaxed);
     const Duration left = start + courier_patience - now;
     if (left <= 0ns) {
+      errand_.length.store(0);
       abandoned_.store(asked_, std::memory_order_relaxed);
       return std::nullopt;
     }
     sleep_on(errand_.answered, answered, left);
   }
+}
+
+/// False if the courier has answered without summing up to `end`, as after a fault.
+bool CourierLine::take_sum(RunningSum* sum, std::uint64_t end) const {
+  if (sum == nullptr || sum->end >= end) return true;
+  if (errand_.sum_end.load(std::memory_order_relaxed) != end) return false;
+  *sum = {errand_.sum.load(std::memory_order_relaxed), end};
+  return true;
 }
 
 /// Returns once no read is in a page fault, and none can start. A signal ends this wait. A read
@@ -204,14 +222,22 @@ void CourierLine::call_off_take() {
   }
 }
 
-/// One call empties the pipe. What it gets is the end of `memory`, and all before that is in place.
-bool CourierLine::place_leftover(wire::Extent memory) {
+/// One call empties the pipe. What it gets is the end of `memory`. All before that is in place, and
+/// is read back if it has to be summed.
+bool CourierLine::place_leftover(wire::Extent memory, RunningSum* sum) {
   call_off_take();
-  const auto leftover = std::make_unique_for_overwrite<std::byte[]>(memory.length);
-  const ssize_t count = ::read(inward_.file.get(), leftover.get(), memory.length);
-  if (count < 0) return errno == EAGAIN;
-  const auto length = static_cast<std::size_t>(count);
-  return memory_.write(memory.address + memory.length - length, {leftover.get(), length});
+  const auto storage = std::make_unique_for_overwrite<std::byte[]>(memory.length);
+  const ByteSpan room{storage.get(), memory.length};
+  const ssize_t count = ::read(inward_.file.get(), room.data(), room.size());
+  if (count < 0 && errno != EAGAIN) return false;
+  const ByteView leftover = room.first(std::max<ssize_t>(count, 0));
+  const ByteSpan placed = room.subspan(leftover.size());
+  if (sum != nullptr) {
+    if (!memory_.read(memory.address, placed)) return false;
+    sum->add(memory.address, placed);
+    sum->add(memory.address + placed.size(), leftover);
+  }
+  return memory_.write(memory.address + placed.size(), leftover);
 }
 
 void CourierLine::discard_outward() {

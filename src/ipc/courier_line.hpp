@@ -10,6 +10,9 @@
 // The rank never holds the socket, and what is in the pipe is the only truth. If a courier is slow
 // or stopped, the mover empties the pipe itself, after which the late call can touch nothing.
 //
+// Only the courier can read those pages without a copy, so it also sums them after its call. No
+// empty pipe stops a sum that has begun. The library waits for that instead (CourierBuffers).
+//
 // A courier holds its pipe's lock for as long as a page fault lasts, and no signal ends a wait for
 // that lock. So the agent never asks for it while a call may be running, not even by exiting.
 #pragma once
@@ -20,6 +23,7 @@
 
 #include "ipc/channel.hpp"
 #include "ipc/rank_memory.hpp"
+#include "ipc/running_sum.hpp"
 
 namespace orrery::ipc {
 
@@ -51,10 +55,13 @@ class CourierLine {
       absl::FunctionRef<std::optional<Moved>(const Descriptor& pipe, std::size_t length)>;
 
   /// Any thread may call these. Nothing if the courier is busy or absent: copy instead. The kernel
-  /// reads what was sent until the other end has received it.
-  std::optional<Moved> lend(wire::Extent memory, PassOn pass_on);
-  std::optional<Moved> send(const Descriptor& socket, wire::Extent memory);
-  std::optional<Moved> receive(const Descriptor& socket, wire::Extent memory);
+  /// reads what was sent until the other end has received it. A `sum` is extended over all that
+  /// has been moved and placed, and in sending perhaps further.
+  std::optional<Moved> lend(wire::Extent memory, PassOn pass_on, RunningSum* sum = nullptr);
+  std::optional<Moved> send(const Descriptor& socket, wire::Extent memory,
+                            RunningSum* sum = nullptr);
+  std::optional<Moved> receive(const Descriptor& socket, wire::Extent memory,
+                               RunningSum* sum = nullptr);
 
   /// Whether the agent has stopped waiting for a call that has still not been answered.
   [[nodiscard]] bool is_overdue() const {
@@ -93,9 +100,10 @@ class CourierLine {
       : errand_(errand), process_(process), memory_(memory) {}
 
   bool summon();
-  std::optional<std::int64_t> run(Errand::Kind kind, wire::Extent memory);
+  std::optional<std::int64_t> run(Errand::Kind kind, wire::Extent memory, const RunningSum* sum);
+  bool take_sum(RunningSum* sum, std::uint64_t end) const;
   void call_off_take();
-  bool place_leftover(wire::Extent memory);
+  bool place_leftover(wire::Extent memory, RunningSum* sum);
   void discard_outward();
 
   Errand& errand_;

@@ -28,11 +28,13 @@ class Couriers {
   }
 
   /// As for one line. Nothing if none is free.
-  std::optional<CourierLine::Moved> send(const Descriptor& socket, wire::Extent memory) {
-    return on_any_line([&](CourierLine& line) { return line.send(socket, memory); });
+  std::optional<CourierLine::Moved> send(const Descriptor& socket, wire::Extent memory,
+                                         RunningSum* sum = nullptr) {
+    return on_any_line([&](CourierLine& line) { return line.send(socket, memory, sum); });
   }
-  std::optional<CourierLine::Moved> receive(const Descriptor& socket, wire::Extent memory) {
-    return on_any_line([&](CourierLine& line) { return line.receive(socket, memory); });
+  std::optional<CourierLine::Moved> receive(const Descriptor& socket, wire::Extent memory,
+                                            RunningSum* sum = nullptr) {
+    return on_any_line([&](CourierLine& line) { return line.receive(socket, memory, sum); });
   }
   /// Copies the start of `from` straight into another rank of this machine, or into this one.
   /// `may_place` is asked once the source's pages are in, and before the target is touched.

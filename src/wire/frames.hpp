@@ -305,19 +305,4 @@ constexpr std::uint64_t payload_length(const Frame& frame) {
   }
 }
 
-/// On a bulk lane, a slice is this, `length` bytes and a SliceTrailer.
-struct SliceHeader {
-  SliceId slice;
-  std::uint32_t length = 0;
-  std::uint32_t registered = 0;  ///< Whether the source is.
-};
-
-/// Unless it is `intact`, a slice's bytes only keep the lane in step.
-enum class SourceState : std::uint16_t { unreadable, intact, exiting };
-
-struct SliceTrailer {
-  SourceState source{};
-  std::array<std::uint16_t, 3> unused{};
-};
-
 }  // namespace orrery::wire

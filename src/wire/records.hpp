@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/checksum.hpp"
-#include "wire/frames.hpp"
 
 namespace orrery::wire {
 
@@ -24,15 +23,8 @@ struct RecordHeader {
   }
 };
 
-/// A slice's pieces follow each other on one lane, until they add up to its length.
-struct SlicePiece {
-  SliceId slice;
-  std::uint32_t slice_length = 0;
-  std::uint16_t registered = 0;  ///< Whether the source is.
-  SourceState source{};          ///< Unless it is intact, the slice ends here.
-};
-
-inline constexpr std::uint32_t piece_limit = 256 * kibibyte;
-inline constexpr std::uint32_t record_limit = sizeof(SlicePiece) + piece_limit;
+/// The most content in a record of a control stream. No frame in it is used before all of it has
+/// come.
+inline constexpr std::uint32_t record_limit = 64 * kibibyte;
 
 }  // namespace orrery::wire

@@ -27,6 +27,12 @@ TEST_P(ChecksumOver, DamageCostsOnlyTime) {
 
 INSTANTIATE_TEST_SUITE_P(Network, ChecksumOver, testing::Values("native", "ethernet-25"));
 
+TEST(Checksum, DamageCostsOnlyTimeWithoutCouriers) {
+  SteadyJob job({{"ORRERY_AGENT", DAMAGED_AGENT}, {"ORRERY_COURIERS", "off"}});
+  job.await("damaged bytes from machine \\d will be sent again \\((32) so far", 2);
+  EXPECT_EQ(job.finish(), 0);
+}
+
 TEST(Checksum, ASoundNetworkRaisesNoAlarm) {
   SteadyJob job;
   EXPECT_TRUE(job.advances(10));

@@ -1,8 +1,7 @@
 // Bulk connections from a holder of the secret, with and without checksums.
-#include <set>
+#include <map>
 
 #include "agent/bulk/bulk_lanes.hpp"
-#include "agent/checked_stream.hpp"
 #include "fuzz/input.hpp"
 #include "fuzz/pretended_memory.hpp"
 #include "os/socket.hpp"
@@ -31,34 +30,29 @@ wire::SourceState source_state(Input& input) {
   return input.one_in(8) ? input.among({unreadable, exiting}) : intact;
 }
 
-std::vector<std::byte> plain_slice(Input& input, std::size_t slice) {
+/// The checksums are right for whatever is said, until the caller spoils the bytes.
+std::vector<std::byte> forge_slice(Input& input, std::size_t slice) {
   wire::SliceHeader header{{slice}, static_cast<std::uint32_t>(target_of(slice).length)};
   input.spoil(writable_bytes_of(header), 8);
+  const std::vector body(std::min<std::size_t>(header.length, 2 * page_bytes), filling);
+  wire::SliceTrailer trailer{.source = source_state(input),
+                             .sum = checksum(body, header.slice.value)};
+  input.spoil(writable_bytes_of(trailer.source));
   std::vector<std::byte> bytes;
-  append(bytes, header);
-  bytes.resize(bytes.size() + std::min<std::size_t>(header.length, 2 * page_bytes), filling);
-  append(bytes, wire::SliceTrailer{source_state(input)});
+  append(bytes, wire::Sealed<wire::SliceHeader>::of(header));
+  bytes.insert(bytes.end(), body.begin(), body.end());
+  append(bytes, wire::Sealed<wire::SliceTrailer>::of(trailer));
   return bytes;
 }
 
-/// The checksum is right for whatever is said, until the caller spoils the record.
-std::vector<std::byte> checked_piece(Input& input, std::size_t slice,
-                                     agent::CheckedWriter& writer) {
-  const auto length = static_cast<std::uint32_t>(target_of(slice).length);
-  wire::SlicePiece piece{{slice}, length, 0, source_state(input)};
-  input.spoil(writable_bytes_of(piece), 8);
-  const ByteSpan content = writer.begin(sizeof(piece) + input.among({length, 800U, 1U, 0U}));
-  std::ranges::fill(content, filling);
-  copy_bytes(content.data(), bytes_of(piece));
-  writer.seal();
-
-  const test::SocketPair sockets;
-  std::vector<std::byte> bytes(writer.drain(sockets.near).value());
-  os::receive_some(sockets.far, bytes);
-  return bytes;
+/// A third of the slices are of writes, some in the arena and some not.
+bool is_guarded(std::size_t slice) {
+  return slice % 3 == 2;
 }
 
-void check_memory(const ipc::RankMemory& memory, bool checked) {
+using Outcomes = std::map<std::uint64_t, Cause>;
+
+void check_memory(const ipc::RankMemory& memory, bool checked, const Outcomes& landed) {
   static std::array<std::byte, 2 * PretendedMemory::bytes> all;
   require(
       memory.read(0, ByteSpan{all}.first(PretendedMemory::bytes)) &&
@@ -67,8 +61,14 @@ void check_memory(const ipc::RankMemory& memory, bool checked) {
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     const ByteSpan target =
         ByteSpan{all}.subspan(target_of(slice).address, target_of(slice).length);
-    const auto sound = [](std::byte byte) { return byte == filling || byte == std::byte{0}; };
-    require(!checked || std::ranges::all_of(target, sound), "no damaged byte reaches a rank");
+    const auto is_all = [&](std::byte byte) {
+      return std::ranges::count(target, byte) == std::ssize(target);
+    };
+    if (landed.contains(slice) && landed.at(slice) == Cause::none) {
+      require(!checked || is_all(filling), "a slice that succeeds has no damaged byte");
+    } else {
+      require(!is_guarded(slice) || is_all(std::byte{0}), "a write that fails stores nothing");
+    }
     std::memset(target.data(), 0, target.size());
   }
   static const decltype(all) zeroes{};
@@ -84,17 +84,18 @@ void run(Input input) {
   agent::Cores cores(wire::CoreLayout::spare, ipc::CoreSet(1));
   agent::BulkLanes bulk_lanes(cores, {}, checked);
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
-    const core::SliceJob job{
-        .slice = {slice}, .memory = target_of(slice), .registered = input.one_in(2)};
+    const core::SliceJob job{.slice = {slice},
+                             .memory = target_of(slice),
+                             .registered = input.one_in(2),
+                             .guarded = is_guarded(slice)};
     bulk_lanes.board().expect(peer, {job, &memory});
   }
   test::SocketPair sockets;
   bulk_lanes.accepted(peer, std::move(sockets.near));
 
-  agent::CheckedWriter writer;
   for (int round = 0; round < 12 && !input.empty(); ++round) {
     const std::size_t slice = input.below(slice_count + 1);
-    auto bytes = checked ? checked_piece(input, slice, writer) : plain_slice(input, slice);
+    auto bytes = forge_slice(input, slice);
     input.spoil(bytes);
     const std::size_t split = std::min(bytes.size(), input.below(40));
     for (const ByteView part : {ByteView{bytes}.first(split), ByteView{bytes}.subspan(split)}) {
@@ -106,13 +107,13 @@ void run(Input input) {
 
   std::vector<agent::LaneEvent> events;
   bulk_lanes.board().take_events(events);
-  std::set<std::uint64_t> landed;
+  Outcomes landed;
   for (const agent::LaneEvent& event : events) {
     require(event.kind != agent::LaneEvent::Kind::landed ||
-                (event.number < slice_count && landed.insert(event.number).second),
+                (event.number < slice_count && landed.emplace(event.number, event.cause).second),
             "only an expected slice lands, and only once");
   }
-  check_memory(memory, checked);
+  check_memory(memory, checked, landed);
 }
 
 }  // namespace orrery::fuzz

@@ -56,16 +56,14 @@ endforeach()
 
 # Large transfers fall back to copying, whichever process is refused a zero-copy call.
 set(large Messages.ArriveExactly*:OneSided.ReadsAndWritesReachHeap*)
-# Between machines, only lanes without checksums make those calls.
-set(unchecked ORRERY_CHECKSUM=off)
 foreach(call splice vmsplice)
   set(agent ${CMAKE_CURRENT_BINARY_DIR}/agent_without_${call})
   file(GENERATE OUTPUT ${agent}
        CONTENT "#!/bin/sh\nexec '${deny}' ${call} '$<TARGET_FILE:orrery-agent>' \"$@\"\n"
        FILE_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE)
-  conformance(no_${call}.agents ${large} LAUNCH ${network} SETTINGS ORRERY_AGENT=${agent} ${unchecked})
-  conformance(no_${call}.ranks ${large} LAUNCH ${network} SETTINGS ${unchecked} RANKS_UNDER ${deny} ${call})
-  conformance(no_${call}.job ${large} LAUNCH ${network} SETTINGS ${unchecked} UNDER ${deny} ${call})
+  conformance(no_${call}.agents ${large} LAUNCH ${network} SETTINGS ORRERY_AGENT=${agent})
+  conformance(no_${call}.ranks ${large} LAUNCH ${network} RANKS_UNDER ${deny} ${call})
+  conformance(no_${call}.job ${large} LAUNCH ${network} UNDER ${deny} ${call})
 endforeach()
 
 conformance(profile ${usual} LAUNCH ${network} --network ethernet-10)
@@ -91,8 +89,9 @@ conformance(polling.blocks Staging*None:Messages.ArriveExactly* LAUNCH --machine
 conformance(polling.unchecked_blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll
             SETTINGS ${unchecked})
 # Alone, since a user may have only so many large pipes, and a rank without them has no courier.
-conformance(couriers Staging*Little LAUNCH ${network} SETTINGS ORRERY_CHECKSUM=off)
-set_tests_properties(conformance.couriers PROPERTIES RUN_SERIAL ON)
+conformance(couriers Staging*Little LAUNCH ${network})
+conformance(couriers.no_checksum Staging*Little LAUNCH ${network} SETTINGS ORRERY_CHECKSUM=off)
+set_tests_properties(conformance.couriers conformance.couriers.no_checksum PROPERTIES RUN_SERIAL ON)
 conformance(no_couriers ${usual} LAUNCH ${network} SETTINGS ORRERY_COURIERS=off)
 conformance(flooded Flooded* LAUNCH ${network} SETTINGS ORRERY_ENVELOPE_LIMIT=16)
 conformance(many_operations.one_machine Many* LAUNCH --machines 1 --ranks-per-machine 2)

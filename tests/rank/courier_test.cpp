@@ -2,16 +2,22 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "ipc/couriers.hpp"
 #include "ipc/own_memory.hpp"
 #include "os/socket.hpp"
 #include "os/socket_pair.hpp"
+#include "rank/memory/courier_buffers.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -70,6 +76,71 @@ TEST_F(Couriers, CarryBytesBothWays) {
   EXPECT_EQ(landed, data);
 }
 
+TEST_F(Couriers, SumWhatTheyCarryFromWhereTheSumHasGotTo) {
+  start_courier();
+  ipc::RunningSum sent{.end = extent(data).address};
+  sent.add(sent.end, ByteView{data}.first(1000));
+  ASSERT_EQ(persist([&] { return line->send(sockets.near, extent(data), &sent); }).count, length);
+  EXPECT_EQ(sent.value, checksum(data));
+  ipc::RunningSum received{.end = extent(landed).address};
+  EXPECT_TRUE(
+      persist([&] { return line->receive(sockets.far, extent(landed), &received); }).placed);
+  EXPECT_EQ(received.value, checksum(data));
+}
+
+/// The errand's bytes are sound, but the sum starts in a page that has gone.
+TEST_F(Couriers, AFaultInTheSumLeavesItUndone) {
+  const Mapping pages = test::map_pages(2);
+  ASSERT_EQ(::mprotect(pages.bytes().data(), page_bytes, PROT_NONE), 0);
+  start_courier();
+  ipc::RunningSum sum{.end = extent(pages.bytes()).address};
+  while (channel->errands[0].answered < 2)
+    EXPECT_FALSE(line->send(sockets.near, extent(pages.bytes().last(page_bytes)), &sum));
+  EXPECT_EQ(sum.end, extent(pages.bytes()).address);
+  EXPECT_EQ(persist([&] { return line->send(sockets.near, extent(data)); }).count, length);
+}
+
+/// A courier whose sum starts in a page that stays absent until the test provides it.
+class StuckSum : public Couriers {
+ protected:
+  void SetUp() override {
+    uffdio_api api{.api = UFFD_API};
+    uffdio_register absent{.range = {buffer.address, page_bytes},
+                           .mode = UFFDIO_REGISTER_MODE_MISSING};
+    if (::ioctl(faults.get(), UFFDIO_API, &api) != 0) GTEST_SKIP() << "there is no userfaultfd";
+    ASSERT_EQ(::ioctl(faults.get(), UFFDIO_REGISTER, &absent), 0);
+    const auto [outward, inward] = line->rank_ends();
+    all.push_back(std::make_unique<Courier>(channel->errands[0], Descriptor(::dup(outward)),
+                                            Descriptor(::dup(inward))));
+    ipc::RunningSum sum{.end = buffer.address};
+    while (!os::await(faults, POLLIN, Clock::now() + 1ms))
+      ASSERT_FALSE(line->send(sockets.near, buffer.part(page_bytes, length), &sum));
+  }
+  void TearDown() override { faults = {}; }
+
+  const Mapping pages = test::map_pages(1 + length / page_bytes);
+  const wire::Extent buffer = extent(pages.bytes());
+  Descriptor faults{
+      static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY))};
+  std::vector<std::unique_ptr<Courier>> all;
+  CourierBuffers buffers;
+};
+
+TEST_F(StuckSum, KeepsItsOwnRequestFromSucceeding) {
+  buffers.begin({1}, buffer);
+  auto ended = std::async(std::launch::async, [&] { buffers.end({1}, Cause::none, all); });
+  EXPECT_EQ(ended.wait_for(200ms), std::future_status::timeout);
+  faults = {};
+}
+
+TEST_F(StuckSum, HoldsUpNoErrorAndNoOtherRequest) {
+  buffers.begin({1}, buffer);
+  buffers.begin({2}, extent(data));
+  buffers.end({2}, Cause::none, all);
+  buffers.end({1}, Cause::peer_died, all);
+  EXPECT_TRUE(all[0]->sums_in_vain(buffer));
+}
+
 TEST_F(Couriers, TwoCopyFromOneBufferToAnotherEvenInOneProcess) {
   ipc::Couriers all;
   all.open(2, *channel, ::getpid(), memory);
@@ -123,8 +194,10 @@ TEST_F(Couriers, ABadBufferIsReportedAndLeavesNothingInThePipe) {
 TEST_F(Couriers, AStoppedOneDelaysNoSliceAndTouchesNothingWhenItWakes) {
   pretend_courier();
   ASSERT_EQ(os::send_some(sockets.near, data), length);
-  EXPECT_TRUE(line->receive(sockets.far, extent(landed)).value().placed);
+  ipc::RunningSum sum{.end = extent(landed).address};
+  EXPECT_TRUE(line->receive(sockets.far, extent(landed), &sum).value().placed);
   EXPECT_EQ(landed, data);
+  EXPECT_EQ(sum.value, checksum(data));
 
   // The receive is over, so the buffer is the application's again.
   std::ranges::fill(landed, std::byte{7});
@@ -191,6 +264,24 @@ TEST_F(Couriers, OneThatOnlyClaimsToWorkHoldsNoLaneUp) {
     ASSERT_EQ(os::send_some(sockets.near, data), length);
     ASSERT_EQ(persist([&] { return line->receive(sockets.far, extent(landed)); }).count, length);
     ASSERT_TRUE(landed == data);
+  }
+}
+
+TEST_F(Couriers, WhatOneHasPlacedButNotSummedIsReadBack) {
+  ipc::Errand& errand = channel->errands[0];
+  for (const std::size_t placed : {length / 3, length}) {
+    const std::uint32_t asked = errand.asked;
+    const std::jthread slacker([&] {
+      errand.thread = ::gettid();
+      while (errand.asked == asked) std::this_thread::yield();
+      errand.result = ::syscall(SYS_read, line->rank_ends()[1], landed.data(), placed);
+      errand.answered = asked + 1;
+      ipc::wake_all_on(errand.answered);
+    });
+    ASSERT_EQ(os::send_some(sockets.near, data), length);
+    ipc::RunningSum sum{.end = extent(landed).address};
+    EXPECT_TRUE(persist([&] { return line->receive(sockets.far, extent(landed), &sum); }).placed);
+    EXPECT_EQ(sum.value, checksum(data));
   }
 }
 

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/bulk/checked_lanes.hpp"
 #include "agent/bulk/copying_lane.hpp"
-#include "agent/bulk/tcp_lanes.hpp"
 #include "os/socket.hpp"
 
 namespace orrery::agent {
@@ -18,6 +16,8 @@ constexpr std::size_t most_lanes = 8;
 /// ahead of those that are held to a slice at a time.
 constexpr std::size_t least_lanes = 2;
 constexpr Duration idle_time = 500ms;
+/// Long enough for the slices that a broken lane held to be fetched again.
+constexpr Duration time_of_copies = 2s;
 
 }  // namespace
 
@@ -68,10 +68,8 @@ std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
   const std::uint64_t number = ++lanes_opened_;
   if (machine == self_) {
     lanes.push_back(std::make_shared<CopyingLane>(board_, machine, number));
-  } else if (checked_) {
-    lanes.push_back(std::make_shared<CheckedSendingLane>(board_, machine, number));
   } else {
-    lanes.push_back(std::make_shared<SendingLane>(board_, machine, number));
+    lanes.push_back(std::make_shared<SendingLane>(board_, machine, number, summing_for(machine)));
   }
   if (outward_ && machine != self_) lanes.back()->throttle(*outward_);
   add(lanes.back());
@@ -134,18 +132,12 @@ bool BulkLanes::do_without(wire::MachineId machine, std::uint64_t lane) {
 void BulkLanes::accepted(wire::MachineId machine, Descriptor socket) {
   std::vector<std::shared_ptr<Lane>>& lanes = by_machine_[machine].incoming;
   if (lanes.size() == incoming_limit) return;
-  const auto start = [&](const auto& lane) {
-    if (inward_) lane->throttle(*inward_);
-    lanes.push_back(lane);
-    add(lane);
-    lane->start();
-  };
-  const std::uint64_t number = ++lanes_opened_;
-  if (checked_) {
-    start(std::make_shared<CheckedReceivingLane>(board_, machine, number, std::move(socket)));
-  } else {
-    start(std::make_shared<ReceivingLane>(board_, machine, number, std::move(socket)));
-  }
+  const auto lane = std::make_shared<ReceivingLane>(board_, machine, ++lanes_opened_,
+                                                    std::move(socket), summing_for(machine));
+  if (inward_) lane->throttle(*inward_);
+  lanes.push_back(lane);
+  add(lane);
+  lane->start();
 }
 
 void BulkLanes::disconnect(wire::MachineId machine) {
@@ -159,6 +151,8 @@ void BulkLanes::disconnect(wire::MachineId machine) {
   if (const auto lanes = by_machine_.extract(machine)) {
     remove(lanes.mapped().outgoing);
     remove(lanes.mapped().incoming);
+    if (!lanes.mapped().outgoing.empty() || !lanes.mapped().incoming.empty())
+      only_copies_until_[machine] = Clock::now() + time_of_copies;
   }
   board_.forget_all(machine);
 }
@@ -217,6 +211,10 @@ std::vector<wire::MachineId> BulkLanes::users_of_lanes() const {
     if (machine != self_) machines.push_back(machine);
   }
   return machines;
+}
+
+Summing BulkLanes::summing_for(wire::MachineId machine) {
+  return {checked_, only_copies_until_[machine]};
 }
 
 void BulkLanes::add(const std::shared_ptr<Lane>& lane) {

@@ -6,6 +6,7 @@
 
 #include "agent/bulk/copy_workers.hpp"
 #include "agent/bulk/lane_watch.hpp"
+#include "agent/bulk/tcp_lanes.hpp"
 #include "os/send_progress.hpp"
 
 namespace orrery::agent {
@@ -76,6 +77,7 @@ class BulkLanes {
 
   static void open(LaneSet& lanes, std::uint64_t number, Descriptor file);
   Descriptor take_doorbell();
+  Summing summing_for(wire::MachineId machine);
   void add(const std::shared_ptr<Lane>& lane);
   std::shared_ptr<Lane> find(std::uint64_t number);
   Lane::Turn take_turn(std::uint64_t number, ByteSpan scratch, int pieces);
@@ -87,6 +89,7 @@ class BulkLanes {
   std::shared_ptr<agent::Port> inward_;
   LaneBoard board_;
   std::map<wire::MachineId, LaneSet> by_machine_;
+  std::map<wire::MachineId, Instant> only_copies_until_;  ///< See `Summing`.
   std::uint64_t lanes_opened_ = 0;
   /// For the first local lanes, which must not depend on a descriptor being free.
   std::vector<Descriptor> spare_doorbells_;

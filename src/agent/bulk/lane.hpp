@@ -14,6 +14,7 @@
 #include "agent/poller.hpp"
 #include "core/host.hpp"
 #include "ipc/couriers.hpp"
+#include "wire/slices.hpp"
 
 namespace orrery::agent {
 

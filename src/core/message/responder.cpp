@@ -273,7 +273,8 @@ void Responder::send_on_lane(Machine& machine, const wire::FetchFrame& frame, So
                .session = source.session,
                .memory = source.memory,
                .registered = frame.protocol == Protocol::pull,
-               .may_lend = will_be_confirmed(machine, frame) && source.operation != no_index};
+               .may_lend = will_be_confirmed(machine, frame) && source.operation != no_index,
+               .is_constant = source.operation != no_index};
   // A region is registered for as long as it is exposed.
   if (job.registered && source.operation != no_index) {
     const auto registered_now = pins_.pin(source.session, source.memory);

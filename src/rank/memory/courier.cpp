@@ -7,12 +7,15 @@
 #include <cstddef>
 #include <utility>
 
+#include "base/checksum.hpp"
 #include "base/threads.hpp"
+#include "rank/memory/fault_guard.hpp"
 
 namespace orrery::rank {
 
 Courier::Courier(ipc::Errand& errand, Descriptor outward, Descriptor inward)
     : errand_(errand), outward_(std::move(outward)), inward_(std::move(inward)) {
+  install_fault_guard();
   std::ignore = thread_.start("orrery-courier", [this] { run(); });
 }
 
@@ -34,7 +37,9 @@ void Courier::run() {
       ipc::sleep_on(errand_.asked, asked, 1h);
       continue;
     }
-    errand_.result.store(perform(), std::memory_order_release);
+    const std::int64_t count = perform();
+    errand_.result.store(count, std::memory_order_release);
+    if (count > 0) sum_up_to(errand_.address.load(std::memory_order_relaxed) + count);
     const Duration used_before = std::exchange(used, thread_cpu_time());
     errand_.cpu_time.store(used - used_before, std::memory_order_relaxed);
     errand_.answered.store(answered = asked, std::memory_order_release);
@@ -53,6 +58,21 @@ std::int64_t Courier::perform() {
     return ::syscall(SYS_vmsplice, outward_.get(), &errand_.address, 1, SPLICE_F_NONBLOCK);
   }
   return ::syscall(SYS_readv, inward_.get(), &errand_.address, 1);
+}
+
+/// Leaves the errand's sum as it is if the pages fault, or if the agent has given up waiting.
+void Courier::sum_up_to(std::uint64_t end) {
+  const std::uint64_t start = errand_.sum_end.load(std::memory_order_relaxed);
+  if (start == 0 || start >= end) return;
+  const ByteView bytes{reinterpret_cast<const std::byte*>(start), end - start};
+  std::uint64_t sum = errand_.sum.load(std::memory_order_relaxed);
+  // Either the request's completion sees this, or this thread sees that the errand is disarmed.
+  summing_at_.store(start);
+  if (errand_.length.load() != 0 && guarded_read(bytes, [&] { sum = checksum(bytes, sum); })) {
+    errand_.sum.store(sum, std::memory_order_relaxed);
+    errand_.sum_end.store(end, std::memory_order_relaxed);
+  }
+  summing_at_.store(0);
 }
 
 }  // namespace orrery::rank

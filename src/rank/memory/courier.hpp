@@ -3,6 +3,7 @@
 #include "base/descriptor.hpp"
 #include "ipc/channel.hpp"
 #include "rank/session/quiet_thread.hpp"
+#include "wire/commands.hpp"
 
 namespace orrery::rank {
 
@@ -16,14 +17,21 @@ class Courier {
   /// Returns once the thread can touch no buffer any more.
   ~Courier();
 
+  /// Whether it is reading that buffer for a sum that the agent has stopped waiting for.
+  [[nodiscard]] bool sums_in_vain(wire::Extent buffer) const {
+    return errand_.length.load() == 0 && summing_at_.load() - buffer.address < buffer.length;
+  }
+
  private:
   void run();
   std::int64_t perform();
+  void sum_up_to(std::uint64_t end);
 
   ipc::Errand& errand_;
   Descriptor outward_;
   Descriptor inward_;
   std::atomic<bool> stopping_ = false;
+  std::atomic<std::uint64_t> summing_at_ = 0;  ///< Where the sum under way starts, or 0.
   QuietThread thread_;
 };
 

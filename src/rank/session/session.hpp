@@ -15,6 +15,7 @@
 #include "rank/memory/allocation_holds.hpp"
 #include "rank/memory/copy_budget.hpp"
 #include "rank/memory/copy_pool.hpp"
+#include "rank/memory/courier_buffers.hpp"
 #include "rank/session/attachment.hpp"
 #include "rank/session/flush_ledger.hpp"
 #include "rank/session/peer_log.hpp"
@@ -261,6 +262,7 @@ class Session {
     if constexpr (requires { command.buffer; }) {
       if (!copy.empty()) command.buffer = extent_of(copy);
       holds_.begin(request.id, command.buffer);
+      courier_buffers_.begin(request.id, command.buffer);
     }
     if constexpr (requires { command.source; }) {
       command.source =
@@ -351,6 +353,7 @@ class Session {
   const Protocol protocol_;  ///< For operations that have no wish of their own.
   Arena& arena_;
   AllocationHolds holds_{arena_};
+  CourierBuffers courier_buffers_;
   const ipc::MemoryMap memory_map_ = ipc::MemoryMap::of_this_process();
 
   /// The request whose payload the progress thread is copying. Only that thread may finish it.

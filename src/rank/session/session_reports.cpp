@@ -199,6 +199,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
 void Session::finish(RequestState& request, Cause cause) {
   request.cause = cause;
   if (cause != Cause::none) request.claims = false;
+  courier_buffers_.end(request.id, cause, attachment_.couriers);
   holds_.end(request.id);
   if (!sightings_.empty()) sightings_.take(request.id);
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();

@@ -45,6 +45,30 @@ TEST_F(Messages, ArriveExactlyWhateverTheSizeProtocolAndWhoIsFirst) {
   }
 }
 
+/// Programs do this with messages that they throw away. To a checksum it looks like damage.
+TEST_F(Messages, ThoseThatShareOneReceiveBufferAllEnd) {
+  constexpr std::size_t size = 4 * mebibyte;
+  constexpr std::uint64_t count = 8;
+  play(
+      [&] {
+        std::vector<Buffer> blocks;
+        for (std::uint64_t index = 0; index < count; ++index) blocks.push_back(filled(size, index));
+        std::vector<Request> sends;
+        meet();
+        for (const Buffer& block : blocks)
+          sends.push_back(group.send(receiver, Tag{1}, std::span{block}));
+        for (Request& request : sends) must(request.wait());
+      },
+      [&] {
+        Buffer buffer(size);
+        std::vector<Request> receives;
+        while (receives.size() < count)
+          receives.push_back(group.receive(sender, Tag{1}, std::span{buffer}));
+        meet();
+        for (Request& request : receives) must(request.wait());
+      });
+}
+
 TEST_F(Messages, SayWhichProtocolCarriedThem) {
   const auto expect = [&](std::size_t size, Protocol proposed, Protocol carrier) {
     if (carrier == Protocol::pull && !can_pin()) carrier = Protocol::pipeline;

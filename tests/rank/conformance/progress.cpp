@@ -206,7 +206,6 @@ TEST_F(ManyOperations, WritesAreCompleteAtTheFirstLook) {
 TEST_F(Staging, APullOfAllocatorMemoryHasNone) {
   const std::string forced = setting("ORRERY_PROTOCOL");
   if (!can_pin() || !(forced.empty() || forced == "pull")) GTEST_SKIP();
-  if (between_machines() && setting("ORRERY_CHECKSUM") != "off") GTEST_SKIP();
   const auto staged_by = [&](std::span<std::byte> out, std::span<std::byte> in, Protocol protocol) {
     must(group.barrier());
     const std::uint64_t before = must(job().statistics()).staged_bytes;
@@ -242,7 +241,6 @@ TEST_F(Staging, APullOfOrdinaryMemoryHasLittle) {
   if (!can_pin() || !(forced.empty() || forced == "pull") || setting("ORRERY_COURIERS") == "off") {
     GTEST_SKIP();
   }
-  if (between_machines() && setting("ORRERY_CHECKSUM") != "off") GTEST_SKIP();
   constexpr std::size_t size = 4 * mebibyte;
   Buffer buffer(size);
   std::uint64_t least_staged = size;

@@ -6,8 +6,8 @@
 #include <unordered_map>
 
 #include "sim/world/outages.hpp"
-#include "wire/frames.hpp"
 #include "wire/greeting.hpp"
+#include "wire/slices.hpp"
 
 namespace orrery::sim {
 

@@ -9,11 +9,9 @@
 native case.cpp
 [ -n "${CONTROL:-}" ] && delay=0 || delay=12
 signal=$(kill -l "$([ -n "${FREEZE:-}" ] && echo STOP || echo KILL)")
-# Between machines, only lanes without checksums use couriers.
-for run in {off,on}:{,sending}; do
-  way=${run#*:}
-  mkdir "$work/$run" && cd "$work/$run" || cannot "no folder"
-  timeout -k 2 60 "$orrery" run --checksum "${run%:*}" --pmix off --machines 2 --ranks-per-machine 2 --on-failure continue -- "$work/case" $delay "$signal" $way > log 2>&1 < /dev/null
+for way in "" sending; do
+  mkdir "$work/job$way" && cd "$work/job$way" || cannot "no folder"
+  timeout -k 2 60 "$orrery" run --pmix off --machines 2 --ranks-per-machine 2 --on-failure continue -- "$work/case" $delay "$signal" $way > log 2>&1 < /dev/null
   cat log
   verdict=$(grep -m1 -E "^(held|broken|cannot): " log) || cannot "the program gave no verdict"
   [[ $verdict == held:* ]] || ${verdict%%:*} "${verdict#*: } (rank 0 was ${way:-receiving})"

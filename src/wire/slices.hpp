@@ -1,0 +1,35 @@
+// What a bulk lane carries. Each slice is a SliceHeader, `length` bytes and a SliceTrailer.
+#pragma once
+
+#include "base/checksum.hpp"
+#include "wire/frames.hpp"
+
+namespace orrery::wire {
+
+/// A structure with a checksum of its own, so that it can be checked before it is acted on.
+template <Plain Content>
+struct Sealed {
+  Content content;
+  std::uint64_t seal = 0;
+
+  static Sealed of(const Content& content) { return {content, checksum(bytes_of(content))}; }
+  [[nodiscard]] bool is_sound() const { return seal == checksum(bytes_of(content)); }
+};
+
+struct SliceHeader {
+  SliceId slice;
+  std::uint32_t length = 0;
+  std::uint32_t registered = 0;  ///< Whether the source is.
+};
+
+/// Unless it is `intact`, a slice's bytes only keep the lane in step.
+enum class SourceState : std::uint16_t { unreadable, intact, exiting };
+
+struct SliceTrailer {
+  SourceState source{};
+  std::array<std::uint16_t, 3> unused{};
+  /// Of the slice's bytes, starting from its number. It is 0 if the setting `checksum` is off.
+  std::uint64_t sum = 0;
+};
+
+}  // namespace orrery::wire
