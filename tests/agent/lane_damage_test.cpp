@@ -123,17 +123,17 @@ TEST_P(LaneDamage, ARegionThatChangesWhileItIsReadIsNoDamage) {
 }
 
 /// A program that breaks the rule on its buffers must not cut off its machine.
-TEST_P(LaneDamage, AfterABreakBuffersThatChangeGetThrough) {
+TEST_P(LaneDamage, AfterTwoBreaksBuffersThatChangeGetThrough) {
   between_steps = [this, round = 0]() mutable {
     for (const ByteSpan buffer : {source, target}) std::ranges::fill(buffer, std::byte(++round));
   };
   while (true) {
     BulkLanes lanes(cores, {}, true);
     const Instant start = Clock::now();
-    ASSERT_FALSE(carry(lanes, 0));
+    for (int breaks = 0; breaks < 2; ++breaks) ASSERT_FALSE(carry(lanes, 0));
     const std::uint64_t staged_before = lanes.board().staged_bytes;
     const bool landed = carry(lanes, nowhere);
-    if (Clock::now() - start >= 2s) continue;  // A loaded host has used up the time of copies.
+    if (Clock::now() - start >= LaneBreaks::time_of_copies) continue;  // The host is loaded.
     EXPECT_TRUE(landed);
     EXPECT_EQ(lanes.board().staged_bytes - staged_before, 2 * slice_bytes);
     return;

@@ -93,6 +93,8 @@ conformance(couriers Staging*Little LAUNCH ${network})
 conformance(couriers.no_checksum Staging*Little LAUNCH ${network} SETTINGS ORRERY_CHECKSUM=off)
 set_tests_properties(conformance.couriers conformance.couriers.no_checksum PROPERTIES RUN_SERIAL ON)
 conformance(no_couriers ${usual} LAUNCH ${network} SETTINGS ORRERY_COURIERS=off)
+# It has a job of its own, since the agents stage all slices for a while afterwards.
+conformance(faulty_program FaultyProgram* LAUNCH ${network} --poll)
 conformance(flooded Flooded* LAUNCH ${network} SETTINGS ORRERY_ENVELOPE_LIMIT=16)
 conformance(many_operations.one_machine Many* LAUNCH --machines 1 --ranks-per-machine 2)
 conformance(many_operations.network Many* LAUNCH --machines 2 --ranks-per-machine 1)

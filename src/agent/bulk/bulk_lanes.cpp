@@ -16,8 +16,6 @@ constexpr std::size_t most_lanes = 8;
 /// ahead of those that are held to a slice at a time.
 constexpr std::size_t least_lanes = 2;
 constexpr Duration idle_time = 500ms;
-/// Long enough for the slices that a broken lane held to be fetched again.
-constexpr Duration time_of_copies = 2s;
 
 }  // namespace
 
@@ -152,7 +150,7 @@ void BulkLanes::disconnect(wire::MachineId machine) {
     remove(lanes.mapped().outgoing);
     remove(lanes.mapped().incoming);
     if (!lanes.mapped().outgoing.empty() || !lanes.mapped().incoming.empty())
-      only_copies_until_[machine] = Clock::now() + time_of_copies;
+      breaks_[machine].note(Clock::now());
   }
   board_.forget_all(machine);
 }
@@ -214,7 +212,7 @@ std::vector<wire::MachineId> BulkLanes::users_of_lanes() const {
 }
 
 Summing BulkLanes::summing_for(wire::MachineId machine) {
-  return {checked_, only_copies_until_[machine]};
+  return {checked_, breaks_[machine].only_copies_until};
 }
 
 void BulkLanes::add(const std::shared_ptr<Lane>& lane) {

@@ -89,7 +89,7 @@ class BulkLanes {
   std::shared_ptr<agent::Port> inward_;
   LaneBoard board_;
   std::map<wire::MachineId, LaneSet> by_machine_;
-  std::map<wire::MachineId, Instant> only_copies_until_;  ///< See `Summing`.
+  std::map<wire::MachineId, LaneBreaks> breaks_;
   std::uint64_t lanes_opened_ = 0;
   /// For the first local lanes, which must not depend on a descriptor being free.
   std::vector<Descriptor> spare_doorbells_;

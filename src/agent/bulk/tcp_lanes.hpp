@@ -12,11 +12,26 @@
 
 namespace orrery::agent {
 
+/// A buffer that changes during its transfer, as when two receives share it, looks like damage if
+/// it is summed in place, and does so again on each retry. So once the lanes to a machine have
+/// broken twice in a short time, both ends sum only private copies until the retry has had time to
+/// end.
+struct LaneBreaks {
+  static constexpr Duration short_time = 10s;
+  static constexpr Duration time_of_copies = 2s;
+
+  void note(Instant now) {
+    if (last && now - *last < short_time) only_copies_until = now + time_of_copies;
+    last = now;
+  }
+
+  std::optional<Instant> last;
+  Instant only_copies_until{};
+};
+
 /// Whether a lane sums its slices, and where.
 struct Summing {
   bool enabled = false;
-  /// A buffer that changes during its transfer, as when two receives share it, looks like damage if
-  /// it is summed in place. So for a while after lanes have broken, only private copies are summed.
   Instant only_copies_until{};
 
   [[nodiscard]] bool allows_in_place() const {

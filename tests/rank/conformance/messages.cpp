@@ -5,6 +5,7 @@ namespace orrery::conformance {
 namespace {
 
 using Messages = Conformance;
+using FaultyProgram = Conformance;
 
 constexpr std::array<std::size_t, 13> sizes{
     0, 1, 7, 256, 4096, 8191, 8192, 8193, 65536, 65537, 300'001, mebibyte, 5 * mebibyte + 3};
@@ -46,7 +47,7 @@ TEST_F(Messages, ArriveExactlyWhateverTheSizeProtocolAndWhoIsFirst) {
 }
 
 /// Programs do this with messages that they throw away. To a checksum it looks like damage.
-TEST_F(Messages, ThoseThatShareOneReceiveBufferAllEnd) {
+TEST_F(FaultyProgram, ReceivesThatShareOneBufferAllEnd) {
   constexpr std::size_t size = 4 * mebibyte;
   constexpr std::uint64_t count = 8;
   play(
