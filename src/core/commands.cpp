@@ -5,74 +5,13 @@
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
-namespace {
-
-/// No process has addresses this high, and sums of such numbers can't wrap.
-constexpr std::uint64_t address_limit = std::uint64_t{1} << 57;
-
-bool is_possible(wire::Extent memory) {
-  return memory.length < address_limit && (memory.length == 0 || memory.address < address_limit);
-}
-
-/// A trial would take a message of the successor, or of the next epoch, for its own. And if later
-/// news has made the command void, that news may be kept back, while the rank thinks it has
-/// resumed.
-bool may_acknowledge_in_holdup(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
-  if (endpoint.trial || !endpoint.postponed.empty()) return false;
-  const Quarantine* quarantine = endpoint.quarantine(command.peer);
-  return quarantine == nullptr || command.serial == quarantine->lost_serial ||
-         command.serial == quarantine->returned_serial;
-}
-
-}  // namespace
-
-bool Engine::takes_command_of(Endpoint& endpoint, ByteView record) {
-  const Rota::Party party{Rota::Need::commands, endpoint.id};
-  const bool takes = may_take(endpoint, record);
-  takes ? rota_.note_served(*endpoint.session, party)
-        : rota_.note_put_off(*endpoint.session, party);
-  return takes;
-}
-
-/// A command is a sign of life, unless it has been waiting for a holdup.
-bool Engine::may_take(Endpoint& endpoint, ByteView record) {
-  const bool stopped = endpoints_.seat_of(endpoint).member.state == wire::MemberState::stopped;
-  if (environment_.host.is_held_up(*endpoint.session))
-    return !stopped && may_take_in_holdup(endpoint, record);
-  if (stopped) rank_watched(endpoint, Silence(tick_interval));
-  return !environment_.host.is_held_up(*endpoint.session);
-}
-
-/// An operation that needs the rank's memory starts all the same, and waits where a loss finds it.
-bool Engine::may_take_in_holdup(Endpoint& endpoint, ByteView record) {
-  using namespace wire;
-  if (record.empty()) return true;
-  switch (static_cast<CommandKind>(record.front())) {
-    case CommandKind::receive: {
-      auto command = take<ReceiveCommand>(record);
-      if (command) command->source = directory_.peer_named(command->source);
-      return !command || receiver_.may_post_in_holdup(endpoint, *command);
-    }
-    case CommandKind::receive_claimed: {
-      const auto command = take<ReceiveClaimedCommand>(record);
-      return !command || Receiver::may_post_in_holdup(endpoint, *command);
-    }
-    // It would not find a receive that is postponed.
-    case CommandKind::cancel: return endpoint.postponed.empty();
-    case CommandKind::acknowledge: {
-      auto command = take<AcknowledgeCommand>(record);
-      if (command) command->peer = directory_.peer_named(command->peer);
-      return !command || may_acknowledge_in_holdup(endpoint, *command);
-    }
-    case CommandKind::stop_receiving:
-    case CommandKind::leave: return false;
-    default: return true;
-  }
-}
 
 bool Engine::command(Endpoint& endpoint, ByteView record) {
   using namespace wire;
   if (record.empty() || endpoint.leave_request) return false;
+  // A command is a sign of life.
+  if (endpoints_.seat_of(endpoint).member.state == wire::MemberState::stopped)
+    rank_watched(endpoint, Silence(tick_interval));
   switch (static_cast<CommandKind>(record.front())) {
     case CommandKind::send: return decode<SendCommand>(endpoint, record);
     case CommandKind::receive: return decode<ReceiveCommand>(endpoint, record);
@@ -131,7 +70,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteV
   if (command.protocol > Protocol::pipeline) return false;
   if (resolver_.holds_operations(endpoint, command.peer))
     return resolver_.hold(command.peer, command.request, {&endpoint, command});
-  if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
+  if (!Endpoints::begin(endpoint, command.request)) return false;
   if (!is_possible(command.buffer)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
   } else if (!take_shortcut(endpoint, command, copy)) {
@@ -175,8 +114,7 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::ReceiveCommand& command) {
-  if (command.mode > wire::ReceiveMode::claim ||
-      !Endpoints::begin(endpoint, command.request, command.buffer)) {
+  if (command.mode > wire::ReceiveMode::claim || !Endpoints::begin(endpoint, command.request)) {
     return false;
   }
   if (is_possible(command.buffer)) {
@@ -189,16 +127,12 @@ bool Engine::execute(Endpoint& endpoint, const wire::ReceiveCommand& command) {
 
 bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
   if (!endpoint.claims.contains(command.claim)) return false;
-  const bool ends_claim = command.request == command.claim;
-  if (ends_claim) endpoint.requests[command.claim.value] = {};
-  if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
-  if (is_possible(command.buffer)) {
-    receiver_.post(endpoint, command);
-  } else {
-    endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
-  }
-  // A copy that is held up still needs the claim, which then ends with that trial.
-  if (ends_claim && !endpoint.trial) receiver_.end_claim(endpoint, command.claim);
+  // A receive that ends the claim may still be under way.
+  RequestRecord& claim = endpoint.requests[command.claim.value];
+  if (claim.place != RequestRecord::Place::claimed) return false;
+  if (command.request == command.claim) claim = {};
+  if (!Endpoints::begin(endpoint, command.request)) return false;
+  receiver_.post(endpoint, command);
   return true;
 }
 
@@ -225,7 +159,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
     return report_last_word(endpoint, command);
   if (resolver_.holds_operations(endpoint, command.peer))
     return resolver_.hold(command.peer, command.request, {&endpoint, command});
-  if (!Endpoints::begin(endpoint, command.request, command.buffer)) return false;
+  if (!Endpoints::begin(endpoint, command.request)) return false;
   const std::uint64_t length = command.buffer.length;
   const bool moves_bytes = command.mode <= wire::AccessMode::write && length > 0;
   const Protocol proposal =
@@ -283,6 +217,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::ExposeCommand& command) {
 bool Engine::execute(Endpoint& endpoint, const wire::WithdrawCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
   regions_.withdraw(endpoint, command);
+  accesses_.note_withdrawal(endpoint, command.key);
   return true;
 }
 

@@ -22,8 +22,7 @@ bool was_stood_in_for(const wire::AgentId& agent, std::span<const SlotState> sea
 /// False only if no receive accepts anything from there. Many contexts are not looked through.
 bool may_await(const Endpoint& endpoint, wire::MachineId machine) {
   if (endpoint.unfinished == 0) return false;
-  if (endpoint.contexts.size() > ContextIndex::most_unlisted || !endpoint.postponed.empty())
-    return true;
+  if (endpoint.contexts.size() > ContextIndex::most_unlisted) return true;
   return std::ranges::any_of(endpoint.contexts | std::views::values,
                              [&](const auto& queues) { return queues.posted.may_await(machine); });
 }
@@ -44,18 +43,31 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
   }
 }
 
-void Engine::flush(bool bare_acknowledgements) {
-  sender_.begin_round();
-  searcher_.begin_round();
-  recaller_.flush();
+void Engine::work() {
   BatchLimit batch_limit(environment_.host);
   do {
+    receiver_.flush();
     searcher_.flush();
     sender_.flush();
     puller_.flush();
     collector_.flush();
     responder_.flush();
   } while (read_own_stream(batch_limit));
+}
+
+void Engine::copied(CopyBatch& batch) {
+  // A batch in which a word was busy frees none, and two such batches must not keep each other
+  // going.
+  if (std::ranges::count(batch.copies, Copy::Outcome::busy, &Copy::outcome) == 0)
+    accesses_.retry_busy();
+  lifecycle_.note_landing(endpoints_.copies().end_batch(batch, environment_.now));
+}
+
+void Engine::flush(bool bare_acknowledgements) {
+  sender_.begin_round();
+  searcher_.begin_round();
+  recaller_.flush();
+  work();
   egress_.flush();
   regions_.flush();
   lifecycle_.flush();
@@ -117,16 +129,6 @@ void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
   read_all_of_own_stream();
 }
 
-void Engine::holdup_ended(SessionId session, bool succeeded, ByteView bytes_read) {
-  rota_.holdup_ended(session);
-  sender_.take_late_read(session, succeeded, bytes_read);
-  lifecycle_.holdup_ended(session);
-  responder_.answer_late(session, succeeded, bytes_read);
-  puller_.holdup_ended(session, succeeded);
-  receiver_.holdup_ended(session, succeeded);
-  sender_.try_again();
-}
-
 std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
   const Machine* machine = links_.accept(greeting);
   if (machine == nullptr) return std::nullopt;
@@ -166,15 +168,14 @@ void Engine::tick() {
   start_held_operations();
   links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
-  sender_.try_again();
+  accesses_.retry_busy();
   receiver_.tick();
   collector_.tick();
   sweeper_.tick();
-  rota_.tick();
+  endpoints_.copies().trim();
 }
 
-void Engine::try_again() {
-  sender_.try_again();
+void Engine::ask_again() {
   puller_.wake_resting();
   collector_.tick();
 }
@@ -246,7 +247,7 @@ bool Engine::bytes_outlast_a_stop(const Machine& machine) const {
 void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
   for (const Machine* machine : machines) {
     responder_.interrupt(machine->id);
-    responder_.forget_late_answers(*machine);
+    accesses_.abort(*machine);
     responder_.abort(*machine);
     collector_.abort(*machine);
     recaller_.abort(*machine);

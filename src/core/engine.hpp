@@ -1,7 +1,8 @@
 // The whole protocol of one agent, as a function of the events that it is given.
 //
 // One thread calls `advance`, then any number of event methods, then `flush`, and so on round.
-// What the engine wants done, it asks of its Host.
+// What the engine wants done, it asks of its Host. Only copies to and from a rank's memory are left
+// for the host to collect, since one may take long: another thread can run the engine meanwhile.
 #pragma once
 
 #include "core/command_batch.hpp"
@@ -46,6 +47,16 @@ class Engine final : LinkObserver {
     return last_tick_ + tick_interval - environment_.clock.skipped();
   }
 
+  /// Does what the events so far have made possible, but sends nothing. A host that makes the
+  /// copies between this and `flush` has their answers leave with the rest of the round.
+  void work();
+  [[nodiscard]] bool has_copies() const { return endpoints_.copies().has_batch(); }
+  /// Null if there are none. The batch and its bytes are the host's until `copied`, and its session
+  /// gets no other batch and is not released meanwhile.
+  CopyBatch* begin_copies() { return endpoints_.copies().begin_batch(environment_.now); }
+  /// An event like any other, so `advance` comes first if the copies have taken a while.
+  void copied(CopyBatch& batch);
+
   /// Does all that the events since the last call have made possible. Holding back bare
   /// acknowledgements for a moment lets a rank's reply carry them.
   void flush(bool bare_acknowledgements = true);
@@ -54,11 +65,11 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool has_more_to_flush() const {
     return !own_frames_.empty() || sender_.waits_for_next_round() ||
            responder_.waits_for_next_round() || searcher_.waits_for_next_round() ||
-           recaller_.waits_for_next_round();
+           recaller_.waits_for_next_round() || receiver_.has_more_to_flush();
   }
   /// After a `flush`: when the next is due, if no event comes.
   [[nodiscard]] Instant next_flush() const {
-    if (!egress_.has_slices()) return next_tick();
+    if (!egress_.has_slices() && !responder_.awaits_copies()) return next_tick();
     return std::min(next_tick(), environment_.now - environment_.clock.skipped() + look_interval);
   }
 
@@ -66,10 +77,6 @@ class Engine final : LinkObserver {
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
                                                      bool survivor, wire::Owner owner = {},
                                                      bool receiving = true);
-  /// Asked before each command. If false, the rank is held up, and this command and those behind it
-  /// must wait. The host asks again soon. In a holdup, the rank must be unable to change the
-  /// record.
-  [[nodiscard]] bool takes_command_of(Endpoint& endpoint, ByteView record);
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that takes only what this admits in each round serves all its ranks promptly.
@@ -85,9 +92,6 @@ class Engine final : LinkObserver {
   }
   /// At each tick, with what the host has seen of the rank's pulse.
   void rank_watched(Endpoint& endpoint, const Silence& silence);
-
-  /// If a `read` or `write` began the holdup, this is how its copy has ended.
-  void holdup_ended(SessionId session, bool succeeded, ByteView bytes_read);
 
   void rank_died(Endpoint& endpoint) { lifecycle_.die(endpoint); }
   void rank_paused(const wire::RankPause& pause) { lifecycle_.note_pause(pause); }
@@ -121,6 +125,10 @@ class Engine final : LinkObserver {
 
   void slice_sent(wire::MachineId machine, std::uint64_t slice_ack) {
     responder_.sent(machine, slice_ack);
+  }
+  /// A slice for which `Host::still_stores` was true has left its target's memory alone.
+  void slice_released(wire::MachineId /*machine*/, wire::SliceId slice) {
+    if (Endpoint* target = puller_.released(slice)) lifecycle_.note_landing(*target);
   }
   /// A copy within this machine waits for memory. It will still land.
   void slice_is_stuck(wire::SliceId slice) { puller_.note_stuck(slice); }
@@ -174,12 +182,10 @@ class Engine final : LinkObserver {
   void tick();
   bool read_own_stream(BatchLimit& batch_limit);
   void read_all_of_own_stream();
-  /// For all that holdups, here or elsewhere, have put off.
-  void try_again();
+  /// For the fetches that a slow page of their source has had refused.
+  void ask_again();
 
   // commands.cpp
-  bool may_take(Endpoint& endpoint, ByteView record);
-  bool may_take_in_holdup(Endpoint& endpoint, ByteView record);
   template <typename Command>
   bool decode(Endpoint& endpoint, ByteView record);
   void start_held_operations();
@@ -242,8 +248,7 @@ class Engine final : LinkObserver {
   Regions regions_{environment_, endpoints_, pins_};
   Sender sender_{environment_, directory_, links_, endpoints_, pins_};
   EgressScheduler egress_{environment_, directory_, links_, sender_};
-  Rota rota_{environment_, directory_, links_};
-  Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_, rota_};
+  Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
 
   Searcher searcher_{directory_, links_, endpoints_};
   Admission admission_{environment_, directory_, links_, endpoints_, searcher_};
@@ -251,10 +256,12 @@ class Engine final : LinkObserver {
   Collector collector_{environment_, directory_, links_, endpoints_};
   Receiver receiver_{environment_, directory_, links_,  endpoints_,
                      admission_,   searcher_,  puller_, collector_};
-  Responder responder_{environment_, directory_, links_,  endpoints_, pins_, regions_,
-                       sender_,      egress_,    puller_, receiver_,  rota_};
-  PeerFailures peer_failures_{environment_, directory_, endpoints_, admission_,
-                              receiver_,    sender_,    puller_,    ledger_};
+  Responder responder_{environment_, directory_, links_,  endpoints_,
+                       pins_,        regions_,   sender_, egress_};
+  AccessResponder accesses_{environment_, directory_, links_,   endpoints_,
+                            regions_,     puller_,    receiver_};
+  PeerFailures peer_failures_{environment_, directory_, endpoints_, admission_, receiver_,
+                              sender_,      puller_,    accesses_,  ledger_};
   Resolver resolver_{environment_, directory_, detector_, endpoints_, peer_failures_};
   Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, puller_};
   RankLifecycle lifecycle_{
@@ -264,7 +271,7 @@ class Engine final : LinkObserver {
       detector_,
       endpoints_,
       ledger_,
-      {receiver_, sender_, puller_, responder_, regions_, pins_, peer_failures_}};
+      {receiver_, sender_, puller_, responder_, accesses_, regions_, pins_, peer_failures_}};
   ByteQueue own_frames_;  ///< Taken from this machine's own stream, and yet to be read.
   bool left_frames_unread_ = false;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.

@@ -117,12 +117,12 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
                                [&](const ResumeFrame& frame, ByteView) {
                                  if (frame.resume != Resume::retries)
                                    return sender_.receive(machine, frame);
-                                 try_again();
+                                 ask_again();
                                  return true;
                                });
     case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(sender_));
     case FrameKind::pass: return read<PassFrame>(machine, bytes, Urgency::idle, to(searcher_));
-    case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(responder_));
+    case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(accesses_));
     case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(responder_));
     case FrameKind::slice_ack:
       return read<SliceAckFrame>(machine, bytes, Urgency::idle, to(egress_));

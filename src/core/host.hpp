@@ -3,7 +3,6 @@
 #pragma once
 
 #include "base/time.hpp"
-#include "core/atomic.hpp"
 #include "wire/frames.hpp"
 #include "wire/greeting.hpp"
 #include "wire/ledger.hpp"
@@ -48,45 +47,22 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  /// Reports reach a session in order, but for those that a `Holdback` lets pass. `payload` goes to
-  /// `report.address` first; if it can't, the report fails with `bad_buffer` instead.
+  /// Reports reach a session in order. `payload` is within `wire::inline_limit`, and the rank
+  /// copies it to `report.address`.
   virtual void complete(SessionId session, const wire::CompletionReport& report,
                         ByteView payload) = 0;
+  /// False while too many payloads wait for the rank. The engine then queues copies for them.
+  virtual bool takes_payload(SessionId /*session*/) { return true; }
   virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
-  /// The same in a holdup, for a report that the session must not get before that has ended.
-  virtual void complete_after_holdup(SessionId session, const wire::CompletionReport& report,
-                                     ByteView payload) {
-    complete(session, report, payload);
-  }
-  virtual void announce_after_holdup(SessionId session, const wire::PeerReport& report) {
-    announce(session, report);
-  }
   /// For the library alone, which judges a later agent's reports by it.
   virtual void acquaint(SessionId /*session*/, const wire::PeerReport& /*report*/) {}
   /// The endpoint has begun to leave, or has died. No peer has been told yet.
   virtual void note_departure(wire::PeerId /*endpoint*/) {}
-  /// These take effect before they return. False if the memory isn't there, or is held up.
-  virtual bool read(SessionId session, std::uint64_t address, ByteSpan into) = 0;
-  virtual bool write(SessionId session, std::uint64_t address, ByteView bytes) = 0;
-  /// The same. A host that has holdups makes it one copy, whose late bytes are those of `found`.
-  virtual bool update(SessionId session, const Atomic& atomic, std::uint64_t& found) {
-    return atomic.apply(
-        found, [&](ByteSpan into) { return read(session, atomic.word.address, into); },
-        [&](ByteView bytes) { return write(session, atomic.word.address, bytes); });
-  }
-  /// Whether a copy that the host no longer waits for may still touch the session's memory. That
-  /// begins in a `read` or `write` which fails while its copy goes on, or in any other call that
-  /// names the session, or in `disconnect`. It lasts until just before `Engine::holdup_ended`.
-  /// Meanwhile a `read` or `write` that fails has done nothing.
-  virtual bool is_held_up(SessionId /*session*/) { return false; }
-  /// In a holdup: whether such a copy is of any of this memory.
-  virtual bool may_yet_touch(SessionId /*session*/, wire::Extent /*memory*/) { return true; }
-  /// Whether the session's word may be the very memory of another's. Only the first is looked at.
-  virtual bool may_be_same_word(SessionId /*session*/, std::uint64_t /*address*/,
-                                SessionId /*other*/, std::uint64_t /*other_address*/) {
-    return false;
-  }
-  /// Asked after an access has failed. If true, `Engine::rank_died` is sure to follow.
+  /// The bytes at that place in the rank, if all are in its send pool, and otherwise none. The pool
+  /// is the library's shared memory, so reading it never waits for the rank.
+  virtual ByteView pooled(SessionId session, wire::Extent memory) = 0;
+  /// Asked after a copy or a slice has failed, and must not wait for the rank. If true,
+  /// `Engine::rank_died` is sure to follow.
   virtual bool is_exiting(SessionId /*session*/) { return false; }
   /// The same, but cheap enough to ask before anything is accepted for the session.
   virtual bool has_died(SessionId /*session*/) { return false; }
@@ -108,9 +84,14 @@ class Host {
   /// How much the control connection took. If not all, `Engine::writable` follows.
   virtual std::size_t transmit(wire::MachineId machine, ByteView bytes) = 0;
   /// Ends the control connection, any dial and all bulk lanes, and drops their slice jobs. On
-  /// return, none of those touches memory any more, unless its session is held up. Their events may
+  /// return, none of those touches memory any more, unless it is stranded. Their events may
   /// still arrive.
   virtual void disconnect(wire::MachineId machine) = 0;
+  /// A slice's end is stranded if its lane was in the midst of a copy when the slice was dropped.
+  /// These are asked straight afterwards. If true, `Engine::slice_sent` follows that copy.
+  virtual bool still_reads(std::uint64_t /*slice_ack*/) { return false; }
+  /// If true, `Engine::slice_released` does.
+  virtual bool still_stores(wire::SliceId /*slice*/) { return false; }
   /// Whether the present connection to this machine, or its bulk lanes, have yet to deliver a large
   /// packet, and are trying in vain to do so.
   virtual bool large_packets_are_stuck(wire::MachineId /*machine*/) { return false; }
@@ -142,13 +123,13 @@ class Host {
   /// land.
   virtual bool discard_slice(wire::MachineId /*machine*/, wire::SliceId /*slice*/) { return false; }
   /// Gives up an expected slice from this machine itself, wherever it has got to. On return, it
-  /// changes no memory any more, unless its target is held up, and `Engine::slice_sent` doesn't
-  /// wait for a slow page. False, with nothing done, if the host's copies never wait for one.
+  /// changes no memory any more, unless it is stranded, and `Engine::slice_sent` doesn't
+  /// wait for a slow page of the target. False, with nothing done, if the host's copies never wait
+  /// for one.
   virtual bool recall_slice(wire::SliceId /*slice*/) { return false; }
 
   /// How many bytes of a guarded slice from another machine have been stored, from its start. The
-  /// core asks when the slice has landed or been dropped, and the host then forgets it. If the
-  /// session was held up, it asks once more afterwards, for the bytes that have been stored since.
+  /// core asks once, when nothing of it can land any more, and the host then forgets it.
   virtual std::uint64_t take_stored_bytes(wire::SliceId /*slice*/) { return 0; }
 
   /// When a card would have registered a region of this length. The engine is flushed by then.

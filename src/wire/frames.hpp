@@ -200,7 +200,8 @@ struct DataFrame {
   Cause cause{};
   /// With `try_again`: not 0 if the source can't afford a lane, and would answer in the stream.
   std::uint8_t lacks_lanes = 0;
-  std::uint8_t unused = 0;
+  /// Not 0 if this is no answer, but says that the answer waits for a slow page of the source.
+  std::uint8_t comes_late = 0;
   std::uint32_t length = 0;
   SliceId slice;
 };

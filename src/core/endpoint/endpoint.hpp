@@ -6,11 +6,13 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 
+#include "core/copy_queue.hpp"
 #include "core/endpoint/context_index.hpp"
 #include "core/endpoint/leave_deadline.hpp"
-#include "core/host.hpp"
+#include "core/endpoint/withheld_reports.hpp"
 #include "core/match/payload_store.hpp"
 #include "core/membership/machine.hpp"
 #include "core/membership/machine_set.hpp"
@@ -56,18 +58,29 @@ struct Claimed {
   std::optional<wire::RequestId> fetch;  ///< The receive that is fetching it.
 };
 
-/// A receive that is out of matching until a holdup ends. No later one of its context enters it.
-struct Postponed {
+/// A receive into whose buffer a kept message is being copied. The message stays where it is until
+/// that copy has shown whether the buffer is good.
+struct Trial {
   PostedReceive receive;
-  Context context;
-  std::optional<wire::RequestId> claim;  ///< If it is for a claimed message.
+  Kept message;
+  std::optional<wire::CompletionReport> failure;  ///< If it was aborted after its copy had begun.
 };
 
-/// A receive whose copy of a kept message has begun a holdup. The message stays where it is until
-/// that copy has shown whether the buffer is good.
-struct Trial : Postponed {
-  wire::PeerId source;
-  wire::SequenceNumber sequence;
+/// A context in which receives are on trial, so that others may have to wait for their messages.
+struct Blockage {
+  /// A receive, or else a message, that has come and could not be matched at once.
+  struct Note {
+    std::optional<PostedReceive> receive;
+    wire::PeerId source;
+    Tag tag;
+  };
+
+  std::size_t trials = 0;
+  std::deque<Note> notes;
+  bool needs_all_receives = false;  ///< Whether every receive stands in for the notes.
+  bool may_have_cleared = false;    ///< A trial has ended since the notes were last gone through.
+  /// The machines that were sent back a message, at the cap, for which a blocked receive waits.
+  std::set<wire::MachineId> bypassed;
 };
 
 /// A peer that this endpoint has been told is lost. While there is one, nothing from the peer
@@ -130,13 +143,22 @@ struct Endpoint {
 
   [[nodiscard]] bool awaits_message_in(Context context) const {
     const auto found = contexts.find(context);
-    return (found != contexts.end() && !found->second.posted.empty()) || awaits_holdup_in(context);
+    return found != contexts.end() && !found->second.posted.empty();
   }
 
-  [[nodiscard]] bool awaits_holdup_in(Context context) const {
-    return (trial && trial->context == context) ||
-           std::ranges::find(postponed, context, &Postponed::context) != postponed.end();
+  /// Only then may a receive that waits accept a message that is kept.
+  [[nodiscard]] bool is_blocked(Context context) const {
+    return !blockages.empty() && blockages.contains(context);
   }
+
+  /// Whether a write or atomic of a peer that is `meant` has begun to store, and has yet to end.
+  template <typename Meant>
+  [[nodiscard]] bool has_late_store(Meant meant) const {
+    const std::optional<wire::PeerId> writer = copies.writer();
+    return (writer && meant(*writer)) ||
+           std::ranges::any_of(stranded_writers | std::views::values, meant);
+  }
+  [[nodiscard]] bool has_late_store() const { return copies.writer() || !stranded_writers.empty(); }
 
   /// What the errors of that group's collectives carry, if those are over here.
   [[nodiscard]] std::optional<std::uint64_t> breakage(Context context,
@@ -190,16 +212,21 @@ struct Endpoint {
   std::optional<wire::PeerId> untold_peer;
   MachineSet message_holders;  ///< The machines that may keep messages of this endpoint unmatched.
 
-  /// In a holdup: the machines from which a write or atomic may yet land. None is told that this
-  /// endpoint is back before then, as its origin may have seen that operation fail.
-  std::set<wire::MachineId> late_writers;
-  /// The names of those writes' origins. The endpoint gets no news of them before then.
-  std::set<wire::PeerId> late_origins;
-  std::set<wire::MachineId> untold_of_return;  ///< Those whose rosters have left it out.
+  EndpointCopies copies;
+  std::uint64_t landing_bytes = 0;  ///< Of fetched slices, in those copies.
+  bool was_congested = false;       ///< Whether a transfer rests until those have landed.
+  /// How many closed lanes may still touch its memory. It is given no more slices meanwhile, as
+  /// each could get another lane stuck.
+  std::size_t stranded_slices = 0;
+  /// The origin of each of those that is of a write.
+  std::map<wire::SliceId, wire::PeerId> stranded_writers;
+  WithheldReports withheld;
+  /// The machines whose rosters have left it out, as a write or atomic of theirs may yet land. Its
+  /// origin may have seen that operation fail.
+  std::set<wire::MachineId> untold_of_return;
 
   std::vector<RequestRecord> requests;
-  std::vector<wire::Extent> lent;  ///< The memory that the end of each of those gives back.
-  std::size_t unfinished = 0;      ///< Requests and regions: what may still touch its memory.
+  std::size_t unfinished = 0;  ///< Requests and regions: what may still touch its memory.
 
   std::map<Context, ContextQueues> contexts;
   ContextIndex context_index;
@@ -208,8 +235,10 @@ struct Endpoint {
   Context last_swept;              ///< In the search for those that are idle.
   std::size_t contexts_swept = 0;  ///< How many there were after its last step.
   std::uint64_t next_order = 0;    ///< For receives, in all contexts.
-  std::optional<Trial> trial;
-  std::deque<Postponed> postponed;  ///< Those of each context are in their order.
+  std::map<wire::RequestId, Trial> trials;
+  std::map<Context, Blockage> blockages;
+  /// The claims whose messages are on trial, each with the further receives that wait for that.
+  std::map<wire::RequestId, std::vector<wire::ReceiveClaimedCommand>> claims_on_trial;
   std::map<wire::RequestId, Claimed> claims;
   /// The claim of each receive that is fetching a claimed message.
   std::map<wire::RequestId, wire::RequestId> fetched_claims;

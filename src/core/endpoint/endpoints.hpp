@@ -38,6 +38,13 @@ struct SlotState {
   std::optional<Silence> absence;
 };
 
+/// No process has addresses this high, and sums of such numbers can't wrap.
+inline constexpr std::uint64_t address_limit = std::uint64_t{1} << 57;
+
+constexpr bool is_possible(wire::Extent memory) {
+  return memory.length < address_limit && (memory.length == 0 || memory.address < address_limit);
+}
+
 /// Why an operation with an endpoint in this state fails.
 constexpr Cause cause_of(wire::MemberState state) {
   switch (state) {
@@ -65,11 +72,13 @@ constexpr Cause as_seen_by_origin(Cause cause) {
   return cause == Cause::message_withdrawn ? Cause::bad_buffer : cause;
 }
 
-class Endpoints {
+class Endpoints final : CopyClient {
  public:
   Endpoints(Environment& environment, Directory& directory)
       : environment_(environment), directory_(directory) {}
 
+  CopyQueue& copies() { return copies_; }
+  [[nodiscard]] const CopyQueue& copies() const { return copies_; }
   std::vector<SlotState>& seats() { return seats_; }
   SlotState& seat_of(const Endpoint& endpoint) { return seats_[endpoint.id.slot.value]; }
   /// Null unless there is one.
@@ -124,6 +133,11 @@ class Endpoints {
     }
     const Member* member = directory_.find(peer);
     if (member == nullptr) return Cause::bad_rank;
+    // A rank that runs again counts as stopped until the stores into it have landed.
+    if (endpoint.has_late_store() && member->state == wire::MemberState::present &&
+        seat_of(endpoint).member.state == wire::MemberState::stopped) {
+      return Cause::self_stopped;
+    }
     if (member->state != wire::MemberState::left) return cause_of(member->state);
     // What a leaver had sent has gone with this endpoint's last agent, which `peer_left` would
     // hide.
@@ -133,18 +147,23 @@ class Endpoints {
   }
 
   /// False if the rank may not use that number.
-  static bool begin(Endpoint& endpoint, wire::RequestId request, wire::Extent lent = {}) {
+  static bool begin(Endpoint& endpoint, wire::RequestId request) {
     if (request.value >= endpoint.requests.size()) {
       if (request.value >= wire::request_limit) return false;
       endpoint.requests.resize(request.value + 1);
-      endpoint.lent.resize(request.value + 1);
     }
     RequestRecord& record = endpoint.requests[request.value];
     if (record.place != RequestRecord::Place::none) return false;
     record.place = RequestRecord::Place::elsewhere;
-    endpoint.lent[request.value] = lent;
     ++endpoint.unfinished;
     return true;
+  }
+
+  /// Whether a payload of that length may go to the rank with its completion.
+  bool passes_payload(const Endpoint& endpoint, std::uint64_t length) {
+    return length == 0 ||
+           (length <= wire::inline_limit && endpoint.withheld.has_room_for_payloads() &&
+            environment_.host.takes_payload(*endpoint.session));
   }
 
   /// Every request ends here, once, and only when nothing can touch its buffer any more.
@@ -161,38 +180,27 @@ class Endpoints {
     environment_.tracer.reached(wire::Milestone::completed, endpoint.id, report, report.protocol);
     wire::CompletionReport named = report;
     named.peer = name_of(report.peer);
-    Host& host = environment_.host;
-    if (host.is_held_up(*endpoint.session) && depends_on_holdup(endpoint, report, as_news))
-        [[unlikely]] {
-      return host.complete_after_holdup(*endpoint.session, named, payload);
+    if (endpoint.withheld.empty() && !endpoint.has_late_store()) [[likely]] {
+      return environment_.host.complete(*endpoint.session, named, payload);
     }
-    host.complete(*endpoint.session, named, payload);
+    pass_or_withhold(
+        endpoint, {named, {payload.begin(), payload.end()}, as_news || is_news(endpoint, report)});
   }
+
+  /// The same with a payload of any length, which is first copied into its buffer if need be.
+  void complete_with_result(Endpoint& endpoint, const wire::CompletionReport& report,
+                            ByteView payload);
+  /// Fails the requests that wait for such a copy, unless it has begun.
+  void abort_results(Endpoint& endpoint, Cause cause);
 
   /// Whatever its cause, it follows a stuck write of its peer, as news of that peer's end would.
   void complete_as_news(Endpoint& endpoint, const wire::CompletionReport& report) {
     complete(endpoint, report, {}, true);
   }
 
-  void announce(Endpoint& endpoint, wire::PeerReport report) {
-    if (!endpoint.session) return;
-    // A late writer's machine is not told that this endpoint is back, so none may be sent to there.
-    const bool is_untold =
-        report.change != PeerChange::lost && endpoint.late_writers.contains(report.peer.machine);
-    report.peer = name_of(report.peer);
-    Host& host = environment_.host;
-    if (host.is_held_up(*endpoint.session) &&
-        (is_untold || endpoint.late_origins.contains(report.peer))) {
-      return host.announce_after_holdup(*endpoint.session, report);
-    }
-    host.announce(*endpoint.session, report);
-  }
-
-  /// A write or atomic of that peer is in the copy that holds the endpoint up.
-  void note_late_write(Endpoint& endpoint, wire::PeerId origin) {
-    endpoint.late_writers.insert(origin.machine);
-    endpoint.late_origins.insert(name_of(origin));
-  }
+  void announce(Endpoint& endpoint, wire::PeerReport report);
+  /// After a store has ended: passes on the withheld reports that no longer have to wait.
+  void release_reports(Endpoint& endpoint);
 
   void fail(Endpoint& endpoint, wire::RequestId request, Cause cause,
             wire::PeerId peer = wire::any_peer) {
@@ -200,36 +208,15 @@ class Endpoints {
   }
 
  private:
-  bool depends_on_holdup(Endpoint& endpoint, const wire::CompletionReport& report, bool as_news) {
-    return report.request == endpoint.leave_request ||
-           ((as_news || is_news(endpoint, report)) &&
-            endpoint.late_origins.contains(name_of(report.peer))) ||
-           environment_.host.may_yet_touch(*endpoint.session, endpoint.lent[report.request.value]);
-  }
-
-  /// Whether the error may be the first to tell that its peer is gone. Most follow an event, but a
-  /// leave makes none, and neither does the loss of a leaver's machine. One that repeats an event
-  /// which has passed must not wait, as a receive after the acknowledgement would overtake it.
-  bool is_news(Endpoint& endpoint, const wire::CompletionReport& report) {
-    const Cause cause = report.cause;
-    if (cause == Cause::peer_left || cause == Cause::self_stopped) return true;
-    if (cause != Cause::peer_died && cause != Cause::peer_stopped &&
-        cause != Cause::peer_unreachable && cause != Cause::agent_lost) {
-      return false;
-    }
-    const Quarantine* loss = endpoint.quarantine(report.peer);
-    if (loss == nullptr) {
-      // A claim keeps the cause of a loss after the peer's return has been acknowledged.
-      const Member* member = directory_.find(report.peer);
-      return member == nullptr || member->state != wire::MemberState::present ||
-             member->lost != Cause::none;
-    }
-    return loss->cause != cause ||
-           (report.incarnation != Incarnation{} && report.incarnation != loss->incarnation);
-  }
+  void copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) override;
+  void end_result(Endpoint& endpoint, PoolIndex token, Cause cause);
+  void pass_or_withhold(Endpoint& endpoint, WithheldReports::Entry entry);
+  bool is_news(Endpoint& endpoint, const wire::CompletionReport& report);
 
   Environment& environment_;
   Directory& directory_;
+  CopyQueue copies_;
+  Pool<wire::CompletionReport> results_;  ///< Of the requests whose payloads are being copied.
   std::vector<SlotState> seats_;
   /// The slots that have an endpoint, in order. Tens of thousands of others may have been left.
   std::vector<wire::Slot> filled_;

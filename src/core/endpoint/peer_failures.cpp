@@ -52,7 +52,7 @@ void sort_into_send_order(std::vector<Kept>& messages) {
 
 PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
                            Admission& admission, Receiver& receiver, Sender& sender, Puller& puller,
-                           Ledger& ledger)
+                           AccessResponder& accesses, Ledger& ledger)
     : environment_(environment),
       directory_(directory),
       endpoints_(endpoints),
@@ -60,6 +60,7 @@ PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpo
       receiver_(receiver),
       sender_(sender),
       puller_(puller),
+      accesses_(accesses),
       ledger_(ledger) {}
 
 template <typename Dropped>
@@ -174,7 +175,7 @@ void PeerFailures::update(Machine& machine, wire::Slot slot, Member now) {
     // A roster can tell of thousands that nothing here has ever had to do with.
     if (was_known) {
       endpoints_.for_each(
-          [&](Endpoint& endpoint) { puller_.end_writes(peer, endpoint, Cause::peer_left); });
+          [&](Endpoint& endpoint) { accesses_.end_accesses(peer, endpoint, Cause::peer_left); });
       sender_.abort(peer, Cause::peer_left);
       puller_.note_left(peer);
     }
@@ -336,7 +337,7 @@ bool PeerFailures::presume(Machine& machine, wire::Slot slot, std::uint16_t gene
 void PeerFailures::lose(std::span<Machine* const> machines, Cause cause) {
   std::vector<wire::PeerId> peers;
   for (Machine* machine : machines) {
-    puller_.note_late_writes(*machine);
+    puller_.strand_slices(*machine);
     std::ranges::copy(mark_as_lost(*machine, cause), std::back_inserter(peers));
   }
   endpoints_.for_each([&](Endpoint& endpoint) {
@@ -526,7 +527,7 @@ void PeerFailures::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> 
   // slot is known to it already, or is of its predecessor.
   const bool out_of_touch = cause == Cause::self_stopped || cause == Cause::agent_lost;
   const auto spared = [&](wire::PeerId peer) { return peer == endpoint.id && !out_of_touch; };
-  for (const wire::PeerId peer : peers) puller_.end_writes(peer, endpoint, cause);
+  for (const wire::PeerId peer : peers) accesses_.end_accesses(peer, endpoint, cause);
   bool changed = false;
   for (const wire::PeerId peer : peers) {
     if (spared(peer)) continue;

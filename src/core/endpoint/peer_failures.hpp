@@ -18,6 +18,7 @@
 #include "core/membership/ledger.hpp"
 #include "core/message/receiver.hpp"
 #include "core/message/sender.hpp"
+#include "core/transfer/access_responder.hpp"
 
 namespace orrery::core {
 
@@ -25,7 +26,7 @@ class PeerFailures {
  public:
   PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
                Admission& admission, Receiver& receiver, Sender& sender, Puller& puller,
-               Ledger& ledger);
+               AccessResponder& accesses, Ledger& ledger);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
@@ -58,9 +59,9 @@ class PeerFailures {
 
   /// From now on, no access of an incarnation before `named` reaches the endpoint's memory.
   void refuse_predecessors(Endpoint& endpoint, wire::PeerId peer, Incarnation named);
-  /// Ends the peer's large writes to the endpoint that are under way.
-  void end_writes_of(Endpoint& endpoint, wire::PeerId peer) {
-    puller_.end_writes(peer, endpoint, Cause::bad_key);
+  /// Ends the peer's accesses to the endpoint that are under way.
+  void end_accesses_of(Endpoint& endpoint, wire::PeerId peer) {
+    accesses_.end_accesses(peer, endpoint, Cause::bad_key);
   }
 
   /// Each endpoint's contexts and claims are walked once for all of them.
@@ -123,6 +124,7 @@ class PeerFailures {
   Receiver& receiver_;
   Sender& sender_;
   Puller& puller_;
+  AccessResponder& accesses_;
   Ledger& ledger_;
   LastWords last_words_;
 };

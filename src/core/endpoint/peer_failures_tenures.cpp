@@ -34,9 +34,12 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
     rename(endpoint, queues.posted, from, to);
     endpoint.list(context, to);
   });
-  const auto rename_peer = [&](wire::PeerId& peer) { peer = peer == from ? to : peer; };
-  for (Postponed& postponed : endpoint.postponed) rename_peer(postponed.receive.pattern.source);
-  if (endpoint.trial) rename_peer(endpoint.trial->source);
+  for (auto& [request, trial] : endpoint.trials) {
+    if (is_from_peer(trial.message.envelope)) trial.message.envelope.source = to;
+  }
+  for (auto& [context, blockage] : endpoint.blockages) blockage.needs_all_receives = true;
+  std::ranges::replace(endpoint.stranded_writers | std::views::values, from, to);
+  endpoint.copies.rename_writer(from, to);
   for (auto& [request, claimed] : endpoint.claims) {
     if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
   }
@@ -86,7 +89,7 @@ void PeerFailures::move_in(Machine& machine, wire::PeerId foretold) {
   ledger_.note_member(record, slot, {.state = MemberState::left});
   endpoints_.for_each([&](Endpoint& endpoint) {
     rename(endpoint, foretold, {machine.id, slot}, Stamp(environment_.now));
-    admission_.note_renaming(endpoint, machine.id);
+    admission_.search_again(endpoint, machine.id);
   });
 }
 
@@ -142,7 +145,7 @@ void PeerFailures::refuse_predecessors(Endpoint& endpoint, wire::PeerId peer, In
     return;
   Incarnation& latest = endpoint.named_successors.try_emplace(peer, named).first->second;
   if (!wire::is_later(latest, named)) latest = named;
-  end_writes_of(endpoint, peer);
+  end_accesses_of(endpoint, peer);
 }
 
 /// A leave ends only once this machine has heard of it or been given up. So if the address tells of

@@ -48,6 +48,10 @@ void remember_leaver(SlotState& seat) {
   leavers.push_back(leaver);
 }
 
+bool has_late_store_from(const Endpoint& endpoint, wire::MachineId machine) {
+  return endpoint.has_late_store([&](wire::PeerId writer) { return writer.machine == machine; });
+}
+
 /// For a machine of another job. Its word of a leaver may have come in a datagram instead.
 bool has_sent_roster(const Machine& machine) {
   for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
@@ -170,7 +174,7 @@ bool RankLifecycle::watch(Endpoint& endpoint, const Silence& silence) {
     if (!liveness.runs(environment_.now)) return false;
     // The writes that have failed for this stop must have landed, or be sure not to.
     holders_.puller.fence_writes(endpoint.id);
-    if (!endpoint.late_writers.empty()) return false;
+    if (endpoint.has_late_store()) return false;
     liveness.begin_new_life();
     change(seat, MemberState::present);
     holders_.losses.reconcile(endpoint);
@@ -282,7 +286,7 @@ void RankLifecycle::write_roster(Machine& machine) {
     // A machine that had no link when a rank left would take its successor for news of a death.
     std::ranges::for_each(seat.earlier_leavers, tell);
     if (seat.member.state == MemberState::present &&
-        seat.endpoint->late_writers.contains(machine.id)) {
+        has_late_store_from(*seat.endpoint, machine.id)) {
       seat.endpoint->untold_of_return.insert(machine.id);
     } else {
       tell(seat.member);
@@ -292,15 +296,15 @@ void RankLifecycle::write_roster(Machine& machine) {
   machine.link.introduced_at = stream.end();
 }
 
-void RankLifecycle::holdup_ended(SessionId session) {
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    if (endpoint.session != session) return;
-    const SlotState& seat = endpoints_.seat_of(endpoint);
-    endpoint.late_writers.clear();
-    endpoint.late_origins.clear();
-    for (const wire::MachineId machine : std::exchange(endpoint.untold_of_return, {}))
+void RankLifecycle::note_landing(Endpoint& endpoint) {
+  const SlotState& seat = endpoints_.seat_of(endpoint);
+  std::erase_if(endpoint.untold_of_return, [&](wire::MachineId machine) {
+    if (has_late_store_from(endpoint, machine)) return false;
+    if (seat.endpoint.get() == &endpoint)
       links_.reply(directory_[machine], as_told(seat, seat.member));
+    return true;
   });
+  endpoints_.release_reports(endpoint);
 }
 
 SlotState& RankLifecycle::add_seat() {
@@ -414,6 +418,8 @@ void RankLifecycle::abort_transfers(Endpoint& endpoint, Cause cause) {
   endpoint.searches.end_all();
   holders_.sender.abort(endpoint, cause);
   holders_.puller.abort(endpoint, cause);
+  holders_.accesses.abort(endpoint, cause);
+  endpoints_.abort_results(endpoint, cause);
 }
 
 void RankLifecycle::depart(Endpoint& endpoint, MemberState state, Cause cause) {

@@ -10,8 +10,8 @@
 // awaited: nobody hears of it until it has attached again, or has stayed away for a lease, which
 // counts as a stop.
 //
-// An endpoint with a write that is held up stays stopped, or lost to that write's machine, until
-// the write has landed.
+// An endpoint into which a write has begun to store stays stopped, or lost to that write's machine,
+// until the write has landed.
 #pragma once
 
 #include "core/endpoint/peer_failures.hpp"
@@ -29,6 +29,7 @@ class RankLifecycle {
     Sender& sender;
     Puller& puller;
     Responder& responder;
+    AccessResponder& accesses;
     Regions& regions;
     PinCache& pins;
     PeerFailures& losses;
@@ -68,13 +69,19 @@ class RankLifecycle {
   /// `gap` is the time since the last tick.
   void tick(Duration gap);
   void write_roster(Machine& machine);
-  void holdup_ended(SessionId session);
+  /// A copy or a stranded slice has ended. Tells what had to wait for the stores into the endpoint.
+  void note_landing(Endpoint& endpoint);
   /// Lets go of the departed endpoints that nothing refers to any more.
   void flush() {
     if (std::exchange(liveness_changed_, false)) tell_of_endpoints();
     if (!departing_.empty()) std::erase_if(departing_, [&](auto& gone) { return dismiss(*gone); });
   }
-  [[nodiscard]] bool has_departing() const { return !departing_.empty(); }
+  /// A dead endpoint doesn't count while a slow page keeps it.
+  [[nodiscard]] bool has_departing() const {
+    return std::ranges::any_of(departing_, [](const auto& gone) {
+      return gone->alive || (!gone->copies.is_in_flight() && gone->stranded_slices == 0);
+    });
+  }
 
  private:
   SlotState& add_seat();

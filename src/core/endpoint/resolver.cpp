@@ -109,7 +109,7 @@ void Resolver::answer_ahead(Endpoint& endpoint, Machine& machine,
   const auto peer = peer_failures_.make_way_for(machine, address);
   if (!peer) return endpoints_.fail(endpoint, command.request, Cause::try_again);
   const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
-  peer_failures_.end_writes_of(endpoint, *peer);
+  peer_failures_.end_accesses_of(endpoint, *peer);
   endpoints_.complete_as_news(endpoint,
                               {.request = command.request, .peer = *peer, .incarnation = named});
   if (directory_.find(*peer) == nullptr) peer_failures_.foretell(*peer, address);

@@ -35,7 +35,7 @@ void Sweeper::tick() {
   swept_at_ = environment_.now;
   const std::vector<Machine*>& records = directory_.met();
   const auto is_gone = [&](const Machine* machine) { return is_long_gone(*machine); };
-  if (has_held_up_endpoint() || std::ranges::none_of(records, is_gone)) return;
+  if (has_endpoint_in_a_copy() || std::ranges::none_of(records, is_gone)) return;
   const MachineSet in_use = machines_in_use();
   for (auto left = records.size(); left > 0 && directory_.vacancies() < names_in_a_sweep; --left) {
     Machine& machine = *records[next_++ % records.size()];
@@ -60,10 +60,9 @@ bool Sweeper::is_short_of_names() const {
 }
 
 /// What such an endpoint is in the midst of may name any peer.
-bool Sweeper::has_held_up_endpoint() const {
+bool Sweeper::has_endpoint_in_a_copy() const {
   return std::ranges::any_of(endpoints_.seats(), [&](const SlotState& seat) {
-    return seat.endpoint && seat.endpoint->session &&
-           environment_.host.is_held_up(*seat.endpoint->session);
+    return seat.endpoint && (!seat.endpoint->copies.empty() || seat.endpoint->stranded_slices > 0);
   });
 }
 
@@ -85,7 +84,7 @@ MachineSet Sweeper::machines_in_use() const {
   endpoints_.for_each([&](const Endpoint& endpoint) {
     add_senders(endpoint, machines);
     add_members(endpoint, machines);
-    std::set<wire::MachineId> sources = endpoint.late_writers;
+    std::set<wire::MachineId> sources;
     puller_.collect_sources(endpoint, sources);
     for (const wire::MachineId source : sources) machines.insert(source);
   });

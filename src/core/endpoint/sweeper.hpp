@@ -31,7 +31,7 @@ class Sweeper {
 
  private:
   [[nodiscard]] bool is_short_of_names() const;
-  [[nodiscard]] bool has_held_up_endpoint() const;
+  [[nodiscard]] bool has_endpoint_in_a_copy() const;
   [[nodiscard]] bool is_long_gone(const Machine& machine) const;
   [[nodiscard]] MachineSet machines_in_use() const;
   void forget(Machine& machine);

@@ -22,18 +22,6 @@ class Stream {
     return room.subspan(sizeof(Frame));
   }
 
-  /// Appends a frame whose payload is made by `fill`, unless that returns false.
-  template <Plain Frame, typename Fill>
-  bool try_append(const Frame& frame, Fill fill) {
-    const std::uint64_t awaited_before = awaited_;
-    const ByteSpan payload = append(frame);
-    if (fill(payload)) return true;
-    kept_.drop_back(sizeof(Frame) + payload.size());
-    end_ -= sizeof(Frame) + payload.size();
-    awaited_ = awaited_before;
-    return false;
-  }
-
   [[nodiscard]] ByteView unsent() const { return kept_.bytes().last(end_ - sent_); }
   void mark_sent(std::size_t length) { sent_ += length; }
   /// Changes the frame at that position, if this connection has sent none of it. False if it has.

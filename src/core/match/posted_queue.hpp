@@ -14,7 +14,9 @@ struct PostedReceive {
   wire::RequestId request;
   wire::ReceiveMode mode{};
   bool is_dropped = false;  ///< It only peeks, until the machines that are held have looked for it.
-  std::uint64_t order = 0;  ///< Greater for each that is pushed.
+  bool is_on_trial = false;  ///< A message is being copied into its buffer.
+  bool waits = true;         ///< If not, it is here only because a trial blocks it.
+  std::uint64_t order = 0;   ///< Greater for each that is pushed.
 };
 
 /// An arrival costs at most one hash lookup for each shape that came into use before its match was
@@ -30,6 +32,7 @@ class PostedQueue {
     receives_[index].mode = wire::ReceiveMode::peek;
     receives_[index].is_dropped = true;
   }
+  void note_trial(PoolIndex index) { receives_[index].is_on_trial = true; }
   /// Prepares for a `find` and `take`. At the last reach, gives a receive that they may come to.
   const PostedReceive* prefetch(wire::PeerId source, Tag tag, Reach reach) const;
   void prefetch_for_push(const Pattern& pattern) const { lists_.prefetch_place(pattern.hash()); }

@@ -52,7 +52,6 @@ void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, b
   count(endpoint);
   environment_.tracer.reached(wire::Milestone::arrived, endpoint.id, {.peer = envelope.source},
                               envelope.proposal, envelope.sequence);
-  machine.link.unawaited |= !envelope.at_sender || envelope.collectable;
   if (envelope.at_sender) return;
   if (!synchronous && endpoint.payloads.fits(payload.size())) {
     envelope.payload = endpoint.payloads.store(payload);
@@ -145,9 +144,14 @@ void Admission::note_resumption(Endpoint& endpoint, wire::PeerId source) {
   searcher_.stop_shunning(endpoint, source);
 }
 
-void Admission::note_renaming(Endpoint& endpoint, wire::MachineId machine) {
+void Admission::search_again(Endpoint& endpoint, wire::MachineId machine) {
   count_all_as_late(endpoint, machine);
   searcher_.look_again(endpoint, machine);
+}
+
+void Admission::suspend_search(Endpoint& endpoint, wire::MachineId machine) {
+  count_all_as_late(endpoint, machine);
+  if (Search* search = endpoint.searches.find(machine)) search->distrust();
 }
 
 void Admission::send(const Endpoint& endpoint, wire::MachineId machine, wire::Resume resume) {

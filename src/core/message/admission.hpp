@@ -54,8 +54,11 @@ class Admission {
   void offer_room(Endpoint& endpoint);
   /// The source's envelopes could not match so far, so none may overtake those that went back.
   void note_resumption(Endpoint& endpoint, wire::PeerId source);
-  /// The same if receives have come to name an endpoint of that machine.
-  void note_renaming(Endpoint& endpoint, wire::MachineId machine);
+  /// The same if receives have come to name an endpoint of that machine, or have been blocked.
+  void search_again(Endpoint& endpoint, wire::MachineId machine);
+  /// An envelope has gone back though a blocked receive waits for it. Until `search_again`, no
+  /// later one of that machine may be taken.
+  void suspend_search(Endpoint& endpoint, wire::MachineId machine);
 
  private:
   void invite(const Endpoint& endpoint, wire::MachineId machine, Backpressure& hold);

@@ -38,6 +38,10 @@ class AnswerQueue {
     return written_bytes_ < least_bytes || 2 * written_bytes_ < unsent;
   }
 
+  /// An answer whose bytes are being read counts as written, until that is given back.
+  void reserve(std::uint64_t length) { written_bytes_ += length; }
+  void give_back(std::uint64_t length) { written_bytes_ -= length; }
+
   /// An answer has been written between these two positions.
   void note_written(std::uint64_t start, std::uint64_t end) {
     written_.push_back({end, end - start});

@@ -29,19 +29,25 @@ void Collector::note(const Endpoint& endpoint, const Kept& message, PoolIndex in
 
 bool Collector::receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
   const auto found = routes_.find(machine.id);
-  if (found == routes_.end() || found->second.questions.empty()) return false;
+  if (found == routes_.end()) return false;
   Route& route = found->second;
-  const Question question = route.questions.front();
-  const bool served = frame.cause == Cause::none;
-  if (frame.slice != question.slice || (served && payload.size() != question.length)) return false;
-  route.questions.pop_front();
-  if (served) {
+  const auto asked = std::ranges::lower_bound(route.questions, frame.slice, {}, &Question::slice);
+  if (asked == route.questions.end() || asked->slice != frame.slice) return false;
+  const Question question = *asked;
+  const bool served = frame.cause == Cause::none && frame.comes_late == 0;
+  if (served && payload.size() != question.length) return false;
+  if (frame.comes_late != 0) {
+    asked->comes_late = true;
+  } else {
+    route.questions.erase(asked);
+  }
+  if (served && !question.comes_late) {
     ingress_.note_overload(route.source, environment_.host_load.overloaded());
     ingress_.landed(route.source, question.length, question.asked_at, environment_.now);
-    store(machine, question.note, payload);
   }
-  if (frame.cause == Cause::try_again) put_off_.push_back(question.note);
-  ingress_.settled(route.source, question.length);
+  if (served) store(machine, question.note, payload);
+  if (frame.cause == Cause::try_again && frame.comes_late == 0) put_off_.push_back(question.note);
+  if (!question.comes_late) ingress_.settled(route.source, question.length);
   return true;
 }
 
@@ -69,8 +75,9 @@ void Collector::tick() {
 void Collector::abort(const Machine& machine) {
   const auto found = routes_.find(machine.id);
   if (found == routes_.end()) return;
-  for (const Question& question : found->second.questions)
-    ingress_.settled(found->second.source, question.length);
+  for (const Question& question : found->second.questions) {
+    if (!question.comes_late) ingress_.settled(found->second.source, question.length);
+  }
   std::erase(turns_, machine.id);
   std::erase_if(put_off_, [&](const Note& note) { return note.source.machine == machine.id; });
   routes_.erase(found);

@@ -55,13 +55,14 @@ class Collector {
     wire::SliceId slice;
     std::uint64_t length;
     Instant asked_at;
+    bool comes_late = false;  ///< If so, it has no share of the window any more.
   };
   struct Route {
     explicit Route(bool local) : source(local) {}
 
     std::deque<Note> notes;  ///< The cap on envelopes bounds those that are left by a weeding.
     std::size_t next_weeding = first_weeding;
-    std::deque<Question> questions;  ///< Answers come in order.
+    std::deque<Question> questions;  ///< Most answers come in order.
     IngressScheduler::Source source;
   };
   struct Found {

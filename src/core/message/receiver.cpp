@@ -37,10 +37,11 @@ bool may_be_of_broken_group(Endpoint& endpoint, Context context, wire::PeerId so
   return context.value >= wire::private_contexts && endpoint.quarantine(source) != nullptr;
 }
 
-/// Whether the agent itself would write that message into that buffer, as it is handed over.
-bool needs_copy(const Envelope& envelope, wire::Extent buffer) {
-  return !envelope.at_sender &&
-         std::min<std::uint64_t>(envelope.length, buffer.length) > wire::inline_limit;
+wire::CompletionReport as_closed(const PostedReceive& receive, std::uint64_t value) {
+  return {.cause = Cause::group_broken,
+          .request = receive.request,
+          .peer = receive.pattern.source,
+          .value = value};
 }
 
 /// The end of a send that no receive may get, if this is one.
@@ -69,7 +70,8 @@ void forget_idle_contexts(Endpoint& endpoint) {
     if (next == contexts.end()) next = contexts.begin();
     auto& [context, queues] = *next;
     endpoint.last_swept = context;
-    const bool is_idle = queues.posted.empty() && queues.unexpected.empty();
+    const bool is_idle =
+        queues.posted.empty() && queues.unexpected.empty() && !endpoint.is_blocked(context);
     if (is_idle) endpoint.context_index.remove(context, queues);
     next = is_idle ? contexts.erase(next) : std::next(next);
   }
@@ -91,40 +93,61 @@ Receiver::Receiver(Environment& environment, Directory& directory, Links& links,
       collector_(collector) {}
 
 void Receiver::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
-  const Pattern pattern{command.source, command.tag, command.ignore};
-  post(endpoint, command.context,
-       {pattern, command.buffer, command.request, command.mode, false, endpoint.next_order++},
-       command.waits != 0);
-}
-
-void Receiver::post(Endpoint& endpoint, Context context, const PostedReceive& receive, bool waits) {
+  const Context context = command.context;
+  const PostedReceive receive{.pattern = {command.source, command.tag, command.ignore},
+                              .buffer = command.buffer,
+                              .request = command.request,
+                              .mode = command.mode,
+                              .waits = command.waits != 0,
+                              .order = endpoint.next_order++};
   if (is_refused(endpoint, context, receive)) return;
-  const Pattern& pattern = receive.pattern;
   ContextQueues& queues = endpoint.queues(context);
   // A lost source's messages are set aside, so only those of a predecessor that left are found.
-  if (const PoolIndex found = queues.unexpected.find(pattern); found != no_index) {
-    const Kept message{queues.unexpected[found], context};
-    if (receive.mode == wire::ReceiveMode::peek) return show(endpoint, receive, message.envelope);
-    if (hand_over(endpoint, receive, message) == Placing::done) queues.unexpected.take(found);
+  const PoolIndex found = queues.unexpected.find(receive.pattern);
+  if (found == no_index) {
+    if (const auto obstacle = obstacle_to_waiting(endpoint, context, receive))
+      return endpoints_.fail(endpoint, receive.request, obstacle->cause, obstacle->peer);
+    begin_to_wait(endpoint, context, receive);
     return;
   }
+  const Kept message{queues.unexpected[found], context};
+  const Envelope& envelope = message.envelope;
+  if (endpoint.is_blocked(context) &&
+      queues.posted.find(envelope.source, envelope.tag) != no_index) {
+    begin_to_wait(endpoint, context, receive);
+    note_blocked(endpoint, context, {receive});
+  } else if (receive.mode == wire::ReceiveMode::peek) {
+    show(endpoint, receive, envelope);
+  } else if (needs_copy(endpoint, receive, envelope)) {
+    begin_trial(endpoint, receive, message, begin_to_wait(endpoint, context, receive));
+  } else {
+    hand_over(endpoint, receive, message);
+    queues.unexpected.take(found);
+  }
+}
 
+/// For a receive that has found no message: why it can't wait for one, if there is a reason.
+std::optional<Receiver::Obstacle> Receiver::obstacle_to_waiting(Endpoint& endpoint, Context context,
+                                                                const PostedReceive& receive) {
+  const Pattern& pattern = receive.pattern;
   const Cause cause =
       pattern.any_source() ? Cause::none : endpoints_.obstacle(endpoint, pattern.source);
-  if (cause != Cause::none)
-    return endpoints_.fail(endpoint, receive.request, cause, pattern.source);
+  if (cause != Cause::none) return Obstacle{cause, pattern.source};
   if (const auto sender = neglected_sender(endpoint, context, pattern))
-    return endpoints_.fail(endpoint, receive.request, Cause::peer_returned, *sender);
+    return Obstacle{Cause::peer_returned, *sender};
   watch_sources(endpoint, context, pattern);
-  if (!waits) {
-    const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
-    return endpoints_.fail(endpoint, receive.request,
-                           at_cap ? Cause::envelope_limit : Cause::no_message, pattern.source);
-  }
-  endpoint.requests[receive.request.value] = {RequestRecord::Place::posted,
-                                              queues.posted.push(receive), context};
+  if (receive.waits) return std::nullopt;
+  const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
+  return Obstacle{at_cap ? Cause::envelope_limit : Cause::no_message, pattern.source};
+}
+
+PoolIndex Receiver::begin_to_wait(Endpoint& endpoint, Context context,
+                                  const PostedReceive& receive) {
+  const PoolIndex index = endpoint.queues(context).posted.push(receive);
+  endpoint.requests[receive.request.value] = {RequestRecord::Place::posted, index, context};
   endpoint.list(context, receive);
   searcher_.look_for(endpoint, receive);
+  return index;
 }
 
 /// Fails a receive that may not even look at what has arrived.
@@ -134,7 +157,7 @@ bool Receiver::is_refused(Endpoint& endpoint, Context context, const PostedRecei
     return true;
   }
   if (const auto closed = endpoint.closed.find(context)) {
-    fail_as_closed(endpoint, receive, *closed);
+    endpoints_.complete(endpoint, as_closed(receive, *closed));
     return true;
   }
   if (!receive.pattern.any_source()) return false;
@@ -144,20 +167,34 @@ bool Receiver::is_refused(Endpoint& endpoint, Context context, const PostedRecei
 }
 
 void Receiver::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
+  if (const auto tried = endpoint.claims_on_trial.find(command.claim);
+      tried != endpoint.claims_on_trial.end()) {
+    return tried->second.push_back(command);
+  }
   Claimed& claimed = endpoint.claims.at(command.claim);
   const PostedReceive receive{.buffer = command.buffer, .request = command.request};
-  if (claimed.voided != Cause::none) return fail_without_message(endpoint, receive, claimed);
   const Kept message{claimed.message.envelope, claimed.message.context, command.claim};
-  if (hand_over(endpoint, receive, message) == Placing::done)
+  if (!is_possible(command.buffer)) {
+    endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
+  } else if (claimed.voided != Cause::none) {
+    endpoints_.complete(endpoint, failure_without_message(endpoint, receive, claimed));
+  } else if (needs_copy(endpoint, receive, message.envelope)) {
+    endpoint.claims_on_trial.try_emplace(command.claim);
+    return begin_trial(endpoint, receive, message, no_index);
+  } else {
+    hand_over(endpoint, receive, message);
     note_receipt(endpoint, command.claim, command.request);
+  }
+  if (command.request == command.claim) end_claim(endpoint, command.claim);
 }
 
-void Receiver::fail_without_message(Endpoint& endpoint, const PostedReceive& receive,
-                                    Claimed& claimed) {
+wire::CompletionReport Receiver::failure_without_message(Endpoint& endpoint,
+                                                         const PostedReceive& receive,
+                                                         Claimed& claimed) {
   if (claimed.voided == Cause::message_withdrawn) {
     wire::CompletionReport report = describe(receive, claimed.message.envelope);
     report.cause = std::exchange(claimed.voided, Cause::bad_argument);
-    return endpoints_.complete(endpoint, report);
+    return report;
   }
   const wire::PeerId source = claimed.message.envelope.source;
   // No loss was reported of a sender that had left, so no return would ever follow this one.
@@ -165,7 +202,7 @@ void Receiver::fail_without_message(Endpoint& endpoint, const PostedReceive& rec
       admission_.sender_has_left(claimed.message.envelope)) {
     claimed.voided = Cause::peer_left;
   }
-  endpoints_.fail(endpoint, receive.request, claimed.voided, source);
+  return {.cause = claimed.voided, .request = receive.request, .peer = source};
 }
 
 /// Once a receive has had the message, another is the caller's mistake.
@@ -175,104 +212,6 @@ void Receiver::note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::Req
   if (endpoint.requests[receive.value].place == RequestRecord::Place::none) return;
   claimed.fetch = receive;
   endpoint.fetched_claims[receive] = claim;
-}
-
-/// So that none takes a message, or a later one, before it is known who gets the one that is tried.
-void Receiver::postpone_receives(Endpoint& endpoint, Context context) {
-  // A receive that is posted again would have lost its cancel.
-  searcher_.finish_all_cancels(endpoint);
-  PostedQueue& posted = endpoint.queues(context).posted;
-  for (const PoolIndex index : posted.all()) {
-    const PostedReceive receive = posted.take(index);
-    endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
-    endpoint.postponed.push_back({receive, context});
-    held_up_[*endpoint.session] = &endpoint;
-  }
-}
-
-bool Receiver::may_post_in_holdup(Endpoint& endpoint, const wire::ReceiveCommand& command) {
-  const Pattern pattern{command.source, command.tag, command.ignore};
-  const Context context = command.context;
-  if (is_hopeless(endpoint, context, {.pattern = pattern, .order = endpoint.next_order}))
-    return true;
-  if (endpoint.awaits_holdup_in(context)) return false;
-  UnexpectedQueue& unexpected = endpoint.queues(context).unexpected;
-  const PoolIndex found = unexpected.find(pattern);
-  return found == no_index || command.mode != wire::ReceiveMode::take ||
-         !needs_copy(unexpected[found], command.buffer);
-}
-
-bool Receiver::may_post_in_holdup(const Endpoint& endpoint,
-                                  const wire::ReceiveClaimedCommand& command) {
-  const auto found = endpoint.claims.find(command.claim);
-  if (found == endpoint.claims.end()) return true;
-  const Claimed& claimed = found->second;
-  return !endpoint.trial &&
-         (claimed.voided != Cause::none || !needs_copy(claimed.message.envelope, command.buffer));
-}
-
-/// Whether its post would fail at once for a peer that has gone, whatever other receives take.
-bool Receiver::is_hopeless(Endpoint& endpoint, Context context, const PostedReceive& receive) {
-  const Pattern& pattern = receive.pattern;
-  if (pattern.any_source()) return loss_of_member(endpoint, context, receive.order).has_value();
-  return endpoints_.obstacle(endpoint, pattern.source) != Cause::none &&
-         endpoint.queues(context).unexpected.find(pattern) == no_index;
-}
-
-void Receiver::fail_hopeless_postponed(Endpoint& endpoint) {
-  if (endpoint.postponed.empty()) return;
-  std::erase_if(endpoint.postponed, [&](const Postponed& postponed) {
-    if (!is_hopeless(endpoint, postponed.context, postponed.receive)) return false;
-    post(endpoint, postponed.context, postponed.receive, true);
-    return true;
-  });
-  // Nothing else would keep the endpoint alive until the end of its holdup.
-  if (endpoint.postponed.empty() && !endpoint.trial) held_up_.erase(*endpoint.session);
-}
-
-void Receiver::holdup_ended(SessionId session, bool succeeded) {
-  const auto found = held_up_.extract(session);
-  if (!found) return;
-  Endpoint& endpoint = *found.mapped();
-  if (const auto trial = std::exchange(endpoint.trial, std::nullopt)) {
-    succeeded ? conclude(endpoint, *trial)
-              : endpoints_.fail(endpoint, trial->receive.request, Cause::bad_buffer, trial->source);
-    if (trial->claim == trial->receive.request) end_claim(endpoint, *trial->claim);
-  }
-  while (!endpoint.postponed.empty() && !environment_.host.is_held_up(session)) {
-    const Postponed next = endpoint.postponed.front();
-    endpoint.postponed.pop_front();
-    post(endpoint, next.context, next.receive, true);
-  }
-  if (!endpoint.postponed.empty()) held_up_[session] = &endpoint;
-}
-
-/// The payload is in the buffer. Copying it again could be held up again, without end. If the
-/// message has gone meanwhile, no other would cover what it has left there.
-void Receiver::conclude(Endpoint& endpoint, const Trial& trial) {
-  if (trial.claim) return conclude_claimed(endpoint, trial);
-  const PostedReceive& receive = trial.receive;
-  if (is_refused(endpoint, trial.context, receive)) return;
-  UnexpectedQueue& unexpected = endpoint.queues(trial.context).unexpected;
-  const PoolIndex found =
-      unexpected.find({trial.source, receive.pattern.tag, receive.pattern.ignore});
-  if (found != no_index &&
-      (unexpected[found].orphaned || unexpected[found].sequence == trial.sequence))
-    return deliver_kept(endpoint, receive, unexpected.take(found));
-  const Cause cause = endpoints_.obstacle(endpoint, trial.source);
-  endpoints_.fail(endpoint, receive.request,
-                  cause != Cause::none ? cause : Cause::message_withdrawn, trial.source);
-}
-
-void Receiver::conclude_claimed(Endpoint& endpoint, const Trial& trial) {
-  const wire::RequestId request = trial.receive.request;
-  Claimed& claimed = endpoint.claims.at(*trial.claim);
-  if (claimed.voided != Cause::none) {
-    fail_without_message(endpoint, trial.receive, claimed);
-  } else {
-    deliver_kept(endpoint, trial.receive, claimed.message.envelope);
-    note_receipt(endpoint, *trial.claim, request);
-  }
 }
 
 void Receiver::end_claim(Endpoint& endpoint, wire::RequestId claim) {
@@ -324,11 +263,16 @@ bool Receiver::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteV
     return true;
   }
 
-  if (meets_receive(endpoint, machine, {envelope, frame.context}, payload)) return true;
+  const bool synchronous = frame.synchronous != 0;
+  const Meeting meeting =
+      meet_receive(endpoint, machine, {envelope, frame.context}, payload, synchronous);
+  if (meeting == Meeting::taken) return true;
   if (admission_.has_room(endpoint)) {
     const bool in_doubt = may_be_of_broken_group(endpoint, frame.context, envelope.source);
     if (in_doubt) envelope.collectable = false;
-    admission_.keep(endpoint, machine, envelope, frame.synchronous != 0 || in_doubt, payload);
+    if (meeting == Meeting::none)
+      machine.link.unawaited |= !envelope.at_sender || envelope.collectable;
+    admission_.keep(endpoint, machine, envelope, synchronous || in_doubt, payload);
     present(endpoint, {envelope, frame.context});
   } else {
     match_without_keeping(endpoint, machine, {envelope, frame.context}, payload, false);
@@ -336,20 +280,28 @@ bool Receiver::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteV
   return true;
 }
 
-/// For a message that has just arrived. False if none has taken it, or a claim is next.
-bool Receiver::meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message,
-                             ByteView payload) {
+/// For a message that has just arrived. One that is `awaited` must be kept all the same: for a
+/// trial, or because a trial blocks its receive.
+Receiver::Meeting Receiver::meet_receive(Endpoint& endpoint, Machine& machine, const Kept& message,
+                                         ByteView payload, bool synchronous) {
   const Envelope& envelope = message.envelope;
-  if (endpoint.quarantine(envelope.source) != nullptr) return false;
+  if (endpoint.quarantine(envelope.source) != nullptr) return Meeting::none;
   PostedQueue& posted = endpoint.queues(message.context).posted;
   while (true) {
     const PoolIndex found = posted.find(envelope.source, envelope.tag);
-    if (found == no_index || posted[found].mode == wire::ReceiveMode::claim) return false;
-    const PostedReceive receive = posted.take(found);
-    if (receive.mode == wire::ReceiveMode::peek) {
-      show(endpoint, receive, envelope);
-    } else if (deliver_arrival(endpoint, machine, receive, envelope, payload)) {
-      return true;
+    if (found == no_index || posted[found].mode == wire::ReceiveMode::claim) return Meeting::none;
+    if (is_blocked(endpoint, message.context, posted[found])) return Meeting::awaited;
+    if (posted[found].mode == wire::ReceiveMode::peek) {
+      show(endpoint, posted.take(found), envelope);
+    } else if (!needs_copy(endpoint, posted[found], envelope)) {
+      deliver(endpoint, posted.take(found), envelope, payload);
+      return Meeting::taken;
+    } else if (!synchronous && endpoint.payloads.fits(payload.size()) &&
+               admission_.has_room(endpoint)) {
+      return Meeting::awaited;
+    } else {
+      deliver_arrival(endpoint, machine, posted.take(found), envelope, payload);
+      return Meeting::taken;
     }
   }
 }
@@ -358,10 +310,13 @@ bool Receiver::deliver_if_awaited(Endpoint& endpoint, Context context, const Env
                                   ByteView payload) {
   // No receive waits in a context that is closed, nor at an endpoint that has stopped receiving.
   if (!endpoint.held.empty() || endpoint.quarantine(envelope.source) != nullptr) return false;
-  if (!endpoint.searches.cancels.empty()) return false;
+  if (!endpoint.searches.cancels.empty() || endpoint.is_blocked(context)) return false;
   PostedQueue& posted = endpoint.queues(context).posted;
   const PoolIndex found = posted.find(envelope.source, envelope.tag);
-  if (found == no_index || posted[found].mode != wire::ReceiveMode::take) return false;
+  if (found == no_index || posted[found].mode != wire::ReceiveMode::take ||
+      needs_copy(endpoint, posted[found], envelope)) {
+    return false;
+  }
   note_sender(endpoint, envelope.source);
   deliver(endpoint, posted.take(found), envelope, payload);
   return true;
@@ -385,27 +340,42 @@ void Receiver::present(Endpoint& endpoint, const Kept& message) {
   }
   searcher_.finish_cancels_before(endpoint, message.context, envelope);
   ContextQueues& queues = endpoint.queues(message.context);
-  while (true) {
-    const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
-    if (found == no_index) {
-      const PoolIndex index = queues.unexpected.push(envelope, Stamp(environment_.now));
-      endpoint.list(message.context, envelope.source);
-      return collector_.note(endpoint, message, index);
+  for (PoolIndex found = queues.posted.find(envelope.source, envelope.tag); found != no_index;
+       found = queues.posted.find(envelope.source, envelope.tag)) {
+    if (is_blocked(endpoint, message.context, queues.posted[found])) {
+      note_blocked(endpoint, message.context, {.source = envelope.source, .tag = envelope.tag});
+      break;
     }
-    if (queues.posted[found].mode == wire::ReceiveMode::take &&
-        environment_.host.is_held_up(*endpoint.session)) {
-      postpone_receives(endpoint, message.context);
-      continue;
-    }
-    const PostedReceive receive = queues.posted.take(found);
-    if (receive.mode == wire::ReceiveMode::peek) {
-      show(endpoint, receive, envelope);
-      continue;
-    }
-    const Placing placing = hand_over(endpoint, receive, message);
-    if (placing == Placing::done) return;
-    if (placing == Placing::held_up) postpone_receives(endpoint, message.context);
+    const bool is_peek = queues.posted[found].mode == wire::ReceiveMode::peek;
+    if (offer(endpoint, found, message)) return;
+    if (!is_peek) break;
   }
+  const PoolIndex index = queues.unexpected.push(envelope, Stamp(environment_.now));
+  endpoint.list(message.context, envelope.source);
+  collector_.note(endpoint, message, index);
+}
+
+/// Gives a kept message to the receive that waits at that index. False if it must stay kept, as the
+/// receive was a probe, or is now on trial.
+bool Receiver::offer(Endpoint& endpoint, PoolIndex receive, const Kept& message) {
+  PostedQueue& posted = endpoint.queues(message.context).posted;
+  if (posted[receive].mode == wire::ReceiveMode::peek) {
+    show(endpoint, posted.take(receive), message.envelope);
+    return false;
+  }
+  if (needs_copy(endpoint, posted[receive], message.envelope)) {
+    begin_trial(endpoint, posted[receive], message, receive);
+    return false;
+  }
+  hand_over(endpoint, posted.take(receive), message);
+  return true;
+}
+
+void Receiver::fail_posted(Endpoint& endpoint, PostedQueue& posted, PoolIndex index,
+                           const wire::CompletionReport& report) {
+  if (posted[index].is_on_trial) return abort_trial(endpoint, report);
+  posted.take(index);
+  endpoints_.complete(endpoint, report);
 }
 
 /// What is an obstacle to any receive of one source must be one to its oldest or its newest.
@@ -416,9 +386,17 @@ void Receiver::fail_receives(Endpoint& endpoint, Context context, ObstacleTo obs
     return std::optional<Obstacle>(obstacle_to(receive)).has_value();
   });
   for (const PoolIndex index : affected) {
-    const std::optional<Obstacle> obstacle = obstacle_to(queues.posted[index]);
+    const PostedReceive receive = queues.posted[index];
+    const std::optional<Obstacle> obstacle = obstacle_to(receive);
     if (!obstacle) continue;
-    endpoints_.fail(endpoint, queues.posted.take(index).request, obstacle->cause, obstacle->peer);
+    // A leaver's message is still receivable, and only a trial keeps this receive from it.
+    if (endpoint.is_blocked(context) && endpoint.receiving && !receive.pattern.any_source() &&
+        queues.unexpected.find(receive.pattern) != no_index) {
+      note_blocked(endpoint, context, {receive});
+      continue;
+    }
+    fail_posted(endpoint, queues.posted, index,
+                {.cause = obstacle->cause, .request = receive.request, .peer = obstacle->peer});
   }
   if (queues.is_listed && !affected.empty())
     endpoint.context_index.tidy(endpoint.index_entry(context));
@@ -435,13 +413,12 @@ std::vector<Context> Receiver::contexts_awaiting(const Endpoint& endpoint,
 void Receiver::fail_receives_after_loss(Endpoint& endpoint, std::span<const wire::PeerId> peers) {
   for (const Context context : contexts_awaiting(endpoint, peers))
     fail_hopeless_receives(endpoint, context);
-  fail_hopeless_postponed(endpoint);
+  abort_trials_of_lost_messages(endpoint);
 }
 
 void Receiver::fail_receives_after_leave(Endpoint& endpoint, wire::PeerId leaver) {
   for (const Context context : endpoint.context_index.concerning({&leaver, 1}))
     fail_hopeless_receives(endpoint, context);
-  fail_hopeless_postponed(endpoint);
 }
 
 void Receiver::fail_hopeless_receives(Endpoint& endpoint, Context context) {
@@ -459,7 +436,7 @@ void Receiver::close_contexts(Endpoint& endpoint, const wire::ClosedContexts::Ru
   for (auto& [context, queues] : std::ranges::subrange(endpoint.contexts.lower_bound(run.first),
                                                        endpoint.contexts.upper_bound(run.last))) {
     for (const PoolIndex index : queues.posted.all())
-      fail_as_closed(endpoint, queues.posted.take(index), run.value);
+      fail_posted(endpoint, queues.posted, index, as_closed(queues.posted[index], run.value));
     for (const Envelope& envelope : queues.unexpected.take_if([](const Envelope&) { return true; }))
       admission_.drop(endpoint, envelope, Cause::group_broken, run.value);
   }
@@ -534,14 +511,6 @@ bool Receiver::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   return true;
 }
 
-void Receiver::fail_as_closed(Endpoint& endpoint, const PostedReceive& receive,
-                              std::uint64_t value) {
-  endpoints_.complete(endpoint, {.cause = Cause::group_broken,
-                                 .request = receive.request,
-                                 .peer = receive.pattern.source,
-                                 .value = value});
-}
-
 void Receiver::close(Endpoint& endpoint, Cause cause) {
   searcher_.finish_all_cancels(endpoint);
   endpoint.receiving = false;
@@ -566,6 +535,7 @@ void Receiver::close(Endpoint& endpoint, Cause cause) {
       admission_.drop(endpoint, message.envelope, cause);
     }
   }
+  abort_trials_of_lost_messages(endpoint);
   // Those that were held come again, to be refused.
   admission_.invite_envelopes(endpoint);
 }
@@ -638,8 +608,8 @@ void Receiver::fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer,
   for (const Kept& message : quarantine.set_aside) {
     const Envelope& envelope = message.envelope;
     PostedQueue& posted = endpoint.queues(message.context).posted;
-    for (PoolIndex found = posted.find(peer, envelope.tag); found != no_index;
-         found = posted.find(peer, envelope.tag)) {
+    for (PoolIndex found = posted.find(peer, envelope.tag);
+         found != no_index && !posted[found].is_on_trial; found = posted.find(peer, envelope.tag)) {
       endpoints_.fail(endpoint, posted.take(found).request, Cause::peer_returned, peer);
     }
   }
@@ -688,31 +658,29 @@ void Receiver::show(Endpoint& endpoint, const PostedReceive& peek, const Envelop
   endpoints_.complete(endpoint, sighting.as_end_of(peek.request));
 }
 
-/// Gives a kept message to a receive or a claim. A copy that is held up becomes the trial, so no
-/// receive may be given one in a holdup.
-Receiver::Placing Receiver::hand_over(Endpoint& endpoint, const PostedReceive& receive,
-                                      const Kept& message) {
+/// Whether the agent itself must write that message into the receive's buffer.
+bool Receiver::needs_copy(Endpoint& endpoint, const PostedReceive& receive,
+                          const Envelope& envelope) {
+  return !envelope.at_sender && receive.mode == wire::ReceiveMode::take &&
+         !endpoints_.passes_payload(
+             endpoint, std::min<std::uint64_t>(envelope.length, receive.buffer.length));
+}
+
+/// Gives a kept message to a claim, or to a receive that needs no copy for it.
+void Receiver::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message) {
   const Envelope& envelope = message.envelope;
   if (receive.mode == wire::ReceiveMode::claim) {
     endpoint.claims.emplace(receive.request, Claimed{message});
     collector_.note(endpoint, {envelope, message.context, receive.request}, no_index);
     endpoints_.complete(endpoint, describe(receive, envelope));
     endpoint.requests[receive.request.value].place = RequestRecord::Place::claimed;
-    return Placing::done;
+    return;
   }
   gathered_.clear();
-  const ByteSpan gathered = gathered_.extend(envelope.at_sender ? 0 : envelope.length);
+  const ByteSpan gathered = gathered_.extend(
+      envelope.at_sender ? 0 : std::min<std::uint64_t>(envelope.length, receive.buffer.length));
   endpoint.payloads.copy(envelope.payload, gathered);
-  ByteView payload = gathered;
-  const Placing placing = place(endpoint, receive, envelope, payload);
-  if (placing == Placing::done) deliver_kept(endpoint, receive, envelope, payload);
-  if (placing == Placing::held_up) {
-    endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
-    endpoint.trial = {
-        {receive, message.context, message.claim}, envelope.source, envelope.sequence};
-    held_up_[*endpoint.session] = &endpoint;
-  }
-  return placing;
+  deliver_kept(endpoint, receive, envelope, gathered);
 }
 
 void Receiver::deliver_kept(Endpoint& endpoint, const PostedReceive& receive,
@@ -721,31 +689,12 @@ void Receiver::deliver_kept(Endpoint& endpoint, const PostedReceive& receive,
   admission_.release(endpoint, envelope);
 }
 
-/// False if the receive has failed for its buffer, which leaves the message to another. While that
-/// is not known, the send must not succeed, so the payload is fetched after the holdup.
-bool Receiver::deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
+/// For a message that can't be kept for a trial. If it needs a copy, its send must not succeed
+/// before that has, so it ends like one whose payload was fetched.
+void Receiver::deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
                                Envelope envelope, ByteView payload) {
-  const Placing placing = place(endpoint, receive, envelope, payload);
-  if (placing == Placing::refused) return false;
-  if (placing == Placing::held_up) admission_.defer(machine, envelope);
+  if (needs_copy(endpoint, receive, envelope)) admission_.defer(machine, envelope);
   deliver(endpoint, receive, envelope, payload);
-  return true;
-}
-
-/// Leaves in `payload` what the host has yet to place. It does that later for a short one, into
-/// pages that the library has tried. A receive whose buffer is refused has failed.
-Receiver::Placing Receiver::place(Endpoint& endpoint, const PostedReceive& receive,
-                                  const Envelope& envelope, ByteView& payload) {
-  const ByteView part =
-      payload.first(std::min<std::uint64_t>(payload.size(), receive.buffer.length));
-  if (part.size() <= wire::inline_limit) return Placing::done;
-  if (environment_.host.write(*endpoint.session, receive.buffer.address, part)) {
-    payload = {};
-    return Placing::done;
-  }
-  if (environment_.host.is_held_up(*endpoint.session)) return Placing::held_up;
-  endpoints_.fail(endpoint, receive.request, Cause::bad_buffer, envelope.source);
-  return Placing::refused;
 }
 
 void Receiver::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
@@ -772,7 +721,8 @@ void Receiver::deliver(Endpoint& endpoint, const PostedReceive& receive, const E
                  .target = receive.buffer.part(0, length),
                  .report = report,
                  .sequence = envelope.sequence,
-                 .left_behind = envelope.collectable && envelope.length <= wire::inline_limit});
+                 .left_behind = envelope.collectable && envelope.length <= wire::inline_limit},
+                payload.first(payload.empty() ? 0 : length));
 }
 
 /// At the cap on envelopes, a message that no receive or claim takes goes back to its sender, even
@@ -783,17 +733,22 @@ void Receiver::match_without_keeping(Endpoint& endpoint, Machine& machine, Kept 
   PostedQueue& posted = endpoint.queues(message.context).posted;
   while (endpoint.quarantine(envelope.source) == nullptr) {
     const PoolIndex found = posted.find(envelope.source, envelope.tag);
-    if (found == no_index || !Admission::may_take(endpoint, machine, posted[found], overtakes))
-      break;
+    if (found == no_index) break;
+    if (is_blocked(endpoint, message.context, posted[found])) {
+      admission_.send_back(endpoint, machine, overtakes);
+      endpoint.blockages.at(message.context).bypassed.insert(machine.id);
+      return admission_.suspend_search(endpoint, machine.id);
+    }
+    if (!Admission::may_take(endpoint, machine, posted[found], overtakes)) break;
     const PostedReceive receive = posted.take(found);
     switch (receive.mode) {
       case wire::ReceiveMode::take:
-        if (deliver_arrival(endpoint, machine, receive, envelope, payload)) return;
-        break;
+        return deliver_arrival(endpoint, machine, receive, envelope, payload);
       case wire::ReceiveMode::peek: show(endpoint, receive, envelope); break;
       case wire::ReceiveMode::claim:
         // The payload stays with the sender, like that of all messages past the cap.
         envelope.collectable = false;
+        machine.link.unawaited |= !envelope.at_sender;
         admission_.keep(endpoint, machine, envelope, true, payload);
         hand_over(endpoint, receive, message);
         return;

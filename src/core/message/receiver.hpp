@@ -1,6 +1,7 @@
 // Matching: where each envelope meets its receive, whatever protocol will carry the bytes.
 //
-//   envelope --> a receive waits? --yes--> bytes here? --yes--> done
+//   envelope --> a receive waits? --yes--> bytes here? --yes--> done, after a trial if they are
+//   long
 //                     | no                      | no
 //                  admitted?                    +--> Puller
 //                   |     | no --> held at the sender, who is told what receives wait for
@@ -13,19 +14,14 @@
 
 namespace orrery::core {
 
-class Receiver {
+class Receiver final : CopyClient {
  public:
   Receiver(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
            Admission& admission, Searcher& searcher, Puller& puller, Collector& collector);
 
   void post(Endpoint& endpoint, const wire::ReceiveCommand& command);
+  /// With the claim's own number, it ends the claim, and drops its message if that is still here.
   void post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
-  /// Whether the post would need no copy, and pass no receive that waits for the holdup.
-  bool may_post_in_holdup(Endpoint& endpoint, const wire::ReceiveCommand& command);
-  static bool may_post_in_holdup(const Endpoint& endpoint,
-                                 const wire::ReceiveClaimedCommand& command);
-  /// Drops the claim's message, if that is still here.
-  void end_claim(Endpoint& endpoint, wire::RequestId claim);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);
@@ -54,26 +50,25 @@ class Receiver {
   /// Ends every receive and drops every message.
   void close(Endpoint& endpoint, Cause cause);
 
-  void holdup_ended(SessionId session, bool succeeded);
+  /// Matches what the trials that have ended were blocking.
+  void flush();
+  [[nodiscard]] bool has_more_to_flush() const { return has_cleared_blockages_; }
   void tick();
 
  private:
-  enum class Placing : std::uint8_t { done, refused, held_up };
-
   struct Obstacle {
     Cause cause;
     wire::PeerId peer;
   };
 
-  void post(Endpoint& endpoint, Context context, const PostedReceive& receive, bool waits);
   bool is_refused(Endpoint& endpoint, Context context, const PostedReceive& receive);
-  void fail_without_message(Endpoint& endpoint, const PostedReceive& receive, Claimed& claimed);
+  std::optional<Obstacle> obstacle_to_waiting(Endpoint& endpoint, Context context,
+                                              const PostedReceive& receive);
+  PoolIndex begin_to_wait(Endpoint& endpoint, Context context, const PostedReceive& receive);
+  wire::CompletionReport failure_without_message(Endpoint& endpoint, const PostedReceive& receive,
+                                                 Claimed& claimed);
   void note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive);
-  void postpone_receives(Endpoint& endpoint, Context context);
-  bool is_hopeless(Endpoint& endpoint, Context context, const PostedReceive& receive);
-  void fail_hopeless_postponed(Endpoint& endpoint);
-  void conclude(Endpoint& endpoint, const Trial& trial);
-  void conclude_claimed(Endpoint& endpoint, const Trial& trial);
+  void end_claim(Endpoint& endpoint, wire::RequestId claim);
   std::optional<Obstacle> loss_of_member(const Endpoint& endpoint, Context context,
                                          std::uint64_t order);
   /// For the receive with that order.
@@ -86,15 +81,17 @@ class Receiver {
   void fail_wildcards_for(Endpoint& endpoint, wire::PeerId peer, const Quarantine& quarantine);
   void watch_sources(Endpoint& endpoint, Context context, const Pattern& pattern);
   wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope);
-  bool meets_receive(Endpoint& endpoint, Machine& machine, const Kept& message, ByteView payload);
+  enum class Meeting : std::uint8_t { none, awaited, taken };
+  Meeting meet_receive(Endpoint& endpoint, Machine& machine, const Kept& message, ByteView payload,
+                       bool synchronous);
   void show(Endpoint& endpoint, const PostedReceive& peek, const Envelope& envelope);
-  Placing hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
+  bool needs_copy(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope);
+  bool offer(Endpoint& endpoint, PoolIndex receive, const Kept& message);
+  void hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message);
   void deliver_kept(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                     ByteView payload = {});
-  bool deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
+  void deliver_arrival(Endpoint& endpoint, Machine& machine, const PostedReceive& receive,
                        Envelope envelope, ByteView payload);
-  Placing place(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
-                ByteView& payload);
   void deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
                ByteView payload);
   template <typename ObstacleTo>
@@ -104,9 +101,26 @@ class Receiver {
   [[nodiscard]] std::vector<Context> contexts_awaiting(const Endpoint& endpoint,
                                                        std::span<const wire::PeerId> peers) const;
   void break_collectives(Endpoint& endpoint, const std::set<Context>& broken, wire::PeerId culprit);
-  void fail_as_closed(Endpoint& endpoint, const PostedReceive& receive, std::uint64_t value);
+  void fail_posted(Endpoint& endpoint, PostedQueue& posted, PoolIndex index,
+                   const wire::CompletionReport& report);
   void match_without_keeping(Endpoint& endpoint, Machine& machine, Kept message, ByteView payload,
                              bool overtakes);
+
+  // In receiver_trials.cpp.
+  static bool is_blocked(Endpoint& endpoint, Context context, const PostedReceive& receive);
+  static void note_blocked(Endpoint& endpoint, Context context, const Blockage::Note& note);
+  void begin_trial(Endpoint& endpoint, const PostedReceive& receive, const Kept& message,
+                   PoolIndex index);
+  void abort_trial(Endpoint& endpoint, const wire::CompletionReport& report);
+  void abort_trials_of_lost_messages(Endpoint& endpoint);
+  wire::CompletionReport failure_of_lost_trial(Endpoint& endpoint, const Trial& trial);
+  void copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) override;
+  void end_trial(Endpoint& endpoint, wire::RequestId request, bool written);
+  void conclude(Endpoint& endpoint, const Trial& trial);
+  void conclude_claimed(Endpoint& endpoint, const Trial& trial);
+  void match_blocked(Endpoint& endpoint, Context context);
+  bool match_noted(Endpoint& endpoint, Context context, const Blockage::Note& note);
+  bool match_oldest_pair(Endpoint& endpoint, Context context, PoolIndex receive);
 
   Environment& environment_;
   Directory& directory_;
@@ -117,7 +131,7 @@ class Receiver {
   Puller& puller_;
   Collector& collector_;
   ByteQueue gathered_;
-  std::map<SessionId, Endpoint*> held_up_;  ///< Those with a trial, or postponed receives.
+  bool has_cleared_blockages_ = false;
 };
 
 }  // namespace orrery::core

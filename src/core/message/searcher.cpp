@@ -149,8 +149,7 @@ void Searcher::stop_shunning(Endpoint& endpoint, wire::PeerId source) {
 void Searcher::look_again(Endpoint& endpoint, wire::MachineId machine) {
   Search* search = endpoint.searches.find(machine);
   if (search == nullptr) return;
-  search->covers = 0;
-  search->first_trusted_series = search->series + 1;
+  search->distrust();
   search->shunned.clear();
   for (auto next = endpoint.quarantined.lower_bound({machine, {}});
        next != endpoint.quarantined.end() && next->first.machine == machine; ++next) {

@@ -22,6 +22,12 @@ struct Search {
   std::uint64_t burst_end = 0;  ///< In the stream.
   std::set<wire::Slot> shunned;
   bool is_overdue = false;  ///< A cancel has waited for it in vain, and no pass has come since.
+
+  /// No pick counts until the next series.
+  void distrust() {
+    covers = 0;
+    first_trusted_series = series + 1;
+  }
 };
 
 /// The cancel of a receive that some machine has yet to look for.

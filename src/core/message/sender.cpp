@@ -14,8 +14,6 @@ constexpr Duration crowded_after = 4ms;
 constexpr std::uint64_t clogging_bytes = 4 * eager_limit;
 constexpr Duration clogged_after = 3ms;
 constexpr int clogged_after_round_trips = 8;
-/// Of the accesses to one peer that were put off, so many go again at each tick and each answer.
-constexpr std::size_t trial_accesses = 16;
 /// Of envelopes and halos, what may follow a payload that has filled a narrow window by itself.
 constexpr std::uint64_t trailing_bytes = kibibyte;
 constexpr std::int64_t turn_bytes = 8 * kibibyte;
@@ -72,6 +70,10 @@ Protocol Sender::propose_access(wire::PeerId peer, std::uint64_t length) const {
 }
 
 void Sender::access(Endpoint& endpoint, const wire::AccessCommand& command, Protocol proposal) {
+  if (proposal == Protocol::eager && command.mode == wire::AccessMode::write &&
+      environment_.host.pooled(*endpoint.session, command.buffer).size() != command.buffer.length) {
+    proposal = Protocol::pipeline;
+  }
   if (proposal == Protocol::eager && command.mode < wire::AccessMode::close_context)
     environment_.accessed_at = environment_.now;
   start({.frame = wire::AccessFrame{.mode = command.mode,
@@ -300,32 +302,30 @@ Choice Sender::choose(const Machine& machine, const Route& route, const Outgoing
                           load);
 }
 
-/// False, with nothing appended, if the payload can't be read.
 template <typename Frame>
-bool Sender::append(Machine& machine, PoolIndex index, Frame frame, ByteView copy) {
-  const Outgoing& operation = operations_[index];
+void Sender::append(Machine& machine, const Outgoing& operation, Frame frame, ByteView bytes) {
   frame.life = machine.members[operation.report.peer.slot.value].life;
-  return machine.link.stream.try_append(frame, [&](ByteSpan payload) {
-    if (payload.empty() || payload.size() == copy.size()) {
-      copy_bytes(payload.data(), copy.first(payload.size()));
-      return true;
-    }
-    return read(index, operation.buffer.address, payload);
-  });
+  const ByteSpan payload = machine.link.stream.append(frame);
+  copy_bytes(payload.data(), bytes.first(payload.size()));
+}
+
+/// The operation's whole buffer if that can be had without a copy, and otherwise nothing.
+ByteView Sender::bytes_in_hand(const Outgoing& operation, ByteView copy) {
+  if (copy.size() == operation.buffer.length) return copy;
+  return environment_.host.pooled(*operation.endpoint->session, operation.buffer);
 }
 
 void Sender::transmit(Machine& machine, Route& route, Line& line, PoolIndex index, ByteView copy,
                       HeldLine::Manner manner) {
+  if (waits_for_window(route, index)) return;
   Outgoing& operation = operations_[index];
   operation.stage = Stage::sent;
   const Stream& stream = links_.stream_to(machine);
   const std::uint64_t start = stream.end();
   std::uint64_t reply_bytes = 0;
   if (const auto* access = std::get_if<wire::AccessFrame>(&operation.frame)) {
-    if (!append(machine, index, *access, copy)) {
-      const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
-      return held_up ? put_off(route, index) : finish(index, Cause::bad_buffer);
-    }
+    const bool has_payload = wire::payload_length(*access) > 0;
+    append(machine, operation, *access, has_payload ? bytes_in_hand(operation, {}) : ByteView{});
     if (access->mode == wire::AccessMode::read) reply_bytes = access->length;
     if (takes_lanes(access->proposal, access->length)) prepare_lanes(machine);
   } else {
@@ -369,57 +369,15 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
     envelope.proposal = Protocol::pipeline;
   }
   envelope.overtakes = manner.overtakes ? 1 : 0;
-  if (!append(machine, index, envelope, copy)) {
-    const bool held_up = environment_.host.is_held_up(*operation.endpoint->session);
-    // Its process may just have died, so it keeps its place, or later messages would hide the
-    // loss. The receive that matches it finds it withdrawn, unless it is only held up.
+  const bool is_eager = envelope.proposal == Protocol::eager;
+  const ByteView bytes = is_eager ? bytes_in_hand(operation, copy) : ByteView{};
+  if (is_eager && bytes.size() != envelope.length) {
     envelope.proposal = Protocol::pipeline;
-    envelope.collectable = held_up && envelope.synchronous == 0 ? 1 : 0;
-    operation.unreadable = !held_up;
-    append(machine, index, envelope, copy);
+    envelope.collectable = envelope.synchronous == 0 ? 1 : 0;
   }
+  append(machine, operation, envelope, bytes);
   if (takes_lanes(envelope.proposal, envelope.length)) prepare_lanes(machine);
   operation.carried = envelope.proposal == Protocol::eager;
-}
-
-void Sender::put_off(Route& route, PoolIndex index) {
-  Outgoing& operation = operations_[index];
-  operation.stage = Stage::queued;
-  line_to(route, operation.report.peer.slot).put_off.push(operations_, index);
-  held_up_.insert(operation.report.peer.machine);
-}
-
-void Sender::try_again() {
-  // The ranks of this machine share a line, in which one rank's backlog must not hide the others.
-  const auto take_up_one_of_each = [&](Machine& machine, Route& route, Line& line) {
-    std::set<const Endpoint*> origins;
-    for (auto all = std::exchange(line.put_off, {}); !all.empty();) {
-      const PoolIndex index = all.pop(operations_);
-      const Outgoing& operation = operations_[index];
-      const bool is_first =
-          operation.stage != Stage::ended && origins.insert(operation.endpoint).second;
-      (is_first ? route.lines.front().waiting : line.put_off).push(operations_, index);
-    }
-    if (!origins.empty()) give_turn(machine, route, route.lines.front());
-  };
-  std::erase_if(held_up_, [&](wire::MachineId id) {
-    Route& route = route_to(id);
-    for (Line& line : route.lines) {
-      take_up(directory_[id], route, line);
-      take_up_one_of_each(directory_[id], route, line);
-    }
-    return std::ranges::all_of(route.lines, [](const Line& line) { return line.put_off.empty(); });
-  });
-}
-
-/// Those that have ended don't count.
-void Sender::take_up(Machine& machine, Route& route, Line& line) {
-  for (std::size_t count = 0; count < trial_accesses && !line.put_off.empty();) {
-    const PoolIndex index = line.put_off.pop(operations_);
-    if (operations_[index].stage != Stage::ended) ++count;
-    route.lines.front().waiting.push(operations_, index);
-    give_turn(machine, route, route.lines.front());
-  }
 }
 
 /// On a long link, dialling takes two round trips, and the fetch only one.

@@ -11,8 +11,12 @@
 // If a stop has doomed it and the stream is slow, a new connection shows whether its frame has
 // arrived. If not, the frame is made one that the peer refuses, and the request ends at once.
 //
-// An access that meets a holdup at either end is queued again, but aside, so that others pass it. A
-// message keeps its place: it goes without its payload, which is collected later.
+// A payload goes into the stream only from the command or from the rank's send pool, so the stream
+// never waits for a copy. Any other message goes without its payload, which is collected later, and
+// any other write is fetched by its target.
+//
+// A small access is parked if its target has acknowledged it, but has yet to make its copy. With a
+// window of those parked, further accesses between the same two endpoints wait aside.
 //
 // Nobody is told of a send that is abandoned, so its envelope must arrive all the same, or its
 // receive would take the next message. If it is queued, or comes back, it goes on as a stand-in:
@@ -28,7 +32,6 @@
 #include "core/endpoint/endpoints.hpp"
 #include "core/link/links.hpp"
 #include "core/message/held_line.hpp"
-#include "core/message/late_reads.hpp"
 #include "core/message/length_tally.hpp"
 #include "core/message/machine_lists.hpp"
 #include "core/message/selector.hpp"
@@ -42,7 +45,7 @@ class Sender {
   /// A parked operation's buffer, which stays valid until `give_back`.
   struct Loan {
     PoolIndex operation;
-    SessionId session;
+    Endpoint* endpoint;
     wire::Extent memory;
   };
 
@@ -76,23 +79,22 @@ class Sender {
   /// after `give_back`, so from then on only the peer's answer or the link's loss ends the
   /// operation.
   std::optional<Loan> lend(Machine& machine, wire::SequenceNumber sequence, bool until_finished);
-  /// As Host::read, from the buffer of a loan.
-  bool read(PoolIndex operation, std::uint64_t address, ByteSpan into) {
-    return late_reads_.read(operation, *operations_[operation].endpoint->session, address, into);
+  [[nodiscard]] wire::PeerId peer_of(PoolIndex loan) const { return operations_[loan].report.peer; }
+  /// Whether the operation of a loan has not been aborted or answered since.
+  [[nodiscard]] bool is_on_offer(PoolIndex loan) const {
+    return operations_[loan].stage == Stage::parked && operations_[loan].doom == Cause::none;
   }
+  /// The loan now waits only for the rank's memory, so no new connection would end it sooner.
+  void note_local_loan(PoolIndex loan) { ++operations_[loan].local_loans; }
+  /// The buffer of a loan could not be read.
+  void fail_unreadable(PoolIndex loan) { abort_one(loan, Cause::bad_buffer); }
   /// For a loan whose bytes have gone to be kept without a receive. As for an eager payload, only
   /// the peer's answer or the link's loss then ends the operation.
   void await_collection(PoolIndex operation);
-  void give_back(PoolIndex operation);
+  void give_back(PoolIndex operation, bool is_local = false);
 
   /// Sends what the windows now have room for.
   void flush();
-  /// At each tick, and when a holdup ends: for the accesses that have met one.
-  void try_again();
-  /// A holdup has ended. This comes before anything that could begin the next.
-  void take_late_read(SessionId session, bool succeeded, ByteView bytes_read) {
-    late_reads_.holdup_ended(session, succeeded, bytes_read);
-  }
   /// The work on held lines is limited in each round.
   void begin_round() { effort_ = {}; }
   [[nodiscard]] bool waits_for_next_round() const {
@@ -159,12 +161,13 @@ class Sender {
     PoolIndex next = no_index;
     std::uint32_t window_share = 0;
     std::uint32_t loans = 0;
+    std::uint32_t local_loans = 0;  ///< Of those.
     /// That have had no answer. A message is collected again if it moves to a claim meanwhile.
     std::uint32_t collections = 0;
     Stage stage = Stage::queued;
-    bool carried = false;  ///< Whether the payload went with the envelope.
-    bool unreadable = false;
-    bool abandoned = false;  ///< And not aborted otherwise.
+    bool carried = false;       ///< Whether the payload went with the envelope.
+    bool is_at_target = false;  ///< Whether it is a small access that counts in its AccessWindow.
+    bool abandoned = false;     ///< And not aborted otherwise.
     bool recalled = false;
     bool voidable = false;   ///< A stop has doomed it while `sent`, since the last connection.
     bool lent = false;       ///< Until finished.
@@ -177,6 +180,12 @@ class Sender {
       const auto* access = std::get_if<wire::AccessFrame>(&frame);
       return access != nullptr && access->mode == wire::AccessMode::read;
     }
+    /// Whether it is one that its target answers after a single copy.
+    [[nodiscard]] bool is_small_access() const {
+      const auto* access = std::get_if<wire::AccessFrame>(&frame);
+      return access != nullptr && access->proposal == Protocol::eager &&
+             access->mode < wire::AccessMode::close_context;
+    }
     [[nodiscard]] Protocol proposal() const {
       if (chosen != Protocol::automatic) return chosen;
       return std::visit([](const auto& request) { return request.proposal; }, frame);
@@ -187,7 +196,6 @@ class Sender {
   struct Line {
     std::unique_ptr<HeldLine> held;  ///< Null, unless messages have come back.
     PoolQueue waiting;               ///< Behind those, and yet to be filed there.
-    PoolQueue put_off;  ///< Accesses to this line's endpoint, until they are tried again.
     std::uint32_t sent = 0;
     std::int64_t credit = 0;  ///< The bytes that are left of its turn, or that it has overdrawn.
     bool has_turn = false;    ///< Whether it is in the route's `turns`.
@@ -197,6 +205,15 @@ class Sender {
       return held ? held->next(sent) : HeldLine::Next{waiting.empty() ? no_index : waiting.front()};
     }
     [[nodiscard]] bool is_ready() const { return next().operation != no_index; }
+  };
+
+  /// The small accesses from one endpoint to another that the target has yet to make copies for.
+  /// With the route's window, this bounds what waits in its copy queue.
+  struct AccessWindow {
+    static constexpr std::uint64_t most_bytes = 64 * kibibyte;
+
+    std::uint64_t bytes = 0;  ///< Of their frames and their answers.
+    PoolQueue waiting;        ///< Those that have found it full.
   };
 
   /// Lines take turns of equal bytes, so a flood towards one rank delays neither its neighbours nor
@@ -224,6 +241,8 @@ class Sender {
     std::deque<Line*> turns;
     PoolQueue sent;
     absl::flat_hash_map<std::uint64_t, PoolIndex> parked;
+    /// By the slots of origin and target. None is empty.
+    absl::flat_hash_map<std::pair<std::uint16_t, std::uint16_t>, AccessWindow> access_windows;
     std::deque<wire::SequenceNumber> recalls;  ///< Those that wait for room in the stream.
     std::size_t recalls_in_stream = 0;         ///< Since all were last acknowledged.
     std::uint64_t recalls_end = 0;             ///< The stream's position after the last.
@@ -265,12 +284,15 @@ class Sender {
   void append_envelope(Machine& machine, const Route& route, const Line& line, PoolIndex index,
                        ByteView copy, HeldLine::Manner manner);
   template <typename Frame>
-  bool append(Machine& machine, PoolIndex index, Frame frame, ByteView copy);
-  void put_off(Route& route, PoolIndex index);
-  void take_up(Machine& machine, Route& route, Line& line);
+  void append(Machine& machine, const Outgoing& operation, Frame frame, ByteView bytes);
+  ByteView bytes_in_hand(const Outgoing& operation, ByteView copy);
   void trace(wire::Milestone milestone, const Outgoing& operation) const;
 
-  // In outbox_holds.cpp.
+  // In sender_backpressure.cpp.
+  static std::pair<std::uint16_t, std::uint16_t> ends_of(const Outgoing& access);
+  bool waits_for_window(Route& route, PoolIndex index);
+  static void enter_window(Route& route, Outgoing& access);
+  void leave_window(Outgoing& access);
   void hold(Line& line, PoolIndex index);
   [[nodiscard]] HeldMessage as_held(PoolIndex index) const;
   bool drop_from_hold(PoolIndex index);
@@ -283,7 +305,7 @@ class Sender {
   void end_hold_if_over(Machine& machine, Line& line, wire::Slot target);
   void drop_hold(Route& route, Line& line);
 
-  // In outbox_answers.cpp.
+  // In sender_answers.cpp.
   bool acknowledge(Machine& machine, Route& route, std::uint64_t position);
   void take_back(Route& route, wire::SequenceNumber sequence);
   PoolIndex take_answered(Machine& machine, Route& route, wire::SequenceNumber sequence);
@@ -304,12 +326,10 @@ class Sender {
   Links& links_;
   Endpoints& endpoints_;
   Selector selector_;
-  LateReads late_reads_{environment_.host};
   Pool<Outgoing> operations_;
   MachineLists by_machine_;
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<Machine*> listed_;         ///< Those with lines that wait for their turn.
-  std::set<wire::MachineId> held_up_;    ///< Those with accesses put off.
   std::deque<wire::PeerId> held_lines_;  ///< Those that may have something to do.
   Effort effort_;
   Place next_place_ = 0;

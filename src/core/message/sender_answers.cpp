@@ -76,20 +76,6 @@ bool Sender::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
     return true;
   }
   const auto* access = std::get_if<wire::AccessFrame>(&operation.frame);
-  // A small access may have waited at its target, and so have been acknowledged, before its
-  // refusal.
-  if (access != nullptr && frame.cause == Cause::try_again &&
-      (operation.stage == Stage::sent || access->proposal == Protocol::eager)) {
-    // One that has been aborted meanwhile must not be sent again.
-    if (operation.doom != Cause::none || operation.endpoint == nullptr) {
-      finish(index, operation.doom);
-    } else {
-      put_off(route, index);
-    }
-    return true;
-  }
-  if (access != nullptr && !held_up_.empty())
-    take_up(machine, route, line_to(route, operation.report.peer.slot));
   const bool brings_bytes =
       access != nullptr && access->mode == wire::AccessMode::read && frame.cause == Cause::none;
   if (payload.size() != (brings_bytes ? operation.buffer.length : 0)) {
@@ -129,7 +115,7 @@ std::optional<Sender::Loan> Sender::lend(Machine& machine, wire::SequenceNumber 
   if (operation.timed && operation.fetched_at == Instant{}) operation.fetched_at = environment_.now;
   ++operation.loans;
   if (operation.loans == 1) trace(wire::Milestone::moving, operation);
-  return Loan{parked->second, *operation.endpoint->session, operation.buffer};
+  return Loan{parked->second, operation.endpoint, operation.buffer};
 }
 
 void Sender::await_collection(PoolIndex operation) {
@@ -137,8 +123,9 @@ void Sender::await_collection(PoolIndex operation) {
   ++operations_[operation].collections;
 }
 
-void Sender::give_back(PoolIndex operation) {
+void Sender::give_back(PoolIndex operation, bool is_local) {
   Outgoing& lender = operations_[operation];
+  if (is_local) --lender.local_loans;
   if (--lender.loans == 0 && lender.stage == Stage::draining)
     finish(operation, lender.report.cause);
 }
@@ -225,9 +212,10 @@ void Sender::collect_borrowers(const Endpoint& endpoint,
 void Sender::collect_unfinished_aborts(const Machine& machine, Starts& members) const {
   for (const PoolIndex index : by_machine_.of(machine.id)) {
     const Outgoing& operation = operations_[index];
-    const bool has_failed = operation.stage == Stage::draining
-                                ? operation.report.cause != Cause::none
-                                : operation.doom != Cause::none;
+    const bool has_failed =
+        operation.stage == Stage::draining
+            ? operation.report.cause != Cause::none && operation.loans > operation.local_loans
+            : operation.doom != Cause::none;
     if (has_failed && operation.endpoint != nullptr)
       members.emplace(operation.report.peer.slot, operation.report.incarnation);
   }
@@ -238,7 +226,8 @@ bool Sender::has_bytes_after_stop(const Machine& machine) const {
     const Outgoing& operation = operations_[index];
     if (operation.stage == Stage::sent && operation.voidable && operation.endpoint != nullptr)
       return environment_.now - operation.sent_at >= patience_with_answers;
-    return operation.loans > 0 && (is_stop(operation.doom) || is_stop(operation.report.cause));
+    return operation.loans > operation.local_loans &&
+           (is_stop(operation.doom) || is_stop(operation.report.cause));
   });
 }
 
@@ -273,7 +262,6 @@ void Sender::abort(Machine& machine, Cause cause) {
   while (!route.sent.empty()) finish(route.sent.pop(operations_), cause);
   for (Line& line : route.lines) {
     drop_hold(route, line);
-    line.waiting.prepend(operations_, line.put_off);
     while (!line.waiting.empty()) remove(line.waiting.pop(operations_));
   }
   while (!route.accesses.empty()) remove(route.accesses.pop());
@@ -345,9 +333,9 @@ PoolIndex Sender::take_oldest_sent(Machine& machine, Route& route) {
 void Sender::park(Route& route, PoolIndex index) {
   Outgoing& operation = operations_[index];
   if (operation.doom != Cause::none) return finish(index, operation.doom);
-  if (operation.unreadable) return finish(index, Cause::bad_buffer);
   operation.stage = Stage::parked;
-  trace(wire::Milestone::parked, operation);
+  operation.is_small_access() ? enter_window(route, operation)
+                              : trace(wire::Milestone::parked, operation);
   route.parked.emplace(operation.sequence.value, index);
   if (operation.recalled) ask_to_drop(operation);
 }
@@ -429,18 +417,18 @@ std::vector<PoolIndex> Sender::operations_with(wire::PeerId peer) const {
 void Sender::finish(PoolIndex index, Cause cause, ByteView payload) {
   Outgoing& operation = operations_[index];
   set_abandoned(operation, false);
+  leave_window(operation);
   operation.report.cause = cause;
   operation.stage = operation.loans > 0 ? Stage::draining : Stage::ended;
   if (operation.stage == Stage::draining) return;
   if (operation.endpoint != nullptr)
-    endpoints_.complete(*operation.endpoint, operation.report, payload);
+    endpoints_.complete_with_result(*operation.endpoint, operation.report, payload);
   remove(index);
 }
 
 void Sender::remove(PoolIndex index) {
   set_abandoned(operations_[index], false);
   by_machine_.remove(operations_[index].report.peer.machine, index);
-  late_reads_.forget(index);
   operations_.remove(index);
 }
 

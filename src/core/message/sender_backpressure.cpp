@@ -1,4 +1,4 @@
-// The lines that ranks at their caps hold back.
+// The lines that ranks at their caps hold back, and the accesses that slow targets do.
 #include "core/message/sender.hpp"
 
 namespace orrery::core {
@@ -7,6 +7,45 @@ namespace {
 constexpr std::size_t filed_in_a_turn = 256;
 
 }  // namespace
+
+std::pair<std::uint16_t, std::uint16_t> Sender::ends_of(const Outgoing& access) {
+  const auto& frame = std::get<wire::AccessFrame>(access.frame);
+  return {frame.source.value, frame.target.value};
+}
+
+/// If so, the access has been put aside.
+bool Sender::waits_for_window(Route& route, PoolIndex index) {
+  if (route.access_windows.empty() || !operations_[index].is_small_access()) return false;
+  const auto found = route.access_windows.find(ends_of(operations_[index]));
+  if (found == route.access_windows.end() || found->second.bytes < AccessWindow::most_bytes)
+    return false;
+  found->second.waiting.push(operations_, index);
+  return true;
+}
+
+void Sender::enter_window(Route& route, Outgoing& access) {
+  if (!std::exchange(access.is_at_target, true))
+    route.access_windows[ends_of(access)].bytes += access.window_share;
+}
+
+/// Each answer that leaves room lets two more go, so that the window fills again. The last lets
+/// all.
+void Sender::leave_window(Outgoing& access) {
+  if (!std::exchange(access.is_at_target, false)) return;
+  Machine& machine = directory_[access.report.peer.machine];
+  Route& route = route_to(machine.id);
+  const auto found = route.access_windows.find(ends_of(access));
+  AccessWindow& window = found->second;
+  window.bytes -= access.window_share;
+  if (window.bytes >= AccessWindow::most_bytes) return;
+  for (int count = 0; !window.waiting.empty() && (count < 2 || window.bytes == 0); ++count) {
+    const PoolIndex index = window.waiting.pop(operations_);
+    route.accesses.push(index, operations_[index].buffer.length);
+    bring_up_access(route);
+    give_turn(machine, route, route.lines.front());
+  }
+  if (window.bytes == 0) route.access_windows.erase(found);
+}
 
 bool Sender::receive(Machine& machine, const wire::SearchFrame& frame) {
   if (frame.step > wire::SearchStep::pattern) return false;

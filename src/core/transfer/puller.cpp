@@ -23,16 +23,15 @@ constexpr bool is_worth_confirming(Duration round_trip) {
 }  // namespace
 
 Puller::Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-               PinCache& pins, Regions& regions, Rota& rota)
+               PinCache& pins, Regions& regions)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
       pins_(pins),
-      regions_(regions),
-      rota_(rota) {}
+      regions_(regions) {}
 
-void Puller::start(const Pull& pull) {
+void Puller::start(const Pull& pull, ByteView payload) {
   const PoolIndex index =
       transfers_.add({.pull = pull, .all_registered = pull.proposal == Protocol::pull});
   by_machine_.add(pull.report.peer.machine, index);
@@ -47,6 +46,11 @@ void Puller::start(const Pull& pull) {
     transfers_[index].confirmation = Confirmation::owed;
   }
   links_.want(source);
+  if (!payload.empty()) {
+    transfers_[index].asked = payload.size();
+    transfers_[index].came_eagerly = true;
+    land(index, 0, payload);
+  }
   review(index);
 }
 
@@ -54,87 +58,38 @@ bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView pa
   Route& route = route_from(machine.id);
   const auto found = route.slices.find(frame.slice);
   if (found == route.slices.end()) return true;  // It was interrupted, and asked for again.
-  const Slice& slice = found->second;
-  if (slice.in_stream) {
+  Slice& slice = found->second;
+  if (frame.comes_late != 0) {
+    if (slice.in_stream && std::exchange(slice.has_window, false))
+      route.small_window.give_back(sizeof(wire::FetchFrame) + slice.range.length);
+    return slice.in_stream;
+  }
+  if (slice.in_stream && slice.has_window) {
     route.small_window.note_overload(environment_.host_load.overloaded());
     route.small_window.returned(sizeof(wire::FetchFrame) + slice.range.length,
                                 environment_.now - slice.asked_at);
   }
   if (frame.cause == Cause::none) {
     if (!slice.in_stream || payload.size() != slice.range.length) return false;
-    place(machine, route, frame.slice, payload);
+    place(route, frame.slice, payload);
     return true;
   }
-  if (!slice.in_stream) environment_.host.forget_slice(machine.id, frame.slice);
   if (route.awaited == slice.transfer) route.end_stall();
   Transfer& transfer = transfers_[slice.transfer];
+  if (!slice.in_stream) {
+    environment_.host.forget_slice(machine.id, frame.slice);
+    // The peer has sent the slice that it refuses. It is asked for again once it has been released.
+    if (strand_if_in_use(route, frame.slice)) return true;
+  }
   if (frame.lacks_lanes != 0) {
     if (slice.in_stream) return false;
     transfer.do_without_lanes();
     ask_again(route, frame.slice);
     return true;
   }
-  // A region's bytes can't be kept for the next try, as they may change. A lane waits for them.
-  if (frame.cause == Cause::try_again && transfer.pull.purpose == Pull::Purpose::read)
-    transfer.small = false;
   frame.cause == Cause::try_again ? put_off(route, frame.slice)
                                   : settle(route, frame.slice, frame.cause);
   return true;
-}
-
-void Puller::place(Machine& machine, Route& route, wire::SliceId id, ByteView payload) {
-  Host& host = environment_.host;
-  const Slice& slice = route.slices.at(id);
-  const Transfer& transfer = transfers_[slice.transfer];
-  if (transfer.failure != Cause::none || payload.empty()) return settle(route, id, Cause::none);
-  const SessionId session = *transfer.pull.endpoint->session;
-  const Rota::Party party{Rota::Need::landings, {machine.id}};
-  if (!rota_.admits(session, party)) return put_off(route, id);
-  if (transfer.pull.left_behind && payload.size() == transfer.pull.target.length)
-    return deliver(route, id, payload);
-  if (host.write(session, transfer.pull.target.address + slice.range.offset, payload))
-    return settle(route, id, Cause::none);
-  if (!host.is_held_up(session)) return settle(route, id, Cause::bad_buffer);
-  rota_.note_slow(session, party);
-  late_slices_[session] = {machine.id, id};
-  note_late_write(transfer.pull);
-  // It has left the stream, so others may have its share of the window.
-  route.small_window.give_back(std::exchange(route.slices.at(id).range.length, 0));
-}
-
-/// The whole payload goes with the completion, as an eager one does. Writing each by itself would
-/// slow the agent down just when it has a backlog.
-void Puller::deliver(Route& route, wire::SliceId id, ByteView payload) {
-  const Slice slice = route.slices.extract(id).mapped();
-  retire(route, id, slice);
-  finish(slice.transfer, payload);
-}
-
-/// For a slice that may not have been stored in full. True if it is of a write, and may yet be.
-bool Puller::note_late_write(const Pull& pull) const {
-  if (pull.purpose != Pull::Purpose::write ||
-      !environment_.host.is_held_up(*pull.endpoint->session))
-    return false;
-  endpoints_.note_late_write(*pull.endpoint, pull.report.peer);
-  return true;
-}
-
-/// Its origin must not hear of its end before that, unless the link has been lost.
-bool Puller::may_yet_store(const Transfer& transfer) {
-  const Pull& pull = transfer.pull;
-  return std::ranges::any_of(transfer.gaps,
-                             [](const Range& gap) { return gap.still_landing.has_value(); }) &&
-         environment_.host.is_held_up(*pull.endpoint->session) &&
-         directory_[pull.report.peer.machine].link.wanted();
-}
-
-void Puller::holdup_ended(SessionId session, bool succeeded) {
-  if (const auto late = late_slices_.extract(session)) {
-    const auto [machine, id] = late.mapped();
-    Route& route = route_from(machine);
-    if (route.slices.contains(id)) settle(route, id, succeeded ? Cause::none : Cause::bad_buffer);
-  }
-  wake_resting();
 }
 
 void Puller::note_stuck(wire::SliceId id) {
@@ -228,16 +183,11 @@ void Puller::interrupt(Machine& machine) {
   if (found == routes_.end()) return;
   Route& route = found->second;
   route.progress.start_over();
+  strand_slices(machine);
   std::erase_if(route.slices, [&](const auto& entry) {
     const auto& [id, slice] = entry;
     if (slice.in_stream) return false;
-    // A write applies at most once, so the bytes that it has stored are not fetched again.
-    const std::uint64_t stored = retire(route, id, slice);
-    if (stored < slice.range.length) {
-      Transfer& transfer = transfers_[slice.transfer];
-      transfer.gaps.push_back({slice.range.offset + stored, slice.range.length - stored});
-      if (note_late_write(transfer.pull)) transfer.gaps.back().still_landing = id;
-    }
+    keep_as_gap(slice, retire(route, id, slice));
     review(slice.transfer);
     return true;
   });
@@ -259,21 +209,25 @@ void Puller::abort(const std::vector<PoolIndex>& aborted, Cause cause) {
     withdraw_turn(transfer);
   }
   const std::vector<wire::SliceId> recalled = recall_slices(aborted);
+  cancel_landings(aborted);
   for (const PoolIndex index : aborted) review(index);
   for (const wire::SliceId id : recalled) settle(route_from(directory_.self().id), id, cause);
 }
 
-/// Returns those of their slices that this machine's own lanes have given up, now or before.
+/// Returns those of their slices that this machine's own lanes have given up, now or before, and
+/// that are not stranded.
 std::vector<wire::SliceId> Puller::recall_slices(const std::vector<PoolIndex>& transfers) {
   const auto route = routes_.find(directory_.self().id);
   if (transfers.empty() || route == routes_.end()) return {};
   std::vector<wire::SliceId> recalled;
-  for (auto& [id, slice] : route->second.slices) {
+  for (auto next = route->second.slices.begin(); next != route->second.slices.end();) {
+    auto& [id, slice] = *next++;
     if (slice.in_stream || std::ranges::find(transfers, slice.transfer) == transfers.end())
       continue;
-    slice.recalled = slice.recalled || environment_.host.recall_slice(id);
-    if (!slice.recalled) continue;
-    note_late_write(transfers_[slice.transfer].pull);
+    if (!slice.recalled) {
+      slice.recalled = environment_.host.recall_slice(id);
+      if (!slice.recalled || strand_if_in_use(route->second, id)) continue;
+    }
     recalled.push_back(id);
   }
   return recalled;
@@ -372,22 +326,14 @@ void Puller::fence_writes(wire::PeerId party) {
   }
 }
 
-void Puller::note_late_writes(const Machine& machine) {
-  const auto found = routes_.find(machine.id);
-  if (found == routes_.end()) return;
-  for (const Slice& slice : found->second.slices | std::views::values) {
-    if (!slice.in_stream) note_late_write(transfers_[slice.transfer].pull);
-  }
-}
-
 void Puller::abort(Machine& machine, Cause cause) {
   const auto found = routes_.find(machine.id);
-  if (found == routes_.end()) return;
+  for (const PoolIndex index : by_machine_.of(machine.id)) transfers_[index].is_cut_off = true;
   abort(by_machine_.of(machine.id), cause);
+  if (found == routes_.end()) return;
   Route& route = found->second;
   while (!route.slices.empty()) {
     const auto& [id, slice] = *route.slices.begin();
-    if (!slice.in_stream) note_late_write(transfers_[slice.transfer].pull);
     settle(route, id, cause);
   }
   route.end_stall();
@@ -414,49 +360,39 @@ std::vector<PoolIndex> Puller::transfers_from(wire::PeerId source) const {
 }
 
 std::uint64_t Puller::retire(Route& route, wire::SliceId id, const Slice& slice) {
-  Transfer& transfer = transfers_[slice.transfer];
-  --transfer.outstanding;
-  if (slice.in_stream) {
-    route.small_window.give_back(sizeof(wire::FetchFrame) + slice.range.length);
-    return 0;
-  }
-  if (route.stuck.erase(id) == 0) ingress_.settled(route.source, slice.range.length);
-  --route.on_lanes;
-  if (transfer.takes_one_turn()) route.short_bytes -= slice.range.length;
-  if (slice.pinned) {
-    pins_.unpin(*transfer.pull.endpoint->session,
-                transfer.pull.target.part(slice.range.offset, slice.range.length));
-  }
-  return transfer.pull.purpose == Pull::Purpose::write ? environment_.host.take_stored_bytes(id)
-                                                       : 0;
+  leave_window(route, id, slice);
+  return let_go_of_memory(id, slice);
 }
 
 void Puller::settle(Route& route, wire::SliceId id, Cause cause) {
   const Slice slice = route.slices.extract(id).mapped();
   retire(route, id, slice);
-  Transfer& transfer = transfers_[slice.transfer];
-  if (cause != Cause::none && transfer.failure == Cause::none) {
-    const Member* source = directory_.find(transfer.pull.report.peer);
-    const bool has_left = source != nullptr && source->state == wire::MemberState::left;
-    transfer.failure = cause == Cause::peer_died && has_left ? Cause::peer_left : cause;
-    transfer.awaits_death_notice = transfer.failure == Cause::peer_died;
-    withdraw_turn(transfer);
-  }
+  note_failure(transfers_[slice.transfer], cause);
+  if (cause != Cause::none) cancel_landings({slice.transfer});
   review(slice.transfer);
+}
+
+void Puller::note_failure(Transfer& transfer, Cause cause) {
+  if (cause == Cause::none || transfer.failure != Cause::none) return;
+  const Member* source = directory_.find(transfer.pull.report.peer);
+  const bool has_left = source != nullptr && source->state == wire::MemberState::left;
+  transfer.failure = cause == Cause::peer_died && has_left ? Cause::peer_left : cause;
+  transfer.awaits_death_notice = transfer.failure == Cause::peer_died;
+  withdraw_turn(transfer);
 }
 
 /// Takes whichever step the transfer's state calls for.
 void Puller::review(PoolIndex index) {
   Transfer& transfer = transfers_[index];
   if (transfer.confirmation == Confirmation::owed && transfer.outstanding == 0 &&
-      !transfer.wants_more()) {
+      transfer.landing == 0 && !transfer.wants_more()) {
     transfer.confirmation = Confirmation::asked;
     transfer.gaps.push_back({transfer.pull.target.length, 0});
   }
   if (transfer.wants_more()) {
     if (!transfer.rests) give_turn(index);
-  } else if (transfer.outstanding == 0 && !transfer.awaits_death_notice) {
-    may_yet_store(transfer) ? rest(index) : finish(index);
+  } else if (transfer.outstanding == 0 && transfer.landing == 0 && !transfer.awaits_death_notice) {
+    finish(index);
   }
 }
 
@@ -464,7 +400,8 @@ void Puller::finish(PoolIndex index, ByteView payload) {
   Transfer& transfer = transfers_[index];
   Pull& pull = transfer.pull;
   Machine& machine = directory_[pull.report.peer.machine];
-  const Protocol protocol = transfer.all_registered ? Protocol::pull : Protocol::pipeline;
+  Protocol protocol = transfer.all_registered ? Protocol::pull : Protocol::pipeline;
+  if (transfer.came_eagerly && transfer.failure == Cause::none) protocol = Protocol::eager;
   // An address can tell one endpoint of its source's death while the link is still up.
   const Quarantine* loss = pull.endpoint->quarantine(pull.report.peer);
   if (loss != nullptr && pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::none)
@@ -475,7 +412,7 @@ void Puller::finish(PoolIndex index, ByteView payload) {
   }
   if (transfer.failure == Cause::bad_buffer)
     transfer.failure = environment_.fault_in(*pull.endpoint->session);
-  if (pull.purpose != Pull::Purpose::read) {
+  if (pull.purpose != Pull::Purpose::read && !transfer.is_cut_off) {
     // A receive's buffer is none of the sender's business, as a write's region is.
     const bool spoilt =
         pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::bad_buffer;

@@ -8,7 +8,9 @@
 // Each slice is pulled if both ends can register it, and is copied through the agents' buffers if
 // not. So a transfer never waits for a pin, and pins only the window in flight.
 //
-// A transfer rests while the memory at either end is held up, and so takes up no lane or window.
+// A slice that comes in the control stream lands through the copy queue. One whose lane is closed
+// in the midst of a copy is stranded until that has ended. Neither takes up a window meanwhile, but
+// its transfer can't end. A transfer rests while the memory at either end can take no more slices.
 #pragma once
 
 #include "core/link/links.hpp"
@@ -16,7 +18,6 @@
 #include "core/pacing/fair_queue.hpp"
 #include "core/pacing/ingress_scheduler.hpp"
 #include "core/transfer/regions.hpp"
-#include "core/transfer/rota.hpp"
 
 namespace orrery::core {
 
@@ -36,12 +37,13 @@ struct Pull {
   bool left_behind = false;
 };
 
-class Puller {
+class Puller final : CopyClient {
  public:
   Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-         PinCache& pins, Regions& regions, Rota& rota);
+         PinCache& pins, Regions& regions);
 
-  void start(const Pull& pull);
+  /// `payload` is the whole of it, if that has come already.
+  void start(const Pull& pull, ByteView payload = {});
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::DataFrame& frame, ByteView payload);
@@ -50,7 +52,8 @@ class Puller {
   /// The slice, from this machine, gives up its share of the window. Until it has landed, no other
   /// between its two endpoints is asked for.
   void note_stuck(wire::SliceId id);
-  void holdup_ended(SessionId session, bool succeeded);
+  /// Returns the endpoint that the slice was stranded in, or null if it was not.
+  Endpoint* released(wire::SliceId id);
   /// The transfers that were put off ask again.
   void wake_resting();
 
@@ -61,7 +64,7 @@ class Puller {
   /// The bulk lanes are gone, so their slices will be asked for again.
   void interrupt(Machine& machine);
   /// Comes just before `abort`, if the source's loss is announced first. A rank of its machine in
-  /// whose memory a slice may yet land is then held up, and hears of the loss only afterwards.
+  /// whose memory a write is stranded then hears of the loss only after that has landed.
   void recall_slices(wire::PeerId source) { recall_slices(transfers_from(source)); }
   /// Its pulls fail as soon as the source has answered what it was asked.
   void abort(wire::PeerId source, Cause cause) { abort(transfers_from(source), cause); }
@@ -80,14 +83,14 @@ class Puller {
   /// Such transfers do without the slices that come in the control stream.
   void forsake_stream_after_stop(const Machine& machine);
   /// Comes before the target is told that the origin is lost or has left. From then on, none of
-  /// these writes stores anything, unless the target is held up and has it as a late origin.
+  /// these writes stores anything, unless `Endpoint::has_late_store` says so.
   void end_writes(wire::PeerId origin, const Endpoint& target, Cause cause);
   /// If a failed write to or from the endpoint still has a slice on a lane, which may be far
   /// behind the control stream, that is discarded. If it has begun to land, the connection is
   /// replaced.
   void fence_writes(wire::PeerId party);
-  /// Comes before the news of its loss, which its stuck slices keep from their targets.
-  void note_late_writes(const Machine& machine);
+  /// Comes before the news of its loss, which its stranded writes keep from their targets.
+  void strand_slices(const Machine& machine);
   /// No answer will come from this machine.
   void abort(Machine& machine, Cause cause);
   /// If its process dies now, with slices still to be read, there will be no news of that.
@@ -102,8 +105,6 @@ class Puller {
   struct Range {
     std::uint64_t offset;
     std::uint64_t length;
-    /// For a gap in a write: the slice of which a held-up lane may yet store more.
-    std::optional<wire::SliceId> still_landing;
   };
 
   /// A source that lends its pages may give the link up while some are still on their way, and its
@@ -120,10 +121,13 @@ class Puller {
     std::uint64_t asked = 0;
     std::vector<Range> gaps;  ///< Interrupted slices.
     std::uint32_t outstanding = 0;
+    std::uint32_t landing = 0;  ///< Slices that are stranded, or in the copy queue.
     std::optional<Queued> turn;
-    bool rests = false;  ///< Until the next tick, or the end of a holdup.
+    bool rests = false;  ///< Until the next tick, or the end of what it has met.
     bool small = false;  ///< Whether it comes in the control stream.
     bool all_registered = true;
+    bool came_eagerly = false;
+    bool is_cut_off = false;  ///< Its link has been lost, so the source must get no answer.
     bool awaits_death_notice =
         false;  ///< The source is exiting, and the rank must hear that first.
     Confirmation confirmation = Confirmation::needless;
@@ -151,6 +155,13 @@ class Puller {
     bool in_stream = false;
     bool pinned = false;
     bool recalled = false;
+    bool has_window = true;  ///< Not once its source has said that it comes late.
+  };
+
+  /// A slice in the copy queue.
+  struct Landing {
+    PoolIndex transfer;
+    std::uint64_t length;
   };
 
   /// Transfers take turns slice by slice, short ones sooner, which shares the link max-min fairly.
@@ -202,15 +213,24 @@ class Puller {
   void serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most);
   void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
   bool would_get_stuck(const Route& route, const Transfer& transfer) const;
-  void shrink_gaps(Transfer& transfer);
+  [[nodiscard]] static bool is_congested(const Transfer& transfer);
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
 
-  /// Frees what the slice holds. For a write on a lane, returns how much of it has been stored.
+  // In puller_landing.cpp.
+  void place(Route& route, wire::SliceId id, ByteView payload);
+  void land(PoolIndex index, std::uint64_t offset, ByteView payload);
+  void copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) override;
+  void cancel_landings(const std::vector<PoolIndex>& aborted);
+  void end_landing(PoolIndex token, Cause cause);
+  bool strand_if_in_use(Route& route, wire::SliceId id);
+  void leave_window(Route& route, wire::SliceId id, const Slice& slice);
+  /// For a write on a lane, returns how much of it has been stored.
+  std::uint64_t let_go_of_memory(wire::SliceId id, const Slice& slice);
+  void keep_as_gap(const Slice& slice, std::uint64_t stored);
+
+  /// Frees what the slice holds, and returns what `let_go_of_memory` does.
   std::uint64_t retire(Route& route, wire::SliceId id, const Slice& slice);
-  void place(Machine& machine, Route& route, wire::SliceId id, ByteView payload);
-  void deliver(Route& route, wire::SliceId id, ByteView payload);
-  bool note_late_write(const Pull& pull) const;
-  bool may_yet_store(const Transfer& transfer);
+  void note_failure(Transfer& transfer, Cause cause);
   void put_off(Route& route, wire::SliceId id);
   void ask_again(Route& route, wire::SliceId id);
   void rest(PoolIndex index);
@@ -224,15 +244,14 @@ class Puller {
   Endpoints& endpoints_;
   PinCache& pins_;
   Regions& regions_;
-  Rota& rota_;
   IngressScheduler ingress_;
   Pool<Transfer> transfers_;
   MachineLists by_machine_;
   std::map<wire::MachineId, Route> routes_;
   std::vector<Machine*> listed_;
   std::vector<PoolIndex> resting_;
-  /// The slices from a stream whose copies have begun a holdup.
-  std::map<SessionId, std::pair<wire::MachineId, wire::SliceId>> late_slices_;
+  Pool<Landing> landings_;
+  std::map<wire::SliceId, Slice> stranded_;
   wire::SliceId last_slice_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 /// sources, and each may have one under way in any case. The others wait their turn.
 constexpr std::uint64_t small_window_bytes = mebibyte;
 constexpr std::uint64_t small_bytes_per_microsecond = 512;
+/// With this much in its copy queue, no more is fetched through the stream for an endpoint.
+constexpr std::uint64_t most_landing_bytes = mebibyte;
 
 /// One thread copies a slice, and only once it is registered. So a few transfers are cut finely
 /// enough to keep every lane busy, and to have little left to copy after the last registration.
@@ -157,12 +159,10 @@ void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64
   } else if (transfer.pull.purpose == Pull::Purpose::write &&
              !regions_.is_open(transfer.pull.key)) {
     transfer.failure = Cause::bad_key;
-  } else if (environment_.host.is_held_up(*transfer.pull.endpoint->session) ||
-             would_get_stuck(route, transfer)) {
+  } else if (is_congested(transfer) || would_get_stuck(route, transfer)) {
     rest(index);
   } else {
-    shrink_gaps(transfer);
-    if (transfer.wants_more()) ask(machine, route, index, most);
+    ask(machine, route, index, most);
   }
   review(index);
 }
@@ -175,15 +175,12 @@ bool Puller::would_get_stuck(const Route& route, const Transfer& transfer) const
   });
 }
 
-/// Once no holdup is left, it is known how much of each interrupted slice was stored.
-void Puller::shrink_gaps(Transfer& transfer) {
-  if (transfer.pull.purpose != Pull::Purpose::write) return;
-  for (Range& gap : transfer.gaps) {
-    if (!gap.still_landing) continue;
-    const std::uint64_t stored = environment_.host.take_stored_bytes(*gap.still_landing);
-    gap = {gap.offset + stored, gap.length - stored};
-  }
-  std::erase_if(transfer.gaps, [](const Range& gap) { return gap.length == 0; });
+/// Whether the target's memory is behind with the slices that it has had.
+bool Puller::is_congested(const Transfer& transfer) {
+  Endpoint& target = *transfer.pull.endpoint;
+  if (!transfer.comes_in_stream()) return target.stranded_slices > 0;
+  target.was_congested |= target.landing_bytes >= most_landing_bytes;
+  return target.landing_bytes >= most_landing_bytes;
 }
 
 void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most) {

@@ -39,7 +39,6 @@ void Regions::withdraw(Endpoint& owner, const wire::WithdrawCommand& command) {
   }
   found->second.stage = Stage::closing;
   found->second.request = command.request;
-  owner.lent[command.request.value] = found->second.memory;
   waiting_.push_back(command.key);
 }
 

@@ -1,0 +1,85 @@
+// The ends of requests that wait for a copy, and the reports that wait for a peer's store.
+#include "core/endpoint/endpoints.hpp"
+
+namespace orrery::core {
+
+void Endpoints::complete_with_result(Endpoint& endpoint, const wire::CompletionReport& report,
+                                     ByteView payload) {
+  if (!endpoint.alive || passes_payload(endpoint, payload.size()))
+    return complete(endpoint, report, payload);
+  endpoint.requests[report.request.value].place = RequestRecord::Place::elsewhere;
+  const CopyOrder order{this, results_.add(report), report.peer};
+  copy_bytes(copies_.write(endpoint, order, {report.address, payload.size()}).data(), payload);
+}
+
+void Endpoints::abort_results(Endpoint& endpoint, Cause cause) {
+  for (const PoolIndex token : copies_.cancel(endpoint, *this, [](PoolIndex) { return true; }))
+    end_result(endpoint, token, cause);
+}
+
+void Endpoints::copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) {
+  end_result(endpoint, token,
+             copy.outcome == Copy::Outcome::done ? Cause::none : Cause::bad_buffer);
+}
+
+void Endpoints::end_result(Endpoint& endpoint, PoolIndex token, Cause cause) {
+  wire::CompletionReport report = results_[token];
+  results_.remove(token);
+  report.cause = cause;
+  complete(endpoint, report);
+}
+
+void Endpoints::announce(Endpoint& endpoint, wire::PeerReport report) {
+  if (!endpoint.session) return;
+  WithheldReports::Entry entry{.awaits_store = true};
+  // Nothing may be sent to a machine that still takes this endpoint for lost.
+  if (report.change != PeerChange::lost) entry.untold = report.peer.machine;
+  report.peer = name_of(report.peer);
+  entry.report = report;
+  pass_or_withhold(endpoint, std::move(entry));
+}
+
+void Endpoints::release_reports(Endpoint& endpoint) {
+  if (endpoint.withheld.empty()) return;
+  for (WithheldReports::Entry& entry : endpoint.withheld.take_all()) {
+    if (endpoint.alive) pass_or_withhold(endpoint, std::move(entry));
+  }
+}
+
+void Endpoints::pass_or_withhold(Endpoint& endpoint, WithheldReports::Entry entry) {
+  const wire::PeerId name =
+      std::visit([](const auto& report) { return report.peer; }, entry.report);
+  entry.awaits_store = entry.awaits_store && endpoint.has_late_store([&](wire::PeerId writer) {
+    return name_of(writer) == name;
+  });
+  if (entry.untold && !endpoint.untold_of_return.contains(*entry.untold)) entry.untold.reset();
+  const auto may_pass = [&](const auto& report) { return endpoint.withheld.lets_pass(report); };
+  if (entry.awaits_store || entry.untold || !std::visit(may_pass, entry.report))
+    return endpoint.withheld.add(std::move(entry));
+  if (const auto* completion = std::get_if<wire::CompletionReport>(&entry.report))
+    return environment_.host.complete(*endpoint.session, *completion, entry.payload);
+  environment_.host.announce(*endpoint.session, std::get<wire::PeerReport>(entry.report));
+}
+
+/// Whether the error may be the first to tell that its peer is gone. Most follow an event, but a
+/// leave makes none, and neither does the loss of a leaver's machine. One that repeats an event
+/// which has passed must not wait, as a receive after the acknowledgement would overtake it.
+bool Endpoints::is_news(Endpoint& endpoint, const wire::CompletionReport& report) {
+  const Cause cause = report.cause;
+  if (cause == Cause::peer_left || cause == Cause::self_stopped) return true;
+  if (cause != Cause::peer_died && cause != Cause::peer_stopped &&
+      cause != Cause::peer_unreachable && cause != Cause::agent_lost) {
+    return false;
+  }
+  const Quarantine* loss = endpoint.quarantine(report.peer);
+  if (loss == nullptr) {
+    // A claim keeps the cause of a loss after the peer's return has been acknowledged.
+    const Member* member = directory_.find(report.peer);
+    return member == nullptr || member->state != wire::MemberState::present ||
+           member->lost != Cause::none;
+  }
+  return loss->cause != cause ||
+         (report.incarnation != Incarnation{} && report.incarnation != loss->incarnation);
+}
+
+}  // namespace orrery::core

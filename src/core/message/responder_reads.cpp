@@ -1,0 +1,88 @@
+// The answers in the control stream that wait for a copy.
+#include "core/message/responder.hpp"
+
+namespace orrery::core {
+
+void Responder::queue_read(Read read) {
+  Source& source = read.source;
+  make_local(source);
+  if (read.is_paced) answers_.at(read.machine->id).reserve(source.memory.length);
+  const wire::PeerId peer = source.operation != no_index
+                                ? sender_.peer_of(source.operation)
+                                : wire::PeerId{read.machine->id, wire::no_slot};
+  endpoints_.copies().read(*source.owner, {this, reads_.add(read), peer}, source.memory);
+}
+
+void Responder::copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) {
+  const Read& read = reads_[token];
+  if (const Cause cause = obstacle_to(read); cause != Cause::none) return end_read(token, cause);
+  if (copy.outcome == Copy::Outcome::done) return end_read(token, Cause::none, copy.bytes);
+  const Cause cause = environment_.fault_in(*endpoint.session, Cause::message_withdrawn);
+  // No receive may ever come for such a message, and so nothing else would end its send.
+  if (read.frame.transfers == wire::collecting && read.source.operation != no_index &&
+      cause != Cause::peer_died) {
+    sender_.fail_unreadable(read.source.operation);
+  }
+  end_read(token, cause);
+}
+
+/// Copies that wait behind a slow page must keep neither a window nor an error waiting.
+void Responder::review_reads() {
+  next_review_ = environment_.now + CopyQueue::slow_after / 2;
+  std::vector<Endpoint*> owners;
+  for (PoolIndex token = 0; token < reads_.extent(); ++token) {
+    Read& read = reads_[token];
+    Endpoint* owner = read.source.owner;
+    if (owner == nullptr || environment_.now - read.queued_at < CopyQueue::slow_after) continue;
+    if (obstacle_to(read) != Cause::none && std::ranges::find(owners, owner) == owners.end())
+      owners.push_back(owner);
+    if (!read.is_late && read.machine != nullptr) declare_late(read);
+  }
+  const auto is_unwanted = [&](PoolIndex token) {
+    return obstacle_to(reads_[token]) != Cause::none;
+  };
+  for (Endpoint* owner : owners) {
+    for (const PoolIndex token : endpoints_.copies().cancel(*owner, *this, is_unwanted))
+      end_read(token, obstacle_to(reads_[token]));
+  }
+}
+
+void Responder::declare_late(Read& read) {
+  read.is_late = true;
+  ++late_reads_[{read.source.owner, read.machine->id}];
+  if (read.is_paced) answers_.at(read.machine->id).give_back(read.source.memory.length);
+  links_.reply(*read.machine, wire::DataFrame{.comes_late = 1, .slice = read.frame.slice});
+}
+
+/// Why the bytes must not be sent any more, if there is a reason.
+Cause Responder::obstacle_to(const Read& read) {
+  if (read.machine == nullptr) return Cause::peer_unreachable;
+  const Source& source = read.source;
+  if (source.operation != no_index)
+    return sender_.is_on_offer(source.operation) ? Cause::none : Cause::message_withdrawn;
+  const auto owner = endpoints_.addressed(read.frame.owner, read.frame.life);
+  if (!owner) return owner.error();
+  return regions_.is_open(source.key) ? Cause::none : Cause::bad_key;
+}
+
+void Responder::end_read(PoolIndex token, Cause cause, ByteView bytes) {
+  const Read read = std::exchange(reads_[token], {});
+  reads_.remove(token);
+  if (read.machine != nullptr) {
+    if (read.is_late) {
+      const auto late = late_reads_.find({read.source.owner, read.machine->id});
+      if (--late->second == 0) {
+        late_reads_.erase(late);
+        invite_refused();
+      }
+    } else if (read.is_paced) {
+      answers_.at(read.machine->id).give_back(read.source.memory.length);
+    }
+    cause == Cause::none
+        ? send_in_stream(read, bytes)
+        : links_.reply(*read.machine, wire::DataFrame{.cause = cause, .slice = read.frame.slice});
+  }
+  give_back(read.source);
+}
+
+}  // namespace orrery::core
