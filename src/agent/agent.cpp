@@ -31,7 +31,7 @@ constexpr Duration idle_flush_interval = 50us;
 constexpr Duration mover_licence = 1s;
 /// Reads come in chains, so after one, others are expected for this long.
 constexpr Duration chain_time = 10ms;
-/// What the control thread has a porter copy at a time, and so the most that a read waits behind. A
+/// What the control thread copies at a time, and so the most that a read waits behind. A
 /// rank's own thread takes four times as much.
 constexpr std::size_t piece_bytes = 128 * kibibyte;
 constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
@@ -60,7 +60,13 @@ Agent::Agent(Inheritance inheritance)
                 engine_, cores_),
       bulk_lanes_(cores_, plan_.machine, settings_.checksum),
       network_(plan_.secret, std::move(inheritance.sockets), poller_, engine_, bulk_lanes_,
-               SharedSettings::of(settings_)) {
+               SharedSettings::of(settings_)),
+      threads_({.stand_by =
+                    [this] {
+                      ring(bulk_lanes_.board().doorbell);
+                      placement_.stand_by();
+                    },
+                .control = [this] { control(); }}) {
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
   poller_.watch(bulk_lanes_.board().doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   poller_.watch(bulk_lanes_.board().poller.descriptor(), EPOLLIN, {Source::lanes});
@@ -68,113 +74,167 @@ Agent::Agent(Inheritance inheritance)
 }
 
 int Agent::run() {
-  // Later the ranks may have taken all the threads that the user is allowed.
-  if (!bulk_lanes_.workers().start()) {
-    std::fputs("orrery-agent: cannot start a thread; see `ulimit -u`\n", stderr);
-    return 2;
-  }
-  lane_porters_.hire(1);
-  placement_.begin();
   if (ledger_) engine_.inherit(ledger_->take_lines());
   // Ranks that ended before this agent began must be known before any roster is written.
   if (owner_) hear_owner(EPOLLIN);
-  plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks();
+  // Later the ranks may have taken all the threads that the user is allowed.
+  if (!bulk_lanes_.workers().start() || !threads_.run()) {
+    std::fputs("orrery-agent: cannot start a thread; see `ulimit -u`\n", stderr);
+    return 2;
+  }
+  return status_;
+}
+
+/// What a thread does from taking the engine lock until it has lost it, or the agent ends.
+void Agent::control() {
+  placement_.begin();
+  if (!(plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks())) return;
   if (owner_ && finished_ && engine_.may_exit()) {
     os::send_some(owner_, bytes_of(engine_.job_ending()), MSG_DONTWAIT);
   }
-  return must_rejoin() ? wire::rejoin_status : 0;
+  status_ = must_rejoin() ? wire::rejoin_status : 0;
+  threads_.stop();
 }
 
-void Agent::run_on_own_core() {
+/// Serves whatever is ready, each kind as soon as it is found.
+bool Agent::run_on_own_core() {
+  const auto answer = [this] {
+    if (!make_copies()) return false;
+    flush(false);
+    return true;
+  };
   while (!over_) {
     advance_clock();
-    if (poll()) {
-      // Small operations that never let up must not starve the blocks.
-      if (bulk_lanes_.workers().is_stalled()) copy_a_piece();
-      worked_at_ = Clock::now();
-    } else {
-      idle();
+    bool worked = take_local_work();
+    if (worked && !answer()) return false;
+    const auto events = poll_sockets();
+    worked |= handle(events);
+    if (!events.empty() && !answer()) return false;
+    if (!worked) {
+      if (!idle()) return false;
+      continue;
     }
+    // Small operations that never let up must not starve the blocks.
+    if (has_stalled_lanes() && !copy_a_piece()) return false;
+    worked_at_ = Clock::now();
   }
+  return true;
 }
 
-/// Serves whatever is ready, each kind as soon as it is found. False if nothing was.
-bool Agent::poll() {
-  bool commanded = sessions_.take_commands() > 0;
-  commanded |= sessions_.lift_holdups(now_);
+/// Takes in all that needs no system call to be found. False if there was nothing.
+bool Agent::take_local_work() {
+  bool found = sessions_.take_commands() > 0;
+  found |= threads_.run_late_sequels();
   if (network_.take_results()) {
     cores_.set_waiting(sessions_.waiting_cores());
-    commanded = true;
+    found = true;
   }
-  commanded |= resume_reading();
-  commanded |= engine_.has_more_to_flush();
-  if (commanded) flush(false);
-  if (now_ - traffic_at_ > quiet_after && now_ - polled_at_ < quiet_poll_interval) return commanded;
-  polled_at_ = now_;
-  const auto events = poller_.wait(events_, 0ns);
-  if (events.empty()) return commanded;
-  const bool heard = handle(events);
-  flush(false);
-  return commanded || heard;
+  found |= resume_reading();
+  return found || engine_.has_more_to_flush() || has_copies();
 }
 
-void Agent::idle() {
-  if (now_ - worked_at_ < reply_time) return;
+std::span<const epoll_event> Agent::poll_sockets() {
+  if (now_ - traffic_at_ > quiet_after && now_ - polled_at_ < quiet_poll_interval) return {};
+  polled_at_ = now_;
+  return poller_.wait(events_, 0ns);
+}
+
+bool Agent::idle() {
+  if (now_ - worked_at_ < reply_time) return true;
   if (engine_.owes_acknowledgements() || now_ - flushed_at_ >= idle_flush_interval) {
     flush(true);
     flushed_at_ = now_;
     // Two jobs that were given the same spare core would otherwise wait out each other's slices.
     if (now_ - worked_at_ >= idle_flush_interval) ::sched_yield();
   }
-  if (bulk_lanes_.workers().has_backlog()) {
-    copy_a_piece();
+  if (bulk_lanes_.workers().has_backlog() && threads_.may_call()) {
     worked_at_ = traffic_at_ = now_;
-  } else if (now_ - worked_at_ >= polling_time) {
+    return copy_a_piece();
+  }
+  if (now_ - worked_at_ >= polling_time) {
     if (handle(sleep())) worked_at_ = now_;
+    if (!make_copies()) return false;
     flush(true);
   }
-}
-
-/// Each link of a chain of reads may wait behind this at both ends.
-void Agent::copy_a_piece() {
-  // This thread must not wait for a page.
-  if (lane_porters_.are_all_stuck()) return;
-  const bool reads_expected = engine_time() - engine_.accessed_at() < chain_time;
-  cores_.set_waiting(sessions_.waiting_cores());
-  const std::size_t bytes = reads_expected ? piece_bytes_beside_reads : piece_bytes;
-  lane_porters_.run([this, bytes] { bulk_lanes_.workers().work_here(bytes); },
-                    [] { return false; });
+  return true;
 }
 
 /// Here every system call is taken from a rank's compute. So each round sends to a machine once,
 /// and under load the rounds come on a timer.
-void Agent::run_among_ranks() {
-  for (std::span<const epoll_event> events; !over_;) {
+bool Agent::run_among_ranks() {
+  for (auto events = std::span<const epoll_event>{poller_.wait(events_, 0ns)}; !over_;) {
     advance_clock();
     const Instant round_start = now_;
-    const bool work_is_left = serve_round(events);
+    resume_reading();
+    handle(events);
+    const std::size_t commands = sessions_.take_commands();
+    threads_.run_late_sequels();
+    network_.take_results();
+    if (!make_copies()) return false;
+    const bool work_is_left = end_round(commands);
+    if (has_stalled_lanes() && !copy_a_piece()) return false;
     placement_.review(Clock::now());
     const bool goes_on = over_ || work_is_left || await_batch(round_start);
     events = goes_on ? poller_.wait(events_, 0ns) : sleep();
   }
+  return true;
 }
 
 /// True if work is left for another round.
-bool Agent::serve_round(std::span<const epoll_event> events) {
-  resume_reading();
-  handle(events);
-  const std::size_t commands = sessions_.take_commands();
+bool Agent::end_round(std::size_t commands) {
   operations_ += commands;
-  sessions_.lift_holdups(now_);
-  network_.take_results();
   flush(true);
   cores_.set_waiting(sessions_.waiting_cores());
   if (network_.take_news_of_slices()) bulk_lanes_.workers().dispatch();
-  if (bulk_lanes_.workers().is_stalled()) copy_a_piece();
   // Commands that have only just come can wait for the next batch, but not those past a turn's end.
   const bool turn_was_cut = commands >= core::CommandBatch::most_pulls && sessions_.has_commands();
   return network_.take_news_of_full_read() || network_.unread_streams() > 0 || turn_was_cut ||
-         engine_.has_more_to_flush() || bulk_lanes_.workers().is_stalled();
+         engine_.has_more_to_flush() || has_copies() || has_stalled_lanes();
+}
+
+/// Makes the calls on the ranks' memory that the round's input has led to, for about a millisecond
+/// at most. It comes before the round's flush, so that the answers leave with that.
+bool Agent::make_copies() {
+  while (sessions_.has_newcomers() && threads_.may_call()) {
+    const auto newcomer = sessions_.take_newcomer();
+    const auto admit = [this, newcomer] {
+      advance_clock();
+      sessions_.admit(*newcomer);
+    };
+    if (!threads_.call([&] { newcomer->find_way_in(); }, admit)) return false;
+  }
+  core::BatchLimit limit = engine_.batch_limit();
+  for (engine_.work(); engine_.has_copies(); engine_.work()) {
+    while (engine_.has_copies()) {
+      if (!threads_.may_call() || !limit.admits_long_item()) return true;
+      if (!make_batch(*engine_.begin_copies())) return false;
+    }
+  }
+  return true;
+}
+
+/// If a rank's last batch was slow, its next is likely to be, and nobody else should wait for it.
+bool Agent::make_batch(core::CopyBatch& batch) {
+  Session& session = sessions_[batch.session];
+  operations_ += batch.copies.size();
+  const Instant start = Clock::now();
+  const auto copy = [&] {
+    executor_.execute(batch.copies, session.memory);
+    session.last_batch_was_slow = Clock::now() - start > ControlThreads::patience;
+  };
+  const auto report = [this, &batch] {
+    advance_clock();
+    engine_.copied(batch);
+  };
+  return threads_.call(copy, report, session.last_batch_was_slow);
+}
+
+/// Each link of a chain of reads may wait behind this at both ends.
+bool Agent::copy_a_piece() {
+  const bool reads_expected = engine_time() - engine_.accessed_at() < chain_time;
+  cores_.set_waiting(sessions_.waiting_cores());
+  const std::size_t bytes = reads_expected ? piece_bytes_beside_reads : piece_bytes;
+  return threads_.call([&] { bulk_lanes_.workers().work_here(bytes); }, [] {});
 }
 
 /// Lets work gather until the next round is due. False if the load is too light for that, or a rank
@@ -203,8 +263,8 @@ void Agent::dispatch_lanes() {
 /// Returns the events that ended the sleep.
 std::span<const epoll_event> Agent::sleep() {
   bulk_lanes_.board().control_asleep = true;
-  const bool may_sleep =
-      !engine_.has_more_to_flush() && sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
+  const bool may_sleep = !engine_.has_more_to_flush() && !has_copies() &&
+                         sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
   Instant until = sessions_.next_visit(now_, engine_.next_flush() + suspended_);
   if (bulk_lanes_.workers().are_at_work() || bulk_lanes_.watch().has_turns())
     until = std::min(until, bulk_lanes_.watch().next_look());
@@ -270,6 +330,7 @@ void Agent::advance_clock() {
 
 void Agent::tick() {
   bulk_lanes_.board().licensed_until = now_ + mover_licence;
+  threads_.replenish();
   sessions_.tick(now_);
   network_.tick(now_);
   instruments_.tick();
@@ -409,14 +470,6 @@ void Agent::finish() {
   finished_ = true;
   sessions_.stop_listening();
   engine_.finish();
-}
-
-bool Agent::may_be_same_word(core::SessionId session, std::uint64_t address, core::SessionId other,
-                             std::uint64_t other_address) {
-  const bool same_process =
-      sessions_[session].memory.process() == sessions_[other].memory.process();
-  return (same_process && address == other_address) ||
-         sessions_[session].copier.may_share_word(address, sessions_[other].copier);
 }
 
 void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {

@@ -6,6 +6,8 @@
 #include "agent/awaited_ranks.hpp"
 #include "agent/batching.hpp"
 #include "agent/control_placement.hpp"
+#include "agent/control_threads.hpp"
+#include "agent/copy_executor.hpp"
 #include "agent/insight/instruments.hpp"
 #include "agent/ledger_file.hpp"
 #include "agent/network.hpp"
@@ -34,12 +36,25 @@ class Agent final : core::Host {
   int run();
 
  private:
-  void run_on_own_core();
-  void run_among_ranks();
-  bool poll();
-  void idle();
-  void copy_a_piece();
-  bool serve_round(std::span<const epoll_event> events);
+  void control();
+  // These return false if another thread has taken the engine lock. The caller must then return in
+  // turn, and touch nothing.
+  [[nodiscard]] bool run_on_own_core();
+  [[nodiscard]] bool idle();
+  [[nodiscard]] bool run_among_ranks();
+  [[nodiscard]] bool make_copies();
+  [[nodiscard]] bool make_batch(core::CopyBatch& batch);
+  [[nodiscard]] bool copy_a_piece();
+
+  bool take_local_work();
+  std::span<const epoll_event> poll_sockets();
+  [[nodiscard]] bool has_copies() const {
+    return (engine_.has_copies() || sessions_.has_newcomers()) && threads_.may_call();
+  }
+  [[nodiscard]] bool has_stalled_lanes() {
+    return bulk_lanes_.workers().is_stalled() && threads_.may_call();
+  }
+  bool end_round(std::size_t commands);
   bool await_batch(Instant round_start);
   void flush(bool bare_acknowledgements);
   void dispatch_lanes();
@@ -65,7 +80,7 @@ class Agent final : core::Host {
   void finish();
   SliceEnd end_of(const core::SliceJob& job) {
     Session& session = sessions_[job.session];
-    return {job, &session.memory, &session.couriers, &session.copier.holdup()};
+    return {job, &session.memory, &session.couriers, &session.late_users};
   }
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
@@ -73,15 +88,14 @@ class Agent final : core::Host {
     ++operations_;
     sessions_[session].reporter.complete(report, payload);
   }
+  bool takes_payload(core::SessionId session) override {
+    return sessions_[session].reporter.takes_payload();
+  }
+  ByteView pooled(core::SessionId session, wire::Extent memory) override {
+    return sessions_[session].memory.pooled(memory);
+  }
   void announce(core::SessionId session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
-  }
-  void complete_after_holdup(core::SessionId session, const wire::CompletionReport& report,
-                             ByteView payload) override {
-    sessions_[session].reporter.complete_after_holdup(report, payload);
-  }
-  void announce_after_holdup(core::SessionId session, const wire::PeerReport& report) override {
-    sessions_[session].reporter.announce_after_holdup(report);
   }
   void acquaint(core::SessionId session, const wire::PeerReport& report) override {
     announce(session, report);
@@ -90,30 +104,10 @@ class Agent final : core::Host {
     if (ledger_) ledger_->write(number, line);
   }
   void note_departure(wire::PeerId endpoint) override;
-  bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override {
-    ++operations_;
-    return sessions_[session].copier.read(address, into);
-  }
-  bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override {
-    return sessions_[session].copier.write(address, bytes);
-  }
-  bool update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) override {
-    ++operations_;
-    return sessions_[session].copier.update(atomic, found);
-  }
-  bool is_held_up(core::SessionId session) override {
-    return sessions_[session].copier.is_held_up();
-  }
-  bool may_yet_touch(core::SessionId session, wire::Extent memory) override {
-    return sessions_[session].copier.holdup().covered().overlaps(memory);
-  }
-  bool may_be_same_word(core::SessionId session, std::uint64_t address, core::SessionId other,
-                        std::uint64_t other_address) override;
-  bool is_exiting(core::SessionId session) override { return sessions_[session].copier.is_gone(); }
+  bool is_exiting(core::SessionId session) override { return sessions_[session].is_exiting(); }
   bool has_died(core::SessionId session) override { return sessions_[session].has_died(); }
   void release(core::SessionId session) override {
     sessions_[session].endpoint = nullptr;
-    sessions_[session].reporter.keep_order();
     instruments_.note_release();
   }
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
@@ -131,6 +125,12 @@ class Agent final : core::Host {
   bool recall_slice(wire::SliceId slice) override {
     network_.recall_slice(slice);
     return true;
+  }
+  bool still_reads(std::uint64_t slice_ack) override {
+    return bulk_lanes_.board().still_reads(slice_ack);
+  }
+  bool still_stores(wire::SliceId slice) override {
+    return bulk_lanes_.board().still_stores(slice);
   }
   bool large_packets_are_stuck(wire::MachineId machine) override {
     return network_.large_packets_are_stuck(machine);
@@ -189,9 +189,8 @@ class Agent final : core::Host {
   Instruments instruments_{settings_, poller_, engine_};
   Sessions sessions_;
   BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
-  /// They take the turns for which no copy worker is to be had.
-  Porters lane_porters_{{.looks = 1}};
   Network network_;
+  CopyExecutor executor_;
 
   std::array<epoll_event, 64> events_{};
   ControlPlacement placement_{cores_};
@@ -206,6 +205,9 @@ class Agent final : core::Host {
   bool over_ = false;
   bool warned_of_doubt_ = false;
   bool warned_of_successor_ = false;
+  int status_ = 0;
+  /// Last, so that its threads end before anything that they use.
+  ControlThreads threads_;
 };
 
 }  // namespace orrery::agent

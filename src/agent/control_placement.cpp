@@ -18,11 +18,24 @@ constexpr Duration shortest_stay = 200us;
 
 }  // namespace
 
+ControlPlacement::ControlPlacement(Cores& cores) : cores_(cores) {
+  ::sched_getaffinity(0, sizeof(all_cores_), &all_cores_);
+}
+
+void ControlPlacement::stand_by() const {
+  ::sched_setaffinity(0, sizeof(all_cores_), &all_cores_);
+  ask_for_short_time_slices(control_time_slice);
+}
+
 void ControlPlacement::begin() {
+  // The thread that this one has overtaken may still be computing on its core.
+  if (cores_.layout() == wire::CoreLayout::full)
+    cores_.control = (cores_.control + 1) % cores_.size();
   cores_.move_to(cores_.control);
-  if (cores_.layout() != wire::CoreLayout::spare) ask_for_short_time_slices(control_time_slice);
+  ask_for_short_time_slices(cores_.layout() == wire::CoreLayout::spare ? 0ns : control_time_slice);
   // The usual slack would add 50 us to the time between two batches.
   ::prctl(PR_SET_TIMERSLACK, 1000);
+  charged_cpu_ = cpu_at_arrival_ = thread_cpu_time();
 }
 
 void ControlPlacement::review(Instant now) {

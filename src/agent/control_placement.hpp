@@ -1,22 +1,28 @@
 // Moves the control thread between the ranks' cores, so that no one rank pays for all its work.
 #pragma once
 
+#include <sched.h>
+
 #include "agent/cores.hpp"
 
 namespace orrery::agent {
 
-/// Only the control thread may use it. The thread moves only if a rank computes on every core.
+/// Only the control thread may use it, but for `stand_by`. It moves only if a rank computes on
+/// every core.
 class ControlPlacement {
  public:
-  explicit ControlPlacement(Cores& cores) : cores_(cores) {}
+  explicit ControlPlacement(Cores& cores);
 
-  /// Puts the thread on its first core, and sets its time slice and timer slack.
+  /// Lets the calling thread wake on any of the agent's cores, and ahead of what runs there.
+  void stand_by() const;
+  /// For a thread that has just taken control. Puts it on its first core.
   void begin();
   /// For the thread to call between its rounds. Charges its core, and may move it to a cheaper one.
   void review(Instant now);
 
  private:
   Cores& cores_;
+  cpu_set_t all_cores_{};
   Instant reviewed_at_;
   Duration charged_cpu_{};
   Duration cpu_at_arrival_{};

@@ -111,9 +111,11 @@ bool Network::take_results() {
   bulk_lanes_.board().take_events(lane_events_);
   engine_.statistics().staged_bytes = bulk_lanes_.board().staged_bytes;
   for (const LaneEvent& event : lane_events_) {
+    bulk_lanes_.board().note_delivery(event);
     switch (event.kind) {
       case LaneEvent::Kind::sent: engine_.slice_sent(event.machine, event.number); break;
       case LaneEvent::Kind::landed: on_landed(event); break;
+      case LaneEvent::Kind::released: engine_.slice_released(event.machine, {event.number}); break;
       case LaneEvent::Kind::broke:
         if (bulk_lanes_.is_open(event.number)) engine_.connection_broke(event.machine);
     }

@@ -8,21 +8,11 @@ constexpr std::size_t batch_bytes = 8 * kibibyte;
 }  // namespace
 
 void Reporter::complete(wire::CompletionReport report, ByteView payload) {
-  follow_holdup();
-  if (payload.size() > wire::inline_limit || (!payload.empty() && !takes_payload())) {
-    const bool written = memory_.write(report.address, payload);
-    if (written || !memory_.is_held_up()) {
-      if (!written) report.cause = Cause::bad_buffer;
-      payload = {};
-    }
-  }
-  if (follow_holdup() && !may_pass(report, payload)) return complete_after_holdup(report, payload);
   report.unplaced = static_cast<std::uint32_t>(payload.size());
   write_in_order(report, payload);
 }
 
 void Reporter::announce(const wire::PeerReport& report) {
-  if (follow_holdup() && !holdback_->lets_pass(report)) return announce_after_holdup(report);
   write_in_order(report);
 }
 
@@ -50,7 +40,6 @@ bool Reporter::write(const Report& report, ByteView payload) {
 }
 
 void Reporter::catch_up(Instant now) {
-  follow_holdup();
   if (!backlog_.empty()) write_backlog();
   writer_.publish();
   if (!backlog_.empty() && std::exchange(called_at_, full_at_) != full_at_)
@@ -92,41 +81,6 @@ void Reporter::watch_payloads(Instant now) {
     lying_.reset();
   }
   if (!lying_ && fresh_end_ != 0) lying_ = Lying{std::exchange(fresh_end_, 0), now + lying_limit};
-}
-
-void Reporter::complete_after_holdup(const wire::CompletionReport& report, ByteView payload) {
-  follow_holdup();
-  holdback_->note(report);
-  held_.push_back({report, {payload.begin(), payload.end()}});
-}
-
-void Reporter::announce_after_holdup(const wire::PeerReport& report) {
-  follow_holdup();
-  holdback_->note(report);
-  held_.push_back({report});
-}
-
-void Reporter::begin_holdback() {
-  holdback_.emplace();
-  if (keeps_order_) holdback_->bar_all();
-}
-
-/// A long payload may begin the next holdup.
-void Reporter::end_holdback() {
-  holdback_.reset();
-  for (const Held& held : std::exchange(held_, {})) {
-    const auto* completion = std::get_if<wire::CompletionReport>(&held.report);
-    completion != nullptr ? complete(*completion, held.payload)
-                          : announce(std::get<wire::PeerReport>(held.report));
-  }
-}
-
-/// The rank would wait for a stuck page as it placed the payload, and take no other report.
-bool Reporter::may_pass(const wire::CompletionReport& report, ByteView payload) const {
-  if (!holdback_->lets_pass(report)) return false;
-  return payload.empty() ||
-         (payload.size() <= wire::inline_limit && takes_payload() &&
-          !memory_.holdup().covered().shares_a_page_with({report.address, payload.size()}));
 }
 
 }  // namespace orrery::agent

@@ -14,9 +14,6 @@ constexpr std::size_t files_per_rank = 5;
 constexpr std::size_t files_per_machine = 3;
 constexpr std::size_t own_files = 64;
 
-/// Nothing rings when a holdup ends.
-constexpr Duration holdup_visit_interval = 1ms;
-
 Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor which) {
   const auto index = static_cast<std::size_t>(which);
   return index < files.size() ? std::move(files[index]) : Descriptor{};
@@ -54,15 +51,14 @@ std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener) {
 }  // namespace
 
 Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-                 ipc::RankMemory rank_memory, Porters& porters)
+                 ipc::RankMemory rank_memory)
     : socket(std::move(local_socket)),
       process(std::move(process_handle)),
       mapping(std::move(channel_memory)),
       channel(*reinterpret_cast<ipc::Channel*>(mapping.bytes().data())),
       memory(std::move(rank_memory)),
-      copier(memory, porters),
       commands(channel.commands),
-      reporter(channel, copier) {}
+      reporter(channel) {}
 
 Sessions::Sessions(const Settings& settings, const wire::AgentPlan& plan,
                    const wire::JobTable& table, Descriptor listener, const Poller& poller,
@@ -113,7 +109,6 @@ bool Sessions::has_commands() const {
 
 std::size_t Sessions::take_commands(Session& session) {
   if (session.endpoint == nullptr) {
-    if (session.copier.is_held_up()) return 0;
     end(session);
     return 1;
   }
@@ -126,19 +121,12 @@ std::size_t Sessions::take_commands(Session& session) {
       until_look = engine_.lookahead().at_commands(*session.endpoint,
                                                    [reader]() mutable { return reader.read(); });
     }
-    ByteView record = reader.read();
-    if (session.copier.is_held_up()) {
-      steady_record_.assign(record.begin(), record.end());
-      record = steady_record_;
-    }
-    if (record.empty() || !turn.admits(record) ||
-        !engine_.takes_command_of(*session.endpoint, record))
-      break;
+    const ByteView record = reader.read();
+    if (record.empty() || !turn.admits(record)) break;
     session.commands = reader;
     ++count;
     if (!engine_.command(*session.endpoint, record)) end(session);
   }
-  if (count == 0 && session.copier.is_held_up()) return 0;
   session.commands.release();
   // A turn that only prepared for its first command is work too.
   return std::max<std::size_t>(count, 1);
@@ -149,30 +137,13 @@ void Sessions::flush(Instant now) {
   if (any_ended_) remove_ended();
 }
 
-bool Sessions::lift_holdups(Instant now) {
-  bool any = false;
-  for (const core::SessionId id : active_) {
-    Session& session = (*this)[id];
-    if (!session.copier.is_held_up()) continue;
-    const auto late = session.copier.lift();
-    if (!late) continue;
-    any = true;
-    // The reports go first, as the engine may begin the next holdup at once.
-    session.reporter.flush(now);
-    engine_.holdup_ended(id, late->succeeded, late->bytes.bytes());
-  }
-  return any;
-}
-
 void Sessions::tick(Instant now) {
-  porters_.renew();
   heartbeat(now);
   for (auto& session : std::exchange(lingering_, {})) destroy(std::move(session));
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];
     session.couriers.trim();
-    if (session.reporter.overflows() || session.memory.was_found_gone() || session.has_died())
-      end(session);
+    if (session.reporter.overflows() || session.is_exiting()) end(session);
     if (session.ended || session.endpoint == nullptr) continue;
     session.channel.dropped_sends.store(engine_.dropped_sends(*session.endpoint),
                                         std::memory_order_relaxed);
@@ -209,8 +180,6 @@ Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
   Instant earliest = at_the_latest;
   for (const core::SessionId id : active_) {
     earliest = std::min(earliest, by_id_[id.value]->reporter.next_visit(now).value_or(earliest));
-    if (by_id_[id.value]->copier.is_held_up())
-      earliest = std::min(earliest, now + holdup_visit_interval);
   }
   return earliest;
 }
@@ -261,39 +230,67 @@ void Sessions::hear_applicant(Applicant applicant) {
   wire::AttachRequest request;
   auto files = ipc::receive_packet(applicant.socket, writable_bytes_of(request));
   if (!files) return;
-  const auto id = open_session(applicant, request, std::move(*files));
-  const auto attached = id.and_then([&](core::SessionId session) {
-    const bool returns = request.survivor != 0 && request.former.agent.shares_ledger_with(
-                                                      engine_.directory().self().agent_id);
-    return engine_.attach(session, returns ? request.former.slot : request.slot,
-                          request.survivor != 0, {applicant.process, request.launched_as},
-                          request.stopped_receiving == 0);
-  });
-  Session* session = id ? &(*this)[*id] : nullptr;
+  auto session = open_session(applicant, request, std::move(*files));
+  if (!session) return refuse(applicant.socket, session.error());
+  newcomers_.push_back(std::make_shared<Newcomer>(Newcomer{std::move(*session), request}));
+}
+
+void Sessions::refuse(const Descriptor& socket, wire::AttachRefusal refusal) const {
+  const wire::AttachReply reply{.refusal = refusal,
+                                .address = {.settings = SharedSettings::of(settings_)}};
+  std::ignore = ipc::send_packet(socket, bytes_of(reply));
+}
+
+std::shared_ptr<Newcomer> Sessions::take_newcomer() {
+  auto newcomer = std::move(newcomers_.front());
+  newcomers_.pop_front();
+  return newcomer;
+}
+
+/// Its session is the last of `by_id_`. Any time may have passed since it applied.
+tl::expected<core::Engine::Attached, wire::AttachRefusal> Sessions::attach(
+    const Newcomer& newcomer) {
+  const Session& session = *by_id_.back();
+  if (!listener_) return tl::unexpected(wire::AttachRefusal::agent_finished);
+  // The launcher may already have reported the exit of this process, and started its successor.
+  pollfd exit{session.process.get(), POLLIN};
+  if (!newcomer.has_way_in || ::poll(&exit, 1, 0) > 0)
+    return tl::unexpected(wire::AttachRefusal::bad_memory);
+  const wire::AttachRequest& request = newcomer.request;
+  const bool returns = request.survivor != 0 &&
+                       request.former.agent.shares_ledger_with(engine_.directory().self().agent_id);
+  return engine_.attach({static_cast<std::uint32_t>(by_id_.size() - 1)},
+                        returns ? request.former.slot : request.slot, request.survivor != 0,
+                        {session.memory.process(), request.launched_as},
+                        request.stopped_receiving == 0);
+}
+
+void Sessions::admit(Newcomer& newcomer) {
+  const core::SessionId id{static_cast<std::uint32_t>(by_id_.size())};
+  Session* session = by_id_.emplace_back(std::move(newcomer.session)).get();
+  const auto attached = attach(newcomer);
   if (!attached) {
-    const wire::AttachReply refusal{.refusal = attached.error(),
-                                    .address = {.settings = SharedSettings::of(settings_)}};
-    std::ignore = ipc::send_packet(id ? session->socket : applicant.socket, bytes_of(refusal));
-    if (!id) return;
+    refuse(session->socket, attached.error());
     destroy(std::move(by_id_.back()));
-    by_id_.pop_back();
-    return;
+    return by_id_.pop_back();
   }
 
+  const pid_t process = session->memory.process();
   session->endpoint = attached->endpoint;
-  active_.push_back(*id);
-  poller_.watch(session->socket, EPOLLIN, {Source::session, id->value});
-  poller_.watch(session->process, EPOLLIN, {Source::session, id->value});
+  active_.push_back(id);
+  poller_.watch(session->socket, EPOLLIN, {Source::session, id.value});
+  poller_.watch(session->process, EPOLLIN, {Source::session, id.value});
   poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   doorbells_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
-  cores_.add_rank(cores_of(applicant.process));
-  const wire::AttachReply reply{.restarted = attached->restarted,
-                                .cores = plan_.cores,
-                                .self = attached->id,
-                                .address = attached->address,
-                                .proof = plan_.secret.prove(wire::agent_purpose, {request.nonce})};
+  cores_.add_rank(cores_of(process));
+  const wire::AttachReply reply{
+      .restarted = attached->restarted,
+      .cores = plan_.cores,
+      .self = attached->id,
+      .address = attached->address,
+      .proof = plan_.secret.prove(wire::agent_purpose, {newcomer.request.nonce})};
   std::vector handed{session->doorbell.get(), own_process_.get(), table_file_.get()};
-  session->couriers.open(couriers_per_rank(), session->channel, applicant.process, session->memory);
+  session->couriers.open(couriers_per_rank(), session->channel, process, session->memory);
   std::ranges::copy(session->couriers.rank_ends(), std::back_inserter(handed));
   if (!ipc::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
 }
@@ -303,6 +300,7 @@ void Sessions::hear_applicant(Applicant applicant) {
 Outcome<Mapping> Sessions::map_if_it_fits(const Descriptor& file) const {
   std::uint64_t wanted = length_of(file).value_or(0);
   for (const core::SessionId id : active_) wanted += by_id_[id.value]->memory.mapped_bytes();
+  for (const auto& newcomer : newcomers_) wanted += newcomer->session->memory.mapped_bytes();
   constexpr std::uint64_t kept_for_the_agent = 256 * mebibyte;
   if (wanted + std::max(wanted, kept_for_the_agent) > address_space_limit()) return Mapping{};
   auto mapping = Mapping::of_shared_memory(file);
@@ -310,7 +308,7 @@ Outcome<Mapping> Sessions::map_if_it_fits(const Descriptor& file) const {
   return mapping;
 }
 
-tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
+tl::expected<std::unique_ptr<Session>, wire::AttachRefusal> Sessions::open_session(
     Applicant& applicant, const wire::AttachRequest& request, std::vector<Descriptor> files) {
   using wire::AttachDescriptor;
   using wire::AttachRefusal;
@@ -350,16 +348,8 @@ tl::expected<core::SessionId, wire::AttachRefusal> Sessions::open_session(
                           .death_mark = &shared.rank_death,
                           .pager = ipc::PagerLine(&shared.page_request)},
                          settings_.cross_memory);
-  auto session = std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
-                                           std::move(*channel), std::move(memory), porters_);
-  // Each session can keep one busy, and the ranks may yet take all the threads that are allowed.
-  porters_.hire(active_.size() + lingering_.size() + 1);
-  if (!session->copier.find_way_in()) {
-    applicant.socket = std::move(session->socket);
-    return tl::unexpected(AttachRefusal::bad_memory);
-  }
-  by_id_.push_back(std::move(session));
-  return core::SessionId{static_cast<std::uint32_t>(by_id_.size() - 1)};
+  return std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
+                                   std::move(*channel), std::move(memory));
 }
 
 void Sessions::end(Session& session) {
@@ -388,9 +378,7 @@ void Sessions::remove_ended() {
 }
 
 void Sessions::destroy(std::unique_ptr<Session> session) {
-  Copier& copier = session->copier;
-  if (copier.holdup().is_kept() || (copier.is_held_up() && !copier.lift()))
-    return lingering_.push_back(std::move(session));
+  if (session->late_users > 0) return lingering_.push_back(std::move(session));
   unmapper_.unmap(session->memory.take_arena());
   unmapper_.unmap(session->memory.take_send_pool());
 }

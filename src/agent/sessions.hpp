@@ -1,6 +1,7 @@
 // The processes attached to this agent.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -17,22 +18,19 @@ namespace orrery::agent {
 
 struct Session {
   Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
-          ipc::RankMemory rank_memory, Porters& porters);
+          ipc::RankMemory rank_memory);
 
   [[nodiscard]] bool has_died() const { return ipc::DeathMark::is_on(channel.rank_death); }
-  /// Those of a rank that is held up may have to wait, so they keep no thread awake. They are
-  /// looked at in each round.
-  [[nodiscard]] bool has_commands() const {
-    return commands.ready() && !ended && !copier.is_held_up();
-  }
+  /// Also true if a failed copy has found the process gone. It makes no system call.
+  [[nodiscard]] bool is_exiting() const { return has_died() || memory.was_found_gone(); }
+  [[nodiscard]] bool has_commands() const { return commands.ready() && !ended; }
 
   Descriptor socket;
   Descriptor process;
   Descriptor doorbell = make_doorbell();
   Mapping mapping;
   ipc::Channel& channel;
-  ipc::RankMemory memory;
-  Copier copier;  ///< The control thread uses this, and never `memory` itself.
+  ipc::RankMemory memory;  ///< A thread that has the engine lock makes no call on it.
   ipc::RingReader commands;
   Reporter reporter;
   ipc::Couriers couriers;
@@ -40,6 +38,19 @@ struct Session {
   core::Endpoint* endpoint = nullptr;  ///< Null once the core has released the session.
   bool ended = false;                  ///< The process is gone, or has been thrown out.
   ipc::PulseWatch pulse{core::tick_interval, memory.process()};
+  /// The lanes that were left behind in a step, and use this session until that ends.
+  std::atomic<int> late_users = 0;
+  bool last_batch_was_slow = false;  ///< It belongs to the thread that has the rank's batch.
+};
+
+/// A process that has proved the secret. It is admitted once its memory has been tried.
+struct Newcomer {
+  /// For a thread without the engine lock, as it may wait for the process.
+  void find_way_in() { has_way_in = session->memory.find_way_in(); }
+
+  std::unique_ptr<Session> session;
+  wire::AttachRequest request;
+  bool has_way_in = false;
 };
 
 class Sessions {
@@ -53,12 +64,14 @@ class Sessions {
   Session& operator[](core::SessionId id) { return *by_id_[id.value]; }
 
   void on_event(Token token);
+  [[nodiscard]] bool has_newcomers() const { return !newcomers_.empty(); }
+  /// The caller has it find a way in, and then passes it to `admit`, which may yet refuse it.
+  std::shared_ptr<Newcomer> take_newcomer();
+  void admit(Newcomer& newcomer);
   /// Takes a batch of commands from each rank. Returns how many there were.
   std::size_t take_commands();
   [[nodiscard]] bool has_commands() const;
   void flush(Instant now);
-  /// Tells the engine of the holdups that have ended. False if none has.
-  bool lift_holdups(Instant now);
   /// Heartbeats the agent's pulse, and feels each rank's.
   void tick(Instant now);
   void heartbeat(Instant now);
@@ -87,8 +100,10 @@ class Sessions {
   [[nodiscard]] std::size_t couriers_per_rank() const;
   [[nodiscard]] Outcome<Mapping> map_if_it_fits(const Descriptor& file) const;
   void hear_applicant(Applicant applicant);
-  tl::expected<core::SessionId, wire::AttachRefusal> open_session(
+  tl::expected<std::unique_ptr<Session>, wire::AttachRefusal> open_session(
       Applicant& applicant, const wire::AttachRequest& request, std::vector<Descriptor> files);
+  tl::expected<core::Engine::Attached, wire::AttachRefusal> attach(const Newcomer& newcomer);
+  void refuse(const Descriptor& socket, wire::AttachRefusal refusal) const;
   std::size_t take_commands(Session& session);
   void announce(ipc::AgentState state);
   void end(Session& session);
@@ -110,11 +125,9 @@ class Sessions {
   std::uint64_t last_applicant_ = 0;
   std::vector<std::unique_ptr<Session>> by_id_;
   std::vector<core::SessionId> active_;
-  std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended in a holdup.
-  std::vector<std::byte> steady_record_;             ///< The command of a rank that is held up.
+  std::deque<std::shared_ptr<Newcomer>> newcomers_;
+  std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended with late users.
   bool any_ended_ = false;
-  /// Last, so that its threads stop before the sessions go.
-  Porters porters_{{.looks = 100, .looks_at_sleep = 8}};
 };
 
 }  // namespace orrery::agent

@@ -114,11 +114,14 @@ bool RankMemory::has_guard() const {
          1;
 }
 
-void RankMemory::write_all(std::span<Piece> pieces) const {
+void RankMemory::copy_all(std::span<Piece> pieces, Use use) const {
   while (!pieces.empty()) {
-    const std::size_t written = goes_across() ? write_some(pieces) : 0;
-    if (written == 0) pieces.front().written = write(pieces.front().address, pieces.front().bytes);
-    pieces = pieces.subspan(std::max<std::size_t>(written, 1));
+    const std::size_t count = goes_across() ? copy_some(pieces, use) : 0;
+    if (Piece& first = pieces.front(); count == 0) {
+      first.copied =
+          use == Use::read ? read(first.address, first.bytes) : write(first.address, first.bytes);
+    }
+    pieces = pieces.subspan(std::max<std::size_t>(count, 1));
   }
 }
 
@@ -168,9 +171,9 @@ std::size_t RankMemory::take_fuse() const {
   }
 }
 
-/// How many pieces from the front were written whole.
-std::size_t RankMemory::write_some(std::span<Piece> pieces) const {
-  const std::array<std::byte, 1> guard{};
+/// How many pieces from the front were copied whole.
+std::size_t RankMemory::copy_some(std::span<Piece> pieces, Use use) const {
+  std::array<std::byte, 1> guard{};
   std::array<iovec, pieces_per_call + 1> here;
   std::array<iovec, pieces_per_call + 1> there;
   here[0] = local(guard);
@@ -190,13 +193,16 @@ std::size_t RankMemory::write_some(std::span<Piece> pieces) const {
     end = piece.address + piece.bytes.size();
   }
   if (has_died()) return 0;
-  ssize_t left = write_by_id({here.data(), locals}, {there.data(), remotes}) - 1;
-  std::size_t written = 0;
-  for (; written < pieces.size() && left >= std::ssize(pieces[written].bytes); ++written) {
-    left -= std::ssize(pieces[written].bytes);
-    pieces[written].written = true;
+  const auto call = use == Use::read ? &RankMemory::read_by_id : &RankMemory::write_by_id;
+  ssize_t left = (this->*call)({here.data(), locals}, {there.data(), remotes}) - 1;
+  // No fuse stops a read, so its bytes may be those of a process that has inherited the id.
+  if (use == Use::read && has_died()) return 0;
+  std::size_t count = 0;
+  for (; count < pieces.size() && left >= std::ssize(pieces[count].bytes); ++count) {
+    left -= std::ssize(pieces[count].bytes);
+    pieces[count].copied = true;
   }
-  return written;
+  return count;
 }
 
 }  // namespace orrery::ipc

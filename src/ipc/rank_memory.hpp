@@ -33,11 +33,11 @@ class RankMemory {
     PagerLine pager{nullptr};
   };
 
-  /// One of several writes that share a system call.
+  /// One of several reads, or several writes, that share a system call.
   struct Piece {
     std::uint64_t address;
-    ByteView bytes;
-    bool written = false;
+    ByteSpan bytes;
+    bool copied = false;
   };
 
   RankMemory(Parts parts, bool try_cross_memory)
@@ -73,7 +73,8 @@ class RankMemory {
 
   [[nodiscard]] bool read(std::uint64_t address, ByteSpan into) const;
   [[nodiscard]] bool write(std::uint64_t address, ByteView bytes) const;
-  void write_all(std::span<Piece> pieces) const;
+  /// Reads them all, or writes them all, in order. One that fails does so alone.
+  void copy_all(std::span<Piece> pieces, Use use) const;
 
   /// Asks after a failed access whether the whole process is gone. It loses its memory some time
   /// before its handle and its socket say so.
@@ -106,7 +107,7 @@ class RankMemory {
   ssize_t read_by_id(Pieces here, Pieces there) const;
   ssize_t write_by_id(Pieces here, Pieces there) const;
   [[nodiscard]] std::size_t take_fuse() const;
-  std::size_t write_some(std::span<Piece> pieces) const;
+  std::size_t copy_some(std::span<Piece> pieces, Use use) const;
 
   Parts parts_;
   mutable bool cross_memory_;

@@ -27,7 +27,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
     return {{.slice = {slice}, .slice_ack = slice, .memory = extent, .registered = true},
             &memory,
             nullptr,
-            &holdup};
+            &late_users};
   }
 
   void start(const SliceEnd& from, const SliceEnd& to) {
@@ -44,7 +44,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
 
   void disconnect() {
     bulk_lanes.disconnect(machine);
-    while (holdup.is_on() && !holdup.lift()) std::this_thread::yield();
+    while (late_users > 0) std::this_thread::yield();
   }
 
   /// Each slice's outcome, once that many have both been sent and landed.
@@ -77,7 +77,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   const ByteSpan source = pool.first(slice_count * slice_bytes);
   const ByteSpan target = pool.last(slice_count * slice_bytes);
   const Descriptor listener = os::resolve("127.0.0.1").and_then(os::listen_at).value();
-  Holdup holdup;
+  std::atomic<int> late_users = 0;
   Cores cores{wire::CoreLayout::unknown, {}};
   BulkLanes bulk_lanes{cores, {}, way == Way::checked};
 };
@@ -169,7 +169,7 @@ TEST_P(Lanes, ARecalledSliceIsSentOnceAndWritesNothingLater) {
   bulk_lanes.workers().dispatch();
   std::size_t landed = 0;
   for (std::size_t slice = 1; slice < slice_count; ++slice) landed += !bulk_lanes.recall({slice});
-  while (holdup.is_on() && !holdup.lift()) std::this_thread::yield();
+  while (late_users > 0) std::this_thread::yield();
   std::memset(target.data(), 0, target.size());
 
   std::map<LaneEvent::Kind, std::size_t> counts;

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <climits>
-#include <numeric>
 #include <thread>
 
 #include "ipc/own_memory.hpp"
@@ -19,51 +17,23 @@ class ReporterTest : public testing::Test {
   void complete(std::uint32_t number, const void* buffer) {
     reporter.complete({.request = {number}, .address = address_of(buffer)}, bytes_of(number));
   }
-  void let_time_pass() {
-    reporter.flush(now);
-    reporter.flush(now += 10ms);
-  }
-
-  void hold_up(const void* stuck) {
-    copier.holdup().enter();
-    copier.holdup().begin();
-    copier.holdup().cover({address_of(stuck), 1});
-  }
-  void lift() {
-    copier.holdup().leave();
-    ASSERT_TRUE(copier.lift());
-    let_time_pass();
-  }
 
   bool was_called() { return channel->progress_wanted.exchange(0) != 0; }
-
-  /// Stands for a PeerReport among the numbers of requests.
-  static constexpr std::uint32_t news = UINT32_MAX;
-  std::vector<std::uint32_t> take_numbers() {
-    std::vector<std::uint32_t> numbers;
-    for (const auto& report : take_reports()) numbers.push_back(report.request.value);
-    return numbers;
-  }
 
   /// What the library does.
   std::vector<wire::CompletionReport> take_reports() {
     std::vector<wire::CompletionReport> reports;
     for (ByteView record; !(record = reader.read()).empty();) {
-      const auto& report = reports.emplace_back(
-          take<wire::CompletionReport>(record).value_or(wire::CompletionReport{.request = {news}}));
+      const auto& report = reports.emplace_back(take<wire::CompletionReport>(record).value());
       copy_bytes(reinterpret_cast<std::byte*>(report.address), record.first(report.unplaced));
     }
     reader.release();
     return reports;
   }
 
-  const test::OwnMemory own;
-  const ipc::RankMemory memory = own.open().value();
   const std::unique_ptr<ipc::Channel> channel = std::make_unique<ipc::Channel>();
   ipc::RingReader reader{channel->reports};
-  Porters porters{{.looks = INT_MAX, .looks_at_sleep = INT_MAX}};
-  Copier copier{memory, porters};
-  Reporter reporter{*channel, copier};
+  Reporter reporter{*channel};
   Instant now;
 };
 
@@ -79,64 +49,6 @@ TEST_F(ReporterTest, TheProgressThreadIsCalledForPayloadsThatTheRankLeavesLying)
   reporter.flush(now = reporter.next_visit(now).value());
   EXPECT_TRUE(was_called());
   EXPECT_EQ(reporter.next_visit(now), std::nullopt);
-}
-
-TEST_F(ReporterTest, NoReportThatDependsOnAHoldupGoesOutInIt) {
-  std::uint32_t buffer = 0;
-  hold_up(&buffer);
-  complete(7, &buffer);
-  reporter.complete_after_holdup({.request = {8}}, {});
-  let_time_pass();
-  EXPECT_FALSE(copier.lift());
-  EXPECT_TRUE(take_reports().empty());
-  lift();
-  EXPECT_EQ(take_reports().size(), 2);
-  EXPECT_EQ(buffer, 7);
-}
-
-TEST_F(ReporterTest, AHoldupKeepsEachPeersStoryInOrderAndLetsOthersPass) {
-  constexpr wire::PeerId slow{{1}, {0}};
-  constexpr wire::PeerId other{{1}, {1}};
-  const auto deliver = [&](wire::PeerId peer, std::uint32_t number, const void* buffer) {
-    reporter.complete(
-        {.matched = 1, .request = {number}, .peer = peer, .address = address_of(buffer)},
-        bytes_of(number));
-  };
-  const auto lose = [&](wire::PeerId peer, std::uint32_t number) {
-    reporter.announce({.change = PeerChange::lost, .peer = peer});
-    reporter.complete({.cause = Cause::peer_died, .request = {number}, .peer = peer}, {});
-  };
-  std::uint32_t stuck = 0;
-  const auto free = std::make_unique<std::uint32_t>();
-  complete(1, free.get());
-  hold_up(&stuck);
-  deliver(slow, 10, &stuck);
-  deliver(other, 20, free.get());
-  lose(slow, 12);
-  lose(other, 22);
-  let_time_pass();
-  EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{1, 20, news, 22}));
-  EXPECT_EQ(*free, 20);
-  // The error that is kept back may be of a wildcard which accepts this.
-  deliver({{2}, {0}}, 30, free.get());
-  let_time_pass();
-  EXPECT_TRUE(take_numbers().empty());
-  lift();
-  EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{10, news, 12, 30}));
-  EXPECT_EQ(stuck, 10);
-}
-
-TEST_F(ReporterTest, TheEndOfALeavePassesNoPayload) {
-  std::uint32_t buffer = 0;
-  complete(1, &buffer);
-  reporter.keep_order();
-  hold_up(&buffer);
-  complete(2, &buffer);
-  reporter.complete({.request = {3}}, {});
-  let_time_pass();
-  EXPECT_EQ(take_numbers(), std::vector<std::uint32_t>{1});
-  lift();
-  EXPECT_EQ(take_numbers(), (std::vector<std::uint32_t>{2, 3}));
 }
 
 TEST_F(ReporterTest, PayloadsForARankThatTakesNothingAreBounded) {

@@ -3,8 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include <thread>
-
+#include "agent/copy_executor.hpp"
 #include "agent/sessions.hpp"
 #include "fuzz/input.hpp"
 #include "fuzz/pretended_memory.hpp"
@@ -34,7 +33,7 @@ class LocalAgent final : core::Host {
       const agent::Token token = agent::Token::of(event);
       if (token.source != agent::Source::doorbell) sessions_.on_event(token);
     }
-    sessions_.lift_holdups(now_);
+    make_copies();
     engine_.flush();
     sessions_.flush(now_);
     cores_.set_waiting(sessions_.waiting_cores());
@@ -42,33 +41,34 @@ class LocalAgent final : core::Host {
     sessions_.wake();
   }
 
-  /// A porter runs in real time, and is left behind if it gets no core. No time passes for the
-  /// agent until the first rank's copy has ended.
-  void await_porter() {
-    while (is_held_up(Id{0})) {
-      std::this_thread::sleep_for(1ms);
-      turn();
-    }
-  }
-
   const std::string name;
   const wire::AgentPlan plan{Secret("fuzz"), Rig::self};
 
  private:
   using Id = core::SessionId;
+
+  void make_copies() {
+    while (sessions_.has_newcomers()) {
+      const auto newcomer = sessions_.take_newcomer();
+      newcomer->find_way_in();
+      sessions_.admit(*newcomer);
+    }
+    for (engine_.work(); engine_.has_copies(); engine_.work()) {
+      core::CopyBatch& batch = *engine_.begin_copies();
+      executor_.execute(batch.copies, sessions_[batch.session].memory);
+      engine_.copied(batch);
+    }
+  }
+
   void complete(Id session, const wire::CompletionReport& report, ByteView payload) override {
     sessions_[session].reporter.complete(report, payload);
   }
   void announce(Id session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
   }
-  bool read(Id session, std::uint64_t address, ByteSpan into) override {
-    return sessions_[session].copier.read(address, into);
+  ByteView pooled(Id session, wire::Extent memory) override {
+    return sessions_[session].memory.pooled(memory);
   }
-  bool write(Id session, std::uint64_t address, ByteView bytes) override {
-    return sessions_[session].copier.write(address, bytes);
-  }
-  bool is_held_up(Id session) override { return sessions_[session].copier.is_held_up(); }
   void release(Id session) override { sessions_[session].endpoint = nullptr; }
   void send_datagram(const wire::NetworkAddress&, ByteView) override {}
   void dial(wire::MachineId, const wire::NetworkAddress&, const wire::Greeting&) override {}
@@ -86,6 +86,7 @@ class LocalAgent final : core::Host {
   core::Engine engine_;
   agent::Cores cores_{wire::CoreLayout::unknown, {}};
   agent::Sessions sessions_;
+  agent::CopyExecutor executor_;
 };
 
 struct Process {
@@ -198,7 +199,6 @@ void run(Input input) {
   neighbour.exchange(0, page_bytes, 8);
   for (int turn = 0; turn < 3; ++turn) {
     agent.turn(3ms);
-    agent.await_porter();
   }
   int successes = 0;
   for (ByteView record; !(record = neighbour.reports.read()).empty();) {

@@ -57,14 +57,20 @@ TEST_P(RankMemoryBy, MapsOnlyWhatLiesWhollyInTheArena) {
 }
 
 TEST_P(RankMemoryBy, ABadPieceFailsAlone) {
-  std::vector<std::uint64_t> words(600);
-  std::vector<RankMemory::Piece> pieces;
-  for (const std::uint64_t& word : words) pieces.push_back({address_of(&word), bytes_of(pattern)});
-  pieces[300].address = 8;
-  memory.write_all(pieces);
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    ASSERT_EQ(pieces[index].written, index != 300) << index;
-    ASSERT_EQ(words[index], index != 300 ? pattern : 0) << index;
+  for (const ipc::Use use : {ipc::Use::read, ipc::Use::write}) {
+    std::vector<std::uint64_t> sources(600, pattern);
+    std::vector<std::uint64_t> targets(sources.size());
+    auto& here = use == ipc::Use::read ? targets : sources;
+    const auto& there = use == ipc::Use::read ? sources : targets;
+    std::vector<RankMemory::Piece> pieces(here.size());
+    for (std::size_t index = 0; index < here.size(); ++index)
+      pieces[index] = {address_of(&there[index]), writable_bytes_of(here[index])};
+    pieces[300].address = 8;
+    memory.copy_all(pieces, use);
+    for (std::size_t index = 0; index < here.size(); ++index) {
+      ASSERT_EQ(pieces[index].copied, index != 300) << index;
+      ASSERT_EQ(targets[index], index != 300 ? pattern : 0) << index;
+    }
   }
 }
 
@@ -80,9 +86,10 @@ TEST(RankMemory, WithoutTheGuardNothingIsTouched) {
   if (!RankMemory::open({.process = ::getpid(), .guard_address = address_of(&word)}, true)) {
     GTEST_SKIP() << "process_vm_readv is denied here, and an open file can't reach a stranger";
   }
-  std::array pieces{RankMemory::Piece{address_of(&word), bytes_of(other)}};
-  memory.write_all(pieces);
-  EXPECT_FALSE(pieces[0].written);
+  std::array pieces{RankMemory::Piece{address_of(&word), writable_bytes_of(other)}};
+  memory.copy_all(pieces, ipc::Use::write);
+  memory.copy_all(pieces, ipc::Use::read);
+  EXPECT_FALSE(pieces[0].copied);
   EXPECT_FALSE(memory.write(address_of(&word), bytes_of(other)));
   EXPECT_FALSE(memory.read(address_of(&word), writable_bytes_of(other)));
   EXPECT_EQ(word, 1);
@@ -99,8 +106,9 @@ TEST(RankMemory, AfterTheRanksDeathNothingIsTouchedThoughAGuardIsThere) {
     GTEST_SKIP() << "process_vm_readv is denied here, and an open file can't reach a stranger";
   }
   own.death_mark.front().word = FUTEX_OWNER_DIED;
-  std::array pieces{RankMemory::Piece{address_of(&word), bytes_of(other)}};
-  memory.write_all(pieces);
+  std::array pieces{RankMemory::Piece{address_of(&word), writable_bytes_of(other)}};
+  memory.copy_all(pieces, ipc::Use::write);
+  memory.copy_all(pieces, ipc::Use::read);
   EXPECT_FALSE(memory.write(address_of(&word), bytes_of(other)));
   EXPECT_FALSE(memory.read(address_of(&word), writable_bytes_of(other)));
   EXPECT_TRUE(memory.is_gone());

@@ -37,7 +37,7 @@ class BulkLanes {
   /// Forgets a lane that could not be dialled. False if no other is open or opening.
   bool do_without(wire::MachineId machine, std::uint64_t lane);
   void accepted(wire::MachineId machine, Descriptor socket);
-  /// On return, no lane of that machine touches memory any more, unless its session is held up.
+  /// On return, no lane of that machine touches memory any more, except that of a stranded end.
   void disconnect(wire::MachineId machine);
   [[nodiscard]] bool is_open(std::uint64_t lane) { return find(lane) != nullptr; }
   /// Of the open lanes to another machine.

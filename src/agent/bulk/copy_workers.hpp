@@ -16,7 +16,7 @@
 
 namespace orrery::agent {
 
-/// Only the control thread calls in, and its porters `work_here`.
+/// Only the control thread calls in. It does `work_here` without the engine lock.
 class CopyWorkers {
  public:
   /// Gives the lane with this number one turn, with that scratch memory and number of pieces.

@@ -9,7 +9,7 @@ constexpr std::size_t most_steps_per_piece = 8;
 
 void LaneBoard::expect(wire::MachineId machine, const SliceEnd& end) {
   const std::lock_guard lock(mutex_);
-  expected_[machine.value].emplace(end.job.slice.value, end);
+  expected_[machine.value].emplace(end.job.slice.value, end).first->second.is_target = true;
 }
 
 std::optional<SliceEnd> LaneBoard::claim(wire::MachineId machine, wire::SliceId slice) {
@@ -51,6 +51,11 @@ void LaneBoard::take_events(std::vector<LaneEvent>& into) {
   has_events_.store(false, std::memory_order_relaxed);
 }
 
+void LaneBoard::note_delivery(const LaneEvent& event) {
+  if (event.kind == LaneEvent::Kind::sent) stranded_sources_.erase(event.number);
+  if (event.kind == LaneEvent::Kind::released) stranded_targets_.erase(event.number);
+}
+
 Lane::Turn Lane::take_turn(ByteSpan scratch, int pieces) {
   const std::lock_guard only_one(turn_);
   std::unique_lock lock(use_);
@@ -60,10 +65,8 @@ Lane::Turn Lane::take_turn(ByteSpan scratch, int pieces) {
   const Turn turn = move(scratch, pieces);
   lock.lock();
   in_turn_ = false;
-  if (closed_) {
-    file_ = {};
-    release_sessions();
-  }
+  if (closed_) file_ = {};
+  release_ends();
   return turn;
 }
 
@@ -101,41 +104,43 @@ Lane::Step Lane::book(const ipc::CourierLine::Moved& moved) {
 void Lane::close() {
   const std::lock_guard lock(use_);
   closed_ = true;
-  if (in_turn_) return detain_sessions();
+  if (in_turn_) return strand_ends();
   file_ = {};
-  release_sessions();
 }
 
-void Lane::detain_sessions() {
-  if (std::exchange(detains_, true)) return;
-  for (const auto& [holdup, memory] : in_use_) {
-    if (may_wait_for(holdup)) {
-      holdup->enter();
-      holdup->begin();
-      holdup->cover(memory);
-    } else {
-      holdup->keep();
-    }
+void Lane::strand_ends() {
+  if (std::exchange(strands_, true)) return;
+  for (const SliceEnd& end : in_use_) {
+    if (end.late_users != nullptr) ++*end.late_users;
+    if (may_wait_for(end)) board_.strand(end);
   }
 }
 
-void Lane::release_sessions() {
-  if (!std::exchange(detains_, false)) return;
-  for (const auto& [holdup, memory] : in_use_)
-    may_wait_for(holdup) ? holdup->leave() : holdup->let_go();
+void Lane::release_ends() {
+  if (!std::exchange(strands_, false)) return;
+  for (const SliceEnd& end : in_use_) {
+    if (may_wait_for(end)) report_release(end);
+    if (end.late_users != nullptr) --*end.late_users;
+  }
+  in_use_.clear();
+}
+
+void Lane::report_release(const SliceEnd& end) {
+  board_.post(end.is_target ? LaneEvent{LaneEvent::Kind::released, machine_, end.job.slice.value}
+                            : LaneEvent{LaneEvent::Kind::sent, machine_, end.job.slice_ack});
 }
 
 bool Lane::begin_use(const SliceEnd& end) {
   const std::lock_guard lock(use_);
   if (closed_ || recalled_) return false;
-  if (end.holdup != nullptr) in_use_.emplace_back(end.holdup, end.job.memory);
+  in_use_.push_back(end);
   return true;
 }
 
 bool Lane::turn_to(const SliceEnd* end) {
   const std::lock_guard lock(use_);
   if (closed_ || recalled_) return false;
-  turned_to_ = end != nullptr ? end->holdup : nullptr;
+  turned_to_target_ = end != nullptr ? std::optional{end->is_target} : std::nullopt;
   return true;
 }
 
@@ -143,7 +148,10 @@ bool Lane::recall_if(absl::FunctionRef<bool()> is_meant) {
   const std::lock_guard lock(use_);
   if (closed_ || recalled_ || !is_meant()) return false;
   recalled_ = true;
-  in_turn_ ? detain_sessions() : in_use_.clear();
+  for (const SliceEnd& end : in_use_) {
+    if (!end.is_target && !(in_turn_ && may_wait_for(end))) report_release(end);
+  }
+  in_turn_ ? strand_ends() : in_use_.clear();
   return true;
 }
 
@@ -154,10 +162,10 @@ std::optional<SliceEnd> Lane::claim(wire::SliceId slice) {
 
 bool Lane::end_use() {
   const std::lock_guard lock(use_);
-  if (closed_) return !recalled_;
-  release_sessions();
+  if (closed_) return false;
+  release_ends();
   in_use_.clear();
-  turned_to_ = nullptr;
+  turned_to_target_.reset();
   return !std::exchange(recalled_, false);
 }
 
@@ -181,15 +189,7 @@ std::optional<wire::SliceId> SourceLane::mark_stuck() {
 }
 
 bool SourceLane::recall(wire::SliceId slice) {
-  std::uint64_t slice_ack = 0;
-  const auto is_under_way = [&] {
-    if (slice_ != slice.value) return false;
-    slice_ack = slice_ack_;
-    return true;
-  };
-  if (!recall_if(is_under_way)) return false;
-  board_.post({LaneEvent::Kind::sent, machine_, slice_ack});
-  return true;
+  return recall_if([&] { return slice_ == slice.value; });
 }
 
 std::deque<SliceEnd> SourceLane::take_waiting() {
@@ -203,7 +203,6 @@ SliceEnd* SourceLane::current() {
   std::unique_lock lock(mutex_);
   if (waiting_.empty() || !begin_use(waiting_.front())) return nullptr;
   current_ = waiting_.front();
-  slice_ack_ = current_->job.slice_ack;
   slice_ = current_->job.slice.value;
   waiting_.pop_front();
   lock.unlock();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -10,7 +11,6 @@
 #include <vector>
 
 #include "agent/emulation/throttle.hpp"
-#include "agent/holdup.hpp"
 #include "agent/poller.hpp"
 #include "core/host.hpp"
 #include "ipc/couriers.hpp"
@@ -23,7 +23,9 @@ struct SliceEnd {
   core::SliceJob job;
   const ipc::RankMemory* memory = nullptr;
   ipc::Couriers* couriers = nullptr;
-  Holdup* holdup = nullptr;
+  /// Counts the lanes that still need the session, although the core may have released it.
+  std::atomic<int>* late_users = nullptr;
+  bool is_target = false;
   /// Null unless the slice may move with no staging copy: registered, and mapped by the agent.
   std::byte* direct = nullptr;
   Instant looked_at{};
@@ -57,7 +59,7 @@ constexpr Cause slice_outcome(wire::SourceState source, bool written) {
 }
 
 struct LaneEvent {
-  enum class Kind : std::uint8_t { sent, landed, broke };
+  enum class Kind : std::uint8_t { sent, landed, released, broke };
 
   Kind kind;
   wire::MachineId machine;
@@ -78,9 +80,25 @@ class LaneBoard {
   void note_stored(const core::SliceJob& job, std::uint64_t bytes);
   std::uint64_t take_stored_bytes(wire::SliceId slice);
 
+  /// An end is stranded if its lane was closed, or its slice recalled, in a step that may be
+  /// waiting for its memory. It stays so until the control thread has taken the event `sent` or
+  /// `released`. Only that thread may call these three.
+  void strand(const SliceEnd& end) {
+    end.is_target ? stranded_targets_.insert(end.job.slice.value)
+                  : stranded_sources_.insert(end.job.slice_ack);
+  }
+  [[nodiscard]] bool still_reads(std::uint64_t slice_ack) const {
+    return stranded_sources_.contains(slice_ack);
+  }
+  [[nodiscard]] bool still_stores(wire::SliceId slice) const {
+    return stranded_targets_.contains(slice.value);
+  }
+
   void post(const LaneEvent& event);
   [[nodiscard]] bool has_events() const { return has_events_.load(); }
   void take_events(std::vector<LaneEvent>& into);
+  /// For each of those, just before the engine hears of it.
+  void note_delivery(const LaneEvent& event);
 
   [[nodiscard]] bool is_licensed() const { return Clock::now() <= licensed_until.load(); }
 
@@ -97,6 +115,8 @@ class LaneBoard {
   absl::flat_hash_map<std::uint64_t, std::uint64_t> stored_bytes_;  ///< By slice.
   std::vector<LaneEvent> events_;
   std::atomic<bool> has_events_ = false;
+  absl::flat_hash_set<std::uint64_t> stranded_sources_;
+  absl::flat_hash_set<std::uint64_t> stranded_targets_;
 };
 
 class Lane {
@@ -117,7 +137,7 @@ class Lane {
   /// Before the first turn, if the lane is to pass through an emulated port.
   void throttle(agent::Port& port) { throttle_.emplace(port); }
   /// The lane touches no memory afterwards, except that a turn in progress ends its step. The
-  /// sessions of its slice are held up until then.
+  /// ends of its slice are stranded until then.
   void close();
 
   [[nodiscard]] std::uint64_t number() const { return number_; }
@@ -155,11 +175,13 @@ class Lane {
   /// The expected end, which is then in use. Nothing if there is none, or the lane has been closed.
   std::optional<SliceEnd> claim(wire::SliceId slice);
   /// Says which of the ends in use the lane may wait for from now on: one, or both if null. Only
-  /// those are held up if it is left behind. False as for `begin_use`.
+  /// those are stranded if it is left behind. False as for `begin_use`.
   bool turn_to(const SliceEnd* end);
-  /// Leaves the slice under way behind, if `is_meant` says so while that can't end.
+  /// Leaves the slice under way behind, if `is_meant` says so while that can't end. Its source
+  /// is reported as sent once the lane can't be waiting for it.
   bool recall_if(absl::FunctionRef<bool()> is_meant);
-  /// Comes before the end of a slice is reported. False if it has been recalled, and must not be.
+  /// Comes before the end of a slice is reported. False if it has been recalled or the lane closed.
+  /// It must not be reported as sent then.
   bool end_use();
 
   LaneBoard& board_;
@@ -168,11 +190,12 @@ class Lane {
 
  private:
   Turn move(ByteSpan scratch, int pieces);
-  [[nodiscard]] bool may_wait_for(const Holdup* holdup) const {
-    return turned_to_ == nullptr || turned_to_ == holdup;
+  [[nodiscard]] bool may_wait_for(const SliceEnd& end) const {
+    return !turned_to_target_ || *turned_to_target_ == end.is_target;
   }
-  void detain_sessions();
-  void release_sessions();
+  void strand_ends();
+  void release_ends();
+  void report_release(const SliceEnd& end);
 
   const std::uint64_t number_;
   std::optional<Throttle> throttle_;
@@ -185,10 +208,9 @@ class Lane {
   std::atomic<bool> closed_ = false;
   bool in_turn_ = false;
   bool recalled_ = false;
-  bool detains_ = false;
-  /// The ends of the slice under way. Once closed, those that were begun.
-  std::vector<std::pair<Holdup*, wire::Extent>> in_use_;
-  const Holdup* turned_to_ = nullptr;
+  bool strands_ = false;
+  std::vector<SliceEnd> in_use_;  ///< The ends of the slice under way.
+  std::optional<bool> turned_to_target_;
 };
 
 /// A lane that is given its slices by the control thread.
@@ -207,8 +229,8 @@ class SourceLane : public Lane {
   /// if there is none, or it was marked already.
   std::optional<wire::SliceId> mark_stuck();
   [[nodiscard]] bool is_stuck() const { return stuck_slice_ != 0 && stuck_slice_ == slice_; }
-  /// If that slice is under way, it is reported as sent at once, and never as landed. The lane
-  /// ends its step, and the sessions that this may wait for are held up until then.
+  /// If that slice is under way, it is never reported as landed. The lane ends its step, and the
+  /// ends that this may wait for are stranded until then.
   bool recall(wire::SliceId slice);
   /// Gives up the slices that it has not begun.
   std::deque<SliceEnd> take_waiting();
@@ -223,8 +245,7 @@ class SourceLane : public Lane {
  private:
   std::optional<SliceEnd> current_;
   std::atomic<std::uint64_t> slice_ = 0;  ///< The number of that one, or 0.
-  std::atomic<std::uint64_t> slice_ack_ = 0;
-  std::uint64_t stuck_slice_ = 0;  ///< For the control thread alone.
+  std::uint64_t stuck_slice_ = 0;         ///< For the control thread alone.
   std::mutex mutex_;
   std::deque<SliceEnd> waiting_;
   bool has_turn_ = true;  ///< Or can't take one yet.

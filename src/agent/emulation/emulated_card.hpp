@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "agent/emulation/alarm.hpp"
+#include "agent/alarm.hpp"
 #include "agent/emulation/port.hpp"
 #include "agent/poller.hpp"
 #include "core/host.hpp"

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "agent/emulation/alarm.hpp"
+#include "agent/alarm.hpp"
 #include "agent/emulation/port.hpp"
 
 namespace orrery::agent {

@@ -11,7 +11,7 @@
 #   leave half of the descriptors free, but divides by the sessions so far, so the shares add up to more than all of them.
 # Fix: Open the local lanes when the agent starts, which was tried and makes this case pass. Count the couriers that exist against their
 #   half, which alone is not enough, as the case also lowers the agent's limit. The timer of a throttled lane
-#   (src/agent/emulation/alarm.hpp:23) is unchecked in the same way.
+#   (src/agent/alarm.hpp:23) is unchecked in the same way.
 # Control: `run.sh CHECKOUT control` opens 4 endpoints, and passes.
 . "$(dirname "$0")/../../lib.sh"
 native case.cpp

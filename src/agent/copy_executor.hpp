@@ -1,0 +1,41 @@
+// Makes the copies that the engine has queued, in a rank's memory.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "core/copy.hpp"
+#include "ipc/rank_memory.hpp"
+
+namespace orrery::agent {
+
+/// Several threads may call at once, each for another rank, and without the engine lock.
+///
+/// Every copy goes by the rank's addresses, also in the arena. The rank may replace its pages at
+/// any time without telling the agent, so nothing about them is remembered.
+class CopyExecutor {
+ public:
+  /// Sets the outcome of each. Neighbouring reads share a system call, and so do writes. After a
+  /// failure, the memory knows whether its rank is gone.
+  void execute(std::span<core::Copy> copies, const ipc::RankMemory& memory);
+
+ private:
+  /// An atomic is a read and then a write. So it must not overlap another on the same memory, which
+  /// two ranks may both have mapped.
+  struct Word {
+    const ipc::RankMemory* memory;
+    std::uint64_t address;
+    std::uint64_t file;  ///< As `RankMemory::file_at` gives it.
+    pid_t process;
+  };
+
+  core::Copy::Outcome update(core::Copy& copy, const ipc::RankMemory& memory);
+  /// False if an atomic that is under way may be on the same memory. `end_update` follows anyway.
+  bool begin_update(const Word& word);
+  void end_update(const ipc::RankMemory& memory);
+
+  std::mutex mutex_;  ///< Never held in a system call.
+  std::vector<Word> updating_;
+};
+
+}  // namespace orrery::agent
