@@ -161,6 +161,30 @@ TEST_P(Lanes, NothingIsWrittenAfterADisconnect) {
   EXPECT_EQ(std::memcmp(target.data(), std::vector<char>(target.size()).data(), target.size()), 0);
 }
 
+TEST_P(Lanes, EveryStrandedEndIsReleasedByAnEvent) {
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    start(end_in(source, slice), end_in(target, slice));
+  }
+  await_slices(1);
+  LaneBoard& board = bulk_lanes.board();
+  const auto stranded = [&] {
+    int count = 0;
+    for (std::uint64_t slice = 0; slice < slice_count; ++slice)
+      count += int{board.still_reads(slice)} + int{board.still_stores({slice})};
+    return count;
+  };
+  bulk_lanes.disconnect(machine);
+  std::vector<LaneEvent> events;
+  for (const Instant deadline = Clock::now() + 1min; stranded() > 0 && Clock::now() < deadline;) {
+    board.take_events(events);
+    for (const LaneEvent& event : events) board.note_delivery(event);
+  }
+  EXPECT_EQ(stranded(), 0);
+  std::ranges::fill(target, std::byte{0});
+  while (late_users > 0) std::this_thread::yield();
+  EXPECT_EQ(std::ranges::count(target, std::byte{0}), target.size());
+}
+
 TEST_P(Lanes, ARecalledSliceIsSentOnceAndWritesNothingLater) {
   if (way != Way::local) GTEST_SKIP() << "only the slices within a machine are recalled";
   for (std::size_t slice = 1; slice < slice_count; ++slice) {

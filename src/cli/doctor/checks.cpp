@@ -12,14 +12,14 @@ using enum Diagnosis::Health;
 constexpr std::uint64_t files_per_rank = 8;
 /// What it can't do without: a rank's socket, process, doorbell, memory and map, and its own.
 constexpr std::uint64_t least_files_per_rank = 5;
-constexpr std::uint64_t least_own_files = 19;
+constexpr std::uint64_t least_own_files = 20;
 constexpr std::uint64_t files_per_courier = 5;
 constexpr std::uint64_t files_per_machine = 17;  // A control stream, and eight lanes each way.
 constexpr std::uint64_t files_to_spare = 64;
-/// A rank with its watchdog and its porter, and an agent with its launcher. Couriers and copy
-/// workers come on top.
+/// A rank with its watchdog and its progress thread, and an agent with its launcher. Couriers and
+/// copy workers come on top.
 constexpr std::uint64_t tasks_per_rank = 3;
-constexpr std::uint64_t tasks_per_machine = 8;
+constexpr std::uint64_t tasks_per_machine = 10;
 constexpr std::uint64_t tasks_per_job = 4;
 /// The user's other processes count against the limit too.
 constexpr std::uint64_t tasks_to_spare = 1000;
