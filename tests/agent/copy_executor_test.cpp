@@ -55,7 +55,8 @@ TEST(CopyExecutor, AtomicsOfSeveralThreadsOnTheSameMemoryLoseNoUpdate) {
   const Mapping alias = Mapping::of_shared_memory(own.arena_file).value();
   CopyExecutor executor;
   const auto add = [&](const Mapping* mapping) {
-    const ipc::RankMemory memory = own.open().value();
+    const test::OwnMemory endpoint;  // Each has fuses of its own, as in a channel.
+    const ipc::RankMemory memory = endpoint.open().value();
     for (int done = 0; done < count;) {
       Copy copy = add_one_to(mapping->bytes().data());
       executor.execute({&copy, 1}, memory);
