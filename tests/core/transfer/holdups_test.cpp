@@ -482,7 +482,7 @@ TEST_F(StuckLeaver, ItsAddressIsRefusedForANewAgentOnlyAfterTheStore) {
 struct Store {
   OneSided request;
   std::size_t spared = 0;
-  Agent::Slow slow = Agent::Slow::porter;
+  Agent::Slow slow = Agent::Slow::queue;
 };
 
 void PrintTo(const Store& store, std::ostream* out) {

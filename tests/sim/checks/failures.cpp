@@ -212,22 +212,12 @@ const Process* FailureCheck::leaver_of(const Wait& wait, const Operation& operat
   return other->leave_operation != nullptr ? other : nullptr;
 }
 
-/// A holdup keeps a rank's calls in their ring, a leave among them, and its reports at the agent.
+/// A holdup may keep a rank's reports at the agent.
 Instant FailureCheck::due_behind_holdups(Wait wait, const Operation& operation) {
-  const auto put_off = [](std::optional<Instant>& since, Instant until) {
-    if (since) since = std::max(*since, until);
-  };
-  put_off(wait.for_machine, operation.takeable_at());
-  put_off(wait.for_rank, operation.takeable_at());
-  if (const Process* leaver = leaver_of(wait, operation)) {
-    const Operation& leave = *leaver->leave_operation;
-    const bool waits = leave.posted.step == 0 && leaver->state == State::leaving &&
-                       leaver->was_held_up(world_.now(), world_.now());
-    put_off(wait.for_rank, waits ? world_.now() : leave.takeable_at());
-    // A transfer that rests is refused only when it asks again.
-    if (const auto& holdups = operation.owner->holdups; !holdups.empty())
-      put_off(wait.for_rank, std::min(holdups.back().second, world_.now()));
-  }
+  // A leaver's transfer that rests is refused only when it asks again.
+  const auto& holdups = operation.owner->holdups;
+  if (leaver_of(wait, operation) != nullptr && !holdups.empty())
+    wait.for_rank = std::max(*wait.for_rank, std::min(holdups.back().second, world_.now()));
   return operation.owner->hears_by(due_for(wait, operation));
 }
 
@@ -333,7 +323,7 @@ bool FailureCheck::knows_only_of_leave(Process& process, wire::PeerId peer,
   return any_occupant(process, peer, [&](const Process& leaver) {
     if (leaver.leave_operation == nullptr) return false;
     if (successor == nullptr) return true;
-    const bool is_last_heard_of = leaver.leave_operation->takeable_at() >= standing.returned_at ||
+    const bool is_last_heard_of = leaver.leave_operation->called_at >= standing.returned_at ||
                                   standing.returned_as == leaver.incarnation();
     return is_last_heard_of && is_restart_hidden(process.agent(), leaver, *successor);
   });

@@ -47,7 +47,7 @@ void LeaveCheck::check(const Leave& leave, Instant pending_until) {
   const Instant due = due_for(leave);
   if (pending_until <= due) return;
   Operation taken_late = operation;
-  taken_late.called_at = operation.takeable_at();
+  taken_late.called_at = operation.called_at;
   blame_late_error(world_, operation, pending_until, due,
                    operation.owner->hears_by(due_for({&taken_late, leave.linked})));
 }

@@ -314,7 +314,7 @@ bool MessageCheck::left_within_earshot(const Process& sender, const Agent& liste
                                outage.start > origin.started_at();
     return outage.touches(origin.site(), listener.site()) && outage.kind != Outage::Kind::reset &&
            outage.start <= sender.changed_at &&
-           (made_a_zombie || outage.end > sender.leave_operation->takeable_at() - 5s);
+           (made_a_zombie || outage.end > sender.leave_operation->called_at - 5s);
   };
   return std::ranges::none_of(world_.outages.all(), interfered);
 }

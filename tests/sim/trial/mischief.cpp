@@ -194,7 +194,7 @@ void Mischief::hold_up(Site site) {
   if (process == nullptr) return;
   const Duration length = random_.one_in(2) ? random_.up_to(1s) : random_.between(0s, 12s);
   process->agent().hold_up(*process, length, random_.below(4),
-                           random_.one_in(4) ? Agent::Slow::lane : Agent::Slow::porter);
+                           random_.one_in(3) ? random_.one_of({Agent::Slow::lane, Agent::Slow::sending_lane}) : Agent::Slow::queue);
   remedies_.emplace_back([process] { process->agent().end_holdup(*process); });
   workload_.burst(process);
   world_.timeline.after(random_.between(0s, length), [=, this] {
@@ -247,7 +247,7 @@ void Mischief::end_a_stuck_writer(Site site) {
     const auto targets_name = workload_.name_for(*writer, *target);
     if (!writers_name || !targets_name) return;
     target->agent().hold_up(*target, random_.up_to(2s), 0,
-                            is_long ? Agent::Slow::unnoticed_lane : Agent::Slow::porter);
+                            is_long ? Agent::Slow::unnoticed_lane : Agent::Slow::queue);
     remedies_.emplace_back([target] { target->agent().end_holdup(*target); });
     target->receive(*writers_name, {});
     writer->access(*targets_name, exposing.region, {wire::AccessMode::write, 0, length});

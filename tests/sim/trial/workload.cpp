@@ -167,7 +167,8 @@ Message Workload::some_message() {
           .context = {random_.one_in(2) ? 0 : static_cast<std::uint32_t>(random_.below(contexts))},
           .protocol = random_.one_in(3) ? forced : Protocol::automatic,
           .synchronous = random_.one_in(10),
-          .unmapped = length > 0 && random_.one_in(100)};
+          .unmapped = length > 0 && random_.one_in(100),
+          .pooled = !random_.one_in(8)};
 }
 
 Wanted Workload::receive_for(const Message& message) {
@@ -191,6 +192,7 @@ void Workload::later(Process& process, Duration delay, Action action) {
 
 void Workload::act(Process& process, Process& other) {
   if (calm_) return;
+  if (random_.one_in(50)) process.takes_payloads = random_.one_in(2);
   if (makes_piles && random_.one_in(12)) return pile_up(process, other);
   const std::uint64_t choice = random_.below(100);
   if (choice < 50) return exchange(process, other, some_message());
@@ -276,6 +278,7 @@ void Workload::access(Process& process, Process& target) {
     // In whole words, so that any piece of a write is long enough to be told from others.
     const std::uint64_t most = region.memory.length;
     request.length = (random_.one_in(2) ? random_.up_to(most) : random_.below(most)) / 8 * 8;
+    request.pooled = !random_.one_in(8);
     request.offset = random_.between(0, most - request.length + (random_.one_in(20) ? most : 0));
   }
   process.access(*peer, random_.one_in(30) ? nullptr : &region, request);

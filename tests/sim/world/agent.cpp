@@ -54,39 +54,11 @@ Process* Agent::attach(wire::Slot slot, bool survivor, bool receiving) {
   return &process;
 }
 
-void Agent::take_command(Process& process, ByteView record, Action take) {
-  take_command(process, {{record.begin(), record.end()}, std::move(take)});
-}
-
-void Agent::take_command(Process& process, const Command& command) {
+void Agent::take_command(Process& process, const Action& take) {
   if (state_ == State::paused) {
-    waiting_commands_.push_back([this, &process, command] { take_command(process, command); });
+    waiting_commands_.push_back([this, &process, take] { take_command(process, take); });
   } else if (alive() && !mourned_.contains(&process)) {
-    handle([&] {
-      const auto holdup = holdups_.find(&process);
-      const bool is_next = holdup == holdups_.end() || holdup->second.commands.empty();
-      if (process.released ||
-          (is_next && engine_->takes_command_of(process.endpoint(), command.record))) {
-        return command.take();
-      }
-      holdups_.at(&process).commands.push_back(command);
-    });
-  }
-}
-
-/// What has had to wait in a holdup need not wait for all of it.
-void Agent::take_waiting_commands() {
-  if (holdups_.empty()) return;
-  for (Process* process : sessions_) {
-    const auto holdup = holdups_.find(process);
-    if (holdup == holdups_.end() || process->released || mourned_.contains(process)) continue;
-    std::deque<Command>& commands = holdup->second.commands;
-    while (!commands.empty() &&
-           engine_->takes_command_of(process->endpoint(), commands.front().record)) {
-      const Command command = std::move(commands.front());
-      commands.pop_front();
-      command.take();
-    }
+    handle(take);
   }
 }
 
@@ -201,44 +173,17 @@ Process& Agent::process_of(core::SessionId session) {
 void Agent::complete(core::SessionId session, const wire::CompletionReport& report,
                      ByteView payload) {
   Process& process = process_of(session);
-  if (const auto found = process.pending.find(report.request); found != process.pending.end()) {
-    Operation& operation = *found->second;
-    operation.taken_back =
-        operation.recalled && !operation.abandoned && report.cause == Cause::cancelled;
-  }
-  const wire::Extent place{report.address, payload.size()};
-  if (!payload.empty() && is_slow(process))
-    begin_holdup(session, place, [](ByteQueue&) { return true; });
-  if (!is_held_up(session)) return process.on_completion(report, payload);
-  // The rank of a real agent places such a payload itself, when it looks.
-  const Holdup& holdup = holdups_.at(&process);
-  const bool can_be_placed = payload.empty() || (payload.size() <= wire::inline_limit &&
-                                                 !holdup.covered.shares_a_page_with(place));
-  if (can_be_placed && holdup.holdback.lets_pass(report))
-    return process.on_completion(report, payload);
-  complete_after_holdup(session, report, payload);
+  world_.timeline.require(payload.size() <= wire::inline_limit,
+                          "contract: a report for {} has a long payload", process);
+  process.note_outcome(report);
+  if (const auto made = withheld_.extract({&process, report.request}))
+    process.late_report_made = made.mapped();
+  process.on_completion(report, payload);
+  process.late_report_made.reset();
 }
 
 void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
-  Process& process = process_of(session);
-  if (!is_held_up(session) || holdups_.at(&process).holdback.lets_pass(report))
-    return process.on_report(report);
-  announce_after_holdup(session, report);
-}
-
-void Agent::complete_after_holdup(core::SessionId session, const wire::CompletionReport& report,
-                                  ByteView payload) {
-  Process& process = process_of(session);
-  holdups_.at(&process).holdback.note(report);
-  hold_back(process, [&process, report, kept = std::vector(payload.begin(), payload.end())] {
-    process.on_completion(report, kept);
-  });
-}
-
-void Agent::announce_after_holdup(core::SessionId session, const wire::PeerReport& report) {
-  Process& process = process_of(session);
-  holdups_.at(&process).holdback.note(report);
-  hold_back(process, [&process, report] { process.on_report(report); });
+  process_of(session).on_report(report);
 }
 
 void Agent::acquaint(core::SessionId session, const wire::PeerReport& report) {
@@ -246,145 +191,12 @@ void Agent::acquaint(core::SessionId session, const wire::PeerReport& report) {
     process_of(session).vacancies.push_back(report.peer.machine);
 }
 
-void Agent::hold_back(Process& process, Action report) {
-  holdups_.at(&process).reports.emplace_back(
-      [&process, report = std::move(report), made = world_.moment()] {
-        process.late_report_made = made;
-        report();
-        process.late_report_made.reset();
-      });
+bool Agent::takes_payload(core::SessionId session) {
+  return process_of(session).takes_payloads;
 }
 
-bool Agent::read(core::SessionId session, std::uint64_t address, ByteSpan into) {
-  Process& process = process_of(session);
-  if (into.empty() || !holdups_.contains(&process)) return process.read(address, into);
-  if (is_held_up(session)) return false;
-  if (!is_slow(process)) return process.read(address, into);
-  begin_holdup(session, {address, into.size()},
-               [&process, address, length = into.size()](ByteQueue& read) {
-                 return process.read(address, read.extend(length));
-               });
-  return false;
-}
-
-bool Agent::write(core::SessionId session, std::uint64_t address, ByteView bytes) {
-  Process& process = process_of(session);
-  ++writes_;
-  if (bytes.empty() || !holdups_.contains(&process)) return process.write(address, bytes);
-  if (is_held_up(session)) return false;
-  if (!is_slow(process)) return process.write(address, bytes);
-  std::vector<std::byte> found(bytes.size());
-  process.read(address, found);
-  begin_holdup(
-      session, {address, bytes.size()},
-      [&process, address, found, kept = std::vector(bytes.begin(), bytes.end())](ByteQueue&) {
-        process.found_by_late_store = found;
-        const bool written = process.write(address, kept);
-        process.found_by_late_store = {};
-        return written;
-      });
-  return false;
-}
-
-/// Its read and its write each count as a copy.
-bool Agent::update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) {
-  Process& process = process_of(session);
-  const std::uint64_t address = atomic.word.address;
-  if (is_held_up(session)) return false;
-  if (is_slow(process)) {
-    begin_holdup(session, atomic.word, [&process, atomic, address](ByteQueue& read) {
-      std::uint64_t old = 0;
-      const bool applied = atomic.apply(
-          old, [&](ByteSpan into) { return process.read(address, into); },
-          [&](ByteView bytes) { return process.write(address, bytes); });
-      read.append(bytes_of(old));
-      return applied;
-    });
-    return false;
-  }
-  const bool applied = atomic.apply(
-      found, [&](ByteSpan into) { return process.read(address, into); },
-      [&](ByteView bytes) { return write(session, address, bytes); });
-  if (!is_held_up(session)) return applied;
-  auto& copy = holdups_.at(&process).copy;
-  copy = [store = std::move(copy), found](ByteQueue& read) {
-    read.append(bytes_of(found));
-    return store(read);
-  };
-  return false;
-}
-
-void Agent::hold_up(Process& process, Duration time, std::size_t spared, Slow slow) {
-  holdups_.emplace(&process, Holdup{time, spared, slow});
-}
-
-void Agent::slow_down(Process& process, Duration time, std::size_t count) {
-  holdups_.emplace(&process, Holdup{.time = time, .repeats = count - 1});
-}
-
-void Agent::end_holdup(Process& process) {
-  const auto found = holdups_.find(&process);
-  if (found == holdups_.end()) return;
-  if (found->second.copy) return end_holdup(process, process.holdups.size());
-  holdups_.erase(found);
-  process.stuck_at.reset();
-}
-
-bool Agent::is_held_up(core::SessionId session) {
-  if (holdups_.empty()) return false;
-  const auto found = holdups_.find(sessions_.at(session.value));
-  return found != holdups_.end() && found->second.copy;
-}
-
-bool Agent::may_yet_touch(core::SessionId session, wire::Extent memory) {
-  return holdups_.at(sessions_.at(session.value)).covered.overlaps(memory);
-}
-
-/// Counts a copy of that kind. True if it is the one that takes long.
-bool Agent::is_slow(const Process& process, Slow kind) {
-  const auto found = holdups_.find(&process);
-  if (found == holdups_.end()) return false;
-  Holdup& holdup = found->second;
-  return !holdup.copy && holdup.slow == kind && holdup.spared-- == 0;
-}
-
-void Agent::begin_holdup(core::SessionId session, wire::Extent memory,
-                         std::function<bool(ByteQueue& read)> copy) {
-  Process& process = *sessions_.at(session.value);
-  Holdup& holdup = holdups_.at(&process);
-  world_.timeline.trace("{} is held up", process);
-  holdup.copy = std::move(copy);
-  holdup.covered.add(memory);
-  if (!process.stuck_at) process.stuck_at = world_.moment();
-  process.holdups.emplace_back(world_.now(), Instant::max());
-  world_.timeline.after(holdup.time, [this, &process, number = process.holdups.size()] {
-    end_holdup(process, number);
-  });
-}
-
-/// Unless the process's holdup of that number is over.
-void Agent::end_holdup(Process& process, std::size_t number) {
-  handle_soon([this, &process, number] {
-    Instant& end = process.holdups.at(number - 1).second;
-    if (end != Instant::max()) return;
-    end = world_.now();
-    world_.timeline.trace("{} is no longer held up", process);
-    ByteQueue read;
-    process.late_copy_began = std::exchange(process.stuck_at, {});
-    const bool succeeded = holdups_.at(&process).copy(read);
-    process.late_copy_began.reset();
-    const auto ended = holdups_.extract(&process);
-    for (const Action& report : ended.mapped().reports) report();
-    const auto session = std::ranges::find(sessions_, &process) - sessions_.begin();
-    engine_->holdup_ended({static_cast<std::uint32_t>(session)}, succeeded, read.bytes());
-    if (ended.mapped().repeats > 0) {
-      slow_down(process, ended.mapped().time, ended.mapped().repeats);
-      // A real round flushes before it looks at the rings again, which may begin the next holdup.
-      flush(true);
-    }
-    for (const Command& command : ended.mapped().commands) take_command(process, command);
-    if (world_.after_fault) world_.after_fault();
-  });
+ByteView Agent::pooled(core::SessionId session, wire::Extent memory) {
+  return process_of(session).pooled(memory);
 }
 
 bool Agent::is_exiting(core::SessionId session) {
@@ -480,11 +292,12 @@ void Agent::keep_ticking() {
 }
 
 void Agent::flush(bool bare_acknowledgements) {
-  take_waiting_commands();
+  make_copies();
   engine_->flush(bare_acknowledgements);
+  note_withheld_reports();
   for (Observer* observer : world_.observers) observer->stepped(*this);
   if (world_.after_flush) world_.after_flush(*this);
-  if (engine_->has_more_to_flush()) handle([] {});
+  if (engine_->has_more_to_flush() || engine_->has_copies()) handle([] {});
   if (engine_->next_flush() == engine_->next_tick() || std::exchange(alarm_set_, true)) return;
   world_.timeline.at(engine_->next_flush() - clock_offset_,
                      [this] { when_awake([this] { handle([this] { alarm_set_ = false; }); }); });
@@ -494,6 +307,7 @@ void Agent::flush(bool bare_acknowledgements) {
 void Agent::handle(const Action& event) {
   advance();
   event();
+  note_withheld_reports();
   for (Observer* observer : world_.observers) observer->stepped(*this);
   if (world_.after_step) world_.after_step(*this);
   if (std::exchange(flush_scheduled_, true)) return;

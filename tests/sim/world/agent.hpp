@@ -3,8 +3,6 @@
 
 #include "base/byte_queue.hpp"
 #include "base/silence.hpp"
-#include "core/holdback.hpp"
-#include "core/transfer/extent_set.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/process.hpp"
 
@@ -13,9 +11,9 @@ namespace orrery::sim {
 class Agent final : core::Host, Station {
  public:
   enum class State : std::uint8_t { running, paused, crashed, exited };
-  /// Whose copy takes long: the control thread's, or that of a lane from another machine. An
-  /// unnoticed one begins its holdup only when it is found stuck, or is closed before that.
-  enum class Slow : std::uint8_t { porter, lane, unnoticed_lane };
+  /// Whose copy takes long: one of the queue's, that of a lane from another machine, or that of a lane
+  /// to one. An unnoticed one is stranded only when it is found stuck, or is closed before that.
+  enum class Slow : std::uint8_t { queue, lane, unnoticed_lane, sending_lane };
   struct Pause {
     Instant start;
     Instant end = Instant::max();
@@ -34,14 +32,14 @@ class Agent final : core::Host, Station {
 
   /// Null if it is refused. The agent must be running.
   Process* attach(wire::Slot slot, bool survivor = false, bool receiving = true);
-  /// Runs `take`, which executes the record, when the agent gets to it, unless the process has been
+  /// Runs `take`, which executes a command, when the agent gets to it, unless the process has been
   /// seen to end by then.
-  void take_command(Process& process, ByteView record, Action take);
+  void take_command(Process& process, const Action& take);
   void execute(Process& process, ByteView record);
   void notice_death(Process& process);
   void notice_exit(const wire::RankExit& exit);
   /// After `spared` more such copies to or from the process's memory, the next takes so long.
-  void hold_up(Process& process, Duration time, std::size_t spared = 0, Slow slow = Slow::porter);
+  void hold_up(Process& process, Duration time, std::size_t spared = 0, Slow slow = Slow::queue);
   /// So does each of the next `count` copies, as in a file on a disk.
   void slow_down(Process& process, Duration time, std::size_t count);
   /// Ends it ahead of its time, or calls it off.
@@ -89,8 +87,7 @@ class Agent final : core::Host, Station {
   [[nodiscard]] std::set<wire::Slot> present_slots() const;
   [[nodiscard]] bool has_heard_leave_of(const Process& leaver) const;
   [[nodiscard]] std::uint64_t slices_asked_for() const { return slices_asked_for_; }
-  /// Into a process's memory, other than with a completion. A real agent waits for a porter at
-  /// each.
+  /// Into a process's memory, other than with a completion. Each costs a real agent more.
   [[nodiscard]] std::uint64_t writes() const { return writes_; }
   /// Only while the agent is alive.
   core::Engine& engine() { return *engine_; }
@@ -121,34 +118,21 @@ class Agent final : core::Host, Station {
     Action stuck;                 ///< Begins the holdup of a lane that is stuck.
   };
 
-  struct Command {
-    std::vector<std::byte> record;
-    Action take;
-  };
+  /// A copy that takes long.
   struct Holdup {
     Duration time;
     std::size_t spared = 0;
     Slow slow{};
     std::size_t repeats = 0;
-    std::function<bool(ByteQueue& read)> copy;  ///< Null until it has begun.
-    std::vector<Action> reports;
-    std::deque<Command> commands;
-    core::ExtentSet covered;
-    core::Holdback holdback;
+    Action rest;  ///< What is left to do when its page has come. Null until it has begun.
   };
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
   void announce(core::SessionId session, const wire::PeerReport& report) override;
-  void complete_after_holdup(core::SessionId session, const wire::CompletionReport& report,
-                             ByteView payload) override;
-  void announce_after_holdup(core::SessionId session, const wire::PeerReport& report) override;
   void acquaint(core::SessionId session, const wire::PeerReport& report) override;
-  bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
-  bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
-  bool update(core::SessionId session, const core::Atomic& atomic, std::uint64_t& found) override;
-  bool is_held_up(core::SessionId session) override;
-  bool may_yet_touch(core::SessionId session, wire::Extent memory) override;
+  bool takes_payload(core::SessionId session) override;
+  ByteView pooled(core::SessionId session, wire::Extent memory) override;
   bool is_exiting(core::SessionId session) override;
   bool has_died(core::SessionId session) override { return is_exiting(session); }
   void release(core::SessionId session) override;
@@ -160,13 +144,6 @@ class Agent final : core::Host, Station {
   void on_datagram(ByteView bytes) override;
 
   Process& process_of(core::SessionId session);
-  void take_command(Process& process, const Command& command);
-  void take_waiting_commands();
-  void hold_back(Process& process, Action report);
-  bool is_slow(const Process& process, Slow kind = Slow::porter);
-  void begin_holdup(core::SessionId session, wire::Extent memory,
-                    std::function<bool(ByteQueue& read)> copy);
-  void end_holdup(Process& process, std::size_t number);
   void advance();
   void watch_ranks();
   void keep_ticking();
@@ -176,7 +153,18 @@ class Agent final : core::Host, Station {
   void handle_soon(Action event);
   void end(State state, bool powered);
 
+  // agent_copies.cpp
+  void make_copies();
+  [[nodiscard]] bool is_word_busy(const Process& process, const core::Copy& copy) const;
+  void continue_batch(Process& process, std::size_t first);
+  bool is_slow(const Process& process, Slow kind = Slow::queue);
+  void begin_holdup(Process& process, Action rest);
+  void end_holdup(Process& process, std::size_t number);
+  void note_withheld_reports();
+
   // agent_wires.cpp
+  bool still_reads(std::uint64_t slice_ack) override { return stranded_sources_.contains(slice_ack); }
+  bool still_stores(wire::SliceId slice) override { return stranded_targets_.contains(slice); }
   void dial(wire::MachineId machine, const wire::NetworkAddress& address,
             const wire::Greeting& greeting) override;
   std::size_t transmit(wire::MachineId machine, ByteView bytes) override;
@@ -202,7 +190,8 @@ class Agent final : core::Host, Station {
   void on_frames(wire::MachineId machine, ByteView bytes);
   std::size_t read_frames(wire::MachineId machine, ByteView bytes);
   void on_piece(Connection& connection, const Segment& piece);
-  void get_stuck(Connection& lane, std::uint64_t offset, std::vector<std::byte> bytes);
+  void get_stuck(Connection& lane, std::uint64_t offset, const std::vector<std::byte>& bytes);
+  void get_stuck_in_source(wire::MachineId machine, const core::SliceJob& job);
   void find_stuck(wire::MachineId machine);
   void add_lane(wire::MachineId machine);
   void pump_soon(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);
@@ -231,6 +220,10 @@ class Agent final : core::Host, Station {
   std::vector<Silence> silences_;  ///< By session.
   std::set<const Process*> mourned_;
   std::map<const Process*, Holdup> holdups_;
+  std::map<const Process*, core::CopyBatch*> batches_;  ///< Those in flight.
+  std::map<std::pair<const Process*, wire::RequestId>, Moment> withheld_;
+  std::set<std::uint64_t> stranded_sources_;
+  std::set<wire::SliceId> stranded_targets_;
   std::vector<Action> waiting_commands_;
   std::vector<Action> waiting_events_;
   std::vector<std::vector<std::byte>> siding_;  ///< Unhurried heartbeats, which wait for the tick.

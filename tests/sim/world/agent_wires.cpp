@@ -269,6 +269,8 @@ void Agent::pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& la
     return;
   }
   const core::SliceJob job = lane->jobs.front();
+  if (lane->socket && is_slow(process_of(job.session), Slow::sending_lane))
+    return get_stuck_in_source(machine, job);
   const std::uint64_t length =
       std::min(job.memory.length - lane->done,
                std::max<std::uint64_t>(world_.network.shape.segment_bytes, smallest_piece));
@@ -340,29 +342,47 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
 }
 
 /// A lane that is stuck goes with its connection, and its last store lands when the holdup ends.
-void Agent::get_stuck(Connection& lane, std::uint64_t offset, std::vector<std::byte> bytes) {
+void Agent::get_stuck(Connection& lane, std::uint64_t offset, const std::vector<std::byte>& bytes) {
   const core::SliceJob job = *lane.landing;
   Process& target = process_of(job.session);
   target.stuck_at = world_.moment();
-  auto store = [this, &target, job, offset, bytes = std::move(bytes)](ByteQueue&) {
-    const bool written = target.write(job.memory.address + offset, bytes);
-    if (written && job.guarded) stored_bytes_[job.slice] = bytes.size();
-    return false;
+  const auto strand = [this, &target, job, offset, bytes, machine = lane.machine] {
+    stranded_targets_.insert(job.slice);
+    begin_holdup(target, [=, this, &target] {
+      const bool written = target.write(job.memory.address + offset, bytes);
+      if (written && job.guarded) stored_bytes_[job.slice] = bytes.size();
+      target.late_copy_began.reset();
+      stranded_targets_.erase(job.slice);
+      engine_->slice_released(machine, job.slice);
+    });
   };
   if (holdups_.at(&target).slow == Slow::lane) {
-    begin_holdup(job.session, job.memory, store);
+    strand();
     return find_stuck(lane.machine);
   }
-  lane.stuck = [this, &target, job, store] {
+  lane.stuck = [this, &target, strand] {
     // If the holdup has been called off meanwhile, the slice is merely interrupted.
-    if (holdups_.contains(&target) && !is_held_up(job.session))
-      begin_holdup(job.session, job.memory, store);
+    const auto holdup = holdups_.find(&target);
+    if (holdup != holdups_.end() && !holdup->second.rest) strand();
   };
   world_.timeline.after(time_to_find_stuck, [this, machine = lane.machine, socket = lane.socket] {
     handle_soon([=, this] {
       if (std::ranges::count(connections_, socket, &Connection::socket) > 0) find_stuck(machine);
     });
   });
+}
+
+/// Its last read comes when the holdup ends, so the memory must still be lent then.
+void Agent::get_stuck_in_source(wire::MachineId machine, const core::SliceJob& job) {
+  Process& source = process_of(job.session);
+  stranded_sources_.insert(job.slice_ack);
+  begin_holdup(source, [=, this, &source] {
+    std::vector<std::byte> bytes(job.memory.length);
+    source.read(job.memory.address, bytes);
+    stranded_sources_.erase(job.slice_ack);
+    engine_->slice_sent(machine, job.slice_ack);
+  });
+  find_stuck(machine);
 }
 
 void Agent::find_stuck(wire::MachineId machine) {

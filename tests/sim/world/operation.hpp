@@ -54,7 +54,7 @@ struct Operation {
   bool cancelled = false;
   bool abandoned = false;
   bool recalled = false;  ///< Only that and the above cancel a send.
-  /// Its agent has answered the recall with `cancelled`, though a holdup or a death may keep that
+  /// Its agent has answered the recall with `cancelled`, though a stuck store or a death may keep that
   /// from it.
   bool taken_back = false;
 
@@ -77,8 +77,6 @@ struct Operation {
   Instant called_at;  ///< When the rank made the call.
   Moment posted;      ///< When the agent took it.
   Moment completed;
-  /// If it has waited in its ring for a holdup: the end of that, and not of those that followed it.
-  std::optional<Instant> freed_at;
   bool at_once = false;  ///< Whether it completed within its own command.
   std::optional<wire::CompletionReport> report;
 
@@ -93,8 +91,6 @@ struct Operation {
   [[nodiscard]] bool accepts_tag_of(const Operation& message) const {
     return context == message.context && ((tag.value ^ message.tag.value) & ~ignore) == 0;
   }
-  /// When a holdup no longer kept the call from the agent.
-  [[nodiscard]] Instant takeable_at() const { return freed_at.value_or(called_at); }
   [[nodiscard]] Duration took() const { return completed.time - posted.time; }
 };
 

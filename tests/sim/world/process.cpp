@@ -4,16 +4,11 @@
 #include "wire/contexts.hpp"
 
 namespace orrery::sim {
+
 namespace {
 
-/// Of holdups that follow one another without a pause until `now`, only the first may keep a call.
-Instant first_gap(const auto& holdups, Instant called_at, Instant now) {
-  auto first = holdups.rbegin();
-  for (auto earlier = std::next(first); earlier != holdups.rend(); first = earlier++) {
-    if (earlier->second != first->first || earlier->second < called_at) break;
-  }
-  return std::min(first->second, now);
-}
+/// The library puts shorter payloads into their commands too.
+constexpr std::uint64_t longest_in_ring = 136;
 
 }  // namespace
 
@@ -34,10 +29,8 @@ Operation& Process::post(Operation& operation, Command command, ByteView copy) {
   std::vector<std::byte> record(sizeof(command) + copy.size());
   std::memcpy(record.data(), &command, sizeof(command));
   copy_bytes(record.data() + sizeof(command), copy);
-  agent_.take_command(*this, record, [this, &operation, record] {
+  agent_.take_command(*this, [this, &operation, record] {
     operation.posted = world_.moment();
-    if (was_held_up(world_.now(), world_.now()))
-      operation.freed_at = first_gap(holdups, operation.called_at, world_.now());
     pending.emplace(operation.request, &operation);
     world_.timeline.trace("{} posted", operation);
     for (Observer* observer : world_.observers) observer->posted(operation);
@@ -62,8 +55,8 @@ Operation& Process::send(wire::PeerId peer, const Message& message) {
       .context = message.context,
       .tag = message.tag,
       .immediate = operation.number,
-      .buffer = lend_source(operation, message.length, message.address)};
-  const bool copied = message.length <= wire::inline_limit && !message.unmapped;
+      .buffer = lend_source(operation, message.length, message.address, message.pooled)};
+  const bool copied = message.length <= longest_in_ring && !message.unmapped;
   return post(operation, command, copied ? operation.content : ByteView{});
 }
 
@@ -112,7 +105,7 @@ Operation& Process::post_claimed(Operation& claim, std::uint64_t length, bool ke
 void Process::cancel(Operation& operation, bool abandon) {
   if (operation.done()) return;
   const wire::CancelCommand command{.abandon = abandon, .request = operation.request};
-  agent_.take_command(*this, bytes_of(command), [this, &operation, abandon, command] {
+  agent_.take_command(*this, [this, &operation, abandon, command] {
     operation.cancelled = true;
     // The command may have waited for a paused agent, behind one that has ended the operation.
     if (!operation.done()) {
@@ -134,7 +127,7 @@ Operation& Process::access(wire::PeerId peer, Region* region, const OneSided& re
                                  .operand = world_.random().next(),
                                  .expected = request.expected});
   if (request.mode == wire::AccessMode::read) operation.buffer = lend_target(request.length);
-  if (request.mode == wire::AccessMode::write) lend_source(operation, request.length, 0);
+  if (request.mode == wire::AccessMode::write) lend_source(operation, request.length, 0, request.pooled);
   return post(operation, wire::AccessCommand{.mode = request.mode,
                                              .peer = peer,
                                              .key = region ? region->key : Key{operation.operand},
@@ -171,7 +164,7 @@ Operation& Process::resolve(const Process& other) {
 
 void Process::enroll(wire::PeerId peer, Context context) {
   const wire::EnrollCommand command{.peer = peer, .context = context};
-  agent_.take_command(*this, bytes_of(command), [=, this] {
+  agent_.take_command(*this, [=, this] {
     world_.timeline.trace("{} enrolls {} in context {}", *this, peer, context.value);
     members_[context].insert(peer);
     agent_.execute(*this, bytes_of(command));
@@ -181,7 +174,7 @@ void Process::enroll(wire::PeerId peer, Context context) {
 void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
   const wire::AcknowledgeCommand command{
       .give_up = give_up, .peer = report.peer, .serial = report.serial};
-  agent_.take_command(*this, bytes_of(command), [=, this] {
+  agent_.take_command(*this, [=, this] {
     world_.timeline.trace("{} acknowledges report {} on {}{}", *this, report.serial, report.peer,
                           give_up ? ", giving it up" : "");
     Standing& standing = standings[report.peer];
@@ -211,7 +204,7 @@ void Process::stop_receiving() {
   world_.timeline.trace("{} stops receiving", *this);
   receiving = false;
   const wire::StopReceivingCommand command;
-  agent_.take_command(*this, bytes_of(command),
+  agent_.take_command(*this,
                       [=, this] { agent_.execute(*this, bytes_of(command)); });
 }
 
@@ -225,6 +218,14 @@ Operation& Process::leave(Duration flush_time, bool flush_failed) {
   return post(operation,
               wire::LeaveCommand{.flush_failed = flush_failed,
                                  .flush_ms = static_cast<std::uint16_t>(flush_time / 1ms)});
+}
+
+void Process::note_outcome(const wire::CompletionReport& report) {
+  const auto found = pending.find(report.request);
+  if (found == pending.end()) return;
+  Operation& operation = *found->second;
+  operation.taken_back =
+      operation.recalled && !operation.abandoned && report.cause == Cause::cancelled;
 }
 
 void Process::on_completion(wire::CompletionReport report, ByteView payload) {
@@ -285,6 +286,13 @@ void Process::on_report(const wire::PeerReport& report) {
   }
   reports.push_back(report);
   for (Observer* observer : world_.observers) observer->announced(*this, report);
+}
+
+/// The pool outlasts its process, as the agent has mapped it.
+ByteView Process::pooled(wire::Extent extent) {
+  const auto [block, offset] = memory.find(extent);
+  return block != nullptr && block->pooled ? block->source.subspan(offset, extent.length)
+                                           : ByteView{};
 }
 
 bool Process::read(std::uint64_t address, ByteSpan into) {
@@ -363,7 +371,7 @@ Operation& Process::record(Operation operation) {
 }
 
 wire::Extent Process::lend_source(Operation& operation, std::uint64_t length,
-                                  std::uint64_t address) {
+                                  std::uint64_t address, bool pooled) {
   const auto has_a_twin = [&] {
     const auto start = reinterpret_cast<std::uintptr_t>(operation.content.data());
     return operation.region &&
@@ -373,7 +381,8 @@ wire::Extent Process::lend_source(Operation& operation, std::uint64_t length,
     operation.content = stretch_of_tape(world_.random(), length);
   } while (has_a_twin());
   return operation.buffer = memory.add(
-             {.length = length, .source = operation.content, .unmapped = operation.unmapped},
+             {.length = length, .source = operation.content, .unmapped = operation.unmapped,
+ .pooled = pooled && !operation.unmapped && length <= wire::payload_limit},
              address);
 }
 

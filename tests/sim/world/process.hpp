@@ -19,6 +19,7 @@ struct Message {
   bool synchronous = false;
   std::uint64_t address = 0;  ///< Where its buffer is. If 0, somewhere new.
   bool unmapped = false;
+  bool pooled = true;  ///< Whether the send pool has room, if the message is short enough for it.
 };
 
 struct Wanted {
@@ -37,6 +38,7 @@ struct OneSided {
   std::uint64_t offset = 0;
   std::uint64_t length = 8;
   std::uint64_t expected = 0;
+  bool pooled = true;  ///< For a write, as for a message.
 };
 
 /// Each call returns the operation's record, which lasts as long as the world does.
@@ -72,8 +74,11 @@ class Process {
   void attaching(wire::PeerId id) { attachment_.id = id; }
   void attached(const core::Engine::Attached& attached) { attachment_ = attached; }
   [[nodiscard]] core::Endpoint& endpoint() const { return *attachment_.endpoint; }
+  /// The engine has made that report, which it may withhold for a while.
+  void note_outcome(const wire::CompletionReport& report);
   void on_completion(wire::CompletionReport report, ByteView payload);
   void on_report(const wire::PeerReport& report);
+  ByteView pooled(wire::Extent extent);
   bool read(std::uint64_t address, ByteSpan into);
   bool write(std::uint64_t address, ByteView bytes);
 
@@ -103,13 +108,16 @@ class Process {
   bool has_run = false;                            ///< Since its agent last looked for a pulse.
   /// The start and end of each holdup. One that lasts ends at Instant::max().
   std::vector<std::pair<Instant, Instant>> holdups;
-  /// While it is given a report that a holdup has kept back.
+  /// While it is given a report that was withheld.
   std::optional<Moment> late_report_made;
   /// When the copy got stuck that has yet to end, and the same while it ends.
   std::optional<Moment> stuck_at;
   std::optional<Moment> late_copy_began;
   /// While a store lands that was held up: what its place held when it began.
   ByteView found_by_late_store;
+  bool takes_payloads = true;  ///< If not, it is as if its report ring were always far behind.
+  /// Whether its regions may be the same memory as those of the other such processes.
+  bool shares_memory = false;
   bool receiving = true;
   bool released = false;
   bool flushed_before_leaving = false;
@@ -128,7 +136,7 @@ class Process {
  private:
   wire::RequestId take_request();
   Operation& record(Operation operation);
-  wire::Extent lend_source(Operation& operation, std::uint64_t length, std::uint64_t address);
+  wire::Extent lend_source(Operation& operation, std::uint64_t length, std::uint64_t address, bool pooled);
   wire::Extent lend_target(std::uint64_t length, std::uint64_t address = 0, bool unmapped = false);
   template <typename Command>
   Operation& post(Operation& operation, Command command, ByteView copy = {});
