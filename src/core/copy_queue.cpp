@@ -68,8 +68,8 @@ std::uint64_t CopyQueue::bytes_of_accesses(const Endpoint& endpoint, wire::PeerI
   return found != endpoint.copies.lines_.end() ? lines_[found->second].weight : 0;
 }
 
-/// An error or an event may have to wait for a batch. So one that holds more than remote reads is
-/// for one peer alone, and no other peer's failure is kept back by it.
+/// An error or an event may have to wait for a batch, unless that has only remote reads. So those
+/// share a batch with each other alone, and any other batch is for one peer.
 CopyBatch* CopyQueue::begin_batch(Instant now) {
   if (ready_.empty()) return nullptr;
   EndpointCopies& copies = *ready_.front();
@@ -80,12 +80,12 @@ CopyBatch* CopyQueue::begin_batch(Instant now) {
   copies.session = *copies.owner_->session;
   copies.copies.clear();
   std::uint64_t bytes = 0;
-  take_turn(copies, bytes, false);
-  const auto is_remote_read = [&](PoolIndex index) { return entries_[index].is_remote_read(); };
-  if (std::ranges::all_of(copies.in_flight_, is_remote_read)) {
+  const Entry& first = entries_[lines_[copies.turns_.front()].entries.front()];
+  if (first.is_remote_read()) {
     while (!copies.turns_.empty() && take_turn(copies, bytes, true)) continue;
-  } else if (const CopyOrder& order = entries_[copies.in_flight_.front()].order; order.is_access) {
-    copies.writer_ = order.peer;
+  } else {
+    if (first.order.is_access) copies.writer_ = first.order.peer;
+    take_turn(copies, bytes, false);
   }
   return &copies;
 }
@@ -148,12 +148,12 @@ void CopyQueue::list(EndpointCopies& copies) {
 }
 
 /// Moves copies from the line whose turn it is into the batch. False if it could move none.
-bool CopyQueue::take_turn(EndpointCopies& copies, std::uint64_t& bytes, bool only_remote_reads) {
+bool CopyQueue::take_turn(EndpointCopies& copies, std::uint64_t& bytes, bool of_remote_reads) {
   Line& line = lines_[copies.turns_.front()];
   const std::size_t before = copies.in_flight_.size();
   while (!line.entries.empty() && copies.in_flight_.size() < copies.batch_limit_ &&
          bytes < most_bytes_in_a_batch &&
-         (!only_remote_reads || entries_[line.entries.front()].is_remote_read())) {
+         entries_[line.entries.front()].is_remote_read() == of_remote_reads) {
     const PoolIndex index = line.entries.pop(entries_);
     Entry& entry = entries_[index];
     // A read takes no memory while it waits.

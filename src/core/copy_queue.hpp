@@ -128,7 +128,7 @@ class CopyQueue {
   ByteSpan make_room(PoolIndex index);
   void remove(PoolIndex index);
   void list(EndpointCopies& copies);
-  bool take_turn(EndpointCopies& copies, std::uint64_t& bytes, bool only_remote_reads);
+  bool take_turn(EndpointCopies& copies, std::uint64_t& bytes, bool of_remote_reads);
   void cancel_in(Line& line, const CopyClient& client, Chosen chosen,
                  std::vector<PoolIndex>& tokens);
   void drop_empty_lines(EndpointCopies& copies);

@@ -44,7 +44,7 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
 }
 
 void Engine::work() {
-  BatchLimit batch_limit(environment_.host);
+  if (!round_limit_) round_limit_.emplace(environment_.host);
   do {
     receiver_.flush();
     searcher_.flush();
@@ -52,7 +52,7 @@ void Engine::work() {
     puller_.flush();
     collector_.flush();
     responder_.flush();
-  } while (read_own_stream(batch_limit));
+  } while (read_own_stream(*round_limit_));
 }
 
 void Engine::copied(CopyBatch& batch) {
@@ -68,6 +68,7 @@ void Engine::flush(bool bare_acknowledgements) {
   searcher_.begin_round();
   recaller_.flush();
   work();
+  round_limit_.reset();
   egress_.flush();
   regions_.flush();
   lifecycle_.flush();

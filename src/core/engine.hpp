@@ -273,6 +273,7 @@ class Engine final : LinkObserver {
       ledger_,
       {receiver_, sender_, puller_, responder_, accesses_, regions_, pins_, peer_failures_}};
   ByteQueue own_frames_;  ///< Taken from this machine's own stream, and yet to be read.
+  std::optional<BatchLimit> round_limit_;  ///< For reading those, until the next `flush` ends.
   bool left_frames_unread_ = false;
   bool finish_requested_ = false;  ///< And not yet passed on to the Detector.
 };

@@ -65,6 +65,7 @@ void CheckingHost::complete(core::SessionId session, const wire::CompletionRepor
   const Grant& grant = request.mapped();
   require(payload.empty() || covers(grant, {report.address, payload.size()}, Access::write),
           "a payload lies in its own request's buffer");
+  require(payload.size() <= wire::inline_limit, "a report has no long payload");
   require(report.cause <= Cause::system && report.protocol <= Protocol::pipeline,
           "an application sees only causes and protocols that exist");
   rank.last_completion = report;
@@ -77,27 +78,62 @@ void CheckingHost::complete(core::SessionId session, const wire::CompletionRepor
       rank.regions.clear();
     }
   }
-  check_lanes();
+  check_users();
 }
 
 void CheckingHost::announce(core::SessionId session, const wire::PeerReport& report) {
   live(session).last_news = report;
 }
 
-bool CheckingHost::read(core::SessionId session, std::uint64_t address, ByteSpan into) {
-  check(session, {address, into.size()}, Access::read);
-  if (!into.empty()) std::memset(into.data(), 0, into.size());
-  return !live(session).unmapped;
+/// Half of all gibibytes of addresses count as the pool.
+ByteView CheckingHost::pooled(core::SessionId session, wire::Extent memory) {
+  static const std::vector<std::byte> zeroes(wire::payload_limit);
+  check(session, memory, Access::read);
+  const bool is_pooled = (memory.address >> 30) % 2 == 0 && memory.length <= zeroes.size();
+  return is_pooled ? ByteView{zeroes}.first(memory.length) : ByteView{};
 }
 
-bool CheckingHost::write(core::SessionId session, std::uint64_t address, ByteView bytes) {
-  check(session, {address, bytes.size()}, Access::write);
-  return !live(session).unmapped;
+void CheckingHost::begin_copies(core::CopyBatch& batch) {
+  require(std::exchange(live(batch.session).batch, &batch) == nullptr,
+          "a session has one batch in flight");
+  check(batch);
+}
+
+core::CopyBatch& CheckingHost::end_copies(core::SessionId session, bool words_are_busy) {
+  using Outcome = core::Copy::Outcome;
+  Session& rank = live(session);
+  core::CopyBatch& batch = *std::exchange(rank.batch, nullptr);
+  check(batch);
+  for (core::Copy& copy : batch.copies) {
+    std::ranges::fill(copy.bytes, std::byte{});
+    copy.outcome = rank.unmapped ? Outcome::failed : Outcome::done;
+    if (words_are_busy && copy.kind == core::Copy::Kind::update) copy.outcome = Outcome::busy;
+  }
+  return batch;
+}
+
+void CheckingHost::disconnect(wire::MachineId machine) {
+  const Connection closed = std::exchange(connections[machine], {});
+  if (!strands_slices) return;
+  if (!closed.sending.empty()) stranded.push_back({machine, closed.sending.front(), true});
+  for (const core::SliceJob& job : closed.landing) stranded.push_back({machine, job});
+}
+
+bool CheckingHost::still_reads(std::uint64_t slice_ack) {
+  return std::ranges::any_of(stranded, [&](const Stranded& end) {
+    return end.is_source && end.job.slice_ack == slice_ack;
+  });
+}
+
+bool CheckingHost::still_stores(wire::SliceId slice) {
+  return std::ranges::any_of(
+      stranded, [&](const Stranded& end) { return !end.is_source && end.job.slice == slice; });
 }
 
 void CheckingHost::release(core::SessionId session) {
+  require(live(session).batch == nullptr, "no session is released with a batch in flight");
   require(sessions.erase(session) == 1, "a session is released once");
-  check_lanes();
+  check_users();
 }
 
 void CheckingHost::send_datagram(const wire::NetworkAddress&, ByteView datagram) {
@@ -154,7 +190,24 @@ void CheckingHost::check(core::SessionId session, wire::Extent memory, Access ne
           "only memory that is posted or exposed is touched");
 }
 
-void CheckingHost::check_lanes() {
+void CheckingHost::check(const core::CopyBatch& batch) {
+  for (const core::Copy& copy : batch.copies) {
+    const bool is_update = copy.kind == core::Copy::Kind::update;
+    const bool only_reads = is_update ? copy.atomic.mode == wire::AccessMode::load
+                                      : copy.kind == core::Copy::Kind::read;
+    const wire::Extent memory =
+        is_update ? copy.atomic.word : wire::Extent{copy.address, copy.bytes.size()};
+    require(memory.length > 0, "no copy is empty");
+    check(batch.session, memory, only_reads ? Access::read : Access::write);
+  }
+}
+
+void CheckingHost::check_users() {
+  for (const auto& [session, rank] : sessions) {
+    if (rank.batch != nullptr) check(*rank.batch);
+  }
+  for (const Stranded& end : stranded)
+    check(end.job.session, end.job.memory, end.is_source ? Access::read : Access::write);
   for (const auto& [machine, connection] : connections) {
     for (const auto& job : connection.sending) check(job.session, job.memory, Access::read);
     for (const auto& job : connection.expected) check(job.session, job.memory, Access::write);

@@ -7,12 +7,13 @@
 #include <vector>
 
 #include "base/byte_queue.hpp"
-#include "core/host.hpp"
+#include "core/copy.hpp"
 
 namespace orrery::fuzz {
 
 /// Aborts if the engine touches a byte that no unfinished request or open region covers with that
-/// right, leaves a slice on a lane past the end of that cover, or completes a request twice.
+/// right, leaves a slice on a lane or a copy in flight past the end of that cover, or completes a
+/// request twice.
 class CheckingHost final : public core::Host {
  public:
   /// What one request or region lets the agent do.
@@ -28,6 +29,8 @@ class CheckingHost final : public core::Host {
     wire::CompletionReport last_completion;
     wire::PeerReport last_news;
     bool unmapped = false;  ///< Whether copies fail.
+    bool takes_payloads = true;
+    core::CopyBatch* batch = nullptr;  ///< The one in flight.
   };
   struct Connection {
     std::optional<wire::Greeting> dial;
@@ -39,20 +42,33 @@ class CheckingHost final : public core::Host {
     std::vector<core::SliceJob> landing;  ///< Claimed by a lane, and so no longer expected.
   };
 
+  /// A slice that a closed lane may still touch.
+  struct Stranded {
+    wire::MachineId machine;
+    core::SliceJob job;
+    bool is_source = false;
+  };
+
+  void begin_copies(core::CopyBatch& batch);
+  /// Gives each copy of the session's batch its outcome, and returns the batch.
+  core::CopyBatch& end_copies(core::SessionId session, bool words_are_busy);
+
   /// Call it before the engine gets the record.
   void note_command(core::SessionId session, ByteView record);
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
   void announce(core::SessionId session, const wire::PeerReport& report) override;
-  bool read(core::SessionId session, std::uint64_t address, ByteSpan into) override;
-  bool write(core::SessionId session, std::uint64_t address, ByteView bytes) override;
+  bool takes_payload(core::SessionId session) override { return live(session).takes_payloads; }
+  ByteView pooled(core::SessionId session, wire::Extent memory) override;
   void release(core::SessionId session) override;
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override;
   void dial(wire::MachineId machine, const wire::NetworkAddress& address,
             const wire::Greeting& greeting) override;
   std::size_t transmit(wire::MachineId machine, ByteView bytes) override;
-  void disconnect(wire::MachineId machine) override { connections[machine] = {}; }
+  void disconnect(wire::MachineId machine) override;
+  bool still_reads(std::uint64_t slice_ack) override;
+  bool still_stores(wire::SliceId slice) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
@@ -61,13 +77,16 @@ class CheckingHost final : public core::Host {
   std::map<core::SessionId, Session> sessions;  ///< Until they are released.
   std::map<wire::MachineId, Connection> connections;
   std::set<wire::MachineId> broken;  ///< To be reported to the engine.
+  bool strands_slices = false;       ///< Whether a lane that is closed is in the midst of a copy.
+  std::vector<Stranded> stranded;
   std::uint64_t last_stamp = 0;
   std::uint64_t last_key = 0;
 
  private:
   Session& live(core::SessionId session);
   void check(core::SessionId session, wire::Extent memory, Access needed);
-  void check_lanes();
+  void check(const core::CopyBatch& batch);
+  void check_users();
 };
 
 }  // namespace orrery::fuzz

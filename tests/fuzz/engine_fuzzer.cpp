@@ -1,5 +1,5 @@
 // Everything that reaches the core: ranks' commands with their keys and addresses, and from
-// holders of the secret, greetings, beats, frames and the ends of slices, in any order.
+// holders of the secret, greetings, beats, frames and the ends of slices and copies, in any order.
 #include "fuzz/forge.hpp"
 
 namespace orrery::fuzz {
@@ -46,7 +46,7 @@ class Script {
       case 8:
       case 9:
       case 10: return frame();
-      case 2:
+      case 2: return input_.one_in(2) ? lane_event() : copy_event();
       case 11: return lane_event();
       case 12: return heartbeat();
       case 13: return connection_event();
@@ -103,6 +103,19 @@ class Script {
     if (machine == Rig::self) return;
     rig_.start_landing(machine, choice);
     if (!input_.one_in(4)) rig_.finish_landing(machine, choice, cause, input_.one_in(2));
+  }
+
+  void copy_event() {
+    const Rig::Process& process = processes_[input_.below(processes_.size())];
+    switch (input_.below(6)) {
+      case 0: rig_.copies_are_slow ^= true; return;
+      case 1: rig_.host.strands_slices ^= true; return;
+      case 2: return rig_.release_stranded_slice();
+      case 3:
+        if (rig_.attached(process)) rig_.host.sessions[process.session].takes_payloads ^= true;
+        return;
+      default: return rig_.finish_copies(process, input_.one_in(4));
+    }
   }
 
   void connection_event() {

@@ -46,7 +46,6 @@ Rig::Process Rig::attach(wire::Slot slot, bool survivor) {
 void Rig::command(Process& process, ByteView record) {
   if (!attached(process)) return;
   host.note_command(process.session, record);
-  if (!engine.takes_command_of(*process.endpoint, record)) return;
   if (!engine.command(*process.endpoint, record)) kill(process);
 }
 
@@ -136,7 +135,26 @@ void Rig::flush(bool bare_acknowledgements) {
     require(machine != self, "the machine's link to itself never breaks");
     engine.connection_broke(machine);
   }
+  for (engine.work(); engine.has_copies(); engine.work()) {
+    core::CopyBatch& batch = *engine.begin_copies();
+    host.begin_copies(batch);
+    if (!copies_are_slow) engine.copied(host.end_copies(batch.session, false));
+  }
   engine.flush(bare_acknowledgements);
+}
+
+void Rig::finish_copies(const Process& process, bool words_are_busy) {
+  const auto found = host.sessions.find(process.session);
+  if (found != host.sessions.end() && found->second.batch != nullptr)
+    engine.copied(host.end_copies(process.session, words_are_busy));
+}
+
+void Rig::release_stranded_slice() {
+  if (host.stranded.empty()) return;
+  const CheckingHost::Stranded end = host.stranded.back();
+  host.stranded.pop_back();
+  end.is_source ? engine.slice_sent(end.machine, end.job.slice_ack)
+                : engine.slice_released(end.machine, end.job.slice);
 }
 
 void Rig::advance(Duration time) {
@@ -146,6 +164,9 @@ void Rig::advance(Duration time) {
 }
 
 void Rig::wait_out_leases() {
+  copies_are_slow = host.strands_slices = false;
+  for (const auto& [session, rank] : std::map(host.sessions)) finish_copies({session}, false);
+  while (!host.stranded.empty()) release_stranded_slice();
   for (int round = 0; round < 3; ++round) {
     advance(lease_duration);
     for (int slices = 0; slices < 64 && !host.connections[self].sending.empty(); ++slices) {

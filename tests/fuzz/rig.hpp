@@ -47,6 +47,9 @@ class Rig {
   void start_landing(wire::MachineId machine, std::size_t choice);
   void finish_landing(wire::MachineId machine, std::size_t choice, Cause cause, bool registered);
 
+  void finish_copies(const Process& process, bool words_are_busy);
+  void release_stranded_slice();
+  /// Also begins the copies that are queued, and ends them unless `copies_are_slow`.
   void flush(bool bare_acknowledgements = true);
   void advance(Duration time);
   /// Lets all peers stay silent until every lease has run out, while local copies finish.
@@ -54,6 +57,7 @@ class Rig {
 
   core::Link& link(wire::MachineId machine) { return engine.directory()[machine].link; }
 
+  bool copies_are_slow = false;
   CheckingHost host;
   core::Engine engine;
 

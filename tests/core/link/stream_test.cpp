@@ -44,13 +44,6 @@ TEST(Stream, NothingOfAnEndedEpochIsSentAgain) {
   EXPECT_EQ(stream.epoch_start(), 2 * frame_bytes);
 }
 
-TEST(Stream, AFrameThatCannotBeFilledLeavesNoTrace) {
-  Stream stream;
-  EXPECT_FALSE(stream.try_append(frame, [](ByteSpan) { return false; }));
-  EXPECT_EQ(stream.end(), 0);
-  EXPECT_FALSE(stream.awaits_acknowledgement());
-}
-
 TEST(Stream, AcknowledgementsAreNotWaitedFor) {
   Stream stream = sent_stream(1);
   stream.append(wire::AcknowledgementFrame{});

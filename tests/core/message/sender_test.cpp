@@ -11,7 +11,7 @@ TEST(Sender, AMessageThatDiedWithItsSenderIsNotSkippedForOneInTheQueue) {
     const Operation& receive = world.rank(1).receive(sender.id(), {.length = 20'000});
     // The agent gets to both commands before it sees that the memory behind the first is gone.
     world.kill(sender);
-    sender.send(world.rank(1).id(), {.length = 20'000});
+    sender.send(world.rank(1).id(), {.length = 20'000, .pooled = false});
     sender.send(world.rank(1).id(), {.length = 8});
     EXPECT_NE(world.outcome(receive), Cause::none);
   }

@@ -1,4 +1,5 @@
-// Memory that is slow to answer, so that the host goes on without its copy.
+// A rank is held up while a copy of its memory waits for a slow page. What it sends is in that
+// memory only if the send pool was full.
 #include "core/simulated.hpp"
 
 namespace orrery::sim {
@@ -68,7 +69,8 @@ TEST_P(HeldUp, ItsWritesWait) {
   hold_up();
   std::vector<const Operation*> writes;
   for (std::size_t index = 0; index < 100; ++index)
-    writes.push_back(&rank.access(peer.id(), &region, {AccessMode::write, 8 * index}));
+    writes.push_back(&rank.access(
+        peer.id(), &region, {.mode = AccessMode::write, .offset = 8 * index, .pooled = false}));
   expect_late_success(writes);
 }
 
@@ -81,7 +83,7 @@ TEST_P(HeldUp, MessagesToAndFromItWaitAndKeepTheirOrder) {
       std::vector<const Operation*> receives;
       for (const std::uint64_t length : {12 * kibibyte, 8UL, 20 * kibibyte}) {
         receives.push_back(&receiver.receive(sender.id(), {.length = length}));
-        sender.send(receiver.id(), {.length = length, .protocol = protocol});
+        sender.send(receiver.id(), {.length = length, .protocol = protocol, .pooled = false});
       }
       expect_late_success({receives.front(), receives.back()});
     }
@@ -90,8 +92,8 @@ TEST_P(HeldUp, MessagesToAndFromItWaitAndKeepTheirOrder) {
 
 TEST_P(HeldUp, AnEagerSendStillNeedsNoReceive) {
   hold_up();
-  expect_late_success(
-      {&rank.send(peer.id(), {.length = 12 * kibibyte, .protocol = Protocol::eager})});
+  expect_late_success({&rank.send(
+      peer.id(), {.length = 12 * kibibyte, .protocol = Protocol::eager, .pooled = false})});
 }
 
 TEST_P(HeldUp, AWithdrawalWaitsForTheWriteThatIsUnderWay) {
@@ -130,8 +132,8 @@ TEST_P(HeldUp, ItStaysStoppedUntilAFailedAtomicHasLanded) {
 
 TEST_P(HeldUp, ItsMessageStallsNoOtherToTheSameReceiver) {
   hold_up();
-  const Operation& send =
-      rank.send(peer.id(), {.length = 200 * kibibyte, .protocol = Protocol::eager});
+  const Operation& send = rank.send(
+      peer.id(), {.length = 200 * kibibyte, .protocol = Protocol::eager, .pooled = false});
   world.run_for(10ms);
   EXPECT_EQ(world.outcome(bystander.send(peer.id(), {}), 10ms), Cause::none);
   expect_late_success({&send});
@@ -150,6 +152,8 @@ TEST_P(HeldUp, ItsAtomicDelaysNoneOnOtherMemory) {
 }
 
 constexpr Message long_message{.length = 12 * kibibyte, .protocol = Protocol::eager};
+constexpr Message unpooled_message{
+    .length = long_message.length, .protocol = Protocol::eager, .pooled = false};
 constexpr Wanted good_buffer{.length = long_message.length};
 constexpr Wanted bad_buffer{.length = long_message.length, .unmapped = true};
 
@@ -172,12 +176,95 @@ TEST_P(HeldUp, ABadBufferLeavesAClaimItsMessage) {
   expect_late_success({&rank.try_claimed(claim, long_message.length)});
 }
 
-TEST_P(HeldUp, NoSendSucceedsIntoABadBuffer) {
+TEST_P(HeldUp, ABadBufferLeavesAnArrivingMessageToTheNextReceive) {
   rank.receive(peer.id(), {.mode = wire::ReceiveMode::peek});
   const Operation& receive = rank.receive(peer.id(), bad_buffer);
   hold_up();
-  EXPECT_EQ(world.outcome(peer.send(rank.id(), long_message), 2 * slow), Cause::cancelled);
+  EXPECT_EQ(world.outcome(peer.send(rank.id(), long_message), 10ms), Cause::none);
+  EXPECT_EQ(world.outcome(receive, 2 * slow), Cause::bad_buffer);
+  EXPECT_EQ(world.outcome(rank.receive(peer.id(), good_buffer)), Cause::none);
+}
+
+/// Such a message can't be kept for a trial.
+TEST_P(HeldUp, NoSynchronousSendSucceedsIntoABadBuffer) {
+  const Operation& receive = rank.receive(peer.id(), bad_buffer);
+  hold_up();
+  Message message = long_message;
+  message.synchronous = true;
+  EXPECT_EQ(world.outcome(peer.send(rank.id(), message), 2 * slow), Cause::cancelled);
   EXPECT_EQ(world.outcome(receive), Cause::bad_buffer);
+}
+
+TEST_P(HeldUp, WhatItHasPooledGoesOutMeanwhile) {
+  Region& region = expose(rank);
+  Region& remote = expose(peer);
+  hold_up();
+  const Operation& read = peer.access(rank.id(), &region, {});
+  world.run_for(10ms);
+  EXPECT_EQ(world.outcome(rank.send(peer.id(), long_message), 10ms), Cause::none);
+  EXPECT_EQ(world.outcome(rank.access(peer.id(), &remote, {AccessMode::write}), 10ms), Cause::none);
+  expect_late_success({&read});
+}
+
+TEST_P(HeldUp, ATrialBlocksOnlyWhatItsReceiveAccepts) {
+  const Operation& tried = rank.receive(peer.id(), good_buffer);
+  hold_up();
+  peer.send(rank.id(), long_message);
+  const Operation& second = peer.send(rank.id(), {});
+  peer.send(rank.id(), {.tag = {1}});
+  world.run_for(10ms);
+  EXPECT_EQ(world.outcome(rank.receive(peer.id(), {.tag = {1}}), 10ms), Cause::none);
+  const Operation& probe =
+      rank.receive(peer.id(), {.mode = wire::ReceiveMode::peek, .waits = false});
+  const Operation& next = rank.receive(wire::any_peer, {});
+  const Operation& too_many = rank.receive(peer.id(), {.waits = false});
+  expect_late_success({&tried, &probe, &next});
+  EXPECT_EQ(probe.report->value, second.number);
+  EXPECT_EQ(next.report->value, second.number);
+  EXPECT_EQ(world.outcome(too_many), Cause::no_message);
+}
+
+TEST_P(HeldUp, WhatWaitsForItsMemoryIsBounded) {
+  Region& region = expose(rank);
+  hold_up();
+  std::vector<const Operation*> writes;
+  for (std::size_t index = 0; index < 4000; ++index)
+    writes.push_back(
+        &peer.access(rank.id(), &region, {AccessMode::write, 8 * index, 4 * kibibyte}));
+  world.run_for(1s);
+  const core::CopyQueue& copies = rank.agent().engine().endpoints().copies();
+  EXPECT_LT(copies.bytes_of_accesses(rank.endpoint(), peer.id()), 3 * mebibyte);
+  expect_late_success(writes);
+}
+
+TEST_P(HeldUp, ItsFetchedMessagesTakeNoWindowFromItsNeighbours) {
+  constexpr Message fetched{
+      .length = 60 * kibibyte, .protocol = Protocol::pipeline, .pooled = false};
+  hold_up();
+  std::vector<const Operation*> receives;
+  for (int count = 0; count < 40; ++count) {
+    rank.send(peer.id(), fetched);
+    receives.push_back(&peer.receive(rank.id(), {.length = fetched.length}));
+  }
+  world.run_for(100ms);
+  bystander.send(peer.id(), fetched);
+  EXPECT_EQ(world.outcome(peer.receive(bystander.id(), {.length = fetched.length}), 10ms),
+            Cause::none);
+  expect_late_success(receives);
+}
+
+TEST_P(HeldUp, AnAtomicOnWhatMayBeTheSameWordWaitsAndOthersPassIt) {
+  rank.shares_memory = bystander.shares_memory = true;
+  Region& region = expose(rank);
+  Region& other = expose(bystander);
+  const std::uint64_t same_place = (region.memory.address - other.memory.address) % page_bytes;
+  hold_up(1);
+  const Operation& stuck = peer.access(rank.id(), &region, {AccessMode::swap});
+  world.run_for(10ms);
+  const Operation& waiting = peer.access(bystander.id(), &other, {AccessMode::swap, same_place});
+  // This tells the checks that the slow page is its own too.
+  bystander.holdups.emplace_back(world.now(), world.now() + slow);
+  expect_late_success({&stuck, &waiting});
 }
 
 TEST_P(HeldUp, AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage) {
@@ -208,14 +295,16 @@ TEST_P(HeldUp, AccessesToItEndThoughEveryCopyIsSlow) {
 
 TEST_P(HeldUp, ItsWritesAndSendsEndThoughEveryCopyIsSlow) {
   Region& region = expose(peer);
-  EXPECT_EQ(outcome_while_always_slow(rank.access(peer.id(), &region, {AccessMode::write})),
-            Cause::none);
-  EXPECT_EQ(outcome_while_always_slow(rank.send(peer.id(), long_message)), Cause::none);
-  peer.receive(rank.id(), good_buffer);
-  peer.receive(rank.id(), good_buffer);
   EXPECT_EQ(outcome_while_always_slow(
-                rank.send(peer.id(), {.length = 12 * kibibyte, .protocol = Protocol::pipeline})),
+                rank.access(peer.id(), &region, {.mode = AccessMode::write, .pooled = false})),
             Cause::none);
+  EXPECT_EQ(outcome_while_always_slow(rank.send(peer.id(), unpooled_message)), Cause::none);
+  peer.receive(rank.id(), good_buffer);
+  peer.receive(rank.id(), good_buffer);
+  EXPECT_EQ(
+      outcome_while_always_slow(rank.send(
+          peer.id(), {.length = 12 * kibibyte, .protocol = Protocol::pipeline, .pooled = false})),
+      Cause::none);
 }
 
 TEST_P(HeldUp, ItGetsTheErrorsOfOtherPeersInTime) {
@@ -228,8 +317,9 @@ TEST_P(HeldUp, ItGetsTheErrorsOfOtherPeersInTime) {
   peer.access(rank.id(), &region, {AccessMode::write});
   world.run_for(10ms);
   operations.push_back(&rank.receive(wire::any_peer, {.tag = {1}}));
-  operations.push_back(&rank.send(bystander.id(), long_message));
-  operations.push_back(&rank.access(bystander.id(), &remote, {AccessMode::write}));
+  operations.push_back(&rank.send(bystander.id(), unpooled_message));
+  operations.push_back(
+      &rank.access(bystander.id(), &remote, {.mode = AccessMode::write, .pooled = false}));
   operations.push_back(&rank.access(bystander.id(), &remote, {.length = 64 * kibibyte}));
   bystander.send(rank.id(), {});
   world.run_for(10ms);
@@ -294,10 +384,9 @@ INSTANTIATE_TEST_SUITE_P(Holdups, HeldUp, testing::Values(2, 3));
 void expect_blocks_after_long_refusal(Simulated& world) {
   Process& source = world.rank(0);
   Process& target = world.rank(1);
-  source.agent().hold_up(source, 60s);
+  source.agent().hold_up(source, 60s, 0, Agent::Slow::sending_lane);
   std::vector<const Operation*> receives;
   for (int count = 0; count < 3; ++count) source.send(target.id(), {.length = mebibyte});
-  source.send(target.id(), long_message);
   for (int count = 0; count < 3; ++count) {
     receives.push_back(&target.receive(source.id(), {.length = mebibyte}));
     world.run_for(70ms);
@@ -345,7 +434,9 @@ class SetAside : public testing::Test {
   }
 
   const Operation& post(Wanted wanted) { return receiver.receive(wire::any_peer, wanted); }
+  /// The short message needs a copy too, so that there is one to spare.
   void resume_slowly(std::size_t spared) {
+    receiver.takes_payloads = false;
     receiver.agent().hold_up(receiver, slow, spared);
     catch_up(receiver);
     world.run_for(10ms);
@@ -462,8 +553,8 @@ class StuckLeaver : public testing::Test {
 
 TEST_F(StuckLeaver, ItsMatchedMessageFailsForACutOnlyAfterTheStore) {
   get_stuck();
-  const Operation& receive = target.receive(origin.id(), {.length = mebibyte});
-  origin.send(target.id(), {.length = mebibyte});
+  const Operation& receive = target.receive(origin.id(), good_buffer);
+  origin.send(target.id(), {.length = good_buffer.length, .protocol = Protocol::pipeline});
   world.run_for(10ms);
   leave();
   world.cut({0});

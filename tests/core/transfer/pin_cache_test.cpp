@@ -16,8 +16,7 @@ constexpr wire::Extent chunks(std::uint64_t first, std::uint64_t count = 1) {
 class NoHost final : public Host {
   void complete(SessionId, const wire::CompletionReport&, ByteView) override {}
   void announce(SessionId, const wire::PeerReport&) override {}
-  bool read(SessionId, std::uint64_t, ByteSpan) override { return false; }
-  bool write(SessionId, std::uint64_t, ByteView) override { return false; }
+  ByteView pooled(SessionId, wire::Extent) override { return {}; }
   void release(SessionId) override {}
   void send_datagram(const wire::NetworkAddress&, ByteView) override {}
   void dial(wire::MachineId, const wire::NetworkAddress&, const wire::Greeting&) override {}

@@ -68,11 +68,25 @@ bool repeats_old_loss(const Operation& operation) {
          std::ranges::any_of(process.endpoint().quarantined, is_that_loss);
 }
 
-bool is_successor(const Process& later, const Process& earlier) {
+/// A send or access that a stop has doomed ends only with its answer, which may follow the return.
+bool ends_after_return(const Operation& operation) {
+  if (!operation.ended_with(Cause::peer_stopped) || operation.kind == Operation::Kind::receive)
+    return false;
+  const Standing& standing = operation.owner->standings[operation.report->peer];
+  return standing.state != Standing::State::lost &&
+         standing.returned_after(standing.returned_as, operation.posted.step);
+}
+
+/// To another job, the ranks of a machine that has rejoined have nothing to do with the earlier
+/// ones.
+bool is_successor(const Process& later, const Process& earlier, const Process& observer) {
   const Agent& agent = earlier.agent();
   if (later.agent().site() != agent.site() || later.id().slot != earlier.id().slot) return false;
   if (&later.agent() == &agent) return later.number() > earlier.number();
-  return agent.is_rank(earlier.id()) && later.agent().agent_id().succeeds(agent.agent_id());
+  const wire::AgentId& start = later.agent().agent_id();
+  return agent.is_rank(earlier.id()) && start.succeeds(agent.agent_id()) &&
+         (start.job == observer.agent().agent_id().job ||
+          start.shares_ledger_with(agent.agent_id()));
 }
 
 }  // namespace
@@ -99,7 +113,7 @@ void AccessCheck::note_news(const Operation& operation) {
     refuted_[{operation.owner, &world_.processes[operation.operand]}] = now;
   } else if (operation.kind == Operation::Kind::send && cause == Cause::peer_left) {
     refusals_[{operation.owner, operation.report->peer}].emplace_back(operation.posted.step, now);
-  } else if (repeats_old_loss(operation)) {
+  } else if (repeats_old_loss(operation) || ends_after_return(operation)) {
     const wire::PeerId peer = operation.report->peer;
     repeats_[{operation.owner, peer}] = {now, operation.owner->standings[peer].returned_as};
   } else {
@@ -200,7 +214,9 @@ void AccessCheck::check_applicable(const Effect& effect, wire::Extent range) {
   timeline.require(operation.access_mode != AccessMode::compare_swap ||
                        effect.found == narrowed(operation.expected, operation),
                    "promise 3: {} swapped without finding what it expected", operation);
-  const bool fenced = operation.lost_its_peer() &&
+  // A target that is leaving is reported back, but nobody resumes with it. Its leave ends only
+  // after the store.
+  const bool fenced = operation.lost_its_peer() && operation.region->owner->present() &&
                       operation.owner->standings[operation.peer].returned_after(
                           operation.region->owner->incarnation(), operation.completed.step);
   // One that was itself stopped is told at once that its peers are back, so the target counts too.
@@ -241,7 +257,7 @@ void AccessCheck::check_origin_is_not_lost(const Operation& operation) {
 /// The address of a later start tells of the origin's end too, whether or not an event does.
 void AccessCheck::check_origin_has_no_successor(const Operation& operation) {
   for (const Process* other : introduced_[operation.region->owner]) {
-    world_.timeline.require(!is_successor(*other, *operation.owner),
+    world_.timeline.require(!is_successor(*other, *operation.owner, *operation.region->owner),
                             "promise 3: {} took effect after the address of {}", operation, *other);
   }
 }

@@ -194,7 +194,9 @@ void Mischief::hold_up(Site site) {
   if (process == nullptr) return;
   const Duration length = random_.one_in(2) ? random_.up_to(1s) : random_.between(0s, 12s);
   process->agent().hold_up(*process, length, random_.below(4),
-                           random_.one_in(3) ? random_.one_of({Agent::Slow::lane, Agent::Slow::sending_lane}) : Agent::Slow::queue);
+                           random_.one_in(3)
+                               ? random_.one_of({Agent::Slow::lane, Agent::Slow::sending_lane})
+                               : Agent::Slow::queue);
   remedies_.emplace_back([process] { process->agent().end_holdup(*process); });
   workload_.burst(process);
   world_.timeline.after(random_.between(0s, length), [=, this] {

@@ -176,14 +176,18 @@ void Agent::complete(core::SessionId session, const wire::CompletionReport& repo
   world_.timeline.require(payload.size() <= wire::inline_limit,
                           "contract: a report for {} has a long payload", process);
   process.note_outcome(report);
-  if (const auto made = withheld_.extract({&process, report.request}))
+  if (const auto made = process.withheld_completions.extract(report.request))
     process.late_report_made = made.mapped();
   process.on_completion(report, payload);
   process.late_report_made.reset();
 }
 
 void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
-  process_of(session).on_report(report);
+  Process& process = process_of(session);
+  if (const auto made = process.withheld_news.extract(report.serial))
+    process.late_report_made = made.mapped();
+  process.on_report(report);
+  process.late_report_made.reset();
 }
 
 void Agent::acquaint(core::SessionId session, const wire::PeerReport& report) {

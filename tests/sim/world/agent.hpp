@@ -11,8 +11,9 @@ namespace orrery::sim {
 class Agent final : core::Host, Station {
  public:
   enum class State : std::uint8_t { running, paused, crashed, exited };
-  /// Whose copy takes long: one of the queue's, that of a lane from another machine, or that of a lane
-  /// to one. An unnoticed one is stranded only when it is found stuck, or is closed before that.
+  /// Whose copy takes long: one of the queue's, that of a lane from another machine, or that of a
+  /// lane to one. An unnoticed one is stranded only when it is found stuck, or is closed before
+  /// that.
   enum class Slow : std::uint8_t { queue, lane, unnoticed_lane, sending_lane };
   struct Pause {
     Instant start;
@@ -163,7 +164,9 @@ class Agent final : core::Host, Station {
   void note_withheld_reports();
 
   // agent_wires.cpp
-  bool still_reads(std::uint64_t slice_ack) override { return stranded_sources_.contains(slice_ack); }
+  bool still_reads(std::uint64_t slice_ack) override {
+    return stranded_sources_.contains(slice_ack);
+  }
   bool still_stores(wire::SliceId slice) override { return stranded_targets_.contains(slice); }
   void dial(wire::MachineId machine, const wire::NetworkAddress& address,
             const wire::Greeting& greeting) override;
@@ -221,7 +224,6 @@ class Agent final : core::Host, Station {
   std::set<const Process*> mourned_;
   std::map<const Process*, Holdup> holdups_;
   std::map<const Process*, core::CopyBatch*> batches_;  ///< Those in flight.
-  std::map<std::pair<const Process*, wire::RequestId>, Moment> withheld_;
   std::set<std::uint64_t> stranded_sources_;
   std::set<wire::SliceId> stranded_targets_;
   std::vector<Action> waiting_commands_;

@@ -151,15 +151,24 @@ void Agent::end_holdup(Process& process, std::size_t number) {
   });
 }
 
-/// The checks judge a report that the engine has withheld by the moment at which it was made.
+/// The checks judge a report that the engine has withheld by the moment at which it was made. The
+/// failure of a leave is settled when a peer is given up, though a stuck copy may delay its end.
 void Agent::note_withheld_reports() {
   for (Process* process : sessions_) {
     if (process->released || process->is_attaching()) continue;
-    for (const auto& entry : process->endpoint().withheld.entries()) {
-      const auto* report = std::get_if<wire::CompletionReport>(&entry.report);
-      if (report == nullptr || withheld_.contains({process, report->request})) continue;
-      withheld_.emplace(std::pair{process, report->request}, world_.moment());
-      process->note_outcome(*report);
+    const core::Endpoint& endpoint = process->endpoint();
+    const auto note = [&](auto& made, auto name) {
+      if (!made.contains(name)) made.emplace(name, world_.moment());
+    };
+    if (endpoint.untold_peer && process->was_held_up(world_.now(), world_.now()))
+      note(process->withheld_completions, *endpoint.leave_request);
+    for (const auto& entry : endpoint.withheld.entries()) {
+      if (const auto* report = std::get_if<wire::CompletionReport>(&entry.report)) {
+        note(process->withheld_completions, report->request);
+        process->note_outcome(*report);
+      } else {
+        note(process->withheld_news, std::get<wire::PeerReport>(entry.report).serial);
+      }
     }
   }
 }

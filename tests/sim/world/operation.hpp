@@ -54,8 +54,8 @@ struct Operation {
   bool cancelled = false;
   bool abandoned = false;
   bool recalled = false;  ///< Only that and the above cancel a send.
-  /// Its agent has answered the recall with `cancelled`, though a stuck store or a death may keep that
-  /// from it.
+  /// Its agent has answered the recall with `cancelled`, though a stuck store or a death may keep
+  /// that from it.
   bool taken_back = false;
 
   Context context;

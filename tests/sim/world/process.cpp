@@ -127,7 +127,8 @@ Operation& Process::access(wire::PeerId peer, Region* region, const OneSided& re
                                  .operand = world_.random().next(),
                                  .expected = request.expected});
   if (request.mode == wire::AccessMode::read) operation.buffer = lend_target(request.length);
-  if (request.mode == wire::AccessMode::write) lend_source(operation, request.length, 0, request.pooled);
+  if (request.mode == wire::AccessMode::write)
+    lend_source(operation, request.length, 0, request.pooled);
   return post(operation, wire::AccessCommand{.mode = request.mode,
                                              .peer = peer,
                                              .key = region ? region->key : Key{operation.operand},
@@ -183,7 +184,8 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
       if (standing.lost_serial != 0) standing.loss_acknowledgements.push_back(world_.moment());
       if (give_up) standing.gave_up = world_.timeline.step();
     }
-    if (standing.state == Standing::State::returned && report.serial >= standing.returned_serial) {
+    if (standing.state == Standing::State::returned && report.serial >= standing.returned_serial &&
+        !has_withheld_news_of(report.peer)) {
       standing.state = Standing::State::good;
       standing.known = standing.returned_as;
       standing.resumptions.push_back(world_.moment());
@@ -204,8 +206,7 @@ void Process::stop_receiving() {
   world_.timeline.trace("{} stops receiving", *this);
   receiving = false;
   const wire::StopReceivingCommand command;
-  agent_.take_command(*this,
-                      [=, this] { agent_.execute(*this, bytes_of(command)); });
+  agent_.take_command(*this, [=, this] { agent_.execute(*this, bytes_of(command)); });
 }
 
 Operation& Process::leave(Duration flush_time, bool flush_failed) {
@@ -218,6 +219,14 @@ Operation& Process::leave(Duration flush_time, bool flush_failed) {
   return post(operation,
               wire::LeaveCommand{.flush_failed = flush_failed,
                                  .flush_ms = static_cast<std::uint16_t>(flush_time / 1ms)});
+}
+
+/// Such news has overtaken an acknowledgement, just as one does that lies unread in the ring.
+bool Process::has_withheld_news_of(wire::PeerId peer) const {
+  return !released && std::ranges::any_of(endpoint().withheld.entries(), [&](const auto& entry) {
+    const auto* news = std::get_if<wire::PeerReport>(&entry.report);
+    return news != nullptr && news->peer == peer;
+  });
 }
 
 void Process::note_outcome(const wire::CompletionReport& report) {
@@ -370,8 +379,8 @@ Operation& Process::record(Operation operation) {
   return world_.history.emplace_back(operation);
 }
 
-wire::Extent Process::lend_source(Operation& operation, std::uint64_t length,
-                                  std::uint64_t address, bool pooled) {
+wire::Extent Process::lend_source(Operation& operation, std::uint64_t length, std::uint64_t address,
+                                  bool pooled) {
   const auto has_a_twin = [&] {
     const auto start = reinterpret_cast<std::uintptr_t>(operation.content.data());
     return operation.region &&
@@ -380,10 +389,12 @@ wire::Extent Process::lend_source(Operation& operation, std::uint64_t length,
   do {
     operation.content = stretch_of_tape(world_.random(), length);
   } while (has_a_twin());
-  return operation.buffer = memory.add(
-             {.length = length, .source = operation.content, .unmapped = operation.unmapped,
- .pooled = pooled && !operation.unmapped && length <= wire::payload_limit},
-             address);
+  return operation.buffer =
+             memory.add({.length = length,
+                         .source = operation.content,
+                         .unmapped = operation.unmapped,
+                         .pooled = pooled && !operation.unmapped && length <= wire::payload_limit},
+                        address);
 }
 
 wire::Extent Process::lend_target(std::uint64_t length, std::uint64_t address, bool unmapped) {

@@ -108,6 +108,9 @@ class Process {
   bool has_run = false;                            ///< Since its agent last looked for a pulse.
   /// The start and end of each holdup. One that lasts ends at Instant::max().
   std::vector<std::pair<Instant, Instant>> holdups;
+  /// When the reports were made that it has yet to get, by their requests and their serials.
+  std::map<wire::RequestId, Moment> withheld_completions;
+  std::map<std::uint32_t, Moment> withheld_news;
   /// While it is given a report that was withheld.
   std::optional<Moment> late_report_made;
   /// When the copy got stuck that has yet to end, and the same while it ends.
@@ -136,11 +139,13 @@ class Process {
  private:
   wire::RequestId take_request();
   Operation& record(Operation operation);
-  wire::Extent lend_source(Operation& operation, std::uint64_t length, std::uint64_t address, bool pooled);
+  wire::Extent lend_source(Operation& operation, std::uint64_t length, std::uint64_t address,
+                           bool pooled);
   wire::Extent lend_target(std::uint64_t length, std::uint64_t address = 0, bool unmapped = false);
   template <typename Command>
   Operation& post(Operation& operation, Command command, ByteView copy = {});
   Operation& post_claimed(Operation& claim, std::uint64_t length, bool keeps_claim, bool unmapped);
+  [[nodiscard]] bool has_withheld_news_of(wire::PeerId peer) const;
   void take_effect(Operation& operation);
   Memory::Place touch(wire::Extent extent, std::string_view action);
 
