@@ -56,7 +56,7 @@ class Responder final : CopyClient {
 
   /// A fetch whose bytes are being read for the control stream.
   struct Read {
-    Machine* machine = nullptr;  ///< Null once the link has been lost.
+    Machine* machine = nullptr;  ///< Null once it has been answered, or the link has been lost.
     Source source;               ///< Without an owner once it has ended.
     wire::FetchFrame frame;
     Instant queued_at;
@@ -81,7 +81,8 @@ class Responder final : CopyClient {
   void review_reads();
   void declare_late(Read& read);
   [[nodiscard]] Cause obstacle_to(const Read& read);
-  void end_read(PoolIndex token, Cause cause, ByteView bytes = {});
+  void answer(Read& read, Cause cause, ByteView bytes = {});
+  void end_read(PoolIndex token);
 
   Environment& environment_;
   Directory& directory_;

@@ -14,16 +14,18 @@ void Responder::queue_read(Read read) {
 }
 
 void Responder::copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) {
-  const Read& read = reads_[token];
-  if (const Cause cause = obstacle_to(read); cause != Cause::none) return end_read(token, cause);
-  if (copy.outcome == Copy::Outcome::done) return end_read(token, Cause::none, copy.bytes);
-  const Cause cause = environment_.fault_in(*endpoint.session, Cause::message_withdrawn);
-  // No receive may ever come for such a message, and so nothing else would end its send.
-  if (read.frame.transfers == wire::collecting && read.source.operation != no_index &&
-      cause != Cause::peer_died) {
-    sender_.fail_unreadable(read.source.operation);
+  Read& read = reads_[token];
+  Cause cause = obstacle_to(read);
+  if (cause == Cause::none && copy.outcome != Copy::Outcome::done) {
+    cause = environment_.fault_in(*endpoint.session, Cause::message_withdrawn);
+    // No receive may ever come for such a message, and so nothing else would end its send.
+    if (read.frame.transfers == wire::collecting && read.source.operation != no_index &&
+        cause != Cause::peer_died) {
+      sender_.fail_unreadable(read.source.operation);
+    }
   }
-  end_read(token, cause);
+  answer(read, cause, copy.bytes);
+  end_read(token);
 }
 
 /// Copies that wait behind a slow page must keep neither a window nor an error waiting.
@@ -34,16 +36,19 @@ void Responder::review_reads() {
     Read& read = reads_[token];
     Endpoint* owner = read.source.owner;
     if (owner == nullptr || environment_.now - read.queued_at < CopyQueue::slow_after) continue;
-    if (obstacle_to(read) != Cause::none && std::ranges::find(owners, owner) == owners.end())
-      owners.push_back(owner);
-    if (!read.is_late && read.machine != nullptr) declare_late(read);
+    const Cause obstacle = obstacle_to(read);
+    if (obstacle == Cause::none) {
+      if (!read.is_late) declare_late(read);
+      continue;
+    }
+    // A copy that has begun can't be cancelled, but its refusal need not wait for it.
+    answer(read, obstacle);
+    if (std::ranges::find(owners, owner) == owners.end()) owners.push_back(owner);
   }
-  const auto is_unwanted = [&](PoolIndex token) {
-    return obstacle_to(reads_[token]) != Cause::none;
-  };
+  const auto is_answered = [&](PoolIndex token) { return reads_[token].machine == nullptr; };
   for (Endpoint* owner : owners) {
-    for (const PoolIndex token : endpoints_.copies().cancel(*owner, *this, is_unwanted))
-      end_read(token, obstacle_to(reads_[token]));
+    for (const PoolIndex token : endpoints_.copies().cancel(*owner, *this, is_answered))
+      end_read(token);
   }
 }
 
@@ -65,23 +70,27 @@ Cause Responder::obstacle_to(const Read& read) {
   return regions_.is_open(source.key) ? Cause::none : Cause::bad_key;
 }
 
-void Responder::end_read(PoolIndex token, Cause cause, ByteView bytes) {
+/// Unless it has had its answer, or can get none.
+void Responder::answer(Read& read, Cause cause, ByteView bytes) {
+  if (read.machine == nullptr) return;
+  if (read.is_late) {
+    const auto late = late_reads_.find({read.source.owner, read.machine->id});
+    if (--late->second == 0) {
+      late_reads_.erase(late);
+      invite_refused();
+    }
+  } else if (read.is_paced) {
+    answers_.at(read.machine->id).give_back(read.source.memory.length);
+  }
+  cause == Cause::none
+      ? send_in_stream(read, bytes)
+      : links_.reply(*read.machine, wire::DataFrame{.cause = cause, .slice = read.frame.slice});
+  read.machine = nullptr;
+}
+
+void Responder::end_read(PoolIndex token) {
   const Read read = std::exchange(reads_[token], {});
   reads_.remove(token);
-  if (read.machine != nullptr) {
-    if (read.is_late) {
-      const auto late = late_reads_.find({read.source.owner, read.machine->id});
-      if (--late->second == 0) {
-        late_reads_.erase(late);
-        invite_refused();
-      }
-    } else if (read.is_paced) {
-      answers_.at(read.machine->id).give_back(read.source.memory.length);
-    }
-    cause == Cause::none
-        ? send_in_stream(read, bytes)
-        : links_.reply(*read.machine, wire::DataFrame{.cause = cause, .slice = read.frame.slice});
-  }
   give_back(read.source);
 }
 

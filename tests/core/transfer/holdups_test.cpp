@@ -116,6 +116,16 @@ TEST_P(HeldUp, ItsDeathIsNotHeldUp) {
   EXPECT_TRUE(rank.released);
 }
 
+TEST_P(HeldUp, NorIsTheErrorOfAReceiveWhoseFetchIsStuckInIt) {
+  rank.agent().hold_up(rank, 2 * slow);
+  rank.send(peer.id(), {.length = kibibyte, .protocol = Protocol::pipeline, .pooled = false});
+  const Operation& receive = peer.receive(rank.id(), {.length = kibibyte});
+  world.run_for(10ms);
+  ASSERT_EQ(rank.holdups.size(), 1U);
+  world.kill(rank);
+  EXPECT_NE(world.outcome(receive, 100ms), Cause::timed_out);
+}
+
 TEST_P(HeldUp, ItStaysStoppedUntilAFailedAtomicHasLanded) {
   Region& region = expose(rank);
   hold_up(1);

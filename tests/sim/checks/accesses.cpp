@@ -54,7 +54,8 @@ std::uint64_t stored_bytes(const std::vector<wire::Extent>& ranges) {
 /// peer was reported back before a store got stuck, and the agent has not lost it again.
 bool repeats_old_loss(const Operation& operation) {
   Process& process = *operation.owner;
-  if (!process.stuck_at || !process.present() || !operation.wildcard()) return false;
+  const std::optional<Moment> stuck_at = process.stuck_at ? process.stuck_at : process.late_since;
+  if (!stuck_at || !process.present() || !operation.wildcard()) return false;
   if (operation.report->matched != 0 || operation.ended_with(Cause::peer_left)) return false;
   const auto found = process.standings.find(operation.report->peer);
   if (found == process.standings.end()) return false;
@@ -64,7 +65,7 @@ bool repeats_old_loss(const Operation& operation) {
            entry.second.cause == operation.report->cause;
   };
   return standing.state == Standing::State::returned && !standing.loss_acknowledged &&
-         standing.returns.at(standing.returned_as.value) < process.stuck_at->step &&
+         standing.returns.at(standing.returned_as.value) < stuck_at->step &&
          std::ranges::any_of(process.endpoint().quarantined, is_that_loss);
 }
 

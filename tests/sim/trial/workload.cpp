@@ -192,7 +192,8 @@ void Workload::later(Process& process, Duration delay, Action action) {
 
 void Workload::act(Process& process, Process& other) {
   if (calm_) return;
-  if (random_.one_in(50)) process.takes_payloads = random_.one_in(2);
+  if (random_.one_in(10) && std::exchange(process.takes_payloads, false))
+    world_.timeline.after(random_.up_to(5ms), [&process] { process.takes_payloads = true; });
   if (makes_piles && random_.one_in(12)) return pile_up(process, other);
   const std::uint64_t choice = random_.below(100);
   if (choice < 50) return exchange(process, other, some_message());

@@ -70,8 +70,9 @@ void Agent::make_copies() {
       continue_batch(process, 0);
       continue;
     }
-    handle_soon([this, &process, began = world_.moment()] {
-      process.late_copy_began = began;
+    process.late_since = world_.moment();
+    handle_soon([this, &process] {
+      process.late_copy_began = std::exchange(process.late_since, {});
       continue_batch(process, 0);
     });
   }

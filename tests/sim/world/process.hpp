@@ -116,9 +116,10 @@ class Process {
   /// When the copy got stuck that has yet to end, and the same while it ends.
   std::optional<Moment> stuck_at;
   std::optional<Moment> late_copy_began;
+  std::optional<Moment> late_since;  ///< While a batch of its copies is late, but not stuck.
   /// While a store lands that was held up: what its place held when it began.
   ByteView found_by_late_store;
-  bool takes_payloads = true;  ///< If not, it is as if its report ring were always far behind.
+  bool takes_payloads = true;  ///< Not while its report ring is far behind.
   /// Whether its regions may be the same memory as those of the other such processes.
   bool shares_memory = false;
   bool receiving = true;
