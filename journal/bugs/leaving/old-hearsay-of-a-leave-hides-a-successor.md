@@ -11,4 +11,4 @@ So far this is [a cut that hides a leaver's successor](../links/cut-hides-a-leav
 **Fix.** None yet, and no code was tried. A member would have to record that its leave is only hearsay. Later word of a refill would then make its successor due, and lost, although the link is lost already.
 That adds a path from the `Detector` to the `Losses`, and takes back a `peer_left` that operations may have been given. It would not help while everybody who knows of the restart is away.
 
-**Test.** `tests/cases/old-hearsay-of-a-leave-hides-a-successor`, which is marked as open. It runs that seed, so a change to the core may hide the bug without mending it.
+**Test.** The case of this name, which is marked as open. It stages the same on four machines.

@@ -11,4 +11,4 @@ Further beats that had waited each skipped a little more, and those skips counte
 
 **Cost.** None.
 
-**Test.** `Links.APauseWithTheClockCountsOnceAgainstAFirstContact`, which tries 256 timings. The case's seed has been reshuffled since, and proves nothing.
+**Test.** `Links.APauseWithTheClockCountsOnceAgainstAFirstContact`, which tries 256 timings. The case of this name runs that test.

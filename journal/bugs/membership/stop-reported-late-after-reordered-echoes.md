@@ -12,4 +12,4 @@ At first an overdue entry still gave way to any other for its slot, even to the 
 
 **Cost.** None.
 
-**Test.** `FailureList.AReplyFromBeforeARankWasFoundOverdueDoesNotEraseIt` and `FailureList.NorDoesOneThatListsItsPredecessorsDeath`. The case's seed has been reshuffled since, and proves nothing.
+**Test.** `FailureList.AReplyFromBeforeARankWasFoundOverdueDoesNotEraseIt` and `FailureList.NorDoesOneThatListsItsPredecessorsDeath`. The case of this name runs those tests.

@@ -11,4 +11,4 @@ A receive that had matched a message of the leaver failed with `peer_unreachable
 
 **Cost.** Those errors come only when the page has, as [others do](held-up-rank-gets-its-errors-late.md). A message is [still no proof](slow-page-holds-back-its-ranks-errors.md) that the store has landed. A broken collective [has a page of its own](../collectives/broken-collective-passes-its-culprits-stuck-write.md).
 
-**Test.** `StuckLeaver.ItsMatchedMessageFailsForACutOnlyAfterTheStore`, and the case of this name, which runs the seed.
+**Test.** `StuckLeaver.ItsMatchedMessageFailsForACutOnlyAfterTheStore`, which the case of this name runs.

@@ -11,6 +11,4 @@ a fetch in the stream, and kept the slow party waiting for that one, which never
 
 **Cost.** If only the reader's machine lacks lanes, its read comes back in the stream, and the slow party waits in vain as it used to.
 
-**Test.** `Invitations.AReadIsAwaitedOnlyUntilItComes`, and `tests/cases/write-is-late-after-its-ranks-holdup`.
-That write still takes 58 ms against its bound of 50, since the holdup itself lasts 48 ms. The simulation puts that down to [an open bug](slow-page-delays-its-ranks-other-transfers.md), and the case now leaves it to that bug's own case.
-A review found that this accepts more than the case did while it was open, and that it still fails without the fix.
+**Test.** `AfterASlowPage.NobodyWaitsForAReaderFromAfar`, which the case of this name runs. [The copy queue](../../the-copy-queue.md) has since replaced the `Rota`, and keeps no turn for anybody who is not there.

@@ -14,4 +14,4 @@ Their answers were not due for a round trip, and yet the next tick took them for
 
 **Cost.** None was measured. A match past the cap [can still take three round trips](../matching/receive-past-the-envelope-cap-is-late.md).
 
-**Test.** `Evictions.AnOldDeathCostsNoConnectionWhenATransferWithTheSuccessorFails`. The case of this name runs the seed, which any change may reshuffle.
+**Test.** `Evictions.AnOldDeathCostsNoConnectionWhenATransferWithTheSuccessorFails`. The case of this name runs that test.

@@ -11,4 +11,4 @@ envelope left in each round trip. A line's turn is counted in bytes sent, so tha
 
 **Cost.** None was seen.
 
-**Test.** `Outbox.AnEnvelopeWaitsForNoRoomForAPayloadThatStaysBehind`. The case runs the seed.
+**Test.** `Sender.AnEnvelopeWaitsForNoRoomForAPayloadThatStaysBehind`, which the case of this name runs.

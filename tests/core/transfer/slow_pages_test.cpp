@@ -59,54 +59,58 @@ TEST_P(SlowPages, OthersAccessesAreServed) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Rota, SlowPages, testing::Values(1, 3));
+INSTANTIATE_TEST_SUITE_P(CopyQueue, SlowPages, testing::Values(1, 3));
 
-/// Two are invited. The one with a long round trip comes, and the near one doesn't.
-TEST(Resumes, EachPartyIsAwaitedForItsOwnRoundTrips) {
-  Simulated world{{.machines = 4}};
-  world.meets = {late_transfers_in_holdups};
+/// A rank's own atomic meets a slow page, and others come to wait for its memory meanwhile.
+class AfterASlowPage : public testing::Test {
+ protected:
+  static constexpr Duration round_trip = 200ms;
+
+  AfterASlowPage() {
+    world.meets = {late_transfers_in_holdups};
+    for (std::size_t other = 1; other < 3; ++other) world.talk(owner, world.rank(other));
+    Operation& exposing = owner.expose(page_bytes);
+    EXPECT_EQ(world.outcome(exposing), Cause::none);
+    region = exposing.region;
+    world.run_for(1s);
+    owner.agent().hold_up(owner, 2 * round_trip);
+    slow = &owner.access(owner.id(), region, {wire::AccessMode::swap});
+  }
+  void expect_the_next_at_once() {
+    ASSERT_EQ(world.outcome(*slow), Cause::none);
+    EXPECT_EQ(world.outcome(owner.access(owner.id(), region, {wire::AccessMode::swap, 8}), 1ms),
+              Cause::none);
+    world.run_for(2s);
+  }
+
+  Simulated world{{.machines = 3,
+                   .settings = {.protocol = Protocol::pipeline},
+                   .network = {.latency = round_trip / 2}}};
   Process& owner = world.rank(0);
-  for (std::size_t other = 1; other < 4; ++other) world.talk(owner, world.rank(other));
-  Operation& exposing = owner.expose(page_bytes);
-  ASSERT_EQ(world.outcome(exposing), Cause::none);
-  const auto write_from = [&](std::size_t rank) -> Operation& {
-    return world.rank(rank).access(owner.id(), exposing.region,
-                                   {wire::AccessMode::write, 8 * rank});
-  };
-  owner.agent().hold_up(owner, 100ms);
-  const Operation& slow = write_from(1);
-  world.run_for(10ms);
-  const Operation& far = write_from(2);
-  write_from(3);
-  world.run_for(10ms);
-  world.kill(world.rank(3));
-  world.run_for(79ms);
-  core::Lease& lease = owner.agent().engine().directory()[{2}].lease;
-  for (Instant at = Instant::max() - 1h; lease.round_trip() < 200ms; at += 200ms)
-    lease.note_round_trip(at, at + 200ms);
-  ASSERT_EQ(world.outcome(slow, 10ms), Cause::none);
-  ASSERT_EQ(world.outcome(far, 10ms), Cause::none);
-  EXPECT_EQ(world.outcome(write_from(1), 2 * core::tick_interval), Cause::none);
+  Region* region = nullptr;
+  const Operation* slow = nullptr;
+};
+
+TEST_F(AfterASlowPage, NobodyWaitsForAReaderFromAfar) {
+  const Operation& read =
+      world.rank(1).access(owner.id(), region, {wire::AccessMode::read, 16, kibibyte});
+  expect_the_next_at_once();
+  EXPECT_TRUE(read.succeeded());
 }
 
-/// It is refused in the stream, and comes back for a lane.
-TEST(Resumes, AReadIsAwaitedOnlyUntilItComes) {
-  constexpr Duration round_trip = 200ms;
-  Simulated world{
-      {.settings = {.protocol = Protocol::pipeline}, .network = {.latency = round_trip / 2}}};
-  world.meets = {late_transfers_in_holdups};
-  Process& owner = world.rank(0);
-  world.talk(owner, world.rank(1));
-  Operation& exposing = owner.expose(page_bytes);
-  ASSERT_EQ(world.outcome(exposing), Cause::none);
-  world.run_for(1s);
-  owner.agent().hold_up(owner, round_trip);
-  const Operation& slow = owner.access(owner.id(), exposing.region, {wire::AccessMode::swap});
-  const Operation& next = owner.access(owner.id(), exposing.region, {wire::AccessMode::swap, 8});
-  world.rank(1).access(owner.id(), exposing.region, {wire::AccessMode::read, 16, kibibyte});
-  ASSERT_EQ(world.outcome(slow), Cause::none);
-  EXPECT_EQ(world.outcome(next, round_trip + core::tick_interval), Cause::none);
-  world.run_for(2s);
+TEST_F(AfterASlowPage, NobodyWaitsForAMachineThatIsCutOff) {
+  world.rank(1).access(owner.id(), region, {wire::AccessMode::read, 16, kibibyte});
+  world.rank(1).access(owner.id(), region, {wire::AccessMode::swap, 16});
+  world.run_for(round_trip);
+  world.cut({1});
+  expect_the_next_at_once();
+}
+
+TEST_F(AfterASlowPage, NobodyWaitsForARankThatHasDied) {
+  world.rank(2).access(owner.id(), region, {wire::AccessMode::swap, 16});
+  world.run_for(round_trip);
+  world.kill(world.rank(2));
+  expect_the_next_at_once();
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A rank is stopped. Its machine is paused for 1.1 s, wakes for a moment, and loses power. One other machine's ranks have not been told
-#   of the loss 5 s after the stop, and its lease runs for 0.8 s more. This is one seed of the simulation, which replays only while the
-#   protocols' timing stays as it is. Add `--verbose` to see it.
+#   of the loss 5 s after the stop, and its lease runs for 0.8 s more.
 # Promise: docs/contract.md 4: "A wildcard receive fails within 5 s of losing any member of its context", and "Nothing else restarts or
 #   extends the clock." docs/limits.md doesn't list this.
 # Cause: The woken machine answers old pings both before and after it has found the rank overdue. An answer that lists the rank renews the
@@ -9,10 +8,5 @@
 #   (src/core/membership/failure_list.hpp:55) guards against that only for stops and deaths, not for overdue ranks. That sequence is
 #   inferred from the lease's age and from the fix, not read from a trace.
 # Fix: Keep the list standing if a reply's `silence_ms` is 2,200 or more, as its sender then has an overdue rank that it has yet to list.
-#   That was tried, and makes the seed pass. A passing seed proves nothing once the protocol's timing has changed, so the fix needs a
-#   scripted test.
 . "$(dirname "$0")/../../lib.sh"
-simulate=$build/tests/simulate
-[ -x "$simulate" ] || cannot "the simulation is not built"
-timeout 60 "$simulate" --flaps --seed 8564537 > "$work/log" && held "the seed passes"
-broken "$(head -1 "$work/log")"
+core_tests 'FailureList.AReplyFromBeforeARankWasFoundOverdueDoesNotEraseIt:FailureList.NorDoesOneThatListsItsPredecessorsDeath'

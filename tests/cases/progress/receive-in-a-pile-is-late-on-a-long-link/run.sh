@@ -2,10 +2,5 @@
 # Bug: In the simulation, at a cap of 54 envelopes on a link with a round trip of 10 to 20 ms, a receive takes 103 ms with a bound of 90.
 # Promise: docs/contract.md 5: "a posted transfer finishes within twice its wire time plus 50 ms".
 # Cause: An old death of a rank cost the link its connection when a transfer with its successor failed.
-#   Changes to the core reshuffle the seed, so it may not show. The control is the seed without --piles.
 . "$(dirname "$0")/../../lib.sh"
-[ -n "${CONTROL:-}" ] && mode= || mode=--piles
-output=$("$build/tests/simulate" $mode --seed 43421538)
-(($(grep -c '^1 seeds,' <<< "$output") == 1)) || cannot "the simulation did not run"
-! violation=$(grep -m1 '^seed ' <<< "$output") || broken "$violation"
-held "the seed kept the promises"
+core_tests 'Evictions.AnOldDeathCostsNoConnectionWhenATransferWithTheSuccessorFails'
