@@ -16,4 +16,6 @@ Undoing the change, or no longer reading the stream during a holdup, would make 
 **Cost.** An agent keeps 64 KB of accesses, and [one more](../progress/long-access-starves-behind-waiting-ones.md), for each of 64 pairs of ranks. Past that they are refused as before. An origin's accesses to one target wait in order, so a quick one waits for the slow ones before it.
 On the wire, `try_again` may now follow the acknowledgement of a small access.
 
-**Test.** `tests/core/protocol/waiting_room_test.cpp`. It replaces a case with real pages, which showed the bug only in a virtual machine, and compared the wall clock with the agent's processor time, so that a crowded machine could fail it.
+**Since then,** [the copy queue](../../the-copy-queue.md) has replaced this mechanism. Every small access now waits at its target.
+
+**Test.** `tests/core/transfer/far_accesses_test.cpp`. It replaces a case with real pages, which showed the bug only in a virtual machine, and compared the wall clock with the agent's processor time, so that a crowded machine could fail it.

@@ -19,6 +19,8 @@
 
 **Still open.** The first two rows have no fix while the kernel can't take a copy back. The others need a holdup for each copy, with several under way in one rank, like [the late transfers](slow-page-delays-its-ranks-other-transfers.md). That was not built.
 
+**Since [the copy queue](../../the-copy-queue.md),** no command waits, and a copy that has not begun is cancelled. That mends the sixth row. The first two apply to a whole batch, which has up to 16 copies for one peer.
+
 **Cost.** The simulation doesn't excuse it. Such a seed of `--holdups` fails, and names this case if the error came no later than the end of the holdup allowed.
 
-**Test.** `tests/cases/held-up-rank-gets-its-errors-late`, which is marked as open, shows the first, second and sixth row.
+**Test.** `tests/cases/held-up-rank-gets-its-errors-late`, which is marked as open, shows the first two rows, and that the sixth is mended.

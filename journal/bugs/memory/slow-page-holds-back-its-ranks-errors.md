@@ -21,4 +21,6 @@ The second took an acknowledgement that news which was kept back had made void, 
 **Cost.** The agent keeps 16 bytes more for each request, and asks at each completion whether the rank is held up. The report ring has a new kind of record.
 A third rank can now tell a rank that is held up of a stuck writer's death, by a message or, [until later](../collectives/broken-collective-passes-its-culprits-stuck-write.md), a broken collective, before that store has landed. Only the rank's own event says that it has. [Some errors are still late](held-up-rank-gets-its-errors-late.md).
 
+**Since then,** [the copy queue](../../the-copy-queue.md) has replaced this mechanism. Only the news of a writer whose store has begun is still withheld.
+
 **Test.** The case of this name, with a stuck read, write and message, and in the simulation. `HeldUp.ItGetsTheErrorsOfOtherPeersInTime` and the three tests after it, `ReporterTest.*Holdup*` and `ReporterTest.TheEndOfALeavePassesNoPayload`.

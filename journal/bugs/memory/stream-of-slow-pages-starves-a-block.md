@@ -11,4 +11,6 @@ The rank's own calls, and the messages that land in its receives, are never refu
 
 **Cost.** A new kind of invitation, of 4 bytes for each waiting machine and holdup. While others wait, the slow stream pauses for their round trip after each page, and for up to a tick if one of them doesn't come.
 
-**Test.** `tests/cases/stream-of-slow-pages-starves-a-block`, and `tests/core/protocol/rota_test.cpp`.
+**Since then,** [the copy queue](../../the-copy-queue.md) has replaced this mechanism. The lines of a rank's peers take turns there, and blocks don't pass through it.
+
+**Test.** `tests/cases/stream-of-slow-pages-starves-a-block`, and `tests/core/transfer/slow_pages_test.cpp`.

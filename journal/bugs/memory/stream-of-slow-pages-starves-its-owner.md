@@ -11,4 +11,6 @@ The simulation can make many copies in a row slow, and then keeps the order of a
 
 **Cost.** That of the `Rota`.
 
-**Test.** `tests/cases/stream-of-slow-pages-starves-its-owner`, and `SlowPages.TheOwnersCallsAreTaken` in `tests/core/protocol/rota_test.cpp`.
+**Since then,** [the copy queue](../../the-copy-queue.md) has replaced this mechanism. No command waits any more.
+
+**Test.** `tests/cases/stream-of-slow-pages-starves-its-owner`, and `SlowPages.TheOwnersCallsAreTaken` in `tests/core/transfer/slow_pages_test.cpp`.

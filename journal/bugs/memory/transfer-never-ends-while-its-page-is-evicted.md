@@ -14,4 +14,6 @@
 
 **Cost.** An atomic whose page is slow to be read now counts as a [stuck store](stuck-write-lands-after-its-target-is-back.md), as a write to that page does. The agent keeps up to 256 KB for each unfinished send whose read has begun a holdup.
 
+**Since then,** [the copy queue](../../the-copy-queue.md) has replaced this mechanism. No copy is made twice any more.
+
 **Test.** `HeldUp.*ThoughEveryCopyIsSlow`, `Holdups.APipelinedReadEndsThoughEveryCopyIsSlow`, and the case of this name.

@@ -16,4 +16,4 @@ In 6,000 simulated runs with round trips of 0.1 to 48 ms, such an acknowledgemen
 It should be safe to put the new connection off until something waits for the link, as the stream is then timed anyway. That was not built.
 [Long links](transfer-waits-for-a-back-off-on-a-long-link.md) have the same bug.
 
-**Test.** The case of this name, which is marked as open. It tries 3,000 phases of such a cut between two machines.
+**Test.** The case of this name, which is marked as open. It stages the acknowledgement that is never timed. The two probes did not show it in 3,000 phases of a cut between two machines.

@@ -1,5 +1,5 @@
-// A rank leaves and is restarted, and its machine loses its power. One machine has missed the restart
-// behind a cut, and the one that knows of it is paused. A fourth machine then starts anew.
+// A rank leaves and is restarted, and its machine loses its power. One machine has missed the
+// restart behind a cut, and the one that knows of it is paused. A fourth machine then starts anew.
 #include "sim/world/world.hpp"
 
 using namespace orrery;
@@ -25,6 +25,7 @@ bool is_told(Duration until_waking) {
   world.pause(informed);
   world.crash(of_leaver, false);
   world.crash(newcomer, false);
+  world.cut({uninformed}, {of_leaver});
   world.heal(cut);
 
   Agent& agent = world.restart(newcomer, world.agent(uninformed).current_table(), true);
@@ -42,7 +43,7 @@ int main(int count, char**) {
   int untold = 0;
   int runs = 0;
   // In the control, the machine that knows better is back before anybody is given up.
-  const Duration earliest = count > 1 ? 500ms : 3500ms;
+  const Duration earliest = count > 1 ? 500ms : 3100ms;
   for (Duration waking = earliest; waking <= earliest + 1s; waking += 100ms, ++runs)
     untold += is_told(waking) ? 0 : 1;
   fmt::print("{}: in {} of {} runs, the loss of the successor was not reported\n",

@@ -1,39 +1,32 @@
-// Both ends of an idle link probe it, and are cut off for about 3 s. A message follows 2.05 s after
-// the cut. Whether a probe is still in TCP's back-off depends on the cut's phase, so many are tried.
+// An acknowledgement that nobody times leaves just as a cut begins, on a short link. TCP repeats it
+// in a second cut after 3 s, and next after 6.2 s. A message follows 2.05 s after that cut.
 #include "sim/world/world.hpp"
 
 using namespace orrery;
 using namespace orrery::sim;
 
-namespace {
-
-/// How long the message takes. Nothing if the cut has been long enough for a loss.
-std::optional<Duration> time_after_cut(std::uint64_t seed, Duration length) {
-  World world({.machines = 2, .network = {.latency = 50us}, .seed = seed});
-  Process& receiver = world.rank(0);
-  Process& sender = world.rank(1);
-  receiver.receive(sender.id(), {.tag = {1}});
-  world.run_for(world.random().between(0s, 300ms));
-  sender.receive(receiver.id(), {.tag = {1}});
-  world.run_for(world.random().between(2s, 3s));
-  Outage& cut = world.cut({0});
-  world.run_for(length + world.random().between(0s, 300ms));
-  world.heal(cut);
-  world.run_for(2050ms);
-
-  const Operation& receive = receiver.receive(sender.id(), {});
-  sender.send(receiver.id(), {.protocol = Protocol::pipeline});
-  world.run_for(5s);
-  return receive.succeeded() ? std::optional{receive.took()} : std::nullopt;
-}
-
-}  // namespace
-
 int main(int count, char**) {
-  Duration longest{};
-  for (std::uint64_t seed = 0; seed < 3000; ++seed)
-    longest = std::max(longest, time_after_cut(seed, count > 1 ? 0ms : 3s).value_or(0s));
-  if (longest == 0s) return 1;
-  fmt::print("{}: the slowest message took {} ms\n", longest > 51ms ? "broken" : "held",
-             longest / 1ms);
+  World world({.machines = 2, .network = {.latency = 1ms}});
+  Process& prober = world.rank(0);
+  Process& sender = world.rank(1);
+  Operation& waiting = prober.receive(sender.id(), {});
+  world.run_for(2s);
+  // A machine that is only probed acknowledges that once in 77 s.
+  const auto sent = [&] { return world.network.traffic(1).control_bytes; };
+  world.run_until([&, before = sent()] { return sent() > before; }, 100s, 500us);
+  prober.cancel(waiting);
+  for (const auto& [length, lull] :
+       {std::pair{1600ms, 1300ms}, {count > 1 ? 0ms : 300ms, 2050ms}}) {
+    Outage& cut = world.cut({0});
+    world.run_for(length);
+    world.heal(cut);
+    world.run_for(lull);
+  }
+
+  const Operation& receive = prober.receive(sender.id(), {});
+  sender.send(prober.id(), {});
+  world.run_for(5s);
+  if (!receive.succeeded()) return 1;
+  fmt::print("{}: the message took {} ms\n", receive.took() > 54ms ? "broken" : "held",
+             receive.took() / 1ms);
 }

@@ -1,0 +1,64 @@
+# The copy queue
+
+**Standing.** It supersedes holdups, as described in [their page](bugs/memory/slow-page-of-one-rank-kills-the-agent.md) and those that link to it.
+
+## The problem
+
+Any page of a rank may take seconds to come in, and the engine's thread must not wait for it. `Host::read` and `Host::write` were synchronous, so the engine
+handed each copy to a porter and waited. After 2 ms it went on without, and that rank was *held up*: a special state that 48 files knew of.
+The hand-over cost a small read 7.6 system calls and 2.2 context switches, where 1.5 and 0.15 had sufficed before. With porters undone in a trial build, the full Larkspur step took 545 ms instead of 825.
+
+## The options
+
+| Option | Full step, checksum off | Verdict |
+|---|---|---|
+| Porters | 825 ms | |
+| One porter trip for all reads that arrive together | 583 ms | Keeps holdups, and doesn't help a lone read. |
+| The engine's thread copies, and parks the engine's stack for another thread | 548 ms | Switches stacks, on x86-64 only, and keeps holdups. |
+| The engine queues the copy, and hears of its end | see below | Chosen. A stuck copy is only a slow one. |
+
+The first three are means of five runs of prototypes, on two 32-core hosts.
+
+## The design, and why
+
+**The queue is in the core, and the host only executes batches.** The first sketch had the host implement `read`, `write`, `update` and `cancel`. The agent, the simulation and the fuzzer
+would each have had a queue of their own, with its fairness and its cancelling, and the simulation would not have tested the real one.
+
+**Lines take turns, where the sketch had first come, first served.** With 400 slow writes of one origin queued, another's read would have waited for all of them. For the same reason a batch has
+at most 16 copies, and one copy after a slow batch.
+
+**A batch holds remote reads of any origins, or other copies for one peer.** The first version let an origin's reads and stores share a batch. A stuck read then kept that origin's loss from the rank, because
+the stores behind it counted as begun. `FarAccessesAndFaults.TheOriginDies` showed that.
+
+**The origin bounds what waits at the target.** An access that is acknowledged but not answered counts against a window of 64 KB for its two endpoints. Refusing with `try_again`, as before,
+costs a round trip for each slow page, which had needed the `Rota` and the `WaitingRoom` to mend. A window over all unanswered accesses would have had to grow with the link. This one need not, as the route's window covers the flight.
+
+**A fetch that waits for a slow page gives its window back.** The source says `comes_late`, and refuses that machine's further fetches from that rank until the page has come. Otherwise two stuck ranks fill the
+window that their neighbours need. A refusal doesn't wait for a copy that has begun: at first it did, and the seed 3135 of `--holdups --piles` showed a receive waiting for the page of a dead sender.
+
+**A message of over 8 KB is a trial.** A buffer that has gone bad must take no message, so the message stays in its queue until its copy has ended. Three ways were weighed, by argument only:
+
+- Taking the context's other receives out of matching, as holdups did, costs their number at every such message.
+- Matching at once, and failing both ends if the buffer is bad, needs no trial for arrivals. But it gives up a guarantee, and messages that are confirmed already still need one. It is used for what can't be kept: synchronous sends, and past the budgets.
+- Chosen: the receive stays in its queue, marked. A receive and a message match only if each is the oldest that the other could have, so exactly those wait that depend on the trial. Trials with different tags or sources run side by side.
+
+That costs such a message one more copy inside the agent, and messages for one pattern are copied one at a time. At the cap on envelopes, a pick whose receive is blocked goes back, which costs a round trip.
+While the simulation made every message of some ranks a trial, 1 of 3,000 seeds of `--piles` had a late transfer. With that lasting 5 ms at a time, none of 8,000 had.
+
+**A lane that is closed in mid-copy strands its slice.** The transfer keeps its request or region until the host releases the slice. So no completion has to be checked against the memory that is in use.
+
+## What stayed
+
+News of a peer whose store has begun still waits for it, with all that must follow that news. `WithheldReports` has the rules of the `Holdback`, but only while such news waits.
+`try_again` remains for fetches: from a rank with a stranded lane or a late copy, and for want of lanes.
+
+The `Rota`, the `WaitingRoom`, `LateReads`, postponed receives, commands that wait in their ring, and retries of accesses are gone.
+
+## What the simulation had to learn
+
+A quarter of all batches now end a little late, so that any event can come while one is in flight. Four checks had assumed that only stuck copies do:
+
+- An operation that a stop has doomed may end after its peer's return has been reported. That error is no news of the end of a later write.
+- An acknowledgement can be overtaken by news that is withheld, just as by news that lies unread in the ring. It used to wait in the ring instead.
+- A leave no longer waits in the ring. A failed store may thus land in a leaver that its origin has been told is back, though always before the leave ends.
+- Such a leave's failure is judged by the time at which its peer was given up.
