@@ -1,0 +1,36 @@
+# Copying without the engine lock
+
+**Decision.** The control thread makes the engine's copies itself, with the engine lock put down. If it is late, a thread that stands by takes the lock. This replaces porters and holdups.
+[The copy queue](the-copy-queue.md) is the engine's half.
+
+## The problem
+
+A call on a rank's memory can take any time: [a page may be slow](bugs/memory/slow-page-of-one-rank-kills-the-agent.md), the rank may [hold the lock on its address space](bugs/memory/mapping-memory-in-one-rank-stalls-its-machine.md),
+or it may [die and leave that to be freed by the caller](bugs/memory/agent-frees-a-dead-ranks-heap.md). So a porter thread made each call while the control thread waited, which was two switches of threads and about 8 us.
+With a rank on every core that saturated the control thread. Undoing the porters alone took the full step from 825 to 545 ms (means of five runs on two hosts).
+
+## The options
+
+| Option | Full step, ms, from 825 | Verdict |
+|---|---|---|
+| One porter trip for all the reads that arrive together | 583 | Portable, but a lone read gains nothing, and holdups stay. |
+| The control thread parks the engine's stack, and another thread takes it up after 1 ms | 548 | For x86-64 only, and no sanitizer understands it. Holdups stay. |
+| The engine queues its copies, and the lock is put down between two events | | Chosen. There is no stack to move, and a stuck copy is no special state. |
+
+The first two were prototypes on 895818f.
+
+## Choices that were argued, not measured
+
+- **The lock is a counter,** odd while it is down. Putting it down and taking it again are two atomic operations, and a thread that is back late can't take it from a later call.
+- **It is put down for one rank's batch at a time.** The other ranks' copies stay in the engine, so the thread that takes over just runs ordinary rounds.
+- **The stand-by sleeps on a timer that the control thread pushes back.** A stand-by that looked every millisecond would wake a thousand times a second on some rank's core. A timer for each call would be a system call as dear as the copy.
+  The timer is set 3 ms ahead, and again once less than 1 ms is left. The price is that a stuck call is overtaken after 1 to 3 ms, and that the stand-by wakes once after the last call of a burst.
+- **A rank whose last batch was slow is overtaken at once.** Otherwise a stream of slow pages would cost all the other ranks up to 3 ms for each page.
+- **No thread is special.** The rule is that the last free thread makes no call. Three stand by, so that two ranks can be stuck without harm to a third [after the user's threads have run out](bugs/memory/agent-without-a-thread-waits-for-a-slow-page.md).
+  Porters covered any number, at a thread for each rank. Threads that were started for stuck ranks stay, as the next ones' stand-by.
+- **A process is admitted only once its memory has been tried,** which is such a call too. Porters assumed the best of one that was slow.
+- **Small copies never use the agent's mapping of the arena.** [The look that makes that safe](bugs/memory/remote-read-sees-replaced-pages.md) is a system call, like the batch that it would save.
+
+## What the cases show
+
+The bystanders' worst round trip took 6 ms beside a page that takes 5 s, and 3 ms beside a rank that maps 3 GB. With porters it took 8 and 13 ms. Each is one run on four cores of a busy host.
