@@ -58,7 +58,7 @@ The `Rota`, the `WaitingRoom`, `LateReads`, postponed receives, commands that wa
 
 A quarter of all batches now end a little late, so that any event can come while one is in flight. Four checks had assumed that only stuck copies do:
 
-- An operation that a stop has doomed may end after its peer's return has been reported. That error is no news of the end of a later write.
+- An operation that a stop or a death has doomed may end after its peer's return has been reported. That error is no news of the end of a later write.
 - An acknowledgement can be overtaken by news that is withheld, just as by news that lies unread in the ring. It used to wait in the ring instead.
 - A leave no longer waits in the ring. A failed store may thus land in a leaver that its origin has been told is back, though always before the leave ends.
 - Such a leave's failure is judged by the time at which its peer was given up.

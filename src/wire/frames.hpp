@@ -56,7 +56,8 @@ struct EnvelopeFrame {
   Slot source;
   Slot target;
   Life life;
-  /// The payload has stayed behind only to let others pass, so it needs no receive to be fetched.
+  /// The payload has stayed behind only to let others pass, or because it is not in the send pool.
+  /// So it needs no receive to be fetched.
   std::uint8_t collectable = 0;
   std::uint8_t repeats = 0;  ///< It has been sent before, and came back as `held`.
   Context context;
@@ -143,6 +144,8 @@ struct PassFrame {
 
 /// A one-sided operation, answered by a FinishFrame. The payload of an eager write follows. Any
 /// other write is fetched by the target. A read that is not eager needs no access, only fetches.
+/// The answer may follow the acknowledgement. While 64 KB of one endpoint's eager accesses to
+/// another are acknowledged but unanswered, counted with their answers, no more are sent.
 struct AccessFrame {
   FrameKind kind = FrameKind::access;
   AccessMode mode{};

@@ -6,6 +6,10 @@
 
 **Cause.** [The rule for successors' addresses](killed-leavers-store-lands-after-its-successors-address.md) works by the peer's name. Each launcher of another job's machine has a record of its own, so the two starts have unrelated names.
 
-**Left to try.** Let the endpoint note the latest seat that an address has named for each machine of another job. The responder would refuse the accesses of an earlier seat, and large writes under way would be ended, as within a job.
+**A wrong guess.** The check was first taken to be too broad, as the two starts are unrelated peers to another job. But the application has the new address because it knows better.
 
-**Test.** The case of this name, which is expected to fail.
+**Fix.** The endpoint notes the latest seat that an address has named for each machine of another job. The accesses of an earlier seat are refused with `bad_key`, and those under way are ended, as within a job. The answer to the address waits for a store that has begun.
+
+**Cost.** About 64 B for each such machine that has rejoined, and one more look into a map that is mostly empty.
+
+**Test.** The case of this name, and `Resolver.TheAddressOfALaterSeatInAnotherJobWaitsForAStuckStoreOfAnEarlierOne`.

@@ -151,6 +151,12 @@ struct Endpoint {
     return !blockages.empty() && blockages.contains(context);
   }
 
+  /// Whether it has had an address from a later seat of that machine of another job.
+  [[nodiscard]] bool knows_later_seat_than(const wire::AgentId& agent) const {
+    const auto named = named_seats.find({agent.job, agent.machine});
+    return named != named_seats.end() && named->second > agent.seated_at;
+  }
+
   /// Whether a write or atomic of a peer that is `meant` has begun to store, and has yet to end.
   template <typename Meant>
   [[nodiscard]] bool has_late_store(Meant meant) const {
@@ -264,6 +270,10 @@ struct Endpoint {
   /// The latest incarnation of each peer that an address has named before the stream did. Accesses
   /// of earlier ones are refused, whether or not the peer counts as lost.
   std::map<wire::PeerId, Incarnation> named_successors;
+  /// For each machine of another job that has rejoined, by that job and its number there: the
+  /// latest seat that an address has named. Each seat has names of its own here, so only this links
+  /// them.
+  std::map<std::pair<std::uint64_t, wire::MachineId>, Duration> named_seats;
   std::size_t unacknowledged_losses = 0;
   /// Those that had left when it attached to a new agent, so that their messages went with the old
   /// one. No event tells of them, so they count as lost until it has acknowledged its own loss.

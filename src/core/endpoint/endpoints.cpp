@@ -50,7 +50,7 @@ void Endpoints::pass_or_withhold(Endpoint& endpoint, WithheldReports::Entry entr
   const wire::PeerId name =
       std::visit([](const auto& report) { return report.peer; }, entry.report);
   entry.awaits_store = entry.awaits_store && endpoint.has_late_store([&](wire::PeerId writer) {
-    return name_of(writer) == name;
+    return tells_of(name, writer);
   });
   if (entry.untold && !endpoint.untold_of_return.contains(*entry.untold)) entry.untold.reset();
   const auto may_pass = [&](const auto& report) { return endpoint.withheld.lets_pass(report); };
@@ -59,6 +59,18 @@ void Endpoints::pass_or_withhold(Endpoint& endpoint, WithheldReports::Entry entr
   if (const auto* completion = std::get_if<wire::CompletionReport>(&entry.report))
     return environment_.host.complete(*endpoint.session, *completion, entry.payload);
   environment_.host.announce(*endpoint.session, std::get<wire::PeerReport>(entry.report));
+}
+
+/// Whether news of the peer with that name is news of the writer too. A later seat of a machine of
+/// another job has names of its own.
+bool Endpoints::tells_of(wire::PeerId name, wire::PeerId writer) {
+  if (name_of(writer) == name) return true;
+  const wire::PeerId peer = directory_.peer_named(name);
+  if (directory_.find(peer) == nullptr) return false;
+  const wire::AgentId& later = directory_[peer.machine].agent_id;
+  const wire::AgentId& earlier = directory_[writer.machine].agent_id;
+  return later.job == earlier.job && later.machine == earlier.machine &&
+         later.seated_at > earlier.seated_at;
 }
 
 /// Whether the error may be the first to tell that its peer is gone. Most follow an event, but a

@@ -211,6 +211,7 @@ class Endpoints final : CopyClient {
   void copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) override;
   void end_result(Endpoint& endpoint, PoolIndex token, Cause cause);
   void pass_or_withhold(Endpoint& endpoint, WithheldReports::Entry entry);
+  bool tells_of(wire::PeerId name, wire::PeerId writer);
   bool is_news(Endpoint& endpoint, const wire::CompletionReport& report);
 
   Environment& environment_;

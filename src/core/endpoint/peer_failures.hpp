@@ -59,6 +59,8 @@ class PeerFailures {
 
   /// From now on, no access of an incarnation before `named` reaches the endpoint's memory.
   void refuse_predecessors(Endpoint& endpoint, wire::PeerId peer, Incarnation named);
+  /// The same for all endpoints under earlier seats of a machine of another job.
+  void refuse_earlier_seats(Endpoint& endpoint, const wire::AgentId& named);
   /// Ends the peer's accesses to the endpoint that are under way.
   void end_accesses_of(Endpoint& endpoint, wire::PeerId peer) {
     accesses_.end_accesses(peer, endpoint, Cause::bad_key);

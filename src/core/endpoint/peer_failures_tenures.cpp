@@ -148,6 +148,18 @@ void PeerFailures::refuse_predecessors(Endpoint& endpoint, wire::PeerId peer, In
   end_accesses_of(endpoint, peer);
 }
 
+void PeerFailures::refuse_earlier_seats(Endpoint& endpoint, const wire::AgentId& named) {
+  if (!named.rejoined() || named.job == directory_.self().agent_id.job) return;
+  Duration& latest = endpoint.named_seats[{named.job, named.machine}];
+  if (latest >= named.seated_at) return;
+  latest = named.seated_at;
+  for (const Machine* machine : directory_.met()) {
+    if (!endpoint.knows_later_seat_than(machine->agent_id)) continue;
+    for (wire::Slot slot; slot.value < machine->members.size(); ++slot.value)
+      end_accesses_of(endpoint, {machine->id, slot});
+  }
+}
+
 /// A leave ends only once this machine has heard of it or been given up. So if the address tells of
 /// one that is news here, the two machines have lost touch, even if this one has yet to notice.
 void PeerFailures::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,

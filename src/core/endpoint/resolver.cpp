@@ -25,6 +25,7 @@ void Resolver::resolve(Endpoint& endpoint, const wire::ResolveCommand& command) 
   Machine* machine = machine_at(command.address);
   if (machine == nullptr) return endpoints_.fail(endpoint, command.request, Cause::bad_argument);
   const wire::AgentId& agent_id = command.address.agent;
+  peer_failures_.refuse_earlier_seats(endpoint, agent_id);
   if (directory_.is_self(*machine) || !agent_id.succeeds(machine->agent_id))
     return answer(endpoint, *machine, command);
   machine->named_for_good = true;

@@ -19,6 +19,7 @@ bool has_known_successor(const Endpoint& owner, const Machine& machine, wire::Pe
       wire::is_later(named->second, machine.members[peer.slot.value].incarnation)) {
     return true;
   }
+  if (owner.knows_later_seat_than(machine.agent_id)) return true;
   const auto later = owner.later_starts.find(peer);
   return later != owner.later_starts.end() && later->second.succeeds(machine.agent_id);
 }

@@ -132,6 +132,23 @@ TEST(Resolver, AZombiesStoresFailOnceAnAddressHasToldOfItsSuccessor) {
   EXPECT_TRUE(is_untouched(*exposure.region, before));
 }
 
+TEST(Resolver, TheAddressOfALaterSeatInAnotherJobWaitsForAStuckStoreOfAnEarlierOne) {
+  Simulated world({.machines = 1, .strangers = 2});
+  world.meets = {late_transfers_in_holdups};
+  Process& target = world.rank(0);
+  Process& zombie = *world.agent(1).occupant({0});
+  const Operation& exposure = target.expose(page_bytes);
+  const Operation& resolved = zombie.resolve(target);
+  world.run_for(1s);
+  target.agent().hold_up(target, 1s);
+  zombie.access(resolved.report.value().peer, exposure.region, {wire::AccessMode::write});
+  world.run_for(10ms);
+  world.pause(1);
+  const Operation& later = target.resolve(*world.rejoin(1, 2).occupant({0}));
+  EXPECT_EQ(world.outcome(later, 500ms), Cause::timed_out);
+  EXPECT_EQ(world.outcome(later), Cause::none);
+}
+
 TEST(Resolver, NoStoreLandsFromAPredecessorOfTheFirstIncarnationThatIsKnown) {
   Simulated world({.machines = 1, .strangers = 1});
   Process& target = world.rank(0);

@@ -69,25 +69,25 @@ bool repeats_old_loss(const Operation& operation) {
          std::ranges::any_of(process.endpoint().quarantined, is_that_loss);
 }
 
-/// A send or access that a stop has doomed ends only with its answer, which may follow the return.
+/// A send or access that a loss has doomed ends only with its answer, which may follow the return.
 bool ends_after_return(const Operation& operation) {
-  if (!operation.ended_with(Cause::peer_stopped) || operation.kind == Operation::Kind::receive)
+  if (operation.kind != Operation::Kind::send && operation.kind != Operation::Kind::access)
     return false;
-  const Standing& standing = operation.owner->standings[operation.report->peer];
-  return standing.state != Standing::State::lost &&
+  const wire::CompletionReport& report = *operation.report;
+  const Standing& standing = operation.owner->standings[report.peer];
+  const bool is_of_predecessor = report.cause == Cause::peer_died &&
+                                 report.incarnation != Incarnation{} &&
+                                 report.incarnation != standing.returned_as;
+  return (report.cause == Cause::peer_stopped || is_of_predecessor) &&
+         standing.state != Standing::State::lost &&
          standing.returned_after(standing.returned_as, operation.posted.step);
 }
 
-/// To another job, the ranks of a machine that has rejoined have nothing to do with the earlier
-/// ones.
-bool is_successor(const Process& later, const Process& earlier, const Process& observer) {
+bool is_successor(const Process& later, const Process& earlier) {
   const Agent& agent = earlier.agent();
   if (later.agent().site() != agent.site() || later.id().slot != earlier.id().slot) return false;
   if (&later.agent() == &agent) return later.number() > earlier.number();
-  const wire::AgentId& start = later.agent().agent_id();
-  return agent.is_rank(earlier.id()) && start.succeeds(agent.agent_id()) &&
-         (start.job == observer.agent().agent_id().job ||
-          start.shares_ledger_with(agent.agent_id()));
+  return agent.is_rank(earlier.id()) && later.agent().agent_id().succeeds(agent.agent_id());
 }
 
 }  // namespace
@@ -258,7 +258,7 @@ void AccessCheck::check_origin_is_not_lost(const Operation& operation) {
 /// The address of a later start tells of the origin's end too, whether or not an event does.
 void AccessCheck::check_origin_has_no_successor(const Operation& operation) {
   for (const Process* other : introduced_[operation.region->owner]) {
-    world_.timeline.require(!is_successor(*other, *operation.owner, *operation.region->owner),
+    world_.timeline.require(!is_successor(*other, *operation.owner),
                             "promise 3: {} took effect after the address of {}", operation, *other);
   }
 }
