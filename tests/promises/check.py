@@ -14,7 +14,7 @@ from mpi_rules import MpiRules
 from rank_rules import RankRules
 from record import ACK, ADD, CANCELLED, CLAIMED, COLLECTIVE, DROPPED, EXCHANGE, FLUSH, GROWN, KIND
 from record import LEFT, LOSSES, MS, PROBE, PROMISES, READ, RECEIVE, S, SEND, SWAP, TRUNCATED
-from record import WITHDRAW, describe, load
+from record import ATTEMPT, BAD_BUFFER, SUCCESSOR, WITHDRAW, describe, load
 
 CHECKS = dict(
     ranks=(RankRules, rank_plants.selftest),
@@ -62,6 +62,9 @@ def report(folder, only=None):
             SWAP,
             EXCHANGE,
             GROWN,
+            ATTEMPT,
+            SUCCESSOR,
+            BAD_BUFFER,
         )
         if check.of[kind]
     }
@@ -80,6 +83,7 @@ def report(folder, only=None):
             "drains that needed over 1.2 s": run["long_drains"],
             "changes of address": sum(f.get("moved", 0) for f in run["faults"]),
             "slow pages": sum(f.get("slow_pages", 0) for f in run["faults"]),
+            "damaged packets": sum(f.get("damaged", 0) for f in run["faults"]),
             "faults in mid-copy": sum(f.get("mid_copy", 0) for f in run["faults"]),
             "failed collectives": sum(bool(op.cause) for op in check.of[COLLECTIVE]),
         }

@@ -424,7 +424,7 @@ class EndpointRules(Timeline):
                     and op.post > f["begin"]
                 ):
                     continue
-                if f["kind"] == "cut_large" and op.kind != SEND:
+                if f["kind"].endswith("_large") and op.kind != SEND:
                     continue
                 until = NEVER if f["dead"] and op.post < f["begin"] and not f["several"] else back
                 if min(op.pending, until) > self.deadline(op.rank, max(op.post, f["applied"])):

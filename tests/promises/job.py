@@ -40,20 +40,23 @@ COMMANDS = [
 ]
 LEAVES = [kind for kind in COMMANDS if kind.startswith("leave")]
 CUTS = "cut cut_one_way isolate isolate_one_way partition cut_tcp cut_udp cut_large reject link_down hold_back flap reset reset_storm loss".split()
+DAMAGE = "damage damage_all damage_large".split()  # Only the first lets enough through.
 SCRIPTS = (
-    "leave_behind_cut leave_with_second_fault death_behind_cut rejoin_behind_cut barrage".split()
+    """leave_behind_cut leave_with_second_fault death_behind_cut rejoin_behind_cut barrage
+    successor_behind_hold death_amid_damage mass_failure""".split()
 )  # Each is several faults.
 KINDS = (
     """kill_rank kill_agent kill_machine power_off stop_rank stop_agent stop_machine stop_and_replace stutter
            kill_starting_rank kill_starting_agent""".split()
     + CUTS
+    + DAMAGE
     + COMMANDS
     + SCRIPTS
 )
 SLOW = ["slow_page", "slow_pages", "behind_slow_pages"]  # Only for `ranks`, and only by name.
 QUICK = "kill_rank kill_rank kill_agent leave_and_return leave_abruptly leave_and_be_killed exit reset cut stop_rank stop_agent".split()
-REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut".split()  # These may need `--rejoin`.
-PARTS = "buffered probe collective withdraw hoard cancel truncate give_up windows twin remake race".split()
+REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut mass_failure".split()  # These may need `--rejoin`.
+PARTS = "buffered probe collective withdraw hoard cancel truncate give_up windows twin remake race successor bad_buffer".split()
 BUDGETS = dict(
     unexpected="unexpected-bytes",
     envelopes="envelope-limit",
@@ -239,22 +242,50 @@ class Job:
         )
 
     def filter(self, where, family, hook, rules):
-        """Returns what heals it."""
+        """Returns what heals it. That returns how many packets the rules have counted."""
         table = f"table {family} fault{next(self.tables)}"
         sh(
             self.inside(where) + "nft -f -",
             input=f"{table} {{\nchain c {{\ntype filter hook {hook} priority 0;\n{rules}\n}}\n}}\n",
         )
-        return lambda: sh(self.inside(where) + f"nft delete {table}")
 
-    def drop(self, arrows, condition=""):
-        """In the switch, so that no sender is told."""
+        def heal():
+            listing = ""
+            if "counter" in rules:
+                listing = sh(self.inside(where) + f"nft list {table}", capture_output=True).stdout
+            sh(self.inside(where) + f"nft delete {table}")
+            return sum(map(int, re.findall(r"packets (\d+)", listing)))
+
+        return heal
+
+    def in_switch(self, arrows, *rules):
+        """So no sender is told."""
         pairs = ", ".join(
             f"{x} . {y}" for a, b in arrows for x in self.addresses(a) for y in self.addresses(b)
         )
-        return self.filter(
-            "hub", "bridge", "forward", f"ip saddr . ip daddr {{ {pairs} }} {condition} drop"
-        )
+        lines = [f"ip saddr . ip daddr {{ {pairs} }} {rule}" for rule in rules]
+        return self.filter("hub", "bridge", "forward", "\n".join(lines))
+
+    def drop(self, arrows, condition=""):
+        return self.in_switch(arrows, f"{condition} drop")
+
+    def damage(self, kind, arrows, dice, f):
+        """Changes a few bits of some payloads. Virtual cards leave TCP's and UDP's checksums to each other, so both pass it."""
+
+        def change(at):  # nft changes only aligned words of 16 bits.
+            word = f"@ih,{at // 2 * 16},16"
+            return f"{word} set {word} ^ {dice.choice([1 << dice.randrange(16), dice.randrange(1, 1 << 16)])} counter"
+
+        if kind == "damage":  # At 32 places from the first byte to the last, each as often.
+            f["percent"] = dice.choice([0.2, 1, 5])
+            often = f"numgen random mod 32000 < {round(10 * f['percent'])}"
+            rules = [f"{often} {change(int(65000 ** dice.random()) - 1)}" for _ in range(32)]
+        elif kind == "damage_large":
+            rules = [f"meta length > 1400 {change(dice.randrange(1300))}"]
+        else:
+            rules = [change(dice.randrange(8))]
+        heal = self.in_switch(arrows, *rules)
+        return lambda: f.update(damaged=heal())
 
     def reset(self, m, to=""):
         subprocess.run(
@@ -274,6 +305,7 @@ class Job:
             "isolate": both(outward),
             "link_down": both(outward),
             "hold_back": both(outward),
+            "damage": both(outward),
             "isolate_one_way": dice.choice([outward, [(x, m) for x in rest]]),
             "partition": both([(a, b) for a in (m, other) for b in rest if b != other]),
         }.get(kind, both([(m, other)]))
@@ -426,7 +458,7 @@ class Job:
         else:
             f.update(
                 links=arrows,
-                must=kind not in ("cut_udp", "flap", "reset", "reset_storm", "loss"),
+                must=kind not in ("cut_udp", "flap", "reset", "reset_storm", "loss", "damage"),
                 begin=now(),
             )
             if kind == "reset":
@@ -459,6 +491,9 @@ class Job:
                     for port in ports:
                         sh(f"tc {port % 'delete'}")
 
+            elif kind in DAMAGE:
+                f["hard"] &= kind != "damage"
+                heal = self.damage(kind, arrows, dice, f)
             elif kind == "link_down":
                 sh(f"ip -n {self.prefix}-{m} link set eth0 down")
                 heal = lambda: sh(f"ip -n {self.prefix}-{m} link set eth0 up")
@@ -500,7 +535,7 @@ class Job:
         heal()
         f["healed"] = now()
         if (
-            kind not in ("flap", "reset", "reset_storm", "stutter", *SLOW)
+            kind not in ("flap", "reset", "reset_storm", "stutter", "damage", *SLOW)
             and f["healed"] - f["begin"] > 2e9
         ):
             f["hard"] = True
@@ -535,6 +570,21 @@ class Job:
                 )
                 for _ in range(dice.choice([6, 16]))
             ]
+        if kind == "successor_behind_hold":  # The predecessor's stores arrive when its successor is known.
+            end = dice.choice("kill_rank leave_and_be_killed leave_and_be_killed leave_abruptly exit".split())
+            return [
+                ("hold_back", m, other, dice.uniform(1.2, 3), delay),
+                (end, m, other, 1, delay + dice.uniform(0.2, 0.6)),
+            ]
+        if kind == "death_amid_damage":
+            return [
+                ("damage", m, other, seconds, delay),
+                (dice.choice(QUICK), m, other, dice.choice([0.3, 5.5]), delay + dice.uniform(0, seconds)),
+            ]
+        if kind == "mass_failure":  # Half of the machines, and the others must keep each other.
+            fate = dice.choice(["stop_machine", "isolate", "power_off"])
+            half = dice.sample([x for x in self.machines if x != witness], len(self.machines) // 2)
+            return [(fate, x, witness, seconds, delay) for x in half]
         cut, third = dice.choice(["cut", "cut", "cut_one_way", "isolate", "cut_tcp"]), dice.choice(
             [x for x in self.machines if x not in (m, other)]
         )
@@ -597,6 +647,8 @@ class Job:
 
     def episode(self, dice, kinds):
         """Faults that overlap, and then calm until the errors stop and every message is taken. One machine is left alone."""
+        if "mass_failure" in kinds:
+            kinds = ["mass_failure"]
         witness, first, threads = dice.choice(self.machines), len(self.faults), []
         victims = dice.sample([m for m in self.machines if m != witness], len(self.machines) - 1)
         self.board[STORM] = dice.random() < 0.7
@@ -696,6 +748,9 @@ class Job:
 
     def run(self):
         o, dice = self.options, random.Random(self.options.seed)
+        threading.excepthook = lambda failure: self.notes.append(
+            f"a fault could not be made or healed: {failure.exc_value!r}"
+        )
         self.build_network()
         for m in self.machines:
             self.launch(m, dice)

@@ -1,4 +1,5 @@
 """Compiles the programs of this folder against a build."""
+import glob
 import hashlib
 import os
 import subprocess
@@ -10,7 +11,7 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 def compiled(name, options):
     """The path of the program, which is kept for as long as its sources and the headers stay the same."""
     command = f"g++ -std=c++20 -O2 -ftree-vectorize -fvect-cost-model=dynamic -march=native -pthread {HERE}/{name}.cpp"
-    sources = [f"{HERE}/{name}.cpp", f"{HERE}/record.hpp", f"{HERE}/slow_pages.hpp"]
+    sources = [f"{HERE}/{name}.cpp", *sorted(glob.glob(f"{HERE}/*.hpp"))]
     if name == "mpi":
         command += (
             " -DOMPI_SKIP_MPICXX $(mpicc.openmpi -showme:compile) $(mpicc.openmpi -showme:link)"

@@ -2,7 +2,7 @@
 from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLECTIVE, CORRUPT
 from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
 from record import RECEIVE, RESTARTED, RESUMED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW
-from record import LOSSES, REMADE, TWIN, is_leave, table
+from record import ATTEMPT, BAD_BUFFER, LOSSES, REMADE, SUCCESSOR, TWIN, WAITS, is_leave, table
 
 
 def selftest(run, ops, stalls, before):
@@ -148,6 +148,40 @@ def selftest(run, ops, stalls, before):
             change(p, cause=CAUSE.index("no_message")), used.add(before.got[p.id].place)
     with plant("a claimed or discarded"):
         add(pick(RECEIVE, lambda r: r.flags & CLAIMED), flags=CLAIMED | DROPPED, cause=CAUSE.index("cancelled"))
+    with plant("error without cause in a claim"):
+        change(pick(ATTEMPT), cause=CAUSE.index("peer_unreachable"))
+    with plant("strange error (timed_out)"):
+        change(pick(ATTEMPT), cause=CAUSE.index("timed_out"))
+    undisturbed = lambda op: not before.touching(op.rank, op.peer, op.post, op.post + 6 * S)
+    with plant("an attempt at a claim hangs"):
+        change(op := pick(ATTEMPT, undisturbed), pending=op.post + 5 * S + MS)
+    with plant("no error in 5 s (cut"):
+        f = next(
+            f
+            for f in before.faults
+            if f["kind"].startswith("cut") and f["must"] and f["healing"] > f["applied"] + 5100 * MS
+        )
+        op = pick(
+            ATTEMPT,
+            lambda op: before.touches(f, op.rank, op.peer)
+            and before.deadline(op.rank, f["applied"]) == f["applied"] + 5 * S,
+            quiet=False,
+        )
+        change(op, post=f["applied"], pending=f["applied"] + 5 * S + MS)
+    with plant("a store landed after"):
+        change(pick(SUCCESSOR, lambda op: not op.flags & TOUCHED, quiet=False), flags=TOUCHED)
+    with plant("a bad buffer was not refused"):
+        change(pick(BAD_BUFFER, lambda op: op.done and not op.flags & WAITS, ok=False), cause=0)
+    with plant("a call with a bad buffer hangs"):
+        change(op := pick(BAD_BUFFER, undisturbed), pending=op.post + 5 * S + MS)
+    with plant("wrong bytes read into"):
+        change(pick(BAD_BUFFER), flags=WAITS | CORRUPT)
+    with plant("error without cause (damage)"):
+        f = next(f for f in before.faults if f["kind"] == "damage" and f["damaged"] and not f["several"])
+        during = lambda op: f["applied"] < op.done < f["healing"] and [f] == before.unsettled(
+            op.rank, op.peer, op.done, op.done
+        )
+        change(pick(READ, during, quiet=False), cause=CAUSE.index("peer_unreachable"))
     with plant("a cancel was ignored"):
         change(
             r := pick(

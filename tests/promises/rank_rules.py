@@ -5,7 +5,7 @@ from record import ACK, ADD, BORN, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, 
 from record import DROPPED, EAGER, ENDED, EVENT, EXITED, FLUSH, KIND, LEFT, LOSSES, LOST, MS
 from record import NETWORKS, NEVER, OLD_KEY, PROBE, PROBED, READ, RECEIVE, RESTARTED, RESUMED, S
 from record import SEND, SENTINEL, STALE, SYNC, TOUCHED, Timeline, UNSEEN, WAITS, WINDOW, WITHDRAW
-from record import REMADE, TWIN, is_leave, table
+from record import ATTEMPT, BAD_BUFFER, REMADE, SUCCESSOR, TWIN, is_leave, table
 
 
 class RankRules(Timeline):
@@ -50,6 +50,7 @@ class RankRules(Timeline):
             ops
         ), self.delivery(), self.kept(), self.order(), self.probes(), self.one_sided(), self.failure(), self.events()
         self.blocking(), self.collectives(), self.after_losses(), self.budgets(), self.progress()
+        self.attempts(), self.successors(), self.bad_buffers()
 
     def acked(self, life, peer, begin, end):
         return [t for t in self.acks[life, peer] if begin <= t <= end]
@@ -443,7 +444,7 @@ class RankRules(Timeline):
             )
         slow = [
             op
-            for op in self.ops
+            for op in self.ops + self.of[ATTEMPT]
             if op.pending - op.asked > 5 * S
             or op.cause in LOSSES
             and op.done - op.pending < 20 * MS
@@ -834,7 +835,7 @@ class RankRules(Timeline):
                         self.flag("failure", "a collective blamed a member without a fault", op)
                 for f in faults:
                     begin = max(op.post, f["applied"])
-                    if not f["must"] or f["kind"] == "cut_large":
+                    if not f["must"] or f["kind"].endswith("_large"):
                         continue
                     if min(
                         op.pending,
@@ -905,6 +906,56 @@ class RankRules(Timeline):
             self.alive_until.get(op.mine, 0) > op.done + S
             and not self.touching(op.rank, op.rank, op.done, op.done + S)
         )
+
+    def hangs(self, op):
+        """Whether an operation that needs no call of its peer's was unfinished 5 s after the last fault between the two."""
+        if op.pending - op.post < 5 * S:
+            return False
+        faults = self.touching(op.rank, op.peer, op.post, op.pending)
+        return op.pending > max([op.post] + [f["healed"] for f in faults]) + 5 * S
+
+    def attempts(self):
+        """Each call of `Claim::receive`. Those that owe an error in 5 s are judged with the other operations."""
+        claims = {r.place: r for r in self.of[RECEIVE] if r.flags & CLAIMED}
+        for op in self.of[ATTEMPT]:
+            claim = claims[op.aux]
+            if self.hangs(op):
+                self.flag("failure", "an attempt at a claim hangs", op, claim)
+            if not op.cause or self.over(op):
+                continue
+            self.judged["failed attempts at a claim"] += 1
+            self.judged["failed attempts at a claim that then succeeded"] += bool(claim.ok)
+            if op.cause in LOSSES:  # A claim that has lost its message goes on failing after the fault.
+                self.excuse(op, self.unsettled(op.rank, op.peer, op.post if claim.ok else claim.post, op.done))
+            elif op.cause != claim.cause:  # The claim's own error is judged with the receives.
+                self.flag("failure", f"strange error ({CAUSE[op.cause]})", op, claim)
+
+    def successors(self):
+        for op in self.of[SUCCESSOR]:
+            news = self.news(op.life, op.peer, op.post)
+            self.judged["addresses that were the first news of a successor"] += (
+                not news or news.tag != LOST and news.theirs != op.theirs
+            )
+            if op.flags & TOUCHED:
+                self.flag("buffers", "a store landed after its successor's address", op)
+            if op.cause and op.cause not in LOSSES and not self.over(op):
+                self.flag("failure", f"strange error ({CAUSE[op.cause]})", op)
+
+    def bad_buffers(self):
+        """A call whose peer is lost may say that instead. A read whose buffer went bad later may have finished first."""
+        for op in self.of[BAD_BUFFER]:
+            cause, later = CAUSE[op.cause], op.flags & WAITS
+            self.judged["buffers that went bad in time to fail their read"] += bool(later and cause == "bad_buffer")
+            if self.hangs(op):
+                self.flag("failure", "a call with a bad buffer hangs", op)
+            if op.flags & CORRUPT:
+                self.flag("buffers", "wrong bytes read into a buffer that went bad", op)
+            if cause == "bad_buffer" or self.over(op) or not op.done or later and op.ok:
+                continue
+            if op.cause in LOSSES or cause == "bad_key":
+                self.excuse(op, self.unsettled(op.rank, op.peer, op.done, op.done))
+            elif cause != "try_again":
+                self.flag("buffers", "a bad buffer was not refused", op)
 
     def budgets(self):
         for op in self.of[BUDGET]:

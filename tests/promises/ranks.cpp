@@ -7,6 +7,7 @@
 #include <orrery/orrery.hpp>
 #include <vector>
 
+#include "late_stores.hpp"
 #include "record.hpp"
 #include "slow_pages.hpp"
 
@@ -89,6 +90,8 @@ class Player {
     if (has("buffered")) beside([this] { flush(); });
     if (has("withdraw")) beside([this] { expose_and_withdraw(); });
     if (has("collective")) beside([this] { join_rounds(); });
+    if (has("successor")) beside([this] { meet_successors(); });
+    if (has("bad_buffer")) beside([this] { use_bad_buffers(); });
     for (i64 next_offer = 0, leave_by = 0; !board.end_at || now() < board.end_at;) {
       follow_events();
       write_version();
@@ -192,7 +195,8 @@ class Player {
   }
 
   // The only taker of context 5. A claim is recorded as a receive, with the time of
-  // `Claim::receive` in `aux`.
+  // the last `Claim::receive` in `aux`. Each such call is also an `Attempt`, with the claim's place
+  // in `aux`.
   void probe_and_claim() {
     struct Held {
       i64 until;
@@ -203,11 +207,12 @@ class Player {
     std::list<Held> held;
     std::vector<u64> buffer(MB / 8);
     std::memset(buffer.data(), guard, MB);
-    const auto finish = [&](Record& record, Request request) {
+    const auto finish = [&](Record& record, Request request, Record* attempt = nullptr) {
       for (i64 before = now();; before = now()) {
         const auto result = request.wait(std::chrono::milliseconds(10));
         if (!result && result.error().cause == Cause::timed_out) {
           record.pending = before;
+          if (attempt) attempt->pending = before;
           if (!(record.flags & (Claimed | Cancelled)) && before > record.post + 6000 * ms)
             record.flags |= Cancelled, record.aux = now(), request.cancel();
           continue;
@@ -221,14 +226,19 @@ class Player {
         return short(result ? Cause::none : result.error().cause);
       }
     };
+    const auto ask = [&](Record& record, Claim& claim) {
+      Record& attempt = note(Attempt, record.from);
+      attempt.context = 5, attempt.id = record.id, attempt.aux = life << 32 | (&record - records);
+      attempt.cause = finish(record, std::move(claim).receive({buffer.data(), MB}), &attempt);
+      attempt.done = now();
+      return attempt.cause;
+    };
     for (; !leaving; usleep(draining() ? 100 : 2000)) {
       held.remove_if([&](Held& one) {
         Record& record = *one.record;
         if (now() < one.until && (record.aux || !draining())) return false;
         if (!std::exchange(record.aux, now()) && chance(.1)) record.flags |= Dropped;
-        const short cause = record.flags & Dropped
-                                ? short(Cause::cancelled)
-                                : finish(record, std::move(one.claim).receive({buffer.data(), MB}));
+        const short cause = record.flags & Dropped ? short(Cause::cancelled) : ask(record, one.claim);
         // While its sender is lost, a claim keeps its message, and is asked again.
         one.until = now() + 100 * ms,
         one.last_tries -= draining() && !(troubled >> record.from & 1);
@@ -342,6 +352,71 @@ class Player {
       record.done = now(), board.rank[self].withdrawn = key;
     }
     for (;;) pause();
+  }
+
+  // The board brings a successor's address even through a cut, and so often before Orrery's news.
+  void meet_successors() {
+    LateStores stores(memory.subspan(region_words, max_lives),
+                      memory.subspan(region_words + max_lives));
+    std::vector<std::vector<u64>> lives(world.size());
+    for (; !leaving; usleep(2000), stores.look()) {
+      for (short peer = 0; peer < world.size(); ++peer) {
+        const auto& latest = board.exposure[board.rank[peer].exposure];
+        std::vector<u64>& earlier = lives[peer];
+        if (peer == self || latest.life <= (earlier.empty() ? 0 : earlier.back())) continue;
+        if (!earlier.empty() && chance(.7)) {
+          const Address address{latest.address};
+          Record& record = note(Successor, peer);
+          record.theirs = latest.incarnation;
+          if (watched(record, [&] { return job.group(Context{7}, {&address, 1}); }))
+            stores.forbid(record, earlier);
+          record.done = now();
+        }
+        earlier.push_back(latest.life);
+      }
+    }
+  }
+
+  // One page of each buffer lacks the right: from the start, or with the flag `Waits` only once a
+  // read is under way. The calls go among the good ones, so other rules see what they take or leave.
+  void use_bad_buffers() {
+    enum Call : short { send, send_buffered, write, receive, read, calls };
+    constexpr u64 page = 4 * KB;
+    auto* const data = static_cast<u64*>(
+        mmap(nullptr, MB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    for (; !leaving && !quiet(); usleep(dice() % 40'000)) {
+      const Rank peer{int(dice() % world.size())};
+      const u64 target = board.rank[peer.value].exposure;
+      if (!target) continue;
+      const bool later = chance(.4);
+      const auto call = later ? read : Call(dice() % calls);
+      const Bytes buffer{data, 8 + (any_size(call == send_buffered ? 32 * KB : MB - 8) & ~7)};
+      const u64 length = buffer.size();
+      const auto protect = [&, spoilt = data + dice() % length / page * page / 8](int rights) {
+        if (mprotect(spoilt, page, rights)) std::abort();
+      };
+      const int lacking = call >= receive && chance(.5) ? PROT_READ : PROT_NONE;
+      const Key key{board.exposure[target].key};
+      std::memset(data, guard, length);
+      if (!later) protect(lacking);
+      Record& record = note(BadBuffer, peer.value);
+      record.tag = call, record.length = length, record.flags = later * Waits;
+      const auto result = watched(record, [&]() -> Result<> {
+        if (call == send_buffered) return groups[1].send_buffered(peer, Tag(0), buffer);
+        const Remote stripe{peer, key, (region_words + max_lives) * 8 + self * MB};
+        Request request = call == send      ? groups[1].send(peer, Tag(0), buffer)
+                          : call == write   ? world.write(stripe, buffer)
+                          : call == receive ? groups[1].receive(peer, any_tag, buffer)
+                                            : world.read({peer, key, 0}, buffer);
+        if (later) usleep(any_size(2000)), protect(lacking);
+        if (later && chance(.3)) usleep(dice() % 8000);  // The library must place it unasked.
+        return request.wait().map([](const Completion&) {});
+      });
+      record.done = now();
+      protect(PROT_READ | PROT_WRITE);
+      for (u64 at = 0; later && result && at < length / 8; ++at)
+        if (std::uint32_t(data[at]) != salt(target, at)) record.flags |= Corrupt;
+    }
   }
 
   // A round is a subgroup in a fresh context. It starts only if all its members, with no loss

@@ -47,7 +47,10 @@ enum Kind : short {
   Swap,
   Exchange,
   Cookie,
-  Grown
+  Grown,
+  Attempt,
+  Successor,
+  BadBuffer
 };
 enum Flag : short {  // Bits 8 and 9 hold the protocol.
   Corrupt = 1,
@@ -123,6 +126,9 @@ inline void* map_file(const std::string& path, u64 size) {
 // A payload is its id, its length, and then words that depend on the id and the position.
 inline u64 word(u64 id, u64 length, u64 at) {
   return at == 0 ? id : at == 1 ? length : (id + (at << 20)) * 0x9e3779b97f4a7c15;
+}
+inline u64 id_of(u64 word, u64 at) {  // The inverse of `word`, from the third word on.
+  return word * 0xf1de83e19937733d - (at << 20);
 }
 inline void fill(u64* data, u64 id, u64 length) {
   for (u64 at = 0; at < (length + 7) / 8; ++at) data[at] = word(id, length, at);

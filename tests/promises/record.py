@@ -24,7 +24,7 @@ import struct
     WITHDRAW,
     BUDGET,
 ) = range(1, 17)
-SWAP, EXCHANGE, COOKIE, GROWN = range(19, 23)
+SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER = range(19, 26)
 (
     CORRUPT,
     TOUCHED,
@@ -43,7 +43,7 @@ SWAP, EXCHANGE, COOKIE, GROWN = range(19, 23)
 ) = (1 << n for n in range(14))
 LOST, RESUMED, RESTARTED = range(3)
 TWIN, REMADE = 1, 2  # In the `context` of a collective.
-KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown".split()
+KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown attempt successor bad-buffer".split()
 CAUSE = """ok bad_argument bad_setting bad_rank bad_buffer bad_key out_of_bounds access_denied truncated cancelled timed_out
            no_message try_again pin_limit envelope_limit message_withdrawn peer_left peer_died peer_stopped peer_unreachable
            peer_returned self_stopped agent_lost group_broken closed system""".split()
@@ -201,7 +201,7 @@ class Timeline:
         peer = op.peer if op.peer >= 0 else op.source
         end = max(op.pending, op.done)
         held = self.touching(op.rank, peer, op.post, end) if end > op.post + S else []
-        names = dict(slow_page="a stuck page", slow_pages="slow pages", loss="packet loss")
+        names = dict(slow_page="a stuck page", slow_pages="slow pages", loss="packet loss", damage="damaged bytes")
         return "".join(sorted({f" [{names[f['kind']]}]" for f in held if f["kind"] in names}))
 
     def flag(self, promise, rule, *ops):
@@ -233,7 +233,7 @@ class Timeline:
             self.flag(
                 "failure",
                 "error without cause"
-                + f" in a {KIND[op.kind]}" * (op.kind > PROBE or op.kind == LEFT)
+                + f" in a {'claim' if op.kind == ATTEMPT else KIND[op.kind]}" * (op.kind > PROBE or op.kind == LEFT)
                 + "".join(f" ({f['kind']})" for f in faults[-1:])
                 + note,
                 op,
