@@ -571,9 +571,9 @@ class Job:
                 for _ in range(dice.choice([6, 16]))
             ]
         if kind == "successor_behind_hold":  # The predecessor's stores arrive when its successor is known.
-            end = dice.choice("kill_rank leave_and_be_killed leave_and_be_killed leave_abruptly exit".split())
+            end = dice.choice(["kill_rank", "kill_agent"] + ["leave_and_be_killed"] * 4)
             return [
-                ("hold_back", m, other, dice.uniform(1.2, 3), delay),
+                ("hold_back", m, other, dice.uniform(1.2, 2.6), delay),
                 (end, m, other, 1, delay + dice.uniform(0.2, 0.6)),
             ]
         if kind == "death_amid_damage":

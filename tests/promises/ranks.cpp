@@ -670,6 +670,7 @@ class Player {
       if (slot.kind == Send && slot.capacity <= MB &&
           (burst || (slot.peer == favourite && slot.context != 6)))
         odds = .5;
+      if (burst && (slot.kind == Add || slot.kind == Write)) odds = .5;
       if (slot.kind == Receive || (!receive_only && chance(odds))) post(i);
     }
   }
