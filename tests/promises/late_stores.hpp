@@ -45,7 +45,8 @@ class LateStores {
     return stripes.subspan(record.peer * MB / 8, MB / 8);
   }
 
-  // The successor writes to the same stripe, so a changed word counts only if it names a predecessor.
+  // The successor writes to the same stripe, so a changed word counts only if it names a
+  // predecessor.
   [[nodiscard]] bool is_broken(const Ban& ban) const {
     for (u64 i = 0; i < ban.lives.size(); ++i)
       if (load(counters[ban.lives[i]]) != ban.counts[i]) return true;

@@ -18,7 +18,16 @@ std::uint32_t salt(u64 exposure, u64 at) {
   return (exposure * 7919 + at) * 2654435761u;
 }
 
+// The program's own handler comes first, and must get its own faults and no others.
+thread_local void* volatile faulting_page = nullptr;
+void on_fault(int number) {
+  if (!faulting_page || mprotect(faulting_page, 4 * KB, PROT_READ | PROT_WRITE))
+    signal(number, SIG_DFL);  // The fault comes again, as a crash.
+  faulting_page = nullptr;
+}
+
 Job join(Board& board) {
+  signal(SIGSEGV, on_fault);
   if (seated(board)) board.rank[std::atoi(std::getenv("ORRERY_RANK"))].starting = getpid();
   auto job = Job::join();
   if (!job) std::puts(job.error().message().c_str()), std::exit(1);
@@ -238,7 +247,8 @@ class Player {
         Record& record = *one.record;
         if (now() < one.until && (record.aux || !draining())) return false;
         if (!std::exchange(record.aux, now()) && chance(.1)) record.flags |= Dropped;
-        const short cause = record.flags & Dropped ? short(Cause::cancelled) : ask(record, one.claim);
+        const short cause =
+            record.flags & Dropped ? short(Cause::cancelled) : ask(record, one.claim);
         // While its sender is lost, a claim keeps its message, and is asked again.
         one.until = now() + 100 * ms,
         one.last_tries -= draining() && !(troubled >> record.from & 1);
@@ -378,7 +388,8 @@ class Player {
   }
 
   // One page of each buffer lacks the right: from the start, or with the flag `Waits` only once a
-  // read is under way. The calls go among the good ones, so other rules see what they take or leave.
+  // read is under way. The calls go among the good ones, so other rules see what they take or
+  // leave.
   void use_bad_buffers() {
     enum Call : short { send, send_buffered, write, receive, read, calls };
     constexpr u64 page = 4 * KB;
@@ -414,6 +425,8 @@ class Player {
       });
       record.done = now();
       protect(PROT_READ | PROT_WRITE);
+      if (chance(.05) && !mprotect(data, page, PROT_NONE))
+        faulting_page = data, (void)*static_cast<volatile u64*>(data);
       for (u64 at = 0; later && result && at < length / 8; ++at)
         if (std::uint32_t(data[at]) != salt(target, at)) record.flags |= Corrupt;
     }
