@@ -111,6 +111,9 @@ def selftest(run, ops, stalls, before):
         change(pick(READ, lambda op: op.context >= WINDOW), flags=OLD_KEY)
     with plant("written after withdrawal"):
         change(pick(WITHDRAW, quiet=False), flags=TOUCHED)
+    with plant("damaged bytes reached"):
+        sound = lambda op: before.follows_damage(op) and not op.flags & CORRUPT
+        change(pick(WITHDRAW, sound, quiet=False), flags=CORRUPT)
     with plant("over the budget"):
         change(pick(BUDGET, ok=False, quiet=False), length=1 << 40)
     with plant("skipped a successful send (buffer-only)"):

@@ -374,6 +374,10 @@ class RankRules(Timeline):
                     )
                     break
 
+    def follows_damage(self, op):
+        """A window is exposed for up to 3 s."""
+        return any(f.get("damaged") and f["begin"] < op.post < f["healed"] + 3 * S for f in self.faults)
+
     def one_sided(self):
         counters, shared = {}, {}
         for op in self.of[READ] + self.of[ADD] + self.of[WITHDRAW]:
@@ -383,7 +387,9 @@ class RankRules(Timeline):
                     "written after " + ("withdrawal" if op.kind == WITHDRAW else "completion"),
                     op,
                 )
-            if op.kind == WITHDRAW:
+            if op.kind == WITHDRAW:  # Only what a damaged link has written counts, as an aborted write may end within a word.
+                if op.flags & CORRUPT and self.follows_damage(op):
+                    self.flag("buffers", "damaged bytes reached a region", op)
                 continue
             if op.flags & (STALE | CORRUPT):
                 self.flag("buffers", "stale read" if op.flags & STALE else "wrong bytes read", op)
@@ -653,6 +659,22 @@ class RankRules(Timeline):
             for x in self.of[COLLECTIVE]
         )
 
+    def shares_a_failure(self, op):
+        """A failure in one group breaks all of its context. The larger group's error must have a cause of its own."""
+        return CAUSE[op.cause] == "group_broken" and any(
+            x.id >> 16 == op.id >> 16
+            and x.aux & ~op.aux
+            and x.cause
+            and x.post < op.done
+            and any(
+                f["hard"]
+                for a in self.ranks
+                if x.aux >> a & 1
+                for f in self.unsettled(x.rank, a, x.length, op.done)
+            )
+            for x in self.of[COLLECTIVE]
+        )
+
     def reported(self, s, by):
         """Whether a flush had told of the loss of that send's peer, so that a later one has nothing to tell."""
         return any(
@@ -824,8 +846,10 @@ class RankRules(Timeline):
                     if op.cause not in LOSSES and CAUSE[op.cause] != "group_broken":
                         self.flag("failure", f"strange error ({CAUSE[op.cause]})", op)
                     elif not any(f["hard"] for f in faults):
-                        outside = self.broken_from_outside(op, members)
-                        self.excuse(op, faults, note=" [its context broke for an outsider]" * outside)
+                        if self.shares_a_failure(op):
+                            self.apart["collectives that failed with a larger group of their context"] += 1
+                        else:
+                            self.excuse(op, faults)
                     elif (
                         CAUSE[op.cause] == "group_broken"
                         and not named

@@ -342,6 +342,7 @@ class Player {
             static_cast<u64*>(window.allocation.bytes().empty() ? pages.allocate(2 * window_half)
                                                                 : window.allocation.bytes().data());
       if (window.last && !guarded(window.data, 2 * window_half)) window.last->flags |= Touched;
+      if (!window.last) std::memset(window.data, guard, 2 * window_half);
       Record& opening = note(Withdraw);
       opening.tag = 1, window.last = nullptr;
       auto region = watched(opening, [&] {
@@ -358,7 +359,11 @@ class Player {
       usleep(dice() % (chance(.1) ? 3'000'000 : 200'000));
       Record& record = *(window.last = &note(Withdraw));
       (void)watched(record, [&] { return region->withdraw(), Result<>{}; });
-      std::memset(window.data, guard, 2 * window_half);
+      bool sound = true;  // Each word is guarded as it is read, so that no late write is missed.
+      for (u64& written : std::span{window.data + window_half / 8, window_half / 8})
+        sound &= is_sound(std::exchange(written, guard_word));
+      std::memset(window.data, guard, window_half);
+      if (!sound) record.flags |= Corrupt;
       record.done = now(), board.rank[self].withdrawn = key;
     }
     for (;;) pause();

@@ -23,6 +23,7 @@ using i64 = std::int64_t;
 constexpr i64 ms = 1'000'000;
 constexpr u64 KB = 1024, MB = KB * KB, max_lives = 4096, max_rounds = 1 << 17;
 constexpr unsigned char guard = 0xA5, poison = 0xDD;
+constexpr u64 guard_word = guard * (~u64{0} / 255);
 
 // record.py and job.py mirror these five.
 enum Kind : short {
@@ -129,6 +130,11 @@ inline u64 word(u64 id, u64 length, u64 at) {
 }
 inline u64 id_of(u64 word, u64 at) {  // The inverse of `word`, from the third word on.
   return word * 0xf1de83e19937733d - (at << 20);
+}
+// Whether some payload has this word, or none has come here yet. Damage passes once in 2^18 times.
+inline bool is_sound(u64 word) {
+  constexpr u64 ids = 2 * max_lives << 32;
+  return word < ids || id_of(word, 0) < ids || word == guard_word;
 }
 inline void fill(u64* data, u64 id, u64 length) {
   for (u64 at = 0; at < (length + 7) / 8; ++at) data[at] = word(id, length, at);
