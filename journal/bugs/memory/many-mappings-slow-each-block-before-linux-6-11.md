@@ -20,4 +20,14 @@ The agent had the same fault: it read the map for each slice in the allocator's 
 
 **Cost.** On those kernels a long post brings in the first page of each mapping, and takes the lock on the address space for a moment. The way was tried on a newer kernel with the query refused, and not on 6.1 itself.
 
+**The step with the newer calls refused.** A preloaded library refused them, for ranks and agents. It is `orrery bench larkspur` with three machines of eight ranks and cores on a 32-core EPYC, with the copy queue and the checksum. Four runs alternated.
+
+| Refused | Full step, ms | Added to the compute, ms | Posting, ms | Short step, ms |
+|---|---|---|---|---|
+| Nothing | 576, 566, 550, 557 | 152, 142, 128, 144 | 2.5 to 2.9 | 16.8 to 17.6 |
+| `PROCMAP_QUERY` | 589, 589, 560, 577 | 158, 159, 134, 144 | 2.7 to 3.2 | 17.6 to 18.6 |
+| That and `sched_setattr` | 607, 593, 592, 579 | 175, 168, 167, 154 | 2.6 to 3.5 | 16.9 to 17.9 |
+
+Without the query the step adds about 8 ms more, which is within the runs' ranges, and is not in the posts. Without short time slices it adds about 16 more again. That last row is not Linux 6.1 itself, whose scheduler is another one.
+
 **Test.** The case, which compares the quickest of 101 swaps so that load can't fail it, and `PageCheck.*`.

@@ -135,7 +135,7 @@ class Session {
   /// Nothing can touch the region any more.
   void forget_region(Key key);
 
-  // Reports, and waiting for them (session_reports.cpp).
+  // Reports (session_reports.cpp), and waiting for them (session_waiting.cpp).
 
   /// Takes in whatever the agent has reported.
   void progress() {
