@@ -9,14 +9,24 @@
 
 namespace orrery::agent {
 
+namespace {
+
 using wire::RecordHeader;
+
+/// A connection starts with short records, so that some get through even on a noisy link.
+std::size_t longest_record(std::uint64_t number) {
+  constexpr std::uint64_t doublings = 4;
+  return wire::record_limit >> (doublings - std::min(number, doublings));
+}
+
+}  // namespace
 
 std::size_t CheckedWriter::send(const Descriptor& socket, ByteView bytes) {
   drain(socket);
   std::size_t taken = 0;
   while (taken < bytes.size() && !backed_up()) {
     const ByteView content =
-        bytes.subspan(taken, std::min<std::size_t>(bytes.size() - taken, wire::record_limit));
+        bytes.subspan(taken, std::min(bytes.size() - taken, longest_record(count_)));
     const auto header = RecordHeader::of(content, count_++);
     const std::array parts{bytes_of(header), content};
     std::size_t sent = os::send_parts(socket, parts).value_or(0);

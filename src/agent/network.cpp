@@ -116,6 +116,9 @@ bool Network::take_results() {
       case LaneEvent::Kind::sent: engine_.slice_sent(event.machine, event.number); break;
       case LaneEvent::Kind::landed: on_landed(event); break;
       case LaneEvent::Kind::released: engine_.slice_released(event.machine, {event.number}); break;
+      case LaneEvent::Kind::damaged:
+        if (bulk_lanes_.is_open(event.number)) engine_.lane_was_damaged(event.machine);
+        break;
       case LaneEvent::Kind::broke:
         if (bulk_lanes_.is_open(event.number)) engine_.connection_broke(event.machine);
     }
@@ -384,9 +387,11 @@ void Network::begin_reading(wire::MachineId machine) {
 
 void Network::take_arrival(wire::MachineId machine) {
   Control& control = control_of(machine);
-  if (control.checks && !control.checks->reader.unwrap(reading_, control.partial.size())) {
+  if (control.checks && !control.checks->reader.unwrap(reading_, control.partial.size()) &&
+      !std::exchange(control.checks->found_damage, true)) {
     // What came before the damage counts, or a noisy link might never get anywhere.
     warn_of_damage(machine);
+    engine_.stream_was_damaged(machine);
     broken_.push_back(machine);
   }
   take_frames(machine);

@@ -70,6 +70,7 @@ class Network {
   struct Checks {
     CheckedWriter writer;
     CheckedReader reader;
+    bool found_damage = false;  ///< The engine may keep the connection until its next tick.
   };
   struct Control {
     /// How much was taken. A broken connection takes nothing.

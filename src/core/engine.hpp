@@ -118,7 +118,15 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool left_frames_unread() const { return left_frames_unread_; }
   void writable(wire::MachineId machine) { links_.list(directory_[machine]); }
   /// The control connection, its dial, or a bulk lane.
-  void connection_broke(wire::MachineId machine) { links_.reconnect(directory_[machine]); }
+  void connection_broke(wire::MachineId machine) { links_.broke(directory_[machine]); }
+  /// The checksum has found damage. These only take note, and `connection_broke` must follow.
+  void stream_was_damaged(wire::MachineId machine) {
+    links_.note_stream_damage(directory_[machine]);
+  }
+  void lane_was_damaged(wire::MachineId machine) {
+    links_.note_lane_damage(directory_[machine]);
+    puller_.note_damage(machine);
+  }
   [[nodiscard]] wire::Greeting bulk_greeting(wire::MachineId machine) {
     return links_.greeting_for(directory_[machine], wire::Purpose::bulk);
   }

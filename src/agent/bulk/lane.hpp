@@ -59,7 +59,7 @@ constexpr Cause slice_outcome(wire::SourceState source, bool written) {
 }
 
 struct LaneEvent {
-  enum class Kind : std::uint8_t { sent, landed, released, broke };
+  enum class Kind : std::uint8_t { sent, landed, released, damaged, broke };
 
   Kind kind;
   wire::MachineId machine;

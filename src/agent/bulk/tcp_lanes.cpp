@@ -217,6 +217,7 @@ Lane::Step ReceivingLane::finish() {
 
 Lane::Step ReceivingLane::break_for_damage(std::string_view remark) {
   warn_of_damage(machine_, remark);
+  board_.post({LaneEvent::Kind::damaged, machine_, number()});
   return Step::broke;
 }
 

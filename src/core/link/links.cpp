@@ -40,6 +40,10 @@ bool is_timed(const Link& link) {
          link.evictions.awaits_peer() || (link.stream.awaits_acknowledgement() && !link.deferred);
 }
 
+bool backs_off(const Link& link) {
+  return link.stream_damage.backs_off() || link.lane_damage.backs_off();
+}
+
 /// True at one tick of a lane's stall, before the other end would replace the lane.
 bool calls_for_padding(const Machine& machine, Duration stuck_for, Duration elapsed) {
   const Duration round_trip = machine.lease.round_trip();
@@ -140,6 +144,20 @@ void Links::reconnect(Machine& machine) {
   if (repeats || before == ConnectionState::up) connect(machine);
 }
 
+void Links::broke(Machine& machine) {
+  if (!backs_off(machine.link)) reconnect(machine);
+}
+
+void Links::note_stream_damage(Machine& machine) const {
+  Link& link = machine.link;
+  link.stream_damage.note(environment_.now, link.received, machine.lease.round_trip());
+}
+
+void Links::note_lane_damage(Machine& machine) const {
+  Link& link = machine.link;
+  link.lane_damage.note(environment_.now, link.slices_landed, machine.lease.round_trip());
+}
+
 void Links::replace_stuck_lanes(Machine& machine) {
   Stall& stall = machine.link.stall;
   stall.length = std::max({stall.length, Stall::first_redial, machine.time_to_mend()});
@@ -179,6 +197,7 @@ void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   link.greeted = false;
   link.probe = {};
   link.black_hole = {};
+  link.stream_damage = link.lane_damage = {};
   link.outward = link.inward = {};
   link.unacknowledged_for = {};
   link.evictions = {};
@@ -299,6 +318,7 @@ void Links::tick(Duration elapsed, Duration missed) {
     if (++link.quiet_ticks == ticks_before_trim) link.stream.trim();
     if (link.connection == ConnectionState::none) connect(machine);
     watch_progress(machine, elapsed, missed);
+    if (backs_off(link)) watch_damage(machine);
     if (link.connection == ConnectionState::up) watch_for_black_hole(machine, elapsed);
     if (link.connection == ConnectionState::up) watch_lanes(machine, elapsed);
     if (link.connection == ConnectionState::up) probe_if_idle(machine, elapsed + missed);
@@ -343,6 +363,8 @@ void Links::connect(Machine& machine) {
 void Links::disconnect(Machine& machine) {
   const ConnectionState before = std::exchange(machine.link.connection, ConnectionState::none);
   if (before == ConnectionState::up) --environment_.statistics.connected_machines;
+  machine.link.stream_damage.connection_ended();
+  machine.link.lane_damage.connection_ended();
   environment_.host.disconnect(machine.id);
   if (machine.link.wanted()) observer_.link_interrupted(machine);
 }
@@ -377,6 +399,13 @@ bool Links::resume(Machine& machine, const wire::Hello& hello) {
   list(machine);
   observer_.link_connected(machine);
   return true;
+}
+
+void Links::watch_damage(Machine& machine) {
+  const Link& link = machine.link;
+  if (!link.stream_damage.is_a_cut() && !link.lane_damage.is_a_cut()) return reconnect(machine);
+  give_up_stalled(machine, link.epoch + 1);
+  observer_.link_needs_ping(machine);
 }
 
 void Links::watch_for_black_hole(Machine& machine, Duration elapsed) {

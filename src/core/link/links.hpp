@@ -61,7 +61,12 @@ class Links {
   void open(Machine& machine, Instant since = Instant::max());
   /// Replaces a connection that has broken or seems stuck.
   void reconnect(Machine& machine);
-  /// The same for lanes that have been stuck, which counts against the time for a new connection.
+  /// The same, unless damage has broken so many in a row that the next has to wait for a tick.
+  void broke(Machine& machine);
+  void note_stream_damage(Machine& machine) const;
+  void note_lane_damage(Machine& machine) const;
+  /// As `reconnect`, for lanes that have been stuck, which counts against the time for a new
+  /// connection.
   void replace_stuck_lanes(Machine& machine);
   /// The same if the errors of a stop among `failures` still wait for a slow link. An eviction
   /// would not do, as the rank may have resumed, or be of this machine.
@@ -142,6 +147,7 @@ class Links {
   void disconnect(Machine& machine);
   bool exchange_evictions(Machine& machine);
   bool resume(Machine& machine, const wire::Hello& hello);
+  void watch_damage(Machine& machine);
   void watch_for_black_hole(Machine& machine, Duration elapsed);
   void ask_for_pong(Machine& machine);
   bool dial_was_swallowed(Machine& machine);

@@ -9,6 +9,7 @@
 #include "core/link/black_hole_watch.hpp"
 #include "core/link/byte_progress.hpp"
 #include "core/link/collections.hpp"
+#include "core/link/damage_watch.hpp"
 #include "core/link/evictions.hpp"
 #include "core/link/lease.hpp"
 #include "core/link/probe.hpp"
@@ -136,6 +137,9 @@ struct Link {
   Instant connected_at;
   Instant answered_at_tick;  ///< The machine's `Gossip::answered_for`, as the last tick saw it.
   BlackHoleWatch black_hole;
+  DamageWatch stream_damage;
+  DamageWatch lane_damage;
+  std::uint64_t slices_landed = 0;  ///< Not counting probes, which fit into a small packet.
   std::optional<std::uint32_t> epoch_after_black_hole;
   std::optional<std::uint32_t> epoch_after_stall;
   std::uint64_t acknowledged_at_tick = 0;

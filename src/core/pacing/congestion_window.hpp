@@ -58,6 +58,7 @@ class CongestionWindow {
   /// For bytes that have come back, before they are given back.
   void measure(std::uint64_t bytes, Instant now) { rate_.count(bytes, used_bytes_ <= bytes, now); }
   void give_back(std::uint64_t bytes) { used_bytes_ -= bytes; }
+  void halve() { window_bytes_ = std::max(window_bytes_ / 2, limits_.least_bytes); }
 
   /// Probes wait in the queue that this window fills. Believing them would allow a longer queue,
   /// and so on without end. A rise is real only if it outlasts the window's shrinking to nothing,

@@ -61,6 +61,8 @@ class IngressScheduler {
   }
   /// Before `settled`.
   void landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now);
+  /// A damaged slice is fetched again whole, so on a noisy link only short ones get through.
+  static void damaged(Source& source) { source.congestion_window_.halve(); }
   /// The slice is no longer under way, for whatever reason.
   void settled(Source& source, std::uint64_t bytes);
 

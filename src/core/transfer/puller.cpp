@@ -135,6 +135,7 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
                     environment_.now);
   }
   route.end_stall();
+  if (found->second.range.length > IngressScheduler::probe_bytes) ++machine.link.slices_landed;
   if (!directory_.is_self(machine)) links_.reply(machine, wire::SliceAckFrame{.slice = slice});
   if (!source_registered) transfers_[found->second.transfer].all_registered = false;
   settle(route, slice, cause);

@@ -63,6 +63,9 @@ class Puller final : CopyClient {
 
   /// The bulk lanes are gone, so their slices will be asked for again.
   void interrupt(Machine& machine);
+  void note_damage(wire::MachineId machine) {
+    IngressScheduler::damaged(route_from(machine).source);
+  }
   /// Comes just before `abort`, if the source's loss is announced first. A rank of its machine in
   /// whose memory a write is stranded then hears of the loss only after that has landed.
   void recall_slices(wire::PeerId source) { recall_slices(transfers_from(source)); }
