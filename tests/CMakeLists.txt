@@ -14,6 +14,7 @@ add_subdirectory(mpi)
 add_subdirectory(provider)
 add_subdirectory(rank)
 add_subdirectory(sim)
+add_subdirectory(team)
 add_subdirectory(tools)
 
 orrery_tests(base orrery_base)

@@ -1,0 +1,1 @@
+orrery_layer(team_protocol orrery_base)

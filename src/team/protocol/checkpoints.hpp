@@ -1,0 +1,86 @@
+// One process's bookkeeping of checkpoints: which shards it holds, and when it may drop them.
+//
+// The checkpoints of a view are numbered from 1. Number 1 is the base, placed on the view's
+// holders. For each, a participant goes through these states:
+//
+//   gathering --holds all its shards--> ready --its subtree is ready--> reported
+//       ^                                                                   |
+//       +---- drops the one before <--Confirmed, from the root of the tree--+
+//
+// So it holds at most two checkpoints, and one of them is complete on all holders. In any state,
+// `freeze` stops it for the rest of the view. It then neither becomes ready nor drops anything, so
+// what it tells a leader stays true.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "team/protocol/environment.hpp"
+
+namespace orrery::team {
+
+class Checkpoints {
+ public:
+  explicit Checkpoints(Environment& environment) : environment_(environment) {}
+
+  /// Turns to the environment's view, and keeps only its base. It stays frozen until `start`.
+  void reset();
+  void start();
+  void freeze() { frozen_ = true; }
+
+  [[nodiscard]] bool frozen() const { return frozen_; }
+  /// Whether this process has a slot, and the shards that the slot starts from.
+  [[nodiscard]] bool restored() const;
+  /// Whether it has a slot, and all that it has saved is confirmed.
+  [[nodiscard]] bool can_save() const;
+  [[nodiscard]] ShardId next_shard() const;
+  [[nodiscard]] const Checkpoint& confirmed() const { return confirmed_; }
+  [[nodiscard]] std::uint32_t confirmed_sequence() const { return confirmed_sequence_; }
+  /// Whether it still waits for that rank to send it a shard of the base.
+  [[nodiscard]] bool awaits(Rank source) const;
+  /// Whether slots have given one checkpoint different labels, so that it can't be confirmed.
+  [[nodiscard]] bool mislabelled() const { return mislabelled_; }
+  /// Whether a checkpoint has just been confirmed here, at the root, while a better view is to be
+  /// had. That is the moment at which a change of view loses the least work.
+  [[nodiscard]] bool repair_is_due() const { return repair_is_due_; }
+  void describe(Promise& promise) const;
+
+  /// The host holds `next_shard`.
+  void save(Label label);
+  void shard_arrived(ShardId shard, Label label);
+  void ask_for_repair() { wants_repair_ = true; }
+  void hear(Rank from, const Ready& ready);
+  void hear(const Confirmed& confirmed);
+
+  void tick();
+  [[nodiscard]] Instant deadline() const { return frozen_ ? never : repeat_at_; }
+
+ private:
+  [[nodiscard]] const View& view() const { return *environment_.view; }
+  [[nodiscard]] const View::Duties& duties() const;
+  [[nodiscard]] std::span<const Rank> children() const;
+  [[nodiscard]] std::vector<ShardId> shards_of(std::uint32_t sequence) const;
+  void advance();
+  void become_ready();
+  void report();
+  void confirm();
+  void drop_unless(const auto& keep);
+
+  Environment& environment_;
+  std::map<ShardId, Label> held_;
+  bool frozen_ = true;
+  std::size_t position_ = 0;  ///< In the participants' tree.
+
+  Checkpoint ready_;
+  Checkpoint confirmed_;
+  std::uint32_t ready_sequence_ = 0;
+  std::uint32_t confirmed_sequence_ = 0;
+  std::map<Rank, Label> ready_children_;
+  Instant repeat_at_ = never;  ///< Set while it has reported, and waits for the confirmation.
+
+  bool mislabelled_ = false;
+  bool wants_repair_ = false;
+  bool repair_is_due_ = false;
+};
+
+}  // namespace orrery::team

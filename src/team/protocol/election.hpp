@@ -1,0 +1,46 @@
+// Decides when a member of a revoked view stands for leader. Two leaders at once cost only time.
+//
+// The first member that seems alive stands at once. The others wait, the longer the more members
+// come before them, and put it off again whenever they hear from a leader.
+#pragma once
+
+#include "team/protocol/environment.hpp"
+
+namespace orrery::team {
+
+class Election {
+ public:
+  explicit Election(Environment& environment) : environment_(environment) {}
+
+  /// The view is revoked. Word of that goes up a tree of the members, to the one that should lead.
+  void open();
+  void close();
+
+  /// A request has come with a ballot that is at least as high as any before.
+  void follow(Ballot ballot);
+  /// This member's own ballot has met a higher one, whose leader may be dead by now.
+  void yield_to(Ballot ballot);
+  void back_off(Outcome obstacle);
+  /// The failure detector has changed its mind about some rank.
+  void reconsider() { reconsider_ = is_open_; }
+
+  /// The ballot to lead with, if it is this member's turn.
+  std::optional<Ballot> tick();
+  [[nodiscard]] Instant deadline() const { return reconsider_ ? environment_.now : stand_at_; }
+
+ private:
+  /// The members before this one that seem alive.
+  [[nodiscard]] std::vector<Rank> predecessors() const;
+  Duration delay_behind(std::size_t predecessors);
+  void wait(Duration least);
+
+  Environment& environment_;
+  bool is_open_ = false;
+  bool reconsider_ = false;
+  Ballot highest_;
+  std::optional<Rank> leader_;
+  Instant stand_at_ = never;
+  int failures_ = 0;
+};
+
+}  // namespace orrery::team

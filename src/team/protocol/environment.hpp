@@ -1,0 +1,78 @@
+// What the parts of one process's team protocol share, and what they ask of the world. They have
+// no I/O, clock or thread of their own, so a simulation can stand in for the world.
+#pragma once
+
+#include <optional>
+#include <random>
+
+#include "team/protocol/messages.hpp"
+#include "team/protocol/timing.hpp"
+
+namespace orrery::team {
+
+/// No method may call back into the protocol.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual void send(Rank to, Message message) = 0;
+  [[nodiscard]] virtual int machine_of(Rank rank) const = 0;
+
+  /// The address of an endpoint that no view has used yet, if one can be had.
+  virtual std::optional<Address> next_address() = 0;
+  /// Uses up that endpoint. A member gets false if the endpoint that the view names has gone.
+  virtual bool enter_view(const SharedView& view, bool as_member) = 0;
+  /// Ends all operations of the view, the application's and the transfers of shards alike.
+  virtual void leave_view() = 0;
+
+  /// A shard moves once both ends have asked. The receiver's host then calls `shard_arrived`.
+  /// Nothing is retried: a host whose transfer fails revokes the view.
+  virtual void send_shard(Rank to, ShardId shard) = 0;
+  virtual void receive_shard(Rank from, ShardId shard) = 0;
+  virtual void drop_shard(ShardId shard) = 0;
+};
+
+/// What the user wants of every view.
+struct Shape {
+  std::uint32_t slots = 1;
+  std::uint32_t fewest_slots = 1;
+  std::uint32_t copies = 1;
+};
+
+struct Identity {
+  Rank rank;
+  Token token;
+  std::int32_t rack = 0;
+};
+
+struct Environment {
+  Host& host;
+  Identity self;
+  Shape shape;
+  Duration patience;
+  SharedView view;
+  Instant now;
+  std::vector<bool> suspected = std::vector<bool>(view->entries.size());
+  std::minstd_rand random{static_cast<std::uint32_t>(self.token.value + 7919 * self.rank.value)};
+
+  [[nodiscard]] bool is_member() const { return view->names(self.rank, self.token); }
+  [[nodiscard]] bool is_participant() const {
+    return is_member() && view->has_participant(self.rank);
+  }
+  [[nodiscard]] bool suspects(Rank rank) const { return suspected[rank.value]; }
+  [[nodiscard]] std::vector<Rank> all_ranks() const {
+    std::vector<Rank> ranks(suspected.size());
+    for (Rank rank; rank.value < std::ssize(ranks); ++rank.value) ranks[rank.value] = rank;
+    return ranks;
+  }
+  [[nodiscard]] std::vector<Rank> reachable(std::vector<Rank> ranks) const {
+    std::erase_if(ranks, [&](Rank rank) { return suspects(rank); });
+    return ranks;
+  }
+
+  void send(Rank to, auto body) { host.send(to, {view->number, std::move(body)}); }
+  std::size_t random_below(std::size_t limit) { return random() % limit; }
+  Duration random_up_to(Duration limit) { return random_below(limit / 1ms + 1) * 1ms; }
+};
+
+}  // namespace orrery::team

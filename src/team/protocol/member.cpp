@@ -1,0 +1,280 @@
+#include "team/protocol/member.hpp"
+
+namespace orrery::team {
+namespace {
+
+/// The view that a message shows to have been chosen, if any.
+SharedView decision_in(const Message& message) {
+  if (const auto* catch_up = std::get_if<CatchUp>(&message.body)) return catch_up->view;
+  const auto* request = std::get_if<Request>(&message.body);
+  return request != nullptr && request->phase == Phase::decide ? request->proposal : nullptr;
+}
+
+}  // namespace
+
+Member::Member(Environment environment) : environment_(std::move(environment)) {
+  term_.waiting_since = term_.hello_at = environment_.now;
+  election_.open();
+}
+
+void Member::receive(Rank from, Message message) {
+  if (SharedView decided = decision_in(message); decided && outcome_ == Outcome::running) {
+    if (decided->number > view()->number) adopt(std::move(decided));
+  }
+  if (const auto* ended = std::get_if<Ended>(&message.body)) hear(from, *ended);
+  if (outcome_ != Outcome::running) {
+    if (flood_) flood_->hear(from, message);
+  } else if (message.view < view()->number) {
+    // A late reply needs no answer, since its sender is told of the view with all the others.
+    if (!std::holds_alternative<Reply>(message.body)) environment_.send(from, CatchUp{view()});
+  } else if (message.view > view()->number) {
+    environment_.send(from, Hello{environment_.self.token});
+  } else {
+    std::visit([&](auto& body) { hear(from, std::move(body)); }, message.body);
+  }
+}
+
+void Member::suspect(Rank rank) {
+  term_.saw_fault = true;
+  if (rank != environment_.self.rank && !environment_.suspects(rank)) {
+    environment_.suspected[rank.value] = true;
+    ++suspect_count_;
+    election_.reconsider();
+  }
+  if (revoked() || !environment_.is_participant()) return;
+  if (view()->has_participant(rank) || checkpoints_.awaits(rank)) revoke();
+}
+
+void Member::trust(Rank rank) {
+  if (!environment_.suspects(rank)) return;
+  term_.saw_fault = true;
+  environment_.suspected[rank.value] = false;
+  --suspect_count_;
+  election_.reconsider();
+}
+
+void Member::revoke() {
+  if (environment_.is_member()) freeze();
+}
+
+void Member::tick() {
+  if (outcome_ == Outcome::running && checkpoints_.confirmed().label.last) end(Outcome::finished);
+  if (outcome_ == Outcome::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
+  if (outcome_ == Outcome::running) {
+    if (checkpoints_.mislabelled() || checkpoints_.repair_is_due()) revoke();
+    checkpoints_.tick();
+    relay_.tick();
+    drive_proposer();
+  }
+  if (outcome_ == Outcome::running && is_bystander() && environment_.now >= term_.hello_at) {
+    say_hello();
+  }
+  if (flood_) flood_->tick();
+}
+
+Instant Member::deadline() const {
+  if (outcome_ != Outcome::running) return flood_ ? flood_->deadline() : never;
+  return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
+                   proposer_.deadline(), out_of_patience_at(),
+                   is_bystander() ? term_.hello_at : never});
+}
+
+bool Member::may_leave() const {
+  return outcome_ != Outcome::running && (!flood_ || flood_->done());
+}
+
+void Member::hear(Rank /*from*/, Request request) {
+  Reply own = answer(request);
+  relay_.forward(std::move(request), std::move(own));
+}
+
+void Member::hear(Rank /*from*/, Reply reply) {
+  if (reply.path.size() > 1) return relay_.collect(std::move(reply));
+  if (proposer_.ballot() && reply.refused_for > *proposer_.ballot()) {
+    proposer_.stop();
+    election_.yield_to(reply.refused_for);
+  }
+  proposer_.hear(std::move(reply));
+}
+
+void Member::hear(Rank /*from*/, Revoke /*revoke*/) {
+  revoke();
+}
+
+void Member::hear(Rank /*from*/, const CatchUp& /*catch_up*/) {}
+
+void Member::hear(Rank from, Hello hello) {
+  if (revoked() || !environment_.is_participant()) return;
+  // A member that died just after its promise may have been replaced before this view began, and
+  // then no failure detector speaks of it again.
+  if (view()->has_member(from) && !view()->names(from, hello.token)) {
+    term_.saw_fault = true;
+    if (view()->has_participant(from) || checkpoints_.confirmed_sequence() == 0) return revoke();
+  }
+  if (hello.wants_repair) checkpoints_.ask_for_repair();
+  environment_.send(from, Confirmed{checkpoints_.confirmed_sequence()});
+}
+
+void Member::hear(Rank from, const Ready& ready) {
+  checkpoints_.hear(from, ready);
+}
+
+void Member::hear(Rank from, Confirmed confirmed) {
+  if (is_bystander()) {
+    term_.contact = from;
+    term_.waiting_since = environment_.now;
+  }
+  checkpoints_.hear(confirmed);
+}
+
+void Member::hear(Rank /*from*/, Ended ended) {
+  if (outcome_ == Outcome::running) end(ended.outcome);
+}
+
+/// The acceptor of Paxos.
+Reply Member::answer(const Request& request) {
+  Reply reply{.phase = request.phase, .ballot = request.ballot};
+  if (request.phase == Phase::decide) {
+    reply.acks = {environment_.self.rank};
+    return reply;
+  }
+  freeze();
+  if (environment_.is_member() && request.ballot < term_.promised) {
+    reply.refused_for = term_.promised;
+    return reply;
+  }
+  term_.promised = request.ballot;
+  if (proposer_.ballot() && *proposer_.ballot() < request.ballot) proposer_.stop();
+  election_.follow(request.ballot);
+  if (request.obstacle != Outcome::no_quorum) term_.obstacle = request.obstacle;
+
+  if (request.phase == Phase::prepare) {
+    if (auto own = promise()) reply.promises.push_back(std::move(*own));
+  } else if (environment_.is_member()) {
+    term_.accepted_in = request.ballot;
+    term_.accepted = request.proposal;
+    reply.acks = {environment_.self.rank};
+  }
+  return reply;
+}
+
+std::optional<Promise> Member::promise() {
+  const std::optional<Address> address = environment_.host.next_address();
+  if (!address) return std::nullopt;
+  const auto& [rank, token, rack] = environment_.self;
+  Promise promise{.rank = rank,
+                  .token = token,
+                  .address = *address,
+                  .machine = environment_.host.machine_of(rank),
+                  .rack = rack,
+                  .accepted_in = term_.accepted_in,
+                  .accepted = term_.accepted,
+                  .suspects = main_suspects(),
+                  .saw_fault = term_.saw_fault};
+  checkpoints_.describe(promise);
+  return promise;
+}
+
+/// A cut that the limit hides from one leader revokes the next view. The ranks that are dead are
+/// no participants of that one, so the cut comes to the front.
+std::vector<Rank> Member::main_suspects() const {
+  std::vector<Rank> suspects;
+  if (suspect_count_ == 0) return suspects;
+  std::set<int> machines;
+  const auto add = [&](const std::vector<Rank>& ranks) {
+    for (const Rank rank : ranks) {
+      if (!environment_.suspects(rank) || suspects.size() == suspect_limit) continue;
+      if (machines.insert(environment_.host.machine_of(rank)).second) suspects.push_back(rank);
+    }
+  };
+  add(view()->participants);
+  add(view()->members);
+  add(environment_.all_ranks());
+  return suspects;
+}
+
+void Member::adopt(SharedView view) {
+  freeze();
+  environment_.view = std::move(view);
+  term_ = {.waiting_since = environment_.now, .hello_at = environment_.now};
+  election_.close();
+  proposer_.stop();
+  relay_.clear();
+  checkpoints_.reset();
+  if (environment_.view->outcome != Outcome::running) return end(environment_.view->outcome);
+
+  if (!environment_.host.enter_view(environment_.view, environment_.is_member())) {
+    term_.saw_fault = true;
+    return election_.open();
+  }
+  checkpoints_.start();
+  if (suspect_count_ == 0) return;
+  for (const Rank member : environment_.view->members) {
+    if (environment_.suspects(member)) suspect(member);
+  }
+}
+
+void Member::freeze() {
+  if (revoked()) return;
+  checkpoints_.freeze();
+  environment_.host.leave_view();
+  term_.waiting_since = environment_.now;
+  election_.open();
+}
+
+void Member::end(Outcome outcome) {
+  freeze();
+  outcome_ = outcome;
+  if (outcome == Outcome::finished || outcome == Outcome::no_progress) {
+    flood_.emplace(environment_, outcome);
+  }
+}
+
+void Member::drive_proposer() {
+  if (const auto ballot = election_.tick()) proposer_.lead(*ballot, term_.obstacle);
+  while (outcome_ == Outcome::running) {
+    if (const auto request = proposer_.take_own_request()) {
+      hear(environment_.self.rank, answer(*request));
+    }
+    const auto before = proposer_.phase();
+    proposer_.tick();
+    if (const auto obstacle = proposer_.take_failure()) {
+      // Members that give up take the quorum with them, which must not hide why they did.
+      if (*obstacle != Outcome::no_quorum) term_.obstacle = *obstacle;
+      election_.back_off(*obstacle);
+    } else if (SharedView chosen = proposer_.take_chosen()) {
+      adopt(std::move(chosen));
+      if (outcome_ == Outcome::running) proposer_.announce();
+    }
+    if (proposer_.phase() == before) return;
+  }
+}
+
+/// A bystander has no part in the view's work, nor in an election. It never revokes a view for a
+/// loss, or a cut between it and one participant would end every view.
+bool Member::is_bystander() const {
+  return !environment_.is_member() || (!revoked() && !environment_.is_participant());
+}
+
+Instant Member::out_of_patience_at() const {
+  return revoked() || is_bystander() ? term_.waiting_since + environment_.patience : never;
+}
+
+void Member::say_hello() {
+  term_.hello_at = environment_.now + hello_interval;
+  const std::vector<Rank>& participants = view()->participants;
+  std::optional<Rank> contact = std::exchange(term_.contact, {});
+  if (!contact) {
+    // Any process can tell of a later view, but only a participant can tell that this one works.
+    const bool asks_anybody = participants.empty() || environment_.random_below(4) == 0;
+    auto others = environment_.reachable(asks_anybody ? environment_.all_ranks() : participants);
+    std::erase(others, environment_.self.rank);
+    if (others.empty()) return;
+    contact = others[environment_.random_below(others.size())];
+  }
+  const auto suspected = [&](Rank rank) { return environment_.suspects(rank); };
+  const bool could_work = view()->short_of_slots && std::ranges::none_of(participants, suspected);
+  environment_.send(*contact, Hello{environment_.self.token, !environment_.is_member() || could_work});
+}
+
+}  // namespace orrery::team

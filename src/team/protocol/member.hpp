@@ -1,0 +1,94 @@
+// One process's whole part in a team: it votes, learns views, keeps checkpoints, and leads if it
+// must. It is a function of the events that it is given, and acts only through its `Host`.
+//
+//              +---------------- learns a later view -----------------+
+//              v                                                      |
+//   start --> in a view --a participant is lost, revoke, prepare--> revoked
+//              |      |                                               |
+//              |      +--- hears no participant for `patience` ---+   | no view for `patience`
+//              | the last checkpoint is confirmed,                v   v
+//              v or a view or a peer says that the team has ended  given up
+//           flooding --> ended
+//
+// A process votes only in a view that names its token. One that has restarted, or was left out,
+// answers prepares without a vote, and so becomes a member of the next view.
+#pragma once
+
+#include "team/protocol/checkpoints.hpp"
+#include "team/protocol/election.hpp"
+#include "team/protocol/flood.hpp"
+#include "team/protocol/proposer.hpp"
+
+namespace orrery::team {
+
+class Member {
+ public:
+  /// The environment's view is the founding one.
+  explicit Member(Environment environment);
+  Member(const Member&) = delete;
+
+  // Events. Set the time before a batch of them, and call `tick` after it and at each `deadline`.
+  void set_time(Instant now) { environment_.now = now; }
+  void receive(Rank from, Message message);
+  /// The failure detector's news. It may be wrong. A restart is a loss and then a return.
+  void suspect(Rank rank);
+  void trust(Rank rank);
+  /// Ends the present view.
+  void revoke();
+  void save(Label label) { checkpoints_.save(label); }
+  void shard_arrived(ShardId shard, Label label) { checkpoints_.shard_arrived(shard, label); }
+  void tick();
+  [[nodiscard]] Instant deadline() const;
+
+  [[nodiscard]] const SharedView& view() const { return environment_.view; }
+  [[nodiscard]] const Checkpoints& checkpoints() const { return checkpoints_; }
+  [[nodiscard]] bool revoked() const { return checkpoints_.frozen(); }
+  [[nodiscard]] Outcome outcome() const { return outcome_; }
+  /// Whether the team has ended here, and no peer needs this process any more.
+  [[nodiscard]] bool may_leave() const;
+
+ private:
+  void hear(Rank from, Request request);
+  void hear(Rank from, Reply reply);
+  void hear(Rank from, Revoke revoke);
+  void hear(Rank from, const CatchUp& catch_up);
+  void hear(Rank from, Hello hello);
+  void hear(Rank from, const Ready& ready);
+  void hear(Rank from, Confirmed confirmed);
+  void hear(Rank from, Ended ended);
+
+  Reply answer(const Request& request);
+  std::optional<Promise> promise();
+  [[nodiscard]] std::vector<Rank> main_suspects() const;
+
+  void adopt(SharedView view);
+  void freeze();
+  void end(Outcome outcome);
+  void drive_proposer();
+  [[nodiscard]] bool is_bystander() const;
+  [[nodiscard]] Instant out_of_patience_at() const;
+  void say_hello();
+
+  Environment environment_;
+  Checkpoints checkpoints_{environment_};
+  Election election_{environment_};
+  Proposer proposer_{environment_};
+  Relay relay_{environment_};
+  std::optional<Flood> flood_;
+  Outcome outcome_ = Outcome::running;
+  std::size_t suspect_count_ = 0;
+
+  // The state of the Paxos acceptor, and all else that lasts for one view.
+  struct Term {
+    Ballot promised;
+    Ballot accepted_in;
+    SharedView accepted;
+    bool saw_fault = false;
+    Outcome obstacle = Outcome::no_quorum;
+    Instant waiting_since;
+    Instant hello_at;
+    std::optional<Rank> contact;  ///< The participant that has answered the last hello.
+  } term_;
+};
+
+}  // namespace orrery::team

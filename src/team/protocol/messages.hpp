@@ -1,0 +1,97 @@
+// What the processes of a team say to each other. Any message may be lost, late or repeated.
+#pragma once
+
+#include <variant>
+
+#include "team/protocol/view.hpp"
+
+namespace orrery::team {
+
+struct Ballot {
+  std::uint32_t round = 0;  ///< From 1.
+  Rank leader;
+  friend auto operator<=>(Ballot, Ballot) = default;
+};
+
+enum class Phase : std::uint8_t { prepare, accept, decide };
+
+/// A process's answer to a prepare. It counts as a vote only if the view names the process.
+struct Promise {
+  Rank rank;
+  Token token;
+  Address address;  ///< Of the endpoint that it will use in the next view.
+  std::int32_t machine = 0;
+  std::int32_t rack = 0;
+  Ballot accepted_in;
+  SharedView accepted;
+  Checkpoint ready;      ///< The last of which it has held all the shards that it should.
+  Checkpoint confirmed;  ///< The last that it knows all participants to have been ready for.
+  std::vector<ShardId> held;
+  std::vector<Rank> suspects;  ///< Ranks that it can't reach, at most one of each machine.
+  bool saw_fault = false;      ///< Whether it has lost touch with any process during this view.
+};
+
+/// A process that a request has passed through, and that process's own number for the request.
+struct Hop {
+  Rank rank;
+  std::uint32_t cookie = 0;
+};
+
+/// From a leader, down a tree. The receiver answers it, and passes it on to the targets.
+struct Request {
+  Phase phase{};
+  Ballot ballot;
+  SharedView proposal;                    ///< Empty in a prepare.
+  Outcome obstacle = Outcome::no_quorum;  ///< Why the leader's last ballot led to no view.
+  std::vector<Rank> targets;
+  std::vector<Hop> path;  ///< From the leader to the sender.
+};
+
+/// The merged answers of a subtree, on their way back along the request's path.
+struct Reply {
+  Phase phase{};
+  Ballot ballot;
+  std::vector<Hop> path;  ///< From the leader to the receiver.
+  std::vector<Promise> promises;
+  std::vector<Rank> acks;  ///< Those who have accepted the proposal, or learnt the decision.
+  Ballot refused_for;      ///< The highest ballot that made anybody refuse this one.
+};
+
+/// Towards the member that should lead: the sender's view has ended.
+struct Revoke {};
+
+/// To a process that has spoken from an earlier view: the sender's view.
+struct CatchUp {
+  SharedView view;
+};
+
+/// From a process that has no part in the view's work, or has heard of a later view.
+struct Hello {
+  Token token;
+  bool wants_repair = false;  ///< The next view would give it a vote or a slot that it lacks.
+};
+
+/// To the parent in the participants' tree: the sender's whole subtree holds its shards.
+struct Ready {
+  std::uint32_t sequence = 0;
+  Label label;
+  bool wants_repair = false;
+};
+
+/// To the children in that tree, and as the answer to a `Hello`: all participants were ready.
+struct Confirmed {
+  std::uint32_t sequence = 0;
+};
+
+/// Flooded to all ranks: the team has ended.
+struct Ended {
+  Outcome outcome{};
+  bool is_answer = false;
+};
+
+struct Message {
+  std::uint32_t view = 0;  ///< The number of the sender's.
+  std::variant<Request, Reply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended> body;
+};
+
+}  // namespace orrery::team

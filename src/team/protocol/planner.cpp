@@ -1,0 +1,200 @@
+#include "team/protocol/planner.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "team/protocol/placement.hpp"
+
+namespace orrery::team {
+namespace {
+
+using Machines = std::set<std::int32_t>;
+
+/// For each machine, those that it can't reach or that can't reach it. Both ends have answered.
+class Cuts {
+ public:
+  explicit Cuts(const Promises& promises) {
+    for (const auto& [rank, promise] : promises) {
+      for (const Rank suspect : promise.suspects) {
+        const auto other = promises.find(suspect);
+        if (other == promises.end() || other->second.machine == promise.machine) continue;
+        ends_[promise.machine].insert(other->second.machine);
+        ends_[other->second.machine].insert(promise.machine);
+      }
+    }
+  }
+
+  [[nodiscard]] bool separate(const Promise& one, const Promise& other) const {
+    const auto found = ends_.find(one.machine);
+    return found != ends_.end() && found->second.contains(other.machine);
+  }
+
+  /// A greedy vertex cover: machines without which no cut remains. It spares the `favoured`
+  /// machines if it can, and then those with the fewest cuts.
+  [[nodiscard]] Machines cover(const Machines& favoured) const {
+    std::vector<std::int32_t> order;
+    for (const auto& [machine, others] : ends_) order.push_back(machine);
+    std::ranges::stable_sort(order, {}, [&](std::int32_t machine) {
+      return std::pair(!favoured.contains(machine), ends_.at(machine).size());
+    });
+    Machines covered;
+    for (const std::int32_t machine : order) {
+      if (covered.contains(machine)) continue;
+      covered.insert(ends_.at(machine).begin(), ends_.at(machine).end());
+    }
+    return covered;
+  }
+
+ private:
+  std::map<std::int32_t, Machines> ends_;
+};
+
+Slot slot_of(const View& view, const Promise& promise) {
+  return view.names(promise.rank, promise.token) ? view.duties[promise.rank.value].slot : no_slot;
+}
+
+/// Nothing if no participant has answered, since only they know how far the work has come.
+std::optional<Checkpoint> choose_base(const View& view, const Promises& promises) {
+  if (view.participants.empty()) return view.base;
+  const Promise* least = nullptr;
+  bool labels_differ = false;
+  for (const auto& [rank, promise] : promises) {
+    if (!view.names(rank, promise.token) || !view.has_participant(rank)) continue;
+    if (least == nullptr || promise.ready.id < least->ready.id) {
+      least = &promise;
+      labels_differ = false;
+    } else if (promise.ready.id == least->ready.id) {
+      labels_differ |= promise.ready.label != least->ready.label;
+    }
+  }
+  if (least == nullptr) return std::nullopt;
+  // A checkpoint to which the slots gave different steps can't have been confirmed.
+  return labels_differ ? least->confirmed : least->ready;
+}
+
+using Sources = std::vector<std::vector<const Promise*>>;
+
+/// For each shard of the base, the processes that have it.
+Sources sources_of(const Checkpoint& base, const Promises& promises) {
+  Sources sources(base.shard_count);
+  for (const auto& [rank, promise] : promises) {
+    for (const ShardId shard : promise.held) {
+      if (shard.checkpoint != base.id || shard.slot >= sources.size()) continue;
+      sources[shard.slot].push_back(&promise);
+    }
+  }
+  return sources;
+}
+
+struct Assignment {
+  std::vector<Location> owners;  ///< By slot.
+  std::vector<Location> spares;
+};
+
+Assignment assign(const View& view, const Promises& promises, const Machines& barred,
+             std::size_t wanted) {
+  Assignment assignment{.owners = std::vector<Location>(view.holders.size(), {no_rank})};
+  assignment.owners.resize(std::max(wanted, view.holders.size()), {no_rank});
+  for (const auto& [rank, promise] : promises) {
+    if (barred.contains(promise.machine)) continue;
+    const Slot slot = slot_of(view, promise);
+    (slot == no_slot ? assignment.spares.emplace_back()
+                     : assignment.owners[slot]) = {rank, promise.machine, promise.rack};
+  }
+  auto spare = assignment.spares.begin();
+  for (Location& owner : assignment.owners) {
+    if (owner.rank == no_rank && spare != assignment.spares.end()) owner = *spare++;
+  }
+  assignment.spares.erase(assignment.spares.begin(), spare);
+  std::erase_if(assignment.owners, [](const Location& owner) { return owner.rank == no_rank; });
+  return assignment;
+}
+
+/// Leaves the machines that have slots in place, unless moving one of them fills more slots.
+Assignment best_assignment(const View& view, const Promises& promises, const Cuts& cuts,
+                     std::size_t wanted) {
+  Machines working;
+  for (const auto& [rank, promise] : promises) {
+    if (slot_of(view, promise) != no_slot) working.insert(promise.machine);
+  }
+  Assignment steady = assign(view, promises, cuts.cover(working), wanted);
+  if (steady.owners.size() >= wanted) return steady;
+  Assignment other = assign(view, promises, cuts.cover({}), wanted);
+  return other.owners.size() > steady.owners.size() ? other : steady;
+}
+
+/// Brings each shard of the base to the holders of the slot that inherits it. Returns false if one
+/// of them is cut off from every process that has the shard.
+bool plan_transfers(View& next, const Sources& sources, const Promises& promises,
+                    const Cuts& cuts) {
+  std::map<Rank, int> load;
+  for (Slot shard = 0; shard < sources.size(); ++shard) {
+    for (const Rank holder : next.holders[next.heir_of(shard)]) {
+      const Promise& receiver = promises.at(holder);
+      if (std::ranges::count(sources[shard], &receiver) > 0) continue;
+      const Promise& source = *std::ranges::min(sources[shard], {}, [&](const Promise* candidate) {
+        return std::pair(cuts.separate(*candidate, receiver), load[candidate->rank]);
+      });
+      if (cuts.separate(source, receiver)) return false;
+      ++load[source.rank];
+      next.transfers.push_back({shard, source.rank, holder});
+    }
+  }
+  return true;
+}
+
+/// Fills in the fields of `next` that say how it differs from its predecessor.
+void compare(const View& view, const Promises& promises, View& next) {
+  for (const auto& holders : view.holders) {
+    const Rank owner = holders.front();
+    const bool survives = next.names(owner, view.entries[owner.value].token);
+    if (!survives || next.duties[owner.value].slot == no_slot) next.lost.push_back(owner);
+  }
+  const bool unchanged =
+      next.holders == view.holders &&
+      std::ranges::equal(next.entries, view.entries, {}, &View::Entry::token, &View::Entry::token);
+  if (!unchanged) return;
+  // A repair that changes nothing, as under a lasting cut, is tried less and less often.
+  next.repair_after = std::min(2 * view.repair_after, 1U << 20);
+  const bool saw_fault =
+      std::ranges::any_of(promises, [](const auto& entry) { return entry.second.saw_fault; });
+  if (!saw_fault && next.base.id == view.base.id) next.futile_views = view.futile_views + 1;
+  if (next.futile_views >= futile_view_limit) next.outcome = Outcome::no_progress;
+}
+
+}  // namespace
+
+tl::expected<SharedView, Outcome> plan_successor(const View& view, const Promises& promises,
+                                                 const Shape& shape) {
+  const std::optional<Checkpoint> base = choose_base(view, promises);
+  if (!base) return tl::unexpected(Outcome::checkpoint_lost);
+  const Sources sources = sources_of(*base, promises);
+  if (std::ranges::any_of(sources, [](const auto& holders) { return holders.empty(); })) {
+    return tl::unexpected(Outcome::checkpoint_lost);
+  }
+
+  auto next = std::make_shared<View>(View{.number = view.number + 1, .base = *base});
+  next->entries.resize(view.entries.size());
+  for (const auto& [rank, promise] : promises) {
+    next->entries[rank.value] = {promise.token, promise.address};
+  }
+  if (base->label.last) {
+    next->outcome = Outcome::finished;
+    next->derive();
+    return next;
+  }
+
+  const Cuts cuts(promises);
+  const Assignment assignment = best_assignment(view, promises, cuts, shape.slots);
+  if (assignment.owners.size() < shape.fewest_slots) return tl::unexpected(Outcome::too_few_members);
+  next->short_of_slots = assignment.owners.size() < shape.slots;
+  next->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
+  if (!plan_transfers(*next, sources, promises, cuts)) {
+    return tl::unexpected(Outcome::checkpoint_lost);
+  }
+  next->derive();
+  compare(view, promises, *next);
+  return next;
+}
+
+}  // namespace orrery::team

@@ -1,0 +1,132 @@
+#include "team/protocol/proposer.hpp"
+
+#include <algorithm>
+
+namespace orrery::team {
+
+void Proposer::lead(Ballot ballot, Outcome obstacle) {
+  promises_.clear();
+  begin({.phase = Phase::prepare, .ballot = ballot, .obstacle = obstacle},
+        environment_.all_ranks());
+}
+
+void Proposer::announce() {
+  begin({.phase = Phase::decide, .proposal = environment_.view}, environment_.view->members);
+}
+
+void Proposer::stop() {
+  sweep_.reset();
+  promises_.clear();
+  own_request_.reset();
+}
+
+std::optional<Ballot> Proposer::ballot() const {
+  if (!sweep_ || sweep_->request().phase == Phase::decide) return std::nullopt;
+  return sweep_->request().ballot;
+}
+
+std::optional<Phase> Proposer::phase() const {
+  return sweep_ ? std::optional(sweep_->request().phase) : std::nullopt;
+}
+
+void Proposer::hear(Reply reply) {
+  if (!sweep_ || reply.ballot != sweep_->request().ballot) return;
+  if (reply.phase != sweep_->request().phase) return;
+  for (Promise& promise : reply.promises) {
+    const Rank rank = promise.rank;
+    if (!sweep_->note_answer(rank)) continue;
+    if (environment_.view->names(rank, promise.token)) count_vote(rank);
+    promises_[rank] = std::move(promise);
+  }
+  for (const Rank rank : reply.acks) {
+    if (sweep_->note_answer(rank)) count_vote(rank);
+  }
+}
+
+void Proposer::tick() {
+  if (!sweep_) return;
+  const bool late = environment_.now >= sweep_->started() + phase_limit;
+  switch (sweep_->request().phase) {
+    case Phase::prepare:
+      if (has_quorum() && has_waited_enough()) return propose();
+      if (late) return fail(has_quorum() ? Outcome::too_few_members : Outcome::no_quorum);
+      break;
+    case Phase::accept:
+      if (has_quorum()) {
+        chosen_ = sweep_->request().proposal;
+        return stop();
+      }
+      if (late) return fail(Outcome::no_quorum);
+      break;
+    case Phase::decide:
+      if (late || votes_ == environment_.view->members.size()) return stop();
+      break;
+  }
+  sweep_->tick();
+}
+
+Instant Proposer::deadline() const {
+  if (!sweep_) return never;
+  const Instant first = sweep_->started() + wait_for_suspects;
+  return std::min(sweep_->deadline(),
+                  environment_.now < first ? first : sweep_->started() + phase_limit);
+}
+
+void Proposer::begin(Request request, std::vector<Rank> targets) {
+  votes_ = 0;
+  first_has_voted_ = false;
+  own_request_ = request;
+  sweep_.emplace(environment_, std::move(request), std::move(targets));
+}
+
+void Proposer::count_vote(Rank rank) {
+  ++votes_;
+  first_has_voted_ |= rank == environment_.view->members.front();
+}
+
+bool Proposer::has_quorum() const {
+  return environment_.view->is_quorum(votes_, first_has_voted_);
+}
+
+/// A process that is left out costs the team its slot and its copies, so the leader doesn't go
+/// ahead with the first quorum. The first view waits longest, since processes start slowly.
+bool Proposer::has_waited_enough() const {
+  const Duration waited = environment_.now - sweep_->started();
+  const bool late = environment_.view->number == 0
+                        ? environment_.now - founded_ >= environment_.patience / 2
+                        : waited >= phase_limit;
+  return std::ranges::all_of(sweep_->targets(), [&](Rank rank) {
+    return sweep_->has_answered(rank) ||
+           (waited >= wait_for_suspects && (late || environment_.suspects(rank)));
+  });
+}
+
+void Proposer::propose() {
+  const View& view = *environment_.view;
+  Ballot highest;
+  SharedView proposal;
+  std::vector<Rank> voters;
+  for (const auto& [rank, promise] : promises_) {
+    if (!view.names(rank, promise.token)) continue;
+    voters.push_back(rank);
+    if (promise.accepted && promise.accepted_in > highest) {
+      highest = promise.accepted_in;
+      proposal = promise.accepted;
+    }
+  }
+  if (!proposal) {
+    auto planned = plan_successor(view, promises_, environment_.shape);
+    if (!planned) return fail(planned.error());
+    proposal = std::move(*planned);
+  }
+  promises_.clear();
+  begin({.phase = Phase::accept, .ballot = sweep_->request().ballot, .proposal = proposal},
+        std::move(voters));
+}
+
+void Proposer::fail(Outcome obstacle) {
+  failure_ = obstacle;
+  stop();
+}
+
+}  // namespace orrery::team

@@ -1,0 +1,63 @@
+// The proposer of single-decree Paxos, which chooses a view's successor among that view's members.
+//
+//   idle --lead--> preparing --a quorum has promised, and a view can be made--> accepting
+//    ^                 |                                                          |    |
+//    +-----------------+--- a higher ballot, no quorum in time, or no view -------+    | a quorum
+//    +------ all members have learnt it, or time is up ------ announcing <--announce-- chosen
+//
+// The prepare goes to every rank of the job, so it also finds the processes that can be admitted.
+// This process is an acceptor too. Its member answers each request, and hands the answer to `hear`.
+#pragma once
+
+#include <utility>
+
+#include "team/protocol/planner.hpp"
+#include "team/protocol/sweep.hpp"
+
+namespace orrery::team {
+
+class Proposer {
+ public:
+  explicit Proposer(Environment& environment)
+      : environment_(environment), founded_(environment.now) {}
+
+  /// `obstacle` is passed on to the others, for the error that they give if no view comes.
+  void lead(Ballot ballot, Outcome obstacle);
+  /// Tells the members of the environment's view, which has just been chosen here.
+  void announce();
+  void stop();
+
+  /// The ballot for which it is preparing or accepting.
+  [[nodiscard]] std::optional<Ballot> ballot() const;
+  [[nodiscard]] std::optional<Phase> phase() const;
+  void hear(Reply reply);
+
+  /// Each of these three gives its news once.
+  std::optional<Request> take_own_request() { return std::exchange(own_request_, {}); }
+  SharedView take_chosen() { return std::exchange(chosen_, {}); }
+  std::optional<Outcome> take_failure() { return std::exchange(failure_, {}); }
+
+  void tick();
+  [[nodiscard]] Instant deadline() const;
+
+ private:
+  void begin(Request request, std::vector<Rank> targets);
+  void count_vote(Rank rank);
+  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool has_waited_enough() const;
+  void propose();
+  void fail(Outcome obstacle);
+
+  Environment& environment_;
+  Instant founded_;
+  std::optional<Sweep> sweep_;
+  Promises promises_;
+  std::size_t votes_ = 0;
+  bool first_has_voted_ = false;
+
+  std::optional<Request> own_request_;
+  SharedView chosen_;
+  std::optional<Outcome> failure_;
+};
+
+}  // namespace orrery::team

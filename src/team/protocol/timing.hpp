@@ -1,0 +1,38 @@
+// The team protocol's time-outs and limits. Safety depends on none of them.
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.hpp"
+
+namespace orrery::team {
+
+inline constexpr Instant never = Instant::max();
+
+/// The most children that a process has in any tree.
+inline constexpr std::size_t fan_out = 32;
+/// A relay waits this long for each level below it, and then passes on the answers that it has.
+inline constexpr Duration relay_wait = 30ms;
+/// A leader repeats a request for those who haven't answered, at intervals that double.
+inline constexpr Duration first_retry = 100ms;
+inline constexpr Duration slowest_retry = 1s;
+/// How long a leader waits for ranks that it can't reach, which may yet answer through a relay.
+inline constexpr Duration wait_for_suspects = 250ms;
+/// How long a phase waits for anybody. By then the contract has every silent peer reported lost.
+inline constexpr Duration phase_limit = 5s;
+/// How long a member leaves the field to a leader that it has heard and doesn't suspect.
+inline constexpr Duration leader_lease = phase_limit + 1500ms;
+/// Members stand for leader in order. Each interval doubles the number that may.
+inline constexpr Duration candidate_interval = 500ms;
+/// The interval at which `Ready` and `Ended` are repeated until they are answered.
+inline constexpr Duration repeat_interval = 500ms;
+inline constexpr Duration hello_interval = 1s;
+
+/// The most suspects in one promise. Those that the present view depends on come first.
+inline constexpr std::size_t suspect_limit = 32;
+/// The team stops after this many views in a row with neither a fault nor a new checkpoint.
+inline constexpr std::uint32_t futile_view_limit = 5;
+
+static_assert(first_retry + 2 * relay_wait < wait_for_suspects);
+
+}  // namespace orrery::team

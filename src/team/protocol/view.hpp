@@ -1,0 +1,117 @@
+// A view is one configuration of a team: who belongs to it, who computes in which slot, who holds
+// whose checkpoints, and which checkpoint the work starts from. Views are numbered, and each has
+// one successor, which its members choose by Paxos. A view never changes once it is shared.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "orrery/types.hpp"
+
+namespace orrery::team {
+
+/// Tells the successive processes of one rank apart. A process that succeeds another draws its
+/// token at random, so it can't be taken for the member whose promises it has forgotten.
+using Token = Strong<struct TokenKind, std::uint64_t>;
+inline constexpr Token no_token{0};
+inline constexpr Token first_start{1};
+
+/// A slot is a rank of the application's group. Each slot saves one shard of a checkpoint.
+using Slot = std::uint32_t;
+inline constexpr Slot no_slot = ~Slot{0};
+
+/// Names the bytes of one checkpoint for ever. Later checkpoints compare greater.
+struct CheckpointId {
+  std::uint32_t view = 0;
+  std::uint32_t sequence = 0;
+  friend auto operator<=>(CheckpointId, CheckpointId) = default;
+};
+
+struct ShardId {
+  CheckpointId checkpoint;
+  Slot slot = 0;  ///< In the view that saved it.
+  friend auto operator<=>(ShardId, ShardId) = default;
+};
+
+/// What the application says about a checkpoint. All slots must say the same.
+struct Label {
+  std::uint64_t step = 0;
+  bool last = false;  ///< The checkpoint is empty, and records that the work is finished.
+  friend bool operator==(Label, Label) = default;
+};
+
+struct Checkpoint {
+  CheckpointId id;
+  Label label;
+  std::uint32_t shard_count = 0;  ///< 0 before the first save.
+};
+
+/// How a team has ended for one process. The members agree on `finished` and `no_progress`. Each
+/// process arrives at the others by itself, when it has waited too long for a view.
+enum class Outcome : std::uint8_t {
+  running,
+  finished,
+  no_progress,
+  no_quorum,
+  checkpoint_lost,
+  too_few_members,
+};
+
+/// One copy of a shard of the base that must be made when a view starts.
+struct Transfer {
+  Slot shard = 0;
+  Rank from;
+  Rank to;
+};
+
+struct View {
+  struct Entry {
+    Token token;      ///< `no_token` if the rank has no member.
+    Address address;  ///< Of the endpoint that the member uses in this view only.
+  };
+  /// What a rank has to do, derived from `holders`.
+  struct Duties {
+    Slot slot = no_slot;
+    std::vector<Slot> holds;  ///< The slots whose shards it keeps, its own included.
+  };
+
+  std::uint32_t number = 0;
+  Outcome outcome = Outcome::running;  ///< Any other makes this the last view.
+  Checkpoint base;
+  std::vector<Entry> entries;              ///< By rank in the job.
+  std::vector<std::vector<Rank>> holders;  ///< By slot. The first holder computes in the slot.
+  std::vector<Transfer> transfers;
+  std::vector<Rank> lost;  ///< The ranks whose processes had a slot before, and have none now.
+  bool short_of_slots = false;
+  /// How many views in a row have ended with neither a fault nor a new checkpoint.
+  std::uint32_t futile_views = 0;
+  /// How many checkpoints must be confirmed before this view is ended only to mend its membership.
+  std::uint32_t repair_after = 1;
+
+  // `derive` computes these from the fields above.
+  std::vector<Duties> duties;      ///< By rank in the job.
+  std::vector<Rank> members;       ///< The voters, in ascending order.
+  std::vector<Rank> participants;  ///< The members that hold shards, in ascending order.
+
+  /// View 0, which every process knows from the start. Its members are the first processes of all
+  /// ranks, and it has no slots. The first working view is thus chosen like any other.
+  static std::shared_ptr<const View> founding(int rank_count);
+
+  void derive();
+
+  [[nodiscard]] bool names(Rank rank, Token token) const {
+    return entries[rank.value].token == token;
+  }
+  [[nodiscard]] bool has_member(Rank rank) const { return !names(rank, no_token); }
+  [[nodiscard]] bool has_participant(Rank rank) const { return !duties[rank.value].holds.empty(); }
+  /// Whether `count` members are over half of all, or exactly half and include the first.
+  [[nodiscard]] bool is_quorum(std::size_t count, bool includes_first) const;
+  /// The slot that starts from a shard of the base. The shards are dealt out in order.
+  [[nodiscard]] Slot heir_of(Slot shard) const;
+  /// The shards of the base that a slot starts from.
+  [[nodiscard]] std::vector<ShardId> inherited_by(Slot slot) const;
+};
+
+using SharedView = std::shared_ptr<const View>;
+
+}  // namespace orrery::team

@@ -1,0 +1,26 @@
+find_package(CLI11 REQUIRED)
+
+# The simulation runs on the protocol as it is, and on a copy with shortcuts planted in it.
+add_library(team_simulation OBJECT sim/checker.cpp sim/faults.cpp sim/process.cpp sim/world.cpp
+                                   sim/main.cpp)
+target_include_directories(team_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(team_simulation PRIVATE orrery_team_protocol CLI11::CLI11)
+include(sim/Shortcuts.cmake)
+add_executable(simulate_team)
+add_executable(simulate_team_with_shortcuts ${sources_with_shortcuts})
+foreach(program simulate_team simulate_team_with_shortcuts)
+  target_link_libraries(${program} PRIVATE team_simulation orrery_team_protocol)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
+
+add_test(NAME TeamSimulation.Seeds COMMAND simulate_team --seeds 1000)
+add_test(NAME TeamSimulation.ThreeLevels COMMAND simulate_team --seeds 1 --machines 1100)
+set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels PROPERTIES LABELS sim)
+foreach(shortcut IN LISTS shortcuts)
+  add_test(NAME TeamSimulation.Catches.${shortcut}
+           COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8 --shortcut ${shortcut})
+  set_tests_properties(TeamSimulation.Catches.${shortcut} PROPERTIES LABELS sim
+                       PASS_REGULAR_EXPRESSION "${symptom_of_${shortcut}}")
+endforeach()
+
+orrery_tests(team orrery_team_protocol)

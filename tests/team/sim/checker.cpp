@@ -1,0 +1,149 @@
+#include "team/sim/checker.hpp"
+
+#include "team/protocol/codec.hpp"
+#include "team/sim/world.hpp"
+
+namespace orrery::team::sim {
+namespace {
+
+/// From the end of the passing faults to the finish, beside the time for the steps.
+constexpr Duration time_to_recover = 60s;
+
+}  // namespace
+
+void Checker::entered(const Process& process, const SharedView& view) {
+  const auto [known, is_new] = views_.emplace(view->number, view);
+  if (!is_new) {
+    return world_.timeline.require(
+        known->second == view || encode({0, CatchUp{view}}) == encode({0, CatchUp{known->second}}),
+        "view {} has two successors", view->number - 1);
+  }
+  world_.timeline.trace("rank {} enters view {}: {} members, {} slots, from step {}",
+                        process.rank().value, view->number, view->members.size(),
+                        view->holders.size(), view->base.label.step);
+  for (const auto& [number, step] : confirmed_steps_) note_confirmed(number, step);
+}
+
+void Checker::restored(const Process& process) {
+  const View& view = *process.member().view();
+  const Slot slot = view.duties[process.rank().value].slot;
+  for (const ShardId shard : view.inherited_by(slot)) {
+    world_.timeline.require(process.label_of(shard) == view.base.label || !process.alive(),
+                            "slot {} starts without its shard {}", slot, shard.slot);
+  }
+}
+
+void Checker::saved(const Process& process, Label label) {
+  finished_slots_[process.member().view()->number] += label.last ? 1 : 0;
+}
+
+void Checker::inspect(const Process& process, const std::map<ShardId, Label>& shards) {
+  const Member& member = process.member();
+  if (!process.alive()) return;
+  if (member.view()->outcome != Outcome::running) entered(process, member.view());
+  if (member.checkpoints().confirmed_sequence() > 0) {
+    const std::uint64_t step = member.checkpoints().confirmed().label.step;
+    const auto [known, is_new] = confirmed_steps_.emplace(member.view()->number, step);
+    if (is_new || step > known->second) note_confirmed(known->first, known->second = step);
+  }
+  std::set<CheckpointId> checkpoints;
+  for (const auto& [shard, label] : shards) checkpoints.insert(shard.checkpoint);
+  world_.timeline.require(checkpoints.size() <= 2, "a process holds three checkpoints");
+
+  if (member.outcome() != Outcome::finished || finished_at_) return;
+  finished_at_ = world_.timeline.now();
+  world_.timeline.trace("the team has finished");
+  world_.timeline.require(std::ranges::any_of(finished_slots_,
+                                              [&](const auto& entry) {
+                                                const auto& [view, count] = entry;
+                                                return count == views_[view]->holders.size();
+                                              }),
+                          "the team finishes before one of its slots");
+}
+
+void Checker::note_confirmed(std::uint32_t view, std::uint64_t step) {
+  for (const auto& [number, later] : views_) {
+    world_.timeline.require(number <= view || later->base.label.step >= step,
+                            "view {} starts at step {}, before the confirmed step {} of view {}",
+                            number, later->base.label.step, step, view);
+  }
+}
+
+void Checker::judge_the_end() {
+  auto& timeline = world_.timeline;
+  const Faults& faults = world_.faults;
+  const std::vector<int>& ends = faults.lasting_ends();
+  if (!finished_at_) {
+    const bool has_cause =
+        ends.empty() ? may_stop(-1)
+                     : std::ranges::any_of(ends, [&](int end) { return may_stop(end); });
+    return timeline.require(has_cause, "the team gave up without cause");
+  }
+  const Duration work = world_.last_step * (2 * world_.step_time + 3s);
+  timeline.require(*finished_at_ < faults.calm_from() + time_to_recover + work,
+                   "the team took too long to recover");
+  if (*finished_at_ < faults.calm_from()) return;
+  for (const Process& process : world_.processes) {
+    const bool is_cut = std::ranges::count(ends, world_.places[process.rank().value].machine) > 0;
+    timeline.require(process.killed() || is_cut || process.member().outcome() == Outcome::finished ||
+                         (!ends.empty() && may_stop(ends.front())),
+                     "rank {} never hears that the team has finished", process.rank().value);
+  }
+}
+
+bool Checker::is_there(const View& view, Rank rank, int absent) const {
+  const Process& process = world_.process(rank);
+  return !process.killed() && view.names(rank, process.token()) &&
+         world_.places[rank.value].machine != absent;
+}
+
+bool Checker::may_stop(int absent) const {
+  // A view that no survivor has learnt must be chosen again, by a quorum of the one before it.
+  SharedView last = View::founding(world_.size());
+  for (const Process& process : world_.processes) {
+    if (process.killed() || world_.places[process.rank().value].machine == absent) continue;
+    if (process.member().view()->number > last->number) last = process.member().view();
+  }
+  if (last->outcome == Outcome::no_progress) {
+    return world_.faults.revocations() >= static_cast<int>(futile_view_limit);
+  }
+  const auto votes = std::ranges::count_if(
+      last->members, [&](Rank rank) { return is_there(*last, rank, absent); });
+  const bool has_quorum =
+      2 * votes + (is_there(*last, last->members.front(), absent) ? 1 : 0) > std::ssize(last->members);
+  std::size_t usable = 0;
+  for (Rank rank; rank.value < world_.size(); ++rank.value) {
+    usable += !world_.process(rank).killed() && world_.places[rank.value].machine != absent ? 1 : 0;
+  }
+  return !has_quorum || usable < world_.shape.fewest_slots || may_have_lost_a_shard(absent);
+}
+
+/// A holder is lost if it is dead, or if a view since the last confirmation has left it out.
+bool Checker::may_have_lost_a_shard(int absent) const {
+  const auto first =
+      views_.lower_bound(confirmed_steps_.empty() ? 0 : confirmed_steps_.rbegin()->first);
+  std::set<int> lost_machines;
+  std::set<int> lost_racks;
+  std::size_t fewest_machines = world_.shape.copies;
+  std::size_t fewest_racks = world_.shape.copies;
+  for (auto entry = first; entry != views_.end(); ++entry) {
+    const View& view = *entry->second;
+    for (const std::vector<Rank>& holders : view.holders) {
+      std::set<int> racks;
+      for (const Rank rank : holders) {
+        const auto [machine, rack] = world_.places[rank.value];
+        racks.insert(rack);
+        const auto keeps = [&](const auto& later) { return is_there(*later.second, rank, absent); };
+        if (std::all_of(entry, views_.end(), keeps)) continue;
+        lost_machines.insert(machine);
+        lost_racks.insert(rack);
+      }
+      // The placement's own test shows that these are fewer only where the job has no more.
+      fewest_machines = std::min(fewest_machines, holders.size());
+      fewest_racks = std::min(fewest_racks, racks.size());
+    }
+  }
+  return lost_machines.size() >= fewest_machines && lost_racks.size() >= fewest_racks;
+}
+
+}  // namespace orrery::team::sim

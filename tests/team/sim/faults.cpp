@@ -1,0 +1,248 @@
+#include "team/sim/faults.hpp"
+
+#include "team/sim/world.hpp"
+
+namespace orrery::team::sim {
+namespace {
+
+constexpr Duration detection_spread = 1s;
+constexpr std::size_t kind_count = std::variant_size_v<decltype(Message::body)> + 3;
+
+/// The three phases of a request count as kinds of their own.
+std::size_t kind_of(const Message& message) {
+  const auto* request = std::get_if<Request>(&message.body);
+  return request != nullptr ? static_cast<std::size_t>(request->phase) : message.body.index() + 3;
+}
+
+}  // namespace
+
+void Faults::plan() {
+  auto& random = world_.random;
+  loss_percent_ = random.one_of({0, 0, 0, 2, 20});
+  delay_percent_ = random.one_of({0, 0, 2, 15});
+  restart_percent_ = random.one_of({0, 70, 100, 100});
+  const Duration window = std::min<Duration>(world_.last_step * world_.step_time + 10s, 40s);
+  last_strike_by_ = Instant{} + window;
+  lasts_until(last_strike_by_ + 8s);
+
+  for (int left = random.between(0, 3); left > 0; --left) {
+    world_.timeline.after(random.between(0s, world_.last_step * world_.step_time),
+                          [this] { strike(Rank{int(world_.random.below(world_.size()))}); });
+  }
+  for (int left = random.between(0, 6); left > 0; --left) {
+    const std::size_t kind = random.one_in(2) ? random.between(1, 2) : random.below(kind_count);
+    triggers_.push_back({kind, static_cast<int>(random.below(3 * world_.size()))});
+  }
+}
+
+bool Faults::are_over() const {
+  return world_.timeline.now() >= calm_from_;
+}
+
+bool Faults::passes(Rank from, Rank to) {
+  bool open = true;
+  for (Cut& cut : cuts_) {
+    if (!blocks(cut, from, to)) continue;
+    open = false;
+    notice(cut);
+  }
+  return open;
+}
+
+bool Faults::seems_cut(Rank one, Rank other) const {
+  return std::ranges::any_of(cuts_, [&](const Cut& cut) {
+    return cut.noticed && (blocks(cut, one, other) || blocks(cut, other, one));
+  });
+}
+
+bool Faults::drops_message() {
+  return world_.timeline.now() < last_strike_by_ && world_.random.percent(loss_percent_);
+}
+
+bool Faults::delays_message() {
+  return world_.timeline.now() < last_strike_by_ && world_.random.percent(delay_percent_);
+}
+
+void Faults::observe(const Process& sender, const Message& message) {
+  if (world_.timeline.now() >= last_strike_by_) return;
+  for (Trigger& trigger : triggers_) {
+    if (trigger.kind != kind_of(message) || trigger.countdown-- != 0) continue;
+    auto& random = world_.random;
+    const Rank victim = random.one_in(3) ? Rank{int(random.below(world_.size()))} : sender.rank();
+    if (random.one_in(2)) {
+      strike(victim);  // The rest of the sender's messages are hit too.
+    } else {
+      world_.timeline.after(random.up_to(Duration{200ms}), [this, victim] { strike(victim); });
+    }
+  }
+}
+
+void Faults::notice_between(Rank one, Rank other) {
+  if (passes(one, other)) (void)passes(other, one);
+}
+
+void Faults::announce_absence(Rank rank) {
+  departed_.push_back(rank);
+  if (departed_.size() > 1) return;
+  world_.timeline.after(500ms, [this] { review_everywhere(std::exchange(departed_, {}), 0s, 1s); });
+}
+
+void Faults::strike(Rank victim) {
+  const Place place = world_.places[victim.value];
+  const auto on = [&](auto Place::*field) {
+    return ranks_where([&](int rank) { return world_.places[rank].*field == place.*field; });
+  };
+  switch (world_.random.below(12)) {
+    case 0:
+    case 1:
+      return kill({victim});
+    case 2:
+    case 3:
+      return kill(on(&Place::machine));
+    case 4:
+      return kill(on(&Place::rack));
+    case 5:
+      return pause(place.machine);
+    case 6:
+      ++revocations_;
+      return world_.timeline.after(0s, [this, victim] { world_.process(victim).revoke(); });
+    case 7:
+      return cut_at(place.machine, lasting_ends_.empty());
+    default:
+      return cut_at(place.machine, false);
+  }
+}
+
+void Faults::kill(std::vector<Rank> ranks) {
+  std::erase_if(ranks, [&](Rank rank) { return !world_.process(rank).alive(); });
+  for (const Rank rank : ranks) {
+    world_.timeline.trace("rank {} is killed", rank.value);
+    world_.process(rank).kill();
+  }
+  auto& random = world_.random;
+  // A rank's death is known at once, and a machine's only when its lease has run out.
+  const Duration detection = random.one_in(2) ? 1ms : lease_duration;
+  review_everywhere(ranks, detection, detection / 4);
+  lasts_until(world_.timeline.now() + 2 * detection);
+  if (!random.percent(restart_percent_)) return;
+
+  const Duration absence = random.one_of<Duration>({1ms, 100ms, 3s, 15s});
+  lasts_until(world_.timeline.now() + absence + lease_duration);
+  world_.timeline.after(absence, [this, ranks] {
+    const auto all = std::make_shared<std::vector<Rank>>(ranks_where([](int) { return true; }));
+    for (const Rank rank : ranks) {
+      world_.timeline.trace("rank {} starts again", rank.value);
+      world_.start_process(rank);
+      world_.timeline.after(world_.random.up_to(lease_duration),
+                            [this, rank, all] { world_.process(rank).review(all); });
+    }
+    review_everywhere(ranks, 0s, detection_spread);
+  });
+}
+
+void Faults::cut_at(int machine, bool lasting) {
+  auto& random = world_.random;
+  const int count = world_.machine_count;
+  Cut cut{std::vector<bool>(count), std::vector<bool>(count), random.one_in(3)};
+  cut.from[machine] = true;
+  const int other = (machine + random.between(1, count - 1)) % count;
+  const bool is_pair = random.one_in(lasting ? 2 : 3);
+  if (is_pair) {
+    cut.to[other] = true;
+  } else {
+    const int share = lasting ? 0 : random.one_of({0, 0, 20, 50});
+    for (int each = 0; each < count; ++each) cut.from[each] = cut.from[each] || random.percent(share);
+    cut.to = cut.from;
+    cut.to.flip();
+  }
+  if (random.one_in(2)) std::swap(cut.from, cut.to);
+  if (lasting) lasting_ends_ = is_pair ? std::vector{machine, other} : std::vector{machine};
+  world_.timeline.trace("a {} cut at machine {}, {}, one way: {}", lasting ? "lasting" : "passing",
+                        machine, is_pair ? fmt::format("to {}", other) : "wide", cut.one_way);
+  const Duration length = random.one_of<Duration>({1s, 4s, 8s, 25s});
+  add(std::move(cut), lasting ? std::nullopt : std::optional(random.between(length / 2, length)),
+      !is_pair || random.one_in(2));
+}
+
+void Faults::pause(int machine) {
+  const Duration length = world_.random.between(Duration{100ms}, Duration{12s});
+  world_.timeline.trace("machine {} is paused for {} ms", machine, length / 1ms);
+  for (const Rank rank : ranks_where([&](int at) { return world_.places[at].machine == machine; })) {
+    world_.process(rank).pause_until(world_.timeline.now() + length);
+  }
+  lasts_until(world_.timeline.now() + length);
+  if (length < lease_duration) return;
+  // What was sent before the peers gave it up is still there when it wakes.
+  Cut cut{std::vector<bool>(world_.machine_count), std::vector<bool>(world_.machine_count, true)};
+  cut.from[machine] = true;
+  cut.to[machine] = false;
+  cut.noticed = cut.noticing = true;
+  world_.timeline.after(lease_duration, [this, cut, length] {
+    add(cut, length - lease_duration + 200ms, false);
+    review_across(cuts_.back(), 100ms);
+  });
+}
+
+void Faults::add(Cut cut, std::optional<Duration> length, bool is_noticed_at_once) {
+  Cut& added = cuts_.emplace_back(std::move(cut));
+  if (is_noticed_at_once) notice(added);
+  lasts_until(world_.timeline.now() + length.value_or(lease_duration) + detection_spread);
+  if (!length) return;
+  world_.timeline.after(*length, [this, &added] {
+    world_.timeline.trace("a cut heals");
+    added.active = false;
+    if (added.noticed) review_across(added, detection_spread);
+  });
+}
+
+void Faults::notice(Cut& cut) {
+  if (std::exchange(cut.noticing, true)) return;
+  world_.timeline.after(lease_duration, [this, &cut] {
+    cut.noticed = cut.active;
+    if (cut.noticed) review_across(cut, detection_spread);
+  });
+}
+
+void Faults::review_across(const Cut& cut, Duration spread) {
+  const auto side = [&](const std::vector<bool>& machines) {
+    return std::make_shared<std::vector<Rank>>(
+        ranks_where([&](int rank) { return machines[world_.places[rank].machine]; }));
+  };
+  const auto from = side(cut.from);
+  const auto to = side(cut.to);
+  for (const auto& [near, far] : {std::pair(from, to), std::pair(to, from)}) {
+    for (const Rank rank : *near) {
+      world_.timeline.after(world_.random.between(0s, spread),
+                            [this, rank, ranks = far] { world_.process(rank).review(ranks); });
+    }
+  }
+}
+
+void Faults::review_everywhere(std::vector<Rank> ranks, Duration delay, Duration spread) {
+  const auto shared = std::make_shared<std::vector<Rank>>(std::move(ranks));
+  for (const Rank rank : ranks_where([&](int at) { return world_.process({at}).alive(); })) {
+    world_.timeline.after(delay + world_.random.between(0s, spread),
+                          [this, rank, shared] { world_.process(rank).review(shared); });
+  }
+}
+
+bool Faults::blocks(const Cut& cut, Rank from, Rank to) const {
+  const int source = world_.places[from.value].machine;
+  const int target = world_.places[to.value].machine;
+  return cut.active && ((cut.from[source] && cut.to[target]) ||
+                        (!cut.one_way && cut.to[source] && cut.from[target]));
+}
+
+std::vector<Rank> Faults::ranks_where(const std::function<bool(int)>& chosen) const {
+  std::vector<Rank> ranks;
+  for (int rank = 0; rank < world_.size(); ++rank) {
+    if (chosen(rank)) ranks.push_back({rank});
+  }
+  return ranks;
+}
+
+void Faults::lasts_until(Instant end) {
+  calm_from_ = std::max(calm_from_, end);
+}
+
+}  // namespace orrery::team::sim

@@ -1,0 +1,75 @@
+// What goes wrong in a simulated team, and what the failure detectors make of it.
+//
+// Faults come at random times, or at the moment when a message of some kind is sent, which aims
+// them at the agreement, a restore or a save. Most pass. Kills may last, and so may one cut.
+#pragma once
+
+#include <deque>
+
+#include "team/sim/process.hpp"
+
+namespace orrery::team::sim {
+
+class Faults {
+ public:
+  /// What the machines in `from` send to those in `to` is lost, and the reverse unless `one_way`.
+  struct Cut {
+    std::vector<bool> from;
+    std::vector<bool> to;
+    bool one_way = false;
+    bool active = true;
+    bool noticed = false;  ///< By the failure detectors. Both ends notice a cut in one direction.
+    bool noticing = false;
+  };
+
+  explicit Faults(World& world) : world_(world) {}
+
+  void plan();
+  [[nodiscard]] bool are_over() const;
+  /// When the last passing fault has ended, and every failure detector knows that.
+  [[nodiscard]] Instant calm_from() const { return calm_from_; }
+  /// The machines at the ends of the cut that never heals. For a machine cut off, only that.
+  [[nodiscard]] const std::vector<int>& lasting_ends() const { return lasting_ends_; }
+  [[nodiscard]] int revocations() const { return revocations_; }
+
+  [[nodiscard]] bool passes(Rank from, Rank to);
+  [[nodiscard]] bool seems_cut(Rank one, Rank other) const;
+  bool drops_message();
+  bool delays_message();
+  void observe(const Process& sender, const Message& message);
+  /// An operation between the two is stuck, so a cut that nobody has noticed is found.
+  void notice_between(Rank one, Rank other);
+  void announce_absence(Rank rank);
+
+ private:
+  struct Trigger {
+    std::size_t kind = 0;
+    int countdown = 0;
+  };
+
+  void strike(Rank victim);
+  void kill(std::vector<Rank> ranks);
+  void cut_at(int machine, bool lasting);
+  void pause(int machine);
+  void add(Cut cut, std::optional<Duration> length, bool is_noticed_at_once);
+  void notice(Cut& cut);
+  void review_across(const Cut& cut, Duration spread);
+  void review_everywhere(std::vector<Rank> ranks, Duration delay, Duration spread);
+  [[nodiscard]] bool blocks(const Cut& cut, Rank from, Rank to) const;
+  [[nodiscard]] std::vector<Rank> ranks_where(const std::function<bool(int)>& chosen) const;
+  void lasts_until(Instant end);
+
+  World& world_;
+  std::deque<Cut> cuts_;
+  std::vector<int> lasting_ends_;
+  std::vector<Trigger> triggers_;
+  std::vector<Rank> departed_;
+  Instant last_strike_by_;
+  Instant calm_from_;
+  int loss_percent_ = 0;
+  int delay_percent_ = 0;
+  int restart_percent_ = 0;
+  int revocations_ = 0;
+};
+
+}  // namespace orrery::team::sim

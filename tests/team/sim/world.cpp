@@ -1,0 +1,98 @@
+#include "team/sim/world.hpp"
+
+#include "team/protocol/codec.hpp"
+
+namespace orrery::team::sim {
+
+World::World(std::uint64_t seed, const Options& options) : timeline(seed, options.verbose) {
+  const int most = random.one_in(100) ? options.most_machines : random.one_in(8) ? 40 : 7;
+  machine_count = random.between(2, std::min(most, options.most_machines));
+  if (options.machines > 0) machine_count = options.machines;
+  const int most_ranks = machine_count > 40 ? 1 : random.one_of({1, 1, 2, 3});
+  const int racks = random.one_in(3) ? random.between(1, machine_count) : 0;
+  for (int machine = 0; machine < machine_count; ++machine) {
+    const int rack = racks > 0 ? random.below(racks) : machine;
+    places.insert(places.end(), random.between(1, most_ranks), {machine, rack});
+  }
+  shape.slots = size() - (random.one_in(3) ? 0 : random.below(size() * 2 / 3 + 1));
+  shape.fewest_slots = random.one_in(3) ? shape.slots : random.between(1, shape.slots);
+  shape.copies = random.one_of({1, 2, 2, 2, 3, 3, 3, 4});
+  last_step = random.between(2, 12);
+  step_time = random.one_of<Duration>({30ms, 500ms, 2s, 4s});
+  latency_ = random.one_of<Duration>({100us, 2ms, 20ms, 150ms});
+  transfer_time_ = random.one_of<Duration>({1ms, 100ms, 2s});
+  lands_late_ = random.one_in(2);
+  encodes_ = size() < 20 && random.one_in(8);
+  timeline.trace("{} ranks on {} machines, {} to {} slots, {} copies", size(), machine_count,
+                 shape.fewest_slots, shape.slots, shape.copies);
+
+  founding_ = View::founding(size());
+  current_.resize(size());
+  for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
+  faults.plan();
+}
+
+void World::run() {
+  const auto is_busy = [](const Process* process) { return process->alive(); };
+  while (std::ranges::any_of(current_, is_busy) || !faults.are_over()) {
+    timeline.run_for(1s);
+    timeline.require(timeline.now() < Instant{} + 4 * patience, "the team never ends");
+    if (!timeline.violation().empty()) break;
+  }
+  checker.judge_the_end();
+  for (const Process* process : current_) {
+    const Member& member = process->member();
+    timeline.trace("rank {}: view {}, checkpoint {}, revoked {}, killed {}, outcome {}",
+                   process->rank().value, member.view()->number,
+                   member.checkpoints().confirmed_sequence(), member.revoked(), process->killed(),
+                   static_cast<int>(member.outcome()));
+  }
+}
+
+void World::start_process(Rank rank) {
+  const Token token = current_[rank.value] == nullptr ? first_start : Token{random.next() | 2};
+  current_[rank.value] =
+      &processes.emplace_back(*this, Identity{rank, token, places[rank.value].rack}, founding_);
+}
+
+void World::send(Process& from, Rank to, Message message) {
+  timeline.require(to != from.rank(), "rank {} sends to itself", to.value);
+  faults.observe(from, message);
+  if (!faults.passes(from.rank(), to) || faults.drops_message()) return;
+  if (encodes_) {
+    auto decoded = decode(encode(message), size());
+    if (!decoded) return timeline.require(false, "a message does not survive its encoding");
+    message = std::move(*decoded);
+  }
+  const auto deliver = [&](Message copy) {
+    const Duration delay = faults.delays_message() ? random.up_to(8s) : random.up_to(latency_);
+    timeline.after(delay, [this, source = from.rank(), to, body = std::move(copy)] {
+      process(to).deliver(source, body);
+    });
+  };
+  if (faults.delays_message()) deliver(message);
+  deliver(std::move(message));
+}
+
+void World::ask_for_transfer(Rank from, Rank to, ShardId shard, std::uint32_t view) {
+  const auto [found, is_first] = half_asked_.emplace(view, from, to, shard);
+  if (is_first) return;
+  half_asked_.erase(found);
+  timeline.after(random.up_to(transfer_time_),
+                 [=, this, &sender = process(from), &receiver = process(to)] {
+                   finish_transfer(sender, receiver, shard, view);
+                 });
+}
+
+void World::finish_transfer(Process& from, Process& to, ShardId shard, std::uint32_t view) {
+  const bool is_abandoned = !from.works_in(view) || !to.works_in(view);
+  if (!from.label_of(shard) || (is_abandoned && !lands_late_)) return;
+  if (faults.passes(from.rank(), to.rank()) && faults.passes(to.rank(), from.rank())) {
+    return to.deliver(shard, *from.label_of(shard), view);
+  }
+  if (is_abandoned) return;
+  faults.notice_between(from.rank(), to.rank());
+  timeline.after(500ms, [=, this, &from, &to] { finish_transfer(from, to, shard, view); });
+}
+
+}  // namespace orrery::team::sim

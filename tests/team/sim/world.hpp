@@ -1,0 +1,65 @@
+// A whole team on a pretended clock and network. A seed decides its size, its plan and its faults.
+#pragma once
+
+#include <deque>
+
+#include "sim/world/timeline.hpp"
+#include "team/sim/checker.hpp"
+#include "team/sim/faults.hpp"
+#include "team/sim/process.hpp"
+
+namespace orrery::team::sim {
+
+struct Options {
+  int machines = 0;  ///< 0 leaves it to the seed, which mostly chooses a few.
+  int most_machines = 500;
+  bool verbose = false;
+};
+
+struct Place {
+  int machine = 0;
+  int rack = 0;
+};
+
+class World {
+ public:
+  /// Longer than any series of passing faults, so that giving up needs a lasting cause.
+  static constexpr Duration patience = 150s;
+
+  World(std::uint64_t seed, const Options& options);
+
+  /// Runs until every process has ended or a check has failed.
+  void run();
+
+  [[nodiscard]] int size() const { return static_cast<int>(places.size()); }
+  /// The rank's latest process, which may be dead.
+  Process& process(Rank rank) { return *current_[rank.value]; }
+  void start_process(Rank rank);
+  void send(Process& from, Rank to, Message message);
+  /// Either end of a shard's transfer asks for it.
+  void ask_for_transfer(Rank from, Rank to, ShardId shard, std::uint32_t view);
+
+  orrery::sim::Timeline timeline;
+  orrery::sim::Random& random = timeline.random;
+  int machine_count = 0;
+  std::vector<Place> places;  ///< By rank.
+  Shape shape;
+  std::uint64_t last_step = 0;
+  Duration step_time{};
+  std::deque<Process> processes;  ///< All that have ever run.
+  Checker checker{*this};
+  Faults faults{*this};
+
+ private:
+  void finish_transfer(Process& from, Process& to, ShardId shard, std::uint32_t view);
+
+  std::vector<Process*> current_;
+  SharedView founding_;
+  Duration latency_{};
+  Duration transfer_time_{};
+  bool lands_late_ = false;  ///< Whether a shard still arrives after an end has left the view.
+  bool encodes_ = false;
+  std::set<std::tuple<std::uint32_t, Rank, Rank, ShardId>> half_asked_;
+};
+
+}  // namespace orrery::team::sim
