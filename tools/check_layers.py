@@ -20,7 +20,7 @@ MAY_INCLUDE = {
     "agent": _BOTTOM | {"core", "os", "ipc"},
     "bootstrap": _BOTTOM | {"core", "os", "ipc", "agent"},
     "rank": _BOTTOM | {"os", "ipc", "bootstrap", "interface"},
-    "team": {"types", "interface", "base"},
+    "team": _BOTTOM | {"interface", "rank"},
     "provider": _BOTTOM | {"os", "ipc", "bootstrap", "interface", "rank"},
     "mpi": _BOTTOM | {"interface"},
     "launch": _BELOW_LAUNCH,

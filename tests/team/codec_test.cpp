@@ -12,14 +12,14 @@ Message reply_with_a_view() {
   view->holders = {{{0}, {1}}, {{1}, {2}}};
   view->transfers = {{1, {0}, {2}}};
   const Promise promise{.rank = {2}, .accepted = view, .held = {{{1, 2}, 1}}, .suspects = {{1}}};
-  return {7, Reply{.path = {{{1}, 5}}, .promises = {promise, promise}, .acks = {{0}}}};
+  return {7, SweepReply{.path = {{{1}, 5}}, .promises = {promise, promise}, .acks = {{0}}}};
 }
 
 TEST(TeamCodec, SendsASharedViewOnce) {
   const auto decoded = decode(encode(reply_with_a_view()), rank_count);
   ASSERT_TRUE(decoded);
   EXPECT_EQ(encode(*decoded), encode(reply_with_a_view()));
-  const auto& promises = std::get<Reply>(decoded->body).promises;
+  const auto& promises = std::get<SweepReply>(decoded->body).promises;
   EXPECT_EQ(promises.at(0).accepted, promises.at(1).accepted);
   EXPECT_EQ(promises.at(0).accepted->participants.size(), 3);
 }
@@ -39,7 +39,7 @@ TEST(TeamCodec, ADamagedMessageNamesNoRankOutsideTheJob) {
     damaged[index] = std::byte{0xf0};
     const auto decoded = decode(damaged, rank_count);
     if (!decoded) continue;
-    for (const Promise& promise : std::get<Reply>(decoded->body).promises) {
+    for (const Promise& promise : std::get<SweepReply>(decoded->body).promises) {
       EXPECT_EQ(promise.rank, Rank{2});
       EXPECT_EQ(promise.accepted->holders.at(1).at(1), Rank{2});
     }

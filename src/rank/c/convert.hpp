@@ -15,11 +15,15 @@ struct orrery_group {
 
 struct orrery_endpoint {
   [[nodiscard]] orrery::Endpoint& get() { return job ? *job : *other; }
-  [[nodiscard]] const orrery::Endpoint& get() const { return job ? *job : *other; }
+  [[nodiscard]] const orrery::Endpoint& get() const {
+    if (borrowed != nullptr) return *borrowed;
+    return job ? *job : *other;
+  }
 
   std::optional<orrery::Job> job;
   std::optional<orrery::Endpoint> other;
   orrery_group world;
+  const orrery::Endpoint* borrowed = nullptr;  ///< A generation's, which C sees only as const.
 };
 
 struct orrery_claim {

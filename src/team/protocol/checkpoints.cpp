@@ -76,6 +76,8 @@ void Checkpoints::save(Label label) {
 }
 
 void Checkpoints::shard_arrived(ShardId shard, Label label) {
+  // A shard of the base comes twice if it first came just after this process's promise.
+  if (shard.checkpoint < confirmed_.id) return environment_.host.drop_shard(shard);
   held_[shard] = label;
   advance();
 }

@@ -8,11 +8,21 @@ namespace orrery::team {
 namespace {
 
 // The fields of each structure, in their order on the wire.
-auto fields(Label& it) { return std::tie(it.step, it.last); }
-auto fields(Checkpoint& it) { return std::tie(it.id, it.label, it.shard_count); }
-auto fields(Transfer& it) { return std::tie(it.shard, it.from, it.to); }
-auto fields(Ballot& it) { return std::tie(it.round, it.leader); }
-auto fields(Hop& it) { return std::tie(it.rank, it.cookie); }
+auto fields(Label& it) {
+  return std::tie(it.step, it.last);
+}
+auto fields(Checkpoint& it) {
+  return std::tie(it.id, it.label, it.shard_count);
+}
+auto fields(Transfer& it) {
+  return std::tie(it.shard, it.from, it.to);
+}
+auto fields(Ballot& it) {
+  return std::tie(it.round, it.leader);
+}
+auto fields(Hop& it) {
+  return std::tie(it.rank, it.cookie);
+}
 auto fields(View& it) {
   return std::tie(it.number, it.outcome, it.base, it.entries, it.holders, it.transfers, it.lost,
                   it.short_of_slots, it.futile_views, it.repair_after);
@@ -21,17 +31,27 @@ auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.accepted_in, it.accepted,
                   it.ready, it.confirmed, it.held, it.suspects, it.saw_fault);
 }
-auto fields(Request& it) {
+auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);
 }
-auto fields(Reply& it) {
+auto fields(SweepReply& it) {
   return std::tie(it.phase, it.ballot, it.path, it.promises, it.acks, it.refused_for);
 }
-auto fields(Revoke& /*it*/) { return std::tie(); }
-auto fields(CatchUp& it) { return std::tie(it.view); }
-auto fields(Hello& it) { return std::tie(it.token, it.wants_repair); }
-auto fields(Ready& it) { return std::tie(it.sequence, it.label, it.wants_repair); }
-auto fields(Ended& it) { return std::tie(it.outcome, it.is_answer); }
+auto fields(Revoke& /*it*/) {
+  return std::tie();
+}
+auto fields(CatchUp& it) {
+  return std::tie(it.view);
+}
+auto fields(Hello& it) {
+  return std::tie(it.token, it.wants_repair);
+}
+auto fields(Ready& it) {
+  return std::tie(it.sequence, it.label, it.wants_repair);
+}
+auto fields(Ended& it) {
+  return std::tie(it.outcome, it.is_answer);
+}
 
 template <typename Value>
 concept Structure = requires(Value& value) { fields(value); };
@@ -118,11 +138,11 @@ class Reader {
 
   static bool is_sound(const auto& /*value*/) { return true; }
   static bool is_sound(const Phase& phase) { return phase <= Phase::decide; }
-  static bool is_sound(const Outcome& outcome) { return outcome <= Outcome::too_few_members; }
-  static bool is_sound(const Reply& reply) { return !reply.path.empty(); }
-  static bool is_sound(const Ended& ended) { return ended.outcome != Outcome::running; }
-  static bool is_sound(const Request& request) {
-    return !request.path.empty() && request.obstacle != Outcome::running &&
+  static bool is_sound(const Ending& outcome) { return outcome <= Ending::too_few_members; }
+  static bool is_sound(const SweepReply& reply) { return !reply.path.empty(); }
+  static bool is_sound(const Ended& ended) { return ended.outcome != Ending::running; }
+  static bool is_sound(const SweepRequest& request) {
+    return !request.path.empty() && request.obstacle != Ending::running &&
            (request.phase == Phase::prepare || request.proposal);
   }
   [[nodiscard]] bool is_sound(const Rank& rank) const {
@@ -134,7 +154,7 @@ class Reader {
   [[nodiscard]] bool is_sound(const View& view) const {
     const auto is_member = [&](Rank rank) { return view.has_member(rank); };
     return sound_ && std::ssize(view.entries) == rank_count_ &&
-           (!view.holders.empty() || view.outcome != Outcome::running) &&
+           (!view.holders.empty() || view.outcome != Ending::running) &&
            std::ranges::all_of(view.holders, [&](const std::vector<Rank>& holders) {
              return !holders.empty() && std::ranges::all_of(holders, is_member);
            });

@@ -33,10 +33,10 @@ void Election::yield_to(Ballot ballot) {
   wait(slowest_retry + candidate_interval);
 }
 
-void Election::back_off(Outcome obstacle) {
+void Election::back_off(Ending obstacle) {
   leader_.reset();
   const int factor = 1 << std::min(failures_++, 3);
-  if (obstacle == Outcome::no_quorum) {
+  if (obstacle == Ending::no_quorum) {
     // Another member may be better connected, and gets its turn only once the lease has run out.
     wait(factor * leader_lease + environment_.random_up_to(leader_lease));
   } else {
@@ -46,7 +46,8 @@ void Election::back_off(Outcome obstacle) {
 
 std::optional<Ballot> Election::tick() {
   const bool leads = leader_ == environment_.self.rank;
-  if (std::exchange(reconsider_, false) && !leads && (!leader_ || environment_.suspects(*leader_))) {
+  if (std::exchange(reconsider_, false) && !leads &&
+      (!leader_ || environment_.suspects(*leader_))) {
     const std::vector<Rank> before = predecessors();
     if (!before.empty()) environment_.send(before[(before.size() - 1) / fan_out], Revoke{});
     stand_at_ = std::min(stand_at_, environment_.now + delay_behind(before.size()));

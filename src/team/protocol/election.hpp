@@ -20,7 +20,7 @@ class Election {
   void follow(Ballot ballot);
   /// This member's own ballot has met a higher one, whose leader may be dead by now.
   void yield_to(Ballot ballot);
-  void back_off(Outcome obstacle);
+  void back_off(Ending obstacle);
   /// The failure detector has changed its mind about some rank.
   void reconsider() { reconsider_ = is_open_; }
 

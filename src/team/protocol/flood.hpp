@@ -14,7 +14,7 @@ namespace orrery::team {
 
 class Flood {
  public:
-  Flood(Environment& environment, Outcome outcome)
+  Flood(Environment& environment, Ending outcome)
       : environment_(environment),
         outcome_(outcome),
         repeat_at_(environment.now),
@@ -47,7 +47,7 @@ class Flood {
 
  private:
   Environment& environment_;
-  Outcome outcome_;
+  Ending outcome_;
   std::set<Rank> untold_;
   Instant repeat_at_;
   Instant until_;

@@ -6,7 +6,7 @@ namespace {
 /// The view that a message shows to have been chosen, if any.
 SharedView decision_in(const Message& message) {
   if (const auto* catch_up = std::get_if<CatchUp>(&message.body)) return catch_up->view;
-  const auto* request = std::get_if<Request>(&message.body);
+  const auto* request = std::get_if<SweepRequest>(&message.body);
   return request != nullptr && request->phase == Phase::decide ? request->proposal : nullptr;
 }
 
@@ -18,15 +18,15 @@ Member::Member(Environment environment) : environment_(std::move(environment)) {
 }
 
 void Member::receive(Rank from, Message message) {
-  if (SharedView decided = decision_in(message); decided && outcome_ == Outcome::running) {
+  if (SharedView decided = decision_in(message); decided && outcome_ == Ending::running) {
     if (decided->number > view()->number) adopt(std::move(decided));
   }
   if (const auto* ended = std::get_if<Ended>(&message.body)) hear(from, *ended);
-  if (outcome_ != Outcome::running) {
+  if (outcome_ != Ending::running) {
     if (flood_) flood_->hear(from, message);
   } else if (message.view < view()->number) {
     // A late reply needs no answer, since its sender is told of the view with all the others.
-    if (!std::holds_alternative<Reply>(message.body)) environment_.send(from, CatchUp{view()});
+    if (!std::holds_alternative<SweepReply>(message.body)) environment_.send(from, CatchUp{view()});
   } else if (message.view > view()->number) {
     environment_.send(from, Hello{environment_.self.token});
   } else {
@@ -58,37 +58,37 @@ void Member::revoke() {
 }
 
 void Member::tick() {
-  if (outcome_ == Outcome::running && checkpoints_.confirmed().label.last) end(Outcome::finished);
-  if (outcome_ == Outcome::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
-  if (outcome_ == Outcome::running) {
+  if (outcome_ == Ending::running && checkpoints_.confirmed().label.last) end(Ending::finished);
+  if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
+  if (outcome_ == Ending::running) {
     if (checkpoints_.mislabelled() || checkpoints_.repair_is_due()) revoke();
     checkpoints_.tick();
     relay_.tick();
     drive_proposer();
   }
-  if (outcome_ == Outcome::running && is_bystander() && environment_.now >= term_.hello_at) {
+  if (outcome_ == Ending::running && is_bystander() && environment_.now >= term_.hello_at) {
     say_hello();
   }
   if (flood_) flood_->tick();
 }
 
 Instant Member::deadline() const {
-  if (outcome_ != Outcome::running) return flood_ ? flood_->deadline() : never;
+  if (outcome_ != Ending::running) return flood_ ? flood_->deadline() : never;
   return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
                    proposer_.deadline(), out_of_patience_at(),
                    is_bystander() ? term_.hello_at : never});
 }
 
 bool Member::may_leave() const {
-  return outcome_ != Outcome::running && (!flood_ || flood_->done());
+  return outcome_ != Ending::running && (!flood_ || flood_->done());
 }
 
-void Member::hear(Rank /*from*/, Request request) {
-  Reply own = answer(request);
+void Member::hear(Rank /*from*/, SweepRequest request) {
+  SweepReply own = answer(request);
   relay_.forward(std::move(request), std::move(own));
 }
 
-void Member::hear(Rank /*from*/, Reply reply) {
+void Member::hear(Rank /*from*/, SweepReply reply) {
   if (reply.path.size() > 1) return relay_.collect(std::move(reply));
   if (proposer_.ballot() && reply.refused_for > *proposer_.ballot()) {
     proposer_.stop();
@@ -128,12 +128,12 @@ void Member::hear(Rank from, Confirmed confirmed) {
 }
 
 void Member::hear(Rank /*from*/, Ended ended) {
-  if (outcome_ == Outcome::running) end(ended.outcome);
+  if (outcome_ == Ending::running) end(ended.outcome);
 }
 
 /// The acceptor of Paxos.
-Reply Member::answer(const Request& request) {
-  Reply reply{.phase = request.phase, .ballot = request.ballot};
+SweepReply Member::answer(const SweepRequest& request) {
+  SweepReply reply{.phase = request.phase, .ballot = request.ballot};
   if (request.phase == Phase::decide) {
     reply.acks = {environment_.self.rank};
     return reply;
@@ -146,7 +146,7 @@ Reply Member::answer(const Request& request) {
   term_.promised = request.ballot;
   if (proposer_.ballot() && *proposer_.ballot() < request.ballot) proposer_.stop();
   election_.follow(request.ballot);
-  if (request.obstacle != Outcome::no_quorum) term_.obstacle = request.obstacle;
+  if (request.obstacle != Ending::no_quorum) term_.obstacle = request.obstacle;
 
   if (request.phase == Phase::prepare) {
     if (auto own = promise()) reply.promises.push_back(std::move(*own));
@@ -201,7 +201,7 @@ void Member::adopt(SharedView view) {
   proposer_.stop();
   relay_.clear();
   checkpoints_.reset();
-  if (environment_.view->outcome != Outcome::running) return end(environment_.view->outcome);
+  if (environment_.view->outcome != Ending::running) return end(environment_.view->outcome);
 
   if (!environment_.host.enter_view(environment_.view, environment_.is_member())) {
     term_.saw_fault = true;
@@ -222,17 +222,17 @@ void Member::freeze() {
   election_.open();
 }
 
-void Member::end(Outcome outcome) {
+void Member::end(Ending outcome) {
   freeze();
   outcome_ = outcome;
-  if (outcome == Outcome::finished || outcome == Outcome::no_progress) {
+  if (outcome == Ending::finished || outcome == Ending::no_progress) {
     flood_.emplace(environment_, outcome);
   }
 }
 
 void Member::drive_proposer() {
   if (const auto ballot = election_.tick()) proposer_.lead(*ballot, term_.obstacle);
-  while (outcome_ == Outcome::running) {
+  while (outcome_ == Ending::running) {
     if (const auto request = proposer_.take_own_request()) {
       hear(environment_.self.rank, answer(*request));
     }
@@ -240,11 +240,11 @@ void Member::drive_proposer() {
     proposer_.tick();
     if (const auto obstacle = proposer_.take_failure()) {
       // Members that give up take the quorum with them, which must not hide why they did.
-      if (*obstacle != Outcome::no_quorum) term_.obstacle = *obstacle;
+      if (*obstacle != Ending::no_quorum) term_.obstacle = *obstacle;
       election_.back_off(*obstacle);
     } else if (SharedView chosen = proposer_.take_chosen()) {
       adopt(std::move(chosen));
-      if (outcome_ == Outcome::running) proposer_.announce();
+      if (outcome_ == Ending::running) proposer_.announce();
     }
     if (proposer_.phase() == before) return;
   }
@@ -274,7 +274,8 @@ void Member::say_hello() {
   }
   const auto suspected = [&](Rank rank) { return environment_.suspects(rank); };
   const bool could_work = view()->short_of_slots && std::ranges::none_of(participants, suspected);
-  environment_.send(*contact, Hello{environment_.self.token, !environment_.is_member() || could_work});
+  environment_.send(*contact,
+                    Hello{environment_.self.token, !environment_.is_member() || could_work});
 }
 
 }  // namespace orrery::team

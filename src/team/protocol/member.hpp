@@ -43,13 +43,13 @@ class Member {
   [[nodiscard]] const SharedView& view() const { return environment_.view; }
   [[nodiscard]] const Checkpoints& checkpoints() const { return checkpoints_; }
   [[nodiscard]] bool revoked() const { return checkpoints_.frozen(); }
-  [[nodiscard]] Outcome outcome() const { return outcome_; }
+  [[nodiscard]] Ending outcome() const { return outcome_; }
   /// Whether the team has ended here, and no peer needs this process any more.
   [[nodiscard]] bool may_leave() const;
 
  private:
-  void hear(Rank from, Request request);
-  void hear(Rank from, Reply reply);
+  void hear(Rank from, SweepRequest request);
+  void hear(Rank from, SweepReply reply);
   void hear(Rank from, Revoke revoke);
   void hear(Rank from, const CatchUp& catch_up);
   void hear(Rank from, Hello hello);
@@ -57,13 +57,13 @@ class Member {
   void hear(Rank from, Confirmed confirmed);
   void hear(Rank from, Ended ended);
 
-  Reply answer(const Request& request);
+  SweepReply answer(const SweepRequest& request);
   std::optional<Promise> promise();
   [[nodiscard]] std::vector<Rank> main_suspects() const;
 
   void adopt(SharedView view);
   void freeze();
-  void end(Outcome outcome);
+  void end(Ending outcome);
   void drive_proposer();
   [[nodiscard]] bool is_bystander() const;
   [[nodiscard]] Instant out_of_patience_at() const;
@@ -75,7 +75,7 @@ class Member {
   Proposer proposer_{environment_};
   Relay relay_{environment_};
   std::optional<Flood> flood_;
-  Outcome outcome_ = Outcome::running;
+  Ending outcome_ = Ending::running;
   std::size_t suspect_count_ = 0;
 
   // The state of the Paxos acceptor, and all else that lasts for one view.
@@ -84,7 +84,7 @@ class Member {
     Ballot accepted_in;
     SharedView accepted;
     bool saw_fault = false;
-    Outcome obstacle = Outcome::no_quorum;
+    Ending obstacle = Ending::no_quorum;
     Instant waiting_since;
     Instant hello_at;
     std::optional<Rank> contact;  ///< The participant that has answered the last hello.

@@ -38,17 +38,17 @@ struct Hop {
 };
 
 /// From a leader, down a tree. The receiver answers it, and passes it on to the targets.
-struct Request {
+struct SweepRequest {
   Phase phase{};
   Ballot ballot;
-  SharedView proposal;                    ///< Empty in a prepare.
-  Outcome obstacle = Outcome::no_quorum;  ///< Why the leader's last ballot led to no view.
+  SharedView proposal;                  ///< Empty in a prepare.
+  Ending obstacle = Ending::no_quorum;  ///< Why the leader's last ballot led to no view.
   std::vector<Rank> targets;
   std::vector<Hop> path;  ///< From the leader to the sender.
 };
 
 /// The merged answers of a subtree, on their way back along the request's path.
-struct Reply {
+struct SweepReply {
   Phase phase{};
   Ballot ballot;
   std::vector<Hop> path;  ///< From the leader to the receiver.
@@ -85,13 +85,13 @@ struct Confirmed {
 
 /// Flooded to all ranks: the team has ended.
 struct Ended {
-  Outcome outcome{};
+  Ending outcome{};
   bool is_answer = false;
 };
 
 struct Message {
   std::uint32_t view = 0;  ///< The number of the sender's.
-  std::variant<Request, Reply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended> body;
+  std::variant<SweepRequest, SweepReply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended> body;
 };
 
 }  // namespace orrery::team

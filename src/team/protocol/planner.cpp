@@ -33,6 +33,7 @@ class Cuts {
   /// machines if it can, and then those with the fewest cuts.
   [[nodiscard]] Machines cover(const Machines& favoured) const {
     std::vector<std::int32_t> order;
+    order.reserve(ends_.size());
     for (const auto& [machine, others] : ends_) order.push_back(machine);
     std::ranges::stable_sort(order, {}, [&](std::int32_t machine) {
       return std::pair(!favoured.contains(machine), ends_.at(machine).size());
@@ -92,14 +93,14 @@ struct Assignment {
 };
 
 Assignment assign(const View& view, const Promises& promises, const Machines& barred,
-             std::size_t wanted) {
+                  std::size_t wanted) {
   Assignment assignment{.owners = std::vector<Location>(view.holders.size(), {no_rank})};
   assignment.owners.resize(std::max(wanted, view.holders.size()), {no_rank});
   for (const auto& [rank, promise] : promises) {
     if (barred.contains(promise.machine)) continue;
     const Slot slot = slot_of(view, promise);
-    (slot == no_slot ? assignment.spares.emplace_back()
-                     : assignment.owners[slot]) = {rank, promise.machine, promise.rack};
+    (slot == no_slot ? assignment.spares.emplace_back() : assignment.owners[slot]) = {
+        rank, promise.machine, promise.rack};
   }
   auto spare = assignment.spares.begin();
   for (Location& owner : assignment.owners) {
@@ -112,7 +113,7 @@ Assignment assign(const View& view, const Promises& promises, const Machines& ba
 
 /// Leaves the machines that have slots in place, unless moving one of them fills more slots.
 Assignment best_assignment(const View& view, const Promises& promises, const Cuts& cuts,
-                     std::size_t wanted) {
+                           std::size_t wanted) {
   Machines working;
   for (const auto& [rank, promise] : promises) {
     if (slot_of(view, promise) != no_slot) working.insert(promise.machine);
@@ -145,11 +146,14 @@ bool plan_transfers(View& next, const Sources& sources, const Promises& promises
 
 /// Fills in the fields of `next` that say how it differs from its predecessor.
 void compare(const View& view, const Promises& promises, View& next) {
+  std::set<Rank> lost;
+  if (next.base.id == view.base.id) lost.insert(view.lost.begin(), view.lost.end());
   for (const auto& holders : view.holders) {
     const Rank owner = holders.front();
     const bool survives = next.names(owner, view.entries[owner.value].token);
-    if (!survives || next.duties[owner.value].slot == no_slot) next.lost.push_back(owner);
+    if (!survives || next.duties[owner.value].slot == no_slot) lost.insert(owner);
   }
+  next.lost.assign(lost.begin(), lost.end());
   const bool unchanged =
       next.holders == view.holders &&
       std::ranges::equal(next.entries, view.entries, {}, &View::Entry::token, &View::Entry::token);
@@ -159,18 +163,18 @@ void compare(const View& view, const Promises& promises, View& next) {
   const bool saw_fault =
       std::ranges::any_of(promises, [](const auto& entry) { return entry.second.saw_fault; });
   if (!saw_fault && next.base.id == view.base.id) next.futile_views = view.futile_views + 1;
-  if (next.futile_views >= futile_view_limit) next.outcome = Outcome::no_progress;
+  if (next.futile_views >= futile_view_limit) next.outcome = Ending::no_progress;
 }
 
 }  // namespace
 
-tl::expected<SharedView, Outcome> plan_successor(const View& view, const Promises& promises,
-                                                 const Shape& shape) {
+tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises& promises,
+                                                const Shape& shape) {
   const std::optional<Checkpoint> base = choose_base(view, promises);
-  if (!base) return tl::unexpected(Outcome::checkpoint_lost);
+  if (!base) return tl::unexpected(Ending::checkpoint_lost);
   const Sources sources = sources_of(*base, promises);
   if (std::ranges::any_of(sources, [](const auto& holders) { return holders.empty(); })) {
-    return tl::unexpected(Outcome::checkpoint_lost);
+    return tl::unexpected(Ending::checkpoint_lost);
   }
 
   auto next = std::make_shared<View>(View{.number = view.number + 1, .base = *base});
@@ -179,18 +183,18 @@ tl::expected<SharedView, Outcome> plan_successor(const View& view, const Promise
     next->entries[rank.value] = {promise.token, promise.address};
   }
   if (base->label.last) {
-    next->outcome = Outcome::finished;
+    next->outcome = Ending::finished;
     next->derive();
     return next;
   }
 
   const Cuts cuts(promises);
   const Assignment assignment = best_assignment(view, promises, cuts, shape.slots);
-  if (assignment.owners.size() < shape.fewest_slots) return tl::unexpected(Outcome::too_few_members);
+  if (assignment.owners.size() < shape.fewest_slots) return tl::unexpected(Ending::too_few_members);
   next->short_of_slots = assignment.owners.size() < shape.slots;
   next->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
   if (!plan_transfers(*next, sources, promises, cuts)) {
-    return tl::unexpected(Outcome::checkpoint_lost);
+    return tl::unexpected(Ending::checkpoint_lost);
   }
   next->derive();
   compare(view, promises, *next);

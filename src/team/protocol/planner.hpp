@@ -16,7 +16,7 @@ namespace orrery::team {
 using Promises = std::map<Rank, Promise>;
 
 /// The promises must include those of a quorum. Fails with `checkpoint_lost` or `too_few_members`.
-tl::expected<SharedView, Outcome> plan_successor(const View& view, const Promises& promises,
-                                                 const Shape& shape);
+tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises& promises,
+                                                const Shape& shape);
 
 }  // namespace orrery::team

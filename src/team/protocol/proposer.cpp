@@ -4,7 +4,7 @@
 
 namespace orrery::team {
 
-void Proposer::lead(Ballot ballot, Outcome obstacle) {
+void Proposer::lead(Ballot ballot, Ending obstacle) {
   promises_.clear();
   begin({.phase = Phase::prepare, .ballot = ballot, .obstacle = obstacle},
         environment_.all_ranks());
@@ -29,7 +29,7 @@ std::optional<Phase> Proposer::phase() const {
   return sweep_ ? std::optional(sweep_->request().phase) : std::nullopt;
 }
 
-void Proposer::hear(Reply reply) {
+void Proposer::hear(SweepReply reply) {
   if (!sweep_ || reply.ballot != sweep_->request().ballot) return;
   if (reply.phase != sweep_->request().phase) return;
   for (Promise& promise : reply.promises) {
@@ -49,14 +49,14 @@ void Proposer::tick() {
   switch (sweep_->request().phase) {
     case Phase::prepare:
       if (has_quorum() && has_waited_enough()) return propose();
-      if (late) return fail(has_quorum() ? Outcome::too_few_members : Outcome::no_quorum);
+      if (late) return fail(has_quorum() ? Ending::too_few_members : Ending::no_quorum);
       break;
     case Phase::accept:
       if (has_quorum()) {
         chosen_ = sweep_->request().proposal;
         return stop();
       }
-      if (late) return fail(Outcome::no_quorum);
+      if (late) return fail(Ending::no_quorum);
       break;
     case Phase::decide:
       if (late || votes_ == environment_.view->members.size()) return stop();
@@ -72,7 +72,7 @@ Instant Proposer::deadline() const {
                   environment_.now < first ? first : sweep_->started() + phase_limit);
 }
 
-void Proposer::begin(Request request, std::vector<Rank> targets) {
+void Proposer::begin(SweepRequest request, std::vector<Rank> targets) {
   votes_ = 0;
   first_has_voted_ = false;
   own_request_ = request;
@@ -124,7 +124,7 @@ void Proposer::propose() {
         std::move(voters));
 }
 
-void Proposer::fail(Outcome obstacle) {
+void Proposer::fail(Ending obstacle) {
   failure_ = obstacle;
   stop();
 }

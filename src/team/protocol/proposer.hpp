@@ -22,7 +22,7 @@ class Proposer {
       : environment_(environment), founded_(environment.now) {}
 
   /// `obstacle` is passed on to the others, for the error that they give if no view comes.
-  void lead(Ballot ballot, Outcome obstacle);
+  void lead(Ballot ballot, Ending obstacle);
   /// Tells the members of the environment's view, which has just been chosen here.
   void announce();
   void stop();
@@ -30,23 +30,23 @@ class Proposer {
   /// The ballot for which it is preparing or accepting.
   [[nodiscard]] std::optional<Ballot> ballot() const;
   [[nodiscard]] std::optional<Phase> phase() const;
-  void hear(Reply reply);
+  void hear(SweepReply reply);
 
   /// Each of these three gives its news once.
-  std::optional<Request> take_own_request() { return std::exchange(own_request_, {}); }
+  std::optional<SweepRequest> take_own_request() { return std::exchange(own_request_, {}); }
   SharedView take_chosen() { return std::exchange(chosen_, {}); }
-  std::optional<Outcome> take_failure() { return std::exchange(failure_, {}); }
+  std::optional<Ending> take_failure() { return std::exchange(failure_, {}); }
 
   void tick();
   [[nodiscard]] Instant deadline() const;
 
  private:
-  void begin(Request request, std::vector<Rank> targets);
+  void begin(SweepRequest request, std::vector<Rank> targets);
   void count_vote(Rank rank);
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] bool has_waited_enough() const;
   void propose();
-  void fail(Outcome obstacle);
+  void fail(Ending obstacle);
 
   Environment& environment_;
   Instant founded_;
@@ -55,9 +55,9 @@ class Proposer {
   std::size_t votes_ = 0;
   bool first_has_voted_ = false;
 
-  std::optional<Request> own_request_;
+  std::optional<SweepRequest> own_request_;
   SharedView chosen_;
-  std::optional<Outcome> failure_;
+  std::optional<Ending> failure_;
 };
 
 }  // namespace orrery::team

@@ -18,7 +18,7 @@ std::vector<std::span<const Rank>> runs_of(std::span<const Rank> ranks) {
 
 /// Hands each run of targets to one of its ranks that seems alive, and returns how many got one.
 /// That is the first, so that the same links serve every sweep, unless the tree is to be `varied`.
-std::size_t delegate(Environment& environment, Request request, std::span<const Rank> targets,
+std::size_t delegate(Environment& environment, SweepRequest request, std::span<const Rank> targets,
                      bool varied) {
   std::size_t count = 0;
   for (const auto run : runs_of(targets)) {
@@ -41,7 +41,7 @@ int levels_for(std::size_t targets) {
 
 }  // namespace
 
-Sweep::Sweep(Environment& environment, Request request, std::vector<Rank> targets)
+Sweep::Sweep(Environment& environment, SweepRequest request, std::vector<Rank> targets)
     : environment_(environment),
       request_(std::move(request)),
       missing_(std::move(targets)),
@@ -70,13 +70,13 @@ void Sweep::tick() {
   const std::vector<Rank> relays = environment_.reachable(responders_);
   if (relays.empty()) return;
   for (const auto run : runs_of(missing_)) {
-    Request request = request_;
+    SweepRequest request = request_;
     request.targets.assign(run.begin(), run.end());
     environment_.send(relays[environment_.random_below(relays.size())], std::move(request));
   }
 }
 
-void Relay::forward(Request request, Reply own) {
+void Relay::forward(SweepRequest request, SweepReply own) {
   own.path = request.path;
   const std::vector<Rank> targets = std::move(request.targets);
   request.path.push_back({environment_.self.rank, ++last_cookie_});
@@ -86,7 +86,7 @@ void Relay::forward(Request request, Reply own) {
                          environment_.now + levels_for(targets.size()) * relay_wait};
 }
 
-void Relay::collect(Reply reply) {
+void Relay::collect(SweepReply reply) {
   const auto found = open_.find(reply.path.back().cookie);
   reply.path.pop_back();
   // The cookie may be one of a predecessor of this process, and then belongs to another request.
@@ -94,7 +94,7 @@ void Relay::collect(Reply reply) {
       found->second.merged.phase != reply.phase) {
     return send_back(std::move(reply));
   }
-  Reply& merged = found->second.merged;
+  SweepReply& merged = found->second.merged;
   std::ranges::move(reply.promises, std::back_inserter(merged.promises));
   std::ranges::copy(reply.acks, std::back_inserter(merged.acks));
   merged.refused_for = std::max(merged.refused_for, reply.refused_for);
@@ -120,7 +120,7 @@ Instant Relay::deadline() const {
   return first;
 }
 
-void Relay::send_back(Reply reply) {
+void Relay::send_back(SweepReply reply) {
   const Rank parent = reply.path.back().rank;
   environment_.send(parent, std::move(reply));
 }

@@ -16,9 +16,9 @@ namespace orrery::team {
 class Sweep {
  public:
   /// Sends the request to all the targets but this process.
-  Sweep(Environment& environment, Request request, std::vector<Rank> targets);
+  Sweep(Environment& environment, SweepRequest request, std::vector<Rank> targets);
 
-  [[nodiscard]] const Request& request() const { return request_; }
+  [[nodiscard]] const SweepRequest& request() const { return request_; }
   [[nodiscard]] Instant started() const { return started_; }
   /// Leaves out this process. It may include ranks that have answered since the last retry.
   [[nodiscard]] const std::vector<Rank>& targets() const { return missing_; }
@@ -31,7 +31,7 @@ class Sweep {
 
  private:
   Environment& environment_;
-  Request request_;
+  SweepRequest request_;
   std::vector<Rank> missing_;
   std::vector<bool> answered_;
   std::vector<Rank> responders_;
@@ -47,9 +47,9 @@ class Relay {
   explicit Relay(Environment& environment) : environment_(environment) {}
 
   /// Passes the request on, and sends `own` back together with the targets' answers.
-  void forward(Request request, Reply own);
+  void forward(SweepRequest request, SweepReply own);
   /// Takes a reply whose path leads beyond this process.
-  void collect(Reply reply);
+  void collect(SweepReply reply);
   void clear() { open_.clear(); }
 
   void tick();
@@ -57,12 +57,12 @@ class Relay {
 
  private:
   struct Gathering {
-    Reply merged;
+    SweepReply merged;
     std::size_t awaited = 0;
     Instant until;
   };
 
-  void send_back(Reply reply);
+  void send_back(SweepReply reply);
 
   Environment& environment_;
   std::map<std::uint32_t, Gathering> open_;  ///< By cookie.

@@ -48,7 +48,7 @@ struct Checkpoint {
 
 /// How a team has ended for one process. The members agree on `finished` and `no_progress`. Each
 /// process arrives at the others by itself, when it has waited too long for a view.
-enum class Outcome : std::uint8_t {
+enum class Ending : std::uint8_t {
   running,
   finished,
   no_progress,
@@ -76,12 +76,12 @@ struct View {
   };
 
   std::uint32_t number = 0;
-  Outcome outcome = Outcome::running;  ///< Any other makes this the last view.
+  Ending outcome = Ending::running;  ///< Any other makes this the last view.
   Checkpoint base;
   std::vector<Entry> entries;              ///< By rank in the job.
   std::vector<std::vector<Rank>> holders;  ///< By slot. The first holder computes in the slot.
   std::vector<Transfer> transfers;
-  std::vector<Rank> lost;  ///< The ranks whose processes had a slot before, and have none now.
+  std::vector<Rank> lost;  ///< The ranks whose processes have lost a slot since the base was saved.
   bool short_of_slots = false;
   /// How many views in a row have ended with neither a fault nor a new checkpoint.
   std::uint32_t futile_views = 0;

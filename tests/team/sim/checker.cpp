@@ -40,7 +40,7 @@ void Checker::saved(const Process& process, Label label) {
 void Checker::inspect(const Process& process, const std::map<ShardId, Label>& shards) {
   const Member& member = process.member();
   if (!process.alive()) return;
-  if (member.view()->outcome != Outcome::running) entered(process, member.view());
+  if (member.view()->outcome != Ending::running) entered(process, member.view());
   if (member.checkpoints().confirmed_sequence() > 0) {
     const std::uint64_t step = member.checkpoints().confirmed().label.step;
     const auto [known, is_new] = confirmed_steps_.emplace(member.view()->number, step);
@@ -50,7 +50,7 @@ void Checker::inspect(const Process& process, const std::map<ShardId, Label>& sh
   for (const auto& [shard, label] : shards) checkpoints.insert(shard.checkpoint);
   world_.timeline.require(checkpoints.size() <= 2, "a process holds three checkpoints");
 
-  if (member.outcome() != Outcome::finished || finished_at_) return;
+  if (member.outcome() != Ending::finished || finished_at_) return;
   finished_at_ = world_.timeline.now();
   world_.timeline.trace("the team has finished");
   world_.timeline.require(std::ranges::any_of(finished_slots_,
@@ -74,9 +74,9 @@ void Checker::judge_the_end() {
   const Faults& faults = world_.faults;
   const std::vector<int>& ends = faults.lasting_ends();
   if (!finished_at_) {
-    const bool has_cause =
-        ends.empty() ? may_stop(-1)
-                     : std::ranges::any_of(ends, [&](int end) { return may_stop(end); });
+    const bool has_cause = ends.empty()
+                               ? may_stop(-1)
+                               : std::ranges::any_of(ends, [&](int end) { return may_stop(end); });
     return timeline.require(has_cause, "the team gave up without cause");
   }
   const Duration work = world_.last_step * (2 * world_.step_time + 3s);
@@ -85,7 +85,7 @@ void Checker::judge_the_end() {
   if (*finished_at_ < faults.calm_from()) return;
   for (const Process& process : world_.processes) {
     const bool is_cut = std::ranges::count(ends, world_.places[process.rank().value].machine) > 0;
-    timeline.require(process.killed() || is_cut || process.member().outcome() == Outcome::finished ||
+    timeline.require(process.killed() || is_cut || process.member().outcome() == Ending::finished ||
                          (!ends.empty() && may_stop(ends.front())),
                      "rank {} never hears that the team has finished", process.rank().value);
   }
@@ -104,13 +104,13 @@ bool Checker::may_stop(int absent) const {
     if (process.killed() || world_.places[process.rank().value].machine == absent) continue;
     if (process.member().view()->number > last->number) last = process.member().view();
   }
-  if (last->outcome == Outcome::no_progress) {
+  if (last->outcome == Ending::no_progress) {
     return world_.faults.revocations() >= static_cast<int>(futile_view_limit);
   }
   const auto votes = std::ranges::count_if(
       last->members, [&](Rank rank) { return is_there(*last, rank, absent); });
-  const bool has_quorum =
-      2 * votes + (is_there(*last, last->members.front(), absent) ? 1 : 0) > std::ssize(last->members);
+  const bool has_quorum = 2 * votes + (is_there(*last, last->members.front(), absent) ? 1 : 0) >
+                          std::ssize(last->members);
   std::size_t usable = 0;
   for (Rank rank; rank.value < world_.size(); ++rank.value) {
     usable += !world_.process(rank).killed() && world_.places[rank.value].machine != absent ? 1 : 0;

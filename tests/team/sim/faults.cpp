@@ -10,7 +10,7 @@ constexpr std::size_t kind_count = std::variant_size_v<decltype(Message::body)> 
 
 /// The three phases of a request count as kinds of their own.
 std::size_t kind_of(const Message& message) {
-  const auto* request = std::get_if<Request>(&message.body);
+  const auto* request = std::get_if<SweepRequest>(&message.body);
   return request != nullptr ? static_cast<std::size_t>(request->phase) : message.body.index() + 3;
 }
 
@@ -94,22 +94,16 @@ void Faults::strike(Rank victim) {
   };
   switch (world_.random.below(12)) {
     case 0:
-    case 1:
-      return kill({victim});
+    case 1: return kill({victim});
     case 2:
-    case 3:
-      return kill(on(&Place::machine));
-    case 4:
-      return kill(on(&Place::rack));
-    case 5:
-      return pause(place.machine);
+    case 3: return kill(on(&Place::machine));
+    case 4: return kill(on(&Place::rack));
+    case 5: return pause(place.machine);
     case 6:
       ++revocations_;
       return world_.timeline.after(0s, [this, victim] { world_.process(victim).revoke(); });
-    case 7:
-      return cut_at(place.machine, lasting_ends_.empty());
-    default:
-      return cut_at(place.machine, false);
+    case 7: return cut_at(place.machine, lasting_ends_.empty());
+    default: return cut_at(place.machine, false);
   }
 }
 
@@ -151,7 +145,8 @@ void Faults::cut_at(int machine, bool lasting) {
     cut.to[other] = true;
   } else {
     const int share = lasting ? 0 : random.one_of({0, 0, 20, 50});
-    for (int each = 0; each < count; ++each) cut.from[each] = cut.from[each] || random.percent(share);
+    for (int each = 0; each < count; ++each)
+      cut.from[each] = cut.from[each] || random.percent(share);
     cut.to = cut.from;
     cut.to.flip();
   }
@@ -167,7 +162,8 @@ void Faults::cut_at(int machine, bool lasting) {
 void Faults::pause(int machine) {
   const Duration length = world_.random.between(Duration{100ms}, Duration{12s});
   world_.timeline.trace("machine {} is paused for {} ms", machine, length / 1ms);
-  for (const Rank rank : ranks_where([&](int at) { return world_.places[at].machine == machine; })) {
+  for (const Rank rank :
+       ranks_where([&](int at) { return world_.places[at].machine == machine; })) {
     world_.process(rank).pause_until(world_.timeline.now() + length);
   }
   lasts_until(world_.timeline.now() + length);

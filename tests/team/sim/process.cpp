@@ -9,8 +9,8 @@ namespace orrery::team::sim {
 Process::Process(World& world, Identity identity, SharedView founding)
     : world_(world),
       identity_(identity),
-      member_(
-          {*this, identity, world.shape, World::patience, std::move(founding), world.timeline.now()}),
+      member_({*this, identity, world.shape, World::patience, std::move(founding),
+               world.timeline.now()}),
       paused_until_(world.timeline.now() + world.random.up_to(Duration{300ms})) {
   wake_at(paused_until_);
 }
@@ -126,7 +126,8 @@ void Process::handle(std::function<void()> event) {
 
 void Process::run_program() {
   const auto begin_step = [&] {
-    step_ends_ = world_.timeline.now() + world_.step_time + world_.random.up_to(world_.step_time / 8);
+    step_ends_ =
+        world_.timeline.now() + world_.step_time + world_.random.up_to(world_.step_time / 8);
   };
   if (!step_ && member_.checkpoints().restored()) {
     world_.checker.restored(*this);

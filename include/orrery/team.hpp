@@ -1,0 +1,121 @@
+// A job that outlives its machines. docs/recovery.md is the guide.
+//
+//     auto team = orrery::Team::join({.copies = 3});
+//     while (auto generation = team->next()) (void)attempt(*generation);
+//     return team->outcome() == orrery::TeamOutcome::finished ? 0 : 1;
+//
+// A team works in generations. Each has a group of its own, and starts from the last checkpoint.
+// When a member is lost, the generation is revoked: its operations fail everywhere, and the
+// survivors agree on the next. Checkpoints are kept in the members' memory, so they don't replace
+// checkpoints on disk. A team and its generations are used by one thread at a time, except that
+// any thread may call `revoke`, and use the group and the endpoint.
+#pragma once
+
+#include "orrery/orrery.hpp"
+
+namespace orrery::team {
+class Driver;
+struct Attempt;
+}  // namespace orrery::team
+
+#pragma GCC visibility push(default)
+
+namespace orrery {
+
+/// Every process gives the same plan, except for `rack`.
+struct TeamPlan {
+  /// How many ranks a generation should have. The job's other processes are spares. 0 means all
+  /// the job's ranks, less those of `orrery run --spare-machines`.
+  int slots = 0;
+  /// When spares run out, the team shrinks down to this size. 0 means that it never shrinks.
+  int fewest_slots = 0;
+  /// How many machines, in different racks, keep each rank's checkpoint. Its own is one of them.
+  int copies = 3;
+  /// The rack of this process's machine, from 0. By default each machine is a rack of its own.
+  int rack = -1;
+  /// The most that one process keeps of checkpoints, its own and others'. 0 means an equal share
+  /// of half of its machine's memory.
+  std::uint64_t checkpoint_bytes = 0;
+  /// How long to wait for a generation before giving up.
+  Timeout patience = std::chrono::seconds(60);
+};
+
+enum class TeamOutcome : std::uint8_t {
+  running,
+  finished,         ///< Every rank of one generation has called `finish`.
+  no_progress,      ///< Five generations in a row have ended with no fault and no new checkpoint.
+  no_quorum,        ///< This process can't reach a majority. The others may be carrying on.
+  checkpoint_lost,  ///< All copies of a part of the last checkpoint are out of reach.
+  too_few_members,  ///< Fewer than `fewest_slots` processes can reach each other.
+};
+
+/// What one rank has saved.
+struct Shard {
+  Rank rank;                         ///< In the generation that saved it.
+  std::span<const std::byte> bytes;  ///< Aligned to 64 bytes.
+};
+
+/// One process's part in one generation. Dropping it revokes the generation.
+class Generation {
+ public:
+  Generation(Generation&& other) noexcept;
+  Generation& operator=(Generation&& other) noexcept;
+  ~Generation();
+
+  /// Greater for each later generation, and the same at all its ranks. The first is at least 1.
+  [[nodiscard]] std::uint32_t number() const;
+  /// The ranks of this generation, in context 0. The context 0x7fab0005 is the team's own.
+  [[nodiscard]] Group group() const;
+  /// The endpoint of that group. It leaves when the generation is revoked.
+  [[nodiscard]] const Endpoint& endpoint() const;
+
+  /// The step of the checkpoint that it starts from, or 0 if it starts afresh.
+  [[nodiscard]] std::uint64_t step() const;
+  /// This rank's part of that checkpoint, valid until the first `save`. It is the shard of the same
+  /// rank, unless the team's size has changed. Then the shards are dealt out in order, and a rank
+  /// may get several, or none.
+  [[nodiscard]] std::span<const Shard> shards() const;
+
+  /// Every rank calls it with the same step, which is greater than the last, while none of its
+  /// messages is in flight. It waits until the checkpoint before is confirmed, copies `state`, and
+  /// returns. The copies for other machines are made in the background. Fails with `group_broken`
+  /// once the generation is revoked, and with `try_again` if `checkpoint_bytes` is too small.
+  Result<> save(std::uint64_t step, ConstBytes state);
+  /// A step before which no later generation starts.
+  [[nodiscard]] std::uint64_t confirmed() const;
+
+  /// Ends the generation at every rank. Losing one of its members does the same.
+  void revoke();
+  /// Waits until every rank has called it, which ends the team. If it fails, call `Team::next`.
+  Result<> finish();
+
+ private:
+  friend class Team;
+  explicit Generation(std::unique_ptr<team::Attempt> attempt);
+  std::unique_ptr<team::Attempt> attempt_;
+};
+
+class Team {
+ public:
+  /// Takes the place of `Job::join`, in every process of the job.
+  static Result<Team> join(const TeamPlan& plan = {});
+
+  Team(Team&& other) noexcept;
+  Team& operator=(Team&& other) noexcept;
+  /// Leaves the job. If the team is still running, the others go on without this process.
+  ~Team();
+
+  /// Revokes the last generation that it gave, and waits for a rank in a later one. Spares wait
+  /// here. Once the team has ended, it fails: with `closed` if it has finished, and otherwise with
+  /// `group_broken` and the reason.
+  Result<Generation> next();
+  [[nodiscard]] TeamOutcome outcome() const;
+
+ private:
+  explicit Team(std::shared_ptr<team::Driver> driver);
+  std::shared_ptr<team::Driver> driver_;
+};
+
+}  // namespace orrery
+
+#pragma GCC visibility pop

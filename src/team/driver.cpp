@@ -1,0 +1,203 @@
+#include "team/driver.hpp"
+
+#include <fmt/format.h>
+
+#include "base/secret.hpp"
+#include "rank/api/errors.hpp"
+
+namespace orrery::team {
+namespace {
+
+using rank::error;
+
+/// The intervals between polls, for `busy_time` after any work and at other times.
+constexpr Duration busy_interval = 1ms;
+constexpr Duration idle_interval = 10ms;
+constexpr Duration busy_time = 20ms;
+constexpr Duration longest_counted_pause = 1s;
+/// How long a process that leaves waits for its last messages to be delivered.
+constexpr Duration parting_time = 500ms;
+
+Environment environment_for(JobHost& host, const TeamPlan& plan) {
+  const Group world = host.job().world();
+  const Token token =
+      host.job().restarted() ? Token{random_value<std::uint64_t>() | 2} : first_start;
+  const int rack = plan.rack >= 0 ? plan.rack : -1 - host.machine_of(world.rank());
+  return {.host = host,
+          .self = {world.rank(), token, rack},
+          .shape = {static_cast<std::uint32_t>(plan.slots),
+                    static_cast<std::uint32_t>(plan.fewest_slots),
+                    static_cast<std::uint32_t>(plan.copies)},
+          .patience = std::min<Duration>(plan.patience, Duration::max() / 2),
+          .view = View::founding(world.size())};
+}
+
+}  // namespace
+
+Driver::Driver(Job job, Group all_ranks, const TeamPlan& plan)
+    : plan_(plan),
+      self_(all_ranks.rank()),
+      host_(std::move(job), std::move(all_ranks)),
+      member_(environment_for(host_, plan)),
+      reporter_(host_.job()) {}
+
+Result<> Driver::start() {
+  const auto started = thread_.start("orrery-team", [this] { run(); });
+  if (!started) return error(Operation::join, Cause::system, started.error());
+  return {};
+}
+
+void Driver::stop() {
+  {
+    const Lock lock(mutex_);
+    stopping_ = true;
+    if (member_.view()->has_participant(self_)) member_.revoke();
+    poll_soon();
+  }
+  thread_.join();
+  const Lock lock(mutex_);
+  host_.leave();
+}
+
+Result<std::unique_ptr<Attempt>> Driver::next() {
+  Lock lock(mutex_);
+  if (last_given_ > 0 && member_.view()->number == last_given_) member_.revoke();
+  poll_soon();
+  progress_.wait(lock, [&] {
+    return has_ended() ||
+           (member_.view()->number > last_given_ && member_.checkpoints().restored());
+  });
+  if (has_ended()) return ended();
+
+  const SharedView& view = member_.view();
+  last_given_ = view->number;
+  auto attempt =
+      std::make_unique<Attempt>(Attempt{shared_from_this(), view, host_.view_endpoint()});
+  attempt->last_step = view->base.label.step;
+  for (const ShardId id : view->inherited_by(view->duties[self_.value].slot)) {
+    const SharedShard& shard = attempt->restored.emplace_back(host_.store().find(id));
+    attempt->shards.push_back({Rank{static_cast<std::int32_t>(id.slot)}, shard->bytes()});
+  }
+  return attempt;
+}
+
+Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
+  const View& view = *attempt.view;
+  Lock lock(mutex_);
+  if (auto fits = check_budget(view, state.size()); !fits) {
+    host_.trouble = fits.error().detail;
+    return fits;
+  }
+  while (is_current(view) && !member_.checkpoints().can_save()) {
+    busy_until_ = now_ + busy_time;
+    progress_.wait(lock);
+  }
+  if (!is_current(view)) return revoked(view);
+  auto shard = host_.store().make({label.step, label.last, state.size()});
+  if (!shard) {
+    host_.trouble = shard.error().message();
+    return tl::unexpected(shard.error());
+  }
+
+  lock.unlock();
+  std::ranges::copy(state, (*shard)->bytes().begin());
+  attempt.shards.clear();
+  attempt.restored.clear();
+  lock.lock();
+  if (!is_current(view)) return revoked(view);
+  host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
+  member_.save(label);
+  attempt.last_step = label.step;
+  poll_soon();
+  return {};
+}
+
+Result<> Driver::finish(Attempt& attempt) {
+  const Result<> saved = save(attempt, {attempt.last_step, true}, {});
+  Lock lock(mutex_);
+  // After a revocation, the next view tells whether all had finished before it.
+  progress_.wait(
+      lock, [&] { return !saved || has_ended() || member_.view()->number > attempt.view->number; });
+  if (member_.outcome() == Ending::finished) return {};
+  return saved ? revoked(*attempt.view) : saved;
+}
+
+void Driver::revoke(const View& view) {
+  const Lock lock(mutex_);
+  if (!is_current(view)) return;
+  member_.revoke();
+  poll_soon();
+}
+
+std::uint64_t Driver::confirmed() {
+  const Lock lock(mutex_);
+  return member_.checkpoints().confirmed().label.step;
+}
+
+Ending Driver::outcome() {
+  const Lock lock(mutex_);
+  return member_.outcome();
+}
+
+void Driver::run() {
+  Lock lock(mutex_);
+  std::optional<Instant> parted_by;
+  while (true) {
+    if (poll()) busy_until_ = now_ + busy_time;
+    progress_.notify_all();
+    if (stopping_ && (member_.outcome() == Ending::running || member_.may_leave())) {
+      parted_by = parted_by.value_or(now_ + parting_time);
+      if (!host_.is_sending() || now_ >= *parted_by) return;
+    }
+    const Duration interval = now_ < busy_until_ ? busy_interval : idle_interval;
+    work_.wait_for(lock, std::clamp(member_.deadline() - now_, busy_interval, interval));
+  }
+}
+
+bool Driver::poll() {
+  const Instant before = std::exchange(polled_at_, Clock::now());
+  now_ += std::min(polled_at_ - before, longest_counted_pause);
+  member_.set_time(now_);
+  const bool is_busy = host_.poll(member_);
+  member_.tick();
+  if (member_.checkpoints().mislabelled()) {
+    host_.trouble = "the ranks gave different steps to one save, or not all called finish";
+  }
+  reporter_.observe(member_, polled_at_, host_.trouble);
+  return is_busy || host_.is_sending();
+}
+
+void Driver::poll_soon() {
+  busy_until_ = now_ + busy_time;
+  work_.notify_one();
+}
+
+bool Driver::is_current(const View& view) const {
+  return !stopping_ && member_.view()->number == view.number && !member_.revoked();
+}
+
+/// A holder keeps two checkpoints of each slot that it serves. Each slot stays within its share of
+/// the budget of its busiest holder, so no holder ever has to refuse a shard.
+Result<> Driver::check_budget(const View& view, std::size_t length) const {
+  std::size_t shares = 0;
+  for (const Rank holder : view.holders[view.duties[self_.value].slot]) {
+    shares = std::max(shares, 2 * view.duties[holder.value].holds.size());
+  }
+  if (length <= plan_.checkpoint_bytes / shares) return {};
+  return error(Operation::group, Cause::try_again,
+               fmt::format("saving {} bytes needs a checkpoint_bytes of {}, and the plan has {}",
+                           length, length * shares, plan_.checkpoint_bytes));
+}
+
+tl::unexpected<Error> Driver::revoked(const View& view) const {
+  return error(Operation::group, Cause::group_broken,
+               fmt::format("generation {} has been revoked", view.number));
+}
+
+tl::unexpected<Error> Driver::ended() const {
+  const bool failed = member_.outcome() != Ending::finished;
+  return error(Operation::join, failed ? Cause::group_broken : Cause::closed,
+               explain(member_, host_.trouble));
+}
+
+}  // namespace orrery::team

@@ -1,0 +1,76 @@
+// Runs one process's `Member` on a thread of its own, so that the process votes, relays and stores
+// copies while the application computes, and lets the application's thread wait for it.
+//
+// The thread sleeps between polls and never waits inside the library, where it would spin on the
+// application's core.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "orrery/team.hpp"
+#include "team/job_host.hpp"
+#include "team/reports.hpp"
+
+namespace orrery::team {
+
+class Driver;
+
+/// What a `Generation` holds.
+struct Attempt {
+  std::shared_ptr<Driver> driver;
+  SharedView view;
+  std::shared_ptr<ViewEndpoint> endpoint;
+  std::vector<SharedShard> restored;
+  std::vector<Shard> shards;  ///< The bytes of `restored`.
+  std::uint64_t last_step = 0;
+};
+
+class Driver : public std::enable_shared_from_this<Driver> {
+ public:
+  /// The plan has no defaults left in it.
+  Driver(Job job, Group all_ranks, const TeamPlan& plan);
+
+  Result<> start();
+  /// Every call fails afterwards.
+  void stop();
+
+  Result<std::unique_ptr<Attempt>> next();
+  Result<> save(Attempt& attempt, Label label, ConstBytes state);
+  Result<> finish(Attempt& attempt);
+  void revoke(const View& view);
+  [[nodiscard]] std::uint64_t confirmed();
+  [[nodiscard]] Ending outcome();
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  void run();
+  /// One round of the protocol. Returns whether more work is likely to follow soon.
+  bool poll();
+  void poll_soon();
+  [[nodiscard]] bool is_current(const View& view) const;
+  [[nodiscard]] bool has_ended() const { return stopping_ || member_.outcome() != Ending::running; }
+  [[nodiscard]] Result<> check_budget(const View& view, std::size_t length) const;
+  [[nodiscard]] tl::unexpected<Error> revoked(const View& view) const;
+  [[nodiscard]] tl::unexpected<Error> ended() const;
+
+  std::mutex mutex_;
+  std::condition_variable progress_;  ///< For the application.
+  std::condition_variable work_;      ///< For the thread.
+  rank::QuietThread thread_;
+  TeamPlan plan_;
+  Rank self_;
+  JobHost host_;
+  Member member_;
+  Reporter reporter_;
+  bool stopping_ = false;
+  std::uint32_t last_given_ = 0;  ///< The number of the last view that the application got.
+
+  /// The protocol's clock leaves out long pauses of this process, which are nobody else's silence.
+  Instant now_;
+  Instant polled_at_ = Clock::now();
+  Instant busy_until_;
+};
+
+}  // namespace orrery::team

@@ -1,0 +1,104 @@
+#include "team/job_host.hpp"
+
+namespace orrery::team {
+
+bool JobHost::poll(Member& member) {
+  const auto [messages, departed] = mailbox_.poll();
+  // A departure may be older than an event that tells of a successor, so it goes first.
+  for (const Rank rank : departed) member.suspect(rank);
+  const bool had_events = take_events(member);
+  for (const auto& [from, message] : messages) member.receive(from, message);
+  advance_transfers(member);
+  leavers_.remove_if([](Leaver& leaver) {
+    if (!leaver.done) return false;
+    leaver.thread.join();
+    return true;
+  });
+  return had_events || !messages.empty() || (current_ && current_->is_receiving());
+}
+
+void JobHost::leave() {
+  leave_view();
+  retire(std::exchange(next_, {}));
+  (void)job_.leave();  // It fails only for machines that the team has done without.
+  for (Leaver& leaver : leavers_) leaver.thread.join();
+  leavers_.clear();
+}
+
+std::optional<Address> JobHost::next_address() {
+  if (!next_) {
+    auto opened = Endpoint::open();
+    if (!opened) {
+      note(opened.error());
+      return std::nullopt;
+    }
+    next_ = std::make_shared<ViewEndpoint>(std::move(*opened));
+  }
+  return next_->endpoint().address();
+}
+
+bool JobHost::enter_view(const SharedView& view, bool as_member) {
+  const Rank self = job_.world().rank();
+  auto endpoint = std::exchange(next_, {});
+  if (as_member && endpoint &&
+      endpoint->endpoint().address() == view->entries[self.value].address &&
+      endpoint->enter(view, self).map_error([this](const Error& error) { note(error); })) {
+    current_ = std::move(endpoint);
+    return true;
+  }
+  retire(std::move(endpoint));
+  return !as_member;
+}
+
+void JobHost::send_shard(Rank to, ShardId shard) {
+  if (SharedShard bytes = store_.find(shard)) return current_->send(to, shard, std::move(bytes));
+  lacks_shard_ = true;
+}
+
+bool JobHost::take_events(Member& member) {
+  bool any = false;
+  while (const auto event = job_.next_event()) {
+    any = true;
+    const bool is_loss = event->change == PeerChange::lost;
+    is_loss ? job_.give_up(*event) : job_.acknowledge(*event);
+    if (event->rank == no_rank) continue;
+    // What has befallen this process or its agent has befallen its unused endpoint too.
+    if (event->rank == job_.world().rank()) retire(std::exchange(next_, {}));
+    if (is_loss || event->cause == Cause::peer_left) member.suspect(event->rank);
+    if (!is_loss) member.trust(event->rank);
+  }
+  return any;
+}
+
+void JobHost::advance_transfers(Member& member) {
+  if (std::exchange(lacks_shard_, false)) member.revoke();
+  if (!current_) return;
+  const auto arrivals = current_->poll(store_);
+  if (!arrivals) {
+    note(arrivals.error());
+    return member.revoke();
+  }
+  for (const auto& [id, shard] : *arrivals) {
+    store_.put(id, shard);
+    member.shard_arrived(id, shard->label());
+  }
+  store_.trim(member.view()->duties[job_.world().rank().value].holds.size());
+}
+
+void JobHost::retire(std::shared_ptr<ViewEndpoint> endpoint) {
+  if (!endpoint) return;
+  Leaver& leaver = leavers_.emplace_back();
+  const auto leave = [&leaver, endpoint] {
+    endpoint->leave();
+    leaver.done = true;
+  };
+  if (!leaver.thread.start("orrery-leaver", leave)) leave();
+}
+
+void JobHost::note(const Error& error) {
+  if (error.cause == Cause::system || error.operation == Operation::allocate) {
+    trouble = error.message();
+  }
+}
+
+}  // namespace orrery::team

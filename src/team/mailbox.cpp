@@ -1,0 +1,76 @@
+#include "team/mailbox.hpp"
+
+#include "team/protocol/codec.hpp"
+
+namespace orrery::team {
+namespace {
+
+/// A fragment's tag is its message's serial number above its length. Its immediate is its offset.
+constexpr int length_bits = 32;
+
+std::size_t length_in(Tag tag) {
+  return static_cast<std::uint32_t>(tag.value);
+}
+
+}  // namespace
+
+Mailbox::Mailbox(Group group) : group_(std::move(group)) {
+  while (incoming_.size() < standing_receives) post({});
+}
+
+void Mailbox::send(Rank to, const Message& message) {
+  if (unfinished_[to] == unfinished_limit) return;
+  ++unfinished_[to];
+  Outgoing& outgoing = outgoing_.emplace_back(Outgoing{to, encode(message)});
+  const std::span<const std::byte> bytes = outgoing.bytes;
+  const Tag tag{std::uint64_t{++serial_} << length_bits | bytes.size()};
+  for (std::size_t offset = 0; offset < bytes.size(); offset += fragment_bytes) {
+    const auto fragment = bytes.subspan(offset, std::min(fragment_bytes, bytes.size() - offset));
+    outgoing.fragments.push_back(group_.send(to, tag, fragment, {.immediate = offset}));
+  }
+}
+
+Mailbox::Delivery Mailbox::poll() {
+  Delivery delivery;
+  // The count is bounded since receives fail at once for as long as a loss is unacknowledged.
+  for (std::size_t left = standing_receives; left > 0 && incoming_.front().request.test(); --left) {
+    Incoming incoming = std::move(incoming_.front());
+    incoming_.pop_front();
+    if (const auto fragment = incoming.request.wait(); fragment && fragment->peer != no_rank) {
+      take_fragment(*fragment, incoming.buffer, delivery);
+    }
+    post(std::move(incoming));
+  }
+  outgoing_.remove_if([&](Outgoing& outgoing) {
+    for (; !outgoing.fragments.empty(); outgoing.fragments.pop_back()) {
+      if (!outgoing.fragments.back().test()) return false;
+      const auto sent = outgoing.fragments.back().wait();
+      if (!sent && sent.error().cause == Cause::peer_left) delivery.departed.push_back(outgoing.to);
+    }
+    if (--unfinished_[outgoing.to] == 0) unfinished_.erase(outgoing.to);
+    return true;
+  });
+  return delivery;
+}
+
+void Mailbox::post(Incoming incoming) {
+  incoming.request = group_.receive(any_source, any_tag, std::span(incoming.buffer));
+  incoming_.push_back(std::move(incoming));
+}
+
+void Mailbox::take_fragment(const Completion& fragment, std::span<const std::byte> buffer,
+                            Delivery& delivery) {
+  Assembly& assembly = assemblies_[fragment.peer];
+  if (fragment.immediate == 0) assembly = {fragment.incarnation, fragment.tag};
+  if (assembly.sender == fragment.incarnation && assembly.tag == fragment.tag &&
+      assembly.bytes.size() == fragment.immediate) {
+    assembly.bytes.insert(assembly.bytes.end(), buffer.begin(), buffer.begin() + fragment.length);
+    if (assembly.bytes.size() < length_in(assembly.tag)) return;
+    if (auto message = decode(assembly.bytes, group_.size())) {
+      delivery.messages.emplace_back(fragment.peer, std::move(*message));
+    }
+  }
+  assemblies_.erase(fragment.peer);
+}
+
+}  // namespace orrery::team

@@ -1,0 +1,96 @@
+#include "team/reports.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+namespace orrery::team {
+namespace {
+
+/// Such as "ranks 2, 3".
+std::string list(const char* noun, const std::vector<int>& numbers) {
+  constexpr std::size_t named_limit = 8;
+  const std::size_t named = std::min(numbers.size(), named_limit);
+  return fmt::format(
+      "{}{} {}{}", noun, numbers.size() > 1 ? "s" : "",
+      fmt::join(std::span(numbers).first(named), ", "),
+      named < numbers.size() ? fmt::format(" and {} more", numbers.size() - named) : "");
+}
+
+}  // namespace
+
+std::string explain(const Member& member, const std::string& trouble) {
+  std::string text;
+  switch (member.outcome()) {
+    case Ending::running: return "this process has left the team";
+    case Ending::finished: return "the team has finished";
+    case Ending::no_progress:
+      text = fmt::format("{} generations in a row have ended with no fault and no new checkpoint",
+                         futile_view_limit);
+      break;
+    case Ending::no_quorum:
+      text = fmt::format("no quorum of the team's {} members can be reached",
+                         member.view()->members.size());
+      break;
+    case Ending::checkpoint_lost:
+      text = "the last checkpoint is lost, as no copy of one of its shards can be reached";
+      break;
+    case Ending::too_few_members:
+      text = "too few processes can reach each other to fill the plan's fewest_slots";
+      break;
+  }
+  return trouble.empty() ? text : fmt::format("{} (the last error here: {})", text, trouble);
+}
+
+Reporter::Reporter(const Job& job) : job_(job) {
+  // It is opened for reading too, so that a launcher's death can't raise SIGPIPE here.
+  if (const char* path = std::getenv(wire::team_notes_variable)) {
+    launcher_ = Descriptor(::open(path, O_RDWR | O_CLOEXEC));
+  }
+}
+
+void Reporter::observe(const Member& member, Instant now, const std::string& trouble) {
+  using enum wire::TeamNote::Kind;
+  if (member.outcome() != Ending::running) {
+    if (std::exchange(has_told_end_, true)) return;
+    return tell(member.outcome() == Ending::finished ? finished : gave_up,
+                explain(member, trouble));
+  }
+  const View& view = *member.view();
+  const bool is_new = std::exchange(seen_view_, view.number) != view.number;
+  if (!stalled_since_ && (is_new || member.revoked())) stalled_since_ = now;
+  if (!stalled_since_ || member.revoked() || view.number == 0) return;
+
+  // The first participant is the first to know that every rank and every copy is in place.
+  const bool speaks = view.participants.front() == job_.world().rank();
+  if (speaks && member.checkpoints().confirmed_sequence() == 0) return;
+  if (speaks && view.number > 1) tell(recovered, describe_recovery(view, now - *stalled_since_));
+  stalled_since_.reset();
+}
+
+std::string Reporter::describe_recovery(const View& view, Duration took) const {
+  std::vector<int> ranks;
+  std::vector<int> machines;
+  for (const Rank rank : view.lost) {
+    ranks.push_back(rank.value);
+    const int machine = job_.machine_of(rank);
+    if (std::ranges::count(machines, machine) == 0) machines.push_back(machine);
+  }
+  const std::string loss = ranks.empty() ? ""
+                                         : fmt::format("lost {} on {}; ", list("rank", ranks),
+                                                       list("machine", machines));
+  return fmt::format("{}went back to step {} in {:.2f} s, as generation {} with {} ranks", loss,
+                     view.base.label.step, std::chrono::duration<double>(took).count(), view.number,
+                     view.holders.size());
+}
+
+void Reporter::tell(wire::TeamNote::Kind kind, const std::string& text) const {
+  if (!launcher_) return;
+  wire::TeamNote note{kind, job_.world().rank()};
+  text.copy(note.text.data(), note.text.size() - 1);
+  [[maybe_unused]] const auto written = ::write(launcher_.get(), &note, sizeof(note));
+}
+
+}  // namespace orrery::team

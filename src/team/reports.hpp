@@ -1,0 +1,32 @@
+// Puts a team's recoveries and its end into words, and tells the launcher if that wants to know.
+#pragma once
+
+#include "base/descriptor.hpp"
+#include "orrery/orrery.hpp"
+#include "team/protocol/member.hpp"
+#include "wire/team_note.hpp"
+
+namespace orrery::team {
+
+/// Why the team has ended for this member. `trouble` is the last local error, if any.
+std::string explain(const Member& member, const std::string& trouble);
+
+class Reporter {
+ public:
+  explicit Reporter(const Job& job);
+
+  /// After each round of the protocol.
+  void observe(const Member& member, Instant now, const std::string& trouble);
+
+ private:
+  [[nodiscard]] std::string describe_recovery(const View& view, Duration took) const;
+  void tell(wire::TeamNote::Kind kind, const std::string& text) const;
+
+  const Job& job_;
+  Descriptor launcher_;
+  bool has_told_end_ = false;
+  std::uint32_t seen_view_ = 0;
+  std::optional<Instant> stalled_since_;  ///< From a revocation until a later view is restored.
+};
+
+}  // namespace orrery::team

@@ -1,0 +1,123 @@
+#include "team/view_endpoint.hpp"
+
+#include "base/bytes.hpp"
+
+namespace orrery::team {
+namespace {
+
+constexpr Context shard_context{0x7fab0005};
+constexpr std::size_t piece_bytes = 2 * mebibyte;
+/// Transfers share a link equally, so these limit how much of it a process's shards take. The
+/// application runs during a save, and waits during a restore.
+constexpr std::size_t pieces_while_saving = 2;
+constexpr std::size_t pieces_while_restoring = 8;
+
+std::span<std::byte> piece_at(const StoredShard& shard, std::size_t offset) {
+  const auto rest = shard.bytes().subspan(offset);
+  return rest.first(std::min(rest.size(), piece_bytes));
+}
+
+/// Removes the requests at the front that have succeeded, and returns how many they were.
+Result<std::size_t> reap(std::deque<Request>& requests) {
+  std::size_t count = 0;
+  for (; !requests.empty() && requests.front().test(); requests.pop_front(), ++count) {
+    if (const auto done = requests.front().wait(); !done) return tl::unexpected(done.error());
+  }
+  return count;
+}
+
+}  // namespace
+
+Result<> ViewEndpoint::enter(SharedView view, Rank self) {
+  view_ = std::move(view);
+  // The endpoint may have waited through losses and returns that are over by now.
+  while (const auto event = endpoint_.next_event()) endpoint_.acknowledge(*event);
+  auto peers = endpoint_.group(shard_context, {});
+  if (!peers) return tl::unexpected(peers.error());
+  peers_ = std::move(*peers);
+  if (view_->duties[self.value].slot == no_slot) return {};
+
+  std::vector<Address> addresses;
+  addresses.reserve(view_->holders.size());
+  for (const auto& holders : view_->holders) {
+    addresses.push_back(view_->entries[holders.front().value].address);
+  }
+  return endpoint_.group(Context{0}, addresses).map([&](Group group) {
+    slots_ = std::move(group);
+  });
+}
+
+void ViewEndpoint::leave() {
+  (void)endpoint_.leave();  // Its errors tell of the losses for which the view has been revoked.
+  outgoing_.clear();
+  incoming_.clear();
+}
+
+void ViewEndpoint::send(Rank to, ShardId id, SharedShard shard) {
+  auto& [kept, requests] = outgoing_.emplace_back(Outgoing{std::move(shard)});
+  requests.push_back(peers_.send(peer(to), tag_of(id), std::span(&kept->header, 1)));
+  for (std::size_t offset = 0; offset < kept->header.length; offset += piece_bytes) {
+    requests.push_back(peers_.send(peer(to), tag_of(id), piece_at(*kept, offset)));
+  }
+}
+
+void ViewEndpoint::receive(Rank from, ShardId id) {
+  Incoming& incoming = incoming_.emplace_back(Incoming{peer(from), id});
+  incoming.requests.push_back(
+      peers_.receive(incoming.from, tag_of(id), std::span(&incoming.header, 1)));
+}
+
+Result<std::vector<ViewEndpoint::Arrival>> ViewEndpoint::poll(ShardStore& store) {
+  for (Outgoing& outgoing : outgoing_) {
+    if (const auto reaped = reap(outgoing.requests); !reaped) return tl::unexpected(reaped.error());
+  }
+  outgoing_.remove_if([](const Outgoing& outgoing) { return outgoing.requests.empty(); });
+
+  std::vector<Arrival> arrivals;
+  for (auto incoming = incoming_.begin(); incoming != incoming_.end();) {
+    const Result<bool> complete = advance(*incoming, store);
+    if (!complete) return tl::unexpected(complete.error());
+    if (*complete) arrivals.push_back({incoming->id, incoming->shard});
+    incoming = *complete ? incoming_.erase(incoming) : std::next(incoming);
+  }
+  return arrivals;
+}
+
+/// An address that can't be added gives `no_rank`, on which the transfer fails.
+Rank ViewEndpoint::peer(Rank rank_in_job) {
+  const auto [found, is_new] = peer_ranks_.try_emplace(rank_in_job);
+  if (is_new) {
+    found->second =
+        peers_.add(std::span(&view_->entries[rank_in_job.value].address, 1)).value_or(no_rank);
+  }
+  return found->second;
+}
+
+Tag ViewEndpoint::tag_of(ShardId id) const {
+  const std::uint64_t sequence = id.checkpoint == view_->base.id ? 1 : id.checkpoint.sequence;
+  return {sequence << 32 | id.slot};
+}
+
+Result<bool> ViewEndpoint::advance(Incoming& incoming, ShardStore& store) {
+  const auto reaped = reap(incoming.requests);
+  if (!reaped) return tl::unexpected(reaped.error());
+  if (incoming.shard) {
+    pieces_in_flight_ -= *reaped;
+  } else {
+    if (*reaped == 0) return false;
+    auto shard = store.make(incoming.header);
+    if (!shard) return tl::unexpected(shard.error());
+    incoming.shard = std::move(*shard);
+  }
+  const std::size_t window =
+      incoming.id.checkpoint == view_->base.id ? pieces_while_restoring : pieces_while_saving;
+  while (incoming.posted < incoming.header.length && pieces_in_flight_ < window) {
+    const auto piece = piece_at(*incoming.shard, incoming.posted);
+    incoming.requests.push_back(peers_.receive(incoming.from, tag_of(incoming.id), piece));
+    incoming.posted += piece.size();
+    ++pieces_in_flight_;
+  }
+  return incoming.posted == incoming.header.length && incoming.requests.empty();
+}
+
+}  // namespace orrery::team
