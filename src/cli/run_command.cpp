@@ -38,8 +38,10 @@ CLI::Option* add_amount(CLI::App& parser, const std::string& name, Number& field
 
 void add_failure_options(CLI::App& parser, launch::Options& options) {
   parser.option_defaults()->group("Failures");
-  add_choice(parser, "--on-failure", options.on_failure, {"stop", "continue", "restart"},
+  add_choice(parser, "--on-failure", options.on_failure, {"stop", "continue", "restart", "recover"},
              "What to do when a rank or an agent dies");
+  add_amount(parser, "--spare-machines", options.spare_machines, INT_MAX,
+             "How many of the machines stand by, for a program that recovers with a Team");
   add_amount(parser, "--restarts-per-minute", options.restarts_per_minute, INT_MAX,
              "For each rank and agent; one more failure stops the job");
   add_amount(parser, "--grace", options.grace_seconds, seconds_limit,

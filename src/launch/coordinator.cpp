@@ -54,6 +54,9 @@ int Coordinator::status() const {
   if (signal_status_ != 0) return signal_status_;
   if (hub_ && hub_->first_failure()) return hub_->first_failure()->status;
   for (const auto& [machine, status] : machine_failures_) {
+    // A team has done without a machine whose own process was killed.
+    if (plan_.on_one_host() && hub_->team_has_finished() && status > exit_status::of_signal(0))
+      continue;
     // The machine that has told of the successor answers for it. A real one answers for itself.
     if (!plan_.on_one_host() || !hub_->has_been_replaced(machine)) return status;
   }

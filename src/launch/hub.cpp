@@ -100,6 +100,9 @@ void Hub::hear(Member& member, Message message) {
   }
   if (state_ != State::running) return;
   if (message.kind == ready && ++ready_ == seats_.size()) broadcast({ready});
+  if (message.kind == team_finished && !std::exchange(team_has_finished_, true)) {
+    broadcast({team_finished});
+  }
   if (message.kind == fence_broken) break_fences();
   if (message.kind == rejoined) dismiss(message.body);
   if (message.kind == fence) add_to_fence(member, std::move(message));

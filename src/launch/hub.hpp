@@ -32,6 +32,7 @@ class Hub {
   void say_goodbye(bool ended_well);
 
   [[nodiscard]] const std::optional<Failure>& first_failure() const { return first_failure_; }
+  [[nodiscard]] bool team_has_finished() const { return team_has_finished_; }
   /// Whether all that it said has arrived wherever it is still wanted.
   [[nodiscard]] bool flushed() const;
   [[nodiscard]] bool has_local_links() const;
@@ -89,6 +90,7 @@ class Hub {
   std::size_t fence_parts_ = 0;
   std::int32_t fence_protocol_ = 0;  ///< Of those parts.
   bool fences_broken_ = false;
+  bool team_has_finished_ = false;
   std::optional<Failure> first_failure_;
   std::optional<Failure> cause_of_stop_;  ///< The first of the failures that stop the job.
   bool decided_ = false;                  ///< Every machine had finished, or was gone.

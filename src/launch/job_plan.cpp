@@ -45,6 +45,12 @@ Outcome<> check(const Options& options) {
     return failure("--machine-index must be from 0 to {}, as --machines is {}",
                    options.machines - 1, options.machines);
   }
+  if (options.spare_machines > 0 && options.on_failure != FailurePolicy::recover) {
+    return failure("--spare-machines needs --on-failure recover");
+  }
+  if (options.rejoin.empty() && options.spare_machines >= options.machines) {
+    return failure("--spare-machines must be fewer than --machines, which includes them");
+  }
   return {};
 }
 

@@ -13,19 +13,20 @@ namespace orrery::launch {
 
 struct Message {
   enum class Kind : std::uint32_t {
-    join,          ///< To the hub, first: a Join.
-    table,         ///< From the hub, once all have joined: the JobTable.
-    ready,         ///< On one host: this agent has started. From the hub: all have.
-    fence,         ///< To the hub, a machine's part of a fence. From it, all the parts.
-    fence_broken,  ///< To the hub: this machine can't fence again. From it: so none can finish.
-    failed,        ///< A rank has failed, and the job goes on. From the hub: the first so far.
-    stop,          ///< The job must end, for this failure.
-    finished,      ///< To the hub: every failure of this machine's ranks has been told.
-    verdict,       ///< From the hub: the job's status, and the reason unless that is 0.
-    undecided,     ///< From the hub: a machine has rejoined without it, or is lost and may have.
-    goodbye,       ///< The speaker is done, so the end of the link says nothing more.
-    pulse,         ///< The Link's own: a sign of life, and an acknowledgement.
-    rejoined,      ///< To the hub: a later start has taken the place of this MachineId.
+    join,           ///< To the hub, first: a Join.
+    table,          ///< From the hub, once all have joined: the JobTable.
+    ready,          ///< On one host: this agent has started. From the hub: all have.
+    fence,          ///< To the hub, a machine's part of a fence. From it, all the parts.
+    fence_broken,   ///< To the hub: this machine can't fence again. From it: so none can finish.
+    failed,         ///< A rank has failed, and the job goes on. From the hub: the first so far.
+    stop,           ///< The job must end, for this failure.
+    finished,       ///< To the hub: every failure of this machine's ranks has been told.
+    verdict,        ///< From the hub: the job's status, and the reason unless that is 0.
+    undecided,      ///< From the hub: a machine has rejoined without it, or is lost and may have.
+    goodbye,        ///< The speaker is done, so the end of the link says nothing more.
+    pulse,          ///< The Link's own: a sign of life, and an acknowledgement.
+    rejoined,       ///< To the hub: a later start has taken the place of this MachineId.
+    team_finished,  ///< To the hub, and from it to all: a rank has said so.
   };
 
   Kind kind{};

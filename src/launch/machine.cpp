@@ -118,6 +118,10 @@ void Machine::start_ranks() {
     if (const auto started = start_mpi_servers(); !started)
       return fail({.reason = started.error()});
   }
+  if (recovers()) {
+    if (const auto listens = listen_for_team_notes(); !listens)
+      return fail({.reason = listens.error()});
+  }
   if (SingletonWatch::is_needed(plan_, seat_.table)) watch_for_singletons();
   for (RankProcess& rank : ranks_) start_rank(rank);
 }
@@ -133,6 +137,7 @@ void Machine::start_rank(RankProcess& rank) {
   if (!output || !errors) return fail({.reason = output ? errors.error() : output.error()});
   auto environment = rank_environment(plan_, place_, seat_, rank.rank);
   environment.set(bootstrap::variable::restarted, rank.last_group != 0 ? "1" : "0");
+  introduce_team(environment);
   if (mpi_) {
     const auto introduced = mpi_->introduce(rank.rank, environment);
     if (!introduced) return fail({.reason = introduced.error()});
@@ -205,6 +210,8 @@ void Machine::on_message(std::optional<Message> message) {
     mpi_->finish_fence(std::move(message->body));
   } else if (message->kind == fence_broken && mpi_ && !stopping) {
     mpi_->finish_fence(std::nullopt);
+  } else if (message->kind == team_finished) {
+    on_team_finished();
   } else if (message->kind == stop) {
     pass_stop_on(message->status);
     stop_for(message->as_failure());
@@ -276,9 +283,11 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   rank.errors.drain();
   const bool in_mpi = mpi_ && mpi_->is_connected(rank.slot);
   const bool failed = !ending.clean() || in_mpi;
-  const bool restarts = !ending.clean() && plan_.options.on_failure == FailurePolicy::restart;
+  read_team_notes();
+  const bool restarts = !ending.clean() && (plan_.options.on_failure == FailurePolicy::restart ||
+                                            replaces_for_team(rank));
   const Failure failure = failure_of(rank, ending);
-  const bool counts = failed && !restarts && !rank.asked;
+  const bool counts = failed && !restarts && !rank.asked && !is_expendable(rank);
   const auto status = static_cast<std::uint16_t>(counts ? failure.status : 0);
   const wire::RankExit exit{rank.slot, ending.clean(), restarts, status};
   agent_.tell(exit);
@@ -296,9 +305,16 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
       return retire(rank, exit);
     case FailurePolicy::restart:
       if (const auto refusal = spend_restart(rank, failure)) return fail(*refusal);
-      report(failure.reason + "; restarting it");
-      return loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
+      break;
+    case FailurePolicy::recover:
+      if (restarts) break;
+      status_of_last_loss_ = failure.status;
+      if (counts) carry_on_after(failure, "");
+      if (!rank.team_ending && !rank.asked) report(failure.reason + "; carrying on");
+      return retire(rank, exit);
   }
+  report(failure.reason + "; restarting it");
+  loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
 }
 
 std::optional<Failure> Machine::spend_restart(RankProcess& rank, Failure failure) {
@@ -317,6 +333,7 @@ void Machine::note_during_stop(RankProcess& rank, const Failure& failure) {
   switch (plan_.options.on_failure) {
     case FailurePolicy::stop: return note_further_cause(failure);
     case FailurePolicy::carry_on: return carry_on_after(failure, "");
+    case FailurePolicy::recover: return report(failure.reason);
     case FailurePolicy::restart:
       if (const auto refusal = spend_restart(rank, failure)) return note_further_cause(*refusal);
       return report(failure.reason);

@@ -17,6 +17,7 @@
 #include "launch/output.hpp"
 #include "launch/restart_budget.hpp"
 #include "launch/verdict.hpp"
+#include "wire/team_note.hpp"
 
 namespace orrery::launch {
 
@@ -53,6 +54,7 @@ class Machine {
     OutputStream errors;
     RestartBudget restarts;
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
+    std::optional<wire::TeamNote::Kind> team_ending;
     bool began_mpi = false;
     bool has_last_words = false;  ///< While a stop waits for its filter.
     Instant ended_at;
@@ -98,6 +100,18 @@ class Machine {
   [[nodiscard]] bool stops_at_failure() const {
     return plan_.options.on_failure == FailurePolicy::stop;
   }
+
+  // machine_team.cpp
+  [[nodiscard]] bool recovers() const { return plan_.options.on_failure == FailurePolicy::recover; }
+  Outcome<> listen_for_team_notes();
+  void introduce_team(bootstrap::Environment& environment) const;
+  void read_team_notes();
+  void on_team_finished();
+  /// Whether its failure is left to the team, and so is none of the job's.
+  [[nodiscard]] bool is_expendable(const RankProcess& rank) const;
+  /// Whether the failed rank is to be started again for its team. That spends one of its restarts.
+  bool replaces_for_team(RankProcess& rank);
+  [[nodiscard]] std::optional<Failure> team_failure() const;
 
   // machine_stop.cpp
   void tell_hub(const Message& message) const;
@@ -171,6 +185,10 @@ class Machine {
   bool told_hub_all_ = false;
   bool explained_ = false;
   bool output_is_lost_ = false;
+  PipeEnds team_notes_;
+  bool team_has_finished_ = false;
+  bool has_told_why_team_failed_ = false;
+  int status_of_last_loss_ = exit_status::failed;
   bool over_ = false;  ///< Only the output is left.
 };
 

@@ -276,9 +276,11 @@ bool Machine::done() const {
 int Machine::conclude() {
   if (interruption_ != 0) return interruption_;
   const bool vouches = !coordinator_sees_whole_job();
-  const auto failure = vouches ? verdict_.failure_or_doubt() : verdict_.failure();
+  auto failure = vouches ? verdict_.failure_or_doubt() : verdict_.failure();
+  if (recovers()) failure = team_failure();
   if (!failure) return 0;
-  if (state_ == State::lingering && vouches && !named_.contains(failure->reason)) {
+  const bool explains = vouches || (recovers() && !verdict_.failure() && place_.id.value == 0);
+  if (state_ == State::lingering && explains && !named_.contains(failure->reason)) {
     report(failure->reason);
   }
   return failure->status;

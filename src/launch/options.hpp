@@ -12,6 +12,7 @@ enum class FailurePolicy : std::uint8_t {
   stop,      ///< The first failure ends the job.
   carry_on,  ///< A failed rank stays dead. A dead agent is replaced.
   restart,   ///< Failed ranks are started again too.
+  recover,   ///< The same, and the job succeeds if its team finishes, whatever was lost before.
 };
 
 enum class Binding : std::uint8_t {
@@ -37,6 +38,7 @@ struct Options {
   /// off since the survivors of a program that ignores losses would run on to no purpose. Choose
   /// one if the program handles its peers' errors. See journal/the-ledger.md for their cost.
   FailurePolicy on_failure = FailurePolicy::stop;
+  int spare_machines = 0;  ///< How many of the machines, from the last, a team holds in reserve.
   int restarts_per_minute = 20;  ///< For each rank and agent. One more failure stops the job.
   double grace_seconds = 3;      ///< From asking ranks to end until killing them.
 
