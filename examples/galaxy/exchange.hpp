@@ -1,20 +1,16 @@
 // The one pattern of messages that the simulation needs.
 #pragma once
 
-#include <cstdio>
-#include <cstdlib>
 #include <orrery/orrery.hpp>
+#include <stdexcept>
 #include <vector>
 
 namespace galaxy {
 
-/// This program stops at any failure. checkpoint.cpp shows how to carry on instead.
+/// Any failure ends the present attempt. `main` catches it, and goes on with the next generation.
 template <typename Value>
 Value must(orrery::Result<Value> result) {
-  if (!result) {
-    std::fprintf(stderr, "%s\n", result.error().message().c_str());
-    std::_Exit(1);
-  }
+  if (!result) throw std::runtime_error(result.error().message());
   if constexpr (!std::is_void_v<Value>) return std::move(*result);
 }
 

@@ -6,7 +6,11 @@
 // along their borders, and each star walks a Barnes-Hut tree that is read remotely as needed. At
 // the end, the forces are checked against direct summation. The answer is the same to the last
 // bit on any number of ranks and machines, since no sum's order depends on who holds a star.
+//
+// With `--on-failure recover`, it also outlives lost ranks and machines, with the same answer. All
+// that takes is `restore`, the `save` in `simulate`, and the loop in `main`.
 #include <algorithm>
+#include <cstdio>
 #include <numbers>
 #include <random>
 
@@ -20,6 +24,7 @@ namespace {
 constexpr double disc_mass = 0.7;
 constexpr double disc_radius = 7;
 constexpr double time_step = 0.04;
+constexpr int steps_between_checkpoints = 10;
 
 struct Options {
   int stars = 20'000;
@@ -28,7 +33,7 @@ struct Options {
   double angle = 0.5;
 };
 
-/// What this rank has taken from the others.
+/// What this rank has taken from the others, in one generation.
 struct Traffic {
   std::uint64_t migrants = 0;
   std::uint64_t halo_stars = 0;
@@ -62,12 +67,12 @@ void set_in_orbit(Star& star) {
   star.velocity += Vector{-outward.y, outward.x} * std::sqrt(std::max(pull, 0.0) / square(outward));
 }
 
-void update_gravity(const orrery::Job& job, std::vector<Star>& stars, double angle,
+void update_gravity(const orrery::Generation& generation, std::vector<Star>& stars, double angle,
                     Traffic& traffic) {
-  const Domains domains(job.world(), stars);
+  const Domains domains(generation.group(), stars);
   traffic.migrants += domains.migrate(stars);
   const std::vector<Star> halo = domains.exchange_halos(stars);
-  Tree tree(job, domains.width(), stars, halo);
+  Tree tree(generation, domains.width(), stars, halo);
   tree.compute_gravity(stars, angle);
   traffic.halo_stars += halo.size();
   traffic.reads += tree.reads();
@@ -78,25 +83,42 @@ void kick(Star& star, double time) {
   star.velocity += dark_gravity(star.position) * time;
 }
 
-/// Returns this rank's stars.
-std::vector<Star> simulate(const orrery::Job& job, const Options& options, Traffic& traffic) {
-  const orrery::Group world = job.world();
+std::vector<Star> make_disc(const orrery::Generation& generation, const Options& options) {
+  const orrery::Group world = generation.group();
   std::vector<Star> stars;
   for (int id = world.rank().value; id < options.stars; id += world.size()) {
     stars.push_back(make_star(id, options.stars));
   }
-  update_gravity(job, stars, options.angle, traffic);
+  Traffic uncounted;
+  update_gravity(generation, stars, options.angle, uncounted);
   std::ranges::for_each(stars, set_in_orbit);
-  traffic = {};
+  return stars;
+}
 
-  for (int step = 1; step <= options.steps; ++step) {
+/// It doesn't matter which rank gets which stars, since they migrate in the next step.
+std::vector<Star> restore(const orrery::Generation& generation) {
+  std::vector<Star> stars;
+  for (const orrery::Shard& shard : generation.shards()) {
+    const auto* first = reinterpret_cast<const Star*>(shard.bytes.data());
+    stars.insert(stars.end(), first, first + shard.bytes.size() / sizeof(Star));
+  }
+  return stars;
+}
+
+/// Returns this rank's stars.
+std::vector<Star> simulate(orrery::Generation& generation, const Options& options,
+                           Traffic& traffic) {
+  auto stars = generation.step() == 0 ? make_disc(generation, options) : restore(generation);
+  for (int step = static_cast<int>(generation.step()) + 1; step <= options.steps; ++step) {
     for (Star& star : stars) {
       kick(star, time_step / 2);
       star.position += star.velocity * time_step;
     }
-    update_gravity(job, stars, options.angle, traffic);
+    update_gravity(generation, stars, options.angle, traffic);
     for (Star& star : stars) kick(star, time_step / 2);
-    if (step % 50 == 0 && world.rank().value == 0) std::fprintf(stderr, "step %d\n", step);
+    if (step % steps_between_checkpoints == 0) must(generation.save(step, std::span{stars}));
+    if (step % 50 == 0 && generation.group().rank().value == 0)
+      std::fprintf(stderr, "step %d\n", step);
   }
   return stars;
 }
@@ -130,12 +152,29 @@ int report(std::span<Star> stars, const Options& options, const Traffic& traffic
               traffic.migrants, traffic.halo_stars, traffic.reads);
   std::printf("the forces differ from direct summation by %.2g\n", error);
   std::printf("%zu stars end with the digest %016lx\n", stars.size(), digest(stars));
+  std::fflush(stdout);  // Once the team has finished, no other rank would repeat this.
   // Taking a box for one mass is wrong by a term in the square of its angle.
   const bool accurate = error <= 0.1 * options.angle * options.angle + 1e-12;
   if (!accurate) std::fprintf(stderr, "the check of the forces failed\n");
   const bool drawn = draw(stars, options.picture);
   if (!drawn) std::fprintf(stderr, "cannot write %s\n", options.picture);
   return accurate && drawn ? 0 : 1;
+}
+
+/// Runs from the last checkpoint to the report, and returns the exit status.
+int attempt(orrery::Generation& generation, const Options& options) {
+  const orrery::Group world = generation.group();
+  Traffic traffic;
+  const std::vector<Star> own = simulate(generation, options, traffic);
+  must(world.allreduce(std::span{&traffic, 1}, orrery::Element::uint64, orrery::Reduction::sum));
+  auto all = exchange<Star>(
+      world, [&](orrery::Rank to) { return std::span{own}.first(to.value == 0 ? own.size() : 0); });
+  return world.rank().value == 0 ? report(all, options, traffic) : 0;
+}
+
+int fail(const orrery::Error& error) {
+  std::fprintf(stderr, "%s\n", error.message().c_str());
+  return 1;
 }
 
 }  // namespace
@@ -153,13 +192,18 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
 
-  const orrery::Job job = must(orrery::Job::join());
-  const orrery::Group world = job.world();
-  Traffic traffic;
-  const std::vector<Star> own = simulate(job, options, traffic);
-
-  must(world.allreduce(std::span{&traffic, 1}, orrery::Element::uint64, orrery::Reduction::sum));
-  auto all = exchange<Star>(
-      world, [&](orrery::Rank to) { return std::span{own}.first(to.value == 0 ? own.size() : 0); });
-  return world.rank().value == 0 ? report(all, options, traffic) : 0;
+  auto team = orrery::Team::join({.fewest_slots = 1});
+  int status = 0;
+  while (team) {
+    auto generation = team->next();
+    if (team->outcome() == orrery::TeamOutcome::finished) return status;
+    if (!generation) return fail(generation.error());
+    try {
+      status = attempt(*generation, options);
+      must(generation->finish());
+    } catch (const std::runtime_error& failure) {
+      if (generation->group().rank().value == 0) std::fprintf(stderr, "%s\n", failure.what());
+    }
+  }
+  return fail(team.error());
 }

@@ -21,9 +21,9 @@ void for_each_box(std::span<const Node> nodes, int bits, const auto& visit) {
 
 }  // namespace
 
-Tree::Tree(const orrery::Job& job, double width, std::span<const Star> own,
+Tree::Tree(const orrery::Generation& generation, double width, std::span<const Star> own,
            std::span<const Star> halo)
-    : world_(job.world()), self_(world_.rank()), width_(width), keys_(world_.size()) {
+    : world_(generation.group()), self_(world_.rank()), width_(width), keys_(world_.size()) {
   const std::vector<Node> own_cells = build_cells(own);
   auto cells = exchange<Node>(world_, [&](orrery::Rank) { return std::span{own_cells}; });
   // A cell of the halo is opened by most walks near it, so it is built again here instead of read.
@@ -32,14 +32,15 @@ Tree::Tree(const orrery::Job& job, double width, std::span<const Star> own,
   }
   root_ = join(cells);
 
-  region_ = must(job.expose(std::span{nodes_}, orrery::Access::read));
+  region_ = must(generation.endpoint().expose(std::span{nodes_}, orrery::Access::read));
   const orrery::Key key = region_.key();
   must(world_.allgather(std::span{&key, 1}, std::span{keys_}));
 }
 
-/// The nodes must stay exposed until the slowest rank has finished its walks.
+/// The nodes must stay exposed until the slowest rank has finished its walks. If the barrier
+/// fails, so does the group's next collective.
 Tree::~Tree() {
-  must(world_.barrier());
+  if (std::uncaught_exceptions() == 0) (void)world_.barrier();
 }
 
 /// A walk that needs a remote node posts the read and stands aside, and the others go on. By its

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <orrery/team.hpp>
 
 #include "domains.hpp"
 
@@ -26,7 +27,8 @@ struct Node {
 /// Making and destroying one are collective.
 class Tree {
  public:
-  Tree(const orrery::Job& job, double width, std::span<const Star> own, std::span<const Star> halo);
+  Tree(const orrery::Generation& generation, double width, std::span<const Star> own,
+       std::span<const Star> halo);
   ~Tree();
 
   /// A box that looks narrower than `angle` from a star counts as one mass.

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "launch/command.hpp"
+#include "team/victims.hpp"
 
 namespace orrery::test {
 namespace {
@@ -17,14 +17,7 @@ Words job_in(const Scratch& folder) {
 }
 
 void kill_machine(const Command& job, int machine, const std::function<void()>& while_frozen) {
-  const std::string mark = fmt::format("ORRERY_MACHINE={}{}", machine, '\0');
-  std::vector<pid_t> victims;
-  for (const char* name : {"orrery-agent", "checkpoint"}) {
-    for (const pid_t process : job.family(name)) {
-      const std::string environment = read_file(fmt::format("/proc/{}/environ", process));
-      if (environment.find(mark) != std::string::npos) victims.push_back(process);
-    }
-  }
+  const std::vector<pid_t> victims = processes_on(job, machine, {"orrery-agent", "checkpoint"});
   ASSERT_EQ(victims.size(), 3);
   // They fall silent together, so none can tell of another's end.
   for (const pid_t process : victims) ::kill(process, SIGSTOP);

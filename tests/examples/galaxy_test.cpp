@@ -1,4 +1,6 @@
-#include "launch/command.hpp"
+#include <sys/stat.h>
+
+#include "team/victims.hpp"
 
 namespace orrery::test {
 namespace {
@@ -30,6 +32,32 @@ TEST(Galaxy, GivesTheSameAnswerOnAnyNumberOfMachines) {
     EXPECT_THAT(output, ContainsRegex("[1-9][0-9]* stars migrated, [1-9][0-9]* were sent in halos, "
                                       "and [1-9][0-9]* reads"));
   }
+}
+
+TEST(Galaxy, GivesTheSameAnswerAfterLosingAMachineAnAgentAndARank) {
+  const Scratch scratch;
+  Command calm({GALAXY, "400", "200", scratch / "calm"});
+  // Opening a pipe blocks, so the job can't finish before the faults, however long they take.
+  ASSERT_EQ(::mkfifo((scratch / "pipe").c_str(), 0600), 0);
+  std::filesystem::create_hard_link(scratch / "pipe", scratch / "picture");
+  Command job(orrery_run("--machines 4 --spare-machines 1 --on-failure recover",
+                         {GALAXY, "400", "200", scratch / "picture"}));
+  job.await("(step 50)");
+  kill_together(processes_on(job, 0, {"orrery-agent", "galaxy"}));
+  job.await("(went back to step)");
+  const std::vector<pid_t> frozen = processes_on(job, 2, {"galaxy"});
+  signal_all(frozen, SIGSTOP);
+  signal_all(processes_on(job, 1, {"orrery-agent"}), SIGKILL);
+  job.await("(lost ranks? [0-9, ]*2[0-9, ]* on)");
+  signal_all(frozen, SIGCONT);
+  std::filesystem::remove(scratch / "picture");
+  const Command reader(shell("exec cat " + scratch / "pipe" + " > /dev/null"));
+
+  ASSERT_EQ(calm.wait(), 0);
+  ASSERT_EQ(job.wait(), 0);
+  const Words digests = find_all(job.output(), R"((\d+ stars end with the digest \w+))");
+  EXPECT_THAT(digests, testing::AllOf(testing::Not(testing::IsEmpty()),
+                                      testing::Each(answer_in(calm.output()))));
 }
 
 TEST(Galaxy, OpeningEveryBoxIsDirectSummation) {

@@ -13,14 +13,26 @@ foreach(program simulate_team simulate_team_with_shortcuts)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-add_test(NAME TeamSimulation.Seeds COMMAND simulate_team --seeds 1000)
+add_test(NAME TeamSimulation.Seeds COMMAND simulate_team --seeds 1000 --most-machines 100)
 add_test(NAME TeamSimulation.ThreeLevels COMMAND simulate_team --seeds 1 --machines 1100)
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels PROPERTIES LABELS sim)
 foreach(shortcut IN LISTS shortcuts)
   add_test(NAME TeamSimulation.Catches.${shortcut}
-           COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8 --shortcut ${shortcut})
+           COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8 --most-violations 4
+                   --shortcut ${shortcut})
   set_tests_properties(TeamSimulation.Catches.${shortcut} PROPERTIES LABELS sim
                        PASS_REGULAR_EXPRESSION "${symptom_of_${shortcut}}")
 endforeach()
 
-orrery_tests(team orrery_team_protocol)
+add_executable(team_ranks team_ranks.cpp)
+add_executable(team_ranks_in_c team_ranks.c)
+foreach(program team_ranks team_ranks_in_c)
+  target_link_libraries(${program} PRIVATE orrery fmt::fmt-header-only)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
+
+orrery_tests(team orrery_team_protocol test_commands)
+target_compile_definitions(team_test PRIVATE SOURCES="${PROJECT_SOURCE_DIR}"
+                                             TEAM_RANKS="$<TARGET_FILE:team_ranks>"
+                                             TEAM_RANKS_IN_C="$<TARGET_FILE:team_ranks_in_c>")
+add_dependencies(team_test team_ranks team_ranks_in_c)
