@@ -1,0 +1,43 @@
+# Outliving lost machines
+
+Recovery used to be the user's job. Written by hand it took about 80 lines and survived kills, but after a pause of 6 s the job split in two and both halves
+finished with the status 0. A rank that waited for a neighbour which had gone into recovery got no error, and the launcher exited with 1 after a successful recovery.
+[docs/recovery.md](../docs/recovery.md) describes what replaces that. The core of the design (Paxos between views, and the rule for the base) had been model-checked with three and four
+members. The tree, spares, cuts and liveness had not. Unless a figure is given, the choices below were argued and not measured.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How does a team begin? | View 0 is known to all: the first process of each rank, with no slots. View 1 is chosen by Paxos like any other. | A founding round that collects every rank's token. It needs every rank, hangs if the founder dies, and lets a job whose ranks were all restarted begin again at step 0 without a word. |
+| How are newcomers found? | The prepare goes to every rank of the job, and non-members answer without a vote. | Announcements. A newcomer that can send but not hear would be admitted, break the view, and announce itself again for ever. |
+| How does a request get past dead relays and cuts? | Only the leader retries, directly and through a random member that has answered. Relays keep nothing but a merge buffer. | Each parent adopts its grandchildren and retries through siblings. That is the same logic at every level, with state to clear. |
+| How does a revocation spread? | Up a tree to the leader, whose prepare revokes. That is one message a member. | A flood, at 2 log n messages a member, most of them over links that nothing else needs. The end of a team is flooded, since no leader may be left to repeat it. |
+| How are checkpoints confirmed? | Up and down a fixed tree. Any loss in it revokes the view anyway. | Sweeps, which would have to poll. |
+| How do shards travel? | On the view's own endpoint, with no retries. Leaving it clears everything. | On the job's endpoint. A loss between a request and its answer leaves a send or a receive there for ever, with its buffer. Remote reads would count against the budget for pinned memory. |
+| Who checks the budget? | The owner, against its share at its busiest holder. | The holder. Its refusal would need an agreement of its own to drop one checkpoint and keep the one before. |
+| What is `finish`? | An empty checkpoint marked as the last, copied like any other. | A flag in the promises. All survivors could have finished while the lost rank had not. |
+| When are returners admitted? | Just after a confirmation, and half as often each time that changes nothing. | At once, which loses a whole interval of work. Or at the next failure, by when the quorum may be gone. |
+| How does the team's thread wait? | It sleeps 10 ms between polls, and 1 ms while there is work. | In the library's wait, which spins for 20 ms on the application's core. |
+| How does the launcher learn of the end? | Through a pipe that it names by its path in /proc. | An inherited descriptor, which wrappers close. An exit status can't tell a spare that was cut off from a failed job. |
+
+## What the simulation found
+
+1. **A view can name a process that is already dead and replaced.** It made its promise and was killed, and every failure detector reported the loss and the return before the
+   view began. Nobody had cause to revoke, and the view waited for ever: 18 of the first 1,000 seeds. A newcomer's hello now carries its token.
+2. **A shard of the base could come twice,** and stay as a third checkpoint, if it first landed just after its receiver's promise. That was 1 of 200,000 seeds.
+3. **The checker was wrong once.** It took the latest view that anybody had entered as the one whose quorum counts. If all who learnt of a view are lost, it must be
+   chosen again by the view before, whose quorum may be gone (3 of 20,000 seeds). No protocol could do better, and the contract says so.
+4. **One planted shortcut went unnoticed at first.** Becoming ready after a promise needs a shard that lands after a revocation, which the simulated network never delivered.
+
+The seven shortcuts of `tests/team/sim/Shortcuts.cmake`, with the first seed of up to 8 machines that shows each one's symptom:
+
+| Shortcut | Seed | Symptom |
+|---|---|---|
+| A restarted member votes | 14 | Two successors of one view |
+| Any half is a quorum | 27 | The same |
+| Earlier ballots are ignored | 171 | The same |
+| Ready after a promise | 2,028 | A view starts before a confirmed step |
+| The base is the newest checkpoint known to be confirmed | 338 | The same |
+| One version only | 6 | The team stops though too few were lost to excuse it |
+| Copies are dropped when a view starts | 1,375 | The same |
