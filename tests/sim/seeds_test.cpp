@@ -60,7 +60,8 @@ TEST(Simulation, PilesAtTheCapKeepThePromises) {
   }
 }
 
-/// Two fifths of these seeds fail, by the two open cases on holdups. None may fail in any other way.
+/// Two fifths of these seeds fail, by the two open cases on holdups. None may fail in any other
+/// way.
 TEST(Simulation, CopiesThatAreHeldUpShowOnlyOpenBugs) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     const TrialResult result = run_trial({.seed = seed, .holdups = true});

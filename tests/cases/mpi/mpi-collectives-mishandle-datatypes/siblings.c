@@ -49,8 +49,10 @@ static int long_broadcast(void) {
   enum { length = 300000 };
   int wrong = 0;
   for (int i = 0; i < 2 * length; ++i) in[i] = rank == 1 % size ? i : -1;
-  if (rank == 1 % size) MPI_Bcast(in, 1, row(length, length), rank, WORLD);
-  else MPI_Bcast(in, length / (rank % 2 ? 1 : 2), rank % 2 ? MPI_INT : row(2, 3), 1, WORLD);
+  if (rank == 1 % size)
+    MPI_Bcast(in, 1, row(length, length), rank, WORLD);
+  else
+    MPI_Bcast(in, length / (rank % 2 ? 1 : 2), rank % 2 ? MPI_INT : row(2, 3), 1, WORLD);
   for (int i = 0; i < length; ++i) wrong += in[rank % 2 || size == 1 ? i : i + i / 2] != i;
   return wrong;
 }
