@@ -11,8 +11,9 @@ namespace orrery::agent {
 
 /// Several threads may call at once, each for another rank, and without the engine lock.
 ///
-/// Every copy goes by the rank's addresses, also in the arena. The rank may replace its pages at
-/// any time without telling the agent, so nothing about them is remembered.
+/// The rank may replace its pages at any time without telling the agent, so nothing about them is
+/// remembered. A batch that lies wholly in the arena goes through the agent's own mapping, after
+/// one look at the rank's. Any other goes by the rank's addresses.
 class CopyExecutor {
  public:
   /// Sets the outcome of each. Neighbouring reads share a system call, and so do writes. After a
@@ -29,7 +30,11 @@ class CopyExecutor {
     pid_t process;
   };
 
-  core::Copy::Outcome update(core::Copy& copy, const ipc::RankMemory& memory);
+  /// `view` is the agent's own of the copy's memory.
+  core::Copy::Outcome copy_directly(core::Copy& copy, const ipc::RankMemory& memory,
+                                    std::byte* view);
+  /// The same, but `view` may be null.
+  core::Copy::Outcome update(core::Copy& copy, const ipc::RankMemory& memory, std::byte* view);
   /// False if an atomic that is under way may be on the same memory. `end_update` follows anyway.
   bool begin_update(const Word& word);
   void end_update(const ipc::RankMemory& memory);

@@ -39,13 +39,24 @@ bool RankMemory::find_way_in() const {
   return works() || (std::atomic_ref(cross_memory_).exchange(false) && works());
 }
 
-std::byte* RankMemory::shared(wire::Extent memory) const {
+std::byte* RankMemory::in_arena(wire::Extent memory) const {
   const wire::Extent arena{parts_.arena_file.address, parts_.arena.bytes().size()};
   const std::uint64_t offset = memory.address - arena.address;
-  if (!arena.holds(offset, memory.length)) return nullptr;
+  return arena.holds(offset, memory.length) ? parts_.arena.bytes().data() + offset : nullptr;
+}
+
+std::byte* RankMemory::shared_by_query(wire::Extent memory) const {
+  std::byte* view = in_arena(memory);
+  if (view == nullptr) return nullptr;
+  return parts_.map.ask_about_file(memory, parts_.arena_file).value_or(false) ? view : nullptr;
+}
+
+std::byte* RankMemory::shared(wire::Extent memory) const {
+  std::byte* view = in_arena(memory);
+  if (view == nullptr) return nullptr;
   auto answer = parts_.map.ask_about_file(memory, parts_.arena_file);
   if (!answer && !parts_.map.is_long()) answer = parts_.map.look_up_file(memory, parts_.arena_file);
-  return answer.value_or(false) ? parts_.arena.bytes().data() + offset : nullptr;
+  return answer.value_or(false) ? view : nullptr;
 }
 
 /// Through a layered file system, other files than the arena may go by two inodes.

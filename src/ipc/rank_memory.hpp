@@ -50,6 +50,8 @@ class RankMemory {
   /// The agent's own view of memory in the arena. Null unless the kernel says that the rank has
   /// those very pages now, with all rights. The answer holds for operations that began before it.
   [[nodiscard]] std::byte* shared(wire::Extent memory) const;
+  /// The same for one system call, and always null before Linux 6.11.
+  [[nodiscard]] std::byte* shared_by_query(wire::Extent memory) const;
 
   /// The bytes of a copy that the library has made. Empty unless the memory lies wholly in the send
   /// pool. It never waits.
@@ -68,6 +70,8 @@ class RankMemory {
   [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const {
     return parts_.map.file_at(address);
   }
+  /// What `file_at` gives for memory that is `shared`.
+  [[nodiscard]] std::uint64_t arena_file() const { return parts_.arena_file.inode; }
   /// False only if that byte can't be one for which another process's `file_at` has given `file`.
   [[nodiscard]] bool may_share(std::uint64_t address, std::uint64_t file) const;
 
@@ -95,6 +99,8 @@ class RankMemory {
  private:
   using Pieces = std::span<const iovec>;
 
+  /// Null unless the memory lies wholly in the arena's range.
+  [[nodiscard]] std::byte* in_arena(wire::Extent memory) const;
   [[nodiscard]] bool goes_across() const { return std::atomic_ref(cross_memory_).load(); }
   [[nodiscard]] bool has_right(wire::Extent memory, Use use) const {
     return parts_.map.allows(memory, use).value_or(true);

@@ -48,6 +48,41 @@ TEST(CopyExecutor, AFailedCopyFindsOutThatItsRankIsGone) {
   EXPECT_TRUE(memory.was_found_gone());
 }
 
+/// Without the guard page, every copy by the rank's addresses fails.
+TEST(CopyExecutor, ABatchInTheArenaNeedsNoCopyByTheKernel) {
+  const test::OwnMemory own;
+  const ipc::RankMemory memory = own.open().value();
+  if (memory.file_at(address_of(&own)) == ipc::MemoryMap::unknown_file)
+    GTEST_SKIP() << "this needs Linux 6.11";
+  ::mprotect(own.guard.bytes().data(), page_bytes, PROT_NONE);
+  const std::byte* word = &own.arena.bytes()[3 * page_bytes];
+  std::array<std::uint64_t, 3> here{7, 0, 1};
+  const auto copy = [&](Copy::Kind kind, const std::byte* there, std::size_t place) {
+    return Copy{
+        .kind = kind, .address = address_of(there), .bytes = writable_bytes_of(here.at(place))};
+  };
+  std::array copies{copy(Copy::Kind::write, word, 0), add_one_to(word),
+                    copy(Copy::Kind::read, word, 1), copy(Copy::Kind::read, word - page_bytes, 2)};
+  CopyExecutor().execute(copies, memory);
+  EXPECT_EQ(std::ranges::count(copies, Copy::Outcome::done, &Copy::outcome), copies.size());
+  EXPECT_EQ(copies[1].found, 7);
+  EXPECT_EQ(here, (std::array<std::uint64_t, 3>{7, 8, 0}));
+}
+
+TEST(CopyExecutor, ABatchInTheArenaHeedsAPageThatHasBeenProtectedSinceTheLast) {
+  const test::OwnMemory own;
+  const ipc::RankMemory memory = own.open().value();
+  std::byte* start = own.arena.bytes().data();
+  std::array copies{add_one_to(start), add_one_to(start + page_bytes)};
+  CopyExecutor executor;
+  executor.execute(copies, memory);
+  ::mprotect(start + page_bytes, page_bytes, PROT_READ);
+  executor.execute(copies, memory);
+  EXPECT_EQ(copies[0].outcome, Copy::Outcome::done);
+  EXPECT_EQ(copies[1].outcome, Copy::Outcome::failed);
+  EXPECT_EQ(start[page_bytes], std::byte{1});
+}
+
 /// Two endpoints expose the word at one address, and a third through another mapping.
 TEST(CopyExecutor, AtomicsOfSeveralThreadsOnTheSameMemoryLoseNoUpdate) {
   constexpr int count = 5'000;

@@ -15,6 +15,6 @@ Reading the code showed two more gaps of that kind:
 
 **Fix.** The control thread remembers nothing about a rank's address space: each small copy goes by the rank's address, through the kernel. Only the lanes use the agent's mapping of the arena. They look as a slice begins, which is after its operation was posted, and again before any step if the last look is more than 1 ms old.
 
-**Cost.** Small copies in the arena cost what they cost in ordinary memory. A lane makes at most one more system call for each millisecond of a slice.
+**Cost.** Small copies in the arena cost what they cost in ordinary memory, until [each batch got a look of its own](atomics-on-an-allocation-are-slow.md). A lane makes at most one more system call for each millisecond of a slice.
 
 **Test.** `tests/cases/memory/remote-read-sees-replaced-pages` tries reads, writes, atomics and messages of three lengths after `mmap`, `mremap`, `madvise`, `mprotect` and `fork`, within a machine and between two. Its ranks take turns through a file, so that no command hides a stale look. `BulkLanes.PagesThatAreReplacedInTheMiddleOfASliceAreUsedForTheRest` covers the lanes.
