@@ -6,7 +6,7 @@ target_link_libraries(orrery_sim PUBLIC orrery_core)
 target_precompile_headers(orrery_sim PRIVATE world/world.hpp)
 
 find_package(CLI11 REQUIRED)
-foreach(program simulate scale)
+foreach(program simulate scale mass_failure)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE orrery_sim CLI11::CLI11)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -291,7 +291,8 @@ void Agent::keep_ticking() {
       for (Observer* observer : world_.observers) observer->exiting(*this);
       return end(State::exited, true);
     }
-    world_.timeline.at(engine_->next_tick() - clock_offset_, [this] { keep_ticking(); });
+    const Instant due = engine_->next_tick() - clock_offset_;
+    world_.timeline.at(std::max(due, world_.network.busy_until(site_)), [this] { keep_ticking(); });
   });
 }
 

@@ -36,6 +36,7 @@ void Network::send_datagram(Site from, const wire::NetworkAddress& to, ByteView 
   Random& random = timeline_.random;
   ++sites_[from].traffic.datagrams;
   sites_[from].traffic.datagram_bytes += bytes.size();
+  const Duration wait = charge_for_datagram(from);
   const Site site = ports_[to.port].site;
   if (!outages_.passes(from, site)) return;
   if (random.percent(shape.loss))
@@ -47,10 +48,43 @@ void Network::send_datagram(Site from, const wire::NetworkAddress& to, ByteView 
       delay += random.up_to(100ms);
       if (copy == 0) note_absence(from, site, delay, false);
     }
-    timeline_.after(delay, [this, port = to.port, kept = std::vector(bytes.begin(), bytes.end())] {
-      if (Station* station = ports_[port].station) station->on_datagram(kept);
-    });
+    Datagram datagram{to.port, {bytes.begin(), bytes.end()}};
+    timeline_.after(wait + delay,
+                    [this, kept = std::move(datagram)]() mutable { arrive(std::move(kept)); });
   }
+}
+
+/// Returns how long it takes until the site's processor has dealt with this datagram.
+Duration Network::charge_for_datagram(Site site) {
+  Instant& until = sites_[site].processor_busy_until;
+  until = std::max(until, timeline_.now()) + shape.datagram_cost;
+  return until - timeline_.now();
+}
+
+/// An overflow is the agents' own doing, so it is not noted as an absence, which excuses a loss.
+void Network::arrive(Datagram datagram) {
+  if (shape.datagram_cost == 0ns) return hand_over(datagram);
+  const Site site = ports_[datagram.port].site;
+  Interface& interface = sites_[site];
+  if (interface.receive_queue.size() == shape.receive_queue) {
+    ++interface.traffic.overflows;
+    return;
+  }
+  interface.receive_queue.push_back(std::move(datagram));
+  if (interface.receive_queue.size() == 1) serve_receive_queue(site);
+}
+
+void Network::serve_receive_queue(Site site) {
+  timeline_.after(charge_for_datagram(site), [this, site] {
+    std::deque<Datagram>& queue = sites_[site].receive_queue;
+    hand_over(queue.front());
+    queue.pop_front();
+    if (!queue.empty()) serve_receive_queue(site);
+  });
+}
+
+void Network::hand_over(const Datagram& datagram) {
+  if (Station* station = ports_[datagram.port].station) station->on_datagram(datagram.bytes);
 }
 
 bool Network::lost_a_datagram(Site one, Site other, Instant from, Instant until) const {

@@ -23,6 +23,9 @@ struct NetworkShape {
   std::uint64_t duplication = 0;
   std::uint64_t reordering = 0;
   bool multicast = true;
+  /// A machine's processor takes this long to send a datagram, and as long to receive one.
+  Duration datagram_cost{};
+  std::size_t receive_queue = 256;  ///< Datagrams that find so many waiting for it are dropped.
 };
 
 struct Segment {
@@ -77,6 +80,7 @@ struct Traffic {
   std::uint64_t control_bytes = 0;
   std::uint64_t bulk_bytes = 0;
   std::uint64_t dials = 0;
+  std::uint64_t overflows = 0;  ///< Datagrams for this site that its receive queue had no room for.
 };
 
 class Network {
@@ -105,6 +109,8 @@ class Network {
   /// The same for those that never arrive.
   [[nodiscard]] bool dropped_a_datagram(Site one, Site other, Instant from, Instant until) const;
   [[nodiscard]] const Traffic& traffic(Site site) const { return sites_[site].traffic; }
+  /// When the site's processor will have finished with the datagrams that it has begun.
+  [[nodiscard]] Instant busy_until(Site site) const { return sites_[site].processor_busy_until; }
 
   NetworkShape shape;
   /// If set, says which segments the path drops, while datagrams pass. The checks know nothing of
@@ -117,7 +123,13 @@ class Network {
     Station* station = nullptr;
     bool powered = true;
   };
+  struct Datagram {
+    std::uint16_t port = 0;
+    std::vector<std::byte> bytes;
+  };
   struct Interface {
+    Instant processor_busy_until;
+    std::deque<Datagram> receive_queue;
     Instant busy_until;
     Instant inward_busy_until;
     Traffic traffic;
@@ -130,6 +142,10 @@ class Network {
     bool dropped = false;
   };
 
+  Duration charge_for_datagram(Site site);
+  void arrive(Datagram datagram);
+  void serve_receive_queue(Site site);
+  void hand_over(const Datagram& datagram);
   void note_absence(Site from, Site to, Duration length, bool dropped);
   Duration flight_time();
   void schedule(const SocketHandle& socket, Instant when);
