@@ -240,6 +240,7 @@ class Engine final : LinkObserver {
   void replies_outlast_a_stop(const Machine& machine) override;
   [[nodiscard]] bool bytes_outlast_a_stop(const Machine& machine) const override;
   void links_lost(std::span<Machine* const> machines, Cause cause) override;
+  void link_restored(Machine& machine) override { peer_failures_.restore(machine); }
   void link_needs_ping(Machine& machine) override { detector_.ping(machine); }
   [[nodiscard]] Starts members_with_unfinished_aborts(const Machine& machine) const override;
 

@@ -1,4 +1,5 @@
 // The datagram that keeps leases and spreads news: a Heartbeat, any Failures, and any Notices.
+// Or else it is a Heartbeat and a part of the sender's liveness table.
 // It may be lost, repeated or replayed, and says nothing that is harmful when it is old.
 #pragma once
 
@@ -10,6 +11,12 @@ namespace orrery::wire {
 
 /// The `wanted` of a heartbeat that is multicast, which only makes its sender known.
 inline constexpr Incarnation anybody{UINT64_MAX};
+
+enum class GossipKind : std::uint8_t {
+  none,
+  request,  ///< Asks for the receiver's liveness table. It is a ping, but keeps no lease.
+  table,    ///< Answers that with the part numbered `part`: a byte for each machine, in order.
+};
 
 struct Heartbeat {
   AgentId sender;
@@ -44,10 +51,14 @@ struct Heartbeat {
   std::uint8_t stop_status = 0;
   /// Not 0 if the epoch before `epoch` ended because no connection got anything through.
   std::uint8_t stalled = 0;
-  std::array<std::uint8_t, 3> unused{};
+  /// Not 0 in a ping that a busy receiver may leave unanswered, if it turns gossip on instead.
+  std::uint8_t optional = 0;
+  GossipKind gossip{};
+  std::uint8_t unused = 0;
   Duration seated_over{};  ///< As in the sender's JobTable.
   /// How much the sender has had to move its job age forward. Its seat may be that much too early.
   Duration adopted_age{};
+  Duration gossip_until{};  ///< The job's age at which gossip ends, for all the sender knows.
 };
 
 /// An endpoint of the sender that has died or stopped lately, or that is overdue: it has been
@@ -72,6 +83,7 @@ enum class NoticeKind : std::uint8_t {
   /// The low half of `version` has a bit for each slot of `subject` whose first rank has left, and
   /// the high half for each that is filled again. `overdue` numbers the group of slots.
   departures,
+  warning,  ///< A `look` at a machine that has a silent rank. Gossip makes it needless.
 };
 inline constexpr std::size_t departures_per_notice = 16;
 
@@ -89,5 +101,11 @@ inline constexpr std::size_t failures_per_heartbeat = 100;
 inline constexpr std::size_t heartbeat_limit =
     sizeof(Heartbeat) +
     std::max(notices_per_heartbeat * sizeof(Notice), failures_per_heartbeat * sizeof(Failure));
+
+/// An entry of a liveness table is the time since that machine last answered anybody, in these
+/// units.
+inline constexpr Duration liveness_unit = 20ms;
+inline constexpr std::uint8_t unknown_liveness = UINT8_MAX;
+inline constexpr std::size_t liveness_per_heartbeat = heartbeat_limit - sizeof(Heartbeat);
 
 }  // namespace orrery::wire

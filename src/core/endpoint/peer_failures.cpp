@@ -354,6 +354,17 @@ void PeerFailures::lose(std::span<Machine* const> machines, Cause cause) {
   }
 }
 
+void PeerFailures::restore(Machine& machine) {
+  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
+    const wire::PeerId peer{machine.id, slot};
+    machine.members[slot.value].lost = Cause::none;
+    endpoints_.for_each([&](Endpoint& endpoint) {
+      if (Quarantine* quarantine = endpoint.quarantine(peer))
+        report_return(endpoint, peer, *quarantine);
+    });
+  }
+}
+
 /// Returns the members that are lost with the machine.
 std::vector<wire::PeerId> PeerFailures::mark_as_lost(Machine& machine, Cause cause) {
   believe_departures(machine);

@@ -34,6 +34,8 @@ class PeerFailures {
   bool receive(Machine& machine, const wire::LastWordFrame& frame);
   /// Whom the peer has blamed in that context, if its leave has brought that word.
   std::optional<std::uint64_t> last_word_of(wire::PeerId peer, Context context);
+  /// The ranks of a machine that has never had a link are back, as the table presumes them.
+  void restore(Machine& machine);
   /// An address has named an endpoint before any roster has.
   /// False if the slot's last tenant has yet to be heard out, or there is no name left.
   bool presume(Machine& machine, wire::Slot slot, std::uint16_t generation);

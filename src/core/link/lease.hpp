@@ -53,6 +53,12 @@ class Lease {
     unanswered_ = 0;
     hurried_ = false;
   }
+  /// Others have had answers that are as good as a confirmation at `confirmed_at`.
+  void confirm_by_hearsay(Instant now, Instant confirmed_at) {
+    if (confirmed_at <= confirmed_at_) return;
+    confirmed_at_ = confirmed_at;
+    if (!due(now)) unanswered_ = 0;
+  }
   void note_round_trip(Instant pinged_at, Instant now) { round_trip_.sample(pinged_at, now); }
 
   /// After `confirm`. Puts off the renewal and the end alike, so a silence has the same slack.

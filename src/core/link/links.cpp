@@ -18,8 +18,6 @@ constexpr Duration dial_patience = 100ms;
 /// A dial may have been reset, and a tick is all the time that a transfer has to spare.
 constexpr std::uint8_t prompt_redials = 3;
 constexpr std::uint32_t ticks_before_trim = 40;
-/// So few can all be told at once.
-constexpr std::size_t few_machines = 64;
 /// On a longer link, a harmless cut needs all the time that a stall may last.
 constexpr Duration longest_trip_for_rare_probes = 100ms;
 /// On a shorter link, several sets of lanes can be tried within the deadline.
@@ -126,11 +124,17 @@ void Links::open(Machine& machine, Instant since) {
   // A silence that is being timed already must not be forgiven, or wildcards would fail late.
   if (lost || !machine.lease.held()) machine.lease.start(environment_.now, wanted_at);
   machine.link.state = LinkState::opening;
+  machine.link.was_wanted = true;
   machine.link.stall = {.missed = environment_.now - wanted_at, .began_at = environment_.now};
   if (machine.link.stall.missed >= Lease::suspicion_age) machine.link.stall.note_silence();
   machine.link.prompt_redials_left = prompt_redials;
   observer_.link_opening(machine);
   connect(machine);
+}
+
+void Links::restore_dormant(Machine& machine) {
+  machine.link.state = LinkState::dormant;
+  observer_.link_restored(machine);
 }
 
 void Links::reconnect(Machine& machine) {

@@ -35,6 +35,8 @@ class LinkObserver {
   /// The host has dropped the machine's slice jobs. The epoch goes on.
   virtual void link_interrupted(Machine& machine) = 0;
   virtual void links_lost(std::span<Machine* const> machines, Cause cause) = 0;
+  /// The ranks that were lost with the machine are back, though no roster says so.
+  virtual void link_restored(Machine& machine) = 0;
   /// The machine should be pinged: to ask it to dial, or to see whether the path is open.
   virtual void link_needs_ping(Machine& machine) = 0;
   /// False only if no operation waits for the machine.
@@ -55,10 +57,14 @@ class Links {
   /// Makes sure that the link is opened, unless it is lost. The time for that may run `since`
   /// earlier.
   void want(Machine& machine, Instant since = Instant::max()) {
+    machine.link.was_wanted = true;
     if (machine.link.state == LinkState::dormant) open(machine, since);
   }
   /// Also for a lost machine, which must just have answered a ping.
   void open(Machine& machine, Instant since = Instant::max());
+  /// For a lost machine that has just answered, whose link has never been wanted, and whose ranks
+  /// are as the table presumes. Its return then costs no connection, and leaves no lease behind.
+  void restore_dormant(Machine& machine);
   /// Replaces a connection that has broken or seems stuck.
   void reconnect(Machine& machine);
   /// The same, unless damage has broken so many in a row that the next has to wait for a tick.

@@ -7,6 +7,9 @@
 namespace orrery::core {
 
 inline constexpr Duration harmless_pause = 2s;
+/// A machine must be given up this long after its last pong. A rank there may have stopped half a
+/// second before that pong, which would not say so.
+inline constexpr Duration longest_after_pong = 4400ms;
 
 /// Whether the latest pause may have ended leases on this machine, but need not have.
 inline bool was_borderline_pause(const AgentClock& clock) {
@@ -26,15 +29,13 @@ inline Duration likely_round_trip(const Machine& machine, const Directory& direc
 /// When an error must be on its way, if the machine has failed during the latest pause or before.
 inline Instant last_moment_to_answer(const Machine& machine, const AgentClock& clock) {
   constexpr Duration after_waking = 400ms;
-  // A rank there may have stopped half a second before the last pong, which would not say so.
-  constexpr Duration after_last_pong = 4400ms;
   // A clock that stood still skips up to that long after the waking. So the time may be used up,
   // and the error for a machine that was silent before the pause may be due.
   const bool may_be_used_up =
       clock.has_skipped_since(clock.paused_at()) && machine.lease.suspect(clock.paused_at());
   const Instant soonest = clock.woke_at() + (may_be_used_up ? 0ms : after_waking);
   if (machine.has_silent_member || machine.gossip.answered_for > clock.paused_at()) return soonest;
-  return std::max(soonest, machine.gossip.answered_for + after_last_pong);
+  return std::max(soonest, machine.gossip.answered_for + longest_after_pong);
 }
 
 /// A lease that such a pause has used up ends only once its machine has had time to answer, as far
@@ -61,7 +62,10 @@ inline bool comes_of_own_absence(Cause loss, const Machine& machine,
   const bool has_just_woken = clock.woke_at() - clock.paused_at() > harmless_pause &&
                               environment.now - clock.woke_at() < aftermath;
   // A sound machine may owe an answer from just before the pause, and one from the waking.
-  const bool was_asked = was_borderline_pause(clock) || machine.lease.unanswered() > 2;
+  // In a large job, the ping of the waking may not have had its turn.
+  const bool was_asked =
+      machine.lease.unanswered() > 2 ||
+      (was_borderline_pause(clock) && machine.queued_for_ping == PingQueue::none);
   const bool fell_silent = machine.gossip.expired_at == environment.now && was_asked;
   const bool was_cut_off =
       was_borderline_pause(clock) &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/membership/absence.hpp"
+#include "core/membership/failed_members.hpp"
 
 namespace orrery::core {
 namespace {
@@ -21,49 +22,16 @@ constexpr Duration reminder_memory = 2 * RecentNews::lifetime + 100ms;
 constexpr Duration warning_interval = 250ms;
 constexpr std::uint8_t hop_limit = 40;
 constexpr std::size_t introducers = 3;
-/// In a larger job, floods for the leaves of all ranks at its end would drown the heartbeats.
-constexpr std::size_t machines_told_of_each_departure = 64;
-/// So many fit into one datagram. A leaver in a later slot is left out.
-constexpr std::size_t slots_told_to_strangers =
-    wire::notices_per_heartbeat * wire::departures_per_notice;
+/// Optional pings are answered at this rate, after a burst.
+constexpr std::size_t optional_pongs_in_a_tick = 32;
+constexpr std::size_t burst_of_optional_pongs = 512;
+/// Of more lost machines than this, only so many are asked after in each `news_interval`.
+constexpr std::size_t lost_machines_asked_after = 32;
 constexpr Duration lost_retry_interval = 250ms;
 constexpr Duration restart_retry_interval = 1s;
 constexpr std::size_t ticks_in_a_second = 1s / tick_interval;
 /// On an idle link.
 constexpr std::size_t seconds_between_round_trips = 16;
-
-/// A failed endpoint is evicted this long after its last sign of life. Its own agent, which takes
-/// up to 4.25 s, has had its say by then, unless the control stream is held up.
-constexpr Duration eviction_age = 4400ms;
-
-/// A successor's transfers don't count. They have only just failed, and their answers are to come.
-bool is_waited_for(const Machine& machine, const wire::Failure& failure, const Starts& awaited) {
-  const Incarnation failed =
-      wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
-  for (auto next = awaited.lower_bound({failure.slot, {}});
-       next != awaited.end() && next->first == failure.slot; ++next) {
-    if (!wire::is_later(next->second, failed)) return true;
-  }
-  return false;
-}
-
-/// A stop stays listed for a while after the rank is back. It says nothing of its predecessors.
-bool is_over(const Machine& machine, const wire::Failure& failure) {
-  if (failure.slot.value >= machine.members.size()) return false;
-  const Member& member = machine.members[failure.slot.value];
-  return member.can_be_lost() && !machine.has_yet_to_lose(failure) &&
-         member.incarnation ==
-             wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
-}
-
-/// A new connection gets the time to end a stall. Or else each would be dropped for the same death.
-bool calls_for_evictions(const Machine& machine, Instant now) {
-  constexpr Duration time_to_catch_up = 300ms;
-  const Link& link = machine.link;
-  const bool is_new =
-      link.connection == ConnectionState::up && now - link.connected_at < time_to_catch_up;
-  return machine.answers_are_held_up() && (machine.lease.ignored() || !is_new);
-}
 
 /// A post may have begun to open the link, but the roster has been due `since` an earlier time.
 void backdate_opening(Link& link, Instant now, Instant since) {
@@ -80,24 +48,14 @@ bool has_overdue_member(const Machine& machine) {
   });
 }
 
-std::vector<wire::Notice> notices_of(const Departures& departures, const wire::AgentId& subject) {
-  std::vector<wire::Notice> notices;
-  const std::vector<std::uint32_t>& words = departures.words();
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    if (words[index] == 0) continue;
-    notices.push_back({wire::NoticeKind::departures, 0, static_cast<std::uint16_t>(index),
-                       words[index], subject});
-  }
-  return notices;
-}
-
 }  // namespace
 
 Detector::Detector(Environment& environment, Directory& directory, Links& links)
     : environment_(environment),
       directory_(directory),
       links_(links),
-      neighbourhood_(directory.job_size()) {
+      neighbourhood_(directory.job_size()),
+      optional_pongs_(burst_of_optional_pongs) {
   neighbourhood_.for_each_neighbour(directory_.self().id, [&](wire::MachineId id) {
     directory_[id].neighbour = true;
     neighbours_.push_back(&directory_[id]);
@@ -105,7 +63,9 @@ Detector::Detector(Environment& environment, Directory& directory, Links& links)
   // A successor's table is hearsay, and nobody has heard of the successor yet.
   if (!directory_.self().agent_id.original()) directory_.meet_whole_job();
   for (Machine* machine : directory_.met()) {
-    if (!directory_.is_self(*machine)) machine->lease.start(environment_.now);
+    if (directory_.is_self(*machine)) continue;
+    machine->lease.start(environment_.now);
+    machine->gossip.needs_own_pong = true;
   }
 }
 
@@ -118,10 +78,12 @@ void Detector::receive(ByteView datagram) {
   datagram = datagram.subspan(failure_bytes);
   const wire::AgentId& own = directory_.self().agent_id;
   if (heartbeat->sender.job != own.job && !directory_.is_of_this_post(heartbeat->wanted)) return;
-  if (heartbeat->sender.job != own.job && hear_departures_of_stranger(heartbeat->sender, datagram))
+  if (heartbeat->sender.job != own.job &&
+      departure_news_.hear_from_stranger(heartbeat->sender, datagram))
     return;
   if (heartbeat->sender.job == own.job) {
     heartbeat_writer_.hear_job_age(heartbeat->job_age);
+    if (liveness_gossip_.receive(*heartbeat, datagram)) return;
     incarnation_order_.look_for_successor(*heartbeat, datagram);
   }
   Machine* machine = directory_.place_of(heartbeat->sender);
@@ -140,23 +102,33 @@ void Detector::receive(ByteView datagram) {
 
 void Detector::tick() {
   ++ticks_;
+  local_health_.note_tick();
+  optional_pongs_.refill(optional_pongs_in_a_tick, burst_of_optional_pongs);
   make_up_for_pause();
+  tick_gossip();
   give_up_expired();
   std::size_t lost = 0;
+  std::size_t essential_leases = 0;
   std::size_t unheard = 0;
   for (std::size_t index = 0; index < directory_.met().size(); ++index) {
     Machine& machine = *directory_.met()[index];
     if (wants_early_renewal(machine)) heartbeat_writer_.ping_unhurriedly(machine);
     if (machine.is_calm(environment_.now)) continue;
     if (machine.lease.held()) watch(machine);
-    evict_failed(machine);
+    evict_failed_members(links_, machine, environment_.now);
     links_.hasten_errors_of_stop(machine, machine.failures.entries());
-    if (machine.link.state == LinkState::lost) ++lost;
+    if (machine.link.state == LinkState::lost) {
+      ++lost;
+    } else if (machine.lease.held() && !machine.accepts_hearsay()) {
+      ++essential_leases;
+    }
     if (!directory_.in_job(machine.id)) continue;
     stand_in_for(machine);
     if (machine.lease.ignored()) ++unheard;
   }
   reunion_turns_.advance(lost);
+  lost_ = lost;
+  heartbeat_writer_.send_waiting_pings(essential_leases, local_health_.is_behind());
 
   const bool isolated = may_miss_news(unheard);
   if (isolated && !isolated_) look_at_everyone();
@@ -180,17 +152,13 @@ void Detector::announce_roster_change(bool overdue) {
 
 void Detector::ask_to_be_looked_at(bool overdue) {
   Machine& self = directory_.self();
-  if (environment_.now - self.gossip.forwarded_at >= warning_interval)
-    flood(self, ++news_version_, hop_limit, overdue);
-}
-
-void Detector::announce_departure(wire::Slot slot, bool refilled) {
-  directory_.self().departures.note(slot, refilled);
-  pass_on_new_departures(directory_.self());
+  if (environment_.now - self.gossip.forwarded_at >= warning_interval &&
+      !liveness_gossip_.replaces_floods())
+    flood(self, ++news_version_, hop_limit, overdue, wire::NoticeKind::warning);
 }
 
 void Detector::finish() {
-  tell_strangers_of_departures();
+  departure_news_.tell_strangers();
   termination_.finish();
 }
 
@@ -210,19 +178,7 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
   if (heartbeat.epoch > link.epoch) follow_into_epoch(machine, heartbeat);
   termination_.hear(machine, heartbeat);
 
-  if (heartbeat.stamp != 0) {
-    wire::Heartbeat answer = heartbeat_writer_.heartbeat_for(machine);
-    answer.pong = heartbeat.stamp;
-    answer.unhurried = heartbeat.unhurried;
-    // A sign of life from a silent machine is the moment to ping it in turn.
-    const bool doubted = machine.is_silent(environment_.now);
-    // At leisure, one exchange of three datagrams renews the leases at both ends.
-    const bool ageing = machine.leased_at_leisure() && machine.lease.ageing(environment_.now);
-    if ((doubted || ageing) && heartbeat.pong == 0) answer.stamp = heartbeat_writer_.stamp();
-    heartbeat_writer_.send(
-        machine.agent_id.address, answer,
-        machine.neighbour ? recent_news_.reminders(environment_.now) : std::vector<wire::Notice>{});
-  }
+  if (heartbeat.stamp != 0) answer(machine, heartbeat);
   if (heartbeat.epoch != link.epoch) return;
   const Instant roster_wanted_at = roster_wanted_since(machine);
   if (const auto pinged_at = heartbeat_writer_.ping_time(heartbeat.pong))
@@ -241,6 +197,23 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
   links_.reconnect(machine);
   // The machine has dropped the connection, perhaps after waiting through a silence.
   link.stall.note_silence();
+}
+
+void Detector::answer(Machine& machine, const wire::Heartbeat& ping) {
+  // One table answers for this machine to any number of others.
+  if (ping.optional != 0 && liveness_gossip_.vouches_for_self() && !optional_pongs_.take())
+    return liveness_gossip_.start();
+  wire::Heartbeat pong = heartbeat_writer_.heartbeat_for(machine);
+  pong.pong = ping.stamp;
+  pong.unhurried = ping.unhurried;
+  // A sign of life from a silent machine is the moment to ping it in turn.
+  const bool doubted = machine.is_silent(environment_.now);
+  // At leisure, one exchange of three datagrams renews the leases at both ends.
+  const bool ageing = machine.leased_at_leisure() && machine.lease.ageing(environment_.now);
+  if ((doubted || ageing) && ping.pong == 0) pong.stamp = heartbeat_writer_.stamp();
+  heartbeat_writer_.send(
+      machine.agent_id.address, pong,
+      machine.neighbour ? recent_news_.reminders(environment_.now) : std::vector<wire::Notice>{});
 }
 
 /// The machine has given this one up. If that may be for a pause here, only a pong tells a sound
@@ -283,16 +256,37 @@ void Detector::confirm(Machine& machine, Instant pinged_at, const wire::Heartbea
   const Duration silence = pong.silence_ms * 1ms;
   machine.lease.confirm(pinged_at, silence);
   machine.has_silent_member = silence >= notable_silence || has_overdue_member(machine);
+  const bool is_in_tables = liveness_gossip_.note_pong(machine, pong, pinged_at);
   if (environment_.now - pinged_at >= Lease::suspicion_age) return;
-  if (machine.link.state == LinkState::lost) links_.open(machine);
+  machine.gossip.needs_own_pong = false;
+  if (machine.link.state == LinkState::lost) reunite(machine, pong, is_in_tables);
   // The lease is all that will tell of that member's loss, if the machine fails before it can.
   if (machine.has_silent_member) return;
-  if (machine.link.state == LinkState::dormant && !machine.neighbour && !isolated_ &&
-      !neighbourhood_.unwatched(machine.id)) {
-    // After a long silence its neighbours may have given it up, and would not report the next.
-    if (environment_.now - machine.gossip.raised_at >= news_lifetime) machine.lease.stop();
-  }
+  if (may_stop_watching(machine, is_in_tables)) machine.lease.stop();
   if (machine.leased_at_leisure()) machine.lease.prolong(pinged_at);
+}
+
+/// After a mass failure, a link for each return would connect every machine to every other for
+/// good.
+void Detector::reunite(Machine& machine, const wire::Heartbeat& pong, bool is_as_presumed) {
+  const auto is_plain_rank = [](const Member& member) {
+    return member.state == wire::MemberState::present && !member.vouched && !member.foretold;
+  };
+  const bool needs_no_roster = is_as_presumed && !machine.neighbour && !machine.link.was_wanted &&
+                               pong.wants_connection == 0 &&
+                               machine.members.size() == directory_.ranks_on(machine.id) &&
+                               std::ranges::all_of(machine.members, is_plain_rank);
+  needs_no_roster ? links_.restore_dormant(machine) : links_.open(machine);
+}
+
+/// For a machine that is known to be well: whether its next failure would be found without a lease.
+bool Detector::may_stop_watching(const Machine& machine, bool is_in_tables) const {
+  if (machine.link.state != LinkState::dormant || machine.neighbour) return false;
+  // After a long silence its neighbours may have given it up, and would not report the next.
+  if (environment_.now - machine.gossip.raised_at < news_lifetime) return false;
+  if (liveness_gossip_.is_on() && !is_in_tables) return false;
+  return liveness_gossip_.replaces_floods() ||
+         (!isolated_ && !neighbourhood_.unwatched(machine.id));
 }
 
 void Detector::note_lull(Link& link) {
@@ -305,24 +299,9 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
   Machine* subject = directory_.place_of(notice.subject);
   if (subject == nullptr || directory_.is_self(*subject)) return;
   switch (notice.kind) {
-    case wire::NoticeKind::look: {
-      const Gossip& gossip = subject->gossip;
-      // By the time of its arrival, a late copy would pass for a repeat, and start a new flood.
-      if (notice.hops_left > 0 && notice.version <= gossip.forwarded_version &&
-          sent_at - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
-        return;
-      }
-      if (notice.subject.succeeds(subject->agent_id))
-        incarnation_order_.ping_claimant(notice.subject, 0);
-      // A suspicion adds nothing to a lease that is being kept. Other news needs a fresh answer.
-      const bool suspicion = notice.hops_left > 0 && notice.version == 0;
-      if (!suspicion || !subject->lease.held())
-        look_at(*subject, notice.overdue != 0, environment_.inputs_since());
-      if (notice.hops_left > 0)
-        flood(*subject, notice.version, notice.hops_left - 1, notice.overdue != 0);
-      return;
-    }
-    case wire::NoticeKind::departures: return hear_of_departures(*subject, notice);
+    case wire::NoticeKind::look:
+    case wire::NoticeKind::warning: return hear_look(*subject, notice, sent_at, reminder);
+    case wire::NoticeKind::departures: return departure_news_.hear(*subject, notice);
     case wire::NoticeKind::introduce:
       heartbeat_writer_.tell(subject->id,
                              {.kind = wire::NoticeKind::look, .subject = sender.agent_id});
@@ -334,6 +313,32 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
       }
       return;
   }
+}
+
+void Detector::hear_look(Machine& subject, const wire::Notice& notice, Instant sent_at,
+                         bool reminder) {
+  const Gossip& gossip = subject.gossip;
+  // By the time of its arrival, a late copy would pass for a repeat, and start a new flood.
+  if (notice.hops_left > 0 && notice.version <= gossip.forwarded_version &&
+      sent_at - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
+    return;
+  }
+  if (notice.subject.succeeds(subject.agent_id))
+    incarnation_order_.ping_claimant(notice.subject, 0);
+  const bool suspicion = notice.hops_left > 0 && notice.version == 0;
+  const bool is_about_silence =
+      notice.subject.original() && (suspicion || notice.kind == wire::NoticeKind::warning);
+  if (is_about_silence && liveness_gossip_.replaces_floods()) {
+    // The tables don't tell of departures, so those still need the flood.
+    if (subject.departures.words().empty()) return;
+  } else {
+    subject.gossip.needs_own_pong |= !is_about_silence;
+    // A suspicion adds nothing to a lease that is being kept. Other news needs a fresh answer.
+    if (!suspicion || !subject.lease.held())
+      look_at(subject, notice.overdue != 0, environment_.inputs_since());
+  }
+  if (notice.hops_left > 0)
+    flood(subject, notice.version, notice.hops_left - 1, notice.overdue != 0, notice.kind);
 }
 
 /// If so, every machine is watched. `unheard` of the job's machines ignore their pings.
@@ -357,6 +362,8 @@ void Detector::look_at(Machine& machine, bool overdue, Instant since) {
 }
 
 void Detector::look_at_everyone(Instant since) {
+  if (liveness_gossip_.is_on() || directory_.job_size() > PingLimiter::burst)
+    return liveness_gossip_.start(since);
   for (std::size_t distance = 1; distance < directory_.job_size(); ++distance) {
     look_at(directory_[directory_.after_self(distance)], true, since);
   }
@@ -374,48 +381,27 @@ void Detector::make_up_for_pause() {
   look_at_everyone(std::min(in_touch_at, clock.paused_at()));
 }
 
-/// The failures that a pong has listed are not harmless, so no such eviction is a false alarm.
-void Detector::evict_failed(Machine& machine) {
-  const Instant now = environment_.now;
-  const auto is_due = [&](const FailureList::Entry& entry) {
-    return now - entry.silent_since >= eviction_age;
-  };
-  const bool any_is_due = std::ranges::any_of(machine.failures.entries(), is_due);
-  const auto awaited = any_is_due ? links_.members_with_unfinished_aborts(machine) : Starts{};
-  for (const FailureList::Entry& entry : machine.failures.entries()) {
-    const wire::Failure& failure = entry.failure;
-    if (is_due(entry) && !is_over(machine, failure) &&
-        (calls_for_evictions(machine, now) || is_waited_for(machine, failure, awaited)))
-      stop_waiting_for_answers(machine, failure.slot);
-    if (!machine.has_yet_to_lose(failure)) continue;
-    const bool died = failure.state == wire::MemberState::dead;
-    // The last messages of a dead rank may still be in the stream, so that gets all the time.
-    if (is_due(entry) || (!died && machine.lease.suspect(now)))
-      links_.evict(machine, failure.slot, died ? Cause::peer_died : Cause::peer_stopped);
-  }
-}
-
-/// The stream may have told of the failure and then stalled, or the lanes may be slow. Operations
-/// on that member would still be waiting for its agent's answers or for their slices, which only an
-/// eviction lets them do without.
-void Detector::stop_waiting_for_answers(Machine& machine, wire::Slot slot) {
-  if (slot.value >= machine.members.size()) return;
-  const Member& member = machine.members[slot.value];
-  if (member.state == wire::MemberState::dead || member.state == wire::MemberState::stopped) {
-    if (!machine.link.evictions.contains(slot)) links_.evict(machine, slot, member.lost);
-  } else if (member.follows_death) {
-    links_.evict_predecessors(machine, slot);
-  }
-}
-
 /// A silent machine brings no news of its neighbours. One that has few others left is watched here.
 void Detector::stand_in_for(Machine& machine) {
   const bool silent = machine.is_silent(environment_.now);
   if (std::exchange(machine.gossip.counted_silent, silent) == silent) return;
   neighbourhood_.note_silence(machine.id, silent);
-  neighbourhood_.for_each_neighbour(machine.id, [&](wire::MachineId id) {
-    if (neighbourhood_.unwatched(id) && !directory_[id].lease.held()) look_at(directory_[id], true);
-  });
+  if (liveness_gossip_.is_on()) return;
+  neighbourhood_.for_each_neighbour(machine.id,
+                                    [&](wire::MachineId id) { look_at_if_unwatched(id); });
+}
+
+void Detector::look_at_if_unwatched(wire::MachineId id) {
+  if (neighbourhood_.unwatched(id) && !directory_[id].lease.held()) look_at(directory_[id], true);
+}
+
+/// Gossip goes on for as long as the pings are over their limit, or floods might not arrive.
+void Detector::tick_gossip() {
+  if (heartbeat_writer_.has_too_many_suspects() || (isolated_ && liveness_gossip_.is_on()))
+    liveness_gossip_.start();
+  const bool has_ended = liveness_gossip_.tick();
+  for (std::size_t distance = 1; has_ended && distance < directory_.job_size(); ++distance)
+    look_at_if_unwatched(directory_.after_self(distance));
 }
 
 /// An idle link's leases are renewed just before they are due, by heartbeats that wait for the
@@ -444,7 +430,11 @@ void Detector::give_up_expired() {
   for (Machine* machine : directory_.met()) {
     const Lease& lease = machine->lease;
     if (!lease.held() || !lease.expired(now) || machine->link.state == LinkState::lost) continue;
-    if (has_time_to_answer(*machine, directory_, environment_)) continue;
+    liveness_gossip_.renew(*machine);
+    if (!lease.expired(now) || local_health_.excuses(*machine) ||
+        has_time_to_answer(*machine, directory_, environment_)) {
+      continue;
+    }
     machine->gossip.expired_at = now;
     expired.push_back(machine);
   }
@@ -456,6 +446,14 @@ void Detector::watch(Machine& machine) {
   const bool lost = machine.link.state == LinkState::lost;
   if (lost && !directory_.in_job(machine.id) && !machine.has_live_members()) {
     return await_restarts(machine);
+  }
+  // At the job's end, a lease also asks whether the machine has finished, which no table says.
+  if (liveness_gossip_.is_on() && machine.accepts_hearsay() && !termination_.has_finished()) {
+    liveness_gossip_.renew(machine);
+    if (!machine.lease.due(now) && liveness_gossip_.replaces_floods() &&
+        may_stop_watching(machine, true)) {
+      return machine.lease.stop();
+    }
   }
   const bool watcher = machine.neighbour || machine.link.wanted();
   const Duration retry = lost ? lost_retry_interval : machine.lease.retry_after(now, watcher);
@@ -488,15 +486,21 @@ void Detector::raise_suspicion(Machine& machine) {
   Gossip& gossip = machine.gossip;
   gossip.raised_at = environment_.now;
   const bool lost = machine.link.state == LinkState::lost;
+  const bool in_tables = liveness_gossip_.replaces_floods() && machine.agent_id.original();
+  const bool answers_others = in_tables && liveness_gossip_.has_recent_entry(machine.id);
   if (lost) {
     // It may have a successor at another address, which has an old address for this machine.
-    tell_some_neighbours({.kind = wire::NoticeKind::ask_for_agent_id, .subject = machine.agent_id},
-                         1);
-  } else if (!machine.neighbour) {
+    if (lost_ <= lost_machines_asked_after ||
+        environment_.host.random() % lost_ < lost_machines_asked_after) {
+      tell_some_neighbours(
+          {.kind = wire::NoticeKind::ask_for_agent_id, .subject = machine.agent_id}, 1);
+    }
+  } else if (!machine.neighbour && (!in_tables || (answers_others && !machine.accepts_hearsay()))) {
     // It may hold no lease on this machine, and so not know of the cut.
     tell_some_neighbours({.kind = wire::NoticeKind::introduce, .subject = machine.agent_id},
                          introducers);
   }
+  if (in_tables && (answers_others || machine.departures.words().empty())) return;
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;
   if (machine.neighbour && news && environment_.now - gossip.forwarded_at >= news_memory) {
     const bool overdue =
@@ -505,76 +509,16 @@ void Detector::raise_suspicion(Machine& machine) {
   }
 }
 
-void Detector::flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue) {
+void Detector::flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue,
+                     wire::NoticeKind kind) {
   subject.gossip.forwarded_at = environment_.now;
   subject.gossip.forwarded_version = std::max(subject.gossip.forwarded_version, version);
-  const wire::Notice notice{wire::NoticeKind::look, hops, overdue, version, subject.agent_id};
+  const wire::Notice notice{kind, hops, overdue, version, subject.agent_id};
   if (hops > 0) recent_news_.add(environment_.now, notice);
-  tell_of_departures(subject);
+  if (directory_.is_large_job() && recent_news_.is_full(environment_.now)) liveness_gossip_.start();
+  departure_news_.tell_neighbours(subject);
   for (const Machine* neighbour : neighbours_) {
     if (neighbour != &subject) heartbeat_writer_.tell(neighbour->id, notice);
-  }
-}
-
-void Detector::hear_of_departures(Machine& subject, const wire::Notice& notice) {
-  if (notice.subject != subject.agent_id ||
-      notice.overdue * wire::departures_per_notice >= directory_.ranks_on(subject.id)) {
-    return;
-  }
-  subject.departures.merge(notice.overdue, notice.version);
-  pass_on_new_departures(subject);
-}
-
-/// A machine of another job may have addresses from here and yet no link. Once this agent has
-/// ended, it would take the leavers for lost. It may as well have ended itself, so no answer is
-/// awaited.
-void Detector::tell_strangers_of_departures() {
-  const Machine& self = directory_.self();
-  Departures departures;
-  const std::size_t slots = std::min(self.members.size(), slots_told_to_strangers);
-  for (wire::Slot slot; slot.value < slots; ++slot.value) {
-    const Member& member = self.members[slot.value];
-    const bool is_first = member.incarnation == wire::incarnation_of(self.agent_id, slot, 0);
-    if (member.state == wire::MemberState::left && is_first)
-      departures.note(slot, member.successor_due);
-  }
-  const std::vector<wire::Notice> notices = notices_of(departures, self.agent_id);
-  if (notices.empty()) return;
-  for (const Machine* machine : directory_.met()) {
-    const LinkState state = machine->link.state;
-    if (directory_.stranger_with(machine->agent_id) != machine) continue;
-    if (state == LinkState::dormant || state == LinkState::opening)
-      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine),
-                             notices);
-  }
-}
-
-/// True if that is what the heartbeat is for. It then has no other effect, and earns its sender no
-/// name, since that of a machine which never gets a link would not be used again.
-bool Detector::hear_departures_of_stranger(const wire::AgentId& sender, ByteView notices) {
-  auto notice = take<wire::Notice>(notices);
-  if (!notice || notice->kind != wire::NoticeKind::departures) return false;
-  Machine* machine = directory_.stranger_with(sender);
-  for (; machine != nullptr && notice; notice = take<wire::Notice>(notices)) {
-    if (notice->kind == wire::NoticeKind::departures && notice->subject == sender &&
-        notice->overdue < wire::notices_per_heartbeat) {
-      machine->departures.merge(notice->overdue, notice->version);
-    }
-  }
-  return true;
-}
-
-/// Its neighbours might fall silent with it, and then no suspicion would bring the news.
-void Detector::pass_on_new_departures(Machine& subject) {
-  if (directory_.job_size() <= machines_told_of_each_departure && subject.departures.take_change())
-    tell_of_departures(subject);
-}
-
-void Detector::tell_of_departures(const Machine& subject) {
-  for (const wire::Notice& notice : notices_of(subject.departures, subject.agent_id)) {
-    for (const Machine* neighbour : neighbours_) {
-      if (neighbour != &subject) heartbeat_writer_.tell(neighbour->id, notice);
-    }
   }
 }
 

@@ -4,18 +4,21 @@
 // a power of two away, around the job. When a neighbour falls silent, or a rank fails, the news is
 // flooded along the neighbours. It only asks each machine to look for itself, so a cut between two
 // machines can't cost anyone else a peer.
+//
+// That costs each machine some pings for each suspect. So the pings have limits, and a large job
+// that reaches one of them turns to `LivenessGossip`, whose cost doesn't depend on the failures.
 #pragma once
 
+#include "core/membership/departure_news.hpp"
 #include "core/membership/incarnation_order.hpp"
+#include "core/membership/liveness_gossip.hpp"
+#include "core/membership/local_health.hpp"
 #include "core/membership/neighbourhood.hpp"
 #include "core/membership/recent_news.hpp"
 #include "core/membership/reunion_turns.hpp"
 #include "core/membership/termination.hpp"
 
 namespace orrery::core {
-
-/// An endpoint that is silent for this long is unusual, and its machine stays watched.
-inline constexpr Duration notable_silence = 500ms;
 
 class Detector {
  public:
@@ -38,7 +41,9 @@ class Detector {
   /// One of them may be about to.
   void ask_to_be_looked_at(bool overdue);
   /// One of them has left, which matters to the others only if they lose this machine.
-  void announce_departure(wire::Slot slot, bool refilled);
+  void announce_departure(wire::Slot slot, bool refilled) {
+    departure_news_.announce(slot, refilled);
+  }
   /// For every pong to say: the endpoints that have failed lately or are overdue, and the oldest
   /// sign of life among the others.
   void tell_of_endpoints(std::vector<FailureList::Entry> failures,
@@ -66,30 +71,30 @@ class Detector {
  private:
   void check_own_clock(const Machine& machine, const wire::Heartbeat& heartbeat);
   void hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView failures);
+  void answer(Machine& machine, const wire::Heartbeat& ping);
   void follow_into_epoch(Machine& machine, const wire::Heartbeat& heartbeat);
   [[nodiscard]] Instant roster_wanted_since(const Machine& machine) const;
   void confirm(Machine& machine, Instant pinged_at, const wire::Heartbeat& pong, ByteView failures);
+  void reunite(Machine& machine, const wire::Heartbeat& pong, bool is_as_presumed);
+  [[nodiscard]] bool may_stop_watching(const Machine& machine, bool is_in_tables) const;
   void note_lull(Link& link);
   void hear(Machine& sender, const wire::Notice& notice, Instant sent_at, bool reminder);
+  void hear_look(Machine& subject, const wire::Notice& notice, Instant sent_at, bool reminder);
 
   [[nodiscard]] bool may_miss_news(std::size_t unheard) const;
   void look_at(Machine& machine, bool overdue, Instant since = Instant::max());
   void look_at_everyone(Instant since = Instant::max());
   void make_up_for_pause();
-  void evict_failed(Machine& machine);
-  void stop_waiting_for_answers(Machine& machine, wire::Slot slot);
   void stand_in_for(Machine& machine);
+  void look_at_if_unwatched(wire::MachineId id);
+  void tick_gossip();
   [[nodiscard]] bool wants_early_renewal(const Machine& machine) const;
   void give_up_expired();
   void watch(Machine& machine);
   void await_restarts(Machine& machine);
   void raise_suspicion(Machine& machine);
-  void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue = false);
-  void hear_of_departures(Machine& subject, const wire::Notice& notice);
-  void tell_strangers_of_departures();
-  bool hear_departures_of_stranger(const wire::AgentId& sender, ByteView notices);
-  void pass_on_new_departures(Machine& subject);
-  void tell_of_departures(const Machine& subject);
+  void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue = false,
+             wire::NoticeKind kind = wire::NoticeKind::look);
   void tell_some_neighbours(const wire::Notice& notice, std::size_t count);
 
   Environment& environment_;
@@ -100,11 +105,16 @@ class Detector {
   HeartbeatWriter heartbeat_writer_{environment_, directory_};
   IncarnationOrder incarnation_order_{environment_, directory_, links_, heartbeat_writer_};
   Termination termination_{environment_, directory_, heartbeat_writer_, neighbours_};
+  DepartureNews departure_news_{directory_, heartbeat_writer_, neighbours_};
+  LivenessGossip liveness_gossip_{environment_, directory_, heartbeat_writer_, neighbours_};
+  LocalHealth local_health_{environment_};
+  TokenBucket optional_pongs_;
   RecentNews recent_news_;
   ReunionTurns reunion_turns_{directory_.self().id};
   Instant started_at_ = environment_.now;
   std::size_t next_neighbour_ = 0;
   std::size_t ticks_ = 0;
+  std::size_t lost_ = 0;  ///< How many machines were lost at the last tick.
   bool isolated_ = false;
   std::uint32_t news_version_ = 0;  ///< Rises with the roster's version, and with each warning.
   Instant roster_changed_at_{-1h};

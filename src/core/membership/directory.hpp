@@ -11,6 +11,9 @@
 
 namespace orrery::core {
 
+/// Up to this many machines, an agent can afford to ping or tell them all at once.
+inline constexpr std::size_t few_machines = 64;
+
 /// A machine's record is made when it is first needed, so state follows business, not job size.
 class Directory {
  public:
@@ -20,6 +23,10 @@ class Directory {
   Machine& operator[](wire::MachineId id) {
     Machine* machine = machines_[id.value].get();
     return machine != nullptr ? *machine : make_record(id, table_->machines[id.value]);
+  }
+  /// The same for a machine of the job, without making a record.
+  [[nodiscard]] const wire::AgentId& agent_id_of(wire::MachineId id) const {
+    return machines_[id.value] ? machines_[id.value]->agent_id : table_->machines[id.value];
   }
   Machine& self() { return *machines_[self_.value]; }
   [[nodiscard]] bool is_self(const Machine& machine) const { return machine.id == self_; }
@@ -85,6 +92,7 @@ class Directory {
   wire::PeerId resting_place_of(wire::PeerId tenant);
 
   [[nodiscard]] std::size_t job_size() const { return table_->machines.size(); }
+  [[nodiscard]] bool is_large_job() const { return job_size() > few_machines; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < job_size(); }
   [[nodiscard]] std::uint16_t ranks_on(wire::MachineId id) const {
     return in_job(id) ? ranks_on_[id.value] : 0;

@@ -7,6 +7,30 @@ namespace {
 
 /// The first news goes at once. What follows it gathers, so that many notices share a datagram.
 constexpr Duration notice_interval = 40ms;
+/// Each time, a machine is sent one datagram of notices for so many machines of a large job. That
+/// passes on two notices about every machine before they are repeated.
+constexpr std::size_t machines_per_datagram_of_notices = 200;
+/// A machine's queue holds what can be sent in so many turns.
+constexpr std::size_t queued_turns_of_notices = 50;
+
+/// Pings that hearsay can replace get this many turns in a tick, or fewer in an agent that is
+/// behind.
+constexpr std::size_t optional_pings_in_a_tick = 16;
+constexpr std::size_t optional_pings_when_behind = 4;
+/// The other pings get this many, and enough more to go round all their leases in
+/// `ticks_for_a_round`.
+constexpr std::size_t essential_pings_in_a_tick = 32;
+constexpr std::size_t ticks_for_a_round = 8;
+static_assert(2 * ticks_for_a_round * tick_interval < lease_duration - Lease::renewal_interval - 2s,
+              "after a harmless cut, each lease has two turns before it ends");
+
+std::size_t notices_in_a_turn(const Directory& directory) {
+  // A small job has few machines to tell of, but each may have thousands of departures.
+  const std::size_t datagrams = directory.is_large_job()
+                                    ? 1 + directory.job_size() / machines_per_datagram_of_notices
+                                    : few_machines;
+  return datagrams * wire::notices_per_heartbeat;
+}
 
 std::uint16_t in_milliseconds(Duration age) {
   return static_cast<std::uint16_t>(std::min<Duration::rep>(age / 1ms, UINT16_MAX));
@@ -70,7 +94,7 @@ void HeartbeatWriter::send_pong(const wire::NetworkAddress& address, wire::Heart
                                 std::span<const wire::Notice> notices) {
   const Instant now = environment_.now;
   pong.roster_changed = tidings.roster_changed;
-  pong.silence_ms = in_milliseconds(now - tidings.oldest_pulse.value_or(now));
+  pong.silence_ms = in_milliseconds(rank_silence());
   std::span rest{std::as_const(tidings.failures)};
   do {
     std::array<wire::Failure, wire::failures_per_heartbeat> part;
@@ -81,23 +105,22 @@ void HeartbeatWriter::send_pong(const wire::NetworkAddress& address, wire::Heart
     }
     rest = rest.subspan(pong.failures);
     pong.more_parts = !rest.empty();
-    transmit(address, pong, std::span{part}.first(pong.failures), notices);
+    transmit(address, pong, std::as_bytes(std::span{part}.first(pong.failures)), notices);
     ++pong.part;
     pong.stamp = 0;
   } while (!rest.empty());
 }
 
-/// Notices that the failures leave no room for are left out.
+/// Notices that the payload leaves no room for are left out.
 void HeartbeatWriter::transmit(const wire::NetworkAddress& address, wire::Heartbeat heartbeat,
-                               std::span<const wire::Failure> failures,
-                               std::span<const wire::Notice> notices) {
+                               ByteView payload, std::span<const wire::Notice> notices) {
   describe_clock(heartbeat);
+  heartbeat.gossip_until = tidings.gossip_until;
   std::array<std::byte, wire::heartbeat_limit> datagram;
-  const std::size_t room = datagram.size() - sizeof(heartbeat) - failures.size_bytes();
+  const std::size_t room = datagram.size() - sizeof(heartbeat) - payload.size();
   notices = notices.first(std::min(notices.size(), room / sizeof(wire::Notice)));
   std::size_t length = 0;
-  for (const ByteView part :
-       {bytes_of(heartbeat), std::as_bytes(failures), std::as_bytes(notices)}) {
+  for (const ByteView part : {bytes_of(heartbeat), payload, std::as_bytes(notices)}) {
     copy_bytes(datagram.data() + length, part);
     length += part.size();
   }
@@ -117,8 +140,43 @@ void HeartbeatWriter::advertise() {
   environment_.host.multicast(bytes_of(heartbeat));
 }
 
+/// The pings of neighbours, the renewals of links and the search for lost machines each have a rate
+/// of their own, which no failure can raise.
 void HeartbeatWriter::ping(Machine& machine) {
+  const bool has_few = !directory_.is_large_job() && directory_.met().size() <= few_machines;
+  const bool renews_link = machine.link.wanted() && machine.lease.unanswered() == 0 &&
+                           machine.lease.due(environment_.now);
+  if (has_few || machine.neighbour || renews_link || machine.link.state == LinkState::lost ||
+      (is_optional(machine) ? optional_pings_ : essential_pings_).admit(machine)) {
+    ping_now(machine);
+  }
+}
+
+void HeartbeatWriter::send_waiting_pings(std::size_t essential_leases, bool is_behind) {
+  essential_pings_.refill(essential_pings_in_a_tick + essential_leases / ticks_for_a_round, true);
+  const auto is_not_lost = [](const Machine& machine) {
+    return machine.link.state != LinkState::lost;
+  };
+  while (Machine* machine = essential_pings_.next(is_not_lost)) ping_now(*machine);
+
+  const bool gossips = job_age() < tidings.gossip_until;
+  optional_pings_.refill(is_behind ? optional_pings_when_behind : optional_pings_in_a_tick,
+                         !gossips);
+  const auto is_due = [&](const Machine& machine) {
+    return is_not_lost(machine) && machine.lease.held() && machine.lease.due(environment_.now);
+  };
+  while (Machine* machine = optional_pings_.next(is_due)) ping_now(*machine);
+}
+
+/// Whether gossip or a later try will do, if the ping is not sent or not answered.
+bool HeartbeatWriter::is_optional(const Machine& machine) const {
+  if (!directory_.is_large_job() || !directory_.in_job(machine.id)) return false;
+  return machine.accepts_hearsay() || (machine.link.state == LinkState::lost && !machine.neighbour);
+}
+
+void HeartbeatWriter::ping_now(Machine& machine) {
   wire::Heartbeat heartbeat = heartbeat_for(machine);
+  heartbeat.optional = is_optional(machine);
   heartbeat.stamp = stamp();
   machine.lease.pinged(environment_.now);
   send(machine.agent_id.address, heartbeat);
@@ -131,17 +189,27 @@ void HeartbeatWriter::ping_unhurriedly(const Machine& machine) {
   send(machine.agent_id.address, heartbeat);
 }
 
+void HeartbeatWriter::tell(wire::MachineId machine, const wire::Notice& notice) {
+  std::vector<wire::Notice>& queue = outgoing_[machine];
+  if (queue.size() < queued_turns_of_notices * notices_in_a_turn(directory_))
+    queue.push_back(notice);
+}
+
 void HeartbeatWriter::flush() {
   if (outgoing_.empty() || environment_.now - notified_at_ < notice_interval) return;
   notified_at_ = environment_.now;
-  for (const auto& [id, notices] : std::exchange(outgoing_, {})) {
+  for (auto& [id, notices] : outgoing_) {
     const Machine& machine = directory_[id];
-    for (std::span rest{notices}; !rest.empty();) {
+    const auto turn =
+        std::span{notices}.first(std::min(notices.size(), notices_in_a_turn(directory_)));
+    for (std::span rest = turn; !rest.empty();) {
       const std::size_t count = std::min(rest.size(), wire::notices_per_heartbeat);
       send(machine.agent_id.address, heartbeat_for(machine), rest.first(count));
       rest = rest.subspan(count);
     }
+    notices.erase(notices.begin(), notices.begin() + std::ssize(turn));
   }
+  std::erase_if(outgoing_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace orrery::core

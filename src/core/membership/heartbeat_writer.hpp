@@ -6,6 +6,7 @@
 
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
+#include "core/membership/ping_limiter.hpp"
 #include "wire/heartbeats.hpp"
 
 namespace orrery::core {
@@ -25,6 +26,7 @@ class HeartbeatWriter {
     std::uint8_t job_status = 0;
     bool farewell = false;
     std::uint8_t stop_status = 0;
+    Duration gossip_until{};
   };
 
   HeartbeatWriter(Environment& environment, Directory& directory);
@@ -42,29 +44,46 @@ class HeartbeatWriter {
   /// now.
   [[nodiscard]] Instant sending_time(const wire::Heartbeat& heartbeat) const;
 
+  /// The longest silence of the endpoints that pongs don't list as failures.
+  [[nodiscard]] Duration rank_silence() const {
+    return environment_.now - tidings.oldest_pulse.value_or(environment_.now);
+  }
+
   [[nodiscard]] wire::Heartbeat heartbeat_for(const Machine& machine) const;
   void send(const wire::NetworkAddress& address, const wire::Heartbeat& heartbeat,
             std::span<const wire::Notice> notices = {});
+  /// For a heartbeat that something else than failures and notices follows.
+  void send_with(const wire::NetworkAddress& address, const wire::Heartbeat& heartbeat,
+                 ByteView payload) {
+    transmit(address, heartbeat, payload, {});
+  }
   /// Multicasts this agent's agent id, for machines that it has no address for.
   void advertise();
+  /// Among many machines, the ping may have to wait for a later tick.
   void ping(Machine& machine);
+  /// Once a tick: sends the pings that have waited, as far as the limits allow. So many leases can
+  /// be renewed only by their own machines' pongs.
+  void send_waiting_pings(std::size_t essential_leases, bool is_behind);
+  /// Whether this agent wants to look at more machines than it may ping.
+  [[nodiscard]] bool has_too_many_suspects() const { return optional_pings_.has_backlog(); }
   /// The lease doesn't count this one, so nothing follows if it goes unanswered.
   void ping_unhurriedly(const Machine& machine);
 
   /// Notices gather, and `flush` sends them if it has not just sent others.
-  void tell(wire::MachineId machine, const wire::Notice& notice) {
-    outgoing_[machine].push_back(notice);
-  }
+  /// Past the limit of a machine's queue they are dropped, as a lost datagram's would be.
+  void tell(wire::MachineId machine, const wire::Notice& notice);
   void flush();
 
   Tidings tidings;
 
  private:
+  [[nodiscard]] bool is_optional(const Machine& machine) const;
+  void ping_now(Machine& machine);
   void describe_clock(wire::Heartbeat& heartbeat) const;
   void send_pong(const wire::NetworkAddress& address, wire::Heartbeat pong,
                  std::span<const wire::Notice> notices);
-  void transmit(const wire::NetworkAddress& address, wire::Heartbeat heartbeat,
-                std::span<const wire::Failure> failures, std::span<const wire::Notice> notices);
+  void transmit(const wire::NetworkAddress& address, wire::Heartbeat heartbeat, ByteView payload,
+                std::span<const wire::Notice> notices);
 
   Environment& environment_;
   Directory& directory_;
@@ -73,6 +92,8 @@ class HeartbeatWriter {
   Duration adopted_age_{};
   std::map<wire::MachineId, std::vector<wire::Notice>> outgoing_;
   Instant notified_at_{-1h};
+  PingLimiter essential_pings_{PingQueue::essential};
+  PingLimiter optional_pings_{PingQueue::optional};
 };
 
 }  // namespace orrery::core

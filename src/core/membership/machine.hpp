@@ -20,6 +20,9 @@
 
 namespace orrery::core {
 
+/// An endpoint that is silent for this long is unusual, and its machine stays watched.
+inline constexpr Duration notable_silence = 500ms;
+
 /// An endpoint, as last heard of.
 struct Member {
   Incarnation incarnation;
@@ -51,7 +54,7 @@ struct Member {
 
 ///   dormant --> opening --> open
 ///      |         |   ^       |
-///      +-------> lost <------+      each step into `lost` starts a new epoch
+///      +<------> lost <------+      each step into `lost` starts a new epoch
 enum class LinkState : std::uint8_t {
   dormant,  ///< There has been no business, so there is no stream.
   opening,  ///< Waiting for the machine's roster.
@@ -113,10 +116,11 @@ struct Stall {
 struct Link {
   LinkState state = LinkState::dormant;
   ConnectionState connection = ConnectionState::none;
-  bool greeted = false;    ///< In this epoch.
-  bool listed = false;     ///< As having something to send.
-  bool deferred = false;   ///< All that it has to send is waiting for a turn.
-  bool unawaited = false;  ///< For the next acknowledgement.
+  bool was_wanted = false;  ///< In any epoch.
+  bool greeted = false;     ///< In this epoch.
+  bool listed = false;      ///< As having something to send.
+  bool deferred = false;    ///< All that it has to send is waiting for a turn.
+  bool unawaited = false;   ///< For the next acknowledgement.
   Urgency acknowledgement = Urgency::none;
   std::uint8_t prompt_redials_left = 0;
   std::uint32_t epoch = 0;
@@ -168,7 +172,12 @@ struct Gossip {
   Instant answered_for{-1h};   ///< When the latest ping that it has echoed was sent.
   Instant doubted_us_at{-1h};  ///< When it last showed that it had been missing this machine.
   bool counted_silent = false;  ///< In the Neighbourhood.
+  /// This agent has been asked something about it that only its own pong can settle.
+  bool needs_own_pong = false;
 };
+
+/// Pings that are over the limit wait apart, by whether hearsay can take their place.
+enum class PingQueue : std::uint8_t { none, essential, optional };
 
 /// Tells apart, and orders, the unrelated endpoints that have had one slot.
 struct Tenure {
@@ -202,6 +211,7 @@ struct Machine {
   PeerClock clock;
   bool neighbour = false;          ///< Watched even without business.
   bool has_silent_member = false;  ///< By its last pong.
+  PingQueue queued_for_ping = PingQueue::none;
   std::uint16_t finished = 0;
   bool said_farewell = false;
   /// Its name may be kept where the Sweeper can't see it, so it is never used again.
@@ -220,6 +230,11 @@ struct Machine {
   /// Only this machine's own errors wait for such a lease, and no news, so it is renewed less
   /// often.
   [[nodiscard]] bool leased_at_leisure() const { return !neighbour && link.wanted(); }
+  /// Whether its lease only asks if it is alive and in touch with the job, which others can tell.
+  [[nodiscard]] bool accepts_hearsay() const {
+    return link.state == LinkState::dormant && !neighbour && !gossip.needs_own_pong &&
+           agent_id.original() && failures.entries().empty();
+  }
   /// How long TCP gets to mend a loss by itself. Behind a full queue, a new connection would only
   /// meet the same losses, and add its first flight to them.
   [[nodiscard]] Duration time_to_mend() const {

@@ -22,6 +22,12 @@ class RecentNews {
     items_.push_back({now, notice});
   }
 
+  /// Whether there is so much news that the next notice would displace one that is still needed.
+  [[nodiscard]] bool is_full(Instant now) const {
+    return items_.size() == wire::notices_per_heartbeat &&
+           now - items_.front().flooded_at < lifetime;
+  }
+
   [[nodiscard]] std::vector<wire::Notice> reminders(Instant now) const {
     std::vector<wire::Notice> notices;
     for (const auto& [flooded_at, notice] : items_) {

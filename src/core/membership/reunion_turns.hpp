@@ -21,6 +21,7 @@ class ReunionTurns {
     ++ticks_;
     // A power of two, so that no turn is skipped when the period shrinks.
     period_ = std::clamp(std::bit_floor(lost * 3 / 2), least_period, longest_period);
+    period_ = std::max(period_, std::bit_ceil(lost / most_turns_in_a_tick));
     // Cuts that come at regular times could swallow every regular turn of a machine.
     const bool draws = ticks_ < lull_until_ || lots_() % calm_ticks_per_draw == 0;
     drawn_ = draws ? lots_() % period_ : period_;
@@ -34,6 +35,8 @@ class ReunionTurns {
   }
 
  private:
+  /// This many regular turns fit into a tick. With thousands lost, it lengthens the period further.
+  static constexpr std::size_t most_turns_in_a_tick = 32;
   /// In ticks: from 0.4 to 3.2 s.
   static constexpr std::size_t least_period = 8;
   static constexpr std::size_t longest_period = 64;

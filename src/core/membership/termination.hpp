@@ -20,6 +20,7 @@ class Termination {
 
   /// No rank will ever attach here again.
   void finish();
+  [[nodiscard]] bool has_finished() const { return finished_ > 0; }
   /// Whether the same is true of every machine of the job that is not lost.
   [[nodiscard]] bool job_finished() const { return counted_all() && !awaits_roll_; }
   /// At each tick once the job has finished: says so. True once every machine that may need this
