@@ -115,8 +115,10 @@ void Detector::tick() {
     if (wants_early_renewal(machine)) heartbeat_writer_.ping_unhurriedly(machine);
     if (machine.is_calm(environment_.now)) continue;
     if (machine.lease.held()) watch(machine);
-    evict_failed_members(links_, machine, environment_.now);
-    links_.hasten_errors_of_stop(machine, machine.failures.entries());
+    if (!machine.failures.entries().empty()) {
+      evict_failed_members(links_, machine, environment_.now);
+      links_.hasten_errors_of_stop(machine, machine.failures.entries());
+    }
     if (machine.link.state == LinkState::lost) {
       ++lost;
     } else if (machine.lease.held() && !machine.accepts_hearsay()) {
@@ -362,7 +364,8 @@ void Detector::look_at(Machine& machine, bool overdue, Instant since) {
 }
 
 void Detector::look_at_everyone(Instant since) {
-  if (liveness_gossip_.is_on() || directory_.job_size() > PingLimiter::burst)
+  // One machine that is late costs the job less this way than by gossip. It may have to look twice.
+  if (liveness_gossip_.is_on() || 2 * directory_.job_size() > PingLimiter::burst)
     return liveness_gossip_.start(since);
   for (std::size_t distance = 1; distance < directory_.job_size(); ++distance) {
     look_at(directory_[directory_.after_self(distance)], true, since);
