@@ -134,6 +134,8 @@ void Links::open(Machine& machine, Instant since) {
 
 void Links::restore_dormant(Machine& machine) {
   machine.link.state = LinkState::dormant;
+  // The pong has renewed nothing if that machine's ranks had yet to wake with their agent.
+  machine.lease.start(environment_.now);
   observer_.link_restored(machine);
 }
 

@@ -364,8 +364,8 @@ void Detector::look_at(Machine& machine, bool overdue, Instant since) {
 }
 
 void Detector::look_at_everyone(Instant since) {
-  // One machine that is late costs the job less this way than by gossip. It may have to look twice.
-  if (liveness_gossip_.is_on() || 2 * directory_.job_size() > PingLimiter::burst)
+  // One machine that is late costs the job less this way than by gossip. It pings each about four times.
+  if (liveness_gossip_.is_on() || 4 * directory_.job_size() > PingLimiter::burst)
     return liveness_gossip_.start(since);
   for (std::size_t distance = 1; distance < directory_.job_size(); ++distance) {
     look_at(directory_[directory_.after_self(distance)], true, since);

@@ -14,7 +14,7 @@ namespace orrery::core {
 class PingLimiter {
  public:
   /// So many pings may go at once after a quiet time.
-  static constexpr std::size_t burst = 512;
+  static constexpr std::size_t burst = 1024;
 
   explicit PingLimiter(PingQueue name) : name_(name) {}
 

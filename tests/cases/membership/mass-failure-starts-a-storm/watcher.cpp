@@ -70,7 +70,11 @@ int main(int /*count*/, char** words) {
     }
     lost.insert(rank);
     // A machine that wakes has lost everybody. But nobody may be lost again after a return.
-    if (ever_returned.contains(rank) || (survives && !freezes(event->rank))) ++false_losses;
+    const bool is_false = ever_returned.contains(rank) || (survives && !freezes(event->rank));
+    if (is_false && ++false_losses == 1) {
+      std::printf("%d falsely lost %d after %.2f s, with cause %d\n", world.rank().value, rank,
+                  seconds_since(fault), static_cast<int>(event->cause));
+    }
     if (survives && lost.size() == frozen + false_losses)
       knew_all = std::min(knew_all, seconds_since(fault));
   }
