@@ -260,11 +260,14 @@ void Detector::confirm(Machine& machine, Instant pinged_at, const wire::Heartbea
   machine.has_silent_member = silence >= notable_silence || has_overdue_member(machine);
   const bool is_in_tables = liveness_gossip_.note_pong(machine, pong, pinged_at);
   if (environment_.now - pinged_at >= Lease::suspicion_age) return;
-  machine.gossip.needs_own_pong = false;
+  // A pong that asks in turn may be from a machine that has yet to take this start for the present
+  // one.
+  const bool may_not_know_us = pong.stamp != 0 && !directory_.self().agent_id.original();
+  machine.gossip.needs_own_pong = may_not_know_us;
   if (machine.link.state == LinkState::lost) reunite(machine, pong, is_in_tables);
   // The lease is all that will tell of that member's loss, if the machine fails before it can.
   if (machine.has_silent_member) return;
-  if (may_stop_watching(machine, is_in_tables)) machine.lease.stop();
+  if (!may_not_know_us && may_stop_watching(machine, is_in_tables)) machine.lease.stop();
   if (machine.leased_at_leisure()) machine.lease.prolong(pinged_at);
 }
 
@@ -364,7 +367,8 @@ void Detector::look_at(Machine& machine, bool overdue, Instant since) {
 }
 
 void Detector::look_at_everyone(Instant since) {
-  // One machine that is late costs the job less this way than by gossip. It pings each about four times.
+  // One machine that is late costs the job less this way than by gossip. It pings each about four
+  // times.
   if (liveness_gossip_.is_on() || 4 * directory_.job_size() > PingLimiter::burst)
     return liveness_gossip_.start(since);
   for (std::size_t distance = 1; distance < directory_.job_size(); ++distance) {
