@@ -69,7 +69,11 @@ bool LivenessGossip::replaces_floods() const {
 }
 
 bool LivenessGossip::receive(const wire::Heartbeat& heartbeat, ByteView rest) {
-  if (answered_at_.empty()) return heartbeat.gossip != wire::GossipKind::none;
+  // A zombie must find itself alone, and must not keep the job gossiping for that.
+  const wire::AgentId& sender = heartbeat.sender;
+  if (sender.machine.value >= answered_at_.size() ||
+      directory_.agent_id_of(sender.machine).succeeds(sender))
+    return heartbeat.gossip != wire::GossipKind::none;
   const Duration job_age = heartbeat_writer_.job_age();
   if (heartbeat.gossip_until > job_age) {
     Duration& until = heartbeat_writer_.tidings.gossip_until;
