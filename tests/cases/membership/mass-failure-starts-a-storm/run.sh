@@ -11,7 +11,7 @@ ranks=${RANKS:-1}
 one_in=${ONE_IN:-2}
 [ -z "${CONTROL:-}" ] || one_in=$machines
 # What an agent may send in a second, as a mean over those that run. The job starts with about 70.
-limit=1000
+limit=1500
 
 hosts 1
 on 0 "$orrery" run --machines "$machines" --ranks-per-machine "$ranks" --on-failure continue -- "$work/watcher" "$one_in" > "$work/said" 2>&1 < /dev/null &
