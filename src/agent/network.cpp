@@ -57,7 +57,7 @@ void Network::tick(Instant now) {
   // In a flood, the heartbeats' turn among hundreds of ready connections would come too seldom.
   take_datagrams(datagrams_, now);
   take_datagrams(unhurried_datagrams_, now);
-  discovery_.receive([this](ByteView bytes) { on_datagram(bytes); });
+  discovery_.receive([&](ByteView bytes) { on_datagram(bytes, now); });
   if (std::exchange(dial_lacked_descriptor_, false) || acceptor_.lacks_descriptor()) {
     free_descriptors(now);
   } else {
@@ -214,15 +214,13 @@ void Network::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   broken_.push_back(machine);
 }
 
-/// The engine's time is that of `round`. If a pause has come since, a pong of a new ping would
-/// carry the old time, and the next heartbeat would make its receiver think that its clock had
-/// stood still.
+/// If a pause has come since the clock was read for this `round`, the timers must run first.
 void Network::take_datagrams(const os::Datagrams& from, Instant round) {
   constexpr Duration oldest_round = 500ms;
   const auto is_stale = [&] { return Clock::now() - round >= oldest_round; };
   if (is_stale()) return;
   const auto accept = [&](ByteView bytes) {
-    if (!is_stale()) on_datagram(bytes);
+    if (!is_stale()) on_datagram(bytes, round);
   };
   // On a crowded host they may come as fast as they are read, and the ranks must get their pulse.
   constexpr Duration longest_visit = 100ms;
@@ -234,7 +232,11 @@ void Network::take_datagrams(const os::Datagrams& from, Instant round) {
                   *refused, wire::version));
 }
 
-void Network::on_datagram(ByteView bytes) {
+/// The engine's time must not be earlier than the datagram's sending. Or else the sender's clock
+/// would seem to be ahead: this agent would put the job's age forward, and its pong would make the
+/// sender think later that its own clock had stood still. On a crowded host that ends every lease.
+void Network::on_datagram(ByteView bytes, Instant round) {
+  engine_.note_delay(Clock::now() - round);
   if (!card_) return engine_.datagram(bytes);
   card_->after_datagram(
       [this, copy = std::vector(bytes.begin(), bytes.end())] { engine_.datagram(copy); });

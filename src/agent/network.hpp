@@ -93,7 +93,7 @@ class Network {
     return bulk_lanes_.board().has_events() || !broken_.empty();
   }
   void take_datagrams(const os::Datagrams& from, Instant round);
-  void on_datagram(ByteView bytes);
+  void on_datagram(ByteView bytes, Instant round);
   void on_landed(const LaneEvent& event);
   void queue_slice(wire::MachineId machine, const SliceEnd& source);
   void dial_lane(wire::MachineId machine, std::uint64_t lane);

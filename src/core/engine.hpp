@@ -38,10 +38,16 @@ class Engine final : LinkObserver {
   /// Runs the timers, before any input is looked at: after a pause that outlasted a lease, what
   /// waits in that machine's sockets is void. True if a tick has passed.
   bool advance(Instant now) {
-    environment_.now = now + environment_.clock.skipped();
+    advanced_to_ = now;
+    note_delay({});
     if (now < next_tick()) return false;
     tick();
     return true;
+  }
+  /// So much time has passed since `advance`. This moves the clock, and runs no timer.
+  void note_delay(Duration delay) {
+    environment_.now =
+        std::max(environment_.now, advanced_to_ + delay + environment_.clock.skipped());
   }
   [[nodiscard]] Instant next_tick() const {
     return last_tick_ + tick_interval - environment_.clock.skipped();
@@ -245,6 +251,7 @@ class Engine final : LinkObserver {
   [[nodiscard]] Starts members_with_unfinished_aborts(const Machine& machine) const override;
 
   Environment environment_;
+  Instant advanced_to_ = environment_.now;
   Instant last_tick_;
   Duration skipped_at_tick_{};
   Directory directory_;

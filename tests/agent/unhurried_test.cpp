@@ -35,6 +35,10 @@ class UnhurriedHeartbeats : public testing::Test {
     return pongs;
   }
 
+  void for_each_heartbeat(const std::function<void(const wire::Heartbeat&)>& visit) const {
+    datagrams_.receive([&](ByteView bytes) { visit(take<wire::Heartbeat>(bytes).value()); });
+  }
+
   SteadyJob job_;
 
  private:
@@ -63,6 +67,29 @@ TEST_F(UnhurriedHeartbeats, AreAnsweredButLetOthersPass) {
     passed = pongs.front() == 2;
   }
   EXPECT_TRUE(passed);
+  EXPECT_EQ(job_.finish(), 0);
+}
+
+/// A busy agent reads pings that were sent after its round began. Each pong's clock must still lie
+/// between the ping's sending and the pong's arrival, so one start of that clock fits them all.
+TEST_F(UnhurriedHeartbeats, NoPongOfABurstCarriesATimeFromBeforeItsPing) {
+  Instant earliest_start = Instant::min();
+  Instant latest_start = Instant::max();
+  const auto note_pong = [&](const wire::Heartbeat& heartbeat) {
+    if (heartbeat.pong == 0) return;
+    const Duration uptime = heartbeat.uptime_ms * 1ms;
+    earliest_start = std::max(earliest_start, Instant{Duration(heartbeat.pong)} - uptime - 1ms);
+    latest_start = std::min(latest_start, Clock::now() - uptime);
+  };
+  ASSERT_TRUE(job_.advances());
+  for (int burst = 0; burst < 20; ++burst) {
+    for (int count = 0; count < (burst % 2 == 0 ? 3000 : 1); ++count)
+      ping(Clock::now().time_since_epoch().count(), false);
+    for (const Instant end = Clock::now() + 50ms; Clock::now() < end;)
+      for_each_heartbeat(note_pong);
+  }
+  ASSERT_NE(latest_start, Instant::max());
+  EXPECT_LE((earliest_start - latest_start) / 1us, 0);
   EXPECT_EQ(job_.finish(), 0);
 }
 

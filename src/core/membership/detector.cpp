@@ -128,7 +128,7 @@ void Detector::tick() {
     stand_in_for(machine);
     if (machine.lease.ignored()) ++unheard;
   }
-  reunion_turns_.advance(lost);
+  reunion_turns_.advance(lost, local_health_.is_behind());
   lost_ = lost;
   heartbeat_writer_.send_waiting_pings(essential_leases, local_health_.is_behind());
 

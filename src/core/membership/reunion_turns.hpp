@@ -16,12 +16,14 @@ class ReunionTurns {
  public:
   explicit ReunionTurns(wire::MachineId self) : self_(self), lots_(self.value + 1U) {}
 
-  /// After each tick, with the number of machines that it found lost.
-  void advance(std::size_t lost) {
+  /// After each tick, with the number of machines that it found lost. No deadline hangs on a
+  /// reunion, so an agent that `is_behind` with its work takes fewer turns.
+  void advance(std::size_t lost, bool is_behind = false) {
     ++ticks_;
     // A power of two, so that no turn is skipped when the period shrinks.
     period_ = std::clamp(std::bit_floor(lost * 3 / 2), least_period, longest_period);
     period_ = std::max(period_, std::bit_ceil(lost / most_turns_in_a_tick));
+    if (is_behind) period_ = std::max(period_, std::bit_ceil(lost / most_turns_when_behind));
     // Cuts that come at regular times could swallow every regular turn of a machine.
     const bool draws = ticks_ < lull_until_ || lots_() % calm_ticks_per_draw == 0;
     drawn_ = draws ? lots_() % period_ : period_;
@@ -37,6 +39,7 @@ class ReunionTurns {
  private:
   /// This many regular turns fit into a tick. With thousands lost, it lengthens the period further.
   static constexpr std::size_t most_turns_in_a_tick = 32;
+  static constexpr std::size_t most_turns_when_behind = 8;
   /// In ticks: from 0.4 to 3.2 s.
   static constexpr std::size_t least_period = 8;
   static constexpr std::size_t longest_period = 64;
