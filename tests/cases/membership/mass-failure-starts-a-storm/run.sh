@@ -18,7 +18,8 @@ on 0 "$orrery" run --machines "$machines" --ranks-per-machine "$ranks" --on-fail
 for _ in {1..600}; do grep -qs '^fault' "$work/said" && break; sleep 0.1; done
 grep -q '^fault' "$work/said" || cannot "the job did not start: $(tail -n 1 "$work/said")"
 fault=$EPOCHREALTIME
-processes=$(processes_on 0)
+# Each machine is a session. This order wakes it as a whole: a rank that slept on beside its agent would rightly be reported as stopped.
+processes=$(ps -o pid= --sort=sid -p "$(processes_on 0 | paste -sd,)" | tr -d ' ')
 
 # Notes the time, the datagrams sent so far, and how many agents run.
 sample() { awk -v now="$EPOCHREALTIME" -v agents="$1" '$1 == "Udp:" && $5 ~ /^[0-9]/ {print now, $5, agents}' "/proc/${processes%%$'\n'*}/net/snmp" >> "$work/sent"; }
