@@ -8,19 +8,8 @@
 namespace orrery::core {
 namespace {
 
-/// News is repeated for as long as a machine can be deaf without losing its own leases.
-constexpr Duration news_lifetime = lease_duration + 1s;
 /// A suspicion begins a second into a lease, so it takes two more repeats to last that long.
 constexpr Duration news_after_loss = 2 * news_interval;
-/// Whoever first hears of a silence this old has less than a usual lease left before the deadline.
-constexpr Duration overdue_age = 2s;
-/// Shorter than `news_interval`, so that each repeat is passed on, and no copy of it is.
-constexpr Duration news_memory = 800ms;
-/// Long enough that machines can't keep old news alive by reminding each other of it.
-constexpr Duration reminder_memory = 2 * RecentNews::lifetime + 100ms;
-/// Ranks that fall silent within this of each other share one warning.
-constexpr Duration warning_interval = 250ms;
-constexpr std::uint8_t hop_limit = 40;
 constexpr std::size_t introducers = 3;
 /// Optional pings are answered at this rate, after a burst.
 constexpr std::size_t optional_pongs_in_a_tick = 32;
@@ -91,7 +80,7 @@ void Detector::receive(ByteView datagram) {
   const bool known = heartbeat->sender == machine->agent_id;
   if (!incarnation_order_.settle_identity(*machine, *heartbeat)) return;
   // Its predecessor is lost, which those who can't hear the successor have to find out themselves.
-  if (!known && machine->neighbour) flood(*machine, 0, hop_limit);
+  if (!known && machine->neighbour) news_flood_.announce_suspicion(*machine, false);
   check_own_clock(*machine, *heartbeat);
   hear(*machine, *heartbeat, failures);
   const Instant sent_at = heartbeat_writer_.sending_time(*heartbeat);
@@ -136,27 +125,10 @@ void Detector::tick() {
   if (isolated && !isolated_) look_at_everyone();
   isolated_ = isolated;
 
-  Machine& self = directory_.self();
-  if (environment_.now - roster_changed_at_ < news_lifetime &&
-      environment_.now - self.gossip.forwarded_at >= news_interval) {
-    flood(self, news_version_, hop_limit, environment_.now - roster_changed_at_ >= overdue_age);
-  }
+  news_flood_.tick();
   incarnation_order_.tick();
   if (unheard > 0) incarnation_order_.search_for_moved_machines();
   termination_.tick();
-}
-
-void Detector::announce_roster_change(bool overdue) {
-  roster_changed_at_ = environment_.now;
-  heartbeat_writer_.tidings.roster_changed = true;
-  flood(directory_.self(), ++news_version_, hop_limit, overdue);
-}
-
-void Detector::ask_to_be_looked_at(bool overdue) {
-  Machine& self = directory_.self();
-  if (environment_.now - self.gossip.forwarded_at >= warning_interval &&
-      !liveness_gossip_.replaces_floods())
-    flood(self, ++news_version_, hop_limit, overdue, wire::NoticeKind::warning);
 }
 
 void Detector::finish() {
@@ -213,9 +185,8 @@ void Detector::answer(Machine& machine, const wire::Heartbeat& ping) {
   // At leisure, one exchange of three datagrams renews the leases at both ends.
   const bool ageing = machine.leased_at_leisure() && machine.lease.ageing(environment_.now);
   if ((doubted || ageing) && ping.pong == 0) pong.stamp = heartbeat_writer_.stamp();
-  heartbeat_writer_.send(
-      machine.agent_id.address, pong,
-      machine.neighbour ? recent_news_.reminders(environment_.now) : std::vector<wire::Notice>{});
+  heartbeat_writer_.send(machine.agent_id.address, pong,
+                         machine.neighbour ? news_flood_.reminders() : std::vector<wire::Notice>{});
 }
 
 /// The machine has given this one up. If that may be for a pause here, only a pong tells a sound
@@ -322,12 +293,7 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
 
 void Detector::hear_look(Machine& subject, const wire::Notice& notice, Instant sent_at,
                          bool reminder) {
-  const Gossip& gossip = subject.gossip;
-  // By the time of its arrival, a late copy would pass for a repeat, and start a new flood.
-  if (notice.hops_left > 0 && notice.version <= gossip.forwarded_version &&
-      sent_at - gossip.forwarded_at < (reminder ? reminder_memory : news_memory)) {
-    return;
-  }
+  if (NewsFlood::is_duplicate(subject, notice, sent_at, reminder)) return;
   if (notice.subject.succeeds(subject.agent_id))
     incarnation_order_.ping_claimant(notice.subject, 0);
   const bool suspicion = notice.hops_left > 0 && notice.version == 0;
@@ -342,8 +308,7 @@ void Detector::hear_look(Machine& subject, const wire::Notice& notice, Instant s
     if (!suspicion || !subject.lease.held())
       look_at(subject, notice.overdue != 0, environment_.inputs_since());
   }
-  if (notice.hops_left > 0)
-    flood(subject, notice.version, notice.hops_left - 1, notice.overdue != 0, notice.kind);
+  news_flood_.pass_on(subject, notice);
 }
 
 /// If so, every machine is watched. `unheard` of the job's machines ignore their pings.
@@ -499,42 +464,20 @@ void Detector::raise_suspicion(Machine& machine) {
     // It may have a successor at another address, which has an old address for this machine.
     if (lost_ <= lost_machines_asked_after ||
         environment_.host.random() % lost_ < lost_machines_asked_after) {
-      tell_some_neighbours(
+      news_flood_.tell_some_neighbours(
           {.kind = wire::NoticeKind::ask_for_agent_id, .subject = machine.agent_id}, 1);
     }
   } else if (!machine.neighbour && (!in_tables || (answers_others && !machine.accepts_hearsay()))) {
     // It may hold no lease on this machine, and so not know of the cut.
-    tell_some_neighbours({.kind = wire::NoticeKind::introduce, .subject = machine.agent_id},
-                         introducers);
+    news_flood_.tell_some_neighbours(
+        {.kind = wire::NoticeKind::introduce, .subject = machine.agent_id}, introducers);
   }
   if (in_tables && (answers_others || machine.departures.words().empty())) return;
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;
   if (machine.neighbour && news && environment_.now - gossip.forwarded_at >= news_memory) {
     const bool overdue =
         lost || machine.has_silent_member || machine.lease.age(environment_.now) >= overdue_age;
-    flood(machine, 0, hop_limit, overdue);
-  }
-}
-
-void Detector::flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue,
-                     wire::NoticeKind kind) {
-  subject.gossip.forwarded_at = environment_.now;
-  subject.gossip.forwarded_version = std::max(subject.gossip.forwarded_version, version);
-  const wire::Notice notice{kind, hops, overdue, version, subject.agent_id};
-  if (hops > 0) recent_news_.add(environment_.now, notice);
-  if (directory_.is_large_job() && recent_news_.is_full(environment_.now)) liveness_gossip_.start();
-  departure_news_.tell_neighbours(subject);
-  for (const Machine* neighbour : neighbours_) {
-    if (neighbour != &subject) heartbeat_writer_.tell(neighbour->id, notice);
-  }
-}
-
-void Detector::tell_some_neighbours(const wire::Notice& notice, std::size_t count) {
-  for (std::size_t tried = 0; tried < neighbours_.size() && count > 0; ++tried) {
-    const Machine& neighbour = *neighbours_[next_neighbour_++ % neighbours_.size()];
-    if (!neighbour.lease.fresh(environment_.now)) continue;
-    heartbeat_writer_.tell(neighbour.id, notice);
-    --count;
+    news_flood_.announce_suspicion(machine, overdue);
   }
 }
 

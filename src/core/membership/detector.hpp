@@ -14,7 +14,7 @@
 #include "core/membership/liveness_gossip.hpp"
 #include "core/membership/local_health.hpp"
 #include "core/membership/neighbourhood.hpp"
-#include "core/membership/recent_news.hpp"
+#include "core/membership/news_flood.hpp"
 #include "core/membership/reunion_turns.hpp"
 #include "core/membership/termination.hpp"
 
@@ -37,9 +37,9 @@ class Detector {
   }
   /// One of this machine's ranks has failed or returned, which every machine must learn.
   /// It is `overdue` if finding that out has taken a lease.
-  void announce_roster_change(bool overdue);
+  void announce_roster_change(bool overdue) { news_flood_.announce_roster_change(overdue); }
   /// One of them may be about to.
-  void ask_to_be_looked_at(bool overdue);
+  void ask_to_be_looked_at(bool overdue) { news_flood_.ask_to_be_looked_at(overdue); }
   /// One of them has left, which matters to the others only if they lose this machine.
   void announce_departure(wire::Slot slot, bool refilled) {
     departure_news_.announce(slot, refilled);
@@ -93,9 +93,6 @@ class Detector {
   void watch(Machine& machine);
   void await_restarts(Machine& machine);
   void raise_suspicion(Machine& machine);
-  void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue = false,
-             wire::NoticeKind kind = wire::NoticeKind::look);
-  void tell_some_neighbours(const wire::Notice& notice, std::size_t count);
 
   Environment& environment_;
   Directory& directory_;
@@ -107,17 +104,15 @@ class Detector {
   Termination termination_{environment_, directory_, heartbeat_writer_, neighbours_};
   DepartureNews departure_news_{directory_, heartbeat_writer_, neighbours_};
   LivenessGossip liveness_gossip_{environment_, directory_, heartbeat_writer_, neighbours_};
+  NewsFlood news_flood_{environment_, directory_,      heartbeat_writer_,
+                        neighbours_,  departure_news_, liveness_gossip_};
   LocalHealth local_health_{environment_};
   TokenBucket optional_pongs_;
-  RecentNews recent_news_;
   ReunionTurns reunion_turns_{directory_.self().id};
   Instant started_at_ = environment_.now;
-  std::size_t next_neighbour_ = 0;
   std::size_t ticks_ = 0;
   std::size_t lost_ = 0;  ///< How many machines were lost at the last tick.
   bool isolated_ = false;
-  std::uint32_t news_version_ = 0;  ///< Rises with the roster's version, and with each warning.
-  Instant roster_changed_at_{-1h};
   Instant last_pause_made_up_for_{-1h};
 };
 
