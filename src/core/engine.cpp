@@ -58,8 +58,10 @@ void Engine::work() {
 void Engine::copied(CopyBatch& batch) {
   // A batch in which a word was busy frees none, and two such batches must not keep each other
   // going.
-  if (std::ranges::count(batch.copies, Copy::Outcome::busy, &Copy::outcome) == 0)
-    accesses_.retry_busy();
+  const bool frees_words =
+      std::ranges::count(batch.copies, Copy::Kind::update, &Copy::kind) > 0 &&
+      std::ranges::count(batch.copies, Copy::Outcome::busy, &Copy::outcome) == 0;
+  if (frees_words) accesses_.retry_busy();
   lifecycle_.note_landing(endpoints_.copies().end_batch(batch, environment_.now));
 }
 

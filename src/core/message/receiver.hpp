@@ -1,11 +1,12 @@
 // Matching: where each envelope meets its receive, whatever protocol will carry the bytes.
 //
-//   envelope --> a receive waits? --yes--> bytes here? --yes--> done, after a trial if they are
-//   long
+//   envelope --> a receive waits? --yes--> bytes here? --yes--> done, or first on trial
 //                     | no                      | no
 //                  admitted?                    +--> Puller
 //                   |     | no --> held at the sender, who is told what receives wait for
 //          unexpected, or set aside while its sender is quarantined
+//
+// Only receiver_arrivals.cpp reads frames. The other files work on one endpoint's queues.
 #pragma once
 
 #include "core/message/admission.hpp"
@@ -111,6 +112,7 @@ class Receiver final : CopyClient {
   static void note_blocked(Endpoint& endpoint, Context context, const Blockage::Note& note);
   void begin_trial(Endpoint& endpoint, const PostedReceive& receive, const Kept& message,
                    PoolIndex index);
+  void cancel_aborted_trials(Endpoint& endpoint);
   void abort_trial(Endpoint& endpoint, const wire::CompletionReport& report);
   void abort_trials_of_lost_messages(Endpoint& endpoint);
   wire::CompletionReport failure_of_lost_trial(Endpoint& endpoint, const Trial& trial);
@@ -132,6 +134,7 @@ class Receiver final : CopyClient {
   Collector& collector_;
   ByteQueue gathered_;
   bool has_cleared_blockages_ = false;
+  bool has_aborted_trials_ = false;
 };
 
 }  // namespace orrery::core

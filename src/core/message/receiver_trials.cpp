@@ -65,29 +65,35 @@ void Receiver::begin_trial(Endpoint& endpoint, const PostedReceive& receive, con
   endpoint.payloads.copy(envelope.payload, endpoints_.copies().write(endpoint, order, part));
 }
 
-/// The receive fails with that report, at once unless its copy has begun.
+/// The receive fails with that report when its copy has ended, or has been cancelled.
 void Receiver::abort_trial(Endpoint& endpoint, const wire::CompletionReport& report) {
-  Trial& trial = endpoint.trials.at(report.request);
-  if (trial.failure) return;
-  trial.failure = report;
-  const auto is_it = [&](PoolIndex token) { return token == report.request.value; };
-  if (!endpoints_.copies().cancel(endpoint, *this, is_it).empty())
-    end_trial(endpoint, report.request, false);
+  std::optional<wire::CompletionReport>& failure = endpoint.trials.at(report.request).failure;
+  if (!failure) failure = report;
+  has_aborted_trials_ = true;
+}
+
+/// Follows the aborts of one event, so that the copy queue is gone through once for all of them.
+void Receiver::cancel_aborted_trials(Endpoint& endpoint) {
+  if (!std::exchange(has_aborted_trials_, false)) return;
+  const auto is_aborted = [&](PoolIndex token) {
+    return endpoint.trials.at({token}).failure.has_value();
+  };
+  for (const PoolIndex token : endpoints_.copies().cancel(endpoint, *this, is_aborted))
+    end_trial(endpoint, {token}, false);
 }
 
 void Receiver::abort_trials_of_lost_messages(Endpoint& endpoint) {
-  std::vector<wire::CompletionReport> failures;
   for (const auto& [request, trial] : endpoint.trials) {
     if (trial.failure) continue;
     if (trial.message.claim) {
       Claimed& claimed = endpoint.claims.at(*trial.message.claim);
       if (claimed.voided != Cause::none)
-        failures.push_back(failure_without_message(endpoint, trial.receive, claimed));
+        abort_trial(endpoint, failure_without_message(endpoint, trial.receive, claimed));
     } else if (find_tried(endpoint, trial) == no_index) {
-      failures.push_back(failure_of_lost_trial(endpoint, trial));
+      abort_trial(endpoint, failure_of_lost_trial(endpoint, trial));
     }
   }
-  for (const wire::CompletionReport& failure : failures) abort_trial(endpoint, failure);
+  cancel_aborted_trials(endpoint);
 }
 
 /// The receive takes no other message, as that might not cover what a copy has left in its buffer.

@@ -42,7 +42,7 @@ class AccessResponder final : CopyClient {
   /// The link to this machine is lost, so none of its accesses gets an answer.
   void abort(const Machine& machine);
 
-  /// After a batch of copies, and at each tick: queues the atomics again whose words were busy.
+  /// After a batch with atomics, and at each tick: queues the atomics again whose words were busy.
   void retry_busy();
 
  private:
