@@ -62,3 +62,17 @@ A quarter of all batches now end a little late, so that any event can come while
 - An acknowledgement can be overtaken by news that is withheld, just as by news that lies unread in the ring. It used to wait in the ring instead.
 - A leave no longer waits in the ring. A failed store may thus land in a leaver that its origin has been told is back, though always before the leave ends.
 - Such a leave's failure is judged by the time at which its peer was given up.
+
+## What messages of 8 to 64 KB cost
+
+Between two allocations on one machine, 895818f copied such a message twice. It now goes through the send pool, the stream, the store of kept payloads and the queue's buffer, which makes five copies.
+Three ranks each sent 16,000 of 64 KB to the next, eight at a time, on four cores of a busy host. Three runs alternated.
+
+| | ms |
+|---|---|
+| 895818f | 507, 543, 510 |
+| The copy queue | 1,519, 1,442, 1,395 |
+| That, with the store's whole cells copied by a constant length | 1,293, 1,228, 1,234 |
+
+The compiler had copied those cells eight bytes at a time. The rest of the gap is open. In ordinary memory the same traffic is quicker than it was, 129 ms against 196 in one shorter run, and so is one such message at a time.
+A trial could skip the store until its copy fails or its sender is lost. That was not tried.

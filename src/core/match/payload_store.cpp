@@ -3,13 +3,23 @@
 #include <algorithm>
 
 namespace orrery::core {
+namespace {
+
+/// The usual length has a branch of its own, as the compiler copies any other a word at a time.
+template <std::size_t usual_length>
+void copy_cell(std::byte* target, ByteView source) {
+  if (source.size() != usual_length) return copy_bytes(target, source);
+  std::memcpy(target, source.data(), usual_length);
+}
+
+}  // namespace
 
 PoolIndex PayloadStore::store(ByteView payload) {
   PoolQueue chain;
   while (!payload.empty()) {
     const std::size_t length = std::min(payload.size(), cell_bytes);
     const PoolIndex cell = cells_.add({});
-    copy_bytes(cells_[cell].bytes.data(), payload.first(length));
+    copy_cell<cell_bytes>(cells_[cell].bytes.data(), payload.first(length));
     chain.push(cells_, cell);
     payload = payload.subspan(length);
   }
@@ -20,7 +30,7 @@ PoolIndex PayloadStore::store(ByteView payload) {
 void PayloadStore::copy(PoolIndex payload, ByteSpan into) const {
   for (PoolIndex cell = payload; cell != no_index && !into.empty(); cell = cells_[cell].next) {
     const std::size_t length = std::min(into.size(), cell_bytes);
-    copy_bytes(into.data(), ByteView{cells_[cell].bytes}.first(length));
+    copy_cell<cell_bytes>(into.data(), ByteView{cells_[cell].bytes}.first(length));
     into = into.subspan(length);
   }
 }
