@@ -1,6 +1,6 @@
 // Rank 1 sends two bytes to one slow page of rank 0, and a third to another. Rank 0 makes no call
 // until the first is stuck. The argument says who dies meanwhile: the `sender`, a `bystander` or
-// rank 0's `agent`.
+// rank 0's `agent`. With `nobody`, rank 0 leaves.
 #include <csignal>
 #include <string_view>
 
@@ -12,7 +12,7 @@ static void expect(bool holds, const char* otherwise) {
 
 int main(int, char** arguments) {
   const std::string_view victim = arguments[1];
-  const Job job = must(Job::join());
+  Job job = must(Job::join());
   const Group world = job.world();
   const int self = world.rank().value;
   const Rank doomed{victim == "sender" ? 1 : 2};
@@ -23,7 +23,7 @@ int main(int, char** arguments) {
     for (int count = 0; self == 1 && count < 3; ++count)
       must(world.send(Rank{0}, Tag{1}, std::span{&sent, 1}).wait());
     std::this_thread::sleep_for(300ms);
-    if (Rank{self} == doomed && victim != "agent") std::raise(SIGKILL);
+    if (Rank{self} == doomed && victim != "agent" && victim != "nobody") std::raise(SIGKILL);
     std::this_thread::sleep_for(13s);
     return 0;
   }
@@ -46,6 +46,9 @@ int main(int, char** arguments) {
     expect(job.next_event(20s).has_value(), "the loss was never told");
     expect(first.test() && second.test() && third.test(),
            "a message was delivered after its sender's loss");
+  } else if (victim == "nobody") {
+    expect(job.leave().has_value(), "the leave failed");
+    expect(first.test() && second.test() && third.test(), "the end of a leave passed a payload");
   } else {
     const auto start = Clock::now();
     expect(!vain.wait() && Clock::now() - start < 4s, "an error waited for the page");

@@ -4,11 +4,11 @@
 # Cause: That thread copies without the session's lock, so other threads take later reports meanwhile.
 . "$(dirname "$0")/../../lib.sh"
 native ranks.cpp
-for victim in sender bystander agent; do
+for victim in sender bystander agent nobody; do
   timeout 60 "$orrery" run --machines 3 --on-failure continue -- "$work/ranks" $victim < /dev/null > "$work/$victim" 2>&1 &
 done
 wait
-for victim in sender bystander agent; do
+for victim in sender bystander agent nobody; do
   grep -q '^wrong' "$work/$victim" && broken "when the $victim died, $(sed -n 's/^wrong: //p' "$work/$victim" | head -1)"
   grep -q '^unexpected: no userfaultfd' "$work/$victim" && cannot "there is no userfaultfd"
   grep -q '^finished' "$work/$victim" || broken "when the $victim died, rank 0 did not finish: $(tail -1 "$work/$victim")"
