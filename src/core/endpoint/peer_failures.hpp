@@ -1,9 +1,8 @@
 // What the loss and return of a peer mean for each endpoint here.
 //
-//                    lost                    returned               acknowledged
-//   in good standing ----> quarantined, away ----------> quarantined, back ----------> in good
-//   standing
-//                               ^------------- lost again ---+
+//                lost                      returned                     acknowledged
+//   in standing -----> quarantined, away ------------> quarantined, back ------------> in standing
+//                             ^------------- lost again -------+
 //
 // While a peer is quarantined, its messages are set aside. Those whose senders were never told of
 // their arrival, or whose senders have a successor, are dropped before they can match again. One
