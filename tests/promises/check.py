@@ -9,17 +9,19 @@ import sys
 sys.dont_write_bytecode = True
 import endpoint_plants
 import rank_plants
+import team_rules
 from endpoint_rules import EndpointRules
 from mpi_rules import MpiRules
 from rank_rules import RankRules
 from record import ACK, ADD, CANCELLED, CLAIMED, COLLECTIVE, DROPPED, EXCHANGE, FLUSH, GROWN, KIND
 from record import LEFT, LOSSES, MS, PROBE, PROMISES, READ, RECEIVE, S, SEND, SWAP, TRUNCATED
-from record import ATTEMPT, BAD_BUFFER, SUCCESSOR, WITHDRAW, describe, load
+from record import ATTEMPT, BAD_BUFFER, SAVED, STARTED, SUCCESSOR, WITHDRAW, describe, load
 
 CHECKS = dict(
     ranks=(RankRules, rank_plants.selftest),
     endpoints=(EndpointRules, endpoint_plants.selftest),
     mpi=(MpiRules, endpoint_plants.selftest),
+    team=(team_rules.TeamRules, team_rules.selftest),
 )
 
 
@@ -65,6 +67,8 @@ def report(folder, only=None):
             ATTEMPT,
             SUCCESSOR,
             BAD_BUFFER,
+            STARTED,
+            SAVED,
         )
         if check.of[kind]
     }

@@ -128,7 +128,7 @@ class Job:
 
     def reboot(self, m, dice, witness, uncut, f):
         self.launchers[m].wait(), self.reset(m), uncut()
-        if self.options.policy != "restart":
+        if self.options.policy not in ("restart", "recover"):
             return self.launchers.pop(m)
         f["moved"] = dice.random() < self.options.move
         if f["moved"]:
@@ -234,6 +234,7 @@ class Job:
                 "ORRERY_SECRET": self.secret,
                 "FAULTS_START": str(start),
                 "FAULTS_RANKS": str(o.machines * self.per),
+                "FAULTS_SLOTS": str(o.machines * self.per - o.spares),
                 "FAULTS_FIRST_RANK": str(m * self.per * o.separate_jobs),
                 **({"FAULTS_PILES": "1"} if o.piles else {}),
                 **({"FAULTS_SLOW_PAGES": "1"} if set(SLOW) & set(o.kinds) else {}),
@@ -624,7 +625,7 @@ class Job:
     def undrained(self, since):
         """The ranks in which a thread has yet to see that no message waits for it."""
         o = self.options
-        threads = dict(ranks=1 + ("probe" not in o.without), endpoints=3, mpi=1)[o.workload]
+        threads = dict(ranks=1 + ("probe" not in o.without), endpoints=3, mpi=1, team=1)[o.workload]
         return [
             rank
             for rank in range(o.machines * self.per)
@@ -746,6 +747,12 @@ class Job:
                 episode=first, several=False, last=True, calm=now(), settled=now() + 60 * 10**9
             )
 
+    def find_agents(self):
+        """For ranks that can't ask for theirs."""
+        for m in self.machines:
+            for rank, agent in itertools.product(self.ranks(m), self.agents(m)):
+                self.board[self.word(rank, AGENT)] = agent
+
     def run(self):
         o, dice = self.options, random.Random(self.options.seed)
         threading.excepthook = lambda failure: self.notes.append(
@@ -765,14 +772,11 @@ class Job:
                     f"the job did not start after {[(f['kind'], f['machine']) for f in self.faults]}: see {self.folder}"
                 )
             time.sleep(0.1)
-        for m in (
-            self.machines if o.workload == "mpi" else ()
-        ):  # Its ranks can't ask for their agent.
-            for rank, agent in itertools.product(self.ranks(m), self.agents(m)):
-                self.board[self.word(rank, AGENT)] = agent
         time.sleep(3)
         limit, deck = now() + o.seconds * 1e9, []
         while now() < limit and not self.notes:
+            if o.workload in ("mpi", "team"):
+                self.find_agents()
             deck = deck or dice.sample(o.kinds, len(o.kinds))
             self.episode(
                 dice,

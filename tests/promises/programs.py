@@ -21,7 +21,7 @@ def compiled(name, options):
         command += f" -g -fsanitize={options.sanitize}" * bool(options.sanitize)
         sources += [
             f"{options.checkout}/include/orrery/{header}"
-            for header in ("orrery.h", "orrery.hpp", "types.hpp")
+            for header in ("orrery.h", "orrery.hpp", "types.hpp", *["team.hpp"] * (name == "team"))
         ]
     digest = hashlib.sha256(
         repr([command] + [open(path).read() for path in sources]).encode()

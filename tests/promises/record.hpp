@@ -51,7 +51,9 @@ enum Kind : short {
   Grown,
   Attempt,
   Successor,
-  BadBuffer
+  BadBuffer,
+  Started,
+  Saved
 };
 enum Flag : short {  // Bits 8 and 9 hold the protocol.
   Corrupt = 1,

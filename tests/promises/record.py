@@ -24,7 +24,7 @@ import struct
     WITHDRAW,
     BUDGET,
 ) = range(1, 17)
-SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER = range(19, 26)
+SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER, STARTED, SAVED = range(19, 28)
 (
     CORRUPT,
     TOUCHED,
@@ -43,7 +43,7 @@ SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER = range(19, 26)
 ) = (1 << n for n in range(14))
 LOST, RESUMED, RESTARTED = range(3)
 TWIN, REMADE = 1, 2  # In the `context` of a collective.
-KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown attempt successor bad-buffer".split()
+KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown attempt successor bad-buffer started saved".split()
 CAUSE = """ok bad_argument bad_setting bad_rank bad_buffer bad_key out_of_bounds access_denied truncated cancelled timed_out
            no_message try_again pin_limit envelope_limit message_withdrawn peer_left peer_died peer_stopped peer_unreachable
            peer_returned self_stopped agent_lost group_broken closed system""".split()
