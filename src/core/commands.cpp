@@ -145,6 +145,8 @@ bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
   }
   if (record.place == RequestRecord::Place::sender)
     command.abandon != 0 ? sender_.abandon(record.index) : sender_.recall(record.index);
+  if (record.place == RequestRecord::Place::puller && command.abandon != 0)
+    puller_.drop(record.index);
   if (record.place == RequestRecord::Place::held ||
       record.place == RequestRecord::Place::cancelled) {
     endpoint.requests[command.request.value].place =

@@ -78,7 +78,7 @@ struct ReceiveClaimedCommand {
 /// request has completed meanwhile.
 struct CancelCommand {
   CommandKind kind = CommandKind::cancel;
-  std::uint8_t abandon = 0;  ///< Also end a send that would wait for its receive.
+  std::uint8_t abandon = 0;  ///< Also end a send that would wait for its receive, or a fetch.
   std::uint16_t unused = 0;
   RequestId request;
 };

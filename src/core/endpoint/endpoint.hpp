@@ -32,6 +32,7 @@ struct RequestRecord {
     none,
     posted,
     sender,
+    puller,
     elsewhere,
     claimed,
     held,

@@ -285,7 +285,6 @@ void Receiver::deliver(Endpoint& endpoint, const PostedReceive& receive, const E
     report.cause = Cause::message_withdrawn;
     return endpoints_.complete(endpoint, report);
   }
-  endpoint.requests[receive.request.value].place = RequestRecord::Place::elsewhere;
   puller_.start({.purpose = Pull::Purpose::receive,
                  .proposal = envelope.proposal,
                  .endpoint = &endpoint,

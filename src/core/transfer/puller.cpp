@@ -11,6 +11,10 @@ namespace {
 /// Lanes that stay dead through several fresh connections end the link, so that nothing hangs.
 constexpr Duration stall_limit = 15s;
 
+/// Whoever drops a request waits for the slices on its lanes. After this long, which outlasts a
+/// harmless pause, those go with their connection.
+constexpr Duration patience_after_drop = 2500ms;
+
 /// Confirming costs a round trip, which must be little beside the copies that it saves.
 constexpr std::uint64_t least_confirmed_bytes = mebibyte;
 constexpr Duration longest_confirmation = 2ms;
@@ -35,7 +39,13 @@ void Puller::start(const Pull& pull, ByteView payload) {
   const PoolIndex index =
       transfers_.add({.pull = pull, .all_registered = pull.proposal == Protocol::pull});
   by_machine_.add(pull.report.peer.machine, index);
-  if (pull.purpose == Pull::Purpose::write) regions_.hold(pull.key);
+  if (pull.purpose == Pull::Purpose::write) {
+    regions_.hold(pull.key);
+  } else {
+    RequestRecord& request = pull.endpoint->requests[pull.report.request.value];
+    request.place = RequestRecord::Place::puller;
+    request.index = index;
+  }
   Machine& source = directory_[pull.report.peer.machine];
   const std::size_t sharers = directory_.is_self(source) ? 1 : directory_.job_size();
   transfers_[index].small = pull.proposal != Protocol::pull &&
@@ -52,6 +62,22 @@ void Puller::start(const Pull& pull, ByteView payload) {
     land(index, 0, payload);
   }
   review(index);
+}
+
+void Puller::drop(PoolIndex index) {
+  Transfer& transfer = transfers_[index];
+  if (transfer.failure != Cause::none) return;
+  transfer.dropped_at = environment_.now;
+  // A slice in the control stream touches no memory by itself, so it need not be waited for.
+  Route& route = route_from(transfer.pull.report.peer.machine);
+  if (transfer.outstanding > 0)
+    std::erase_if(route.slices, [&](const auto& entry) {
+      const auto& [id, slice] = entry;
+      const bool is_meant = slice.in_stream && slice.transfer == index;
+      if (is_meant) retire(route, id, slice);
+      return is_meant;
+    });
+  abort(std::vector{index}, Cause::cancelled);
 }
 
 bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
@@ -146,12 +172,22 @@ void Puller::tick(Duration elapsed) {
   for (auto& [id, route] : routes_) {
     Machine& machine = directory_[id];
     if (directory_.is_self(machine)) continue;
-    if (route.on_lanes > 0) {
+    if (keeps_a_drop_waiting(route)) {
+      links_.reconnect(machine);
+    } else if (route.on_lanes > 0) {
       watch_lanes(machine, route, elapsed);
     } else if (route.large.empty()) {
       route.end_stall();
     }
   }
+}
+
+bool Puller::keeps_a_drop_waiting(const Route& route) const {
+  return route.on_lanes > 0 &&
+         std::ranges::any_of(route.slices | std::views::values, [&](const Slice& slice) {
+           const std::optional<Instant> dropped_at = transfers_[slice.transfer].dropped_at;
+           return dropped_at && environment_.now - *dropped_at >= patience_after_drop;
+         });
 }
 
 /// This finds lanes that all bring nothing. The sender watches each one by itself.
@@ -417,7 +453,8 @@ void Puller::finish(PoolIndex index, ByteView payload) {
     // A receive's buffer is none of the sender's business, as a write's region is.
     const bool spoilt =
         pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::bad_buffer;
-    const Cause cause = spoilt ? Cause::cancelled : as_seen_by_peer(transfer.failure);
+    Cause cause = spoilt ? Cause::cancelled : as_seen_by_peer(transfer.failure);
+    if (transfer.dropped_at) cause = Cause::none;
     links_.reply(machine, wire::FinishFrame{
                               .cause = cause, .protocol = protocol, .sequence = pull.sequence});
   }

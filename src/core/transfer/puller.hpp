@@ -45,6 +45,10 @@ class Puller final : CopyClient {
   /// `payload` is the whole of it, if that has come already.
   void start(const Pull& pull, ByteView payload = {});
 
+  /// The request of a receive or a read has been dropped, so no more of it is fetched. As for a
+  /// receive into an empty buffer, the send succeeds.
+  void drop(PoolIndex index);
+
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::DataFrame& frame, ByteView payload);
   void landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered);
@@ -135,6 +139,7 @@ class Puller final : CopyClient {
         false;  ///< The source is exiting, and the rank must hear that first.
     Confirmation confirmation = Confirmation::needless;
     Cause failure = Cause::none;
+    std::optional<Instant> dropped_at;
 
     /// The next to ask for. A gap is asked for whole, unless that is too much for the stream.
     Range take_range(std::uint64_t most);
@@ -199,6 +204,7 @@ class Puller final : CopyClient {
   };
 
   Route& route_from(wire::MachineId machine);
+  [[nodiscard]] bool keeps_a_drop_waiting(const Route& route) const;
   void watch_lanes(Machine& machine, Route& route, Duration elapsed);
   [[nodiscard]] std::vector<PoolIndex> transfers_from(wire::PeerId source) const;
   void abort(const std::vector<PoolIndex>& aborted, Cause cause);
