@@ -3,13 +3,13 @@ find_package(nlohmann_json REQUIRED)
 
 # The scenarios are compiled once, so every library is measured by the very same machine code.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp */*.cpp)
-list(FILTER sources EXCLUDE REGEX "_(main|backend)\\.cpp$")
+list(FILTER sources EXCLUDE REGEX "(_main|_backend|/recovery)\\.cpp$")
 add_library(orrery_scenarios STATIC ${sources})
 target_include_directories(orrery_scenarios PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(orrery_scenarios PUBLIC orrery_base PRIVATE CLI11::CLI11
                                                                   nlohmann_json::nlohmann_json)
 
-add_executable(orrery-bench orrery_main.cpp backend/orrery_backend.cpp)
+add_executable(orrery-bench orrery_main.cpp backend/orrery_backend.cpp recovery/recovery.cpp)
 target_link_libraries(orrery-bench PRIVATE orrery_scenarios orrery)
 
 # mpi_program(SUFFIX PACKAGE NAME): orrery-bench-SUFFIX, if that MPI is installed.

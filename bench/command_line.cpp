@@ -80,6 +80,14 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
     add_size_options(parser, command.options);
     add_measuring_options(parser, command.options);
     if (scenario.function == larkspur) add_variations(parser, command.options.variations);
+    if (scenario.function == recovery) {
+      parser
+          .add_option("--state-mb", command.options.state_mb,
+                      "What each rank saves, before --scale")
+          ->check(CLI::Range(1, 1 << 20).description(""));
+      parser.add_option("--copies", command.options.copies, "Machines that keep each rank's state")
+          ->check(CLI::Range(2, 100).description(""));
+    }
     if (scenario.function == deadline) {
       parser.add_option("--case", command.options.only, "Run this case alone");
     }

@@ -10,6 +10,8 @@
 #include "base/descriptor.hpp"
 #include "bench/backend/orrery_backend.hpp"
 #include "bench/command_line.hpp"
+#include "bench/recovery/recovery.hpp"
+#include "bench/scenarios.hpp"
 
 namespace orrery::bench {
 namespace {
@@ -58,7 +60,14 @@ Outcome<std::string> try_out(const Options& options, Arguments arguments) {
 }
 
 Outcome<int> prepare_and_launch(const Command& command, Arguments arguments) {
-  const Options& options = command.options;
+  Options options = command.options;
+  if (command.scenario->function == recovery) {
+    if (options.layout.machines < 2)
+      return failure("recovery needs two machines, beside its spare");
+    ++options.layout.machines;
+    options.launcher_arguments.insert(options.launcher_arguments.end(),
+                                      {"--on-failure", "recover"});
+  }
   if (const auto prepare = command.scenario->prepare) {
     const auto added = prepare(options, [&] { return try_out(options, arguments); });
     if (!added) return tl::unexpected(added.error());
@@ -68,6 +77,7 @@ Outcome<int> prepare_and_launch(const Command& command, Arguments arguments) {
 }
 
 Outcome<int> take_part(const Command& command) {
+  if (command.scenario->function == recovery) return take_part_in_recovery(command.options);
   return join_orrery().map([&](const std::unique_ptr<Backend>& backend) {
     return run_scenario(*command.scenario, *backend, command.options);
   });

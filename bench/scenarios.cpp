@@ -2,6 +2,10 @@
 
 namespace orrery::bench {
 
+void recovery(Run& run) {
+  run.backend.count_error("recovery needs Orrery's own interface");
+}
+
 std::span<const Scenario> scenarios() {
   constexpr Layout reference{.machines = 3, .ranks_per_machine = 8};
   constexpr Layout pair{.machines = 2, .ranks_per_machine = 1};
@@ -23,6 +27,8 @@ std::span<const Scenario> scenarios() {
        3,
        2,
        prepare_pinning},
+      {"recovery", "Larkspur with checkpoints, and a machine lost at its busiest", recovery,
+       reference, 300, 1},
       {"latency", "A 16 B message, one way", latency, pair, 50, 2},
       {"burst", "Bursts of 2,000 messages of 256 B", burst, pair, 200, 2},
       {"read", "256 B reads from a computing rank", read_while_computing, pair, 5, 2},

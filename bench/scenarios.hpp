@@ -12,6 +12,8 @@ void incast(Run& run);
 Outcome<Arguments> prepare_incast(const Options& options, const TrialJob& trial);
 void pinning(Run& run);
 Outcome<Arguments> prepare_pinning(const Options& options, const TrialJob& trial);
+/// Refuses: orrery-bench runs this scenario by itself, and other libraries have no teams.
+void recovery(Run& run);
 void latency(Run& run);
 void burst(Run& run);
 void read_while_computing(Run& run);

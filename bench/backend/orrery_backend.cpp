@@ -1,20 +1,24 @@
 #include "bench/backend/orrery_backend.hpp"
 
-#include "orrery/orrery.hpp"
-
 namespace orrery::bench {
 namespace {
 
 class OrreryBackend final : public Backend {
  public:
   OrreryBackend(std::shared_ptr<Job> job, Group world)
-      : job_(std::move(job)), world_(std::move(world)) {}
+      : job_(std::move(job)),
+        endpoint_(*job_),
+        world_(std::move(world)),
+        layout_{job_->machine_count(), world_.size() / job_->machine_count()} {}
+  OrreryBackend(Generation& generation, Layout layout)
+      : generation_(&generation),
+        endpoint_(generation.endpoint()),
+        world_(generation.group()),
+        layout_(layout) {}
 
   [[nodiscard]] std::string_view name() const override { return "Orrery"; }
   [[nodiscard]] int rank() const override { return world_.rank().value; }
-  [[nodiscard]] Layout layout() const override {
-    return {job_->machine_count(), world_.size() / job_->machine_count()};
-  }
+  [[nodiscard]] Layout layout() const override { return layout_; }
 
   std::unique_ptr<Backend> duplicate() override {
     ++last_context_.value;
@@ -66,7 +70,7 @@ class OrreryBackend final : public Backend {
   [[nodiscard]] Arrival arrival(Slot slot) const override { return arrivals_[slot]; }
 
   void expose(ByteSpan memory) override {
-    auto region = job_->expose(memory, Access::read);
+    auto region = endpoint_.expose(memory, Access::read);
     if (succeeded(region)) region_ = std::move(*region);
     const Key mine = region_.key();
     keys_.resize(world_.size());
@@ -74,7 +78,8 @@ class OrreryBackend final : public Backend {
   }
 
   void withdraw() override {
-    barrier();
+    // A destructor calls this, so it must not throw.
+    if (const auto met = world_.barrier(); generation_ == nullptr) succeeded(met);
     region_ = {};
   }
 
@@ -96,7 +101,7 @@ class OrreryBackend final : public Backend {
   }
 
   std::optional<Statistics> statistics() override {
-    const auto counters = job_->statistics();
+    const auto counters = endpoint_.statistics();
     return succeeded(counters) ? std::optional{*counters} : std::nullopt;
   }
 
@@ -109,8 +114,15 @@ class OrreryBackend final : public Backend {
 
   template <typename Value>
   bool succeeded(const Result<Value>& result) {
+    if (!result && generation_ != nullptr) interrupt({result.error().message()});
     if (!result) count_error(result.error().message());
     return result.has_value();
+  }
+
+  [[noreturn]] void interrupt(const Interruption& interruption) {
+    generation_->revoke();
+    requests_.clear();
+    throw interruption;
   }
 
   void finish(Slot slot) {
@@ -123,7 +135,10 @@ class OrreryBackend final : public Backend {
   }
 
   std::shared_ptr<Job> job_;
+  Generation* generation_ = nullptr;
+  const Endpoint& endpoint_;
   Group world_;
+  Layout layout_;
   Context last_context_;
   Region region_;
   std::vector<Key> keys_;
@@ -139,6 +154,10 @@ Outcome<std::unique_ptr<Backend>> join_orrery() {
   if (!job) return tl::unexpected(job.error().message());
   const auto shared = std::make_shared<Job>(std::move(*job));
   return std::make_unique<OrreryBackend>(shared, shared->world());
+}
+
+std::unique_ptr<Backend> backend_of(Generation& generation, Layout layout) {
+  return std::make_unique<OrreryBackend>(generation, layout);
 }
 
 }  // namespace orrery::bench

@@ -49,6 +49,8 @@ struct Options {
   bool json = false;
   bool each_step = false;
   Variations variations;
+  std::uint64_t state_mb = 64;
+  int copies = 3;
   std::string only;
   std::string tcp_host = "127.0.0.1";
 

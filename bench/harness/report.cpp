@@ -11,6 +11,7 @@ namespace {
 struct Printer {
   std::string_view key;
 
+  std::string operator()(bool holds) const { return holds ? "yes" : "no"; }
   std::string operator()(std::uint64_t count) const {
     if (!key.ends_with("_bytes")) return fmt::to_string(count);
     return fmt::format("{:.1f} MB", static_cast<double>(count) / (1 << 20));

@@ -10,7 +10,7 @@ namespace orrery::bench {
 /// The figures of one run, for people and for scripts.
 class Report {
  public:
-  using Value = std::variant<std::uint64_t, double, std::string, std::vector<double>>;
+  using Value = std::variant<bool, std::uint64_t, double, std::string, std::vector<double>>;
 
   /// `key` names the figure in JSON, where "a/b" nests. With no `label`, only JSON has it.
   void add(std::string key, Value value, std::string label = "");

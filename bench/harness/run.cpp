@@ -65,6 +65,32 @@ std::optional<pid_t> Run::agent() const {
   return static_cast<pid_t>(statistics->agent_process);
 }
 
+void describe(Run& run, std::string_view scenario) {
+  Report& report = run.report;
+  report.add("scenario", std::string(scenario), "scenario");
+  report.add("library", std::string(run.backend.name()), "library");
+  report.add("machines", static_cast<std::uint64_t>(run.layout.machines), "machines");
+  report.add("ranks", static_cast<std::uint64_t>(run.layout.ranks()), "ranks");
+  report.add("scale", run.options.scale, run.options.scale == 1 ? "" : "scale");
+  report.add("memory", run.options.memory == Memory::malloc ? "malloc" : "allocator", "memory");
+}
+
+int conclude(Run& run) {
+  Backend& backend = run.backend;
+  Report& report = run.report;
+  const double verified = backend.combined(static_cast<double>(run.verified_bytes()), Combine::sum);
+  const std::uint64_t errors = total_errors(backend);
+  report.add("verified_bytes", static_cast<std::uint64_t>(verified), "verified");
+  report.add("errors", errors, "errors");
+  if (run.rank == 0) {
+    fmt::print("{}", run.options.json ? report.as_json() : report.as_text());
+    std::fflush(stdout);
+  }
+  // A rank that exits with an error ends the job, so none does before the result is out.
+  backend.barrier();
+  return backend.errors() == 0 && errors == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
 int run_scenario(const Scenario& scenario, Backend& backend, const Options& options) {
   Run run(backend, options);
   const Duration startup = Clock::now() - Instant(Duration(options.launched_at));
@@ -72,27 +98,11 @@ int run_scenario(const Scenario& scenario, Backend& backend, const Options& opti
     backend.count_error(fmt::format("{} needs {} ranks", scenario.name, scenario.least_ranks));
   }
 
-  Report& report = run.report;
-  report.add("scenario", std::string(scenario.name), "scenario");
-  report.add("library", std::string(backend.name()), "library");
-  report.add("machines", static_cast<std::uint64_t>(run.layout.machines), "machines");
-  report.add("ranks", static_cast<std::uint64_t>(run.layout.ranks()), "ranks");
-  report.add("scale", options.scale, options.scale == 1 ? "" : "scale");
-  report.add("memory", options.memory == Memory::malloc ? "malloc" : "allocator", "memory");
-  report.add("startup_s", backend.combined(in_seconds(startup), Combine::maximum), "start-up, s");
+  describe(run, scenario.name);
+  run.report.add("startup_s", backend.combined(in_seconds(startup), Combine::maximum),
+                 "start-up, s");
   if (run.healthy()) scenario.function(run);
-
-  const double verified = backend.combined(static_cast<double>(run.verified_bytes()), Combine::sum);
-  const std::uint64_t errors = total_errors(backend);
-  report.add("verified_bytes", static_cast<std::uint64_t>(verified), "verified");
-  report.add("errors", errors, "errors");
-  if (run.rank == 0) {
-    fmt::print("{}", options.json ? report.as_json() : report.as_text());
-    std::fflush(stdout);
-  }
-  // A rank that exits with an error ends the job, so none does before the result is out.
-  backend.barrier();
-  return backend.errors() == 0 && errors == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  return conclude(run);
 }
 
 }  // namespace orrery::bench

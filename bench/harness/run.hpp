@@ -68,6 +68,10 @@ struct Scenario {
   Outcome<Arguments> (*prepare)(const Options&, const TrialJob&) = nullptr;
 };
 
+/// Adds the figures that every report starts with.
+void describe(Run& run, std::string_view scenario);
+/// Collective. Adds the totals, has rank 0 print the report, and returns the exit status.
+int conclude(Run& run);
 /// Runs the scenario on this rank, has rank 0 print the result, and returns the exit status.
 int run_scenario(const Scenario& scenario, Backend& backend, const Options& options);
 

@@ -21,7 +21,7 @@ Stepper::Stepper(Run& run, Team& team, int thread, double work_rate)
       backlog_(run, walk_.slots().count),
       exchange_(run, walk_.slots().count + backlog_.slots().count) {}
 
-StepTimes Stepper::step(int number) {
+StepTimes Stepper::step(int number, const std::function<void()>& at_start) {
   const Plan plan(run_.options, run_.layout, neighbours_,
                   number * run_.options.variations.threads + thread_);
   walk_.prepare(plan, number);
@@ -32,6 +32,7 @@ StepTimes Stepper::step(int number) {
 
   const Duration cpu_at_start = cpu_time();
   const Instant start = Clock::now();
+  if (at_start) at_start();
   exchange_.start();
   walk_.start();
   const Instant posted = Clock::now();

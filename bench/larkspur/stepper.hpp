@@ -42,7 +42,8 @@ class Stepper {
  public:
   Stepper(Run& run, Team& team, int thread, double work_rate);
 
-  StepTimes step(int number);
+  /// `at_start` is timed as part of the step, and runs before any of its traffic.
+  StepTimes step(int number, const std::function<void()>& at_start = {});
   /// The same work with no communication. Returns the largest CPU time, in milliseconds.
   double quiet_step();
 
