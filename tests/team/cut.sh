@@ -1,6 +1,6 @@
 #!/bin/bash
 # cut.sh CHECKOUT FOLDER MACHINES OPTIONS PROGRAM...: runs a job with one launcher in each of several network
-# namespaces. When FOLDER/cut appears, the switch drops the packets of each "FROM TO" line in it, until FOLDER/heal does.
+# namespaces. When FOLDER/cut appears, the switch drops the packets of each "FROM TO [CONDITION]" line in it, until FOLDER/heal does.
 # shellcheck source=tests/cases/lib.sh
 . "$(dirname "$0")/../cases/lib.sh"
 folder=$2 machines=$3
@@ -16,7 +16,7 @@ done
 await() { until [ -e "$folder/$1" ] || [ -e "$folder/end" ]; do sleep 0.05; done; }
 await cut
 [ -e "$folder/cut" ] || exit 1
-rules=$(while read -r from to; do echo "ip saddr $(address "$from") ip daddr $(address "$to") drop;"; done < "$folder/cut")
+rules=$(while read -r from to only; do echo "ip saddr $(address "$from") ip daddr $(address "$to") $only drop;"; done < "$folder/cut")
 on hub nft -f - <<< "table bridge faults { chain c { type filter hook forward priority 0; $rules }; }" || cannot "no nftables"
 await heal
 [ -e "$folder/heal" ] && heal

@@ -137,6 +137,16 @@ TEST_F(Recovery, ASpareMachineTakesOverFromAKilledOne) {
           "orrery: lost ranks 0, 1 on machine 0; went back to step [1-9][0-9]* in [0-9.]+ s"));
 }
 
+TEST_F(Recovery, SucceedsWithoutAMachineWhoseOwnLauncherIsKilled) {
+  start("--machines 3 --spare-machines 1");
+  const int first = await_progress();
+  const std::string status =
+      read_file(fmt::format("/proc/{}/status", processes_on(*job_, 0, {"team_ranks"}).at(0)));
+  ::kill(std::stoi(find_all(status, R"(PPid:\s+(\d+))").at(0)), SIGKILL);
+  await_progress(first + 1, without(0));
+  EXPECT_GT(finish().step, 0);
+}
+
 TEST_F(Recovery, ThreeCopiesOutliveTwoMachinesAtOnce) {
   start("--machines 5 --spare-machines 2", {"cells=3000000"});
   const int first = await_progress();
@@ -274,6 +284,16 @@ TEST_F(Recovery, ALastingCutOneWayBetweenTwoMachinesEndsInAWorkingJob) {
   EXPECT_EQ(finish().size, 3);
   EXPECT_THAT(find_all(job_->output(), R"(exits with (\d+))"),
               testing::ElementsAre("0", "0", "0", "0"));
+}
+
+TEST_F(Recovery, APathThatDropsOnlyLargePacketsEndsInAWorkingJob) {
+  if (!start_on_a_switch(4, "--spare-machines 1", {})) GTEST_SKIP() << job_->output();
+  const int first = await_progress();
+  create("cut", "1 2 ip length > 1000\n");
+  await_progress(first + 1,
+                 [](const Start& start) { return without(1)(start) || without(2)(start); });
+  create("heal");
+  EXPECT_EQ(finish().size, 3);
 }
 
 }  // namespace

@@ -24,12 +24,12 @@ auto fields(Hop& it) {
   return std::tie(it.rank, it.cookie);
 }
 auto fields(View& it) {
-  return std::tie(it.number, it.outcome, it.base, it.entries, it.holders, it.transfers, it.lost,
-                  it.short_of_slots, it.futile_views, it.repair_after);
+  return std::tie(it.number, it.outcome, it.shape, it.base, it.entries, it.holders, it.transfers,
+                  it.lost, it.short_of_slots, it.futile_views, it.repair_after);
 }
 auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.accepted_in, it.accepted,
-                  it.ready, it.confirmed, it.held, it.suspects, it.saw_fault);
+                  it.ready, it.confirmed, it.held, it.suspects, it.unreliable, it.saw_fault);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);
@@ -137,6 +137,10 @@ class Reader {
   bool require(bool condition) { return sound_ = sound_ && condition; }
 
   static bool is_sound(const auto& /*value*/) { return true; }
+  [[nodiscard]] bool is_sound(const Shape& shape) const {
+    return shape.copies > 0 && shape.fewest_slots > 0 &&
+           shape.slots <= static_cast<std::uint32_t>(rank_count_);
+  }
   static bool is_sound(const Phase& phase) { return phase <= Phase::decide; }
   static bool is_sound(const Ending& outcome) { return outcome <= Ending::too_few_members; }
   static bool is_sound(const SweepReply& reply) { return !reply.path.empty(); }

@@ -32,13 +32,6 @@ class Host {
   virtual void drop_shard(ShardId shard) = 0;
 };
 
-/// What the user wants of every view.
-struct Shape {
-  std::uint32_t slots = 1;
-  std::uint32_t fewest_slots = 1;
-  std::uint32_t copies = 1;
-};
-
 struct Identity {
   Rank rank;
   Token token;

@@ -39,6 +39,7 @@ void Member::suspect(Rank rank) {
   if (rank != environment_.self.rank && !environment_.suspects(rank)) {
     environment_.suspected[rank.value] = true;
     ++suspect_count_;
+    if (view()->has_member(rank)) flaps_.note_loss(rank, checkpoints_.confirmed().id);
     election_.reconsider();
   }
   if (revoked() || !environment_.is_participant()) return;
@@ -172,6 +173,7 @@ std::optional<Promise> Member::promise() {
                   .suspects = main_suspects(),
                   .saw_fault = term_.saw_fault};
   checkpoints_.describe(promise);
+  flaps_.describe(promise);
   return promise;
 }
 
@@ -272,7 +274,9 @@ void Member::say_hello() {
     if (others.empty()) return;
     contact = others[environment_.random_below(others.size())];
   }
-  const auto suspected = [&](Rank rank) { return environment_.suspects(rank); };
+  const auto suspected = [&](Rank rank) {
+    return environment_.suspects(rank) || flaps_.distrusts(rank);
+  };
   const bool could_work = view()->short_of_slots && std::ranges::none_of(participants, suspected);
   environment_.send(*contact,
                     Hello{environment_.self.token, !environment_.is_member() || could_work});

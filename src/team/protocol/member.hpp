@@ -16,6 +16,7 @@
 
 #include "team/protocol/checkpoints.hpp"
 #include "team/protocol/election.hpp"
+#include "team/protocol/flap_damper.hpp"
 #include "team/protocol/flood.hpp"
 #include "team/protocol/proposer.hpp"
 
@@ -74,6 +75,7 @@ class Member {
   Election election_{environment_};
   Proposer proposer_{environment_};
   Relay relay_{environment_};
+  FlapDamper flaps_{environment_};
   std::optional<Flood> flood_;
   Ending outcome_ = Ending::running;
   std::size_t suspect_count_ = 0;

@@ -27,8 +27,9 @@ struct Promise {
   Checkpoint ready;      ///< The last of which it has held all the shards that it should.
   Checkpoint confirmed;  ///< The last that it knows all participants to have been ready for.
   std::vector<ShardId> held;
-  std::vector<Rank> suspects;  ///< Ranks that it can't reach, at most one of each machine.
-  bool saw_fault = false;      ///< Whether it has lost touch with any process during this view.
+  std::vector<Rank> suspects;    ///< Ranks that it can't reach, at most one of each machine.
+  std::vector<Rank> unreliable;  ///< Ranks that it has lost again and again, likewise.
+  bool saw_fault = false;        ///< Whether it has lost touch with any process during this view.
 };
 
 /// A process that a request has passed through, and that process's own number for the request.

@@ -13,14 +13,17 @@ using Machines = std::set<std::int32_t>;
 /// For each machine, those that it can't reach or that can't reach it. Both ends have answered.
 class Cuts {
  public:
-  explicit Cuts(const Promises& promises) {
-    for (const auto& [rank, promise] : promises) {
-      for (const Rank suspect : promise.suspects) {
+  Cuts(const Promises& promises, bool with_unreliable) {
+    for (const auto& entry : promises) {
+      const Promise& promise = entry.second;
+      const auto add = [&](Rank suspect) {
         const auto other = promises.find(suspect);
-        if (other == promises.end() || other->second.machine == promise.machine) continue;
+        if (other == promises.end() || other->second.machine == promise.machine) return;
         ends_[promise.machine].insert(other->second.machine);
         ends_[other->second.machine].insert(promise.machine);
-      }
+      };
+      std::ranges::for_each(promise.suspects, add);
+      if (with_unreliable) std::ranges::for_each(promise.unreliable, add);
     }
   }
 
@@ -166,10 +169,8 @@ void compare(const View& view, const Promises& promises, View& next) {
   if (next.futile_views >= futile_view_limit) next.outcome = Ending::no_progress;
 }
 
-}  // namespace
-
-tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises& promises,
-                                                const Shape& shape) {
+tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
+                                             const Promises& promises, const Shape& shape) {
   const std::optional<Checkpoint> base = choose_base(view, promises);
   if (!base) return tl::unexpected(Ending::checkpoint_lost);
   const Sources sources = sources_of(*base, promises);
@@ -177,7 +178,8 @@ tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises
     return tl::unexpected(Ending::checkpoint_lost);
   }
 
-  auto next = std::make_shared<View>(View{.number = view.number + 1, .base = *base});
+  auto next =
+      std::make_shared<View>(View{.number = view.number + 1, .shape = shape, .base = *base});
   next->entries.resize(view.entries.size());
   for (const auto& [rank, promise] : promises) {
     next->entries[rank.value] = {promise.token, promise.address};
@@ -188,7 +190,6 @@ tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises
     return next;
   }
 
-  const Cuts cuts(promises);
   const Assignment assignment = best_assignment(view, promises, cuts, shape.slots);
   if (assignment.owners.size() < shape.fewest_slots) return tl::unexpected(Ending::too_few_members);
   next->short_of_slots = assignment.owners.size() < shape.slots;
@@ -199,6 +200,15 @@ tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises
   next->derive();
   compare(view, promises, *next);
   return next;
+}
+
+}  // namespace
+
+tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises& promises,
+                                                const Shape& shape) {
+  const auto careful = plan_around(Cuts(promises, true), view, promises, shape);
+  // An unreliable path may have mended, so it is worth a try if there is no view without it.
+  return careful ? careful : plan_around(Cuts(promises, false), view, promises, shape);
 }
 
 }  // namespace orrery::team

@@ -115,7 +115,8 @@ void Proposer::propose() {
     }
   }
   if (!proposal) {
-    auto planned = plan_successor(view, promises_, environment_.shape);
+    auto planned =
+        plan_successor(view, promises_, view.number == 0 ? environment_.shape : view.shape);
     if (!planned) return fail(planned.error());
     proposal = std::move(*planned);
   }

@@ -27,6 +27,12 @@ inline constexpr Duration candidate_interval = 500ms;
 /// The interval at which `Ready` and `Ended` are repeated until they are answered.
 inline constexpr Duration repeat_interval = 500ms;
 inline constexpr Duration hello_interval = 1s;
+/// A peer that is lost again within `flap_memory` of the last hold's end is avoided for a time.
+inline constexpr Duration flap_memory = 60s;
+inline constexpr Duration first_flap_hold = 30s;
+inline constexpr Duration longest_flap_hold = 1h;
+/// It counts as cut off after this many losses, over the user's patience, with no new checkpoint.
+inline constexpr int hopeless_flap_count = 10;
 
 /// The most suspects in one promise. Those that the present view depends on come first.
 inline constexpr std::size_t suspect_limit = 32;

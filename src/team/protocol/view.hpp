@@ -57,6 +57,13 @@ enum class Ending : std::uint8_t {
   too_few_members,
 };
 
+/// What the user wants of every view.
+struct Shape {
+  std::uint32_t slots = 1;
+  std::uint32_t fewest_slots = 1;
+  std::uint32_t copies = 1;
+};
+
 /// One copy of a shard of the base that must be made when a view starts.
 struct Transfer {
   Slot shard = 0;
@@ -77,6 +84,8 @@ struct View {
 
   std::uint32_t number = 0;
   Ending outcome = Ending::running;  ///< Any other makes this the last view.
+  Shape shape;  ///< The first leader's, so that a machine which rejoins with other options changes
+                ///< nothing.
   Checkpoint base;
   std::vector<Entry> entries;              ///< By rank in the job.
   std::vector<std::vector<Rank>> holders;  ///< By slot. The first holder computes in the slot.

@@ -150,6 +150,7 @@ void Faults::cut_at(int machine, bool lasting) {
     cut.to = cut.from;
     cut.to.flip();
   }
+  cut.flaps = is_pair && random.one_in(3);
   if (random.one_in(2)) std::swap(cut.from, cut.to);
   if (lasting) lasting_ends_ = is_pair ? std::vector{machine, other} : std::vector{machine};
   world_.timeline.trace("a {} cut at machine {}, {}, one way: {}", lasting ? "lasting" : "passing",
@@ -194,8 +195,9 @@ void Faults::add(Cut cut, std::optional<Duration> length, bool is_noticed_at_onc
 void Faults::notice(Cut& cut) {
   if (std::exchange(cut.noticing, true)) return;
   world_.timeline.after(lease_duration, [this, &cut] {
-    cut.noticed = cut.active;
-    if (cut.noticed) review_across(cut, detection_spread);
+    cut.noticed = cut.active && !cut.flaps;
+    cut.noticing = !cut.flaps;
+    if (cut.active) review_across(cut, detection_spread);
   });
 }
 
@@ -209,7 +211,9 @@ void Faults::review_across(const Cut& cut, Duration spread) {
   for (const auto& [near, far] : {std::pair(from, to), std::pair(to, from)}) {
     for (const Rank rank : *near) {
       world_.timeline.after(world_.random.between(0s, spread),
-                            [this, rank, ranks = far] { world_.process(rank).review(ranks); });
+                            [this, rank, ranks = far, flaps = cut.flaps] {
+                              world_.process(rank).review(ranks, flaps);
+                            });
     }
   }
 }

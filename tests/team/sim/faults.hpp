@@ -20,6 +20,7 @@ class Faults {
     bool active = true;
     bool noticed = false;  ///< By the failure detectors. Both ends notice a cut in one direction.
     bool noticing = false;
+    bool flaps = false;  ///< Each time that it is noticed, it seems mended again at once.
   };
 
   explicit Faults(World& world) : world_(world) {}

@@ -39,10 +39,11 @@ void Process::deliver(ShardId shard, Label label, std::uint32_t view) {
   });
 }
 
-void Process::review(std::shared_ptr<const std::vector<Rank>> ranks) {
-  handle([this, ranks = std::move(ranks)] {
+void Process::review(std::shared_ptr<const std::vector<Rank>> ranks, bool loses_them_first) {
+  handle([this, loses_them_first, ranks = std::move(ranks)] {
     for (const Rank other : *ranks) {
       if (other == rank()) continue;
+      if (loses_them_first) member_.suspect(other);
       const Process& peer = world_.process(other);
       if (peer.token() != first_start &&
           std::exchange(known_restarts_[other], peer.token()) != peer.token()) {

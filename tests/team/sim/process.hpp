@@ -24,7 +24,7 @@ class Process final : Host {
   void deliver(Rank from, const Message& message);
   void deliver(ShardId shard, Label label, std::uint32_t view);
   /// Brings the failure detector up to date about these ranks.
-  void review(std::shared_ptr<const std::vector<Rank>> ranks);
+  void review(std::shared_ptr<const std::vector<Rank>> ranks, bool loses_them_first = false);
   void revoke();
   void pause_until(Instant until) { paused_until_ = std::max(paused_until_, until); }
   void kill();
