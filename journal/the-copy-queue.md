@@ -45,6 +45,15 @@ window that their neighbours need. A refusal doesn't wait for a copy that has be
 That costs such a message one more copy inside the agent, and messages for one pattern are copied one at a time. At the cap on envelopes, a pick whose receive is blocked goes back, which costs a round trip.
 While the simulation made every message of some ranks a trial, 1 of 3,000 seeds of `--piles` had a late transfer. With that lasting 5 ms at a time, none of 8,000 had.
 
+**A long payload is kept in one piece, and the queue writes it from there.** At first it went into the store's cells of 64 B and out again, into a buffer that was allocated for each copy.
+Three ranks of one machine sent each other eight messages at a time between allocations, 2,000 times, on four cores of a busy host. These are three runs each, in ms, and the last two columns alternated:
+
+| Message | With porters | Cells and a new buffer | One piece, from a `BufferCache` |
+|---|---|---|---|
+| 12,000 B | 252, 300, 295 | 407, 436, 331 | 231, 238, 253 |
+| 64 KB | 475, 1,335, 428 | 3,666, 1,307, 1,145 | 2,355, 407, 608 |
+| 12,000 B, ordinary memory | 2,063, 2,048, 1,987 | 489, 592, 444 | 402, 360, 532 |
+
 **A lane that is closed in mid-copy strands its slice.** The transfer keeps its request or region until the host releases the slice. So no completion has to be checked against the memory that is in use.
 
 ## What stayed

@@ -28,6 +28,13 @@ ByteSpan CopyQueue::write(Endpoint& endpoint, const CopyOrder& order, wire::Exte
       endpoint, {{.kind = Copy::Kind::write, .address = memory.address}, order, memory.length}));
 }
 
+void CopyQueue::write(Endpoint& endpoint, const CopyOrder& order, wire::Extent memory,
+                      SharedBytes bytes) {
+  const Copy copy{
+      .kind = Copy::Kind::write, .address = memory.address, .bytes = {bytes.get(), memory.length}};
+  entries_[add(endpoint, {copy, order, memory.length})].long_bytes = std::move(bytes);
+}
+
 void CopyQueue::update(Endpoint& endpoint, const CopyOrder& order, const Atomic& atomic) {
   add(endpoint,
       {{.kind = Copy::Kind::update, .address = atomic.word.address, .atomic = atomic}, order});
@@ -107,6 +114,7 @@ Endpoint& CopyQueue::end_batch(CopyBatch& batch, Instant now) {
 }
 
 void CopyQueue::trim() {
+  long_buffers_.trim();
   if (!entries_.empty() || buffers_.size() <= idle_buffers_kept) return;
   entries_ = {};
   buffers_ = {};
@@ -132,13 +140,17 @@ PoolIndex CopyQueue::add(Endpoint& endpoint, const Entry& entry) {
 
 ByteSpan CopyQueue::make_room(PoolIndex index) {
   Entry& entry = entries_[index];
+  if (entry.length > longest_buffer_kept) {
+    entry.long_bytes = long_buffers_.take(entry.length);
+    return entry.copy.bytes = {entry.long_bytes.get(), entry.length};
+  }
   std::vector<std::byte>& buffer = buffers_[index];
   if (buffer.size() < entry.length) buffer.resize(entry.length);
   return entry.copy.bytes = ByteSpan{buffer}.first(entry.length);
 }
 
 void CopyQueue::remove(PoolIndex index) {
-  if (buffers_[index].size() > longest_buffer_kept) buffers_[index] = std::vector<std::byte>{};
+  entries_[index].long_bytes.reset();
   entries_.remove(index);
 }
 

@@ -16,6 +16,7 @@
 #include <optional>
 
 #include "base/pool.hpp"
+#include "core/buffer_cache.hpp"
 #include "core/copy.hpp"
 
 namespace orrery::core {
@@ -83,6 +84,8 @@ class CopyQueue {
   void read(Endpoint& endpoint, const CopyOrder& order, wire::Extent memory);
   /// The caller puts the bytes into the room that this returns.
   [[nodiscard]] ByteSpan write(Endpoint& endpoint, const CopyOrder& order, wire::Extent memory);
+  /// For bytes that are in the agent already. They must not change until the copy has ended.
+  void write(Endpoint& endpoint, const CopyOrder& order, wire::Extent memory, SharedBytes bytes);
   void update(Endpoint& endpoint, const CopyOrder& order, const Atomic& atomic);
 
   /// Cancels the client's copies that are `chosen` and have not begun, and returns their tokens.
@@ -110,6 +113,7 @@ class CopyQueue {
     CopyOrder order;
     std::uint64_t length = 0;
     PoolIndex next = no_index;
+    SharedBytes long_bytes;  ///< Null if it has a buffer of `buffers_`.
 
     /// Nothing but its own answer waits for such a copy, so it may share a batch with other peers'.
     [[nodiscard]] bool is_remote_read() const {
@@ -136,6 +140,7 @@ class CopyQueue {
   Pool<Entry> entries_;
   /// By entry. They are kept from one copy to the next, so that a small one allocates nothing.
   ChunkedArray<std::vector<std::byte>> buffers_;
+  BufferCache long_buffers_;
   Pool<Line> lines_;
   std::vector<EndpointCopies*> ready_;  ///< Those with a line and no batch in flight, in turn.
   std::vector<PoolIndex> ended_;

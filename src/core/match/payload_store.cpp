@@ -15,6 +15,7 @@ void copy_cell(std::byte* target, ByteView source) {
 }  // namespace
 
 PoolIndex PayloadStore::store(ByteView payload) {
+  if (payload.size() > wire::inline_limit) return store_long(payload);
   PoolQueue chain;
   while (!payload.empty()) {
     const std::size_t length = std::min(payload.size(), cell_bytes);
@@ -27,7 +28,17 @@ PoolIndex PayloadStore::store(ByteView payload) {
   return chain.front();
 }
 
+PoolIndex PayloadStore::store_long(ByteView payload) {
+  const Long kept{cache_.take(payload.size()), round_up(payload.size(), cell_bytes)};
+  copy_bytes(kept.bytes.get(), payload);
+  long_bytes_ += kept.counted;
+  peak_bytes_ = std::max(peak_bytes_, used_bytes());
+  return first_long + long_.add(kept);
+}
+
 void PayloadStore::copy(PoolIndex payload, ByteSpan into) const {
+  if (is_long(payload))
+    return copy_bytes(into.data(), {long_[payload - first_long].bytes.get(), into.size()});
   for (PoolIndex cell = payload; cell != no_index && !into.empty(); cell = cells_[cell].next) {
     const std::size_t length = std::min(into.size(), cell_bytes);
     copy_cell<cell_bytes>(into.data(), ByteView{cells_[cell].bytes}.first(length));
@@ -37,6 +48,10 @@ void PayloadStore::copy(PoolIndex payload, ByteSpan into) const {
 
 void PayloadStore::take(PoolIndex payload, ByteSpan into) {
   copy(payload, into);
+  if (is_long(payload)) {
+    long_bytes_ -= std::exchange(long_[payload - first_long], {}).counted;
+    return long_.remove(payload - first_long);
+  }
   for (PoolIndex cell = payload; cell != no_index; cell = cells_[cell].next) cells_.remove(cell);
 }
 

@@ -212,6 +212,7 @@ void Receiver::tick() {
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (!endpoint.held.empty()) admission_.offer_room(endpoint);
     searcher_.tick(endpoint);
+    endpoint.payloads.trim();
     if (endpoint.may_neglect_return) watch_returns(endpoint);
     endpoint.forget_dismissed();
     if (endpoint.contexts.size() > idle_contexts_kept) forget_idle_contexts(endpoint);

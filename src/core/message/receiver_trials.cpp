@@ -62,6 +62,8 @@ void Receiver::begin_trial(Endpoint& endpoint, const PostedReceive& receive, con
   const wire::Extent part =
       receive.buffer.part(0, std::min<std::uint64_t>(envelope.length, receive.buffer.length));
   const CopyOrder order{this, receive.request.value, envelope.source};
+  if (SharedBytes bytes = endpoint.payloads.share(envelope.payload))
+    return endpoints_.copies().write(endpoint, order, part, std::move(bytes));
   endpoint.payloads.copy(envelope.payload, endpoints_.copies().write(endpoint, order, part));
 }
 

@@ -32,6 +32,19 @@ TEST(PayloadStore, AnyMixOfSizesComesBackExactlyAndWithinTheBudget) {
   EXPECT_FALSE(store.fits(budget + 1));
 }
 
+TEST(PayloadStore, ASharedPayloadOutlastsItsPlaceInTheStore) {
+  sim::Random random(1);
+  PayloadStore store(mebibyte);
+  const ByteView payload = sim::stretch_of_tape(random, 20 * kibibyte);
+  const PoolIndex index = store.store(payload);
+  const SharedBytes shared = store.share(index);
+  store.take(index, {});
+  EXPECT_EQ(store.used_bytes(), 0);
+  store.trim();
+  store.store(sim::stretch_of_tape(random, payload.size()));
+  EXPECT_TRUE(std::ranges::equal(ByteView{shared.get(), payload.size()}, payload));
+}
+
 TEST(PayloadStore, AnEmptyPayloadFitsInNoBudgetAtAll) {
   PayloadStore store(0);
   EXPECT_TRUE(store.fits(0));
