@@ -32,6 +32,7 @@ the stores behind it counted as begun. `FarAccessesAndFaults.TheOriginDies` show
 
 **The origin bounds what waits at the target.** An access that is acknowledged but not answered counts against a window of 64 KB for its two endpoints. Refusing with `try_again`, as before,
 costs a round trip for each slow page, which had needed the `Rota` and the `WaitingRoom` to mend. A window over all unanswered accesses would have had to grow with the link. This one need not, as the route's window covers the flight.
+At first the last answer of a window let all waiting accesses go, most of which then found it full again. That was quadratic: 100,000 local reads took over 60 s under AddressSanitizer. Now each access that ends lets two go.
 
 **A fetch that waits for a slow page gives its window back.** The source says `comes_late`, and refuses that machine's further fetches from that rank until the page has come. Otherwise two stuck ranks fill the
 window that their neighbours need. A refusal doesn't wait for a copy that has begun: at first it did, and the seed 3135 of `--holdups --piles` showed a receive waiting for the page of a dead sender.

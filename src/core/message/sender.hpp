@@ -292,7 +292,7 @@ class Sender {
   static std::pair<std::uint16_t, std::uint16_t> ends_of(const Outgoing& access);
   bool waits_for_window(Route& route, PoolIndex index);
   static void enter_window(Route& route, Outgoing& access);
-  void leave_window(Outgoing& access);
+  void leave_window(const Outgoing& access);
   void hold(Line& line, PoolIndex index);
   [[nodiscard]] HeldMessage as_held(PoolIndex index) const;
   bool drop_from_hold(PoolIndex index);

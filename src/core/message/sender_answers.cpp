@@ -260,6 +260,10 @@ void Sender::abort(Machine& machine, Cause cause) {
   Route& route = route_to(machine.id);
   for (const PoolIndex index : by_machine_.of(machine.id)) abort_one(index, cause);
   while (!route.sent.empty()) finish(route.sent.pop(operations_), cause);
+  // The table's order would differ between replays of one run.
+  const auto windows = std::exchange(route.access_windows, {});
+  for (auto [ends, window] : std::map(windows.begin(), windows.end()))
+    route.lines.front().waiting.prepend(operations_, window.waiting);
   for (Line& line : route.lines) {
     drop_hold(route, line);
     while (!line.waiting.empty()) remove(line.waiting.pop(operations_));
@@ -417,7 +421,6 @@ std::vector<PoolIndex> Sender::operations_with(wire::PeerId peer) const {
 void Sender::finish(PoolIndex index, Cause cause, ByteView payload) {
   Outgoing& operation = operations_[index];
   set_abandoned(operation, false);
-  leave_window(operation);
   operation.report.cause = cause;
   operation.stage = operation.loans > 0 ? Stage::draining : Stage::ended;
   if (operation.stage == Stage::draining) return;
@@ -427,6 +430,7 @@ void Sender::finish(PoolIndex index, Cause cause, ByteView payload) {
 }
 
 void Sender::remove(PoolIndex index) {
+  if (operations_[index].is_small_access()) leave_window(operations_[index]);
   set_abandoned(operations_[index], false);
   by_machine_.remove(operations_[index].report.peer.machine, index);
   operations_.remove(index);

@@ -28,23 +28,24 @@ void Sender::enter_window(Route& route, Outgoing& access) {
     route.access_windows[ends_of(access)].bytes += access.window_share;
 }
 
-/// Each answer that leaves room lets two more go, so that the window fills again. The last lets
-/// all.
-void Sender::leave_window(Outgoing& access) {
-  if (!std::exchange(access.is_at_target, false)) return;
+/// Each access that ends and leaves room lets two more go, so the window fills again, and the work
+/// for an access stays the same however many wait.
+void Sender::leave_window(const Outgoing& access) {
   Machine& machine = directory_[access.report.peer.machine];
   Route& route = route_to(machine.id);
+  if (route.access_windows.empty()) return;
   const auto found = route.access_windows.find(ends_of(access));
+  if (found == route.access_windows.end()) return;
   AccessWindow& window = found->second;
-  window.bytes -= access.window_share;
+  if (access.is_at_target) window.bytes -= access.window_share;
   if (window.bytes >= AccessWindow::most_bytes) return;
-  for (int count = 0; !window.waiting.empty() && (count < 2 || window.bytes == 0); ++count) {
+  for (int count = 0; count < 2 && !window.waiting.empty(); ++count) {
     const PoolIndex index = window.waiting.pop(operations_);
     route.accesses.push(index, operations_[index].buffer.length);
     bring_up_access(route);
     give_turn(machine, route, route.lines.front());
   }
-  if (window.bytes == 0) route.access_windows.erase(found);
+  if (window.bytes == 0 && window.waiting.empty()) route.access_windows.erase(found);
 }
 
 bool Sender::receive(Machine& machine, const wire::SearchFrame& frame) {

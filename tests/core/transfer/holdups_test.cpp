@@ -247,6 +247,21 @@ TEST_P(HeldUp, WhatWaitsForItsMemoryIsBounded) {
   expect_late_success(writes);
 }
 
+TEST_P(HeldUp, AccessesThatWaitAtTheirOriginEndWithItsLink) {
+  Region& region = expose(rank);
+  hold_up();
+  std::vector<const Operation*> writes;
+  for (std::size_t index = 0; index < 1000; ++index)
+    writes.push_back(
+        &peer.access(rank.id(), &region, {AccessMode::write, 8 * index, 4 * kibibyte}));
+  world.run_for(100ms);
+  world.crash(0, false);
+  world.run_for(5s);
+  if (!peer.agent().alive()) return;
+  EXPECT_TRUE(std::ranges::all_of(writes, &Operation::done));
+  EXPECT_EQ(peer.agent().engine().operations_under_way(), 0U);
+}
+
 TEST_P(HeldUp, ItsFetchedMessagesTakeNoWindowFromItsNeighbours) {
   constexpr Message fetched{
       .length = 60 * kibibyte, .protocol = Protocol::pipeline, .pooled = false};
