@@ -167,10 +167,18 @@ bool Agent::run_among_ranks() {
     const Instant round_start = now_;
     resume_reading();
     handle(events);
-    const std::size_t commands = sessions_.take_commands();
     threads_.run_late_sequels();
     network_.take_results();
+    // The reports go out first, and the commands are looked at again last. A rank that posts a read
+    // as soon as the last has completed then often catches this round, and saves a whole period.
+    sessions_.flush(now_);
+    std::size_t commands = sessions_.take_commands();
     if (!make_copies()) return false;
+    if (batching_.period() > 0ns && commands < core::CommandBatch::most_commands) {
+      sessions_.flush(now_);
+      commands += sessions_.take_commands();
+      if (!make_copies()) return false;
+    }
     const bool work_is_left = end_round(commands);
     if (has_stalled_lanes() && !copy_a_piece()) return false;
     placement_.review(Clock::now());
