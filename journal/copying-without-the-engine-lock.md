@@ -15,7 +15,7 @@ With a rank on every core that saturated the control thread. Undoing the porters
 |---|---|---|
 | One porter trip for all the reads that arrive together | 583 | Portable, but a lone read gains nothing, and holdups stay. |
 | The control thread parks the engine's stack, and another thread takes it up after 1 ms | 548 | For x86-64 only, and no sanitizer understands it. Holdups stay. |
-| The engine queues its copies, and the lock is put down between two events | | Chosen. There is no stack to move, and a stuck copy is no special state. |
+| The engine queues its copies, and the lock is put down between two events | [See the step's page](where-the-steps-time-goes.md) | Chosen. There is no stack to move, and a stuck copy is no special state. |
 
 The first two were prototypes on 895818f.
 
@@ -29,7 +29,7 @@ The first two were prototypes on 895818f.
 - **No thread is special.** The rule is that the last free thread makes no call. Three stand by, so that two ranks can be stuck without harm to a third [after the user's threads have run out](bugs/memory/agent-without-a-thread-waits-for-a-slow-page.md).
   Porters covered any number, at a thread for each rank. Threads that were started for stuck ranks stay, as the next ones' stand-by.
 - **A process is admitted only once its memory has been tried,** which is such a call too. Porters assumed the best of one that was slow.
-- **Small copies never use the agent's mapping of the arena.** [The look that makes that safe](bugs/memory/remote-read-sees-replaced-pages.md) is a system call, like the batch that it would save.
+- **At first, small copies never used the agent's mapping of the arena,** since [the look that makes that safe](bugs/memory/remote-read-sees-replaced-pages.md) is a system call, like the batch that it would save. That was wrong for atomics, which [take several calls each](bugs/memory/atomics-on-an-allocation-are-slow.md).
 
 ## What the cases show
 
