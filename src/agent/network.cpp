@@ -68,6 +68,13 @@ void Network::tick(Instant now) {
     if (lacks_lanes() && now >= *lanes_return_at_) lanes_return_at_.reset();
   }
   acceptor_.tick(now);
+  if (const auto& deaf = engine_.deaf_to_datagrams();
+      deaf && !std::exchange(warned_of_firewall_, true)) {
+    warn(fmt::format(
+        "the agent at {} is given up, since it has answered over TCP but never over UDP; "
+        "a firewall must pass both, in both directions, at each agent's port",
+        os::to_string(deaf->address)));
+  }
 }
 
 /// Idle lanes end with their control connection, which is then replaced at no harm.

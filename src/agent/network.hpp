@@ -131,6 +131,7 @@ class Network {
   std::uint64_t last_serial_ = 0;
   int ticks_without_descriptors_ = 0;       ///< In a row.
   std::optional<Instant> lanes_return_at_;  ///< While they have been given up.
+  bool warned_of_firewall_ = false;
   bool warned_of_version_ = false;
   bool warned_of_settings_ = false;
   bool warned_of_descriptors_ = false;

@@ -7,6 +7,8 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <cstddef>
+#include <optional>
 #include <utility>
 
 namespace orrery::os {
@@ -18,12 +20,23 @@ constexpr int small_packet_bytes = 1200;
 constexpr int dialling_state = 2;
 constexpr int closed_state = 7;
 
+std::optional<tcp_info> info_of(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return std::nullopt;
+  // Linux 5.3 doesn't tell the receiver's window. A window of one byte gives the right answers
+  // there: it is not closed, and yet explains why nothing is in flight while the receiver answers
+  // probes.
+  if (length < offsetof(tcp_info, tcpi_snd_wnd) + sizeof(info.tcpi_snd_wnd)) info.tcpi_snd_wnd = 1;
+  return info;
+}
+
 }  // namespace
 
 Flow Flow::of(const Descriptor& socket) {
-  tcp_info info{};
-  socklen_t length = sizeof(info);
-  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return {};
+  const auto found = info_of(socket);
+  if (!found) return {};
+  const tcp_info& info = *found;
   return {.delivered = info.tcpi_bytes_acked + info.tcpi_delivered,
           .received = info.tcpi_bytes_received + info.tcpi_rcv_ooopack,
           .has_undelivered = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
@@ -40,13 +53,10 @@ Duration StuckTimer::sample(const Flow& flow, Duration elapsed) {
 }
 
 void SendProgress::add(const Descriptor& socket) {
-  tcp_info info{};
-  socklen_t length = sizeof(info);
+  const auto found = info_of(socket);
   int undelivered_bytes = 0;
-  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0 ||
-      ::ioctl(socket.get(), SIOCOUTQ, &undelivered_bytes) != 0) {
-    return;
-  }
+  if (!found || ::ioctl(socket.get(), SIOCOUTQ, &undelivered_bytes) != 0) return;
+  const tcp_info& info = *found;
   any_has_delivered_ |= info.tcpi_bytes_acked > small_packet_bytes;
   // A connection that has been reset still counts its undelivered bytes, but tries no more.
   if (info.tcpi_state == closed_state) return;
