@@ -6,11 +6,10 @@
 #include "core/host.hpp"
 #include "core/insight/tracer.hpp"
 #include "core/pacing/host_load.hpp"
+#include "core/timing.hpp"
 
 namespace orrery::core {
 
-/// Timers are looked at this often.
-inline constexpr Duration tick_interval = 50ms;
 /// How often a port that has slices waiting is looked at for machines that have gone silent.
 inline constexpr Duration look_interval = 4ms;
 

@@ -17,13 +17,14 @@
 #include <algorithm>
 
 #include "base/time.hpp"
+#include "core/timing.hpp"
 
 namespace orrery::core {
 
 class BlackHoleWatch {
  public:
   /// This much evidence outlasts a harmless fault of 2 s.
-  static constexpr Duration limit = 2600ms;
+  static constexpr Duration limit = timing::lasting_path_fault;
   /// Where heartbeats are lost too, less has to do, once large packets have been stuck for so long.
   static constexpr Duration least_evidence = 500ms;
   static constexpr Duration longest_wait = 3s;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "core/timing.hpp"
 
 namespace orrery::core {
 
@@ -14,7 +15,7 @@ namespace orrery::core {
 class DamageWatch {
  public:
   /// Damage that has lasted so long is no harmless fault of 2 s.
-  static constexpr Duration limit = 2600ms;
+  static constexpr Duration limit = timing::lasting_path_fault;
   /// Thousands of connections a second would use up ports, and fill the queues of listeners.
   static constexpr int prompt_tries = 16;
 

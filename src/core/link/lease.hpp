@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/link/round_trip.hpp"
+#include "core/timing.hpp"
 
 namespace orrery::core {
 
@@ -11,17 +12,15 @@ namespace orrery::core {
 /// cut in either direction, and nothing that waited in a socket during a pause can prolong it.
 class Lease {
  public:
-  static constexpr Duration renewal_interval = 500ms;
+  static constexpr Duration renewal_interval = timing::renewal_interval;
   static constexpr Duration retry_interval = 100ms;
   static constexpr Duration brisk_interval = 150ms;
   static constexpr Duration patient_interval = 400ms;
-  static constexpr Duration suspicion_age = 1000ms;
+  static constexpr Duration suspicion_age = timing::suspicion_age;
   static constexpr std::uint32_t suspicion_count = 4;
   static constexpr std::uint32_t early_tries = 6;
-  /// A silence that must cause no error may last until a little after this.
-  static constexpr Duration last_chance_age = 2400ms;
   /// A prolonged lease still ends no later than one that the news has started.
-  static constexpr Duration prolongation = 500ms;
+  static constexpr Duration prolongation = renewal_interval;
 
   /// A new lease starts out due for renewal, or older if it is wanted `since` an earlier time.
   void start(Instant now, Instant since = Instant::max()) {
@@ -47,7 +46,7 @@ class Lease {
   /// so, the lease must end within the deadline of that stop. It still outlasts a harmless silence,
   /// since an endpoint that is silent for more than 2.2 s is listed as a Failure instead.
   void confirm(Instant pinged_at, Duration rank_silence = {}) {
-    const Duration doubt = std::max(rank_silence - silence_afforded, Duration{});
+    const Duration doubt = std::max(rank_silence - timing::silence_afforded, Duration{});
     answered_at_ = std::max(answered_at_, pinged_at);
     confirmed_at_ = std::max(confirmed_at_, pinged_at - doubt);
     unanswered_ = 0;
@@ -82,7 +81,7 @@ class Lease {
   /// that decides something: at the end, and at the start, or a few lost datagrams and a harmless
   /// cut would add up to a loss. A `watcher` must also have enough in time to raise suspicion.
   [[nodiscard]] Duration retry_after(Instant now, bool watcher) const {
-    if (age(now) >= last_chance_age) return retry_interval;
+    if (age(now) >= timing::last_chance_age) return retry_interval;
     if (unanswered_ >= early_tries) return patient_interval;
     return watcher || hurried_ ? retry_interval : brisk_interval;
   }
@@ -102,8 +101,6 @@ class Lease {
   [[nodiscard]] Duration round_trip_with_queues() const { return round_trip_.with_queues(); }
 
  private:
-  static constexpr Duration silence_afforded = 1250ms;
-
   Instant confirmed_at_{-1h};
   Instant pinged_at_{-1h};
   Instant answered_at_{-1h};

@@ -7,12 +7,9 @@ namespace orrery::core {
 namespace {
 
 /// A machine that answers datagrams, but that no stream gets through to, is given up after this.
-constexpr Duration stall_limit = 4400ms;
+constexpr Duration stall_limit = timing::last_resort;
 /// Where this machine's own pause makes up the rest of that, the stream still gets this long.
 constexpr Duration least_stall = 300ms;
-/// A stopped rank's transfers wait for a slow link until this long after its last sign of life. The
-/// rest of the deadline is for a new connection, and the answers that it has to bring.
-constexpr Duration patience_with_link = 4s;
 /// TCP answers a dial within a round trip, however busy the agent there is.
 constexpr Duration dial_patience = 100ms;
 /// A dial may have been reset, and a tick is all the time that a transfer has to spare.
@@ -175,7 +172,7 @@ void Links::hasten_errors_of_stop(Machine& machine, std::span<const FailureList:
   // The stream may have told of the stop of a rank that is still listed as overdue.
   const auto is_due = [&](const FailureList::Entry& entry) {
     return entry.failure.state != wire::MemberState::dead &&
-           environment_.now - entry.silent_since >= patience_with_link;
+           environment_.now - entry.silent_since >= timing::patience_with_link;
   };
   if (directory_.is_self(machine) || !machine.link.wanted()) return;
   if (std::ranges::none_of(failures, is_due)) return;

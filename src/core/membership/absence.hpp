@@ -6,15 +6,10 @@
 
 namespace orrery::core {
 
-inline constexpr Duration harmless_pause = 2s;
-/// A machine must be given up this long after its last pong. A rank there may have stopped half a
-/// second before that pong, which would not say so.
-inline constexpr Duration longest_after_pong = 4400ms;
-
 /// Whether the latest pause may have ended leases on this machine, but need not have.
 inline bool was_borderline_pause(const AgentClock& clock) {
   const Duration length = clock.woke_at() - clock.paused_at();
-  return length > harmless_pause && length < lease_duration;
+  return length > timing::harmless_silence && length < lease_duration;
 }
 
 /// The round trip to the machine or, if that has never been measured, the longest to any other.
@@ -35,7 +30,7 @@ inline Instant last_moment_to_answer(const Machine& machine, const AgentClock& c
       clock.has_skipped_since(clock.paused_at()) && machine.lease.suspect(clock.paused_at());
   const Instant soonest = clock.woke_at() + (may_be_used_up ? 0ms : after_waking);
   if (machine.has_silent_member || machine.gossip.answered_for > clock.paused_at()) return soonest;
-  return std::max(soonest, machine.gossip.answered_for + longest_after_pong);
+  return std::max(soonest, machine.gossip.answered_for + timing::last_resort);
 }
 
 /// A lease that such a pause has used up ends only once its machine has had time to answer, as far
@@ -59,7 +54,7 @@ inline bool comes_of_own_absence(Cause loss, const Machine& machine,
   // By then, those who have given this machine up have said so.
   constexpr Duration aftermath = 1s;
   const AgentClock& clock = environment.clock;
-  const bool has_just_woken = clock.woke_at() - clock.paused_at() > harmless_pause &&
+  const bool has_just_woken = clock.woke_at() - clock.paused_at() > timing::harmless_silence &&
                               environment.now - clock.woke_at() < aftermath;
   // A sound machine may owe an answer from just before the pause, and one from the waking.
   // In a large job, the ping of the waking may not have had its turn.

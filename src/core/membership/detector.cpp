@@ -9,7 +9,7 @@ namespace orrery::core {
 namespace {
 
 /// A suspicion begins a second into a lease, so it takes two more repeats to last that long.
-constexpr Duration news_after_loss = 2 * news_interval;
+constexpr Duration news_after_loss = 2 * timing::news_interval;
 constexpr std::size_t introducers = 3;
 /// Optional pings are answered at this rate, after a burst.
 constexpr std::size_t optional_pongs_in_a_tick = 32;
@@ -228,7 +228,7 @@ void Detector::confirm(Machine& machine, Instant pinged_at, const wire::Heartbea
   if (prompt && machine.lease.ignored()) note_lull(machine.link);
   const Duration silence = pong.silence_ms * 1ms;
   machine.lease.confirm(pinged_at, silence);
-  machine.has_silent_member = silence >= notable_silence || has_overdue_member(machine);
+  machine.has_silent_member = silence >= timing::notable_silence || has_overdue_member(machine);
   const bool is_in_tables = liveness_gossip_.note_pong(machine, pong, pinged_at);
   if (environment_.now - pinged_at >= Lease::suspicion_age) return;
   // A pong that asks in turn may be from a machine that has yet to take this start for the present
@@ -316,7 +316,7 @@ bool Detector::may_miss_news(std::size_t unheard) const {
   // After a pause that stopped the clock, the neighbours' doubts are the only sign of it.
   const auto silent = std::ranges::count_if(neighbours_, [&](const Machine* machine) {
     return machine->is_silent(environment_.now) ||
-           environment_.now - machine->gossip.doubted_us_at < news_interval;
+           environment_.now - machine->gossip.doubted_us_at < timing::news_interval;
   });
   // A rack that is cut off still has most of its neighbours, but suspects much of the job.
   return 2 * silent > std::ssize(neighbours_) || 4 * unheard > directory_.job_size();
@@ -437,9 +437,9 @@ void Detector::watch(Machine& machine) {
                             : machine.lease.wants_ping(now, retry);
   if (has_turn) heartbeat_writer_.ping(machine);
   // One who was only told to look has little to add, and there are many of those.
-  const bool concerned = watcher || lost || machine.lease.age(now) >= overdue_age;
+  const bool concerned = watcher || lost || machine.lease.age(now) >= timing::overdue_age;
   if (concerned && machine.lease.suspect(now) && directory_.in_job(machine.id) &&
-      now - machine.gossip.raised_at >= news_interval) {
+      now - machine.gossip.raised_at >= timing::news_interval) {
     raise_suspicion(machine);
   }
 }
@@ -478,8 +478,8 @@ void Detector::raise_suspicion(Machine& machine) {
   if (in_tables && (answers_others || machine.departures.words().empty())) return;
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;
   if (machine.neighbour && news && environment_.now - gossip.forwarded_at >= news_memory) {
-    const bool overdue =
-        lost || machine.has_silent_member || machine.lease.age(environment_.now) >= overdue_age;
+    const bool overdue = lost || machine.has_silent_member ||
+                         machine.lease.age(environment_.now) >= timing::overdue_age;
     news_flood_.announce_suspicion(machine, overdue);
   }
 }

@@ -5,7 +5,7 @@ namespace {
 
 /// A failed endpoint is evicted this long after its last sign of life. Its own agent, which takes
 /// up to 4.25 s, has had its say by then, unless the control stream is held up.
-constexpr Duration eviction_age = 4400ms;
+constexpr Duration eviction_age = timing::last_resort;
 
 /// A successor's transfers don't count. They have only just failed, and their answers are to come.
 bool is_waited_for(const Machine& machine, const wire::Failure& failure, const Starts& awaited) {

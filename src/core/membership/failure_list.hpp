@@ -50,7 +50,7 @@ class FailureList {
   /// Enough for every slot to have failed twice. Entries past it are dropped.
   static constexpr std::size_t entry_limit = 2 * wire::slot_limit;
   /// A machine lists a stop or death for longer than this.
-  static constexpr Duration surely_listed = 5s;
+  static constexpr Duration surely_listed = timing::error_deadline;
 
   /// A machine that wakes answers the pings that have waited in any order, and the network may
   /// reorder its replies. So the reply to a later ping can be from before a failure that is known

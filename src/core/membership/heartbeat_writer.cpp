@@ -21,7 +21,7 @@ constexpr std::size_t optional_pings_when_behind = 4;
 /// `ticks_for_a_round`.
 constexpr std::size_t essential_pings_in_a_tick = 32;
 constexpr std::size_t ticks_for_a_round = 8;
-static_assert(2 * ticks_for_a_round * tick_interval < lease_duration - Lease::renewal_interval - 2s,
+static_assert(2 * ticks_for_a_round * tick_interval < timing::time_to_renew,
               "after a harmless cut, each lease has two turns before it ends");
 
 std::size_t notices_in_a_turn(const Directory& directory) {

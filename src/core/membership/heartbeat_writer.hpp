@@ -11,9 +11,6 @@
 
 namespace orrery::core {
 
-/// News is repeated this often, for as long as it matters.
-inline constexpr Duration news_interval = 1100ms;
-
 class HeartbeatWriter {
  public:
   /// What every heartbeat says of this machine. The fields are as in a Heartbeat.

@@ -87,7 +87,7 @@ void IncarnationOrder::tick() {
 
 /// Those who still deal with this agent may have no other way to learn where its successor is.
 void IncarnationOrder::point_to_successor() {
-  if (environment_.now - pointed_at_ < news_interval) return;
+  if (environment_.now - pointed_at_ < timing::news_interval) return;
   pointed_at_ = environment_.now;
   for (const Machine* machine : directory_.met()) {
     if (directory_.is_self(*machine) || !machine->lease.fresh(environment_.now)) continue;

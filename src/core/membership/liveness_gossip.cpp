@@ -5,10 +5,8 @@ namespace {
 
 /// Gossip goes on for this long after any agent last needed it.
 constexpr Duration gossip_duration = 4s;
-/// An entry outlasts an agent's own lease by this much, since it takes time to travel.
-constexpr Duration travel_allowance = 700ms;
 /// A machine whose entry is this old gets a lease, which is then due for renewal.
-constexpr Duration old_entry_age = travel_allowance + Lease::renewal_interval;
+constexpr Duration old_entry_age = timing::travel_allowance + Lease::renewal_interval;
 /// Gossip goes on beside the floods for this long.
 constexpr Duration overlap = 1500ms;
 /// After gossip begins, the table gets this long to fill before its gaps are pinged.
@@ -16,8 +14,6 @@ constexpr Duration time_to_fill = 700ms;
 
 static_assert(overlap > old_entry_age,
               "a machine that fails before the floods resume gets a lease");
-static_assert(notable_silence + travel_allowance + lease_duration <= 4750ms,
-              "a lease by hearsay ends within the deadline of a rank's stop");
 
 constexpr Duration pull_interval = tick_interval / 2;
 /// A tick that is late makes up for no more than this.
@@ -57,7 +53,7 @@ void LivenessGossip::start(Instant since) {
 /// The floods that gossip replaces would have started a lease of at least this length.
 void LivenessGossip::turn_on() {
   if (std::exchange(is_on_, true)) return;
-  leased_since_ = environment_.now - Lease::suspicion_age;
+  leased_since_ = environment_.now - (lease_duration - timing::hurried_lease);
   pulled_at_ = environment_.now - tick_interval;
   for (const Machine* neighbour : neighbours_)
     heartbeat_writer_.send(neighbour->agent_id.address,
@@ -143,12 +139,12 @@ bool LivenessGossip::vouches_for_self() const {
 
 void LivenessGossip::enter(wire::MachineId id, Duration job_age, Duration rank_silence) {
   Duration& entry = answered_at_[id.value];
-  entry = std::max(entry, job_age - std::max(rank_silence - notable_silence, 0ns));
+  entry = std::max(entry, job_age - std::max(rank_silence - timing::notable_silence, 0ns));
 }
 
 Instant LivenessGossip::lease_start(wire::MachineId id) const {
   return environment_.now - (heartbeat_writer_.job_age() - answered_at_[id.value]) +
-         travel_allowance;
+         timing::travel_allowance;
 }
 
 void LivenessGossip::renew(Machine& machine) const {

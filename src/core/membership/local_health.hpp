@@ -15,7 +15,7 @@ class LocalHealth {
     const Instant now = environment_.host_now();
     lateness_ = now - std::exchange(ticked_at_, now) - tick_interval;
     // A longer pause is not harmless, and has rules of its own in absence.hpp.
-    if (lateness_ > harmless_pause) lateness_ = {};
+    if (lateness_ > timing::harmless_silence) lateness_ = {};
     if (lateness_ < worst_lateness_ && now - worst_at_ < memory) return;
     worst_lateness_ = lateness_;
     worst_at_ = now;
@@ -32,7 +32,7 @@ class LocalHealth {
     // A tick comes before the input, so the pong may be waiting in the socket.
     if (lateness_ >= tick_interval && !machine.lease.expired(now - lateness_ - tick_interval))
       return true;
-    return !machine.has_silent_member && now < machine.gossip.answered_for + longest_after_pong &&
+    return !machine.has_silent_member && now < machine.gossip.answered_for + timing::last_resort &&
            !machine.lease.expired(now - 2 * worst_lateness_);
   }
 

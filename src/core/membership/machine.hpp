@@ -20,9 +20,6 @@
 
 namespace orrery::core {
 
-/// An endpoint that is silent for this long is unusual, and its machine stays watched.
-inline constexpr Duration notable_silence = 500ms;
-
 /// An endpoint, as last heard of.
 struct Member {
   Incarnation incarnation;

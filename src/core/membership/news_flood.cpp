@@ -27,8 +27,9 @@ void NewsFlood::ask_to_be_looked_at(bool overdue) {
 void NewsFlood::tick() {
   Machine& self = directory_.self();
   if (environment_.now - roster_changed_at_ < news_lifetime &&
-      environment_.now - self.gossip.forwarded_at >= news_interval) {
-    flood(self, news_version_, hop_limit, environment_.now - roster_changed_at_ >= overdue_age);
+      environment_.now - self.gossip.forwarded_at >= timing::news_interval) {
+    flood(self, news_version_, hop_limit,
+          environment_.now - roster_changed_at_ >= timing::overdue_age);
   }
 }
 

@@ -9,8 +9,6 @@ namespace orrery::core {
 
 /// News is repeated for as long as a machine can be deaf without losing its own leases.
 inline constexpr Duration news_lifetime = lease_duration + 1s;
-/// Whoever first hears of a silence this old has less than a usual lease left before the deadline.
-inline constexpr Duration overdue_age = 2s;
 /// Shorter than `news_interval`, so that each repeat is passed on, and no copy of it is.
 inline constexpr Duration news_memory = 800ms;
 

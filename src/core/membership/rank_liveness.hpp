@@ -9,13 +9,14 @@
 #include <utility>
 
 #include "base/silence.hpp"
+#include "core/timing.hpp"
 
 namespace orrery::core {
 
 class RankLiveness {
  public:
   /// The 2 s that must cause no error, and the time between two pulses.
-  static constexpr Duration overdue_silence = 2200ms;
+  static constexpr Duration overdue_silence = timing::overdue_silence;
 
   /// Attaching is the first sign of life.
   void attached(Instant now, Duration skipped) {
@@ -33,7 +34,7 @@ class RankLiveness {
     if (pulsed_)
       pulse_at_ = std::max(*pulse_at_, now - silence.age_when_found() - skipped_meanwhile);
     const Duration age = now - *pulse_at_;
-    proven_silence_ = silence.watched() >= time_to_pulse ? age : silence.watched();
+    proven_silence_ = silence.watched() >= timing::time_to_pulse ? age : silence.watched();
     stopped_ = silence.length() >= lease_duration ||
                (age >= longest_silence && silence.watched() >= time_after_waking);
     was_overdue_ |= overdue();
@@ -53,12 +54,10 @@ class RankLiveness {
   [[nodiscard]] bool stopped() const { return stopped_; }
 
  private:
-  /// A running rank pulses every 125 ms.
-  static constexpr Duration time_to_pulse = 200ms;
   static constexpr Duration recent = 500ms;
   /// However the agent's own pauses fall, a rank is declared stopped by then, or this soon after
   /// the agent wakes. The contract allows 5 s and 0.5 s.
-  static constexpr Duration longest_silence = 4200ms;
+  static constexpr Duration longest_silence = timing::longest_rank_silence;
   static constexpr Duration time_after_waking = 300ms;
 
   Instant attached_at_;

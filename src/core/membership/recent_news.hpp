@@ -13,7 +13,7 @@ namespace orrery::core {
 class RecentNews {
  public:
   /// A notice is kept until its repeat is due.
-  static constexpr Duration lifetime = news_interval;
+  static constexpr Duration lifetime = timing::news_interval;
 
   /// It replaces any other on the same machine. Past what a datagram holds, the oldest is dropped.
   void add(Instant now, const wire::Notice& notice) {

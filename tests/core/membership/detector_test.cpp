@@ -337,7 +337,7 @@ TEST(Detector, NorDoBriefCutsThatSwallowItsRepeatsToo) {
       Outage& cut = world.cut({0});
       world.run_for(200ms);
       world.heal(cut);
-      world.run_for(core::news_interval - 200ms);
+      world.run_for(core::timing::news_interval - 200ms);
     }
     EXPECT_EQ(world.outcome(wildcard, 1550ms - start), Cause::peer_unreachable) << start / 1ms;
   }

@@ -1,0 +1,89 @@
+// The time-outs that decide a failure, derived from the two figures of the contract's fourth
+// promise.
+//
+// Each must outlast a harmless silence, and end before the deadline with time left to report. The
+// assertions walk through the slowest ways in which an error comes about. Intervals that only pace
+// retries, and decide nothing, stay with the code that uses them.
+#pragma once
+
+#include "base/time.hpp"
+
+namespace orrery::core {
+
+/// Timers are looked at this often.
+inline constexpr Duration tick_interval = 50ms;
+
+namespace timing {
+
+/// A pause or cut of this length causes no error.
+inline constexpr Duration harmless_silence = 2s;
+/// A lasting one causes its errors within this.
+inline constexpr Duration error_deadline = 5s;
+
+// Leases. Ranks watch their agent by the same one, so its length is defined below this layer.
+
+static_assert(lease_duration == (harmless_silence + error_deadline) / 2);
+/// A lease is renewed at this age, so it may be that old when a silence begins.
+inline constexpr Duration renewal_interval = harmless_silence / 4;
+/// At this age, the machine's neighbours tell the job to look at it.
+inline constexpr Duration suspicion_age = 2 * renewal_interval;
+/// From this age on pings come quickly, since a harmless silence is about to end.
+inline constexpr Duration last_chance_age = renewal_interval + harmless_silence - 2 * tick_interval;
+/// The least that is left of a lease when a harmless silence has ended.
+inline constexpr Duration time_to_renew = lease_duration - renewal_interval - harmless_silence;
+static_assert(time_to_renew >= 1s);
+
+// News.
+
+/// News is repeated this often, for as long as it matters.
+inline constexpr Duration news_interval = suspicion_age + 2 * tick_interval;
+/// The lease of a machine that hears the news late.
+inline constexpr Duration hurried_lease = lease_duration - suspicion_age;
+/// Whoever first hears of a silence this old has less than a usual lease left before the deadline.
+inline constexpr Duration overdue_age = error_deadline - (lease_duration - renewal_interval);
+static_assert(hurried_lease > harmless_silence);
+static_assert(suspicion_age + news_interval + hurried_lease + 3 * tick_interval < error_deadline,
+              "a machine that misses the first news of a death still reports it in time");
+
+// Ranks that stop.
+
+/// The last moment for a verdict leaves this much for late ticks, and for the report to reach a
+/// rank.
+inline constexpr Duration time_to_report = 250ms;
+/// An endpoint that is silent for this long is unusual, and its machine stays watched.
+inline constexpr Duration notable_silence = 500ms;
+/// A running rank shows a sign of life within this.
+inline constexpr Duration time_to_pulse = 200ms;
+/// A rank that is silent for this long has had more than a harmless stop.
+inline constexpr Duration overdue_silence = harmless_silence + time_to_pulse;
+/// A rank may have been silent for this long without shortening the lease on its machine.
+inline constexpr Duration silence_afforded = error_deadline - time_to_report - lease_duration;
+static_assert(lease_duration - (overdue_silence - silence_afforded) >
+                  renewal_interval + harmless_silence,
+              "a shortened lease still outlasts a harmless silence");
+
+// The last resorts.
+
+/// A machine, a stream or a failed rank is given up this long after its last sign of life at the
+/// latest. A rank there may have stopped a little before a pong that doesn't say so.
+inline constexpr Duration last_resort = error_deadline - notable_silence - 2 * tick_interval;
+/// A rank's own agent declares it stopped by then, which leaves its stream time to tell the others.
+inline constexpr Duration longest_rank_silence = last_resort - 4 * tick_interval;
+/// A stopped rank's transfers wait for a slow link until this long after its last sign of life. The
+/// rest of the deadline is for a new connection, and the answers that it has to bring.
+inline constexpr Duration patience_with_link = error_deadline - 1s;
+/// A path that drops or damages large packets for this long has more than a harmless fault.
+inline constexpr Duration lasting_path_fault = harmless_silence + 600ms;
+static_assert(lease_duration + renewal_interval < longest_rank_silence);
+static_assert(patience_with_link < last_resort && lasting_path_fault < lease_duration);
+
+// Gossip.
+
+/// An entry of a liveness table outlasts an agent's own lease by this much, as it takes time to
+/// travel.
+inline constexpr Duration travel_allowance = 700ms;
+static_assert(notable_silence + lease_duration + travel_allowance + time_to_report < error_deadline,
+              "a lease by hearsay ends within the deadline of a rank's stop");
+
+}  // namespace timing
+}  // namespace orrery::core
