@@ -72,6 +72,7 @@ void Detector::receive(ByteView datagram) {
     return;
   if (heartbeat->sender.job == own.job) {
     heartbeat_writer_.hear_job_age(heartbeat->job_age);
+    local_health_.note_heartbeat(environment_.now - heartbeat_writer_.sending_time(*heartbeat));
     if (liveness_gossip_.receive(*heartbeat, datagram)) return;
     incarnation_order_.look_for_successor(*heartbeat, datagram);
   }
@@ -463,6 +464,8 @@ void Detector::raise_suspicion(Machine& machine) {
   const bool lost = machine.link.state == LinkState::lost;
   const bool in_tables = liveness_gossip_.replaces_floods() && machine.agent_id.original();
   const bool answers_others = in_tables && liveness_gossip_.has_recent_entry(machine.id);
+  // Where there may be hundreds of links, the other end's own lease has to do.
+  const bool knows_of_link = directory_.is_large_job() && machine.link.state == LinkState::open;
   if (lost) {
     // It may have a successor at another address, which has an old address for this machine.
     if (lost_ <= lost_machines_asked_after ||
@@ -470,7 +473,8 @@ void Detector::raise_suspicion(Machine& machine) {
       news_flood_.tell_some_neighbours(
           {.kind = wire::NoticeKind::ask_for_agent_id, .subject = machine.agent_id}, 1);
     }
-  } else if (!machine.neighbour && (!in_tables || (answers_others && !machine.accepts_hearsay()))) {
+  } else if (!machine.neighbour && !knows_of_link &&
+             (!in_tables || (answers_others && !machine.accepts_hearsay()))) {
     // It may hold no lease on this machine, and so not know of the cut.
     news_flood_.tell_some_neighbours(
         {.kind = wire::NoticeKind::introduce, .subject = machine.agent_id}, introducers);

@@ -12,6 +12,8 @@ constexpr Duration notice_interval = 40ms;
 constexpr std::size_t machines_per_datagram_of_notices = 200;
 /// A machine's queue holds what can be sent in so many turns.
 constexpr std::size_t queued_turns_of_notices = 50;
+/// Each time, so many machines beyond the neighbours get their notices. They take turns.
+constexpr std::size_t others_notified_in_a_turn = 16;
 
 /// Pings that hearsay can replace get this many turns in a tick, or fewer in an agent that is
 /// behind.
@@ -19,10 +21,11 @@ constexpr std::size_t optional_pings_in_a_tick = 16;
 constexpr std::size_t optional_pings_when_behind = 4;
 /// The other pings get this many, and enough more to go round all their leases in
 /// `ticks_for_a_round`.
-constexpr std::size_t essential_pings_in_a_tick = 32;
+constexpr std::size_t essential_pings_in_a_tick = 16;
+constexpr std::size_t burst_of_essential_pings = few_machines;
 constexpr std::size_t ticks_for_a_round = 8;
 static_assert(2 * ticks_for_a_round * tick_interval < timing::time_to_renew,
-              "after a harmless cut, each lease has two turns before it ends");
+              "after a harmless cut, each lease has two turns, or one if the agent is behind");
 
 std::size_t notices_in_a_turn(const Directory& directory) {
   // A small job has few machines to tell of, but each may have thousands of departures.
@@ -153,7 +156,9 @@ void HeartbeatWriter::ping(Machine& machine) {
 }
 
 void HeartbeatWriter::send_waiting_pings(std::size_t essential_leases, bool is_behind) {
-  essential_pings_.refill(essential_pings_in_a_tick + essential_leases / ticks_for_a_round, true);
+  const std::size_t essential = essential_pings_in_a_tick + essential_leases / ticks_for_a_round;
+  essential_pings_.refill(is_behind ? essential / 2 : essential,
+                          is_behind ? 0 : burst_of_essential_pings);
   const auto is_not_lost = [](const Machine& machine) {
     return machine.link.state != LinkState::lost;
   };
@@ -161,7 +166,7 @@ void HeartbeatWriter::send_waiting_pings(std::size_t essential_leases, bool is_b
 
   const bool gossips = job_age() < tidings.gossip_until;
   optional_pings_.refill(is_behind ? optional_pings_when_behind : optional_pings_in_a_tick,
-                         !gossips);
+                         gossips ? 0 : PingLimiter::burst);
   const auto is_due = [&](const Machine& machine) {
     return is_not_lost(machine) && machine.lease.held() && machine.lease.due(environment_.now);
   };
@@ -198,18 +203,28 @@ void HeartbeatWriter::tell(wire::MachineId machine, const wire::Notice& notice) 
 void HeartbeatWriter::flush() {
   if (outgoing_.empty() || environment_.now - notified_at_ < notice_interval) return;
   notified_at_ = environment_.now;
+  std::size_t others_left = directory_.is_large_job() ? others_notified_in_a_turn : SIZE_MAX;
+  const wire::MachineId first = std::exchange(next_to_notify_, {});
   for (auto& [id, notices] : outgoing_) {
     const Machine& machine = directory_[id];
-    const auto turn =
-        std::span{notices}.first(std::min(notices.size(), notices_in_a_turn(directory_)));
-    for (std::span rest = turn; !rest.empty();) {
-      const std::size_t count = std::min(rest.size(), wire::notices_per_heartbeat);
-      send(machine.agent_id.address, heartbeat_for(machine), rest.first(count));
-      rest = rest.subspan(count);
+    if (!machine.neighbour) {
+      if (id < first || others_left == 0) continue;
+      if (--others_left == 0) next_to_notify_ = {static_cast<std::uint16_t>(id.value + 1)};
     }
-    notices.erase(notices.begin(), notices.begin() + std::ssize(turn));
+    send_notices(machine, notices);
   }
   std::erase_if(outgoing_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+/// Takes one turn's notices from the queue.
+void HeartbeatWriter::send_notices(const Machine& machine, std::vector<wire::Notice>& queue) {
+  const auto turn = std::span{queue}.first(std::min(queue.size(), notices_in_a_turn(directory_)));
+  for (std::span rest = turn; !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), wire::notices_per_heartbeat);
+    send(machine.agent_id.address, heartbeat_for(machine), rest.first(count));
+    rest = rest.subspan(count);
+  }
+  queue.erase(queue.begin(), queue.begin() + std::ssize(turn));
 }
 
 }  // namespace orrery::core

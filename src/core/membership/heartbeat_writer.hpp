@@ -76,6 +76,7 @@ class HeartbeatWriter {
  private:
   [[nodiscard]] bool is_optional(const Machine& machine) const;
   void ping_now(Machine& machine);
+  void send_notices(const Machine& machine, std::vector<wire::Notice>& queue);
   void describe_clock(wire::Heartbeat& heartbeat) const;
   void send_pong(const wire::NetworkAddress& address, wire::Heartbeat pong,
                  std::span<const wire::Notice> notices);
@@ -88,6 +89,7 @@ class HeartbeatWriter {
   Instant job_began_at_;
   Duration adopted_age_{};
   std::map<wire::MachineId, std::vector<wire::Notice>> outgoing_;
+  wire::MachineId next_to_notify_;
   Instant notified_at_{-1h};
   PingLimiter essential_pings_{PingQueue::essential};
   PingLimiter optional_pings_{PingQueue::optional};

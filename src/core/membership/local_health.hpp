@@ -10,19 +10,28 @@ class LocalHealth {
  public:
   explicit LocalHealth(const Environment& environment) : environment_(environment) {}
 
+  /// A heartbeat has waited this long, on its way and in the socket.
+  void note_heartbeat(Duration wait) {
+    shortest_wait_ = heartbeats_++ == 0 ? wait : std::min(shortest_wait_, wait);
+  }
+
   /// Comes first in each tick.
   void note_tick() {
     const Instant now = environment_.host_now();
     lateness_ = now - std::exchange(ticked_at_, now) - tick_interval;
     // A longer pause is not harmless, and has rules of its own in absence.hpp.
     if (lateness_ > timing::harmless_silence) lateness_ = {};
-    if (lateness_ < worst_lateness_ && now - worst_at_ < memory) return;
-    worst_lateness_ = lateness_;
+    // As in CoDel, a queue is standing only if even the quickest of many has had to wait in it.
+    const bool has_queue = std::exchange(heartbeats_, 0) >= heartbeats_that_show_a_queue &&
+                           shortest_wait_ <= timing::harmless_silence;
+    const Duration delay = std::max(lateness_, has_queue ? shortest_wait_ : 0ns);
+    if (delay < worst_delay_ && now - worst_at_ < memory) return;
+    worst_delay_ = delay;
     worst_at_ = now;
   }
 
-  /// Whether the agent's ticks have lately come at half their rate or less.
-  [[nodiscard]] bool is_behind() const { return worst_lateness_ >= tick_interval; }
+  /// Whether the agent's ticks, or its reading of heartbeats, have lately been a tick late.
+  [[nodiscard]] bool is_behind() const { return worst_delay_ >= tick_interval; }
 
   /// For a lease that has run out: whether the agent's own delay may be the cause, and the deadline
   /// leaves time to find out.
@@ -33,17 +42,20 @@ class LocalHealth {
     if (lateness_ >= tick_interval && !machine.lease.expired(now - lateness_ - tick_interval))
       return true;
     return !machine.has_silent_member && now < machine.gossip.answered_for + timing::last_resort &&
-           !machine.lease.expired(now - 2 * worst_lateness_);
+           !machine.lease.expired(now - 2 * worst_delay_);
   }
 
  private:
   static constexpr Duration memory = 1s;
+  static constexpr std::size_t heartbeats_that_show_a_queue = 16;
 
   const Environment& environment_;
   Instant ticked_at_ = environment_.host_now();
   Duration lateness_{};  ///< Of the present tick.
-  Duration worst_lateness_{};
+  Duration worst_delay_{};
   Instant worst_at_;
+  std::size_t heartbeats_ = 0;  ///< Since the last tick.
+  Duration shortest_wait_{};
 };
 
 }  // namespace orrery::core

@@ -13,7 +13,7 @@ namespace orrery::core {
 
 class PingLimiter {
  public:
-  /// So many pings may go at once after a quiet time.
+  /// So many pings may go at once at the start, and optional ones also after a quiet time.
   static constexpr std::size_t burst = 1024;
 
   explicit PingLimiter(PingQueue name) : name_(name) {}
@@ -27,7 +27,7 @@ class PingLimiter {
     return admitted;
   }
 
-  void refill(std::size_t pings, bool saves_up) { tokens_.refill(pings, saves_up ? burst : 0); }
+  void refill(std::size_t pings, std::size_t most_saved) { tokens_.refill(pings, most_saved); }
 
   /// The next machine whose ping may go, or null. Those that no longer need one are passed over.
   template <typename NeedsPing>
