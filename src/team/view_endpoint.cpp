@@ -11,10 +11,6 @@ constexpr std::size_t piece_bytes = 2 * mebibyte;
 /// application runs during a save, and waits during a restore.
 constexpr std::size_t pieces_while_saving = 2;
 constexpr std::size_t pieces_while_restoring = 8;
-/// A save is spread over a third of the time since the one before. The limit keeps an early save,
-/// or the finish, from waiting long for it.
-constexpr int intervals_per_spread = 3;
-constexpr Duration longest_spread = 2s;
 
 std::span<std::byte> piece_at(const StoredShard& shard, std::size_t offset) {
   const auto rest = shard.bytes().subspan(offset);
@@ -103,8 +99,6 @@ Tag ViewEndpoint::tag_of(ShardId id) const {
 }
 
 Result<bool> ViewEndpoint::advance(Incoming& incoming, ShardStore& store) {
-  const Instant now = Clock::now();
-  const bool restores = incoming.id.checkpoint == view_->base.id;
   const auto reaped = reap(incoming.requests);
   if (!reaped) return tl::unexpected(reaped.error());
   if (incoming.shard) {
@@ -114,19 +108,10 @@ Result<bool> ViewEndpoint::advance(Incoming& incoming, ShardStore& store) {
     auto shard = store.make(incoming.header);
     if (!shard) return tl::unexpected(shard.error());
     incoming.shard = std::move(*shard);
-    incoming.started = now;
-    if (!restores) {
-      Instant& last = last_saves_.try_emplace(incoming.id.slot, now).first->second;
-      incoming.spread =
-          std::min((now - std::exchange(last, now)) / intervals_per_spread, longest_spread);
-    }
   }
-  const auto is_due = [&] {
-    const double share = static_cast<double>(incoming.posted) / incoming.header.length;
-    return pieces_in_flight_ < (restores ? pieces_while_restoring : pieces_while_saving) &&
-           now - incoming.started >= share * incoming.spread;
-  };
-  while (incoming.posted < incoming.header.length && is_due()) {
+  const std::size_t window =
+      incoming.id.checkpoint == view_->base.id ? pieces_while_restoring : pieces_while_saving;
+  while (incoming.posted < incoming.header.length && pieces_in_flight_ < window) {
     const auto piece = piece_at(*incoming.shard, incoming.posted);
     incoming.requests.push_back(peers_.receive(incoming.from, tag_of(incoming.id), piece));
     incoming.posted += piece.size();

@@ -2,14 +2,12 @@
 // Leaving it ends all of them at once, and nothing of a revoked view can reach a later one.
 //
 // A shard travels as a header and then in pieces. The sender posts them all, and they wait there.
-// The receiver paces them: it posts receives for only a few at a time, and spreads those of a save
-// over several of the application's steps.
+// The receiver paces them, by posting receives for only a few at a time.
 #pragma once
 
 #include <deque>
 #include <list>
 
-#include "base/time.hpp"
 #include "team/shard_store.hpp"
 
 namespace orrery::team {
@@ -52,8 +50,6 @@ class ViewEndpoint {
     SharedShard shard;       ///< Once the header has come.
     std::size_t posted = 0;  ///< How many bytes have had their receives.
     std::deque<Request> requests;
-    Instant started;
-    Duration spread{};  ///< The time over which its receives are posted.
   };
 
   Rank peer(Rank rank_in_job);
@@ -67,7 +63,6 @@ class ViewEndpoint {
   std::map<Rank, Rank> peer_ranks_;
   std::list<Outgoing> outgoing_;
   std::list<Incoming> incoming_;
-  std::map<Slot, Instant> last_saves_;
   std::size_t pieces_in_flight_ = 0;
 };
 
