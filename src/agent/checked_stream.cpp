@@ -27,7 +27,7 @@ std::size_t CheckedWriter::send(const Descriptor& socket, ByteView bytes) {
   while (taken < bytes.size() && !backed_up()) {
     const ByteView content =
         bytes.subspan(taken, std::min(bytes.size() - taken, longest_record(count_)));
-    const auto header = RecordHeader::of(content, count_++);
+    const auto header = RecordHeader::of(content, static_cast<std::uint32_t>(count_++));
     const std::array parts{bytes_of(header), content};
     std::size_t sent = os::send_parts(socket, parts).value_or(0);
     for (const ByteView part : parts) {

@@ -38,7 +38,7 @@ class CheckedReader {
   std::optional<std::size_t> check_record(ByteView bytes);
 
   ByteQueue unfinished_;
-  std::uint64_t count_ = 0;
+  std::uint32_t count_ = 0;
   bool damaged_ = false;
 };
 

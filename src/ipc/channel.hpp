@@ -36,7 +36,7 @@ struct alignas(2 * cache_line_bytes) Errand {
   std::atomic<std::int64_t> result;
   /// A RunningSum, which the courier extends to the end of what it has moved. None if `sum_end` is
   /// 0.
-  std::atomic<std::uint64_t> sum;
+  std::atomic<std::uint32_t> sum;
   std::atomic<std::uint64_t> sum_end;
   std::atomic<Duration> cpu_time;  ///< What the thread has used since its last answer.
 };

@@ -10,15 +10,15 @@ struct RecordHeader {
   std::uint32_t length = 0;
   /// Of the length. A damaged one would otherwise leave the reader waiting for bytes.
   std::uint32_t complement = 0;
-  std::uint64_t sum = 0;
+  std::uint32_t sum = 0;
 
   /// Where a stream numbers its records, none can be lost or repeated unnoticed.
-  static RecordHeader of(ByteView content, std::uint64_t number = 0) {
+  static RecordHeader of(ByteView content, std::uint32_t number = 0) {
     const auto length = static_cast<std::uint32_t>(content.size());
     return {length, ~length, checksum(content, number)};
   }
   [[nodiscard]] bool has_sound_length() const { return complement == ~length; }
-  [[nodiscard]] bool matches(ByteView content, std::uint64_t number = 0) const {
+  [[nodiscard]] bool matches(ByteView content, std::uint32_t number = 0) const {
     return sum == checksum(content, number);
   }
 };

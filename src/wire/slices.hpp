@@ -10,7 +10,7 @@ namespace orrery::wire {
 template <Plain Content>
 struct Sealed {
   Content content;
-  std::uint64_t seal = 0;
+  std::uint64_t seal = 0;  ///< Wider than it needs to be, so that there is no padding.
 
   static Sealed of(const Content& content) { return {content, checksum(bytes_of(content))}; }
   [[nodiscard]] bool is_sound() const { return seal == checksum(bytes_of(content)); }
@@ -27,9 +27,9 @@ enum class SourceState : std::uint16_t { unreadable, intact, exiting };
 
 struct SliceTrailer {
   SourceState source{};
-  std::array<std::uint16_t, 3> unused{};
+  std::uint16_t unused = 0;
   /// Of the slice's bytes, starting from its number. It is 0 if the setting `checksum` is off.
-  std::uint64_t sum = 0;
+  std::uint32_t sum = 0;
 };
 
 }  // namespace orrery::wire

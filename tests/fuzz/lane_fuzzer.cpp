@@ -36,7 +36,7 @@ std::vector<std::byte> forge_slice(Input& input, std::size_t slice) {
   input.spoil(writable_bytes_of(header), 8);
   const std::vector body(std::min<std::size_t>(header.length, 2 * page_bytes), filling);
   wire::SliceTrailer trailer{.source = source_state(input),
-                             .sum = checksum(body, header.slice.value)};
+                             .sum = checksum(body, static_cast<std::uint32_t>(header.slice.value))};
   input.spoil(writable_bytes_of(trailer.source));
   std::vector<std::byte> bytes;
   append(bytes, wire::Sealed<wire::SliceHeader>::of(header));

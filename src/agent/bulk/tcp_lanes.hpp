@@ -39,7 +39,7 @@ struct Summing {
   }
   [[nodiscard]] std::optional<ipc::RunningSum> begin(const core::SliceJob& job) const {
     if (!enabled) return std::nullopt;
-    return ipc::RunningSum{job.slice.value, job.memory.address};
+    return ipc::RunningSum{static_cast<std::uint32_t>(job.slice.value), job.memory.address};
   }
 };
 

@@ -65,7 +65,7 @@ void Courier::sum_up_to(std::uint64_t end) {
   const std::uint64_t start = errand_.sum_end.load(std::memory_order_relaxed);
   if (start == 0 || start >= end) return;
   const ByteView bytes{reinterpret_cast<const std::byte*>(start), end - start};
-  std::uint64_t sum = errand_.sum.load(std::memory_order_relaxed);
+  std::uint32_t sum = errand_.sum.load(std::memory_order_relaxed);
   // Either the request's completion sees this, or this thread sees that the errand is disarmed.
   summing_at_.store(start);
   if (errand_.length.load() != 0 && guarded_read(bytes, [&] { sum = checksum(bytes, sum); })) {
