@@ -11,7 +11,7 @@
 
 namespace {
 
-thread_local std::minstd_rand dice(::gettid());
+thread_local std::minstd_rand dice;
 
 /// With DAMAGE_ONLY_PAYLOADS, a job without checksums gets wrong bytes rather than any trouble.
 const bool only_payloads = std::getenv("DAMAGE_ONLY_PAYLOADS") != nullptr;
