@@ -1,5 +1,9 @@
 # An end-to-end checksum
 
+The checksum is on by default. It is a CRC-32C, which each end of a lane works out in place. This page has the three designs in their order.
+
+## Records under the protocol, off by default
+
 **The problem.** TCP's 16 bits let some damage through, and see none that happens in the card. An agent that flips a bit in one
 read out of 40 shows the result: within the first rounds a receive succeeds with wrong bytes (`Checksum.WithoutItDamageReachesTheApplication`).
 The rule set beforehand was that a checksum becomes the default if it costs Larkspur less than 1%.
@@ -46,6 +50,8 @@ Lanes with checksums do without couriers, and the last row shows that this accou
 
 **So it was off by default.** It lengthened the median step by about 17%, where the rule allowed 1%.
 
+## On by default
+
 **That rule was wrong.** Promise 1 says "exactly the bytes sent", Larkspur moves 250 GB in a step, and a wrong answer is no price for speed. The checksum is now the
 default. A walk through every socket that leads to another machine found three more holes, which the setting had never covered:
 
@@ -56,3 +62,62 @@ default. A walk through every socket that leads to another machine found three m
   (`RealMachines.ARejoinAsksAgainAfterADamagedAnswerOrTable`).
 
 Datagrams and greetings were covered already, by the proof of the secret.
+
+A path that damages every large packet then turned out to give [no error at all](bugs/links/damage-to-every-large-packet-gives-no-error.md).
+
+## Summing in place
+
+**The problem.** The checked lanes were a second copy of the lanes, and staged every byte at both ends. The two reasons against summing in place hold for regions only. A receive's or read's buffer is undefined until it
+completes, and a send's must not change.
+
+**The design.** There is one kind of lane. A slice's header and trailer each have a seal, and the trailer has the sum of the bytes.
+
+| Bytes | The sender sums | The receiver sums |
+|---|---|---|
+| Of a message | The pages that a courier has just lent, the agent's mapping, or the staged copy | The pages that a courier has just filled, the agent's mapping, or the staged copy |
+| Of a read | The copy that is sent, as the region may change | As for a message |
+| Of a write | Its mapping, or the staged copy | The whole slice in the agent, before any of it is stored |
+
+- **A sum passes from hand to hand.** Pieces end wherever a socket ends them, and the next may be another thread's, in another process. A CRC's whole state is its result, so it fits into the errand, and no value of it can harm the agent.
+- **A socket may refuse what the courier has summed.** The sum then stays ahead, and the repeated bytes are not summed again.
+- **A late courier.** The agent waits 8 ms, stages the bytes, and reads back what the courier had placed. A sum that has begun can't be disarmed as a call can, so `CourierBuffers` keeps that one request from completing until it has ended.
+  That wait is under the session's lock. It is long only if a page that the courier's call has just touched is evicted, slow to return, and yet passed by the agent. An error waits 50 ms at most, and the fault guard covers a buffer that is
+  unmapped after that. A signal from the agent would have needed no wait, but it would crash a program that has replaced the handler, and stop a debugger.
+- **A buffer that changes looks like damage.** Programs do receive several messages into one scratch buffer, which used to work. With eight of 4 MB the sums differed on the first try and on the second. So after two breaks within 10 s both
+  ends sum private copies for 2 s. At first one break was enough, but then every plain reset cost 2 s of staging. Fetching only the bad slice again, with no break, was rejected: the sender would not learn that it has to copy.
+- **The control stream** made three more copies of each byte. A record is now sent from the stream's own memory, and unwrapped where it was read. Only what a call leaves unfinished is copied. This was not timed by itself.
+
+**What it gained.** Larkspur's blocks alone (its halos and reads compiled out), 3 machines of 8 ranks on 8 cores each, on a quiet 32-core Zen 3 virtual machine. Three alternating runs of 10 steps, still with CRC-64:
+
+| | Added to the step, ms | CPU s for each machine and step | `orrery bench block`, GB/s |
+|---|---|---|---|
+| Checked lanes (25822c3) | 130, 120, 114 | 1.01, 0.98, 0.85 | 4.0, 4.3, 4.7 |
+| In place | 77, 75, 74 | 0.62, 0.60, 0.66 | 8.5, 9.2, 8.9 |
+| Checksum off | 49, 53, 53 | 0.47, 0.44, 0.51 | 11.5, 11.7, 12.5 |
+| A prototype with the same pipes, and no checksum or promises | 40, 40, 38 | 0.37, 0.35, 0.43 | |
+
+**Which sum.** The estimate had been 6 ms, and it cost 22. The wrong guess was that CRC-64 is as quick as CRC-32C. That was measured, but on a processor with AVX-512. One core, pieces of 256 KB, in s/GB:
+
+| | Zen 5, from memory | Zen 5, in the cache | Zen 3, from memory | Zen 3, in the cache |
+|---|---|---|---|---|
+| XXH3 (xxHash 0.8.1, dispatched) | 0.075 | 0.016 | 0.071 | 0.024 |
+| CRC-64 (ISA-L 2.30) | 0.039 | 0.028 | 0.084 | 0.078 |
+| **CRC-32C (ISA-L 2.30)** | 0.040 | 0.022 | 0.059 | 0.042 |
+
+A sender reads from memory and a receiver from the cache, so the pair counts. XXH3 about ties on Zen 3 and loses on Zen 5, and its state of 576 bytes would have to cross between processes. CRC-32C is what iSCSI and SCTP use.
+It misses one damaged slice in 2^32. Within the step, with a clock around each sum in the couriers, three runs of 8 steps of blocks alone:
+
+| | Added to the step, ms | Sender's sum, s/GB | Receiver's sum, s/GB |
+|---|---|---|---|
+| CRC-64 | 72, 68, 54 | 0.140, 0.128, 0.110 | 0.112, 0.105, 0.089 |
+| CRC-32C | 64, 63, 59 | 0.125, 0.125, 0.109 | 0.059, 0.058, 0.052 |
+| A function that returns a constant | 50, 47, 47 | | |
+
+The sender's sum is the larger part, and hardly depends on the algorithm. Lent pages are otherwise never read at that end, so it is one more pass over memory, while 24 cores use that.
+
+**The rest of a block's path.** A courier lends 820 KB at a time, at 0.035 s/GB, and takes 620 KB, at 0.24 s/GB. An errand makes about 3.6 context switches and 4 futex calls. Two changes gained nothing beyond the noise, in the runs of the last table:
+
+| With CRC-64 | Added to the step, ms | A receiver's piece, KB |
+|---|---|---|
+| A low-water mark of up to 1 MB on the receiving socket | 73, 74, 52 | 627 |
+| Slices of up to 4 MB instead of 2 | 68, 68, 61 | 658 |
