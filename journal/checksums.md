@@ -121,3 +121,19 @@ The sender's sum is the larger part, and hardly depends on the algorithm. Lent p
 |---|---|---|
 | A low-water mark of up to 1 MB on the receiving socket | 73, 74, 52 | 627 |
 | Slices of up to 4 MB instead of 2 | 68, 68, 61 | 658 |
+
+**In the whole step it misses its target of 10 ms.** The same layout on Zen 3 with all traffic, three runs of 8 steps, in this order each time. All rows but the first had the clocks in the couriers.
+
+| | Added to the step, ms | Sender's sum, s/GB | Receiver's call and sum, s/GB |
+|---|---|---|---|
+| CRC-64 (e762fbe) | 118, 127, 114 | | |
+| **CRC-32C** | 122, 125, 118 | 0.114 | 0.218 + 0.062 |
+| Checksum off | 101, 104, 91 | | 0.201 |
+| The sender prefetches the start of each page, 24 KB ahead | 119, 117, 111 | 0.157 | 0.199 + 0.058 |
+| It prefetches every line, 6 KB ahead | 117, 117, 108 | 0.170 | 0.195 + 0.059 |
+| That, and one line 32 KB ahead | 117, 114, 103 | 0.173 | 0.199 + 0.060 |
+| It prefetches 16 pages side by side | 122, 115, 110 | 0.127 | 0.218 + 0.061 |
+
+So the checksum costs the step 21 to 27 ms there. The sums themselves explain about 13, and the rest was not traced. The step does not show CRC-32C's gain, which is 3 ms by the clocks in the couriers and so within the noise. It was kept for the
+receiver's CPU time. Every kind of prefetching made the sum slower, yet the step was shorter, even with the kind that changed least. That may be the order of the runs, so none was kept, and it deserves a run in another order.
+On Zen 5 the sum from memory is already as quick as loading one byte of each line, and no prefetching helped. In a loaded run there, the sums took 0.060 and 0.039 s/GB, which would be 7 ms a step; that step was not timed on a quiet host.
