@@ -64,6 +64,21 @@ News of a peer whose store has begun still waits for it, with all that must foll
 
 The `Rota`, the `WaitingRoom`, `LateReads`, postponed receives, commands that wait in their ring, and retries of accesses are gone.
 
+## Planted bugs
+
+Each was planted alone, and met 250 seeds each of `--holdups`, `--holdups --leavers` and `--piles`, and the scripted tests of slow pages.
+
+| Bug | Seeds that fail | Scripted tests that fail |
+|---|---:|---:|
+| Queued accesses outlast their origin's loss | 12 | 4 |
+| News doesn't wait for a batch of stores | 38 | 11 |
+| A closed lane's target is let go at once | 64 | 5 |
+| The same for its source | 12 | 0 |
+| A trial blocks only its own receive | 101 | 0 |
+| Picks stay trusted after a blocked receive's has gone back | 2 | 0 |
+| A roster names a target with a store in flight | 0 | 3 |
+| An atomic whose word was busy is retried after its origin's loss | 0 | none at first, and now 2 |
+
 ## What the simulation had to learn
 
 A quarter of all batches now end a little late, so that any event can come while one is in flight. Four checks had assumed that only stuck copies do:

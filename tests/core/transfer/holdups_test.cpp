@@ -262,6 +262,29 @@ TEST_P(HeldUp, AccessesThatWaitAtTheirOriginEndWithItsLink) {
   EXPECT_EQ(peer.agent().engine().operations_under_way(), 0U);
 }
 
+TEST_P(HeldUp, AnAtomicWhoseWordWasBusyIsNotRetriedAfterItsOriginsDeath) {
+  rank.shares_memory = bystander.shares_memory = true;
+  Region& region = expose(rank);
+  Region& other = expose(bystander);
+  const std::uint64_t same_place = (region.memory.address - other.memory.address) % page_bytes;
+  const ByteView word = bystander.memory.bytes(other.memory.part(same_place, 8));
+  const std::vector before(word.begin(), word.end());
+  rank.agent().hold_up(rank, 2s);
+  world.rank(4).access(rank.id(), &region, {AccessMode::swap});
+  world.run_for(10ms);
+  // The two share a batch, which is in flight when their origin dies.
+  bystander.agent().hold_up(bystander, 1s);
+  world.pause(0);
+  peer.access(bystander.id(), &other, {AccessMode::swap, same_place});
+  peer.access(bystander.id(), &other, {AccessMode::swap, same_place + 8});
+  world.run_for(10ms);
+  world.wake(rank.agent());
+  world.run_for(10ms);
+  world.kill(peer);
+  world.run_for(3s);
+  EXPECT_TRUE(std::ranges::equal(word, before));
+}
+
 TEST_P(HeldUp, ItsFetchedMessagesTakeNoWindowFromItsNeighbours) {
   constexpr Message fetched{
       .length = 60 * kibibyte, .protocol = Protocol::pipeline, .pooled = false};
