@@ -1,4 +1,5 @@
-// Many machines of a job fail at one moment and later return, on a network where datagrams cost time.
+// Many machines of a job fail at one moment and later return, on a network where datagrams cost
+// time.
 //
 // The checks in sim/checks take too long for millions of reports, so this run keeps its own tally.
 #pragma once
@@ -26,16 +27,16 @@ struct MassFailurePlan {
 };
 
 struct MassFailureResult {
-  std::uint64_t false_losses = 0;   ///< Between two survivors, or any if the fault is harmless.
-  std::uint64_t untold = 0;         ///< Losses that a survivor did not know of by the deadline.
-  std::uint64_t still_lost = 0;     ///< At the end of the run.
-  Duration slowest_loss{};          ///< From the fault until the last survivor knew of it all.
-  Duration slowest_return{};        ///< From the fault's end until the last return was reported.
-  std::uint64_t calm_rate = 0;      ///< The mean datagrams a second of an agent, before the fault.
-  std::uint64_t mean_rate = 0;      ///< The same for running agents, in the busiest second.
-  std::uint64_t peak_rate = 0;      ///< The most that any agent sent in any second.
-  std::uint64_t final_rate = 0;     ///< The mean in the last second.
-  std::uint64_t overflows = 0;      ///< Of the receive queues.
+  std::uint64_t false_losses = 0;  ///< Between two survivors, or any if the fault is harmless.
+  std::uint64_t untold = 0;        ///< Losses that a survivor did not know of by the deadline.
+  std::uint64_t still_lost = 0;    ///< At the end of the run.
+  Duration slowest_loss{};         ///< From the fault until the last survivor knew of it all.
+  Duration slowest_return{};       ///< From the fault's end until the last return was reported.
+  std::uint64_t calm_rate = 0;     ///< The mean datagrams a second of an agent, before the fault.
+  std::uint64_t mean_rate = 0;     ///< The same for running agents, in the busiest second.
+  std::uint64_t peak_rate = 0;     ///< The most that any agent sent in any second.
+  std::uint64_t final_rate = 0;    ///< The mean in the last second.
+  std::uint64_t overflows = 0;     ///< Of the receive queues.
 
   [[nodiscard]] bool holds() const { return false_losses == 0 && untold == 0 && still_lost == 0; }
 };

@@ -1,5 +1,5 @@
-// One machine in so many freezes at one moment, and the script wakes them all later. Each rank counts
-// its losses and returns, and prints them once all ranks have met again.
+// One machine in so many freezes at one moment, and the script wakes them all later. Each rank
+// counts its losses and returns, and prints them once all ranks have met again.
 #include <unistd.h>
 
 #include <algorithm>
