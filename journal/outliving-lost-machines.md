@@ -37,7 +37,52 @@ The seven shortcuts of `tests/team/sim/Shortcuts.cmake`, with the first seed of 
 | A restarted member votes | 14 | Two successors of one view |
 | Any half is a quorum | 27 | The same |
 | Earlier ballots are ignored | 171 | The same |
-| Ready after a promise | 2,028 | A view starts before a confirmed step |
+| Ready after a promise | 2,121 | A view starts before a confirmed step |
 | The base is the newest checkpoint known to be confirmed | 338 | The same |
 | One version only | 6 | The team stops though too few were lost to excuse it |
 | Copies are dropped when a view starts | 1,375 | The same |
+
+## Paths that keep failing
+
+The first version barred one end of a cut only while a member still suspected the other. With one direction dropping packets of over 1,000 bytes, the link seemed sound again a moment after each failure: a real job of
+four machines went through eight generations in 22 s, and took the barred machine back each time. `FlapDamper` now remembers a peer's second loss, and the same job needs three generations. The simulation, given such cuts, then showed two more faults:
+
+- A team that could not do without the machine tried for ever. It now stops with `too_few_members`.
+- **Still open.** If two paths are distrusted and no view avoids both, the leader ignores both, though one may have mended. Every generation then breaks until that one's hold runs out, after two to three minutes.
+  The simulation reports seeds 1034131, 1091489 and 1145919 as too slow. The team does finish in each. Trying next without only the paths that have failed in the last 10 s mends all three, and the 210,000 seeds below pass with it.
+
+## The sweeps
+
+`simulate_team --first 1000000 --seeds 210000` has 1,988 teams of 41 to 500 machines, and 537,050 views. No promise of safety was broken, and the three seeds above were too slow. In 29% of the seeds the faults went beyond the promises, and the team
+stopped with cause. Seeds 1 to 60 with `--machines 5000` all passed.
+
+## What saving costs
+
+`orrery bench recovery --machines 3 --ranks-per-machine 1 --cores-per-machine 1 --steps 20`, with 64 MB a rank in three copies, on four cores of a host whose load average was over 100. The two versions ran alternately.
+Commit 001be928 spreads a save's copies over a third of the time between saves, and the other lets two pieces of 2 MB be on their way at any time.
+
+| | Two pieces at a time | Spread |
+|---|---|---|
+| Added to the mean step | 5.0%, -4.5%, 9.1% | -8.6%, 8.5%, 7.2% |
+| With what is added between steps | 16.9%, 2.5%, 18.3% | -0.5%, 20.2%, 14.8% |
+| Slowest step without saving, ms | 875, 881, 864 | 1,191, 791, 1,874 |
+| Slowest step with saving, ms | 1,332, 943, 2,310 | 958, 945, 2,451 |
+| From the fault to the error, s | 3.42, 3.14, 3.47 | 3.27, 3.15, 3.30 |
+| From the error to the next step, s | 1.13, 1.06, 1.12 | 1.13, 0.95, 1.13 |
+| From the fault to the next step, s | 4.20, 4.20, 4.58 | 4.36, 4.09, 4.27 |
+
+The load drowns any difference, so these say nothing about the aim of 3%. Spreading was taken out again, since it delays the confirmation for a gain that could not be shown. It should lower the p99, and deserves a run on a quiet machine.
+The time to the next step includes 0.25 s in which the leader waits for the lost ranks to answer through a relay, and the benchmark's making of its buffers. The answer was right in every run.
+
+## What holds, and what is left
+
+| Aim | State |
+|---|---|
+| The four promises | In the contract. Tested in the simulation, and with real processes in `tests/team`. Racks are tested only in the simulation. |
+| C++ and C; galaxy gives the same bits | Yes. Galaxy is tested with a killed machine, a killed agent and a frozen rank. Cuts, and deaths aimed at a save, an agreement and a restore, are tested with another program. |
+| `orrery run` holds spares, exits with 0, and reports | Yes. A team under real launchers that lost machine 0, and had it rejoin, was tried once by hand. |
+| `orrery status` reports recoveries | No. The notes reach only the launcher. |
+| Saving adds at most 3% in the full setting; its p99; ten times the state | Not measured. |
+| The next step within 1 s of the error, and 6 s of the fault | The second held in the small runs above, and the first in one of six. Not measured in the full setting. |
+| Fault plans and an independent check that know the new promises | No. `tests/faults` and `tests/promises` don't use teams. |
+| Agreeing on a value, and MPI's ULFM calls | Not built. `finish` is the only agreement that the application sees. |
