@@ -46,6 +46,18 @@ With 200 such machines at 375 us, of which half pause for 2 s:
 
 At 300 us the last has none. **At 500 us, 150 such machines still storm for good.** Their leases take a third of the processor when all is calm.
 
+## With real processes
+
+The old detector and the first version of the new one took turns on an idle host of 32 cores, three times each, with a half frozen and woken. The watch ended 20 s after the fault. The rate is the mean agent's, in the busiest second.
+
+| | Old: false losses | Rate | First version: false losses | Rate |
+|---|---|---|---|---|
+| 500 x 8 | 3.7 to 3.9 million | 9,939 to 11,210 | 0, 0 and 512 | 681 to 723 |
+| 1,000 x 1 | about 249,500 | 5,761 to 6,317 | 151,356 to 241,684 | 1,179 to 1,518 |
+
+The first item below is why the first version failed. Its fix went in together with fewer reunions in an agent that is behind, so the two were not measured apart. One run of 1,000 then had 707 false losses, and those that it printed were of the kind in the last item.
+No run has failed since. [docs/scale.md](../docs/scale.md#many-failures-at-once) has the final figures, which were not taken in turns with the old detector.
+
 ## What went wrong on the way
 
 - **The simulation held at 1,000 machines, and real processes didn't.** With half of 1,000 waking, three runs had 151,000 to 242,000 false losses, within 1.5 s of the waking. No silence was that old. A busy agent read datagrams

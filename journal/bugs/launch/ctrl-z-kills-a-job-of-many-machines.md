@@ -19,3 +19,6 @@ Agents then [stayed at their sockets for seconds](../matching/flood-on-a-crowded
 
 **Still open.** The storm remains. In four runs on three cores no agent was killed, but one job lost live machines in its last barrier and ended with 1, and one did not get through its first barrier.
 Letting a machine whose ranks have finished ignore news would damp it, but the end of a job would then find dead machines one lease after another. That was argued, and not built.
+
+**Since [the storm has limits](../../surviving-a-mass-failure.md),** the case has held in 15 runs of 15 on three cores and in 7 of 7 on four, on a busy host. But the old detector also held there, in three runs of three on three cores.
+So that host doesn't show the failure, these runs don't prove it gone, and the case stays open.
