@@ -51,21 +51,25 @@ TEST_P(DroppedFetch, AReceiveDoesNotWaitForASlowPageOfItsSender) {
   EXPECT_EQ(world.outcome(send, 11s), Cause::none);
 }
 
+/// The link slows down once the window has grown, so the lanes still make progress.
 TEST(DroppedFetches, ASliceThatCrawlsGoesWithItsConnection) {
-  Simulated world({.machines = 2, .network = {.segment_bytes = 16 * kibibyte}});
+  Simulated world({.machines = 2, .network = {.bytes_per_microsecond = 12500}});
   Process& receiver = world.rank(0);
   Process& sender = world.rank(1);
   world.talk(sender, receiver);
-  // Each piece arrives only at its second repetition, so no lane seems dead.
-  world.network.drops = [](const Socket& socket, const Segment& segment) {
-    return segment.kind == Segment::Kind::piece && socket.back_off < 400ms;
-  };
-  const Operation& send = sender.send(receiver.id(), {.length = 4 * mebibyte});
-  Operation& receive = receiver.receive(sender.id(), {.length = 4 * mebibyte});
-  world.run_for(10ms);
+  for (int count = 0; count < 4; ++count) {
+    sender.send(receiver.id(), {.length = 16 * mebibyte});
+    ASSERT_EQ(world.outcome(receiver.receive(sender.id(), {.length = 16 * mebibyte})), Cause::none);
+  }
+  const Operation& send = sender.send(receiver.id(), {.length = 16 * mebibyte});
+  Operation& receive = receiver.receive(sender.id(), {.length = 16 * mebibyte});
+  world.run_for(300us);
+  world.network.shape.bytes_per_microsecond = 1;
   receiver.cancel(receive, true);
-  EXPECT_EQ(world.outcome(receive, 2600ms), Cause::cancelled);
+  EXPECT_EQ(world.outcome(receive, 2s), Cause::timed_out);
+  EXPECT_EQ(world.outcome(receive, 600ms), Cause::cancelled);
   EXPECT_EQ(world.outcome(send), Cause::none);
+  world.network.shape.bytes_per_microsecond = 12500;
 }
 
 }  // namespace
