@@ -56,6 +56,7 @@ Three ranks of one machine sent each other eight messages at a time between allo
 | 12,000 B, ordinary memory | 2,063, 2,048, 1,987 | 489, 592, 444 | 402, 360, 532 |
 
 **A lane that is closed in mid-copy strands its slice.** The transfer keeps its request or region until the host releases the slice. So no completion has to be checked against the memory that is in use.
+At first the sender of a failed receive waited for that too. The seed 501396 of `--holdups` showed its error 5 s late after the receiver had left, and it now gets its answer at once.
 
 ## What stayed
 

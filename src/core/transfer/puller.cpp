@@ -365,7 +365,7 @@ void Puller::fence_writes(wire::PeerId party) {
 
 void Puller::abort(Machine& machine, Cause cause) {
   const auto found = routes_.find(machine.id);
-  for (const PoolIndex index : by_machine_.of(machine.id)) transfers_[index].is_cut_off = true;
+  for (const PoolIndex index : by_machine_.of(machine.id)) transfers_[index].needs_no_answer = true;
   abort(by_machine_.of(machine.id), cause);
   if (found == routes_.end()) return;
   Route& route = found->second;
@@ -430,7 +430,26 @@ void Puller::review(PoolIndex index) {
     if (!transfer.rests) give_turn(index);
   } else if (transfer.outstanding == 0 && transfer.landing == 0 && !transfer.awaits_death_notice) {
     finish(index);
+  } else if (transfer.outstanding == 0 && !transfer.awaits_death_notice &&
+             transfer.failure != Cause::none && transfer.pull.purpose == Pull::Purpose::receive) {
+    // Only the receive has to wait for its own slow page. A write's origin must too.
+    answer_source(transfer, Protocol::pipeline);
   }
+}
+
+void Puller::answer_source(Transfer& transfer, Protocol protocol) {
+  if (std::exchange(transfer.needs_no_answer, true)) return;
+  const Pull& pull = transfer.pull;
+  Cause cause = transfer.failure;
+  if (cause == Cause::bad_buffer) cause = environment_.fault_in(*pull.endpoint->session);
+  // A receive's buffer is none of the sender's business, as a write's region is.
+  if (cause == Cause::bad_buffer && pull.purpose == Pull::Purpose::receive)
+    cause = Cause::cancelled;
+  if (transfer.dropped_at) cause = Cause::none;
+  links_.reply(
+      directory_[pull.report.peer.machine],
+      wire::FinishFrame{
+          .cause = as_seen_by_peer(cause), .protocol = protocol, .sequence = pull.sequence});
 }
 
 void Puller::finish(PoolIndex index, ByteView payload) {
@@ -449,15 +468,7 @@ void Puller::finish(PoolIndex index, ByteView payload) {
   }
   if (transfer.failure == Cause::bad_buffer)
     transfer.failure = environment_.fault_in(*pull.endpoint->session);
-  if (pull.purpose != Pull::Purpose::read && !transfer.is_cut_off) {
-    // A receive's buffer is none of the sender's business, as a write's region is.
-    const bool spoilt =
-        pull.purpose == Pull::Purpose::receive && transfer.failure == Cause::bad_buffer;
-    Cause cause = spoilt ? Cause::cancelled : as_seen_by_peer(transfer.failure);
-    if (transfer.dropped_at) cause = Cause::none;
-    links_.reply(machine, wire::FinishFrame{
-                              .cause = cause, .protocol = protocol, .sequence = pull.sequence});
-  }
+  if (pull.purpose != Pull::Purpose::read) answer_source(transfer, protocol);
   if (pull.purpose == Pull::Purpose::write) {
     regions_.release(pull.key);
   } else {

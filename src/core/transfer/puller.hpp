@@ -134,7 +134,7 @@ class Puller final : CopyClient {
     bool small = false;  ///< Whether it comes in the control stream.
     bool all_registered = true;
     bool came_eagerly = false;
-    bool is_cut_off = false;  ///< Its link has been lost, so the source must get no answer.
+    bool needs_no_answer = false;  ///< Its source has had one, or its link has been lost.
     bool awaits_death_notice =
         false;  ///< The source is exiting, and the rank must hear that first.
     Confirmation confirmation = Confirmation::needless;
@@ -245,6 +245,7 @@ class Puller final : CopyClient {
   void rest(PoolIndex index);
   void settle(Route& route, wire::SliceId id, Cause cause);
   void review(PoolIndex index);
+  void answer_source(Transfer& transfer, Protocol protocol);
   void finish(PoolIndex index, ByteView payload = {});
 
   Environment& environment_;

@@ -532,6 +532,20 @@ TEST_F(SetAside, ASecondLossInTheHoldupFailsTheWildcardsAndKeepsTheMessages) {
   expect_message(post(good_buffer), 2);
 }
 
+TEST(Holdups, ASendFailsInTimeThoughItsReceiverLeavesWithAStrandedSlice) {
+  Simulated world({.machines = 2});
+  Process& receiver = world.rank(0);
+  world.talk(world.rank(1), receiver);
+  receiver.agent().hold_up(receiver, 2 * slow, 0, Agent::Slow::lane);
+  const Operation& send = world.rank(1).send(receiver.id(), {.length = 4 * mebibyte});
+  receiver.receive(world.rank(1).id(), {.length = 4 * mebibyte});
+  world.run_for(100ms);
+  receiver.leave();
+  EXPECT_EQ(world.outcome(send, 100ms), Cause::peer_left);
+  receiver.agent().end_holdup(receiver);
+  world.run_for(1s);
+}
+
 TEST(Holdups, APipelinedReadEndsThoughEveryCopyIsSlow) {
   Simulated world({.machines = 2, .settings = {.protocol = Protocol::pipeline}});
   Process& owner = world.rank(0);
