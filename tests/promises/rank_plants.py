@@ -316,6 +316,7 @@ def selftest(run, ops, stalls, before):
             pick(
                 RECEIVE,
                 lambda r: left(r)
+                and not r.flags & CLAIMED  # Its attempts would be left without it.
                 and not sent(r).flags & BUFFERED
                 and sent(r).ok
                 and not before.forfeited(sent(r), r.life)
