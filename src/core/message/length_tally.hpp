@@ -14,16 +14,8 @@ class LengthTally {
   /// Leaving a shorter payload behind would save little of the stream.
   static constexpr std::uint64_t step = 256;
 
-  void add(std::uint64_t length) {
-    ++counts_.at(class_of(length));
-    bytes_ += class_of(length) * step;
-  }
-  void remove(std::uint64_t length) {
-    --counts_.at(class_of(length));
-    bytes_ -= class_of(length) * step;
-  }
-  /// Roughly, and with no message counted as longer than `always_eager_limit`.
-  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+  void add(std::uint64_t length) { ++counts_.at(class_of(length)); }
+  void remove(std::uint64_t length) { --counts_.at(class_of(length)); }
   /// By so much that a flood of this length would make it late.
   [[nodiscard]] bool has_shorter_than(std::uint64_t length) const {
     return std::ranges::any_of(std::span{counts_}.first((2 * class_of(length) + 2) / 3),
@@ -36,7 +28,6 @@ class LengthTally {
   }
 
   std::array<std::uint32_t, always_eager_limit / step + 1> counts_{};
-  std::uint64_t bytes_ = 0;
 };
 
 }  // namespace orrery::core

@@ -19,8 +19,6 @@ constexpr std::uint64_t trailing_bytes = kibibyte;
 constexpr std::int64_t turn_bytes = 8 * kibibyte;
 /// How long the word lasts that messages find no receives.
 constexpr Duration unawaited_for = 50ms;
-/// Two agents on busy cores carry this much of small payloads in about 20 ms.
-constexpr std::uint64_t most_bytes_behind_agents = 8 * mebibyte;
 /// How far the stream of a long link may run ahead of its connection.
 constexpr std::size_t most_unsent_bytes = 64 * kibibyte;
 
@@ -248,12 +246,6 @@ bool Sender::is_one_too_many(const Route& route, std::uint64_t length) const {
 /// Whether a small payload would make others late. Their bound allows for no more of its bytes than
 /// they have themselves, and for none if no receive awaits it.
 bool Sender::is_in_the_way(const Route& route, std::uint64_t length) const {
-  // If the agents are what holds the stream back, fetching would only add to their work. That is
-  // worth it only for more bytes than they can copy in good time.
-  if (environment_.now - route.link_idle_at < backlog_allowed &&
-      route.lengths.bytes() < most_bytes_behind_agents) {
-    return false;
-  }
   return length >= LengthTally::step && route.is_backed_up(environment_.now) &&
          (environment_.now - route.unawaited_at < unawaited_for ||
           route.lengths.has_shorter_than(length));
@@ -268,12 +260,6 @@ void Sender::give_turn(Machine& machine, Route& route, Line& line) {
 }
 
 void Sender::take_turns(Machine& machine, Route& route) {
-  if (route.backed_up_since != Instant::max() && environment_.now - route.link_idle_at >= 1ms &&
-      (directory_.is_self(machine) ||
-       (machine.link.connection == ConnectionState::up &&
-        !environment_.host.link_is_behind(machine.id, route.window.window_bytes() / 16)))) {
-    route.link_idle_at = environment_.now;
-  }
   while (!route.turns.empty()) {
     Line& line = *route.turns.front();
     if (line.credit < 0) {

@@ -253,7 +253,6 @@ class Sender {
     RateGauge rate;
     Instant backed_up_since = Instant::max();
     Instant unawaited_at{-1h};  ///< When the machine last said that a message had found no receive.
-    Instant link_idle_at{-1h};  ///< When the network last had next to nothing of a backlog.
     bool listed = false;
 
     /// A window that is still growing has lines wait for a round trip, which is no backlog yet.
