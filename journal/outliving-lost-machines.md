@@ -48,8 +48,8 @@ The first version barred one end of a cut only while a member still suspected th
 four machines went through eight generations in 22 s, and took the barred machine back each time. `FlapDamper` now remembers a peer's second loss, and the same job needs three generations. The simulation, given such cuts, then showed two more faults:
 
 - A team that could not do without the machine tried for ever. It now stops with `too_few_members`.
-- If two paths were distrusted and no view avoided both, the leader ignored both, though one had mended. Every generation then broke until that one's hold ran out, after two to three minutes.
-  The simulation reported seeds 1034131, 1091489 and 1145919 as too slow. The team does finish in each. Trying next without only the paths that have failed in the last 10 s mends all three, and the 210,000 seeds below pass with it.
+- **Still open.** If two paths are distrusted and no view avoids both, the leader ignores both, though one may have mended. Every generation then breaks until that one's hold runs out, after two to three minutes.
+  The simulation reports seeds 1034131, 1091489 and 1145919 as too slow. The team does finish in each. Trying next without only the paths that have failed in the last 10 s mends all three, and the 210,000 seeds below pass with it.
 
 ## The sweeps
 

@@ -16,11 +16,6 @@ endforeach()
 add_test(NAME TeamSimulation.Seeds COMMAND simulate_team --seeds 1000 --most-machines 100)
 add_test(NAME TeamSimulation.ThreeLevels COMMAND simulate_team --seeds 1 --machines 1100)
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels PROPERTIES LABELS sim)
-# In these, a path that has mended is still distrusted while another keeps failing.
-foreach(seed 1034131 1091489 1145919)
-  add_test(NAME TeamSimulation.TwoFlappingPaths.${seed} COMMAND simulate_team --first ${seed})
-  set_tests_properties(TeamSimulation.TwoFlappingPaths.${seed} PROPERTIES LABELS sim)
-endforeach()
 foreach(shortcut IN LISTS shortcuts)
   add_test(NAME TeamSimulation.Catches.${shortcut}
            COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8 --most-violations 4

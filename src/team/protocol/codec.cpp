@@ -29,8 +29,7 @@ auto fields(View& it) {
 }
 auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.accepted_in, it.accepted,
-                  it.ready, it.confirmed, it.held, it.suspects, it.unreliable, it.failing,
-                  it.saw_fault);
+                  it.ready, it.confirmed, it.held, it.suspects, it.unreliable, it.saw_fault);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);

@@ -52,7 +52,6 @@ class FlapDamper {
       const bool is_hopeless = flap.losses >= hopeless_flap_count &&
                                flap.lost_at - flap.stalled_since >= environment_.patience;
       (is_hopeless ? promise.suspects : promise.unreliable).push_back(flap.rank);
-      if (environment_.now < flap.lost_at + 2 * phase_limit) promise.failing.push_back(flap.rank);
     }
   }
 

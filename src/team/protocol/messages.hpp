@@ -29,7 +29,6 @@ struct Promise {
   std::vector<ShardId> held;
   std::vector<Rank> suspects;    ///< Ranks that it can't reach, at most one of each machine.
   std::vector<Rank> unreliable;  ///< Ranks that it has lost again and again, likewise.
-  std::vector<Rank> failing;     ///< Those of them that it has lost just now.
   bool saw_fault = false;        ///< Whether it has lost touch with any process during this view.
 };
 

@@ -13,8 +13,7 @@ using Machines = std::set<std::int32_t>;
 /// For each machine, those that it can't reach or that can't reach it. Both ends have answered.
 class Cuts {
  public:
-  /// `doubts`, if given, is a further list in each promise that counts like its suspects.
-  explicit Cuts(const Promises& promises, std::vector<Rank> Promise::*doubts = nullptr) {
+  Cuts(const Promises& promises, bool with_unreliable) {
     for (const auto& entry : promises) {
       const Promise& promise = entry.second;
       const auto add = [&](Rank suspect) {
@@ -24,7 +23,7 @@ class Cuts {
         ends_[other->second.machine].insert(promise.machine);
       };
       std::ranges::for_each(promise.suspects, add);
-      if (doubts != nullptr) std::ranges::for_each(promise.*doubts, add);
+      if (with_unreliable) std::ranges::for_each(promise.unreliable, add);
     }
   }
 
@@ -207,12 +206,9 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
 
 tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises& promises,
                                                 const Shape& shape) {
-  // An unreliable path may have mended, so it is worth a try if there is no view without it. Those
-  // that have failed just now are tried last.
-  for (const auto doubts : {&Promise::unreliable, &Promise::failing}) {
-    if (auto planned = plan_around(Cuts(promises, doubts), view, promises, shape)) return planned;
-  }
-  return plan_around(Cuts(promises), view, promises, shape);
+  const auto careful = plan_around(Cuts(promises, true), view, promises, shape);
+  // An unreliable path may have mended, so it is worth a try if there is no view without it.
+  return careful ? careful : plan_around(Cuts(promises, false), view, promises, shape);
 }
 
 }  // namespace orrery::team
