@@ -86,3 +86,5 @@ The time to the next step includes 0.25 s in which the leader waits for the lost
 | The next step within 1 s of the error, and 6 s of the fault | The second held in the small runs above, and the first in one of six. Not measured in the full setting. |
 | Fault plans and an independent check that know the new promises | No. `tests/faults` and `tests/promises` don't use teams. |
 | Agreeing on a value, and MPI's ULFM calls | Not built. `finish` is the only agreement that the application sees. |
+
+A cure for two paths that keep failing is the commit be683932. The 210,000 seeds pass with it. It was taken back in the next commit, only because it had not run with real processes.

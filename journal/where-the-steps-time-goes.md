@@ -1,6 +1,6 @@
 # Where the step's time goes
 
-**Decision.** A round reports first and looks at the commands again last. Small payloads stay behind only if the link is behind, or 8 MB of them wait. The period stays at 400 us.
+**Decision.** A round reports first and looks at the commands again last. The link rule was tried, and taken back. The period stays at 400 us.
 
 ## The problem
 
@@ -50,6 +50,9 @@ That makes about 2.4 periods, and 250 links just fail to fit into the 200 ms in 
 
 **The link rule.** A burst of halos backs the stream up although the link is idle, as the agents are the slow part. Leaving payloads behind then only gives them a fetch each as well. A quarter of the halos went that way in a small job.
 The rule's gain in the step is within the noise, but it leaves fewer reads in every run. Without its bound of 8 MB, [a halo would wait behind a flood](bugs/progress/halo-waits-behind-small-messages.md) on a fast link.
+
+It landed as 5260364a, and **was reverted.** With 32 machines sending to one port, the queue is at that port and each sender's socket looks idle. A halo then took 106 ms against a bound of 59
+(`Fairness.HalosPassTheBurstsOfManyMachinesOnLinksOfAFewMilliseconds`). The figures of 7f6b8b73 in `docs/results.md` still include the rule.
 
 **Lending from 128 KB was not taken.** It adds a round trip to every message of up to 1 MB, which was not timed, and would extend [an open bug](bugs/memory/lent-pages-are-read-after-a-failed-send.md) to them.
 

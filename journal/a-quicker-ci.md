@@ -1,0 +1,17 @@
+# A quicker CI
+
+**The problem.** `make test` took 17 to 25 minutes, and there was no shorter check for a merge. One release build takes 67 minutes of CPU time, of which the core's tests take a quarter.
+
+| Option | Measured, on a loaded host | Taken |
+|---|---|---|
+| Build the cases' programs once, by CMake | 338 programs are built beside the rest, and no longer inside the cases' lanes of four cores. A case on the simulation now takes under a second, after a compile of about 15. | Yes |
+| Precompiled headers for the tests | Parsing is 6.6 of the 15.1 s that one file of the core's tests takes. The gain of the whole build was not timed by itself. | Yes |
+| Run the tests that only compute on all cores, and apart | They take 75 to 133 s for each preset, side by side. | Yes |
+| `-O1` or `-O0` for tests | The same file took 15.5 and 11.3 s. | No |
+| fmt as a shared library | It saves 0.6 to 3.9 s for a file, but every user's program would load one more library. | No |
+| Unity builds | Argued only. The tests' anonymous namespaces reuse names. | No |
+| Build or lint beside the tests with real processes, or run more cases at once | Argued only. Those tests hold Orrery to deadlines. | No |
+
+A case compiles its own program when it is run by hand or against another checkout, with the same script that CMake calls. So a new case can still be shown to fail on old code.
+
+**What is left.** The cases sleep for most of their 2,850 s, which is six minutes on eight lanes. The tests with real processes take longest under ThreadSanitizer.
