@@ -52,7 +52,17 @@ That makes about 2.4 periods, and 250 links just fail to fit into the 200 ms in 
 The rule's gain in the step is within the noise, but it leaves fewer reads in every run. Without its bound of 8 MB, [a halo would wait behind a flood](bugs/progress/halo-waits-behind-small-messages.md) on a fast link.
 
 It landed as 5260364a, and **was reverted.** With 32 machines sending to one port, the queue is at that port and each sender's socket looks idle. A halo then took 106 ms against a bound of 59
-(`Fairness.HalosPassTheBurstsOfManyMachinesOnLinksOfAFewMilliseconds`). The figures of 7f6b8b73 in `docs/results.md` still include the rule.
+(`Fairness.HalosPassTheBurstsOfManyMachinesOnLinksOfAFewMilliseconds`). With the checksum off, the full step added 2 ms less than 99c9612's with the rule, and 4 ms more without it, on another host.
+So a form of it that sees the receiver's port may be worth trying. This was 7f6b8b73, which has the rule, as medians and ranges of three alternating runs of ten steps:
+
+| Full setting | Step, ms | Added, ms | Ratio | Other CPU s |
+|---|---|---|---|---|
+| **Orrery** | **492** (490 to 500) | 83 (81 to 87) | 1.20 (1.20 to 1.22) | 0.68 |
+| Orrery with `ORRERY_CHECKSUM=off` | 477 (477 to 496) | 71 (69 to 73) | 1.17 (1.17 to 1.18) | 0.59 |
+| MPICH 4.0.2 | 601 (600 to 615) | 188 (188 to 194) | 1.46 (1.44 to 1.48) | 1.58 |
+| Open MPI 4.1.4 | 623 (597 to 637) | 217 (191 to 226) | 1.53 (1.47 to 1.55) | 1.76 |
+| Orrery at 895818f, with no checksum | 808 (804 to 840) | 399 (395 to 409) | 1.96 (1.90 to 1.99) | 3.13 |
+| Orrery at 99c9612, with no checksum | 479 (478 to 510) | 73 (72 to 74) | 1.18 (1.18 to 1.18) | 0.60 |
 
 **Lending from 128 KB was not taken.** It adds a round trip to every message of up to 1 MB, which was not timed, and would extend [an open bug](bugs/memory/lent-pages-are-read-after-a-failed-send.md) to them.
 
