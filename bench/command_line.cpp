@@ -40,6 +40,24 @@ void add_measuring_options(CLI::App& app, Options& options) {
   app.add_option("--launched-at", options.launched_at)->group("");
 }
 
+void add_message_options(CLI::App& app, const Scenario& scenario, Options& options) {
+  if (scenario.function == stencil) {
+    options.bytes = 512;
+    app.add_option("--compute-us", options.compute_us, "The CPU time that a step's work is worth")
+        ->check(CLI::Range(0.0, 1e6).description(""));
+  }
+  if (scenario.function == rate) {
+    app.add_option("--threads", options.variations.threads, "In each rank, each with a partner")
+        ->check(CLI::Range(1, 256).description(""));
+    app.add_flag_callback(
+        "--one-context", [&options] { options.matching = Matching::shared; },
+        "Let the threads share a context");
+  }
+  const std::size_t longest = scenario.function == rate ? 64 * kibibyte : 16 * mebibyte;
+  app.add_option("--bytes", options.bytes, "The length of each message")
+      ->check(CLI::Range(std::size_t{1}, longest).description(""));
+}
+
 void add_variations(CLI::App& app, Variations& variations) {
   const std::vector<CLI::Option*> added = {
       app.add_option("--late-share", variations.late_share, "The share of receives posted late")
@@ -80,6 +98,9 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
     add_size_options(parser, command.options);
     add_measuring_options(parser, command.options);
     if (scenario.function == larkspur) add_variations(parser, command.options.variations);
+    if (scenario.function == latency || scenario.function == rate || scenario.function == stencil) {
+      add_message_options(parser, scenario, command.options);
+    }
     if (scenario.function == recovery) {
       parser
           .add_option("--state-mb", command.options.state_mb,

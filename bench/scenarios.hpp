@@ -16,6 +16,8 @@ Outcome<Arguments> prepare_pinning(const Options& options, const TrialJob& trial
 void recovery(Run& run);
 void latency(Run& run);
 void burst(Run& run);
+void rate(Run& run);
+void stencil(Run& run);
 void read_while_computing(Run& run);
 void read_while_blocks_flow(Run& run);
 void block(Run& run);

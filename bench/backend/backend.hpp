@@ -45,6 +45,10 @@ struct Arrival {
 
 enum class Combine : std::uint8_t { sum, maximum };
 enum class Patience : std::uint8_t { return_at_once, wait_for_one };
+/// A buffered send claims no delivery. MPI's small sends are like that in either mode.
+enum class SendMode : std::uint8_t { standard, buffered };
+/// Whether the threads of a rank each have a context of their own.
+enum class Matching : std::uint8_t { separate, shared };
 
 /// No call returns a failure. It is printed and counted, and the operation counts as finished.
 class Backend {
@@ -55,9 +59,10 @@ class Backend {
   [[nodiscard]] virtual int rank() const = 0;
   [[nodiscard]] virtual Layout layout() const = 0;
 
-  /// Collective. The same ranks through the same endpoint, for another thread, with slots,
-  /// matching, collectives and errors of its own. It must not outlive this.
-  virtual std::unique_ptr<Backend> duplicate() = 0;
+  /// Collective. The same ranks through the same endpoint, for another thread, with slots and
+  /// errors of its own. If it shares this one's matching, only one of them may be in a collective
+  /// at a time. It must not outlive this.
+  virtual std::unique_ptr<Backend> duplicate(Matching matching) = 0;
 
   /// Makes the slots below `count` usable. Any operation in flight must be among them.
   virtual void reserve(std::size_t count) = 0;
@@ -66,6 +71,11 @@ class Backend {
   virtual void send_by(Protocol /*protocol*/, Slot slot, int to, int tag, ByteView data) {
     send(slot, to, tag, data);
   }
+  virtual void send_as(SendMode /*mode*/, Slot slot, int to, int tag, ByteView data) {
+    send(slot, to, tag, data);
+  }
+  /// Waits until this thread's buffered sends have been delivered.
+  virtual void flush() {}
   virtual void receive(Slot slot, int from, int tag, ByteSpan buffer) = 0;
   virtual void read(Slot slot, int owner, std::uint64_t offset, ByteSpan buffer) = 0;
 

@@ -23,9 +23,10 @@ int count_of(ByteView bytes) {
 
 class MpiBackend final : public Backend {
  public:
-  MpiBackend(MPI_Comm world, Layout layout)
-      : world_(world), rank_(rank_in(world)), layout_(layout) {}
+  MpiBackend(MPI_Comm world, Layout layout, Matching matching = Matching::separate)
+      : world_(world), rank_(rank_in(world)), layout_(layout), matching_(matching) {}
   ~MpiBackend() override {
+    if (matching_ == Matching::shared) return;
     if (world_ == MPI_COMM_WORLD) {
       MPI_Finalize();
     } else {
@@ -37,7 +38,9 @@ class MpiBackend final : public Backend {
   [[nodiscard]] int rank() const override { return rank_; }
   [[nodiscard]] Layout layout() const override { return layout_; }
 
-  std::unique_ptr<Backend> duplicate() override {
+  std::unique_ptr<Backend> duplicate(Matching matching) override {
+    if (matching == Matching::shared)
+      return std::make_unique<MpiBackend>(world_, layout_, matching);
     MPI_Comm copy = MPI_COMM_NULL;
     MPI_Comm_dup(world_, &copy);
     return std::make_unique<MpiBackend>(copy, layout_);
@@ -161,6 +164,7 @@ class MpiBackend final : public Backend {
   MPI_Comm world_;
   int rank_;
   Layout layout_;
+  Matching matching_;
   MPI_Win window_ = MPI_WIN_NULL;
   std::vector<MPI_Request> requests_;
   std::vector<MPI_Status> statuses_;

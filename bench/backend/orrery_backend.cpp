@@ -20,7 +20,8 @@ class OrreryBackend final : public Backend {
   [[nodiscard]] int rank() const override { return world_.rank().value; }
   [[nodiscard]] Layout layout() const override { return layout_; }
 
-  std::unique_ptr<Backend> duplicate() override {
+  std::unique_ptr<Backend> duplicate(Matching matching) override {
+    if (matching == Matching::shared) return std::make_unique<OrreryBackend>(job_, world_);
     ++last_context_.value;
     return std::make_unique<OrreryBackend>(job_, world_.with_context(last_context_).value());
   }
@@ -37,6 +38,15 @@ class OrreryBackend final : public Backend {
   void send_by(Protocol protocol, Slot slot, int to, int tag, ByteView data) override {
     requests_[slot] = world_.send(Rank{to}, as_tag(tag), data, {.protocol = protocol});
   }
+
+  void send_as(SendMode mode, Slot slot, int to, int tag, ByteView data) override {
+    if (mode == SendMode::standard) return send(slot, to, tag, data);
+    const auto sent = world_.send_buffered(Rank{to}, as_tag(tag), data);
+    if (!sent && sent.error().cause == Cause::try_again) return send(slot, to, tag, data);
+    succeeded(sent);
+  }
+
+  void flush() override { succeeded(endpoint_.flush()); }
 
   void receive(Slot slot, int from, int tag, ByteSpan buffer) override {
     requests_[slot] = world_.receive(from == anything ? any_source : Rank{from},

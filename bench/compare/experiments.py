@@ -8,6 +8,7 @@ from contenders import Layout
 REFERENCE = Layout(machines=3, ranks_per_machine=8, cores_per_machine=10)
 FULL = Layout(machines=3, ranks_per_machine=8, cores_per_machine=8)
 DENSE = Layout(machines=2, ranks_per_machine=15, cores_per_machine=16)
+DENSE_FULL = Layout(machines=2, ranks_per_machine=16, cores_per_machine=16)
 # Two spare cores on each machine, as in the reference setting.
 APART = Layout(machines=2, ranks_per_machine=1, cores_per_machine=3)
 TOGETHER = Layout(machines=1, ranks_per_machine=2, cores_per_machine=4)
@@ -82,12 +83,50 @@ SMALL = [
     Experiment("idle", APART, ["idle"], ANY_TRANSPORT),
     Experiment("tcp", APART, ["tcp"], OVER_TCP),
 ]
+
+
+def local(name: str, ranks: int, *arguments: object, threads: int = 1) -> Experiment:
+    layout = Layout(1, ranks, cores_per_machine=ranks * threads, cores_per_rank=threads)
+    return Experiment(name, layout, list(arguments), NOT_OVER_TCP, PLAIN)
+
+
+# In all of these, no core is spare.
+ONE_WAY = [
+    Experiment("apart-16", Layout(2, 1, cores_per_machine=1), ["latency"], OVER_TCP, PLAIN),
+    local("local-16", 2, "latency"),
+    *(
+        local(f"local-{size}k", 2, "latency", "--bytes", size * 1024, "--steps", 10)
+        for size in (16, 64, 1024)
+    ),
+]
+RATES = [
+    *(local(f"rate-{ranks}", ranks, "rate") for ranks in (2, 4, 8, 16, 32)),
+    local("rate-threads", 2, "rate", "--threads", 4, threads=4),
+    local("rate-one-context", 2, "rate", "--threads", 4, "--one-context", threads=4),
+]
+STENCILS = [
+    Experiment(
+        f"stencil-{layout.machines}x{layout.ranks_per_machine}-{name}",
+        layout,
+        ["stencil", "--bytes", size, "--compute-us", compute, "--steps", steps],
+        (1 / 3, math.inf),
+        PLAIN,
+    )
+    for layout in (Layout(2, 2, cores_per_machine=2), FULL, DENSE_FULL)
+    for name, size, compute, steps in (
+        ("512", 512, 20, 1000),
+        ("8k", 8192, 200, 500),
+        ("64k", 65536, 20, 300),
+    )
+]
+WAITING = [*ONE_WAY, *RATES, *STENCILS]
 EXPERIMENTS = [
     Experiment("full", FULL, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
     Experiment("short", FULL, SHORT_STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
     Experiment("dense", DENSE, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
     Experiment("reference", REFERENCE, STEPS, MOSTLY_OVER_TCP, OPEN_MPI_THREAD),
     *SMALL,
+    *WAITING,
     *VARIATIONS,
 ]
 
@@ -113,6 +152,23 @@ def ours(bound):
 ADDED = {"orrery": 0.25, "mpi-over-orrery": 0.5}
 MATCHING = {"orrery": 2, "mpi-over-orrery": 2}
 RATE = "million_messages_per_s"
+
+
+def both_sends(title: str, experiment: Experiment, figure: str) -> list[Row]:
+    """MPI's sends of up to 8 KB are held against `send_buffered`, and longer ones against `send`."""
+    name = experiment.name
+    bound = 1.3 if name == "apart-16" else 1.2 if experiment in STENCILS and "64k" in name else 1
+    arguments = experiment.arguments
+    long = "--bytes" in arguments and arguments[arguments.index("--bytes") + 1] > 8192
+    return [
+        Row(text, name, key, ours(bound) if judged else {}, BEST_PEER, figure == RATE)
+        for text, key, judged in (
+            (f"{title}, buffered", f"buffered_{figure}", not long),
+            (title, figure, long),
+        )
+    ]
+
+
 ROWS = [
     Row("Full step, p50, ms", "full", "step_ms_p50", ours(0.85), BEST_PEER),
     Row("Full step, p99, ms", "full", "step_ms_p99", ours(0.85), BEST_PEER),
@@ -151,5 +207,8 @@ ROWS = [
     Row("Raw TCP: round trip, sleeping, us", "tcp", "sleeping_round_trip_us"),
     Row("Raw TCP: 256 MB, GB/s", "tcp", "gigabytes_per_s", higher_is_better=True),
     Row("Raw TCP: CPU s per GB", "tcp", "cpu_s_per_gb"),
+    *(row for each in ONE_WAY for row in both_sends("One way, us", each, "one_way_us")),
+    *(row for each in RATES for row in both_sends("16 B messages, M/s", each, RATE)),
+    *(row for each in STENCILS for row in both_sends("Step, p50, us", each, "step_us_p50")),
     *(Row("Added to the step, p50, ms", varied.name, "added_ms_p50") for varied in VARIATIONS),
 ]

@@ -56,7 +56,8 @@ def interpret(output, tcp_share, time_limit):
         return figures | {"failure": f"{figures['errors']} errors"}
 
     moved, over_tcp = max(figures["verified_bytes"], 1), figures["tcp_bytes"]
-    if not tcp_share[0] * moved <= over_tcp <= tcp_share[1] * moved + START_UP_BYTES:
+    start_up = START_UP_BYTES * max(1, figures.get("ranks", 2) // 2)
+    if not tcp_share[0] * moved <= over_tcp <= tcp_share[1] * moved + start_up:
         return figures | {"failure": f"wrong transport: {over_tcp / moved:.0%} over TCP"}
     # A peer that hangs or crashes on its way out has still earned its figures.
     return figures

@@ -7,7 +7,6 @@
 #include "bench/harness/usage.hpp"
 
 namespace orrery::bench {
-namespace {
 
 /// Each round needs the one before, and the volatile keeps the compiler from dropping any.
 [[gnu::noinline]] void work(std::uint64_t rounds) {
@@ -16,8 +15,6 @@ namespace {
   for (std::uint64_t round = 0; round < rounds; ++round) value = 3.9 * value * (1 - value);
   state = value;
 }
-
-}  // namespace
 
 double measure_work_rate(Duration span) {
   constexpr std::uint64_t rounds = 100'000;

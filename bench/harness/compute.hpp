@@ -10,6 +10,8 @@ namespace orrery::bench {
 /// Compute comes in pieces, between which a rank may call the library.
 inline constexpr int pieces_per_millisecond = 20;
 
+void work(std::uint64_t rounds);
+
 /// How many rounds of work this thread does in a millisecond of CPU time, over about `span`.
 double measure_work_rate(Duration span);
 

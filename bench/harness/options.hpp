@@ -33,6 +33,9 @@ struct Options {
   int steps = 0;
   double scale = 1;
   double compute_ms = 400;
+  double compute_us = 20;
+  std::size_t bytes = 16;
+  Matching matching = Matching::separate;
   double work_rate = 0;
   double link_gbit = 0;
   std::uint64_t seed = 1;

@@ -37,7 +37,7 @@ struct History {
 /// What one thread works with. The first uses the rank's own run, and so MPI_COMM_WORLD.
 struct Worker {
   Worker(Run& rank, Team& team, int thread, double work_rate)
-      : backend(thread > 0 ? rank.backend.duplicate() : nullptr),
+      : backend(thread > 0 ? rank.backend.duplicate(Matching::separate) : nullptr),
         run(backend ? std::make_unique<Run>(*backend, rank.options) : nullptr),
         stepper(run ? *run : rank, team, thread, work_rate) {}
 

@@ -29,6 +29,14 @@ inline double in_gigabytes(std::uint64_t bytes) {
   return static_cast<double>(bytes) / 1e9;
 }
 
+/// Adds a figure that is measured in both modes of sending.
+inline void add_figure(Run& run, SendMode mode, const std::string& key, double value,
+                       const std::string& label) {
+  const bool buffered = mode == SendMode::buffered;
+  run.report.add(buffered ? "buffered_" + key : key, value,
+                 buffered ? "buffered: " + label : label);
+}
+
 /// Runs `step(number)`, which returns a figure, once to warm up and then for each timed step.
 template <typename Step>
 Samples repeat(Run& run, Step step) {

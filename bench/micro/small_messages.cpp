@@ -7,14 +7,12 @@ namespace {
 constexpr int data_tag = 1;
 constexpr int answer_tag = 2;
 
-}  // namespace
-
 /// A step is many round trips, each with its own bytes, and gives half of their mean.
-void latency(Run& run) {
-  constexpr std::size_t length = 16;
+Samples one_way_times(Run& run, SendMode mode) {
+  const std::size_t length = run.options.bytes;
   constexpr Slot sending = 0;
   constexpr Slot receiving = 1;
-  const std::size_t trips = run.options.scaled(1000);
+  const std::size_t trips = run.options.scaled(std::min<std::size_t>(1000, 16 * mebibyte / length));
   const Pair pair(run);
   Backend& backend = run.backend;
   Buffer outgoing_memory = run.buffer();
@@ -23,25 +21,36 @@ void latency(Run& run) {
   const ByteSpan incoming = incoming_memory.resize(trips * length);
   backend.reserve(2);
 
-  const Samples one_way = repeat(run, [&](int step) {
-    run.pattern(step, run.rank).fill(outgoing);
+  return repeat(run, [&](int step) {
+    run.pattern(step, run.rank, mode == SendMode::buffered).fill(outgoing);
     run.line_up();
     if (!pair.member()) return 0.0;
     const Instant start = Clock::now();
     for (std::size_t trip = 0; trip < trips; ++trip) {
-      if (pair.first) backend.send(sending, pair.partner, data_tag, piece(outgoing, trip, length));
+      const ByteView message = piece(outgoing, trip, length);
+      if (pair.first) backend.send_as(mode, sending, pair.partner, data_tag, message);
       backend.receive(receiving, pair.partner, data_tag, piece(incoming, trip, length));
       backend.wait(receiving);
       // The last answer was sent a whole round trip ago, so waiting for it here costs nothing.
       backend.wait(sending);
-      if (pair.second) backend.send(sending, pair.partner, data_tag, piece(outgoing, trip, length));
+      if (pair.second) backend.send_as(mode, sending, pair.partner, data_tag, message);
     }
     const Duration taken = Clock::now() - start;
     backend.wait(sending);
-    run.verify(incoming, run.pattern(step, pair.partner), "a run of messages");
+    run.verify(incoming, run.pattern(step, pair.partner, mode == SendMode::buffered),
+               "a run of messages");
     return in_microseconds(taken) / static_cast<double>(2 * trips);
   });
-  run.report.add("one_way_us", one_way.median(), "16 B one way, us");
+}
+
+}  // namespace
+
+void latency(Run& run) {
+  for (const SendMode mode : {SendMode::buffered, SendMode::standard}) {
+    add_figure(run, mode, "one_way_us", one_way_times(run, mode).median(),
+               fmt::format("{} B one way, us", run.options.bytes));
+    run.backend.flush();
+  }
 }
 
 /// The receives are posted beforehand. The time runs from the first send until every send has

@@ -30,7 +30,7 @@ class DefectiveBackend final : public Backend {
   [[nodiscard]] std::string_view name() const override { return "a model"; }
   [[nodiscard]] int rank() const override { return 0; }
   [[nodiscard]] Layout layout() const override { return {}; }
-  std::unique_ptr<Backend> duplicate() override { return nullptr; }
+  std::unique_ptr<Backend> duplicate(Matching /*matching*/) override { return nullptr; }
   void reserve(std::size_t count) override {
     finished_.assign(count, false);
     sends_ = 0;

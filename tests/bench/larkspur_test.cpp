@@ -28,7 +28,9 @@ class LoneBackend final : public Backend {
   [[nodiscard]] std::string_view name() const override { return "a model"; }
   [[nodiscard]] int rank() const override { return 0; }
   [[nodiscard]] Layout layout() const override { return {}; }
-  std::unique_ptr<Backend> duplicate() override { return std::make_unique<LoneBackend>(defect_); }
+  std::unique_ptr<Backend> duplicate(Matching /*matching*/) override {
+    return std::make_unique<LoneBackend>(defect_);
+  }
   void reserve(std::size_t count) override { arrivals_.resize(count); }
 
   void send(Slot /*slot*/, int /*to*/, int tag, ByteView data) override {
