@@ -14,6 +14,9 @@ target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_BUILD=${open_mpi_d
 target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
 # They also spin on a volatile bool. With this check g++ reads that only once, and spins for ever.
 target_compile_options(orrery-mpi PRIVATE -fno-sanitize=bool)
+# These files rely on Open MPI to order threads, which the thread sanitizer does not see it do.
+set_source_files_properties(completion.cpp coll/inherited.cpp
+                            PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
 target_link_options(orrery-mpi PRIVATE LINKER:--no-undefined
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(orrery-mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder}

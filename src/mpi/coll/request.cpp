@@ -5,7 +5,7 @@
 #include <span>
 #include <utility>
 
-#include "mpi/pml/transfer.hpp"
+#include "mpi/completion.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
@@ -68,7 +68,7 @@ int CollectiveRequest::start_all(std::size_t count, MPI_Request* handles) {
 
 /// MPI forbids freeing the request of a collective that is under way.
 int CollectiveRequest::release(MPI_Request* handle) {
-  if (!pml::has_ended(*handle)) return MPI_ERR_REQUEST;
+  if (!has_ended(*handle)) return MPI_ERR_REQUEST;
   delete &of(std::exchange(*handle, MPI_REQUEST_NULL));
   return OMPI_SUCCESS;
 }
@@ -86,9 +86,7 @@ bool CollectiveRequest::advance() {
 
 void CollectiveRequest::complete(int error) {
   super.req_status.MPI_ERROR = error;
-  // Open MPI's own exchange orders nothing that came before it.
-  __atomic_fetch_add(&super.req_complete, 0, __ATOMIC_RELEASE);
-  ompi_request_complete(handle(), true);
+  mark_ended(handle());
 }
 
 int CollectiveRequest::progress() {

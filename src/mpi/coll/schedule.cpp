@@ -7,7 +7,7 @@
 #include <climits>
 
 #include "mpi/coll/module.hpp"
-#include "mpi/pml/transfer.hpp"
+#include "mpi/completion.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
@@ -148,7 +148,7 @@ bool Schedule::advance() {
 }
 
 int Schedule::finish() {
-  while (!reap()) ompi_request_wait_completion(posted_.back());
+  while (!reap()) await_end(posted_.back());
   return error_;
 }
 
@@ -174,7 +174,7 @@ int Schedule::take(const Step& step) {
 }
 
 bool Schedule::reap() {
-  for (; !posted_.empty() && pml::has_ended(posted_.back()); posted_.pop_back()) {
+  for (; !posted_.empty() && has_ended(posted_.back()); posted_.pop_back()) {
     note(posted_.back()->req_status.MPI_ERROR);
     ompi_request_free(&posted_.back());
   }

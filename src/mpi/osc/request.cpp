@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "mpi/completion.hpp"
 #include "mpi/osc/roster.hpp"
 #include "mpi/told_loss.hpp"
 
@@ -26,7 +27,7 @@ void WindowRequest::complete() {
   const bool is_freed = owners_ == 1;
   if (error == error_of_loss && !is_freed) window_has_told_of_loss = true;
   req_status.MPI_ERROR = error;
-  ompi_request_complete(this, true);
+  mark_ended(this);
   let_go();
 }
 

@@ -85,7 +85,7 @@ int run(const Call& call, MPI_Status* status) {
 }  // namespace
 
 int finish(MPI_Request request, MPI_Status* status) {
-  while (!has_ended(request)) ompi_request_wait_completion(request);
+  await_end(request);
   if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, request->req_status, false);
   const int error = request->req_status.MPI_ERROR;
   note_report_of(request);

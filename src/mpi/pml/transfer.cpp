@@ -89,9 +89,7 @@ bool Transfer::prepare() {
 
 void Transfer::complete() {
   payload_.unstage();
-  // Open MPI's own exchange orders nothing that came before it.
-  __atomic_fetch_add(&req_complete, 0, __ATOMIC_RELEASE);
-  ompi_request_complete(this, true);
+  mark_ended(this);
 }
 
 Transfer::Posted Transfer::post(std::uint64_t serial) {

@@ -8,6 +8,7 @@
 
 #include <atomic>
 
+#include "mpi/completion.hpp"
 #include "mpi/pml/communicator.hpp"
 #include "mpi/pml/payload.hpp"
 
@@ -27,11 +28,6 @@ struct Call {
   int tag;
   MPI_Comm comm;
 };
-
-/// If so, its status and its buffer may be read, whichever thread has completed it.
-inline bool has_ended(MPI_Request request) {
-  return __atomic_load_n(&request->req_complete, __ATOMIC_ACQUIRE) == REQUEST_COMPLETED;
-}
 
 /// Fills in all but the error.
 void describe(ompi_status_public_t& status, const Completion& message);

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "mpi/coll/call.hpp"
+#include "mpi/completion.hpp"
 
 namespace program {
 namespace {
@@ -149,6 +150,8 @@ void play_round(const Communicator& on, const std::vector<Collective>& collectiv
     }
     for (Made& made : calls) {
       MPI_Wait(&made.call.request, MPI_STATUS_IGNORE);
+      // This shows the thread sanitizer the order that MPI_Wait has given a persistent request.
+      CHECK(orrery::mpi::has_ended(made.call.request));
       made.check();
     }
   }
