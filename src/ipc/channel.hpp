@@ -63,6 +63,11 @@ struct Channel {
 
   /// Set by whoever calls the rank's progress thread, which sleeps on it and clears it.
   Word<std::uint32_t> progress_wanted;
+  /// Not 0 while the rank has an unfinished task, whose next step any completion may allow.
+  Word<std::uint32_t> has_tasks;
+  /// Not 0 only while a thread waits in the library. Whoever clears it fences, and looks at the
+  /// ring once more. So a writer that finds it set after its own fence need call no other thread.
+  Word<std::uint32_t> is_waiting;
 
   Word<std::uint64_t> agent_pulse;
   Word<std::uint64_t> rank_pulse;

@@ -144,6 +144,12 @@ add_test(NAME late_step COMMAND orrery_command run --bind none --machines 2 --ra
                                 restart --restarts-per-minute 1 -- $<TARGET_FILE:rank_late_step>)
 set_tests_properties(late_step PROPERTIES LABELS rank TIMEOUT 120 FAIL_REGULAR_EXPRESSION FAILED)
 
+add_executable(rank_tasks tasks.cpp)
+set_target_properties(rank_tasks PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(rank_tasks PRIVATE orrery_rank GTest::gtest_main)
+add_test(NAME tasks COMMAND orrery_command run --bind none ${self} -- $<TARGET_FILE:rank_tasks>)
+set_tests_properties(tasks PROPERTIES LABELS rank TIMEOUT 120)
+
 add_executable(rank_c_interface c_interface.c)
 set_target_properties(rank_c_interface PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                   ${PROJECT_BINARY_DIR}/tests)

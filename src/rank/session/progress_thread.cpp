@@ -4,15 +4,17 @@
 
 namespace orrery::rank {
 
-Outcome<> ProgressThread::start(std::function<void()> take_reports) {
-  return thread_.start("orrery-progress", [this, take_reports = std::move(take_reports)] {
+Outcome<> ProgressThread::start(std::function<Duration()> work) {
+  // A task may run a reduction operator of the application's.
+  constexpr std::size_t stack_bytes = mebibyte;
+  const auto body = [this, work = std::move(work)] {
     ask_for_short_time_slices(copying_time_slice);
-    while (!stopping_) {
-      ipc::sleep_on(channel_.progress_wanted, 0, 1h);
+    for (Duration pause = 1h; !stopping_; pause = work()) {
+      ipc::sleep_on(channel_.progress_wanted, 0, pause);
       channel_.progress_wanted.exchange(0);
-      take_reports();
     }
-  });
+  };
+  return thread_.start("orrery-progress", body, stack_bytes);
 }
 
 void ProgressThread::stop() {

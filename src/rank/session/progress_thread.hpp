@@ -6,8 +6,8 @@
 namespace orrery::rank {
 
 /// Takes in a session's reports while the application makes no call, so that payloads reach their
-/// buffers and a full ring gets room. It sleeps until the agent calls it. A slow page can keep it
-/// for any time, which is why it is not the watchdog.
+/// buffers, tasks advance and a full ring gets room. It sleeps until the agent calls it. A slow
+/// page can keep it for any time, which is why it is not the watchdog.
 class ProgressThread {
  public:
   explicit ProgressThread(ipc::Channel& channel) : channel_(channel) {}
@@ -15,8 +15,8 @@ class ProgressThread {
   ProgressThread& operator=(const ProgressThread&) = delete;
   ~ProgressThread() { stop(); }
 
-  /// `take_reports` is run once for each call, and is to take all that there are.
-  Outcome<> start(std::function<void()> take_reports);
+  /// `work` is run once for each call, and returns the time after which it is to run without one.
+  Outcome<> start(std::function<Duration()> work);
   /// Returns once the thread has ended, and so can touch no buffer any more.
   void stop();
 

@@ -26,10 +26,11 @@ std::size_t thread_local_bytes() {
 
 }  // namespace
 
-Outcome<> QuietThread::start(const char* name, std::function<void()> body) {
+Outcome<> QuietThread::start(const char* name, std::function<void()> body,
+                             std::size_t stack_bytes) {
   name_ = name;
   body_ = std::move(body);
-  int error = create(256 * kibibyte + round_up(thread_local_bytes(), page_bytes));
+  int error = create(stack_bytes + round_up(thread_local_bytes(), page_bytes));
   // The C library may have been told to keep more room than that for libraries yet to be loaded.
   if (error == EINVAL) error = create(0);
   if (error != 0) return system_failure("start a thread", error);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/bytes.hpp"
 #include "base/outcome.hpp"
 
 namespace orrery::rank {
@@ -14,7 +15,8 @@ namespace orrery::rank {
 class QuietThread {
  public:
   /// The object must stay where it is until `join`.
-  Outcome<> start(const char* name, std::function<void()> body);
+  Outcome<> start(const char* name, std::function<void()> body,
+                  std::size_t stack_bytes = 256 * kibibyte);
   /// Does nothing unless it was started.
   void join();
   /// For the thread itself, in place of a `join`. Its body may then destroy this as its last act.

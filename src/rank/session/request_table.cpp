@@ -7,7 +7,7 @@ namespace orrery::rank {
 Error RequestState::error() const {
   return {.operation = operation,
           .cause = cause,
-          .peer = peer == any_source ? completion.peer : peer,
+          .peer = peer == any_source || owner == Owner::task ? completion.peer : peer,
           .matched = matched ? completion : Completion{},
           .detail = detail_of(detail)};
 }

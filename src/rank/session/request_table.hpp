@@ -14,6 +14,7 @@ namespace orrery::rank {
 /// Who frees a request.
 enum class Owner : std::uint8_t {
   handle,  ///< The Request, when it is dropped.
+  task,    ///< The same, and that releases its Task too.
   flush,   ///< Its completion, which also frees the copy and notes an error for the next flush.
   nobody,  ///< Its completion.
   leave,   ///< Its completion, for which a leave waits a moment.

@@ -51,7 +51,7 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
                   std::move(*channel), *settings),
       std::mem_fn(&Session::disown));
   const auto started =
-      session->progress_thread_.start([own = session.get()] { own->drain_in_background(); })
+      session->progress_thread_.start([own = session.get()] { return own->work_in_background(); })
           .and_then([&] { return session->watchdog_.start(session->attachment_); });
   if (!started) return error(Operation::join, Cause::system, started.error());
   // Only now, so that the library's threads keep their priority.
@@ -158,7 +158,8 @@ const Attachment* Session::adopt(Attachment attachment) {
   groups_.note_new_agent();
   looked_ahead_to_ = 0;
   epoch_ = Epoch{epoch().value + 1};
-  ++disturbances_;
+  channel_->has_tasks.store(!tasks_.empty());
+  note_disturbance();
   // The call may have come after the request to attach. The ring is new, so this has room.
   if (!receiving_) write(wire::StopReceivingCommand{});
   phase_ = Phase::attached;
@@ -169,8 +170,11 @@ void Session::fail_unfinished(Cause cause) {
   for (std::uint32_t id = 0; id < requests_.capacity(); ++id) {
     RequestState& request = requests_[{id}];
     request.claims = false;
-    if (!request.finished() && &request != placing_) fail_unmatched(request, cause);
+    if (!request.finished() && &request != placing_ && request.owner != Owner::task)
+      fail_unmatched(request, cause);
   }
+  tasks_.wake_all();
+  delegate_due_tasks();
   publish_news();
 }
 
@@ -207,10 +211,11 @@ Result<> Session::leave() {
   watchdog_.stop();
   progress_thread_.stop();
 
-  const Lock held(lock_);
+  Lock held(lock_);
   attachment_.retire();
   fail_unfinished(Cause::closed);
   phase_ = Phase::closed;
+  finish_tasks(held);
   wake_sleepers();
   leave_result_ = std::move(flushed ? left : flushed);
   return leave_result_;

@@ -24,6 +24,7 @@
 #include "rank/session/request_table.hpp"
 #include "rank/session/sightings.hpp"
 #include "rank/session/spin_lock.hpp"
+#include "rank/session/task_queue.hpp"
 #include "rank/session/watchdog.hpp"
 #include "wire/closed_contexts.hpp"
 #include "wire/reports.hpp"
@@ -129,6 +130,14 @@ class Session {
   void detach(RequestState& request, Owner heir = Owner::nobody);
   void acknowledge(const PeerEvent& event, bool give_up);
 
+  // Tasks (session_tasks.cpp).
+
+  /// Advances the task for the first time. If it is refused, it is released at once instead. The
+  /// request belongs to a handle, which must be dropped and not detached.
+  RequestState& start(Task& task, const Intent& intent);
+  /// Has the task advanced soon, unless it has finished. Any thread may call this.
+  void wake(Task& task);
+
   // Regions (session_regions.cpp).
 
   Result<Key> expose(ByteSpan memory, Access access);
@@ -139,7 +148,8 @@ class Session {
 
   /// Takes in whatever the agent has reported.
   void progress() {
-    if (ipc::Ring::poll(*next_report_.load(std::memory_order_acquire))) try_to_drain();
+    if (ipc::Ring::poll(*next_report_.load(std::memory_order_acquire)) || tasks_.has_due())
+      drain_and_advance();
   }
   /// Makes progress until `condition`, which may read only what is atomic. Returns whether it held.
   /// One that depends on more than this session is looked at again at least every `nap`.
@@ -147,7 +157,12 @@ class Session {
   bool wait_until(const Condition& condition, const Deadline& deadline,
                   Duration nap = longest_nap) {
     const auto holds = [&] { return condition() || (progress(), condition()); };
-    return holds() || (!deadline.immediate() && spin_then_sleep(std::cref(holds), deadline, nap));
+    if (holds()) return true;
+    if (deadline.immediate()) return false;
+    begin_waiting();
+    const bool has_held = spin_then_sleep(std::cref(holds), deadline, nap);
+    end_waiting();
+    return has_held;
   }
   bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
     return wait_until([&] { return request.finished(); }, deadline);
@@ -293,10 +308,20 @@ class Session {
   bool tell_of_closed_contexts();
   bool tell_of_broken_groups();
 
-  void try_to_drain();
+  void advance(Lock& held, Task& task);
+  void advance_due_tasks(Lock& held);
+  /// For a thread that may have made a task due, and can't advance it.
+  void delegate_due_tasks();
+  /// For a leave, after which no thread of the library is left to do it.
+  void finish_tasks(Lock& held);
+  void note_disturbance();
+
+  void drain_and_advance();
   void drain();
-  /// For the progress thread, without the lock.
-  void drain_in_background();
+  void take_reports();
+  /// For the progress thread, without the lock. Returns how long that may sleep.
+  Duration work_in_background();
+  void drain_in_background(Lock& held);
   void place_without_lock(Lock& held, const wire::CompletionReport& report, ByteView payload);
   void take_report(ByteView record);
   /// Shows the agent and all other threads how far the reports have been taken.
@@ -314,6 +339,18 @@ class Session {
   void list_finished(RequestState& request);
   void publish_news();
   void wake_sleepers();
+  void begin_waiting() {
+    waiting_threads_.fetch_add(1, std::memory_order_relaxed);
+    channel_->is_waiting.store(1, std::memory_order_relaxed);
+  }
+  /// A race may clear the word while a thread waits, which costs only a needless call.
+  void end_waiting() {
+    if (waiting_threads_.fetch_sub(1) != 1) return;
+    channel_->is_waiting.store(0, std::memory_order_relaxed);
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    // The agent has left all that it wrote until now to the waiting threads.
+    progress();
+  }
   bool spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline, Duration nap);
   void end_batching();
   void sleep_unless(const std::function<bool()>& holds, Duration nap);
@@ -328,6 +365,7 @@ class Session {
   RequestTable requests_;
   std::size_t handle_count_ = 0;
   std::atomic<std::size_t> awaited_by_leave_ = 0;
+  std::atomic<std::uint32_t> waiting_threads_ = 0;
   bool disowned_ = false;
 
   // What waiting threads poll, apart from what every post writes.
@@ -360,6 +398,8 @@ class Session {
   RequestState* placing_ = nullptr;
   bool placing_in_vain_ = false;  ///< Its agent has been lost since.
   std::uint32_t sleep_ticket_ = 0;
+  TaskQueue tasks_;
+  Instant next_task_tick_;  ///< The progress thread's own.
   Sightings sightings_;
   PeerLog peers_;
   wire::ClosedContexts closed_;

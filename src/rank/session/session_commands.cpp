@@ -58,6 +58,7 @@ void Session::make_spare_requests() {
   found_memory_for([&] {
     holds_.reserve(requests_.capacity() + RequestTable::chunk_length);
     senders_.resize(requests_.capacity() + RequestTable::chunk_length);
+    tasks_.reserve(requests_.capacity() + RequestTable::chunk_length);
     requests_.grow();
   });
 }
@@ -81,6 +82,7 @@ RequestState& Session::begin(const Intent& intent) {
   request.announced = false;
   request.peer = intent.peer;
   request.detail = "";
+  tasks_.note_posted(request.id);
   if (intent.peer == any_source) {
     request.members = intent.members;
     request.members->hold();
@@ -206,8 +208,13 @@ void Session::end_claim(RequestState& claim) {
 
 void Session::cancel(RequestState& request, bool abandon) {
   const Lock held = lock_with_room(sizeof(wire::CancelCommand));
-  if (phase() != Phase::attached || request.finished()) return;
-  write(wire::CancelCommand{.abandon = abandon, .request = request.id});
+  if (request.finished()) return;
+  if (request.owner == Owner::task) {
+    tasks_.cancel(tasks_.task_of(request.id), abandon);
+    delegate_due_tasks();
+  } else if (phase() == Phase::attached) {
+    write(wire::CancelCommand{.abandon = abandon, .request = request.id});
+  }
 }
 
 void Session::drop(RequestState& request) {
@@ -219,6 +226,12 @@ void Session::drop(RequestState& request) {
   if (!request.finished() && !wait(request, Deadline({}))) [[unlikely]] {
     cancel(request, true);
     wait(request);
+  }
+  if (request.owner == Owner::task) {
+    Lock held(lock_);
+    Task& task = tasks_.task_of(request.id);
+    held.unlock();
+    task.released();
   }
   arena_.reclaim();
   detach(request);
@@ -272,7 +285,7 @@ void Session::close_context(Context context, std::uint64_t value) {
   if (closed_.find(context)) return;
   // Without memory for the record, the present agent at least is told.
   found_memory_for([&] { closed_.close({context, context, value}); });
-  ++disturbances_;
+  note_disturbance();
   if (phase() == Phase::attached) write(command);
 }
 

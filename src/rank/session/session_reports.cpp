@@ -17,12 +17,18 @@ Cause place(const wire::CompletionReport& report, ByteView payload) {
 
 }  // namespace
 
-void Session::try_to_drain() {
-  const Lock held(lock_);
-  drain();
+void Session::drain_and_advance() {
+  Lock held(lock_);
+  take_reports();
+  advance_due_tasks(held);
 }
 
 void Session::drain() {
+  take_reports();
+  delegate_due_tasks();
+}
+
+void Session::take_reports() {
   if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return;
   const bool deep = requests_.in_use() >= RequestTable::cached_count;
   for (std::size_t count = 0;; ++count) {
@@ -34,8 +40,19 @@ void Session::drain() {
   release_reports();
 }
 
-void Session::drain_in_background() {
+Duration Session::work_in_background() {
+  constexpr Duration task_tick = 50ms;
   Lock held(lock_);
+  drain_in_background(held);
+  if (!tasks_.empty() && Clock::now() >= next_task_tick_) {
+    next_task_tick_ = Clock::now() + task_tick;
+    tasks_.wake_all();
+  }
+  advance_due_tasks(held);
+  return tasks_.empty() ? Duration(1h) : task_tick;
+}
+
+void Session::drain_in_background(Lock& held) {
   while (phase() == Phase::attached || phase() == Phase::leaving) {
     const ByteView record = reports_.next();
     if (record.empty()) break;
@@ -179,7 +196,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
   // A return implies a loss, even if none was reported.
   groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
   has_events_ = true;
-  ++disturbances_;
+  note_disturbance();
 }
 
 void Session::finish(RequestState& request, Cause cause) {
@@ -191,8 +208,10 @@ void Session::finish(RequestState& request, Cause cause) {
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
   give_back(request.copy);
   request.pending.store(false, std::memory_order_release);
+  tasks_.note_finished(request.id);
   switch (request.owner) {
     case Owner::handle:
+    case Owner::task:
       if (request.announced) list_finished(request);
       return;
     case Owner::flush: finish_buffered(request); return release(request);

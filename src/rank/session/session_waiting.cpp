@@ -66,7 +66,8 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
   const std::uint32_t sequence = (sleep_ticket_ += 2) | 1;
   word.store(sequence);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  drain();
+  take_reports();
+  advance_due_tasks(held);
   held.unlock();
   if (!holds()) ipc::sleep_on(word, sequence, nap);
 }

@@ -52,6 +52,8 @@ bool Watchdog::watch(const Attachment& attachment) {
   while (true) {
     ipc::heartbeat(channel.rank_pulse, Clock::now());
     attachment.pager->start_if_asked();
+    // A task starts without waking the progress thread, which must yet keep its time.
+    if (channel.has_tasks.load() != 0) channel.call_progress_thread();
     const bool told = session_.try_to_tell_of_breakage();
     if (poll_for(watched, told ? heartbeat : retry_interval)) return watched.front().revents == 0;
     const Duration silence = agent.feel(channel.agent_pulse, Clock::now()).length();

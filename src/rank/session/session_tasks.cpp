@@ -1,0 +1,72 @@
+// Which thread advances a session's tasks, and how their requests end.
+#include "rank/session/session.hpp"
+
+namespace orrery::rank {
+
+RequestState& Session::start(Task& task, const Intent& intent) {
+  Lock held(lock_);
+  if (const Refusal refusal = admit(intent)) {
+    RequestState& refused = create_refused(intent, refusal);
+    held.unlock();
+    task.released();
+    return refused;
+  }
+  ++handle_count_;
+  RequestState& request = begin(intent);
+  request.owner = Owner::task;
+  request.copy = {};
+  tasks_.open(task, request.id);
+  channel_->has_tasks.store(1, std::memory_order_relaxed);
+  advance(held, task);
+  advance_due_tasks(held);
+  return request;
+}
+
+void Session::wake(Task& task) {
+  const Lock held(lock_);
+  tasks_.wake(task);
+  delegate_due_tasks();
+}
+
+void Session::advance(Lock& held, Task& task) {
+  held.unlock();
+  tasks_.advance(task);
+  held.lock();
+  const auto finished = tasks_.put_down(task);
+  if (!finished) return;
+  if (tasks_.empty()) channel_->has_tasks.store(0, std::memory_order_relaxed);
+  RequestState& request = requests_[finished->request];
+  request.completion = finished->ending.completion;
+  request.matched = finished->ending.matched;
+  request.detail = finished->ending.detail;
+  finish(request, finished->ending.cause);
+  publish_news();
+  wake_sleepers();
+}
+
+void Session::advance_due_tasks(Lock& held) {
+  if (!tasks_.has_due() || tasks_.is_advancing()) return;
+  while (Task* task = tasks_.take_due()) advance(held, *task);
+}
+
+void Session::delegate_due_tasks() {
+  if (tasks_.has_due() && !tasks_.is_advancing()) channel_->call_progress_thread();
+}
+
+void Session::finish_tasks(Lock& held) {
+  while (!tasks_.empty()) {
+    tasks_.wake_all();
+    advance_due_tasks(held);
+    held.unlock();
+    std::this_thread::sleep_for(100us);
+    held.lock();
+  }
+}
+
+void Session::note_disturbance() {
+  ++disturbances_;
+  tasks_.wake_all();
+  delegate_due_tasks();
+}
+
+}  // namespace orrery::rank

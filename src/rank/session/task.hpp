@@ -1,0 +1,69 @@
+// An operation that the library composes of ordinary requests, such as a collective.
+//
+//   Session::start --> running <--> idle --> due --> running --> ... --> finished --> released
+//
+// The application sees one request. No thread belongs to a task: whichever thread finds it due
+// advances it, and the progress thread does so while the application makes no call.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "orrery/orrery.hpp"
+#include "wire/commands.hpp"
+
+namespace orrery::rank {
+
+class Task {
+ public:
+  /// What the task's request ends with. An error names `completion.peer`.
+  struct Ending {
+    Cause cause = Cause::none;
+    Completion completion;
+    const char* detail = "";  ///< It must last until `released` is called.
+    bool matched = false;     ///< Whether an error carries the completion too.
+  };
+
+  Task() = default;
+  Task(const Task&) = delete;
+  Task& operator=(const Task&) = delete;
+
+  /// Does all that can be done without waiting for a request. It must not throw. It runs without
+  /// the session's lock, on one thread at a time, and the requests that it posts are its children.
+  ///
+  /// It is called at the start, after a child has finished, after `Session::disturbances` has
+  /// changed, after a cancel, a drop or `Session::wake`, and at least every 125 ms. That goes on
+  /// after a leave or the loss of the agent, until it has called `finish`.
+  virtual void advance() = 0;
+  /// The task has finished or was refused, and its handle is gone. The session never touches it
+  /// again, so it may be destroyed or started anew. This too runs without the session's lock.
+  virtual void released() = 0;
+
+ protected:
+  ~Task() = default;
+
+  /// For `advance`. The request finishes when that returns, so no child may still use a buffer of
+  /// the application.
+  void finish(const Ending& ending) { ending_ = ending; }
+  /// Whether the request has been cancelled or dropped.
+  [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
+  /// Whether a thread is dropping the request, which waits until the task has finished.
+  [[nodiscard]] bool is_dropped() const { return is_dropped_; }
+
+ private:
+  friend class TaskQueue;
+  enum class State : std::uint8_t { finished, idle, due, running, running_and_due };
+
+  std::optional<Ending> ending_;
+  std::atomic<bool> is_cancelled_ = false;
+  std::atomic<bool> is_dropped_ = false;
+
+  // These change under the session's lock.
+  State state_ = State::finished;
+  wire::RequestId request_;
+  Task* next_due_ = nullptr;
+  Task* previous_open_ = nullptr;
+  Task* next_open_ = nullptr;
+};
+
+}  // namespace orrery::rank

@@ -1,0 +1,70 @@
+// The unfinished tasks of a session, and which of them are due to be advanced.
+#pragma once
+
+#include <vector>
+
+#include "rank/session/task.hpp"
+
+namespace orrery::rank {
+
+/// It is used under the session's lock, except where a function says otherwise.
+class TaskQueue {
+ public:
+  /// Nothing else allocates.
+  void reserve(std::uint32_t requests) { by_request_.resize(requests); }
+
+  /// Any thread may ask these two, without the lock.
+  [[nodiscard]] bool has_due() const { return has_due_.load(std::memory_order_relaxed); }
+  /// Whether the calling thread is within `advance` for a task of this queue.
+  [[nodiscard]] bool is_advancing() const;
+  [[nodiscard]] bool empty() const { return first_open_ == nullptr; }
+
+  /// The task is running, and the caller advances it.
+  void open(Task& task, wire::RequestId request);
+  /// A task is known by its request until that is released.
+  [[nodiscard]] Task& task_of(wire::RequestId request) const {
+    return *by_request_[request.value].task;
+  }
+  void note_posted(wire::RequestId request) {
+    if (!empty()) adopt(request);
+  }
+  void note_finished(wire::RequestId request) {
+    if (!empty()) wake_parent_of(request);
+  }
+  void cancel(Task& task, bool is_dropped);
+  /// It does nothing to a task that has finished.
+  void wake(Task& task);
+  void wake_all();
+
+  /// The task that has been due for longest, which is running from now on, or null.
+  Task* take_due();
+  /// For a running task, without the lock.
+  void advance(Task& task) const;
+  struct Finished {
+    wire::RequestId request;
+    Task::Ending ending;
+  };
+  /// Follows `advance`. The task is idle, due again, or finished.
+  std::optional<Finished> put_down(Task& task);
+
+ private:
+  /// An entry may be left over from an earlier request of that number, which costs at most one
+  /// needless `advance`.
+  struct Entry {
+    Task* task = nullptr;  ///< The one whose own request this is.
+    bool is_open = false;
+    bool has_parent = false;
+    wire::RequestId parent;
+  };
+
+  void adopt(wire::RequestId child);
+  void wake_parent_of(wire::RequestId child);
+
+  std::atomic<bool> has_due_ = false;
+  Task* first_open_ = nullptr;
+  Task* first_due_ = nullptr;
+  Task* last_due_ = nullptr;
+  std::vector<Entry> by_request_;
+};
+
+}  // namespace orrery::rank
