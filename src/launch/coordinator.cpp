@@ -14,13 +14,14 @@ constexpr Duration last_slack = 1s;
 
 int run_machine(const JobPlan& plan, const LocalMachine& machine, Descriptor hub,
                 const wire::NetworkAddress& meeting_address) {
+  SingletonWatcher watcher = SingletonWatcher::start(plan, machine.id);
   auto seat = [&] {
     const Interruptible while_waiting;
     return take_seat(plan, machine.id, std::move(hub), meeting_address);
   }();
   if (seat) {
     const LocalMachine place = plan.fitted_to(seat->table, machine);
-    Machine(plan, place, std::move(*seat)).run();
+    Machine(plan, place, std::move(*seat), std::move(watcher)).run();
   }
   if (!seat.error().reason.empty()) report(seat.error().reason);
   return seat.error().status;

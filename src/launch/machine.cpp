@@ -30,10 +30,12 @@ Machine::RankProcess::RankProcess(Machine& machine, Rank its_rank, wire::Slot it
              [&machine, its_rank](int error) { machine.lose_output(its_rank, error); }),
       restarts(machine.plan_.options.restarts_per_minute) {}
 
-Machine::Machine(const JobPlan& plan, const LocalMachine& place, Seat seat)
+Machine::Machine(const JobPlan& plan, const LocalMachine& place, Seat seat,
+                 SingletonWatcher watcher)
     : plan_(plan),
       place_(place),
       seat_(std::move(seat)),
+      watcher_(std::move(watcher)),
       agent_(loop_, plan, place, seat_),
       agent_restarts_(plan.options.restarts_per_minute) {
   Rank rank;
@@ -93,20 +95,9 @@ Outcome<> Machine::start_mpi_servers() {
 }
 
 /// Once a rank has called MPI_Init, whatever else it runs is its own business.
-void Machine::watch_for_singletons() {
-  const auto awaits_ranks = [this] {
-    return state_ == State::running && std::ranges::any_of(ranks_, [](const RankProcess& rank) {
-             return !rank.began_mpi && !rank.over;
-           });
-  };
-  const auto is_exempt = [this](pid_t child) {
-    const pid_t group = alive_.contains(child) ? child : ::getpgid(child);
-    const auto rank = std::ranges::find(ranks_, group, &RankProcess::last_group);
-    return child == agent_.process() || (rank != ranks_.end() && rank->began_mpi);
-  };
-  singletons_.emplace(
-      loop_, plan_, place_.id, mpi_ ? mpi_->job_name() : no_server_namespace,
-      SingletonWatch::Host{awaits_ranks, is_exempt, std::bind_front(&Machine::fail, this)});
+void Machine::finish_watch_if_needless() {
+  const auto is_known = [](const RankProcess& rank) { return rank.began_mpi || rank.over; };
+  if (singletons_ && std::ranges::all_of(ranks_, is_known)) singletons_->finish();
 }
 
 void Machine::start_ranks() {
@@ -122,7 +113,10 @@ void Machine::start_ranks() {
     if (const auto listens = listen_for_team_notes(); !listens)
       return fail({.reason = listens.error()});
   }
-  if (SingletonWatch::is_needed(plan_, seat_.table)) watch_for_singletons();
+  if (SingletonWatch::is_needed(plan_)) {
+    singletons_.emplace(loop_, plan_, place_.id, mpi_ ? mpi_->job_name() : no_server_namespace,
+                        std::move(watcher_), std::bind_front(&Machine::fail, this));
+  }
   for (RankProcess& rank : ranks_) start_rank(rank);
 }
 
@@ -158,11 +152,15 @@ void Machine::start_rank(RankProcess& rank) {
 
 void Machine::on_signal(int number) {
   if (number == SIGCHLD) {
-    const auto spares = [this](const Ending& ending) { return spares_group(ending); };
+    const auto spares = [this](const Ending& ending) {
+      if (singletons_) singletons_->take_findings();
+      return spares_group(ending);
+    };
     while (const auto ending = reap(0, spares)) on_ending(*ending);
     while (const auto pause = next_pause()) {
       if (const auto rank = alive_.find(pause->process); rank != alive_.end())
         agent_.tell(wire::RankPause{rank->second->slot, pause->stopped});
+      if (singletons_ && !clock_.is_suspended()) singletons_->on_pause(*pause);
     }
     for (RankProcess& rank : ranks_) {
       if (rank.unsettled && !rank.runs()) settle(rank);
@@ -385,6 +383,7 @@ void Machine::replace_agent() {
 
 void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   rank.over = exit;
+  finish_watch_if_needless();
   check_mpi_can_begin();
   if (mpi_ && state_ == State::running) mpi_->lose_rank();
   if (mpi_ && !rank.began_mpi && state_ == State::running) tell_hub({Message::Kind::fence_broken});
@@ -397,7 +396,11 @@ void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
 void Machine::on_mpi_beginning(MpiProtocol protocol, Rank rank) {
   if (rank == Rank{0}) report(describe_mpi_transport(plan_, protocol));
   const auto process = std::ranges::find(ranks_, rank, &RankProcess::rank);
-  if (process != ranks_.end()) process->began_mpi = true;
+  if (process != ranks_.end()) {
+    process->began_mpi = true;
+    if (singletons_) singletons_->exempt(process->last_group);
+  }
+  finish_watch_if_needless();
   check_mpi_can_begin();
 }
 

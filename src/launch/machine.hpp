@@ -26,7 +26,7 @@ class Machine {
   /// How long its agent may take to pass an order to stop on. It outlasts the wait for a cut.
   static constexpr Duration longest_passing_on = Link::silence_limit + 5s;
 
-  Machine(const JobPlan& plan, const LocalMachine& place, Seat seat);
+  Machine(const JobPlan& plan, const LocalMachine& place, Seat seat, SingletonWatcher watcher);
 
   /// Ends this process with the machine's exit status, so PMIx's thread never outlives the rest.
   [[noreturn]] void run();
@@ -70,7 +70,7 @@ class Machine {
   [[noreturn]] void give_up() const;
   void start_agent();
   Outcome<> start_mpi_servers();
-  void watch_for_singletons();
+  void finish_watch_if_needless();
   void start_ranks();
   void start_rank(RankProcess& rank);
 
@@ -167,6 +167,7 @@ class Machine {
   bool hub_is_replaced_ = false;
   bool knows_of_rejoin_ = false;
   std::optional<MpiServers> mpi_;
+  SingletonWatcher watcher_;  ///< Until `singletons_` takes it over.
   std::optional<SingletonWatch> singletons_;
   AgentSupervisor agent_;
   RestartBudget agent_restarts_;

@@ -1,7 +1,8 @@
 // Running a job, or one machine of it.
 //
 //   orrery ── orrery-job ─┬─ orrery-machine ─┬─ orrery-agent
-//   (guard)  (coordinator)└─ ...             └─ ranks
+//   (guard)  (coordinator)└─ ...             ├─ ranks
+//                                          └─ singleton-watch, if the program may be a wrapper
 //
 // The guard and the coordinator each adopt orphans and watch the other, so whichever is killed,
 // the other is left to remove every process and file.

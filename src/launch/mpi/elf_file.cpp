@@ -1,5 +1,6 @@
 #include "launch/mpi/elf_file.hpp"
 
+#include <algorithm>
 #include <cstring>
 
 namespace orrery::launch {
@@ -90,6 +91,25 @@ ElfFile::Extent ElfFile::zeroed_variables() {
     }
   }
   return {};
+}
+
+void ElfFile::visit_constants(const std::function<void(std::string_view)>& visit) {
+  const auto visit_range = [&](std::uint64_t offset, std::uint64_t length) {
+    constexpr std::uint64_t step = 1 << 20;
+    for (std::uint64_t done = 0; done < std::min(length, length_); done += step) {
+      const auto part = read<char>(offset + done, std::min(step, length - done));
+      if (!part.empty()) visit({part.data(), part.size()});
+    }
+  };
+  for (const Elf64_Shdr& section : sections_) {
+    const auto kind = section.sh_flags & (SHF_ALLOC | SHF_WRITE | SHF_EXECINSTR);
+    if (section.sh_type == SHT_PROGBITS && kind == SHF_ALLOC)
+      visit_range(section.sh_offset, section.sh_size);
+  }
+  for (const Elf64_Phdr& segment : segments_) {
+    if (sections_.empty() && (segment.p_flags & PF_W) == 0)
+      visit_range(segment.p_offset, segment.p_filesz);
+  }
 }
 
 }  // namespace orrery::launch

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,6 +31,9 @@ class ElfFile {
   std::optional<Extent> variable(std::string_view name);
   /// The variables that start as zeroes, which are known as the BSS.
   Extent zeroed_variables();
+  /// Calls `visit` with the file's constants, in parts of up to 1 MB. If the table of sections has
+  /// been stripped too, the code comes with them.
+  void visit_constants(const std::function<void(std::string_view)>& visit);
 
  private:
   template <typename Record>

@@ -11,7 +11,65 @@ namespace orrery::launch {
 namespace fs = std::filesystem;
 using bootstrap::Environment;
 
-ProcessView::ProcessView(pid_t process) : folder_(fmt::format("/proc/{}", process)) {}
+namespace {
+
+/// A line of /proc/PID/maps, which reads "START-END RIGHTS OFFSET DEVICE INODE NAME".
+struct MapEntry {
+  ElfFile::Extent extent;
+  std::string rights;
+  std::uint64_t offset = 0;
+  std::string name;
+};
+
+std::vector<MapEntry> read_map(const fs::path& path) {
+  std::vector<MapEntry> entries;
+  std::ifstream maps(path);
+  for (std::string line; std::getline(maps, line);) {
+    MapEntry& entry = entries.emplace_back();
+    std::istringstream fields(line);
+    char dash = 0;
+    std::uint64_t end = 0;
+    std::string unused;
+    fields >> std::hex >> entry.extent.start >> dash >> end >> entry.rights >> entry.offset;
+    std::getline(fields >> unused >> unused >> std::ws, entry.name);
+    entry.extent.length = end - entry.extent.start;
+  }
+  return entries;
+}
+
+}  // namespace
+
+ProcessView::ProcessView(pid_t process) : id_(process), folder_(fmt::format("/proc/{}", process)) {}
+
+std::string ProcessView::name() const {
+  std::string name;
+  std::getline(std::ifstream(folder_ / "comm"), name);
+  return name;
+}
+
+std::vector<std::string> ProcessView::command() const {
+  std::vector<std::string> words;
+  std::ifstream file(folder_ / "cmdline");
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
+bool ProcessView::is_of_another_user() const {
+  std::ifstream status(folder_ / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (!line.starts_with("Uid:")) continue;
+    uid_t real = 0;
+    uid_t effective = 0;
+    return std::istringstream(line.substr(4)) >> real >> effective && effective != ::geteuid();
+  }
+  return false;
+}
+
+bool ProcessView::may_be_inspected() const {
+  std::error_code error;
+  std::ignore = fs::read_symlink(folder_ / "exe", error);
+  return error != std::errc::permission_denied;
+}
 
 fs::path ProcessView::program() const {
   std::error_code ignored;
@@ -20,25 +78,28 @@ fs::path ProcessView::program() const {
 
 std::vector<ProcessView::Image> ProcessView::images() const {
   std::vector<Image> images;
-  std::ifstream maps(folder_ / "maps");
-  // Each line reads "START-END RIGHTS OFFSET DEVICE INODE PATH".
-  for (std::string line; std::getline(maps, line);) {
-    const std::size_t slash = line.find('/');
-    if (slash == std::string::npos) continue;
-    std::uint64_t address = 0;
-    std::uint64_t offset = 0;
-    std::string unused;
-    std::istringstream(line) >> std::hex >> address >> unused >> unused >> offset;
-    if (offset == 0) images.push_back({line.substr(slash), address});
+  for (const MapEntry& entry : read_map(folder_ / "maps")) {
+    if (entry.offset == 0 && entry.name.starts_with('/'))
+      images.push_back({entry.name, entry.extent.start});
   }
   return images;
 }
 
-ElfFile ProcessView::open(const Image& image) const {
+std::vector<ElfFile::Extent> ProcessView::anonymous_memory() const {
+  std::vector<ElfFile::Extent> extents;
+  for (const MapEntry& entry : read_map(folder_ / "maps")) {
+    const bool is_anonymous =
+        entry.name.empty() || entry.name == "[heap]" || entry.name.starts_with("[anon:");
+    if (is_anonymous && entry.rights == "rw-p") extents.push_back(entry.extent);
+  }
+  return extents;
+}
+
+fs::path ProcessView::path_of(const Image& image) const {
   // The kernel gives the path from this process's root if it can, and else from a container's.
   const fs::path inside = folder_ / "root" / image.file.relative_path();
   std::error_code ignored;
-  return ElfFile(fs::exists(inside, ignored) ? inside : image.file);
+  return fs::exists(inside, ignored) ? inside : image.file;
 }
 
 std::string ProcessView::read(std::uint64_t address, std::uint64_t length) const {
@@ -71,7 +132,8 @@ std::optional<std::uint64_t> ProcessView::find_environ(const std::vector<Image>&
       images, [](const Image& image) { return image.file.filename() == "libc.so.6"; });
   for (const auto image : {std::ranges::find(images, program(), &Image::file), libc}) {
     if (image == images.end()) return std::nullopt;
-    if (const auto found = open(*image).variable("__environ")) return image->address + found->start;
+    if (const auto found = ElfFile(path_of(*image)).variable("__environ"))
+      return image->address + found->start;
   }
   return std::nullopt;
 }

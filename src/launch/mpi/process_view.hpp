@@ -20,9 +20,21 @@ class ProcessView {
 
   explicit ProcessView(pid_t process);
 
+  // Anybody may read these.
+  [[nodiscard]] pid_t id() const { return id_; }
+  /// As in process lists, and so cut to 15 characters.
+  [[nodiscard]] std::string name() const;
+  [[nodiscard]] std::vector<std::string> command() const;
+  [[nodiscard]] bool is_of_another_user() const;
+  /// Whether this process may read all that follows.
+  [[nodiscard]] bool may_be_inspected() const;
+
   [[nodiscard]] std::filesystem::path program() const;
   [[nodiscard]] std::vector<Image> images() const;
-  [[nodiscard]] ElfFile open(const Image& image) const;
+  /// By which this process can open the file.
+  [[nodiscard]] std::filesystem::path path_of(const Image& image) const;
+  /// The heap and the other private, writable mappings of no file, by rising address.
+  [[nodiscard]] std::vector<ElfFile::Extent> anonymous_memory() const;
   /// Returns fewer bytes, or none, if the rest is not mapped.
   [[nodiscard]] std::string read(std::uint64_t address, std::uint64_t length) const;
   [[nodiscard]] bool is_in_another_network() const;
@@ -37,6 +49,7 @@ class ProcessView {
  private:
   [[nodiscard]] std::optional<std::uint64_t> find_environ(const std::vector<Image>& images) const;
 
+  pid_t id_;
   std::filesystem::path folder_;
   mutable Descriptor memory_;  ///< Opened by the first read.
 };

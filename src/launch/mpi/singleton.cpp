@@ -57,8 +57,9 @@ Obstacles later_obstacles(const ProcessView& process, const std::vector<Image>& 
 
 /// Returns the obstacle that the MPI in this image has met, or null if MPI_Init has not begun.
 const char* obstacle_met(const ProcessView& process, const Image& image, const Obstacles& obstacles,
-                         bool has_libpmix) {
-  ElfFile file = process.open(image);
+                         bool has_libpmix, StaticMpi& static_mpi) {
+  const std::filesystem::path path = process.path_of(image);
+  ElfFile file(path);
   const auto set_bytes = [&](const std::optional<ElfFile::Extent>& extent) -> std::ptrdiff_t {
     if (!extent) return 0;
     const std::string bytes =
@@ -71,16 +72,19 @@ const char* obstacle_met(const ProcessView& process, const Image& image, const O
         set_bytes(state) > 0 || set_bytes(file.variable("ompi_instance_count")) > 0;
     return has_begun ? obstacles.pmix : nullptr;
   }
-  if (has_libpmix && !obstacles.insists_on_pmi && obstacles.pmix == nullptr) return nullptr;
+  const bool finds_pmix = has_libpmix && !obstacles.insists_on_pmi && obstacles.pmix == nullptr;
+  const char* of_mpich = finds_pmix ? nullptr : obstacles.pmi;
+  if (is_mpi_library(image.file))
+    return set_bytes(file.zeroed_variables()) >= bytes_set_by_init ? of_mpich : nullptr;
   // MPI_Init fills MPICH's table of settings first, and its main structure only much later.
-  const bool has_begun =
-      is_mpi_library(image.file)
-          ? set_bytes(file.zeroed_variables()) >= bytes_set_by_init
-          : file.variable("MPIR_Process") && set_bytes(file.variable("cvar_table")) > 0;
-  return has_begun ? obstacles.pmi : nullptr;
+  if (const auto settings = file.variable("cvar_table"); settings && file.variable("MPIR_Process"))
+    return set_bytes(settings) > 0 ? of_mpich : nullptr;
+  const StaticMpi::Library library = static_mpi.library_in(path);
+  const char* obstacle = library == StaticMpi::Library::mpich ? of_mpich : obstacles.pmix;
+  return obstacle != nullptr && StaticMpi::has_begun(process, library) ? obstacle : nullptr;
 }
 
-const char* inspect(const ProcessView& process, const std::string& job) {
+const char* inspect(const ProcessView& process, const std::string& job, StaticMpi& static_mpi) {
   const auto environment = process.first_environment();
   if (!environment) return nullptr;
   Obstacles obstacles = obstacles_in(*environment);
@@ -97,19 +101,23 @@ const char* inspect(const ProcessView& process, const std::string& job) {
   const bool has_libpmix = std::ranges::any_of(images, [](const Image& image) {
     return image.file.filename().native().starts_with("libpmix.so");
   });
-  return obstacle_met(process, *mpi, obstacles, has_libpmix);
+  return obstacle_met(process, *mpi, obstacles, has_libpmix, static_mpi);
 }
 
 }  // namespace
 
-std::optional<std::string> explain_singleton(pid_t process, const std::string& job) {
-  const ProcessView view(process);
+std::optional<std::string> explain_singleton(const ProcessView& process, const std::string& job,
+                                             StaticMpi& static_mpi) {
   // An environment also reads as empty while its process starts a program or ends. The second
   // inspection reads it between two sightings of a running MPI, when neither can be the case.
-  if (inspect(view, job) == nullptr) return std::nullopt;
-  const std::string program = view.program();
-  const char* obstacle = inspect(view, job);
+  if (inspect(process, job, static_mpi) == nullptr) return std::nullopt;
+  const std::string program = process.program();
+  const char* obstacle = inspect(process, job, static_mpi);
   if (obstacle == nullptr) return std::nullopt;
+  return describe_singleton(program, obstacle);
+}
+
+std::string describe_singleton(std::string_view program, std::string_view obstacle) {
   return fmt::format("{} would run MPI as a job of one rank, because {}", program, obstacle);
 }
 

@@ -6,16 +6,16 @@
 // journal/finding-singletons.md has the other options.
 #pragma once
 
-#include <sys/types.h>
-
-#include <optional>
-#include <string>
+#include "launch/mpi/static_mpi.hpp"
 
 namespace orrery::launch {
 
 /// Says why the process can't reach a launcher, if it is a singleton. `job` is the PMIx namespace
 /// that this launcher gives its ranks. A process that has ended, or may not be inspected, is no
 /// singleton.
-std::optional<std::string> explain_singleton(pid_t process, const std::string& job);
+std::optional<std::string> explain_singleton(const ProcessView& process, const std::string& job,
+                                             StaticMpi& static_mpi);
+
+std::string describe_singleton(std::string_view program, std::string_view obstacle);
 
 }  // namespace orrery::launch

@@ -1,85 +1,144 @@
 #include "launch/mpi/singleton_watch.hpp"
 
-#include <sys/inotify.h>
+#include <fcntl.h>
+#include <poll.h>
 
 #include <array>
+#include <climits>
 #include <csignal>
 
-#include "launch/descendants.hpp"
 #include "launch/mpi/linkage.hpp"
-#include "launch/mpi/singleton.hpp"
 
 namespace orrery::launch {
 namespace {
 
-constexpr const char* topology_folder = "/sys/devices/system/cpu/cpu0/topology";
-constexpr Duration shortest_pause = 1ms;
-constexpr Duration longest_pause = 4s;
-/// A user has only 128 instances of inotify, so a host's further machines rely on the timer.
-constexpr int machines_with_inotify = 16;
+/// For a search that is under way when the watch ends.
+constexpr int last_search_milliseconds = 1000;
 
-/// What this thread has used.
-Duration processor_time() {
-  timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+/// A pipe passes on a record of this size in one piece.
+using Text = std::array<char, PIPE_BUF>;
+
+Text text_of(std::string_view string) {
+  Text text{};
+  string.copy(text.data(), text.size() - 1);
+  return text;
+}
+
+bool put(const Descriptor& pipe, const auto& record) {
+  return ::write(pipe.get(), &record, sizeof(record)) > 0;
+}
+
+bool is_readable(const Descriptor& pipe, int milliseconds) {
+  pollfd watched{pipe.get(), POLLIN, 0};
+  return pipe && TEMP_FAILURE_RETRY(::poll(&watched, 1, milliseconds)) > 0;
+}
+
+bool is_in(const std::set<pid_t>& groups, pid_t process) {
+  return groups.contains(process) || groups.contains(::getpgid(process));
+}
+
+/// A user has only 128 instances of inotify, so a host's further machines rely on the timer.
+bool may_use_inotify(const JobPlan& plan, wire::MachineId machine) {
+  return !plan.on_one_host() || machine.value < 16;
+}
+
+/// The watcher's whole life.
+int watch(pid_t launcher, bool with_inotify, const Descriptor& orders, Descriptor findings) {
+  Text job{};
+  if (!is_readable(orders, -1) || ::read(orders.get(), &job, sizeof(job)) <= 0) return 0;
+  std::set<pid_t> exempt;
+  bool dismissed = false;
+  const auto take_orders = [&] {
+    pid_t group = 0;
+    ssize_t length = 0;
+    while ((length = ::read(orders.get(), &group, sizeof(group))) > 0) exempt.insert(group);
+    dismissed = length == 0;
+  };
+  const auto is_exempt = [&](pid_t child) {
+    take_orders();
+    return is_in(exempt, child);
+  };
+  const auto found = [&](const std::string& reason) { put(findings, text_of(reason)); };
+  EventLoop loop;
+  loop.watch(orders, take_orders);
+  SingletonSearch search(loop, {launcher, job.data(), with_inotify, is_exempt, found});
+  loop.run_until([&] { return dismissed; });
+  // The launcher waits for this, and closing an instance of inotify takes milliseconds.
+  findings = {};
+  search.stop();
+  return 0;
 }
 
 }  // namespace
 
-bool SingletonWatch::is_needed(const JobPlan& plan, const wire::JobTable& table) {
-  return table.ranks.size() > 1 && linkage_of(plan.program) == Linkage::unknown;
+SingletonWatcher SingletonWatcher::start(const JobPlan& plan, wire::MachineId machine) {
+  if (!SingletonWatch::is_needed(plan)) return {};
+  auto orders = create_pipe(O_NONBLOCK);
+  auto findings = create_pipe(O_NONBLOCK);
+  if (!orders || !findings) return {};
+  // Neither by its name nor by its group does it get a signal that is meant for the launcher.
+  const auto process = fork_process("singleton-watch", SIGKILL, [&, launcher = ::getpid()] {
+    ::setpgid(0, 0);
+    ::dup2(orders->read.get(), STDIN_FILENO);
+    ::dup2(findings->write.get(), STDOUT_FILENO);
+    ::closefrom(STDERR_FILENO + 1);
+    return watch(launcher, may_use_inotify(plan, machine), Descriptor(STDIN_FILENO),
+                 Descriptor(STDOUT_FILENO));
+  });
+  if (!process) return {};
+  return {*process, std::move(orders->write), std::move(findings->read)};
+}
+
+bool SingletonWatch::is_needed(const JobPlan& plan) {
+  const bool has_peers =
+      plan.options.machines > 1 || plan.options.ranks_per_machine > 1 || plan.rejoins();
+  return has_peers && linkage_of(plan.program) == Linkage::unknown;
 }
 
 SingletonWatch::SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::MachineId machine,
-                               std::string job, Host host)
+                               std::string job, SingletonWatcher watcher,
+                               std::function<void(const Failure&)> abort)
     : loop_(loop),
-      machine_(machine),
-      job_(std::move(job)),
-      host_(std::move(host)),
-      least_pause_(shortest_pause) {
-  if (!plan.on_one_host() || machine.value < machines_with_inotify) {
-    inotify_ = Descriptor(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-    ::inotify_add_watch(inotify_.get(), topology_folder, IN_OPEN);
-    if (inotify_) loop_.watch(inotify_, [this] { on_topology_read(); });
-  }
-  search_after(16 * shortest_pause);
-}
-
-void SingletonWatch::on_topology_read() {
-  std::array<char, 4096> events{};
-  if (::read(inotify_.get(), events.data(), events.size()) <= 0) return;
-  if (pause_ > least_pause_) search_after(least_pause_);
-}
-
-void SingletonWatch::search_after(Duration pause) {
-  pause_ = pause;
-  loop_.after(pause, [this, number = ++timer_] {
-    if (number == timer_) search();
-  });
-}
-
-void SingletonWatch::search() {
-  if (!host_.awaits_ranks()) {
-    if (inotify_) loop_.forget(inotify_);
-    inotify_ = {};
+      watcher_(std::move(watcher)),
+      host_{::getpid(), std::move(job), may_use_inotify(plan, machine),
+            [this](pid_t child) { return is_in(exempt_, child); },
+            [machine, abort = std::move(abort), first = true](const std::string& reason) mutable {
+              if (std::exchange(first, false))
+                abort({.reason = fmt::format("on machine {}, {}", machine.value, reason)});
+            }} {
+  if (watcher_.process == 0) {
+    own_search_.emplace(loop_, host_);
     return;
   }
-  const Duration used_before = processor_time();
-  std::vector<pid_t> processes = children_of(::getpid());
-  std::erase_if(processes, host_.is_exempt);
-  while (!processes.empty()) {
-    const pid_t process = processes.back();
-    processes.pop_back();
-    if (const auto reason = explain_singleton(process, job_)) {
-      // It gets no grace, in which it would compute and save wrong results.
-      ::kill(process, SIGKILL);
-      return host_.abort({.reason = fmt::format("on machine {}, {}", machine_.value, *reason)});
+  put(watcher_.orders, text_of(host_.job));
+  loop_.watch(watcher_.findings, [this] { take_findings(); });
+}
+
+void SingletonWatch::exempt(pid_t group) {
+  if (exempt_.insert(group).second && watcher_.orders) put(watcher_.orders, group);
+}
+
+void SingletonWatch::take_findings() {
+  while (is_readable(watcher_.findings, 0)) {
+    if (Text reason{}; ::read(watcher_.findings.get(), &reason, sizeof(reason)) > 0) {
+      host_.found(reason.data());
+      continue;
     }
-    for (const pid_t child : children_of(process)) processes.push_back(child);
+    loop_.forget(watcher_.findings);
+    watcher_ = {};
+    if (!finished_) own_search_.emplace(loop_, host_);
   }
-  least_pause_ = std::max(shortest_pause, 2 * (processor_time() - used_before));
-  search_after(std::max(least_pause_, std::min(pause_ + pause_ / 4, longest_pause)));
+}
+
+void SingletonWatch::on_pause(const Pause& pause) const {
+  if (pause.stopped && pause.process == watcher_.process) ::kill(pause.process, SIGCONT);
+}
+
+void SingletonWatch::finish() {
+  if (std::exchange(finished_, true)) return;
+  if (own_search_) own_search_->stop();
+  watcher_.orders = {};
+  if (is_readable(watcher_.findings, last_search_milliseconds)) take_findings();
 }
 
 }  // namespace orrery::launch

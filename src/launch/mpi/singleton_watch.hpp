@@ -1,48 +1,53 @@
 // Stops a job in which a wrapper has cut an MPI program off from the launcher, as `env -i` does.
 //
-// The watch searches the ranks' processes for a singleton. Every MPI library reads the processors'
-// topology early in MPI_Init, so inotify on those files tells it when to search. It doesn't tell
-// who has read them. A timer that backs off follows the rest of that MPI_Init, and also covers a
-// process that sees another /sys.
+// A singleton can be found only while it runs. So the search has a process of its own, the watcher,
+// which goes on while the launcher is paused or busy. The launcher wakes a watcher that is stopped,
+// and does the search itself if the watcher is killed or can't be started.
 #pragma once
 
-#include "launch/event_loop.hpp"
+#include <set>
+
+#include "launch/children.hpp"
 #include "launch/job_plan.hpp"
+#include "launch/mpi/singleton_search.hpp"
 
 namespace orrery::launch {
 
+/// The launcher's handle on the watcher. It is empty if there is none.
+struct SingletonWatcher {
+  /// Forks the watcher, if the job needs one. The caller must have no other threads yet.
+  static SingletonWatcher start(const JobPlan& plan, wire::MachineId machine);
+
+  pid_t process = 0;
+  Descriptor orders;    ///< Takes the job's name, then exempt groups. Closing it ends the watcher.
+  Descriptor findings;  ///< Gives an explanation for each singleton.
+};
+
 class SingletonWatch {
  public:
-  struct Host {
-    /// Whether any rank may still call MPI_Init for the first time. Once not, the watch ends.
-    std::function<bool()> awaits_ranks;
-    /// Whether to leave a child of this process, and all below it, out of the search.
-    std::function<bool(pid_t)> is_exempt;
-    /// Stops the whole job.
-    std::function<void(const Failure&)> abort;
-  };
-
   /// Whether the job's program may be a wrapper, and a job of one rank would be wrong.
-  static bool is_needed(const JobPlan& plan, const wire::JobTable& table);
+  static bool is_needed(const JobPlan& plan);
 
-  /// `job` is the PMIx namespace that this launcher gives its ranks.
+  /// `job` is the PMIx namespace that this launcher gives its ranks. `abort` stops the whole job.
   SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::MachineId machine, std::string job,
-                 Host host);
+                 SingletonWatcher watcher, std::function<void(const Failure&)> abort);
   SingletonWatch(const SingletonWatch&) = delete;
 
- private:
-  void on_topology_read();
-  void search_after(Duration pause);
-  void search();
+  /// Leaves the rank that leads this process group out of the search.
+  void exempt(pid_t group);
+  /// Call this before reaping a rank that has failed, as the watcher may have caused that.
+  void take_findings();
+  void on_pause(const Pause& pause) const;
+  /// Ends the watch, once no rank can call MPI_Init for the first time.
+  void finish();
 
+ private:
   EventLoop& loop_;
-  wire::MachineId machine_;
-  std::string job_;
-  Host host_;
-  Descriptor inotify_;
-  Duration least_pause_;     ///< It keeps the searches to a third of one core.
-  Duration pause_{};         ///< What the timer was last set to.
-  std::uint64_t timer_ = 0;  ///< The number of the only timer that counts.
+  SingletonWatcher watcher_;
+  std::set<pid_t> exempt_;
+  SingletonSearch::Host host_;
+  std::optional<SingletonSearch> own_search_;
+  bool finished_ = false;
 };
 
 }  // namespace orrery::launch

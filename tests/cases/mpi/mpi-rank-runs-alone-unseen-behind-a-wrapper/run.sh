@@ -1,16 +1,32 @@
 #!/bin/bash
-# Expected: An MPI program behind `env -i` fails and says why, even if it is static and stripped, or if the launcher is paused for all of its life.
+# Expected: An MPI program behind `env -i` fails and says why, even if it is static and stripped, if its wrapper has changed the user, or if the
+#   launcher is paused for all of its life. A program that doesn't call MPI_Init, or has an inner launcher, is left alone in each of those places.
 # Happens: Each rank runs as a world of one, and the job ends with 0.
-# Cause: Such a process never calls the launcher, which can only inspect it while it runs, and needs symbols to find a static MPI in it.
+# Cause: The launcher itself searched for such a process, and needed its symbols and the right to read its memory.
 . "$(dirname "$0")/../../lib.sh"
-source=$here/../mpich-ranks-run-alone/world.c
-mpicc.mpich -O1 "$source" -o "$work/world" || cannot "MPICH is not installed"
-gcc -O1 -s $(pkg-config --cflags-only-I mpich) "$source" -l:libmpich.a -lhwloc -lucp -lucs -lm -o "$work/stripped" || cannot "MPICH has no static library"
-hosts 1
-unset ORRERY_SECRET
-unseen=0
-for script in "env -i $work/stripped" "kill -STOP \$PPID; env -i $work/world; kill -CONT \$PPID"; do
-  on 0 timeout -k 5 60 "$orrery" run --machines 2 -- sh -c "$script" > "$work/said" 2>&1 < /dev/null && grep -aq 'in a world of 1$' "$work/said" && ((++unseen))
-done
-((unseen == 0)) || broken "in $unseen of 2 jobs the ranks ran alone, and the status was 0"
-held "no rank ran alone"
+mpi_program ../mpi-ranks-run-alone-behind-a-wrapper-that-clears-the-environment/work.c
+. "$here/../mpi-ranks-run-alone-behind-a-wrapper-that-clears-the-environment/jobs.sh"
+strip -o "$work/stripped" "$work/static"
+
+refused -- $clear "$work/stripped"
+accepted -- $clear "$work/stripped" without-init
+accepted -- "$work/stripped" short
+accepted -- $clear python3 -c "import time; data = open('$work/stripped', 'rb').read(); time.sleep(0.3)"
+
+refused -- sh -c "kill -STOP \$PPID; $clear $work/mpich; kill -CONT \$PPID"
+for signal in STOP KILL; do refused -- sh -c "kill -$signal \$(pgrep -P \$PPID -x singleton-watch); $clear $work/mpich"; done
+
+without_the_right_to_trace
+reason="has changed the user"
+for program in work mpich stripped; do refused -- $other_user $clear "$work/$program"; done
+refused -- sh -c "cd $work; sleep 1; $other_user $clear ./mpich; true"
+refused -- $other_user $clear sh -c "sleep 1; exec $work/mpich"
+refused -- $other_user $clear /usr/bin/python3 -c "import ctypes; ctypes.CDLL('$work/open-mpi-plugin.so', ctypes.RTLD_GLOBAL).work(1, None)"
+for program in work mpich stripped; do accepted -- $other_user $clear "$work/$program" without-init; done
+accepted -- $other_user $clear sh -c 'ompi_info --all > /dev/null'
+accepted -- $other_user $clear /usr/bin/python3 -c "
+import ctypes, time
+hwloc, topology = ctypes.CDLL('libhwloc.so'), ctypes.c_void_p()
+hwloc.hwloc_topology_init(ctypes.byref(topology)); hwloc.hwloc_topology_load(topology); time.sleep(0.3)"
+accepted -- $other_user $clear env -C / mpiexec.mpich -n 2 "$work/mpich" short
+held "no rank ran alone, and no sound job was stopped"

@@ -5,27 +5,7 @@
 # Cause: The library finds no trace of a launcher, and the launcher never hears from it.
 . "$(dirname "$0")/../../lib.sh"
 mpi_program work.c
-mpicc.mpich -O1 "$here/work.c" -o "$work/mpich" || cannot "MPICH is not installed"
-gcc -O1 $(pkg-config --cflags-only-I mpich) "$here/work.c" -l:libmpich.a -lhwloc -lucp -lucs -lm -o "$work/static" || cannot "MPICH has no static library"
-gcc -O1 -shared -fPIC -Dmain=work $(pkg-config --cflags-only-I mpich) "$here/work.c" -lmpich -o "$work/plugin.so" || cannot "the plugin does not compile"
-mpicc.openmpi -O1 -shared -fPIC -Dmain=work "$here/work.c" -o "$work/open-mpi-plugin.so" || cannot "the plugin does not compile"
-hosts 1
-unset ORRERY_SECRET
-clear="env -i PATH=$PATH"
-job() {
-  on 0 timeout -k 5 90 "$orrery" run --machines 2 --ranks-per-machine 2 "$@" > "$work/said" 2>&1 < /dev/null
-  status=$?
-  ((status == 124)) && broken "the job did not end in 90 s: $*"
-}
-refused() {
-  job "$@"
-  ((status == 1)) && grep -aq 'as a job of one rank, because its wrapper has removed' "$work/said" && ! grep -aq 'world of 1$' "$work/said" ||
-    { cat "$work/said"; broken "the job ended with $status: $*"; }
-}
-accepted() {
-  job "$@"
-  ((status == 0)) || { cat "$work/said"; broken "a sound job ended with $status: $*"; }
-}
+. "$here/jobs.sh"
 
 for program in work mpich static; do refused -- $clear "$work/$program"; done
 refused --pmix off -- $clear "$work/mpich"

@@ -1,0 +1,49 @@
+// Finds singletons among the processes that a wrapper such as `sudo` has given to another user.
+//
+// Their memory and environment can't be read. But the launcher serves no other user, so any
+// MPI_Init there is cut off from the job. The public sign of that call is that hwloc opens
+// /proc/PID/cpuset. The kernel makes a file of /proc when it is first named, which shows an
+// earlier opening, and inotify shows a later one.
+#pragma once
+
+#include <map>
+
+#include "launch/mpi/static_mpi.hpp"
+
+namespace orrery::launch {
+
+class OtherUsers {
+ public:
+  /// What the processes between the launcher and a descendant say about that descendant.
+  struct Ancestry {
+    pid_t last_inspectable = 0;  ///< A relative path is taken from this one's working folder.
+    bool has_inner_launcher = false;
+
+    /// The ancestry of this process's children.
+    [[nodiscard]] Ancestry with(const ProcessView& process) const;
+  };
+
+  OtherUsers(const Descriptor& inotify, StaticMpi& static_mpi)
+      : inotify_(inotify), static_mpi_(static_mpi) {}
+
+  /// Says why the process can't reach the launcher, if it is a singleton.
+  std::optional<std::string> explain_singleton(const ProcessView& process,
+                                               const Ancestry& ancestry);
+  /// Takes an event of inotify.
+  void on_opened(int watch);
+  void forget_ended();
+
+ private:
+  struct Suspect {
+    int watch = -1;
+    bool has_opened_cpuset = false;  ///< Since its program was last looked at.
+  };
+
+  bool has_mpi(const std::filesystem::path& program);
+
+  const Descriptor& inotify_;
+  StaticMpi& static_mpi_;
+  std::map<pid_t, Suspect> suspects_;
+};
+
+}  // namespace orrery::launch

@@ -1,0 +1,47 @@
+// Searches the processes below a machine's launcher for MPI singletons, and kills them.
+//
+// Every MPI library reads the processors' topology early in MPI_Init, so inotify on those files
+// tells when to search. It doesn't tell who has read them. A timer that backs off follows the rest
+// of that MPI_Init, and also covers a process that sees another /sys.
+#pragma once
+
+#include "launch/event_loop.hpp"
+#include "launch/mpi/other_users.hpp"
+#include "launch/mpi/static_mpi.hpp"
+
+namespace orrery::launch {
+
+class SingletonSearch {
+ public:
+  struct Host {
+    pid_t launcher = 0;
+    std::string job;  ///< The PMIx namespace that the launcher gives its ranks.
+    bool may_use_inotify = true;
+    /// Whether to leave out a child of the launcher, and all below it.
+    std::function<bool(pid_t)> is_exempt;
+    /// Gets the explanation of each singleton, before that is killed.
+    std::function<void(const std::string&)> found;
+  };
+
+  SingletonSearch(EventLoop& loop, Host host);
+  SingletonSearch(const SingletonSearch&) = delete;
+
+  void stop();
+
+ private:
+  void on_inotify();
+  void search_after(Duration pause);
+  void search();
+  void search_below(pid_t child);
+
+  EventLoop& loop_;
+  Host host_;
+  Descriptor inotify_;
+  StaticMpi static_mpi_;
+  OtherUsers other_users_{inotify_, static_mpi_};
+  Duration least_pause_;     ///< It keeps the searches to a third of one core.
+  Duration pause_{};         ///< What the timer was last set to.
+  std::uint64_t timer_ = 0;  ///< The number of the only timer that counts.
+};
+
+}  // namespace orrery::launch
