@@ -97,7 +97,9 @@ Outcome<> Machine::start_mpi_servers() {
 /// Once a rank has called MPI_Init, whatever else it runs is its own business.
 void Machine::finish_watch_if_needless() {
   const auto is_known = [](const RankProcess& rank) { return rank.began_mpi || rank.over; };
-  if (singletons_ && std::ranges::all_of(ranks_, is_known)) singletons_->finish();
+  if (!singletons_ || !std::ranges::all_of(ranks_, is_known)) return;
+  singletons_->finish();
+  if (!std::ranges::all_of(ranks_, &RankProcess::began_mpi)) singletons_->await_last_findings();
 }
 
 void Machine::start_ranks() {

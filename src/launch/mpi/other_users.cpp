@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* changed_user = "its wrapper has changed the user";
+constexpr const char* never_called = "its wrapper has hidden the launcher from it";
 
 /// How the names start of the programs that serve MPI ranks of their own.
 constexpr std::array launchers{"mpirun", "mpiexec", "orterun",    "orted",
@@ -54,19 +55,19 @@ OtherUsers::Ancestry OtherUsers::Ancestry::with(const ProcessView& process) cons
   const std::string name = process.name();
   const bool launches =
       std::ranges::any_of(launchers, [&](const char* start) { return name.starts_with(start); });
-  return {process.may_be_inspected() ? process.id() : last_inspectable,
+  return {group, process.may_be_inspected() ? process.id() : last_inspectable,
           has_inner_launcher || launches};
 }
 
 std::optional<std::string> OtherUsers::explain_singleton(const ProcessView& process,
                                                          const Ancestry& ancestry) {
-  if (ancestry.has_inner_launcher || !process.is_of_another_user()) return std::nullopt;
+  if (ancestry.has_inner_launcher) return std::nullopt;
   const std::vector<std::string> command = process.command();
-  // Open MPI's own tool links the library and uses hwloc, and never calls MPI_Init.
-  if (command.empty() || process.name() == "ompi_info") return std::nullopt;
+  if (command.empty()) return std::nullopt;
   // This is the daemon that a singleton of Open MPI 4 starts, even from an interpreter.
   if (process.name() == "orted" && std::ranges::count(command, "--singleton-died-pipe") != 0)
-    return describe_singleton("a program", changed_user);
+    return describe_singleton("a program",
+                              process.is_of_another_user() ? changed_user : never_called);
 
   const auto [entry, is_new] = suspects_.try_emplace(process.id());
   Suspect& suspect = entry->second;
@@ -78,7 +79,9 @@ std::optional<std::string> OtherUsers::explain_singleton(const ProcessView& proc
   }
   if (!std::exchange(suspect.has_opened_cpuset, false)) return std::nullopt;
   if (!has_mpi(locate(command[0], ancestry.last_inspectable))) return std::nullopt;
-  return describe_singleton(command[0], changed_user);
+  if (process.is_of_another_user()) return describe_singleton(command[0], changed_user);
+  suspect.doubt = Doubt{ancestry.group, describe_singleton(command[0], never_called)};
+  return std::nullopt;
 }
 
 bool OtherUsers::has_mpi(const fs::path& program) {
@@ -93,12 +96,15 @@ void OtherUsers::on_opened(int watch) {
   for (auto& [process, suspect] : suspects_) suspect.has_opened_cpuset |= suspect.watch == watch;
 }
 
-void OtherUsers::forget_ended() {
-  std::erase_if(suspects_, [this](const auto& entry) {
+std::vector<OtherUsers::Doubt> OtherUsers::take_ended() {
+  std::vector<Doubt> doubts;
+  std::erase_if(suspects_, [&](const auto& entry) {
     if (!ProcessView(entry.first).name().empty()) return false;
     ::inotify_rm_watch(inotify_.get(), entry.second.watch);
+    if (entry.second.doubt) doubts.push_back(*entry.second.doubt);
     return true;
   });
+  return doubts;
 }
 
 }  // namespace orrery::launch

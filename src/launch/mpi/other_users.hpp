@@ -4,6 +4,9 @@
 // MPI_Init there is cut off from the job. The public sign of that call is that hwloc opens
 // /proc/PID/cpuset. The kernel makes a file of /proc when it is first named, which shows an
 // earlier opening, and inotify shows a later one.
+//
+// A setgid program is as unreadable, but keeps the user and may join the job. It is known for a
+// singleton only once it has ended without doing so.
 #pragma once
 
 #include <map>
@@ -16,6 +19,7 @@ class OtherUsers {
  public:
   /// What the processes between the launcher and a descendant say about that descendant.
   struct Ancestry {
+    pid_t group = 0;             ///< That of the launcher's child.
     pid_t last_inspectable = 0;  ///< A relative path is taken from this one's working folder.
     bool has_inner_launcher = false;
 
@@ -31,12 +35,20 @@ class OtherUsers {
                                                const Ancestry& ancestry);
   /// Takes an event of inotify.
   void on_opened(int watch);
-  void forget_ended();
+
+  /// A process of the job's user that has begun MPI_Init. It ran alone unless its rank has called.
+  struct Doubt {
+    pid_t group = 0;
+    std::string reason;
+  };
+  /// Forgets the processes that have ended, and returns the doubts about them.
+  std::vector<Doubt> take_ended();
 
  private:
   struct Suspect {
     int watch = -1;
     bool has_opened_cpuset = false;  ///< Since its program was last looked at.
+    std::optional<Doubt> doubt;
   };
 
   bool has_mpi(const std::filesystem::path& program);

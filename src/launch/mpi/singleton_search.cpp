@@ -35,6 +35,12 @@ SingletonSearch::SingletonSearch(EventLoop& loop, Host host)
   search_after(16 * shortest_pause);
 }
 
+void SingletonSearch::judge_ended() {
+  for (const OtherUsers::Doubt& doubt : other_users_.take_ended()) {
+    if (!host_.is_exempt(doubt.group)) host_.found(doubt.reason);
+  }
+}
+
 void SingletonSearch::stop() {
   ++timer_;
   loop_.forget(inotify_);
@@ -65,8 +71,8 @@ void SingletonSearch::search() {
   for (const pid_t child : children_of(host_.launcher)) {
     if (child != ::getpid() && !host_.is_exempt(child)) search_below(child);
   }
+  judge_ended();
   if (timer != timer_) return;  // The host has stopped the search.
-  other_users_.forget_ended();
   least_pause_ = std::max(shortest_pause, 2 * (processor_time() - used_before));
   search_after(std::max(least_pause_, std::min(pause_ + pause_ / 4, longest_pause)));
 }
@@ -77,7 +83,8 @@ void SingletonSearch::search_below(pid_t child) {
     const auto [id, ancestry] = pending.back();
     pending.pop_back();
     const ProcessView process(id);
-    if (process.name() == "orrery-agent") continue;
+    // Open MPI's own tool takes the first steps of MPI_Init, but never joins a job.
+    if (const auto name = process.name(); name == "orrery-agent" || name == "ompi_info") continue;
     const auto reason = process.may_be_inspected()
                             ? explain_singleton(process, host_.job, static_mpi_)
                             : other_users_.explain_singleton(process, ancestry);

@@ -26,6 +26,8 @@ class SingletonSearch {
   SingletonSearch(EventLoop& loop, Host host);
   SingletonSearch(const SingletonSearch&) = delete;
 
+  /// Reports the singletons that only their end gives away. Each search does that too.
+  void judge_ended();
   void stop();
 
  private:

@@ -40,6 +40,8 @@ class SingletonWatch {
   void on_pause(const Pause& pause) const;
   /// Ends the watch, once no rank can call MPI_Init for the first time.
   void finish();
+  /// After `finish`, waits briefly for what the watcher has to say of ranks that have just ended.
+  void await_last_findings();
 
  private:
   EventLoop& loop_;

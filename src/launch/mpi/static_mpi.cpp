@@ -20,8 +20,8 @@ struct Prefixes {
 constexpr std::array prefixes{Prefixes{Library::mpich, "MPIR_CVAR_", "MPIR_CVAR_"},
                               Prefixes{Library::open_mpi, "ompi_", "ompi_mpi_"}};
 
-/// A library has hundreds of such names, and a program that only sets some has a few.
-constexpr std::size_t names_in_program = 100;
+/// A library has over 100 such names, and a program that only sets some has a few.
+constexpr std::size_t names_in_program = 50;
 constexpr std::size_t names_in_heap = 16;
 /// MPI_Init allocates up to 2 MB, at the end of the heap or of its thread's arena.
 constexpr std::uint64_t reading_limit = 8 * mebibyte;

@@ -29,4 +29,10 @@ import ctypes, time
 hwloc, topology = ctypes.CDLL('libhwloc.so'), ctypes.c_void_p()
 hwloc.hwloc_topology_init(ctypes.byref(topology)); hwloc.hwloc_topology_load(topology); time.sleep(0.3)"
 accepted -- $other_user $clear env -C / mpiexec.mpich -n 2 "$work/mpich" short
+
+other_group="setpriv --regid 65534 --clear-groups"
+reason="has hidden the launcher"
+job -- $other_group $clear "$work/mpich" short
+((status == 1)) && grep -aq "$reason" "$work/said" || { cat "$work/said"; broken "a job of another group ended with $status"; }
+accepted -- $other_group "$work/mpich" short
 held "no rank ran alone, and no sound job was stopped"
