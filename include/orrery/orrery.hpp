@@ -1,7 +1,7 @@
 // Orrery: tagged messages and one-sided access that advance while you compute.
 //
 // Every call is thread-safe, except that one handle (a Request, Claim, Region or Allocation) is
-// used by one thread at a time, and so are the collectives of one group. Nothing throws. Handles
+// used by one thread at a time, and so are the collectives of one group. No call throws. Handles
 // may be destroyed in any order. A forked child must not use them. The promises behind these
 // calls are in docs/contract.md.
 #pragma once
@@ -17,10 +17,10 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <tl/expected.hpp>
 #include <type_traits>
 #include <utility>
 
+#include "orrery/result.hpp"
 #include "orrery/types.hpp"
 
 namespace orrery::rank {
@@ -81,6 +81,8 @@ struct Error {
   [[nodiscard]] std::string message() const;
 };
 
+/// `value()` gives the value, if there is one. For a failure it throws an exception whose `what()`
+/// is the error's message.
 template <typename Value = void>
 using Result = tl::expected<Value, Error>;
 
