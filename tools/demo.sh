@@ -19,9 +19,9 @@ else
 fi
 ((free_mib >= machines * ranks * 1024)) || scale=0.05
 
-running=$(awk '/^procs_running/ { print $2 - 1 }' /proc/stat)
-if ((running > 1 + cores / 4)); then
-  echo "$running other threads want this host's $cores cores, so the ratio will measure their load."
+report=$("$orrery" doctor --machines $machines --ranks-per-machine $ranks || true)
+if [[ $report =~ other\ work\ keeps\ ([0-9]+)\ busy ]] && ((BASH_REMATCH[1] > cores / 4)); then
+  echo "Other work keeps ${BASH_REMATCH[1]} of these $cores cores busy, so the ratio will measure its load."
 fi
 
 set -x

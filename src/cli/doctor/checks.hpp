@@ -38,7 +38,7 @@ struct HostFacts {
 
   int cores = 0;  ///< Hardware threads that this process may use.
   std::optional<double> core_quota;
-  double load = 0;
+  double load = 0;  ///< How many of `cores` other work keeps busy.
 };
 
 /// The job that the host is judged for.

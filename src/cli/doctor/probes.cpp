@@ -6,8 +6,14 @@
 #include <sys/uio.h>
 #include <sys/wait.h>
 
+#include <array>
+#include <cmath>
 #include <filesystem>
 #include <fstream>
+#include <map>
+#include <numeric>
+#include <sstream>
+#include <thread>
 
 #include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
@@ -22,6 +28,41 @@ namespace {
 std::optional<std::uint64_t> read_number(const char* path) {
   std::uint64_t number = 0;
   return std::ifstream(path) >> number ? std::optional{number} : std::nullopt;
+}
+
+/// What a core has done since the host started, in ticks of the kernel's clock.
+struct CoreTicks {
+  double idle = 0;
+  double total = 0;
+};
+
+/// A core's line reads "cpuN USER NICE SYSTEM IDLE IOWAIT IRQ SOFTIRQ STEAL ...".
+std::map<int, CoreTicks> read_core_ticks() {
+  std::map<int, CoreTicks> cores;
+  std::ifstream file("/proc/stat");
+  for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
+    if (line.starts_with("cpu ")) continue;
+    std::istringstream fields(line.substr(3));
+    int core = 0;
+    std::array<double, 8> ticks{};
+    fields >> core;
+    for (double& count : ticks) fields >> count;
+    cores[core] = {ticks[3] + ticks[4], std::reduce(ticks.begin(), ticks.end())};
+  }
+  return cores;
+}
+
+/// Watches these cores for a moment. The load average would count the host's other cores too.
+double count_busy_cores(const cpu_set_t& allowed) {
+  auto before = read_core_ticks();
+  std::this_thread::sleep_for(200ms);
+  double busy = 0;
+  for (const auto& [core, after] : read_core_ticks()) {
+    const double passed = after.total - before[core].total;
+    if (CPU_ISSET(core, &allowed) && passed > 0)
+      busy += 1 - (after.idle - before[core].idle) / passed;
+  }
+  return std::round(busy);
 }
 
 std::uint64_t hard_limit(int resource) {
@@ -162,7 +203,7 @@ HostFacts HostFacts::probe(const Settings& settings) {
   ::sched_getaffinity(0, sizeof(allowed), &allowed);
   host.cores = CPU_COUNT(&allowed);
   host.core_quota = read_core_quota();
-  ::getloadavg(&host.load, 1);
+  host.load = count_busy_cores(allowed);
   return host;
 }
 
