@@ -128,7 +128,7 @@ Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
   } else if (under_way_.size() >= most_transfers) {
     posted = Transfer::Posted::no_room;
   } else {
-    posted = transfer.post(++last_serial_);
+    posted = transfer.post(peers_->world(), ++last_serial_);
   }
   if (posted == Transfer::Posted::no_room) {
     if (under_way_.size() < wire::request_limit / 2) return posted;
@@ -262,7 +262,7 @@ bool Messenger::collect() {
   take_news();
   for (const std::uint64_t cookie : std::span(cookies).first(count)) {
     auto* transfer = reinterpret_cast<Transfer*>(cookie);
-    if (under_way_.contains(transfer) && transfer->settle()) end(*transfer);
+    if (under_way_.contains(transfer) && transfer->settle(peers_->world())) end(*transfer);
   }
   return count == cookies.size();
 }
@@ -316,7 +316,7 @@ void Messenger::abandon_broken_collectives() {
     }
   }
   for (Transfer* transfer : doomed) {
-    if (!transfer->settle()) transfer->abandon(error_of_loss);
+    if (!transfer->settle(peers_->world())) transfer->abandon(error_of_loss);
     end(*transfer);
   }
 }

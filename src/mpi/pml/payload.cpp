@@ -39,10 +39,10 @@ Bytes Payload::in_place() const {
   return length_ == 0 ? Bytes{} : Bytes{place(buffer_, type_->super.true_lb), length_};
 }
 
-std::optional<Bytes> Payload::stage() {
-  copy_ = std::malloc(length_);
+std::optional<Bytes> Payload::stage(std::size_t length) {
+  copy_ = std::malloc(length);
   if (copy_ == nullptr) return std::nullopt;
-  return Bytes{copy_, length_};
+  return Bytes{copy_, length};
 }
 
 /// A program may know that an earlier message has been received before this rank has heard so. It
@@ -72,18 +72,32 @@ void Payload::unstage() {
 }
 
 void Payload::convert(std::size_t length, bool packing) const {
-  opal_convertor_t convertor;
-  OBJ_CONSTRUCT(&convertor, opal_convertor_t);
+  Convertor convertor(*this, packing);
+  for (std::size_t done = 0, moved = 1; done < length && moved > 0; done += moved) {
+    moved = convertor.convert(
+        {static_cast<std::byte*>(copy_) + done, std::min(length - done, conversion_step)});
+  }
+}
+
+Convertor::Convertor(const Payload& payload, bool packing) : packing_(packing) {
+  OBJ_CONSTRUCT(&state_, opal_convertor_t);
   const auto prepare =
       packing ? opal_convertor_copy_and_prepare_for_send : opal_convertor_copy_and_prepare_for_recv;
-  prepare(ompi_mpi_local_convertor, &type_->super, count_, buffer_, 0, &convertor);
-  for (std::size_t done = 0, moved = 1; done < length && moved > 0; done += moved) {
-    moved = std::min(length - done, conversion_step);
-    iovec part{static_cast<char*>(copy_) + done, moved};
-    std::uint32_t parts = 1;
-    (packing ? opal_convertor_pack : opal_convertor_unpack)(&convertor, &part, &parts, &moved);
-  }
-  OBJ_DESTRUCT(&convertor);
+  prepare(ompi_mpi_local_convertor, &payload.type_->super, payload.count_, payload.buffer_, 0,
+          &state_);
+}
+
+Convertor::~Convertor() {
+  OBJ_DESTRUCT(&state_);
+}
+
+std::size_t Convertor::convert(std::span<std::byte> packed) {
+  if (packed.empty()) return 0;
+  iovec part{packed.data(), packed.size()};
+  std::uint32_t parts = 1;
+  std::size_t moved = packed.size();
+  (packing_ ? opal_convertor_pack : opal_convertor_unpack)(&state_, &part, &parts, &moved);
+  return moved;
 }
 
 }  // namespace orrery::mpi::pml

@@ -25,7 +25,7 @@ void describe(ompi_status_public_t& status, const Completion& message) {
   status.MPI_SOURCE = message.peer.value;
   status.MPI_TAG = static_cast<std::int32_t>(message.tag.value);
   status._cancelled = 0;
-  status._ucount = message.length;
+  status._ucount = Stream::length_of(message);
 }
 
 Transfer::Transfer(const Call& call, bool persistent)
@@ -62,6 +62,10 @@ bool Transfer::needs_carrier() const {
   return call_.kind == Call::Kind::buffered_send;
 }
 
+bool Transfer::sends_stream() const {
+  return sending() && !needs_carrier() && Stream::suits(payload_);
+}
+
 void Transfer::activate() {
   static_cast<void>(__atomic_exchange_n(&req_complete, REQUEST_PENDING, __ATOMIC_ACQUIRE));
   req_state = OMPI_REQUEST_ACTIVE;
@@ -77,13 +81,15 @@ bool Transfer::prepare() {
     return true;
   }
   const bool attached = buffered && payload_.length() > longest_buffer_only;
-  const auto copy = attached ? payload_.stage_in_attached_buffer() : payload_.stage();
+  const bool streams = sends_stream();
+  const auto copy = attached ? payload_.stage_in_attached_buffer()
+                             : payload_.stage(streams ? Stream::staging_length : payload_.length());
   if (!copy) {
     req_status.MPI_ERROR = attached ? MPI_ERR_BUFFER : MPI_ERR_NO_MEM;
     return false;
   }
   bytes_ = *copy;
-  if (sending()) payload_.pack();
+  if (sending() && !streams) payload_.pack();
   return true;
 }
 
@@ -92,15 +98,16 @@ void Transfer::complete() {
   mark_ended(this);
 }
 
-Transfer::Posted Transfer::post(std::uint64_t serial) {
+Transfer::Posted Transfer::post(const Group& world, std::uint64_t serial) {
   serial_ = call_.kind == Call::Kind::synchronous_send ? serial | synchronous_bit : serial;
+  if (sends_stream()) serial_ = Stream::name_for(payload_.length());
   if (!sending()) {
     post_receive();
   } else if (post_send()) {
     return Posted::ended;
   }
   if (is_refused(native_, Cause::try_again)) return Posted::no_room;
-  if (native_.refused() && settle()) return Posted::ended;
+  if (native_.refused() && settle(world)) return Posted::ended;
   native_.announce(cookie());
   return Posted::under_way;
 }
@@ -129,8 +136,8 @@ bool Transfer::post_send() {
   const Rank to{call_.peer};
   const Tag tag = communicator().tag_for(call_.tag);
   const SendOptions options{.immediate = serial_};
-  const ConstBytes data(bytes_.data(), bytes_.size());
-  if (call_.kind == Call::Kind::synchronous_send) {
+  const ConstBytes data(bytes_.data(), sends_stream() ? 0 : bytes_.size());
+  if ((serial_ & synchronous_bit) != 0) {
     native_ = group.send_synchronous(to, tag, data, options);
     return false;
   }
@@ -145,20 +152,41 @@ void Transfer::cancel() {
   native_.cancel();
 }
 
-bool Transfer::settle() {
+bool Transfer::settle(const Group& world) {
   if (!native_.test()) return false;
-  const Result<Completion> outcome = std::exchange(native_, {}).wait();
-  const Cause cause = outcome ? Cause::none : outcome.error().cause;
+  const Result<Completion> outcome = native_.wait();
+  const bool streams = outcome && (sending() ? sends_stream() : Stream::is_header(*outcome));
+  Cause cause = outcome ? Cause::none : outcome.error().cause;
+  if (streams) {
+    const auto ending = advance_stream(world, *outcome);
+    if (!ending) return false;
+    // No cancel takes back a message that has matched, so the other end has dropped a segment.
+    cause = *ending == Cause::cancelled ? Cause::peer_left : *ending;
+  }
+  native_ = {};
+  stream_.reset();
   // A send also ends so if its message is dropped at the other end.
   const bool dropped = cause == Cause::cancelled && sending() && !cancelling_;
   req_status.MPI_ERROR = dropped ? error_of_loss : error_for(cause);
   req_status._cancelled = cause == Cause::cancelled && !dropped ? 1 : 0;
   if (sending() || (!outcome && cause != Cause::truncated)) return true;
-  Completion message = outcome ? *outcome : outcome.error().matched;
-  message.length = std::min<std::uint64_t>(message.length, payload_.length());
-  describe(req_status, message);
-  payload_.unpack(message.length);
+  describe(req_status, outcome ? *outcome : outcome.error().matched);
+  req_status._ucount = std::min(req_status._ucount, payload_.length());
+  if (!streams) payload_.unpack(req_status._ucount);
   return true;
+}
+
+std::optional<Cause> Transfer::advance_stream(const Group& world, const Completion& header) {
+  if (stream_ == nullptr) {
+    const Rank peer = communicator().in_world(sending() ? call_.peer : header.peer.value);
+    const std::uint64_t name = sending() ? serial_ : header.immediate;
+    stream_ = std::make_unique<Stream>(Stream::Route{world, peer, name, cookie(), sending()},
+                                       payload_, bytes_);
+  }
+  const auto ending = stream_->advance();
+  // The header has finished, so its cookie comes back at once, for another try.
+  if (!ending && stream_->is_stalled()) native_.announce(cookie());
+  return ending;
 }
 
 void Transfer::take_rejection(int error) {
@@ -176,6 +204,7 @@ void Transfer::cancel_if_rejected() {
 
 void Transfer::abandon(int error) {
   native_ = {};
+  stream_.reset();
   claim_.reset();
   req_status.MPI_ERROR = error;
 }

@@ -1,5 +1,5 @@
 // One of MPI's requests. Once started, it has one request of Orrery's, which the agent matches and
-// advances by itself.
+// advances by itself. If that is the header of a `Stream`, the stream follows it.
 //
 //     inactive --start--> under way --settle--> ended --complete--> inactive, if persistent
 //                             |                   ^
@@ -10,7 +10,7 @@
 
 #include "mpi/completion.hpp"
 #include "mpi/pml/communicator.hpp"
-#include "mpi/pml/payload.hpp"
+#include "mpi/pml/stream.hpp"
 
 namespace orrery::mpi::pml {
 
@@ -67,12 +67,12 @@ class Transfer : public ompi_request_t {
 
   enum class Posted : std::uint8_t { under_way, ended, no_room };
   /// `serial` names a send, should it be rejected. `take_finished` gives this one's address.
-  Posted post(std::uint64_t serial);
+  Posted post(const Group& world, std::uint64_t serial);
   [[nodiscard]] std::uint64_t serial() const { return serial_; }
   /// The agents decide whether it succeeds, with no call of the other rank's.
   void cancel();
-  /// Takes the outcome, if there is one yet.
-  bool settle();
+  /// Takes the outcome, if there is one yet. `world` carries the segments of streams.
+  bool settle(const Group& world);
   /// Ends it with an error, once nothing can touch its buffer.
   void abandon(int error);
   /// Ends a send whose message was dropped at the other end. Only a synchronous one gets the error.
@@ -83,6 +83,8 @@ class Transfer : public ompi_request_t {
 
  private:
   ~Transfer();
+  std::optional<Cause> advance_stream(const Group& world, const Completion& header);
+  [[nodiscard]] bool sends_stream() const;
   void post_receive();
   /// Returns whether the library has taken a copy, so that there is nothing to wait for.
   bool post_send();
@@ -94,6 +96,7 @@ class Transfer : public ompi_request_t {
   std::optional<Claim> claim_;
   std::uint64_t serial_ = 0;
   Request native_;
+  std::unique_ptr<Stream> stream_;
   bool cancelling_ = false;
   bool rejected_ = false;
   std::atomic<int> holders_ = 1;

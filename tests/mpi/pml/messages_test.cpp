@@ -29,7 +29,7 @@ INSTANTIATE_TEST_SUITE_P(, MpiCorner,
                                 "reused_numbers", "freed_requests", "leftovers", "joined_before",
                                 "joined_after", "made_communicators", "topologies",
                                 "shared_pointers", "discarded_synchronous_sends",
-                                "cancelled_unwanted_sends"),
+                                "cancelled_unwanted_sends", "streamed_messages"),
                          [](const auto& test) { return test.param; });
 
 /// Open MPI locks the whole file on NFS, and ranges on some other file systems.

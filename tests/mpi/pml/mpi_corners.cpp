@@ -383,6 +383,51 @@ bool seal_code() {
   return ::prctl(set_memory_deny_write_execute, 1L, 0L, 0L, 0L) == 0;
 }
 
+/// Such a message goes in segments, whose ends cut through its elements of 12 bytes.
+void streamed_messages() {
+  struct Item {
+    double value = -1;
+    int index = -1;
+  };
+  constexpr int count = 2'900'000;
+  if (rank != 0 && partner() != 0) return;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  std::vector<Item> items(count + 1);
+  MPI_Status status;
+  int number = 0;
+  if (rank == 0) {
+    for (int i = 0; i < count; ++i) items[i] = {i / 3.0, i};
+    MPI_Request unwanted = MPI_REQUEST_NULL;
+    MPI_Isend(items.data(), count, MPI_DOUBLE_INT, partner(), 1, world, &unwanted);
+    MPI_Cancel(&unwanted);
+    CHECK(MPI_Wait(&unwanted, &status) == 0 && MPI_Test_cancelled(&status, &number) == 0 && number);
+    for (int turn = 0; turn < 3; ++turn)
+      CHECK(MPI_Send(items.data(), count, MPI_DOUBLE_INT, partner(), 0, world) == 0);
+    return;
+  }
+  const auto check_first = [&](int filled) {
+    for (int i = 0; i < filled; ++i) CHECK(items[i].value == i / 3.0 && items[i].index == i);
+    CHECK(items[filled].value == -1);
+  };
+  CHECK(MPI_Recv(items.data(), large, MPI_DOUBLE_INT, 0, 0, world, &status) == MPI_ERR_TRUNCATE);
+  check_first(large);
+
+  MPI_Message message = MPI_MESSAGE_NULL;
+  MPI_Mprobe(MPI_ANY_SOURCE, 0, world, &message, &status);
+  CHECK(MPI_Get_count(&status, MPI_DOUBLE_INT, &number) == 0 && number == count);
+  CHECK(MPI_Mrecv(items.data(), count + 1, MPI_DOUBLE_INT, &message, &status) == 0);
+  CHECK(MPI_Get_count(&status, MPI_DOUBLE_INT, &number) == 0 && number == count);
+  check_first(count);
+
+  constexpr int length = count * 12;
+  std::vector<char> packed(length);
+  CHECK(MPI_Recv(packed.data(), length, MPI_PACKED, MPI_ANY_SOURCE, 0, world, &status) == 0);
+  items.assign(count + 1, {});
+  int position = 0;
+  MPI_Unpack(packed.data(), length, &position, items.data(), count, MPI_DOUBLE_INT, world);
+  check_first(count);
+}
+
 orrery_endpoint* job = nullptr;
 
 /// Neither library sees the other's messages, and MPI goes on after the program has left.
@@ -417,6 +462,7 @@ int main(int /*count*/, char** arguments) {
       {"cancelled_unwanted_sends", cancelled_unwanted_sends},
       {"topologies", topologies},
       {"shared_pointers", shared_pointers},
+      {"streamed_messages", streamed_messages},
       {"truncation", truncation},
       {"reused_numbers", reused_numbers},
       {"freed_requests", freed_requests},
