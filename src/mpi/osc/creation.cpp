@@ -50,13 +50,18 @@ int gather_cards(const Conference& conference, const Card& own, std::vector<Card
 int share_memory(const Conference& conference, const std::vector<Card>& cards, int error,
                  Module& module) {
   std::size_t length = 0;
-  for (const Card& card : cards) length += card.span;
+  std::size_t own_start = 0;
+  const Card& own = cards[conference.own_rank()];
+  for (const Card& card : cards) {
+    if (&card == &own) own_start = length;
+    length += card.span;
+  }
   const bool makes_file = error == MPI_SUCCESS && conference.own_rank() == 0;
   FileName name = makes_file ? make_shared_file(length) : FileName{};
   const int failure = conference.broadcast(std::span(name));
   if (error == MPI_SUCCESS) error = failure;
   if (error == MPI_SUCCESS) {
-    module.memory = Mapping::of_file(name, length);
+    module.memory = Mapping::of_file(name, length, own_start, own.span);
     if (!module.memory) error = MPI_ERR_NO_MEM;
   }
   error = conference.agree(error);

@@ -6,17 +6,29 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 
 namespace orrery::mpi::osc {
 namespace {
 
-/// Without this check, a lack of room would show only later, as a bus error.
+/// Without this check, a hopeless window would fill the file system before it failed.
 bool has_room(int file, std::size_t length) {
   struct statvfs volume {};
   if (::fstatvfs(file, &volume) != 0 || volume.f_blocks == 0) return true;
   return length / volume.f_frsize <= volume.f_bavail;
+}
+
+/// A signal can undo a whole call, so each takes only a little.
+bool reserve(int file, std::size_t start, std::size_t length) {
+  constexpr std::size_t step = 1 << 20;
+  for (std::size_t done = 0; done < length; done += step) {
+    const auto part = static_cast<off_t>(std::min(step, length - done));
+    if (TEMP_FAILURE_RETRY(::fallocate(file, 0, static_cast<off_t>(start + done), part)) != 0)
+      return errno == EOPNOTSUPP;
+  }
+  return true;
 }
 
 }  // namespace
@@ -40,10 +52,12 @@ std::optional<Mapping> Mapping::of_own_memory(std::size_t length) {
   return map(length, MAP_PRIVATE | MAP_ANONYMOUS, -1);
 }
 
-std::optional<Mapping> Mapping::of_file(const FileName& name, std::size_t length) {
+std::optional<Mapping> Mapping::of_file(const FileName& name, std::size_t length,
+                                        std::size_t own_start, std::size_t own_length) {
   const int file = ::open(name.data(), O_RDWR | O_CLOEXEC);
   if (file < 0) return std::nullopt;
-  auto mapping = map(length, MAP_SHARED, file);
+  auto mapping =
+      reserve(file, own_start, own_length) ? map(length, MAP_SHARED, file) : std::nullopt;
   ::close(file);
   return mapping;
 }

@@ -18,7 +18,10 @@ FileName make_shared_file(std::size_t length);
 class Mapping {
  public:
   static std::optional<Mapping> of_own_memory(std::size_t length);
-  static std::optional<Mapping> of_file(const FileName& name, std::size_t length);
+  /// Also takes the pages of this rank's own part, which places them near it. It fails if the file
+  /// system has no room for them, which would otherwise show only later, as a bus error.
+  static std::optional<Mapping> of_file(const FileName& name, std::size_t length,
+                                        std::size_t own_start, std::size_t own_length);
 
   Mapping(Mapping&& other) noexcept
       : start_(std::exchange(other.start_, nullptr)), length_(other.length_) {}

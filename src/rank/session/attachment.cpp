@@ -1,5 +1,6 @@
 #include "rank/session/attachment.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -25,6 +26,14 @@ tl::unexpected<AttachFailure> passing(std::string reason) {
 
 tl::unexpected<AttachFailure> lasting(std::string reason) {
   return tl::unexpected(AttachFailure{std::move(reason), true});
+}
+
+/// Yama keeps one tracer for each process. MPI's transports for shared memory allow any of the
+/// user's processes, so that ranks can copy from each other, and naming the agent would undo that.
+unsigned long tracer_for(pid_t agent) {
+  const bool has_mpi_transports = ::dlsym(RTLD_DEFAULT, "PMPI_Init") != nullptr &&
+                                  bootstrap::read_variable("OMPI_MCA_btl") != "self";
+  return has_mpi_transports ? PR_SET_PTRACER_ANY : static_cast<unsigned long>(agent);
 }
 
 Step judge(wire::AttachRefusal refusal) {
@@ -121,7 +130,7 @@ class Attempt {
     if (auto received = receive(writable_bytes_of(challenge)); !received) return received;
     if (challenge.wire_version != wire::version) return judge(wire::AttachRefusal::wrong_version);
     // This fails where there is no Yama, and then nothing needs allowing.
-    ::prctl(PR_SET_PTRACER, static_cast<unsigned long>(challenge.agent_process), 0, 0, 0);
+    ::prctl(PR_SET_PTRACER, tracer_for(challenge.agent_process), 0, 0, 0);
 
     const wire::AttachRequest request{
         .slot = placement_.slot,
