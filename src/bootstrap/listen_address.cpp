@@ -25,20 +25,36 @@ wire::NetworkAddress from_ipv4(in_addr_t host) {
   return address;
 }
 
-/// Those with an IPv4 address and a carrier. IPv6 takes an explicit address.
+/// Such a bridge has the same address on every host, and leads only to that host's guests.
+bool is_for_containers(const Interface& interface) {
+  const auto names = {"docker", "virbr", "cni", "podman", "lxcbr", "lxdbr", "flannel"};
+  // Docker names each further network by twelve digits of its id.
+  return (interface.name.starts_with("br-") && interface.name.size() == 15) ||
+         std::ranges::any_of(names, [&](auto name) { return interface.name.starts_with(name); });
+}
+
+/// An entry for each address with a carrier, except link-local ones. The likeliest to lead to other
+/// hosts come first: IPv4 before IPv6, and both before containers' bridges.
 std::vector<Interface> running_interfaces() {
   std::vector<Interface> interfaces;
   ifaddrs* list = nullptr;
   if (::getifaddrs(&list) != 0) return interfaces;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET ||
-        (entry->ifa_flags & IFF_RUNNING) == 0) {
-      continue;
+    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_RUNNING) == 0) continue;
+    if (entry->ifa_addr->sa_family == AF_INET) {
+      const auto* ipv4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+      interfaces.push_back({entry->ifa_name, from_ipv4(ipv4->sin_addr.s_addr)});
+    } else if (entry->ifa_addr->sa_family == AF_INET6) {
+      const in6_addr& host = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr;
+      if (IN6_IS_ADDR_LINKLOCAL(&host)) continue;
+      interfaces.push_back({entry->ifa_name, {}});
+      std::memcpy(interfaces.back().address.host.data(), &host, sizeof(host));
     }
-    const auto* ipv4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    interfaces.push_back({entry->ifa_name, from_ipv4(ipv4->sin_addr.s_addr)});
   }
   ::freeifaddrs(list);
+  std::ranges::stable_sort(interfaces, {}, [](const Interface& one) {
+    return std::pair{is_for_containers(one), !os::is_ipv4(one.address)};
+  });
   return interfaces;
 }
 
@@ -86,7 +102,9 @@ Outcome<wire::NetworkAddress> choose_listen_address(Reach reach) {
 
 std::vector<std::string> outward_interface_names() {
   std::vector<std::string> names;
-  for (const Interface& one : outward_interfaces()) names.push_back(one.name);
+  for (const Interface& one : outward_interfaces()) {
+    if (std::ranges::count(names, one.name) == 0) names.push_back(one.name);
+  }
   return names;
 }
 

@@ -91,7 +91,7 @@ Outcome<> Machine::start_mpi_servers() {
   const auto abort = [this](const Failure& failure) { fail(failure); };
   const auto connected = std::bind_front(&Machine::on_mpi_beginning, this);
   return mpi_.emplace(loop_, plan_, seat_.table, place_.id, ServerHost{fence, abort, connected})
-      .start();
+      .start(place_.cores);
 }
 
 /// Once a rank has called MPI_Init, whatever else it runs is its own business.

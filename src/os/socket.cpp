@@ -27,10 +27,6 @@ constexpr Duration least_retransmission_time = 8ms;
 constexpr int least_retransmission_option = 45;
 constexpr int first_receive_window = 2 * mebibyte;
 
-bool is_ipv4(const wire::NetworkAddress& address) {
-  return std::equal(ipv4_prefix.begin(), ipv4_prefix.end(), address.host.begin());
-}
-
 wire::NetworkAddress from_kernel(const sockaddr* kernel) {
   wire::NetworkAddress address;
   if (kernel->sa_family == AF_INET) {
@@ -108,6 +104,10 @@ Outcome<> move_all(const Descriptor& socket, Span bytes, short events, Instant d
 }
 
 }  // namespace
+
+bool is_ipv4(const wire::NetworkAddress& address) {
+  return std::equal(ipv4_prefix.begin(), ipv4_prefix.end(), address.host.begin());
+}
 
 SocketAddress::SocketAddress(const wire::NetworkAddress& address) {
   if (is_ipv4(address)) {

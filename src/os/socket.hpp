@@ -28,6 +28,7 @@ class SocketAddress {
 Outcome<wire::NetworkAddress> resolve(std::string_view text);
 std::string to_string(const wire::NetworkAddress& address);
 bool is_loopback(const wire::NetworkAddress& address);
+bool is_ipv4(const wire::NetworkAddress& address);
 Outcome<wire::NetworkAddress> local_address(const Descriptor& socket);
 /// Fails unless the socket is connected.
 Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket);

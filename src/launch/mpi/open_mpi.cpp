@@ -10,6 +10,7 @@
 
 #include "bootstrap/listen_address.hpp"
 #include "launch/mpi/linkage.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -99,9 +100,17 @@ void select_tcp_interface(const wire::NetworkAddress& agent_address, Environment
   // Open MPI gives up TCP altogether if it is told both what to include and what to exclude.
   if (environment.find("OMPI_MCA_btl_tcp_if_exclude") || files_choose_interfaces(environment))
     return;
-  if (const auto name = bootstrap::interface_name_of(agent_address)) {
-    set_parameter(environment, "btl_tcp_if_include", *name);
-  }
+  const auto name = bootstrap::interface_name_of(agent_address);
+  if (!name || environment.find("OMPI_MCA_btl_tcp_if_include")) return;
+  set_parameter(environment, "btl_tcp_if_include", *name);
+  if (os::is_loopback(agent_address)) return;
+  // The interface's other addresses may lead nowhere too.
+  if (environment.find("OMPI_MCA_btl_tcp_disable_family")) return;
+  set_parameter(environment, "btl_tcp_disable_family", os::is_ipv4(agent_address) ? "6" : "4");
+  std::string host = os::to_string(agent_address);
+  host.erase(host.rfind(':'));
+  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  set_parameter(environment, "hook_orrery_address", host);
 }
 
 /// This names one component, so if that is missing MPI_Init fails, rather than taking another.
@@ -127,6 +136,25 @@ void select_sound_algorithms(const JobPlan& plan, Environment& environment) {
   set_parameter(environment, "coll_libnbc_ireduce_algorithm", "binomial");
 }
 
+/// Open MPI fills MPI_INFO_ENV from these.
+void describe_start(const JobPlan& plan, const LocalMachine& machine, Environment& environment) {
+  const auto& command = plan.options.command;
+  environment.set("OMPI_COMMAND", plan.program.filename().string());
+  environment.remove("OMPI_ARGV");
+  // The kernel refuses a variable of over 128 KB, and no value of an MPI_Info is that long.
+  if (command.size() > 1) {
+    environment.set(
+        "OMPI_ARGV",
+        fmt::to_string(fmt::join(command.begin() + 1, command.end(), " ")).substr(0, 4096));
+  }
+  environment.set("OMPI_NUM_APP_CTX", "1");
+  environment.set("OMPI_FIRST_RANKS", "0");
+  environment.set("OMPI_FILE_LOCATION", plan.folder_of(machine.id).string());
+  std::error_code error;
+  const auto folder = std::filesystem::current_path(error);
+  if (!error) environment.set("OMPI_MCA_initial_wdir", folder.string());
+}
+
 bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
   if (!machine.cores.ranks.empty()) return machine.cores.spare.empty();
   cpu_set_t allowed;
@@ -141,6 +169,7 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   insist_on_launcher(plan, environment);
   if (plan.folder.empty()) return;
 
+  describe_start(plan, machine, environment);
   set_parameter(environment, "hwloc_base_binding_policy", "none");
   // Open MPI never sleeps, so this is how a rank that waits for the agent lets it run.
   if (lacks_a_spare_core(plan, machine)) set_parameter(environment, "mpi_yield_when_idle", "1");
@@ -174,6 +203,7 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
 }
 
 void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank, Environment& environment) {
+  environment.set("OMPI_APP_CTX_NUM_PROCS", std::to_string(table.ranks.size()));
   const wire::PeerId place = table.ranks[rank.value];
   const auto neighbours = std::ranges::count(table.ranks, place.machine, &wire::PeerId::machine);
   environment.set("OMPI_COMM_WORLD_RANK", std::to_string(rank.value));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "bootstrap/listen_address.hpp"
+#include "launch/mpi/locality.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -61,6 +62,25 @@ std::vector<std::string> list_ranks(const wire::JobTable& table) {
   return lists;
 }
 
+/// PMIx works out the ranks' places from the job's map only if it is told nothing of any rank. So
+/// where there are `localities` to tell, each rank's place goes with them.
+std::vector<std::vector<pmix_info_t>> describe_ranks(const wire::JobTable& table,
+                                                     wire::MachineId own,
+                                                     const std::vector<std::string>& localities) {
+  std::vector<std::vector<pmix_info_t>> lists;
+  for (pmix_rank_t rank = 0; !localities.empty() && rank < table.ranks.size(); ++rank) {
+    const wire::PeerId place = table.ranks[rank];
+    const pmix_value_t slot{PMIX_UINT16, {.uint16 = place.slot.value}};
+    lists.push_back({pmix_info(PMIX_RANK, {PMIX_PROC_RANK, {.rank = rank}}),
+                     pmix_info(PMIX_NODEID, count_value(place.machine.value)),
+                     pmix_info(PMIX_LOCAL_RANK, slot), pmix_info(PMIX_NODE_RANK, slot)});
+    if (place.machine != own) continue;
+    lists.back().push_back(
+        pmix_info(PMIX_LOCALITY_STRING, text_value(localities[place.slot.value].c_str())));
+  }
+  return lists;
+}
+
 }  // namespace
 
 /// These run on PMIx's own thread.
@@ -109,8 +129,8 @@ PmixServer::PmixServer(EventLoop& loop, const wire::JobTable& table, const Secre
                        ServerHost host)
     : loop_(loop), table_(table), host_(std::move(host)), job_name_(name_job(table, secret)) {}
 
-Outcome<> PmixServer::start(wire::MachineId machine, const std::filesystem::path& folder,
-                            bool simulated) {
+Outcome<> PmixServer::start(wire::MachineId machine, const MachineCores& cores,
+                            const std::filesystem::path& folder, bool simulated) {
   const auto library = bootstrap::PmixLibrary::load();
   if (!library) return tl::unexpected(library.error());
   pmix_ = *library;
@@ -134,11 +154,12 @@ Outcome<> PmixServer::start(wire::MachineId machine, const std::filesystem::path
   return pmix_
       ->check("start the PMIx server",
               pmix_->server_init(&upcalls, settings.data(), settings.size()))
-      .and_then([&] { return register_job(machine, folder, hosts); })
+      .and_then([&] { return register_job(machine, cores, folder, hosts); })
       .and_then([&] { return register_ranks(machine); });
 }
 
-Outcome<> PmixServer::register_job(wire::MachineId machine, const std::filesystem::path& folder,
+Outcome<> PmixServer::register_job(wire::MachineId machine, const MachineCores& cores,
+                                   const std::filesystem::path& folder,
                                    const std::vector<std::string>& hosts) {
   const std::vector<std::string> ranks = list_ranks(table_);
   const std::string host_map = fmt::to_string(fmt::join(hosts, ","));
@@ -152,7 +173,7 @@ Outcome<> PmixServer::register_job(wire::MachineId machine, const std::filesyste
 
   const auto local = std::ranges::count(table_.ranks, machine, &wire::PeerId::machine);
   connected_ = std::vector<std::atomic<bool>>(local);
-  std::array facts{
+  std::vector facts{
       pmix_info(PMIX_JOBID, text_value(job_name_.c_str())),
       pmix_info(PMIX_JOB_SIZE, count_value(table_.ranks.size())),
       pmix_info(PMIX_UNIV_SIZE, count_value(table_.ranks.size())),
@@ -168,6 +189,13 @@ Outcome<> PmixServer::register_job(wire::MachineId machine, const std::filesyste
       pmix_info(PMIX_NSDIR, text_value(folder.c_str())),
       pmix_info(PMIX_TDIR_RMCLEAN, {PMIX_BOOL, {.flag = true}}),
   };
+  const auto localities = describe_localities(cores, local);
+  auto of_ranks = describe_ranks(table_, machine, localities);
+  std::deque<pmix_data_array_t> lists;
+  for (auto& list : of_ranks) {
+    lists.push_back({PMIX_INFO, list.size(), list.data()});
+    facts.push_back(pmix_info(PMIX_PROC_DATA, {PMIX_DATA_ARRAY, {.darray = &lists.back()}}));
+  }
   // With no callback, this waits for the result.
   const pmix_proc_t job = pmix_process(job_name_, PMIX_RANK_WILDCARD);
   return pmix_->check("register the job",

@@ -22,7 +22,8 @@ class PmixServer {
   PmixServer(const PmixServer&) = delete;
 
   /// Keeps its files in `folder`.
-  Outcome<> start(wire::MachineId machine, const std::filesystem::path& folder, bool simulated);
+  Outcome<> start(wire::MachineId machine, const MachineCores& cores,
+                  const std::filesystem::path& folder, bool simulated);
   /// Adds the variables by which the rank finds this server.
   Outcome<> introduce(Rank rank, bootstrap::Environment& environment) const;
 
@@ -44,7 +45,8 @@ class PmixServer {
   };
   struct Upcalls;
 
-  Outcome<> register_job(wire::MachineId machine, const std::filesystem::path& folder,
+  Outcome<> register_job(wire::MachineId machine, const MachineCores& cores,
+                         const std::filesystem::path& folder,
                          const std::vector<std::string>& hosts);
   Outcome<> register_ranks(wire::MachineId machine);
   void queue_fence(Fence fence);

@@ -44,7 +44,7 @@ ServerHost MpiServers::watch_protocols(const ServerHost& host) {
   return watched;
 }
 
-Outcome<> MpiServers::start() {
+Outcome<> MpiServers::start(const MachineCores& cores) {
   const std::filesystem::path folder = plan_.folder_of(machine_);
   if (::mkdir(folder.c_str(), S_IRWXU) != 0) return system_failure("create " + folder.string());
   const auto serve_pmi = [this](Descriptor caller) {
@@ -53,7 +53,7 @@ Outcome<> MpiServers::start() {
   guard_pmix_port(serve_pmi, [this] {
     loop_.post([] { report("refused another user's process at the port for MPI_Init"); });
   });
-  return pmix_.start(machine_, folder, plan_.on_one_host());
+  return pmix_.start(machine_, cores, folder, plan_.on_one_host());
 }
 
 Outcome<> MpiServers::introduce(Rank rank, bootstrap::Environment& environment) const {

@@ -18,7 +18,7 @@ class MpiServers {
   MpiServers(EventLoop& loop, const JobPlan& plan, const wire::JobTable& table,
              wire::MachineId machine, const ServerHost& host);
 
-  Outcome<> start();
+  Outcome<> start(const MachineCores& cores);
   /// Adds the variables by which the rank finds either server.
   Outcome<> introduce(Rank rank, bootstrap::Environment& environment) const;
 

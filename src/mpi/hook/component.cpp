@@ -1,7 +1,8 @@
-// A component that Open MPI calls at the end of MPI_Init, on either transport. It wraps those of
+// A component that Open MPI calls during MPI_Init, on either transport. It wraps those of
 // Open MPI's functions that give wrong answers, and for which there is no kind of component.
 #include <cstdio>
 
+#include "mpi/hook/addresses.hpp"
 #include "mpi/hook/communicators.hpp"
 #include "mpi/hook/datatypes.hpp"
 #include "mpi/hook/external32.hpp"
@@ -42,5 +43,7 @@ extern "C" {
     .hookm_version = {OMPI_HOOK_BASE_VERSION_1_0_0, .mca_component_name = "orrery",
                       .mca_close_component = orrery::mpi::hook::close_component,
                       .mca_register_component_params = orrery::mpi::require_own_version},
+    .hookm_mpi_init_top_post_opal = [](int, char**, int,
+                                       int*) { orrery::mpi::hook::hide_other_addresses(); },
     .hookm_mpi_init_bottom = orrery::mpi::hook::mend_open_mpi};
 }
