@@ -56,8 +56,9 @@ Agent::Agent(Inheritance inheritance)
       owner_(std::move(inheritance.owner)),
       ledger_(std::move(inheritance.ledger)),
       engine_(*this, settings_, inheritance.table, plan_.machine, now_),
+      lenders_(std::move(inheritance.lending_board)),
       sessions_(settings_, plan_, *inheritance.table, std::move(inheritance.rank_listener), poller_,
-                engine_, cores_),
+                engine_, cores_, lenders_),
       bulk_lanes_(cores_, plan_.machine, settings_.checksum),
       network_(plan_.secret, std::move(inheritance.sockets), poller_, engine_, bulk_lanes_,
                SharedSettings::of(settings_)),
@@ -66,7 +67,11 @@ Agent::Agent(Inheritance inheritance)
                       ring(bulk_lanes_.board().doorbell);
                       placement_.stand_by();
                     },
-                .control = [this] { control(); }}) {
+                .control = [this] { control(); }}),
+      polling_threads_(cores_, lenders_, threads_.lock(), poller_,
+                       {.has_results = [this] { return bulk_lanes_.board().has_events(); },
+                        .round = std::bind_front(&Agent::run_on_lent_core, this),
+                        .ring = [this] { ring(bulk_lanes_.board().doorbell); }}) {
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
   poller_.watch(bulk_lanes_.board().doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   poller_.watch(bulk_lanes_.board().poller.descriptor(), EPOLLIN, {Source::lanes});
@@ -78,7 +83,8 @@ int Agent::run() {
   // Ranks that ended before this agent began must be known before any roster is written.
   if (owner_) hear_owner(EPOLLIN);
   // Later the ranks may have taken all the threads that the user is allowed.
-  if (!bulk_lanes_.workers().start() || !threads_.run()) {
+  const bool has_workers = bulk_lanes_.workers().start();
+  if (!has_workers || !threads_.run([this] { polling_threads_.start(); })) {
     std::fputs("orrery-agent: cannot start a thread; see `ulimit -u`\n", stderr);
     return 2;
   }
@@ -87,6 +93,7 @@ int Agent::run() {
 
 /// What a thread does from taking the engine lock until it has lost it, or the agent ends.
 void Agent::control() {
+  polling_threads_.note_takeover();
   placement_.begin();
   if (!(plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks())) return;
   if (owner_ && finished_ && engine_.may_exit()) {
@@ -123,7 +130,9 @@ bool Agent::run_on_own_core() {
 
 /// Takes in all that needs no system call to be found. False if there was nothing.
 bool Agent::take_local_work() {
-  bool found = sessions_.take_commands() > 0;
+  const std::size_t commands = sessions_.take_commands();
+  operations_ += commands;
+  bool found = commands > 0;
   found |= threads_.run_late_sequels();
   if (network_.take_results()) {
     cores_.set_waiting(sessions_.waiting_cores());
@@ -152,7 +161,8 @@ bool Agent::idle() {
     return copy_a_piece();
   }
   if (now_ - worked_at_ >= polling_time) {
-    if (handle(sleep())) worked_at_ = now_;
+    if (!sleep()) return false;
+    if (handle(ready_)) worked_at_ = now_;
     if (!make_copies()) return false;
     flush(true);
   }
@@ -162,11 +172,11 @@ bool Agent::idle() {
 /// Here every system call is taken from a rank's compute. So each round sends to a machine once,
 /// and under load the rounds come on a timer.
 bool Agent::run_among_ranks() {
-  for (auto events = std::span<const epoll_event>{poller_.wait(events_, 0ns)}; !over_;) {
+  for (ready_ = poller_.wait(events_, 0ns); !over_;) {
     advance_clock();
     const Instant round_start = now_;
     resume_reading();
-    handle(events);
+    handle(ready_);
     threads_.run_late_sequels();
     network_.take_results();
     // The reports go out first, and the commands are looked at again last. A rank that posts a read
@@ -181,11 +191,50 @@ bool Agent::run_among_ranks() {
     }
     const bool work_is_left = end_round(commands);
     if (has_stalled_lanes() && !copy_a_piece()) return false;
+    if (operations_ > 0) polling_threads_.note_traffic(Clock::now());
+    if (!over_ && polling_threads_.want_lock(Clock::now())) {
+      threads_.lock().put_down(PollingThreads::patience);
+      return false;
+    }
     placement_.review(Clock::now());
-    const bool goes_on = over_ || work_is_left || await_batch(round_start);
-    events = goes_on ? poller_.wait(events_, 0ns) : sleep();
+    bool goes_on = over_ || work_is_left;
+    if (!goes_on && !await_batch(round_start, goes_on)) return false;
+    if (goes_on) {
+      ready_ = poller_.wait(events_, 0ns);
+    } else if (!sleep()) {
+      return false;
+    }
   }
   return true;
+}
+
+/// Here a rank is waiting, so all that is found is answered at once.
+std::optional<PollingThreads::RoundEnd> Agent::run_on_lent_core(std::span<const epoll_event> events,
+                                                                bool is_last) {
+  if (over_) {
+    polling_threads_.stop();
+    return PollingThreads::RoundEnd{.next_due = now_};
+  }
+  threads_.set_patience(PollingThreads::patience);
+  if (is_resting_) {
+    end_rest();
+    ring(dismissal_);
+  }
+  advance_clock();
+  bool worked = handle(events);
+  worked |= take_local_work();
+  if (worked && !make_copies()) return std::nullopt;
+  flush(is_last || !worked);
+  if (network_.take_news_of_slices()) dispatch_lanes();
+  if (!is_last && has_stalled_lanes() && !copy_a_piece()) return std::nullopt;
+
+  const bool work_is_left = !network_.prepare_to_sleep() || engine_.has_more_to_flush() ||
+                            has_copies() || has_stalled_lanes();
+  const bool owes = engine_.owes_acknowledgements();
+  const Duration pause = owes ? reply_time : idle_flush_interval;
+  return PollingThreads::RoundEnd{.next_due = work_is_left ? now_ : Clock::now() + pause,
+                                  .had_operations = std::exchange(operations_, 0) > 0,
+                                  .is_unfinished = work_is_left || owes};
 }
 
 /// True if work is left for another round.
@@ -245,14 +294,15 @@ bool Agent::copy_a_piece() {
   return threads_.call([&] { bulk_lanes_.workers().work_here(bytes); }, [] {});
 }
 
-/// Lets work gather until the next round is due. False if the load is too light for that, or a rank
+/// Lets work gather until the next round is due, unless the load is too light for that, or a rank
 /// is waiting.
-bool Agent::await_batch(Instant round_start) {
+bool Agent::await_batch(Instant round_start, bool& has_waited) {
   batching_.note_round(std::exchange(operations_, 0));
   const Duration period = batching_.period();
   // However long a round takes, the rank gets its core back for half a period.
   const Duration delay = std::max(period - (Clock::now() - round_start), period / 2);
-  return period > 0ns && sessions_.let_commands_gather(delay);
+  has_waited = period > 0ns && sessions_.prepare_to_batch();
+  return !has_waited || rest([&] { sessions_.await_doorbell(delay); });
 }
 
 void Agent::flush(bool bare_acknowledgements) {
@@ -268,18 +318,39 @@ void Agent::dispatch_lanes() {
   bulk_lanes_.workers().dispatch();
 }
 
-/// Returns the events that ended the sleep.
-std::span<const epoll_event> Agent::sleep() {
+bool Agent::sleep() {
   bulk_lanes_.board().control_asleep = true;
   const bool may_sleep = !engine_.has_more_to_flush() && !has_copies() &&
                          sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
   Instant until = sessions_.next_visit(now_, engine_.next_flush() + suspended_);
   if (bulk_lanes_.workers().are_at_work() || bulk_lanes_.watch().has_turns())
     until = std::min(until, bulk_lanes_.watch().next_look());
-  const auto events = poller_.wait(events_, may_sleep ? until - now_ : 0ns);
+  const Duration patience = may_sleep ? until - now_ : 0ns;
+  if (!dismissal_ || patience <= 0ns) {
+    ready_ = poller_.wait(events_, patience);
+    end_rest();
+    return true;
+  }
+  if (!rest([&] { poller_.await_unless_rung(dismissal_, patience); })) return false;
+  ready_ = poller_.wait(events_, 0ns);
+  return true;
+}
+
+/// Waits with the engine lock down, so that a polling thread can take it at once.
+bool Agent::rest(absl::FunctionRef<void()> wait) {
+  is_resting_ = true;
+  const EngineLock::Mark mark = threads_.lock().put_down(EngineLock::endless);
+  wait();
+  if (!threads_.lock().take(mark)) return false;
+  end_rest();
+  return true;
+}
+
+/// Tells the ranks and the copy workers that they need not ring.
+void Agent::end_rest() {
+  is_resting_ = false;
   bulk_lanes_.board().control_asleep = false;
   sessions_.wake();
-  return events;
 }
 
 /// True if there was traffic.

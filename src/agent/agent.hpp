@@ -11,6 +11,7 @@
 #include "agent/insight/instruments.hpp"
 #include "agent/ledger_file.hpp"
 #include "agent/network.hpp"
+#include "agent/polling_threads.hpp"
 #include "agent/sessions.hpp"
 
 namespace orrery::agent {
@@ -26,6 +27,7 @@ struct Inheritance {
   os::AgentSockets sockets;
   Descriptor owner;
   std::optional<LedgerFile> ledger;
+  PublishedMemory lending_board;  ///< Not inherited, but as much a condition of starting.
 };
 
 class Agent final : core::Host {
@@ -42,10 +44,15 @@ class Agent final : core::Host {
   [[nodiscard]] bool run_on_own_core();
   [[nodiscard]] bool idle();
   [[nodiscard]] bool run_among_ranks();
+  [[nodiscard]] bool await_batch(Instant round_start, bool& has_waited);
+  [[nodiscard]] bool sleep();
+  [[nodiscard]] bool rest(absl::FunctionRef<void()> wait);
   [[nodiscard]] bool make_copies();
   [[nodiscard]] bool make_batch(core::CopyBatch& batch);
   [[nodiscard]] bool copy_a_piece();
 
+  std::optional<PollingThreads::RoundEnd> run_on_lent_core(std::span<const epoll_event> events,
+                                                           bool is_last);
   bool take_local_work();
   std::span<const epoll_event> poll_sockets();
   [[nodiscard]] bool has_copies() const {
@@ -55,10 +62,9 @@ class Agent final : core::Host {
     return bulk_lanes_.workers().is_stalled() && threads_.may_call();
   }
   bool end_round(std::size_t commands);
-  bool await_batch(Instant round_start);
   void flush(bool bare_acknowledgements);
   void dispatch_lanes();
-  std::span<const epoll_event> sleep();
+  void end_rest();
   bool handle(std::span<const epoll_event> events);
   bool resume_reading();
   void advance_clock();
@@ -187,12 +193,17 @@ class Agent final : core::Host {
   wire::JobEnding told_ending_;
   Instant pulsed_at_;
   Instruments instruments_{settings_, poller_, engine_};
+  Lenders lenders_;
   Sessions sessions_;
   BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
   Network network_;
   CopyExecutor executor_;
 
   std::array<epoll_event, 64> events_{};
+  std::span<const epoll_event> ready_;  ///< Those of them that ended the last sleep.
+  /// Ends the sleep of a control thread whose lock a polling thread has taken.
+  const Descriptor dismissal_ =
+      plan_.cores == wire::CoreLayout::full ? make_doorbell() : Descriptor{};
   ControlPlacement placement_{cores_};
   Batching batching_;
   std::size_t operations_ = 0;  ///< Commands, completions and reads since the thread last slept.
@@ -201,13 +212,15 @@ class Agent final : core::Host {
   Instant polled_at_;
   Instant flushed_at_;
   Instant acknowledged_at_;
+  bool is_resting_ = false;  ///< The control thread has put down the lock to wait.
   bool finished_ = false;
   bool over_ = false;
   bool warned_of_doubt_ = false;
   bool warned_of_successor_ = false;
   int status_ = 0;
-  /// Last, so that its threads end before anything that they use.
+  // These come last, so that their threads end before anything that they use.
   ControlThreads threads_;
+  PollingThreads polling_threads_;
 };
 
 }  // namespace orrery::agent

@@ -28,10 +28,14 @@ void ControlPlacement::stand_by() const {
 }
 
 void ControlPlacement::begin() {
-  // The thread that this one has overtaken may still be computing on its core.
-  if (cores_.layout() == wire::CoreLayout::full)
-    cores_.control = (cores_.control + 1) % cores_.size();
-  cores_.move_to(cores_.control);
+  // It stays where the kernel has found room for it.
+  for (Cores::Index core = 0; core < cores_.size(); ++core) {
+    if (cores_.layout() == wire::CoreLayout::full &&
+        cores_.number_of(core) == static_cast<unsigned>(::sched_getcpu()))
+      here_ = core;
+  }
+  cores_.control = here_;
+  cores_.move_to(here_);
   ask_for_short_time_slices(cores_.layout() == wire::CoreLayout::spare ? 0ns : control_time_slice);
   // The usual slack would add 50 us to the time between two batches.
   ::prctl(PR_SET_TIMERSLACK, 1000);
@@ -41,7 +45,7 @@ void ControlPlacement::begin() {
 void ControlPlacement::review(Instant now) {
   if (cores_.layout() != wire::CoreLayout::full || now - reviewed_at_ < review_interval) return;
   reviewed_at_ = now;
-  const Cores::Index here = cores_.control;
+  const Cores::Index here = here_;
   const Duration cpu = thread_cpu_time();
   cores_.charge(here, cpu - std::exchange(charged_cpu_, cpu));
   if (cpu - cpu_at_arrival_ < shortest_stay) return;
@@ -57,7 +61,7 @@ void ControlPlacement::review(Instant now) {
   }
   if (cheapest == here) return;
   cpu_at_arrival_ = cpu;
-  cores_.control = cheapest;
+  cores_.control = here_ = cheapest;
   cores_.move_to(cheapest);
 }
 

@@ -23,6 +23,7 @@ class ControlPlacement {
  private:
   Cores& cores_;
   cpu_set_t all_cores_{};
+  Cores::Index here_ = 0;
   Instant reviewed_at_;
   Duration charged_cpu_{};
   Duration cpu_at_arrival_{};

@@ -9,9 +9,10 @@
 
 namespace orrery::agent {
 
-bool ControlThreads::run() {
-  if (timer_.works()) replenish();
+bool ControlThreads::run(absl::FunctionRef<void()> started) {
+  if (lock_.works()) replenish();
   if (!may_call()) return false;
+  started();
   duties_.control();
   ++standing_by_;
   serve();
@@ -33,18 +34,9 @@ void ControlThreads::replenish() {
 
 bool ControlThreads::run_without_lock(absl::FunctionRef<void()> job, bool is_slow) {
   ORRERY_INVARIANT(may_call());
-  const Instant now = Clock::now();
-  overdue_at_.store(is_slow ? now : now + patience, std::memory_order_relaxed);
-  // In this order, a thread whose timer has just ended either sees the lock down, or has been seen
-  // to need a new timer.
-  std::uint64_t down = ++lock_;
-  if (is_slow) {
-    set_timer(now);
-  } else if (timer_ends_at_.load() < now + patience) {
-    set_timer(now + timer_lead);
-  }
+  const EngineLock::Mark mark = lock_.put_down(is_slow ? 0ns : patience_);
   job();
-  return lock_.compare_exchange_strong(down, down + 1);
+  return lock_.take(mark);
 }
 
 void ControlThreads::leave_sequel(std::function<void()> sequel) {
@@ -65,13 +57,14 @@ bool ControlThreads::run_late_sequels() {
 
 void ControlThreads::stop() {
   stopped_ = true;
-  set_timer(Clock::now());
+  lock_.end_timer();
 }
 
 /// The caller has been counted as standing by.
 void ControlThreads::serve() {
   while (await_lock()) {
     --standing_by_;
+    patience_ = patience;
     replenish();
     duties_.control();
     ++standing_by_;
@@ -83,26 +76,10 @@ bool ControlThreads::await_lock() {
   duties_.stand_by();
   const std::lock_guard only_one(watching_);
   while (!stopped_) {
-    if (take_lock_if_overdue()) return true;
-    timer_.await();
+    if (lock_.take_if_overdue()) return true;
+    lock_.await_timer();
   }
   return false;
-}
-
-/// If the lock is down and it returns false, the timer is set.
-bool ControlThreads::take_lock_if_overdue() {
-  timer_ends_at_.store({});
-  std::uint64_t seen = lock_.load();
-  if (seen % 2 == 0) return false;
-  const Instant overdue_at = overdue_at_.load(std::memory_order_relaxed);
-  if (Clock::now() >= overdue_at) return lock_.compare_exchange_strong(seen, seen + 1);
-  set_timer(overdue_at);
-  return false;
-}
-
-void ControlThreads::set_timer(Instant end) {
-  timer_ends_at_.store(end);
-  timer_.set(end);
 }
 
 }  // namespace orrery::agent

@@ -1,4 +1,4 @@
-// The threads that run the engine, one at a time, and the lock that says which of them does.
+// The threads that run the engine, one at a time, while no rank lends its core.
 //
 // A call on a rank's memory can take any time, and nothing interrupts it: a page may be slow to
 // come in, the rank may hold the lock on its address space, or it may die and leave that to be
@@ -21,18 +21,14 @@
 #include <thread>
 #include <vector>
 
-#include "agent/alarm.hpp"
+#include "agent/engine_lock.hpp"
 
 namespace orrery::agent {
 
 class ControlThreads {
  public:
-  /// A call is never overtaken sooner than this.
+  /// A thread that stands by overtakes a call after one to three times this.
   static constexpr Duration patience = 1ms;
-  /// The timer of the thread that stands by is set this far ahead, and is pushed back when less
-  /// than `patience` is left. So that thread never wakes while calls keep coming, most calls don't
-  /// touch the timer, and an idle agent has none. A call is overtaken after this at the latest.
-  static constexpr Duration timer_lead = 3ms;
   /// This many threads are kept standing by, because the system may refuse one when it is needed.
   static constexpr std::size_t reserve = 3;
 
@@ -47,11 +43,15 @@ class ControlThreads {
   explicit ControlThreads(Duties duties) : duties_(std::move(duties)) {}
 
   /// Takes the caller as the first control thread, and returns after `stop`. False at once if no
-  /// other thread can be started, or no timer is to be had.
-  bool run();
+  /// other thread can be started, or no timer is to be had. Otherwise it first calls `started`.
+  bool run(absl::FunctionRef<void()> started = [] {});
 
-  // The rest is for the control thread.
+  EngineLock& lock() { return lock_; }
 
+  // The rest is for the thread that holds the lock.
+
+  /// Replaces `patience` until another thread takes control.
+  void set_patience(Duration shorter) { patience_ = shorter; }
   /// Replaces the threads that are missing from the reserve, as far as the system allows.
   void replenish();
   [[nodiscard]] bool may_call() const { return standing_by_.load() > 0; }
@@ -73,16 +73,10 @@ class ControlThreads {
   void leave_sequel(std::function<void()> sequel);
   void serve();
   bool await_lock();
-  bool take_lock_if_overdue();
-  void set_timer(Instant end);
 
   const Duties duties_;
-  const Alarm timer_;
-  /// The engine lock, which is down while this is odd. It rises with each change, so a thread that
-  /// is back late can't take it from a later call.
-  std::atomic<std::uint64_t> lock_ = 0;
-  std::atomic<Instant> overdue_at_{};  ///< Of the call for which the lock is down.
-  std::atomic<Instant> timer_ends_at_{};
+  EngineLock lock_;
+  Duration patience_ = patience;
   std::atomic<std::size_t> standing_by_ = 0;
   std::atomic<bool> stopped_ = false;
   std::mutex late_mutex_;

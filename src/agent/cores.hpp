@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -50,10 +51,15 @@ class Cores {
   /// Records that the agent has used this much CPU time on the core.
   void charge(Index core, Duration time);
 
+  /// The kernel's number for the core, unless the kernel is left to choose one.
+  [[nodiscard]] std::optional<unsigned> number_of(Index core) const {
+    if (cores_[core].number == any_core) return std::nullopt;
+    return cores_[core].number;
+  }
   /// Confines the calling thread to the core, unless the kernel is left to place it.
   void move_to(Index core) const;
 
-  /// Where the control thread is. Copy workers keep off that core.
+  /// Where the engine runs. Copy workers keep off that core.
   std::atomic<Index> control = 0;
   /// Which cores have a copy worker at work. The control thread keeps off those likewise.
   void set_copying(Index core, bool copying) {

@@ -40,7 +40,11 @@ Outcome<Inheritance> Inheritance::collect() {
                                    "for its job");
   if (!equal) return tl::unexpected(equal.error());
 
+  auto lending_board = Lenders::create_board();
+  if (!lending_board) return tl::unexpected(lending_board.error());
+
   Inheritance inheritance{*settings, *plan};
+  inheritance.lending_board = std::move(*lending_board);
   inheritance.table = std::make_shared<const wire::JobTable>(std::move(*table));
   inheritance.rank_listener = inherit(AgentDescriptor::rank_listener);
   inheritance.sockets.streams = inherit(AgentDescriptor::stream_listener);

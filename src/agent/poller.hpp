@@ -60,9 +60,8 @@ class Poller {
 
   /// The patience is rounded up to milliseconds.
   std::span<epoll_event> wait(std::span<epoll_event> events, Duration patience) const {
-    const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(std::max(patience, 0ns));
     const int count = ::epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
-                                   static_cast<int>(milliseconds.count()));
+                                   in_milliseconds(patience));
     return events.first(count > 0 ? count : 0);
   }
 
@@ -74,10 +73,22 @@ class Poller {
     if (::ppoll(&watched, 1, &limit, nullptr) > 0) wait(events, 0ns);
   }
 
+  /// Waits as `wait` does, but takes no event. A ring of `doorbell` ends it too, and is silenced.
+  void await_unless_rung(const Descriptor& doorbell, Duration patience) const {
+    std::array watched{pollfd{epoll_.get(), POLLIN, 0}, pollfd{doorbell.get(), POLLIN, 0}};
+    ::poll(watched.data(), watched.size(), in_milliseconds(patience));
+    if (eventfd_t rings = 0; watched[1].revents != 0) ::eventfd_read(doorbell.get(), &rings);
+  }
+
   /// Readable while `wait` would return something.
   [[nodiscard]] const Descriptor& descriptor() const { return epoll_; }
 
  private:
+  static int in_milliseconds(Duration patience) {
+    return static_cast<int>(
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(patience, 0ns)).count());
+  }
+
   Descriptor epoll_;
 };
 

@@ -49,8 +49,7 @@ void Reporter::catch_up(Instant now) {
   if (!std::exchange(written_, false)) return;
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (channel_.rank_asleep.load(std::memory_order_relaxed) != 0) {
-    channel_.rank_asleep.store(0);
-    ipc::wake_all_on(channel_.rank_asleep);
+    ipc::wake_rank(channel_.rank_asleep);
   } else if (channel_.has_tasks.load(std::memory_order_relaxed) != 0 &&
              channel_.is_waiting.load(std::memory_order_relaxed) == 0) {
     channel_.call_progress_thread();

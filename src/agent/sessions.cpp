@@ -54,21 +54,22 @@ Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping cha
                  ipc::RankMemory rank_memory)
     : socket(std::move(local_socket)),
       process(std::move(process_handle)),
-      mapping(std::move(channel_memory)),
-      channel(*reinterpret_cast<ipc::Channel*>(mapping.bytes().data())),
+      mapping(std::make_shared<Mapping>(std::move(channel_memory))),
+      channel(*reinterpret_cast<ipc::Channel*>(mapping->bytes().data())),
       memory(std::move(rank_memory)),
       commands(channel.commands),
       reporter(channel) {}
 
 Sessions::Sessions(const Settings& settings, const wire::AgentPlan& plan,
                    const wire::JobTable& table, Descriptor listener, const Poller& poller,
-                   core::Engine& engine, Cores& cores)
+                   core::Engine& engine, Cores& cores, Lenders& lenders)
     : settings_(settings),
       plan_(plan),
       listener_(std::move(listener)),
       poller_(poller),
       engine_(engine),
       cores_(cores),
+      lenders_(lenders),
       own_process_(open_process(::getpid()).value_or(Descriptor{})),
       table_file_(create_memory_file("orrery-table", table.encode()).value_or(Descriptor{})) {
   poller_.watch(listener_, EPOLLIN, {Source::rank_listener});
@@ -162,12 +163,9 @@ bool Sessions::prepare_to_sleep() {
   return !has_commands();
 }
 
-bool Sessions::let_commands_gather(Duration delay) {
+bool Sessions::prepare_to_batch() {
   announce(ipc::AgentState::batching);
-  const bool gathers = waiting_cores().none();
-  if (gathers) doorbells_.await(delay);
-  wake();
-  return gathers;
+  return waiting_cores().none();
 }
 
 void Sessions::announce(ipc::AgentState state) {
@@ -283,13 +281,15 @@ void Sessions::admit(Newcomer& newcomer) {
   poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   doorbells_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   cores_.add_rank(cores_of(process));
+  lenders_.add(session->mapping);
   const wire::AttachReply reply{
       .restarted = attached->restarted,
       .cores = plan_.cores,
       .self = attached->id,
       .address = attached->address,
       .proof = plan_.secret.prove(wire::agent_purpose, {newcomer.request.nonce})};
-  std::vector handed{session->doorbell.get(), own_process_.get(), table_file_.get()};
+  std::vector handed{session->doorbell.get(), own_process_.get(), table_file_.get(),
+                     lenders_.board_file().get()};
   session->couriers.open(couriers_per_rank(), session->channel, process, session->memory);
   std::ranges::copy(session->couriers.rank_ends(), std::back_inserter(handed));
   if (!ipc::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
@@ -359,6 +359,7 @@ void Sessions::end(Session& session) {
   poller_.ignore(session.process);
   poller_.ignore(session.doorbell);
   doorbells_.ignore(session.doorbell);
+  lenders_.remove(session.channel);
   if (session.endpoint != nullptr) engine_.rank_died(*session.endpoint);
 }
 

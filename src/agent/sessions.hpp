@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "agent/cores.hpp"
+#include "agent/lenders.hpp"
 #include "agent/poller.hpp"
 #include "agent/reporter.hpp"
 #include "agent/unmapper.hpp"
@@ -28,7 +29,7 @@ struct Session {
   Descriptor socket;
   Descriptor process;
   Descriptor doorbell = make_doorbell();
-  Mapping mapping;
+  std::shared_ptr<Mapping> mapping;  ///< A polling thread may keep it a little longer.
   ipc::Channel& channel;
   ipc::RankMemory memory;  ///< A thread that has the engine lock makes no call on it.
   ipc::RingReader commands;
@@ -59,7 +60,8 @@ class Sessions {
   static constexpr std::size_t applicant_limit = 1024;
 
   Sessions(const Settings& settings, const wire::AgentPlan& plan, const wire::JobTable& table,
-           Descriptor listener, const Poller& poller, core::Engine& engine, Cores& cores);
+           Descriptor listener, const Poller& poller, core::Engine& engine, Cores& cores,
+           Lenders& lenders);
 
   Session& operator[](core::SessionId id) { return *by_id_[id.value]; }
 
@@ -79,8 +81,10 @@ class Sessions {
   /// Asks the ranks to ring. False if one has written meanwhile. `wake` undoes it either way.
   bool prepare_to_sleep();
   void wake() { announce(ipc::AgentState::awake); }
-  /// Lets commands gather for that long, unless a rank waits or begins to. False if one does.
-  bool let_commands_gather(Duration delay);
+  /// Asks them to ring only when they begin to wait. False if one waits. `wake` undoes this too.
+  bool prepare_to_batch();
+  /// It needs no lock.
+  void await_doorbell(Duration patience) const { doorbells_.await(patience); }
   [[nodiscard]] Instant next_visit(Instant now, Instant at_the_latest) const;
 
   [[nodiscard]] ipc::CoreSet waiting_cores() const;
@@ -117,6 +121,7 @@ class Sessions {
   core::Engine& engine_;
   Unmapper unmapper_;  ///< Before the sessions, so that their sockets close before it is awaited.
   Cores& cores_;
+  Lenders& lenders_;
   Poller doorbells_;  ///< Watches nothing else.
   Descriptor own_process_;
   Descriptor table_file_;

@@ -35,6 +35,10 @@ Outcome<Mapping> Mapping::of_shared_memory(const Descriptor& file) {
   return with_rights(file, PROT_READ | PROT_WRITE);
 }
 
+Outcome<Mapping> Mapping::for_reading(const Descriptor& file) {
+  return with_rights(file, PROT_READ);
+}
+
 Outcome<Mapping> Mapping::reserve_for(const Descriptor& file) {
   return with_rights(file, PROT_NONE);
 }
@@ -89,14 +93,31 @@ std::uint64_t address_space_limit() {
   return limit_on(RLIMIT_AS);
 }
 
-Outcome<Descriptor> create_shared_memory(const char* label, std::uint64_t length) {
+namespace {
+
+Outcome<Descriptor> create_of_fixed_size(const char* label, std::uint64_t length, int more_seals) {
   if (const auto fits = check_file_size(length); !fits) return tl::unexpected(fits.error());
   Descriptor file(::memfd_create(label, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ::ftruncate(file.get(), static_cast<off_t>(length)) != 0 ||
-      ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+      ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | more_seals) != 0) {
     return system_failure("create shared memory");
   }
   return file;
+}
+
+}  // namespace
+
+Outcome<Descriptor> create_shared_memory(const char* label, std::uint64_t length) {
+  return create_of_fixed_size(label, length, F_SEAL_SEAL);
+}
+
+Outcome<PublishedMemory> publish_memory(const char* label, std::uint64_t length) {
+  auto file = create_of_fixed_size(label, length, 0);
+  auto mapping = file.and_then(Mapping::of_shared_memory);
+  if (!mapping) return tl::unexpected(mapping.error());
+  if (::fcntl(file->get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE | F_SEAL_SEAL) != 0)
+    return system_failure("seal shared memory");
+  return PublishedMemory{std::move(*file), std::move(*mapping)};
 }
 
 Outcome<Descriptor> create_memory_file(const char* label, ByteView content) {

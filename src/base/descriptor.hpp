@@ -37,6 +37,7 @@ class Mapping {
   /// Maps all of a file made by `create_shared_memory`. Refuses one that could still shrink,
   /// because its other user could then crash this process.
   static Outcome<Mapping> of_shared_memory(const Descriptor& file);
+  static Outcome<Mapping> for_reading(const Descriptor& file);
   /// The same with no rights, so that only the addresses are taken.
   static Outcome<Mapping> reserve_for(const Descriptor& file);
 
@@ -83,6 +84,13 @@ void make_room_for_descriptors(const Descriptor& any, std::uint64_t count);
 
 /// Zeroed memory of a fixed size, with no name in any file system. Pages are taken as touched.
 Outcome<Descriptor> create_shared_memory(const char* label, std::uint64_t length);
+
+/// The same, which only its creator's mapping can change.
+struct PublishedMemory {
+  Descriptor file;
+  Mapping mapping;
+};
+Outcome<PublishedMemory> publish_memory(const char* label, std::uint64_t length);
 
 /// A nameless file for handing `content` to other processes, which can't change it.
 Outcome<Descriptor> create_memory_file(const char* label, ByteView content);

@@ -7,6 +7,7 @@
 #include "base/silence.hpp"
 #include "ipc/core_set.hpp"
 #include "ipc/fuse.hpp"
+#include "ipc/lending.hpp"
 #include "ipc/pager_line.hpp"
 #include "ipc/ring.hpp"
 #include "ipc/user_time.hpp"
@@ -60,6 +61,7 @@ struct Channel {
 
   /// The cores on which a thread of the rank waits in the library. The agent works there first.
   alignas(2 * cache_line_bytes) SharedCoreSet waiting_cores;
+  Loans loans;
 
   /// Set by whoever calls the rank's progress thread, which sleeps on it and clears it.
   Word<std::uint32_t> progress_wanted;
@@ -111,6 +113,21 @@ class PulseWatch {
 
 /// Sleeps while `word` holds `value`, until woken or for `timeout`. Works across processes.
 void sleep_on(std::atomic<std::uint32_t>& word, std::uint32_t value, Duration timeout);
-void wake_all_on(std::atomic<std::uint32_t>& word);
+void wake_all_on(const std::atomic<std::uint32_t>& word);
+
+/// The bit of `rank_asleep` which says that a thread sleeps in the kernel. Without it, threads have
+/// only lent their cores, and clearing the word brings them back.
+inline constexpr std::uint32_t in_futex = 1;
+/// Gives the word a value that only this sleep has, and returns that.
+inline std::uint32_t begin_sleep(std::atomic<std::uint32_t>& asleep, std::uint32_t serial) {
+  const std::uint32_t own = (2 * serial + 1) << 1;
+  std::uint32_t seen = asleep.load();
+  while (!asleep.compare_exchange_weak(seen, own | (seen & in_futex))) continue;
+  return own | (seen & in_futex);
+}
+/// For whoever has given a rank something to do, after a fence.
+inline void wake_rank(std::atomic<std::uint32_t>& asleep) {
+  if (asleep.load() != 0 && (asleep.exchange(0) & in_futex) != 0) wake_all_on(asleep);
+}
 
 }  // namespace orrery::ipc

@@ -15,6 +15,10 @@ class SharedCoreSet {
  public:
   void insert(unsigned core) { word_of(core).fetch_or(bit_of(core), std::memory_order_relaxed); }
   void erase(unsigned core) { word_of(core).fetch_and(~bit_of(core), std::memory_order_relaxed); }
+  [[nodiscard]] bool contains(unsigned core) const {
+    const auto& word = words_[core / word_bits % words_.size()];
+    return (word.load(std::memory_order_relaxed) & bit_of(core)) != 0;
+  }
 
   void add_to(CoreSet& all) const {
     for (std::size_t index = 0; index < words_.size(); ++index) {

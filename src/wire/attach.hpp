@@ -75,6 +75,7 @@ enum class ReplyDescriptor : std::uint8_t {
   doorbell,  ///< An eventfd that wakes the agent.
   agent,     ///< The agent's process handle.
   table,     ///< A memory file with the encoded JobTable.
+  lending,   ///< Read-only shared memory that holds the LendingBoard.
   pipes,     ///< From here on, two for each courier: the one that it writes, and the one that it
              ///< reads.
 };

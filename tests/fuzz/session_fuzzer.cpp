@@ -23,7 +23,7 @@ class LocalAgent final : core::Host {
       : name(fmt::format("orrery-fuzz-{}", random_value<std::uint64_t>())),
         engine_(*this, settings_, Rig::job_table(), Rig::self, now_),
         sessions_(settings_, plan, *Rig::job_table(), ipc::listen_locally(name).value(), poller_,
-                  engine_, cores_) {}
+                  engine_, cores_, lenders_) {}
 
   void turn(Duration time = {}) {
     if (engine_.advance(now_ += time)) sessions_.tick(now_);
@@ -85,6 +85,7 @@ class LocalAgent final : core::Host {
   agent::Poller poller_;
   core::Engine engine_;
   agent::Cores cores_{wire::CoreLayout::unknown, {}};
+  agent::Lenders lenders_{agent::Lenders::create_board().value()};
   agent::Sessions sessions_;
   agent::CopyExecutor executor_;
 };

@@ -20,10 +20,22 @@ TEST(WaitPolicy, BesideSpareCoresAShortWaitKeepsItsCore) {
   EXPECT_EQ(now - start, 20ms);
 }
 
-TEST(WaitPolicy, OnAFullMachineTheCoreIsOfferedAtOnceAndKeptAwake) {
+/// It replaces OnAFullMachineTheCoreIsOfferedAtOnceAndKeptAwake.
+TEST(WaitPolicy, OnAFullMachineTheCoreIsOfferedOnceANeighbourCouldHaveAnsweredAndKeptAwake) {
   WaitPolicy policy(start, CoreLayout::full);
-  EXPECT_EQ(policy.next(start), Move::yield);
+  EXPECT_EQ(policy.next(start + 1us), Move::spin);
+  EXPECT_FALSE(policy.offers_core());
+  EXPECT_EQ(policy.next(start + 2us), Move::spin);
   EXPECT_TRUE(policy.offers_core());
+  EXPECT_EQ(policy.next(start + 100us), Move::yield);
+}
+
+TEST(WaitPolicy, ALoanIsNoSignThatAnotherThreadWantsTheCore) {
+  WaitPolicy policy(start, CoreLayout::full);
+  EXPECT_EQ(policy.next(start + 100us), Move::yield);
+  policy.note_loan();
+  EXPECT_EQ(policy.next(start + 1ms), Move::yield);
+  EXPECT_EQ(policy.next(start + 2ms), Move::sleep);
 }
 
 TEST(WaitPolicy, AThreadSleepsOnceAnotherHasWantedItsCore) {

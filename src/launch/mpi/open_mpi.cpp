@@ -155,8 +155,9 @@ void describe_start(const JobPlan& plan, const LocalMachine& machine, Environmen
   if (!error) environment.set("OMPI_MCA_initial_wdir", folder.string());
 }
 
-bool lacks_a_spare_core(const JobPlan& plan, const LocalMachine& machine) {
-  if (!machine.cores.ranks.empty()) return machine.cores.spare.empty();
+bool may_share_cores(const JobPlan& plan, const LocalMachine& machine) {
+  if (!machine.cores.ranks.empty())
+    return machine.cores.spare.empty() && machine.cores.layout != wire::CoreLayout::full;
   cpu_set_t allowed;
   return ::sched_getaffinity(0, sizeof(allowed), &allowed) == 0 &&
          CPU_COUNT(&allowed) <= std::ssize(plan.local_machines) * plan.options.ranks_per_machine;
@@ -171,8 +172,9 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
 
   describe_start(plan, machine, environment);
   set_parameter(environment, "hwloc_base_binding_policy", "none");
-  // Open MPI never sleeps, so this is how a rank that waits for the agent lets it run.
-  if (lacks_a_spare_core(plan, machine)) set_parameter(environment, "mpi_yield_when_idle", "1");
+  // Open MPI never sleeps, so this is how a rank that waits for the agent lets it run. Where each
+  // rank has its own core, the library lends that instead.
+  if (may_share_cores(plan, machine)) set_parameter(environment, "mpi_yield_when_idle", "1");
   for (const char* name :
        {"btl_vader_backing_directory", "osc_sm_backing_directory", "osc_rdma_backing_directory"}) {
     set_parameter(environment, name, plan.folder_of(machine.id));

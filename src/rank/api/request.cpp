@@ -17,8 +17,7 @@ bool Request::refused() const {
 
 bool Request::test() {
   if (!valid() || state_->finished()) return true;
-  state_->session->progress();
-  return state_->finished();
+  return state_->session->wait(*state_, Deadline(Timeout::zero()));
 }
 
 Result<Completion> Request::wait(Timeout timeout) {

@@ -164,12 +164,14 @@ class Attempt {
     if (!placement_.secret.verify(made_.reply.proof, wire::agent_purpose, {nonce_})) {
       return judge(wire::AttachRefusal::wrong_secret);
     }
-    if (received_.size() < 3) return lasting("this process has too many open files");
+    if (received_.size() < static_cast<std::size_t>(wire::ReplyDescriptor::pipes))
+      return lasting("this process has too many open files");
     const auto descriptor = [&](wire::ReplyDescriptor which) {
       return std::move(received_[static_cast<std::size_t>(which)]);
     };
     made_.doorbell = descriptor(wire::ReplyDescriptor::doorbell);
     made_.agent = descriptor(wire::ReplyDescriptor::agent);
+    made_.lending_file = descriptor(wire::ReplyDescriptor::lending);
     auto table =
         read_memory_file(descriptor(wire::ReplyDescriptor::table)).and_then(wire::JobTable::decode);
     if (!table) return lasting(table.error());
@@ -223,29 +225,37 @@ void Attachment::retire() {
 }
 
 Outcome<ChannelView> ChannelView::of(const Attachment& first) {
-  return Mapping::of_shared_memory(first.channel_file).map([](Mapping mapping) {
-    return ChannelView(std::move(mapping));
+  auto channel = Mapping::of_shared_memory(first.channel_file);
+  if (!channel) return tl::unexpected(channel.error());
+  return Mapping::for_reading(first.lending_file).map([&](Mapping lending) {
+    return ChannelView(std::move(*channel), std::move(lending));
   });
 }
 
-ChannelView::ChannelView(Mapping mapping) : mapping_(std::move(mapping)) {
+ChannelView::ChannelView(Mapping mapping, Mapping lending)
+    : mapping_(std::move(mapping)), lending_(std::move(lending)) {
   keep_private();
 }
 
 /// The call is raw because ThreadSanitizer takes `mmap` for a write, which would race with polls.
 /// It can't meet a limit, as the process ends up with as many mappings and bytes as before.
 void ChannelView::switch_to(const Attachment& next) {
-  const ByteSpan bytes = mapping_.bytes();
-  const long result = ::syscall(SYS_mmap, bytes.data(), bytes.size(), PROT_READ | PROT_WRITE,
-                                MAP_SHARED | MAP_FIXED, next.channel_file.get(), 0L);
-  ORRERY_INVARIANT(result != -1);
+  const auto replace = [](ByteSpan bytes, int rights, const Descriptor& file) {
+    const long result = ::syscall(SYS_mmap, bytes.data(), bytes.size(), rights,
+                                  MAP_SHARED | MAP_FIXED, file.get(), 0L);
+    ORRERY_INVARIANT(result != -1);
+  };
+  replace(mapping_.bytes(), PROT_READ | PROT_WRITE, next.channel_file);
+  replace(lending_.bytes(), PROT_READ, next.lending_file);
   keep_private();
 }
 
 /// Neither a forked child nor a core dump gets the channel.
 void ChannelView::keep_private() {
-  for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
-    ::madvise(mapping_.bytes().data(), mapping_.bytes().size(), advice);
+  for (const ByteSpan bytes : {mapping_.bytes(), lending_.bytes()}) {
+    for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
+      ::madvise(bytes.data(), bytes.size(), advice);
+  }
 }
 
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,

@@ -26,6 +26,7 @@ struct Attachment {
 
   Mapping channel_memory;
   Descriptor channel_file;  ///< Open until the session has mapped it too.
+  Descriptor lending_file;  ///< Likewise.
   Mapping guard;
   Descriptor socket;
   Descriptor doorbell;
@@ -38,6 +39,7 @@ struct Attachment {
 
 /// The session's own mapping of its current channel. Threads poll it without a lock, so it could
 /// never be unmapped safely. Instead, each agent's channel takes the addresses of the one before.
+/// The same goes for the agent's lending board.
 class ChannelView {
  public:
   static Outcome<ChannelView> of(const Attachment& first);
@@ -48,12 +50,16 @@ class ChannelView {
     return *reinterpret_cast<ipc::Channel*>(mapping_.bytes().data());
   }
   ipc::Channel* operator->() const { return &**this; }
+  [[nodiscard]] const ipc::LendingBoard& lending_board() const {
+    return *reinterpret_cast<const ipc::LendingBoard*>(lending_.bytes().data());
+  }
 
  private:
-  explicit ChannelView(Mapping mapping);
+  ChannelView(Mapping mapping, Mapping lending);
   void keep_private();
 
   Mapping mapping_;
+  Mapping lending_;
 };
 
 struct AttachFailure {

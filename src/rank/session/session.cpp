@@ -110,6 +110,7 @@ void Session::use(Attachment& attachment) {
   layout_ = attachment_.reply.cores;
   attachment_.table = {};
   attachment_.channel_file = {};
+  attachment_.lending_file = {};
 }
 
 void Session::meet_itself() {

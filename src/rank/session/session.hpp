@@ -157,8 +157,8 @@ class Session {
   bool wait_until(const Condition& condition, const Deadline& deadline,
                   Duration nap = longest_nap) {
     const auto holds = [&] { return condition() || (progress(), condition()); };
+    if (deadline.immediate()) return test(std::cref(holds));
     if (holds()) return true;
-    if (deadline.immediate()) return false;
     begin_waiting();
     const bool has_held = spin_then_sleep(std::cref(holds), deadline, nap);
     end_waiting();
@@ -352,8 +352,10 @@ class Session {
     progress();
   }
   bool spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline, Duration nap);
+  bool test(const std::function<bool()>& holds);
+  bool has_unread_commands();
   void end_batching();
-  void sleep_unless(const std::function<bool()>& holds, Duration nap);
+  void sleep_unless(const std::function<bool()>& holds, Duration nap, bool may_yield);
 
   const ForkGuard fork_guard_;
   SpinLock lock_;

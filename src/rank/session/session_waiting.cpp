@@ -1,4 +1,6 @@
-// How a thread waits for reports: it spins, offers its core, and then sleeps.
+// How a thread waits for reports: it spins, lends its core, and then sleeps.
+#include "rank/session/core_loan.hpp"
+#include "rank/session/poll_policy.hpp"
 #include "rank/session/session.hpp"
 #include "rank/session/wait_policy.hpp"
 
@@ -22,33 +24,76 @@ class CoreOffer {
 
 /// For changes that don't come through the report ring. For those that do, the agent wakes them.
 void Session::wake_sleepers() {
-  if (channel_->rank_asleep.load() != 0 && channel_->rank_asleep.exchange(0) != 0) {
-    ipc::wake_all_on(channel_->rank_asleep);
-  }
+  ipc::wake_rank(channel_->rank_asleep);
 }
 
 bool Session::spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline,
                               Duration nap) {
-  const wire::CoreLayout layout = layout_.load(std::memory_order_relaxed);
-  const int spins_per_look_at_clock = layout == wire::CoreLayout::full ? 1 : 32;
-  std::optional<WaitPolicy> policy;
+  using Move = WaitPolicy::Move;
+  constexpr int spins_per_look_at_clock = 8;
+  const ipc::LendingBoard& board = channel_.lending_board();
+  Instant now = Clock::now();
+  WaitPolicy policy(now, layout_.load(std::memory_order_relaxed));
   std::optional<CoreOffer> offer;
-  for (;;) {
-    for (int spin = 0; spin < spins_per_look_at_clock; ++spin) {
-      spin_pause();
-      if (holds()) return true;
-    }
-    const Instant now = Clock::now();
-    if (!policy) policy.emplace(now, layout);
-    if (deadline.passed(now)) return holds();
-    const WaitPolicy::Move move = policy->next(now);
-    if (!offer && policy->offers_core()) {
+  for (; !deadline.passed(now); now = Clock::now()) {
+    const unsigned core = ::sched_getcpu();
+    const Move move = policy.next(now);
+    const bool lends = board.wants(core, now) && (policy.offers_core() || has_unread_commands());
+    if (!offer && (lends || policy.offers_core())) {
       offer.emplace(channel_->waiting_cores);
-      end_batching();
+      if (!lends || board.is_contended(core, now)) end_batching();
     }
-    if (move == WaitPolicy::Move::yield) std::this_thread::yield();
-    if (move == WaitPolicy::Move::sleep) sleep_unless(holds, std::min(nap, deadline.left(now)));
+    if (lends || move == Move::sleep) {
+      sleep_unless(holds, std::min(nap, deadline.left(now)), move != Move::sleep);
+      policy.note_loan();
+    } else if (move == Move::yield) {
+      std::this_thread::yield();
+    }
+    for (int spin = 0; spin < spins_per_look_at_clock; ++spin) {
+      if (holds()) return true;
+      spin_pause();
+    }
   }
+  return holds();
+}
+
+/// A thread that tests in a loop is waiting too, and so lends its core now and then.
+bool Session::test(const std::function<bool()>& holds) {
+  constinit thread_local PollPolicy policy;
+  constinit thread_local std::uint64_t activity_seen = 0;
+  if (holds()) {
+    policy.note_hit();
+    return true;
+  }
+  if (layout_.load(std::memory_order_relaxed) == wire::CoreLayout::spare || !policy.count_miss())
+    return false;
+  const Instant now = Clock::now();
+  if (!policy.should_lend(now)) return false;
+  // The loop may post too, or wait for something else than this test looks at.
+  const std::uint64_t news_before = news();
+  Lock held(lock_);
+  const std::uint64_t activity = news_before * wire::request_limit + requests_.in_use();
+  held.unlock();
+  if (std::exchange(activity_seen, activity) != activity) return false;
+  if (!channel_.lending_board().wants(::sched_getcpu(), now)) {
+    if (policy.length_of_streak() < PollPolicy::loan_time) return false;
+    const CoreOffer offer(channel_->waiting_cores);
+    end_batching();
+    std::this_thread::yield();
+    policy.note_absence(Clock::now());
+    return false;
+  }
+  const CoreOffer offer(channel_->waiting_cores);
+  sleep_unless([&] { return holds() || news() != news_before; }, PollPolicy::loan_time, true);
+  policy.note_end_of_loan(Clock::now());
+  if (!holds()) return false;
+  policy.note_hit();
+  return true;
+}
+
+bool Session::has_unread_commands() {
+  const Lock held(lock_);
+  return commands_.position() != channel_->commands.released.load(std::memory_order_relaxed);
 }
 
 void Session::end_batching() {
@@ -60,16 +105,14 @@ void Session::end_batching() {
 /// wakes all sleepers. So a call that drains another's completion has nobody to wake. Each
 /// sleeper sets a value of its own, or it could sleep through a wake-up that a second sleeper has
 /// hidden by setting the word again.
-void Session::sleep_unless(const std::function<bool()>& holds, Duration nap) {
+void Session::sleep_unless(const std::function<bool()>& holds, Duration nap, bool may_yield) {
   Lock held(lock_);
-  std::atomic<std::uint32_t>& word = channel_->rank_asleep;
-  const std::uint32_t sequence = (sleep_ticket_ += 2) | 1;
-  word.store(sequence);
+  const std::uint32_t sleep = ipc::begin_sleep(channel_->rank_asleep, ++sleep_ticket_);
   std::atomic_thread_fence(std::memory_order_seq_cst);
   take_reports();
   advance_due_tasks(held);
   held.unlock();
-  if (!holds()) ipc::sleep_on(word, sequence, nap);
+  if (!holds()) CoreLoan(*channel_, channel_.lending_board()).rest(sleep, nap, may_yield);
 }
 
 Result<> Session::flush(const Deadline& deadline, Timeout patience, FlushLedger::Thread thread) {

@@ -30,7 +30,8 @@ class WaitPolicy {
       // a millisecond, so no copy delays its end.
       case wire::CoreLayout::spare: return {20us, 20ms, 1ms};
       // The answer may need this very core, which is slow to wake once it has been idle.
-      case wire::CoreLayout::full: return {0us, 20ms, 0us};
+      // A neighbour's answer comes sooner than the core could be lent and had back.
+      case wire::CoreLayout::full: return {100us, 20ms, 2us};
       default: return {2us, 2us, 0us};
     }
   }
@@ -40,11 +41,16 @@ class WaitPolicy {
 
   Move next(Instant now) {
     const Duration away = now - std::exchange(looked_at_, now);
-    if (now - start_ >= times_.sleep_after || (last_ == Move::yield && away >= long_yield))
+    const bool has_lent = std::exchange(has_lent_, false);
+    if (now - start_ >= times_.sleep_after ||
+        (last_ == Move::yield && away >= long_yield && !has_lent))
       last_ = Move::sleep;
     if (last_ == Move::spin && now - start_ >= times_.yield_after) last_ = Move::yield;
     return last_;
   }
+
+  /// The thread has lent its core since the last move, which explains any absence.
+  void note_loan() { has_lent_ = true; }
 
   /// Whether the agent may now count the thread's core as idle.
   [[nodiscard]] bool offers_core() const {
@@ -59,6 +65,7 @@ class WaitPolicy {
   Instant start_;
   Instant looked_at_;
   Move last_ = Move::spin;
+  bool has_lent_ = false;
 };
 
 }  // namespace orrery::rank

@@ -86,7 +86,7 @@ def inject(plan, job):
         client_options += ["--strangers-from", starts[0] + 0.5]
     troubles = []
     try:
-        job.start(client_options, plan.settings, plan.pinned)
+        job.start(client_options, plan.settings, plan.pinned, plan.spare_cores)
         for faults, start in zip(rounds, starts):
             if interrupted.wait(start - 0.5 - time.time()):
                 break

@@ -82,11 +82,13 @@ class Job:
         self.hosts = list(self.machines)
         self.lock = threading.Lock()
         self.pinned = False
+        self.spare_cores = True
         self.client = []
         self.environment = os.environ | {"ORRERY_SECRET": secrets.token_hex(16)}
 
-    def start(self, client_options, settings, pinned):
+    def start(self, client_options, settings, pinned, spare_cores):
         self.pinned = pinned
+        self.spare_cores = spare_cores
         self.environment |= settings
         (self.folder / "faults.log").touch()
         self.make_network()
@@ -184,6 +186,8 @@ class Job:
 
     def _cores_of(self, machine):
         share = len(self.cores) // len(self.machines) if self.pinned else 0
+        if not self.spare_cores:
+            share = min(share, self.ranks_per_machine)
         return ",".join(map(str, self.cores[machine.index * share :][:share] or self.cores))
 
     def _launch(self, machine, options, prefix=()):

@@ -45,6 +45,8 @@ class Plan:
     alone: bool = False
     # Each machine has its own share of the cores.
     pinned: bool = False
+    # Without them, that share is at most one core for each rank.
+    spare_cores: bool = True
     # It is confined to this many cores, which no other job may use meanwhile.
     confined_to: int = 0
     # About how many cores it needs at its busiest. Jobs run side by side while there are enough.
@@ -160,6 +162,20 @@ def _under_strain(name, pause=f.StopAgentBeforeCopy, **conditions):
         [fault(f.StopMachine, 5, [0])],
     ]
     return Plan(name, rounds, machines=3, **conditions)
+
+
+def _lent_cores():
+    """A rank on every core, so that the faults find agents on cores that ranks have lent them."""
+    rounds = [
+        [fault(f.KillRank, 0, [1])],
+        [fault(f.StopRank, 2, [0])],
+        [fault(f.Reset, 2, [1])],
+        [fault(f.KillAgent, 0, [0])],
+        [fault(f.StopRank, LASTING, [3])],
+        [fault(f.StopAgent, 2, [1])],
+        [fault(f.Cut, LASTING, [1])],
+    ]
+    return Plan("lent-cores", rounds, machines=2, pinned=True, spare_cores=False, appetite=4)
 
 
 def _first_contact():
@@ -363,6 +379,7 @@ def full(random):
     return [Plan(f"job-{n}", rounds[n::MIXED_JOBS]) for n in range(MIXED_JOBS)] + [
         _first_contact(),
         _under_strain("full-load", client_options=["--pace", 0, *LARGE_BLOCKS], appetite=5),
+        _lent_cores(),
         _under_strain("tight-budgets", settings=TIGHT_BUDGETS),
         _under_strain("other-settings", f.StopAgent, settings=OTHER_SETTINGS),
         _under_strain("polling", client_options=LARGE_BLOCKS, settings=POLLING, appetite=5),

@@ -1,0 +1,104 @@
+// The threads that run the engine on cores which waiting ranks lend: one on each core of a machine
+// that has no spare one. ipc/lending.hpp has the rank's side of the bargain.
+//
+// One of them at a time has the claim. It looks for work without the engine lock, and takes that
+// for each round, so it holds nobody up if it loses its core while it polls in vain. When its rank
+// wants the core back, it passes the claim to another waiting core. If there is none, the lock
+// stays down until a rank waits again, or a control thread finds it overdue.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <thread>
+
+#include "agent/cores.hpp"
+#include "agent/engine_lock.hpp"
+#include "agent/lenders.hpp"
+#include "agent/poller.hpp"
+
+namespace orrery::agent {
+
+class PollingThreads {
+ public:
+  /// How long the engine lock may lie after one of these threads has put it down.
+  static constexpr Duration patience = 400us;
+  /// After this much polling with no operation, cores are not wanted until there is one again.
+  static constexpr Duration longest_vain_polling = 2ms;
+
+  struct RoundEnd {
+    Instant next_due;  ///< When another round is needed, though nothing comes.
+    bool had_operations = false;
+    bool is_unfinished = false;  ///< Something is left that must not wait for a timer.
+  };
+  struct Duties {
+    /// Whether there is work that neither a ring nor a descriptor shows. Called without the lock.
+    std::function<bool()> has_results;
+    /// Runs the engine once. A round that `is_last` holds nothing back for the next. It returns
+    /// nothing if another thread has taken the lock.
+    std::function<std::optional<RoundEnd>(std::span<const epoll_event>, bool is_last)> round;
+    /// Has whoever runs the engine make another round. Called without the lock.
+    std::function<void()> ring;
+  };
+
+  PollingThreads(Cores& cores, Lenders& lenders, EngineLock& lock, const Poller& poller,
+                 Duties duties);
+  ~PollingThreads();
+
+  /// Starts as many as the system allows. A core that has none is never lent.
+  void start();
+  /// For good. They leave the lock to a control thread.
+  void stop() { stopping_ = true; }
+
+  // For the control thread.
+
+  /// It has taken the lock.
+  void note_takeover() { next_due_.store(with_control_thread, std::memory_order_relaxed); }
+  /// It has served an operation, so cores are wanted.
+  void note_traffic(Instant now);
+  /// Whether one of the threads is waiting for the lock.
+  [[nodiscard]] bool want_lock(Instant now) const;
+
+ private:
+  /// As `next_due_`, it says that none of the threads has had the lock since a control thread.
+  static constexpr Instant with_control_thread{};
+
+  struct Thread {
+    Cores::Index index = 0;
+    unsigned core = 0;
+    std::atomic<bool> is_invited = false;  ///< It has been woken to poll for a rank that sleeps.
+    Lenders::View lenders;
+    Duration backoff{};
+    std::jthread handle;
+  };
+  /// What a thread keeps from one look for work to the next.
+  struct Progress {
+    Instant busy_at;
+    bool has_polled_sockets = true;
+    bool is_unfinished = false;
+  };
+  enum class Found : std::uint8_t { nothing, lock_held, chores, operations };
+
+  void run(Thread& self);
+  bool take_loan(Thread& self);
+  bool claim(Thread& self, Instant now);
+  void poll(Thread& self, const Loan& loan, Instant now);
+  Found look_for_work(Thread& self, Progress& progress, Instant now);
+  Found make_round(EngineLock::Mark mark, std::span<const epoll_event> events, Progress& progress,
+                   bool is_last);
+  bool note_absence(Thread& self, Duration absence, Instant now);
+  bool pass_claim(const Lenders::View& lenders, Instant now);
+  void call_control_thread();
+
+  Cores& cores_;
+  Lenders& lenders_;
+  ipc::LendingBoard& board_;
+  EngineLock& lock_;
+  const Poller& poller_;
+  const Duties duties_;
+  std::atomic<Instant> next_due_ = with_control_thread;
+  std::atomic<Duration> polled_in_vain_{};
+  std::atomic<bool> stopping_ = false;
+  std::deque<Thread> threads_;
+};
+
+}  // namespace orrery::agent

@@ -1,0 +1,64 @@
+// What a rank and its agent share so that a waiting rank can lend its core.
+//
+// Where a rank runs on every core, the agent has a polling thread on each. A thread of the rank
+// that has nothing to do marks its core as lent, sets `Channel::rank_asleep` as if to sleep, and
+// yields. The polling thread then runs the engine until that word changes. Nothing here is a lock:
+// a claim expires, and the agent takes a loan only as a hint.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+#include "ipc/core_set.hpp"
+
+namespace orrery::ipc {
+
+/// The part of a Channel in which its rank says what it lends.
+struct alignas(2 * cache_line_bytes) Loans {
+  /// When a thread last began to yield for a loan, and when it wants its core back. Both are zero
+  /// while none yields. A thread that sleeps has the kernel's timer instead.
+  std::atomic<Instant> since;
+  std::atomic<Instant> until;
+  SharedCoreSet cores;
+};
+
+/// One for each agent. Its ranks can only read it. All zeroes says that no core is wanted.
+struct LendingBoard {
+  struct alignas(cache_line_bytes) PollingThread {
+    enum State : std::uint32_t {
+      absent,
+      asleep,   ///< On this word, so a lender must wake it.
+      ready,    ///< A yield reaches it.
+      polling,  ///< It may hold the engine lock, so the rank lets it finish.
+    };
+
+    std::atomic<std::uint32_t> state;
+    /// Another thread competes for the core. Until then nobody polls there, and a lender sleeps.
+    std::atomic<Instant> contended_until;
+  };
+
+  /// Whether a thread that waits on this core should lend it now.
+  [[nodiscard]] bool wants(unsigned core, Instant now) const {
+    if (!has_traffic.load(std::memory_order_relaxed) || !is_open_to(core, now)) return false;
+    const std::uint32_t state = on(core).state.load(std::memory_order_relaxed);
+    return state == PollingThread::asleep || state == PollingThread::ready;
+  }
+  [[nodiscard]] bool is_open_to(unsigned core, Instant now) const {
+    return claimant.load(std::memory_order_relaxed) == core ||
+           now >= claim_ends_at.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] bool is_contended(unsigned core, Instant now) const {
+    return now < on(core).contended_until.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] const PollingThread& on(unsigned core) const {
+    return threads[core % threads.size()];
+  }
+
+  /// False once polling has been in vain for a while.
+  std::atomic<bool> has_traffic;
+  /// The one core that polls, or has been asked to. The other waiting ranks keep theirs.
+  std::atomic<unsigned> claimant;
+  std::atomic<Instant> claim_ends_at;
+  std::array<PollingThread, CPU_SETSIZE> threads;  ///< By the kernel's number for the core.
+};
+
+}  // namespace orrery::ipc

@@ -1,0 +1,59 @@
+#include "rank/session/core_loan.hpp"
+
+namespace orrery::rank {
+namespace {
+
+using PollingThread = ipc::LendingBoard::PollingThread;
+
+/// One yield usually reaches the polling thread. If these don't, it is stuck, or the scheduler
+/// holds that the rank is owed the core.
+constexpr int most_yields = 8;
+
+}  // namespace
+
+CoreLoan::CoreLoan(ipc::Channel& channel, const ipc::LendingBoard& board)
+    : channel_(channel), board_(board) {
+  channel_.loans.cores.insert(core_);
+}
+
+CoreLoan::~CoreLoan() {
+  channel_.loans.cores.erase(core_);
+  const auto is_polling = [this] { return board_.on(core_).state == PollingThread::polling; };
+  for (int count = 0; count < most_yields && is_polling(); ++count) ::sched_yield();
+}
+
+void CoreLoan::rest(std::uint32_t sleep, Duration nap, bool may_yield) {
+  const Instant now = Clock::now();
+  const Instant end = now + nap;
+  if (board_.wants(core_, now)) {
+    if (!may_yield || board_.is_contended(core_, now)) {
+      wake_polling_thread();
+    } else if (!yield_while(sleep, now, end)) {
+      return;
+    }
+  }
+  if (channel_.rank_asleep.compare_exchange_strong(sleep, sleep | ipc::in_futex))
+    ipc::sleep_on(channel_.rank_asleep, sleep | ipc::in_futex, std::max(end - Clock::now(), 0ns));
+}
+
+void CoreLoan::wake_polling_thread() const {
+  if (board_.on(core_).state == PollingThread::asleep) ipc::wake_all_on(board_.on(core_).state);
+}
+
+/// A yield each way costs a third less than a sleep and a wake-up. False if the rest is over.
+bool CoreLoan::yield_while(std::uint32_t sleep, Instant now, Instant end) {
+  channel_.loans.since.store(now, std::memory_order_relaxed);
+  channel_.loans.until.store(end, std::memory_order_relaxed);
+  const auto rests = [&] { return channel_.rank_asleep.load() == sleep; };
+  bool goes_on = true;
+  for (int count = 0; count < most_yields && goes_on; ++count) {
+    wake_polling_thread();
+    if (rests()) ::sched_yield();
+    goes_on = rests() && Clock::now() < end;
+  }
+  channel_.loans.since.store({}, std::memory_order_relaxed);
+  channel_.loans.until.store({}, std::memory_order_relaxed);
+  return goes_on;
+}
+
+}  // namespace orrery::rank

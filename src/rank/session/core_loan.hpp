@@ -1,0 +1,30 @@
+// The rank's side of lending a core to the agent, which ipc/lending.hpp describes.
+#pragma once
+
+#include "ipc/channel.hpp"
+
+namespace orrery::rank {
+
+/// For as long as it lives, the agent may poll on the calling thread's core.
+class CoreLoan {
+ public:
+  CoreLoan(ipc::Channel& channel, const ipc::LendingBoard& board);
+  CoreLoan(const CoreLoan&) = delete;
+  CoreLoan& operator=(const CoreLoan&) = delete;
+  /// Lets the polling thread put down the engine lock first. If the rank ran ahead of it, the whole
+  /// machine would wait for the end of the rank's time slice.
+  ~CoreLoan();
+
+  /// Gives up the core while `rank_asleep` holds `sleep`, for `nap` at most.
+  void rest(std::uint32_t sleep, Duration nap, bool may_yield);
+
+ private:
+  void wake_polling_thread() const;
+  bool yield_while(std::uint32_t sleep, Instant now, Instant end);
+
+  ipc::Channel& channel_;
+  const ipc::LendingBoard& board_;
+  const unsigned core_ = ::sched_getcpu();
+};
+
+}  // namespace orrery::rank
