@@ -221,7 +221,6 @@ struct Endpoint {
 
   EndpointCopies copies;
   std::uint64_t landing_bytes = 0;  ///< Of fetched slices, in those copies.
-  bool was_congested = false;       ///< Whether a transfer rests until those have landed.
   /// How many closed lanes may still touch its memory. It is given no more slices meanwhile, as
   /// each could get another lane stuck.
   std::size_t stranded_slices = 0;

@@ -123,6 +123,15 @@ class Puller final : CopyClient {
     bool in_stream;
   };
 
+  /// Transfers with the same ends and way are congested together.
+  struct Ends {
+    wire::PeerId target;
+    wire::MachineId source;
+    bool in_stream;
+
+    auto operator<=>(const Ends&) const = default;
+  };
+
   struct Transfer {
     Pull pull;
     std::uint64_t asked = 0;
@@ -130,7 +139,7 @@ class Puller final : CopyClient {
     std::uint32_t outstanding = 0;
     std::uint32_t landing = 0;  ///< Slices that are stranded, or in the copy queue.
     std::optional<Queued> turn;
-    bool rests = false;  ///< Until the next tick, or the end of what it has met.
+    bool rests = false;  ///< Whether it waits in `resting_` or `congested_`.
     bool small = false;  ///< Whether it comes in the control stream.
     bool all_registered = true;
     bool came_eagerly = false;
@@ -150,6 +159,10 @@ class Puller final : CopyClient {
     [[nodiscard]] bool comes_in_stream() const;
     /// Whether it would have gone eagerly, had the stream had room.
     [[nodiscard]] bool takes_one_turn() const;
+    [[nodiscard]] std::uint64_t length_of_turn() const;
+    [[nodiscard]] Ends ends() const {
+      return {pull.endpoint->id, pull.report.peer.machine, comes_in_stream()};
+    }
     [[nodiscard]] bool wants_more() const {
       return failure == Cause::none && (asked < pull.target.length || !gaps.empty());
     }
@@ -223,6 +236,7 @@ class Puller final : CopyClient {
   void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
   bool would_get_stuck(const Route& route, const Transfer& transfer) const;
   [[nodiscard]] static bool is_congested(const Transfer& transfer);
+  void resume_congested();
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
 
   // In puller_landing.cpp.
@@ -259,7 +273,8 @@ class Puller final : CopyClient {
   MachineLists by_machine_;
   std::map<wire::MachineId, Route> routes_;
   std::vector<Machine*> listed_;
-  std::vector<PoolIndex> resting_;
+  std::vector<PoolIndex> resting_;       ///< Until the next tick, or the end of what they have met.
+  std::map<Ends, FairQueue> congested_;  ///< Until their target's memory has caught up.
   Pool<Landing> landings_;
   std::map<wire::SliceId, Slice> stranded_;
   wire::SliceId last_slice_;

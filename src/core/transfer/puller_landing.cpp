@@ -30,11 +30,10 @@ void Puller::land(PoolIndex index, std::uint64_t offset, ByteView payload) {
   copy_bytes(endpoints_.copies().write(*pull.endpoint, order, memory).data(), payload);
 }
 
-void Puller::copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) {
+void Puller::copied(Endpoint& /*endpoint*/, PoolIndex token, const Copy& copy) {
   const PoolIndex index = landings_[token].transfer;
   end_landing(token, copy.outcome == Copy::Outcome::done ? Cause::none : Cause::bad_buffer);
   review(index);
-  if (endpoint.landing_bytes == 0 && std::exchange(endpoint.was_congested, false)) wake_resting();
 }
 
 /// For transfers that have failed. The caller reviews them.

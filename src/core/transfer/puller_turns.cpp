@@ -11,6 +11,9 @@ constexpr std::uint64_t small_window_bytes = mebibyte;
 constexpr std::uint64_t small_bytes_per_microsecond = 512;
 /// With this much in its copy queue, no more is fetched through the stream for an endpoint.
 constexpr std::uint64_t most_landing_bytes = mebibyte;
+/// The transfers that have waited for that return this many at a time, since they may have to wait
+/// again. So the work of a round does not grow with their number.
+constexpr int most_resumed = 1024;
 
 /// One thread copies a slice, and only once it is registered. So a few transfers are cut finely
 /// enough to keep every lane busy, and to have little left to copy after the last registration.
@@ -33,6 +36,11 @@ bool Puller::Transfer::takes_one_turn() const {
   return pull.target.length <= eager_limit;
 }
 
+/// All that take several turns count as equally long, since their slices are.
+std::uint64_t Puller::Transfer::length_of_turn() const {
+  return confirmation == Confirmation::asked ? 0 : std::min(pull.target.length, eager_limit);
+}
+
 Puller::Range Puller::Transfer::take_range(std::uint64_t most) {
   if (!gaps.empty()) {
     const Range gap = gaps.back();
@@ -49,6 +57,7 @@ Puller::Range Puller::Transfer::take_range(std::uint64_t most) {
 }
 
 void Puller::flush() {
+  resume_congested();
   if (listed_.empty()) return;
   for (std::size_t index = 0; index < listed_.size(); ++index) {
     take_small_turns(*listed_[index], route_from(listed_[index]->id));
@@ -68,10 +77,7 @@ void Puller::give_turn(PoolIndex index) {
   if (transfer.turn) return;
   Machine& machine = directory_[transfer.pull.report.peer.machine];
   Route& route = route_from(machine.id);
-  // All that take several turns count as equally long, since their slices are.
-  const std::uint64_t length = transfer.confirmation == Confirmation::asked
-                                   ? 0
-                                   : std::min(transfer.pull.target.length, eager_limit);
+  const std::uint64_t length = transfer.length_of_turn();
   if (environment_.host.lacks_lanes(machine.id)) transfer.do_without_lanes();
   const bool in_stream = transfer.comes_in_stream();
   transfer.turn = {(in_stream ? route.small : route.large).push(index, length), in_stream};
@@ -159,7 +165,10 @@ void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64
   } else if (transfer.pull.purpose == Pull::Purpose::write &&
              !regions_.is_open(transfer.pull.key)) {
     transfer.failure = Cause::bad_key;
-  } else if (is_congested(transfer) || would_get_stuck(route, transfer)) {
+  } else if (is_congested(transfer)) {
+    transfer.rests = true;
+    congested_[transfer.ends()].push(index, transfer.length_of_turn());
+  } else if (would_get_stuck(route, transfer)) {
     rest(index);
   } else {
     ask(machine, route, index, most);
@@ -177,10 +186,24 @@ bool Puller::would_get_stuck(const Route& route, const Transfer& transfer) const
 
 /// Whether the target's memory is behind with the slices that it has had.
 bool Puller::is_congested(const Transfer& transfer) {
-  Endpoint& target = *transfer.pull.endpoint;
-  if (!transfer.comes_in_stream()) return target.stranded_slices > 0;
-  target.was_congested |= target.landing_bytes >= most_landing_bytes;
-  return target.landing_bytes >= most_landing_bytes;
+  const Endpoint& target = *transfer.pull.endpoint;
+  return transfer.comes_in_stream() ? target.landing_bytes >= most_landing_bytes
+                                    : target.stranded_slices > 0;
+}
+
+/// A queue may hold transfers that have ended, and whose places others have taken.
+void Puller::resume_congested() {
+  for (auto& [ends, waiting] : congested_) {
+    for (int resumed = 0; resumed < most_resumed && !waiting.empty();) {
+      Transfer& transfer = transfers_[waiting.front()];
+      if (transfer.rests && transfer.ends() == ends && is_congested(transfer)) break;
+      const PoolIndex index = waiting.pop();
+      if (!std::exchange(transfer.rests, false)) continue;
+      ++resumed;
+      review(index);
+    }
+  }
+  std::erase_if(congested_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most) {

@@ -50,6 +50,7 @@ class Agent final : core::Host, Station {
 
   /// As for want of descriptors. Lanes that are open stay so.
   void do_without_lanes(bool lacks) { lacks_lanes_ = lacks; }
+  [[nodiscard]] std::size_t questions_about_lanes() const { return questions_about_lanes_; }
 
   /// Unless `clock_runs`, the agent can't tell afterwards that it was paused.
   void pause(bool clock_runs);
@@ -240,6 +241,7 @@ class Agent final : core::Host, Station {
   std::uint64_t slices_asked_for_ = 0;
   std::uint64_t writes_ = 0;
   bool lacks_lanes_ = false;
+  std::size_t questions_about_lanes_ = 0;
 };
 
 }  // namespace orrery::sim

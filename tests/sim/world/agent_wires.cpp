@@ -239,6 +239,7 @@ void Agent::add_lane(wire::MachineId machine) {
 }
 
 bool Agent::lacks_lanes(wire::MachineId machine) {
+  ++questions_about_lanes_;
   return lacks_lanes_ && machine != engine().directory().self().id;
 }
 
