@@ -1,8 +1,13 @@
 # orrery_layer(NAME LIBRARIES...): every source under the current folder, except main.cpp,
-# becomes the static library orrery_NAME.
+# becomes the static library orrery_NAME. Subdirectories that have been added before are left out.
 function(orrery_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  get_directory_property(parts SUBDIRECTORIES)
+  foreach(part IN LISTS parts)
+    file(GLOB_RECURSE taken ${part}/*.cpp)
+    list(REMOVE_ITEM sources ${taken})
+  endforeach()
   add_library(orrery_${name} STATIC ${sources})
   target_include_directories(orrery_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                    ${PROJECT_SOURCE_DIR}/include)

@@ -5,7 +5,7 @@ import re
 import sys
 from pathlib import Path
 
-# What each folder may include beside itself. "types" is include/orrery/types.hpp, the vocabulary
+# What each folder may include beside itself. "types" is include/orrery/*types.hpp, the vocabulary
 # that every layer shares, and "interface" is the rest of include/orrery.
 _BOTTOM = {"types", "base", "wire"}
 _BELOW_LAUNCH = _BOTTOM | {"core", "os", "ipc", "agent", "bootstrap", "interface", "rank"}
@@ -29,6 +29,11 @@ MAY_INCLUDE = {
     "examples": {"types", "interface"},
 }
 
+# src/core/collective is a library of its own, which ranks run without the engine.
+MAY_INCLUDE["collective"] = _BOTTOM
+for _user in ("rank", "mpi", "cli"):
+    MAY_INCLUDE[_user] = MAY_INCLUDE[_user] | {"collective"}
+
 # The core takes events and returns actions, so it has no use for these.
 OUTSIDE_WORLD = re.compile(r"thread|pthread\.h|poll\.h|sys/(socket|epoll)\.h|netinet/.*")
 
@@ -38,7 +43,9 @@ SUFFIXES = {".c", ".h", ".cpp", ".hpp"}
 
 def layer_of(name):
     """The layer of a file, given the name by which it is included."""
-    if name == "orrery/types.hpp":
+    if name.startswith("core/collective/"):
+        return "collective"
+    if name in ("orrery/types.hpp", "orrery/collective_types.hpp"):
         return "types"
     folder = name.partition("/")[0]
     return "interface" if folder == "orrery" else folder
@@ -48,7 +55,7 @@ def objection(layer, included):
     """Why a file of the layer may not include that name, or None."""
     if ".." in included.split("/"):
         return "includes are written from the top of src/, include/ or the repository"
-    if layer == "core" and OUTSIDE_WORLD.fullmatch(included):
+    if layer in ("collective", "core") and OUTSIDE_WORLD.fullmatch(included):
         return "the core has no sockets or threads"
     other = layer_of(included)
     if other in MAY_INCLUDE and other != layer and other not in MAY_INCLUDE[layer]:

@@ -1,29 +1,9 @@
 # Seven tempting simplifications of the protocol, each of which is unsafe. They are planted in a copy
 # of its sources, behind `takes(NAME)`, to show that the simulation notices what they break.
 
-# plant(NAME SYMPTOM FILE OLD NEW): replaces OLD with NEW in FILE, where TAKEN says whether the
-# shortcut is on. The simulation must then report SYMPTOM.
-function(plant name symptom file old new)
-  set(original ${PROJECT_SOURCE_DIR}/src/team/protocol/${file})
-  set(text "${text_of_${file}}")
-  if(NOT text)
-    file(READ ${original} text)
-    string(PREPEND text "#include \"team/sim/shortcut.hpp\"\n")
-    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${original})
-    set(planted_files ${planted_files} ${file} PARENT_SCOPE)
-  endif()
-  string(FIND "${text}" "${old}" found)
-  if(found EQUAL -1)
-    message(FATAL_ERROR "The shortcut ${name} has lost its place in ${original}")
-  endif()
-  string(REPLACE TAKEN "sim::takes(\"${name}\")" new "${new}")
-  string(REPLACE "${old}" "${new}" text "${text}")
-  set(text_of_${file} "${text}" PARENT_SCOPE)
-  set(symptom_of_${name} "${symptom}" PARENT_SCOPE)
-  list(APPEND shortcuts ${name})
-  list(REMOVE_DUPLICATES shortcuts)
-  set(shortcuts ${shortcuts} PARENT_SCOPE)
-endfunction()
+include(${PROJECT_SOURCE_DIR}/cmake/Plant.cmake)
+set(planted_folder src/team/protocol)
+set(planted_header team/sim/shortcut.hpp)
 
 plant(RestartedMemberVotes "has two successors" member.cpp
       "  term_.waiting_since = term_.hello_at ="
@@ -58,7 +38,4 @@ plant(DropCopiesAtTheNewView "gave up without cause" checkpoints.cpp
     });
   }")
 
-foreach(file IN LISTS planted_files)
-  file(CONFIGURE OUTPUT shortcuts/${file} CONTENT "${text_of_${file}}" @ONLY)
-  list(APPEND sources_with_shortcuts ${CMAKE_CURRENT_BINARY_DIR}/shortcuts/${file})
-endforeach()
+write_planted_sources()

@@ -1,0 +1,79 @@
+// What an algorithm writes its steps with.
+#pragma once
+
+#include "core/collective/schedule.hpp"
+
+namespace orrery::collective {
+
+/// The messages among some consecutive steps.
+using Messages = Range;
+
+/// Members that disagree on a call must find out, though their schedules have nothing in common.
+/// So each schedule has one message of `Stream::agreement` each way along every edge of the
+/// spanning tree. It posts the receives from its children before any wait, and its message to the
+/// parent waits for nothing outside its subtree. An algorithm that does not have this shape by
+/// itself begins with `check_by_barrier` or `check_with_neighbours`.
+class Builder {
+ public:
+  Builder(const Call& of, const Topology& in, const Tuning& by, Schedule& schedule);
+
+  /// A barrier follows the first posts, so no member succeeds unless all agree.
+  void check_by_barrier();
+  /// The same for an algorithm in which each member's result depends on all members anyway.
+  void check_with_neighbours();
+  void name(const char* algorithm) { schedule_.algorithm = algorithm; }
+
+  Place scratch(std::size_t length);
+  /// Waits for all messages, and hands the scratch out again from the start.
+  void reuse_scratch();
+
+  Messages send(int to, Place source, std::size_t length);
+  Messages receive(int from, Place target, std::size_t length);
+  void copy(Place source, Place target, std::size_t length);
+  void reduce(Place lower, Place upper, Place target, std::size_t length);
+
+  /// The messages that `post` adds.
+  template <typename Post>
+  Messages batch(const Post& post) {
+    const std::size_t first = schedule_.steps.size();
+    post();
+    return {first, schedule_.steps.size()};
+  }
+  /// Those that have been awaited already are skipped.
+  void await(Messages messages) { end(messages, Action::await); }
+  void detach(Messages messages) { end(messages, Action::detach); }
+  void await_all();
+
+  /// Calls `post` with each index below `count`, and keeps one window of them in flight.
+  template <typename Post>
+  void in_window(std::size_t count, const Post& post) {
+    absl::InlinedVector<Messages, 32> window(std::min(count, tuning.window));
+    for (std::size_t index = 0; index < count; ++index) {
+      Messages& oldest = window[index % window.size()];
+      await(oldest);
+      oldest = batch([&] { post(index); });
+    }
+  }
+
+  const Call& call;
+  const Topology& topology;
+  const Tuning& tuning;
+  const int self;
+
+ private:
+  static constexpr std::size_t vacant = ~std::size_t{0};
+
+  Messages post(Step step);
+  void end(Messages messages, Action action);
+  void finish_check();
+
+  Schedule& schedule_;
+  Stream stream_ = Stream::agreement;
+  bool owes_barrier_ = false;
+  std::size_t scratch_used_ = 0;
+  std::size_t first_in_flight_ = 0;               ///< No earlier step has a message in flight.
+  absl::InlinedVector<std::size_t, 96> holders_;  ///< By slot, the step that has posted into it.
+  absl::InlinedVector<Slot, 96> free_slots_;
+};
+
+}  // namespace orrery::collective

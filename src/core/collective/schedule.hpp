@@ -1,0 +1,78 @@
+// One member's part in a collective, as a list of steps that are taken in order.
+//
+// A schedule holds no address, so it can be run again on other buffers. A message has a slot from
+// its post until it has been awaited, and then leaves that to a later one.
+#pragma once
+
+#include <vector>
+
+#include "core/collective/signature.hpp"
+#include "core/collective/topology.hpp"
+
+namespace orrery::collective {
+
+enum class Area : std::uint8_t { input, output, scratch };
+
+struct Place {
+  Area area = Area::scratch;
+  std::size_t offset = 0;
+
+  Place operator+(std::size_t bytes) const { return {area, offset + bytes}; }
+  friend bool operator==(Place, Place) = default;
+};
+inline constexpr Place input{Area::input};
+inline constexpr Place output{Area::output};
+
+using Slot = std::uint32_t;
+
+enum class Action : std::uint8_t {
+  send,     ///< Posts `source` to `peer`.
+  receive,  ///< Posts a receive from `peer` into `target`.
+  await,    ///< Waits for the message in `slot`.
+  detach,   ///< Checks the empty message in `slot` if it has ended, and else lets it end alone.
+  copy,     ///< From `source` to `target`, which may overlap.
+  reduce,   ///< Combines `source` with `upper` into `target`, which may be either of them.
+};
+
+struct Step {
+  Action action{};
+  Stream stream{};
+  bool is_optional = false;  ///< For a message that will be detached, and whose loss does no harm.
+  Slot slot = 0;
+  int peer = 0;
+  std::size_t length = 0;
+  Place source;
+  Place upper;
+  Place target;
+};
+
+struct Schedule {
+  std::vector<Step> steps;
+  Slot slot_count = 0;
+  std::size_t scratch_bytes = 0;
+  Signature signature;
+  const char* algorithm = "";
+};
+
+/// The lengths at which one algorithm gives way to another. All members must have the same.
+/// journal/collective-algorithms.md has the measurements. The simulation makes them small.
+struct Tuning {
+  std::size_t short_reduction = 8 << 10;
+  std::size_t short_broadcast = 64 << 10;
+  /// Up to this, the blocks of a machine's members cross the network in one message.
+  std::size_t short_block = 4 << 10;
+  std::size_t short_alltoall_block = 256;
+  /// Long values are pipelined in segments, of which each message carries at most this much.
+  std::size_t piece = 512 << 10;
+  /// The most bytes of a segment that all the members of a machine send to one of them.
+  std::size_t segment = 4 << 20;
+  /// How many peers a member deals with at once, where it has a message for each.
+  std::size_t window = 32;
+};
+
+/// Replaces the contents of `schedule`, whose memory is used again. A sparse exchange gets that of
+/// its barriers. It is a pure function, and fails only with `std::bad_alloc`.
+void plan(const Call& call, const Topology& topology, Schedule& schedule,
+          const Tuning& tuning = {});
+
+}  // namespace orrery::collective

@@ -1,0 +1,47 @@
+// What every message of a collective says of the call that it belongs to.
+#pragma once
+
+#include "core/collective/call.hpp"
+#include "wire/contexts.hpp"
+
+namespace orrery::collective {
+
+/// Between two members, the messages of one stream are matched in order. That alone tells one
+/// collective from the next. A count would differ between members that have made the same group a
+/// different number of times.
+enum class Stream : std::uint8_t {
+  /// Each collective sends one message of this stream each way along every edge of the spanning
+  /// tree. So members that disagree meet there, whatever else their schedules hold.
+  agreement,
+  data,
+  lengths,  ///< Of the parcels of a sparse exchange.
+};
+
+/// A tag is the group's fingerprint, the kind and the stream. Receives ignore the kind, which is
+/// there for `orrery status`.
+inline constexpr int stream_bits = 2;
+inline constexpr std::uint64_t kind_mask = (1U << wire::round_bits) - (1U << stream_bits);
+
+constexpr Tag tag_of(wire::Fingerprint group, Kind kind, Stream stream) {
+  return {group.value << wire::round_bits | static_cast<std::uint64_t>(kind) << stream_bits |
+          static_cast<std::uint64_t>(stream)};
+}
+constexpr wire::Fingerprint group_in(Tag tag) {
+  return {tag.value >> wire::round_bits};
+}
+constexpr Kind kind_in(Tag tag) {
+  return static_cast<Kind>((tag.value & kind_mask) >> stream_bits);
+}
+
+/// All on which the members must agree, in the 64 immediate bits of a message.
+using Signature = Strong<struct SignatureKind, std::uint64_t>;
+
+Signature signature_of(const Call& call);
+
+/// Whether two calls pass their messages the same way round.
+bool have_same_kind_and_root(Signature one, Signature other);
+
+/// Says in words how two signatures differ. If they don't, it must have been the lengths.
+const char* disagreement(Signature one, Signature other);
+
+}  // namespace orrery::collective
