@@ -21,7 +21,7 @@ they get right and not in speed.
   and is never held back. The agent fails that context's receives, drops its messages and refuses later ones. A collective that goes well pays nothing.
 
 Only a receive hears a farewell. A member that was waiting for nothing but its own send, held back at the cap on envelopes, [stayed until the flood was over](checking-the-promises-with-new-collectives.md).
-A send that takes over 20 ms now has a receive beside it (061c6cd). Failing such sends in the agent would need a look at the context for every send.
+A send that takes over 20 ms now has a receive beside it (061c6cd), and since [collectives became schedules](collectives-as-schedules.md) the member asks its own agent instead. Failing such sends in the agent would need a look at the context for every send.
 
 A broken group stays broken. Members disagree on which collective was the last to succeed, and stray messages remain in its
 context, so a fresh context is the only state that all can agree on without a further protocol.

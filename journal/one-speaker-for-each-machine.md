@@ -24,3 +24,5 @@ Values over 8 KB still go in pairs, as a team would send them seven times for th
 **Two hangs came with it,** both found by a second reading, and both from members that disagreed on the schedule (6b90fe6).
 - Members that were given short and long values by mistake waited for different partners, so nobody ever saw a wrong length. Long values now begin with a roll call in teams.
 - Groups of addresses had been left flat, but members need only agree on the context, not on how they made the group. An address names its job and machine, which is enough.
+
+**Since then,** the speaker is called the leader, and [other schedules](collective-algorithms.md) have replaced the pairs and the roll call.

@@ -74,6 +74,14 @@ typedef enum orrery_operation {
   ORRERY_OPERATION_BROADCAST,
   ORRERY_OPERATION_ALLGATHER,
   ORRERY_OPERATION_ALLREDUCE,
+  ORRERY_OPERATION_REDUCE,
+  ORRERY_OPERATION_GATHER,
+  ORRERY_OPERATION_SCATTER,
+  ORRERY_OPERATION_ALLTOALL,
+  ORRERY_OPERATION_REDUCE_SCATTER,
+  ORRERY_OPERATION_SCAN,
+  ORRERY_OPERATION_EXCLUSIVE_SCAN,
+  ORRERY_OPERATION_SPARSE_EXCHANGE,
 } orrery_operation;
 
 typedef enum orrery_protocol {
@@ -90,7 +98,23 @@ typedef enum orrery_access {
 } orrery_access;
 
 typedef enum orrery_width { ORRERY_BITS32 = 4, ORRERY_BITS64 = 8 } orrery_width;
-typedef enum orrery_reduction { ORRERY_SUM, ORRERY_MINIMUM, ORRERY_MAXIMUM } orrery_reduction;
+
+typedef enum orrery_reduction {
+  ORRERY_SUM,
+  ORRERY_MINIMUM,
+  ORRERY_MAXIMUM,
+  ORRERY_PRODUCT,
+  /* For these two, a value is a struct of the element and an int64_t, its location. */
+  ORRERY_MINIMUM_LOCATION,
+  ORRERY_MAXIMUM_LOCATION,
+  /* From 8 up, they take integers only. */
+  ORRERY_LOGICAL_AND = 8,
+  ORRERY_LOGICAL_OR,
+  ORRERY_LOGICAL_XOR,
+  ORRERY_BITWISE_AND,
+  ORRERY_BITWISE_OR,
+  ORRERY_BITWISE_XOR,
+} orrery_reduction;
 
 typedef enum orrery_element {
   ORRERY_INT32,
@@ -99,6 +123,12 @@ typedef enum orrery_element {
   ORRERY_UINT64,
   ORRERY_FLOAT32,
   ORRERY_FLOAT64,
+  ORRERY_INT8,
+  ORRERY_UINT8,
+  ORRERY_INT16,
+  ORRERY_UINT16,
+  ORRERY_COMPLEX64,
+  ORRERY_COMPLEX128,
 } orrery_element;
 
 typedef enum orrery_change {
@@ -113,6 +143,7 @@ typedef struct orrery_request orrery_request;
 typedef struct orrery_claim orrery_claim;
 typedef struct orrery_region orrery_region;
 typedef struct orrery_allocation orrery_allocation;
+typedef struct orrery_parcels orrery_parcels;
 
 typedef struct orrery_address {
   unsigned char bytes[64];
@@ -145,6 +176,28 @@ typedef struct orrery_remote {
   uint64_t key;
   uint64_t offset;
 } orrery_remote;
+
+/* A built-in reduction of an element, unless it has a function. */
+typedef struct orrery_operator {
+  orrery_element element;
+  orrery_reduction reduction;
+  void (*function)(const void* lower, const void* upper, void* result, size_t count, void* state);
+  size_t width; /* The bytes of one value. */
+  bool commutative;
+  void* state;
+} orrery_operator;
+
+/* One member's part of a buffer, in bytes. */
+typedef struct orrery_part {
+  size_t offset;
+  size_t length;
+} orrery_part;
+
+typedef struct orrery_parcel {
+  int32_t peer; /* Whom it goes to, or has come from. */
+  const void* data;
+  size_t length;
+} orrery_parcel;
 
 typedef struct orrery_event {
   orrery_change change;
@@ -214,6 +267,11 @@ orrery_cause orrery_subgroup(const orrery_group* group, uint32_t context, const 
                              size_t count, orrery_group** made, orrery_error* error);
 orrery_cause orrery_group_add(const orrery_group* group, const orrery_address* members,
                               size_t count, int32_t* first, orrery_error* error);
+/* These two are collectives. */
+orrery_cause orrery_group_duplicate(const orrery_group* group, orrery_group** made,
+                                    orrery_error* error);
+orrery_cause orrery_group_split(const orrery_group* group, int colour, int key, orrery_group** made,
+                                orrery_error* error);
 void orrery_group_free(orrery_group* group);
 
 int32_t orrery_rank(const orrery_group* group);
@@ -295,15 +353,65 @@ orrery_request* orrery_accumulate(const orrery_group* group, orrery_remote targe
 orrery_request* orrery_store(const orrery_group* group, orrery_remote target, uint64_t value,
                              orrery_width width);
 
-/* Collectives. */
+/* Collectives. A `count` is of values, and a `length` of bytes. Where a buffer has a block for each
+ * member, they are those of one block. */
 
+orrery_request* orrery_start_barrier(const orrery_group* group);
+orrery_request* orrery_start_broadcast(const orrery_group* group, int32_t root, void* data,
+                                       size_t length);
+orrery_request* orrery_start_reduce(const orrery_group* group, int32_t root, const void* values,
+                                    void* result, size_t count, orrery_operator combine);
+orrery_request* orrery_start_allreduce(const orrery_group* group, const void* values, void* result,
+                                       size_t count, orrery_operator combine);
+orrery_request* orrery_start_scan(const orrery_group* group, const void* values, void* result,
+                                  size_t count, orrery_operator combine);
+orrery_request* orrery_start_exclusive_scan(const orrery_group* group, const void* values,
+                                            void* result, size_t count, orrery_operator combine);
+orrery_request* orrery_start_reduce_scatter(const orrery_group* group, const void* values,
+                                            void* mine, size_t count, orrery_operator combine);
+orrery_request* orrery_start_gather(const orrery_group* group, int32_t root, const void* mine,
+                                    size_t length, void* all);
+orrery_request* orrery_start_scatter(const orrery_group* group, int32_t root, const void* all,
+                                     void* mine, size_t length);
+orrery_request* orrery_start_allgather(const orrery_group* group, const void* mine, size_t length,
+                                       void* all);
+orrery_request* orrery_start_alltoall(const orrery_group* group, const void* outgoing,
+                                      void* incoming, size_t length);
+
+/* The same with blocks that vary. Such a buffer has its whole length, and a part for each member.
+ */
+orrery_request* orrery_start_reduce_scatterv(const orrery_group* group, const void* values,
+                                             size_t values_length, const orrery_part* parts,
+                                             void* mine, size_t length, orrery_operator combine);
+orrery_request* orrery_start_gatherv(const orrery_group* group, int32_t root, const void* mine,
+                                     size_t length, void* all, size_t all_length,
+                                     const orrery_part* parts);
+orrery_request* orrery_start_scatterv(const orrery_group* group, int32_t root, const void* all,
+                                      size_t all_length, const orrery_part* parts, void* mine,
+                                      size_t length);
+orrery_request* orrery_start_allgatherv(const orrery_group* group, const void* mine, size_t length,
+                                        void* all, size_t all_length, const orrery_part* parts);
+orrery_request* orrery_start_alltoallv(const orrery_group* group, const void* outgoing,
+                                       size_t outgoing_length, const orrery_part* outgoing_parts,
+                                       void* incoming, size_t incoming_length,
+                                       const orrery_part* incoming_parts);
+
+/* `incoming` must be empty. It may be read once the request has finished. */
+orrery_request* orrery_start_sparse_exchange(const orrery_group* group,
+                                             const orrery_parcel* outgoing, size_t count,
+                                             orrery_parcels* incoming);
+orrery_cause orrery_parcels_create(orrery_parcels** parcels, orrery_error* error);
+size_t orrery_parcels_count(const orrery_parcels* parcels);
+/* Past the end, its peer is ORRERY_NO_RANK. The bytes are freed with `parcels`. */
+orrery_parcel orrery_parcels_at(const orrery_parcels* parcels, size_t index);
+void orrery_parcels_free(orrery_parcels* parcels);
+
+/* These four start a collective, and wait for it. */
 orrery_cause orrery_barrier(const orrery_group* group, orrery_error* error);
 orrery_cause orrery_broadcast(const orrery_group* group, int32_t root, void* data, size_t length,
                               orrery_error* error);
-/* `length` is that of `mine`, and `all` holds that much for each member. */
 orrery_cause orrery_allgather(const orrery_group* group, const void* mine, size_t length, void* all,
                               orrery_error* error);
-/* `count` is of elements. */
 orrery_cause orrery_allreduce(const orrery_group* group, void* values, size_t count,
                               orrery_element element, orrery_reduction reduction,
                               orrery_error* error);

@@ -1,9 +1,9 @@
 // Orrery: tagged messages and one-sided access that advance while you compute.
 //
 // Every call is thread-safe, except that one handle (a Request, Claim, Region or Allocation) is
-// used by one thread at a time, and so are the collectives of one group. No call throws. Handles
-// may be destroyed in any order. A forked child must not use them. The promises behind these
-// calls are in docs/contract.md.
+// used by one thread at a time, and one thread at a time starts the collectives of a group. No call
+// throws. Handles may be destroyed in any order. A forked child must not use them. The promises
+// behind these calls are in docs/contract.md.
 #pragma once
 
 #if __cplusplus < 202002L
@@ -20,6 +20,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "orrery/collective_types.hpp"
 #include "orrery/result.hpp"
 #include "orrery/types.hpp"
 
@@ -58,6 +59,14 @@ enum class Operation : std::uint8_t {
   broadcast,
   allgather,
   allreduce,
+  reduce,
+  gather,
+  scatter,
+  alltoall,
+  reduce_scatter,
+  scan,
+  exclusive_scan,
+  sparse_exchange,
 };
 
 /// What a finished operation did.
@@ -104,7 +113,8 @@ using ConstBytes = BasicBytes<const std::byte>;
 /// An operation in flight. A bad argument gives a request that has failed already.
 ///
 /// Dropping an unfinished request cancels it, and blocks until nothing can touch its buffer. If
-/// it is a send whose bytes are still here, the receive that matches it fails.
+/// it is a send whose bytes are still here, the receive that matches it fails. If it is a
+/// collective, its group breaks.
 class [[nodiscard]] Request {
  public:
   Request() = default;
@@ -214,8 +224,22 @@ struct Remote {
   std::uint64_t offset = 0;
 };
 
-enum class Reduction : std::uint8_t { sum, minimum, maximum };
-enum class Element : std::uint8_t { int32, uint32, int64, uint64, float32, float64 };
+/// A buffer with a block for each member of a group.
+template <typename Byte>
+struct BasicBlocks {
+  BasicBlocks() = default;
+  /// The blocks have one length, and are in the order of the ranks.
+  BasicBlocks(std::convertible_to<BasicBytes<Byte>> auto buffer) : bytes(buffer) {}
+  /// Each rank's block is where its part says. The list is needed only during the call.
+  BasicBlocks(BasicBytes<Byte> buffer, std::span<const Part> by_rank)
+      : bytes(buffer), parts(by_rank), vary(true) {}
+
+  BasicBytes<Byte> bytes;
+  std::span<const Part> parts;
+  bool vary = false;
+};
+using Blocks = BasicBlocks<std::byte>;
+using ConstBlocks = BasicBlocks<const std::byte>;
 
 /// A change in what this endpoint knows of a peer. After `lost`, operations that name the peer
 /// fail until a later `resumed` or `restarted` has been acknowledged. The successor of a peer that
@@ -248,6 +272,11 @@ class Group {
   [[nodiscard]] Result<Group> subgroup(Context context, std::span<const Rank> members) const;
   /// Appends members to a group made by `Endpoint::group`. Returns the first one's rank.
   Result<Rank> add(std::span<const Address> members) const;
+  /// These two are blocking collectives, in which the members agree on a fresh context.
+  [[nodiscard]] Result<Group> duplicate() const;
+  /// The members with this one's colour, in the order of their keys and then of their ranks. A
+  /// negative colour gives an empty group.
+  [[nodiscard]] Result<Group> split(int colour, int key = 0) const;
 
   /// Succeeds once the receiver's machine holds all the bytes. Large ones wait for the receive.
   Request send(Rank to, Tag tag, ConstBytes data, SendOptions options = {}) const;
@@ -280,25 +309,43 @@ class Group {
   Request accumulate(Remote target, std::uint64_t addend, Width width = Width::bits64) const;
   Request store(Remote target, std::uint64_t value, Width width = Width::bits64) const;
 
-  /// Collectives block, and every member calls them in the same order. Once a member has been
-  /// lost, they fail in this group for good: recover in a context that has had none yet.
+  /// Every member starts the same collectives in the same order. They run in that order, without
+  /// further calls. Once a member has been lost, they fail in this group for good: recover in a
+  /// context that has had none yet. docs/collectives.md has the rules.
+  Request start_barrier() const;
+  Request start_broadcast(Rank root, Bytes data) const;
+  /// A reduction's result may start where its values do. Only the root's `result` is used.
+  Request start_reduce(Rank root, ConstBytes values, Bytes result, const Operator& combine) const;
+  /// Every member gets the same bits.
+  Request start_allreduce(ConstBytes values, Bytes result, const Operator& combine) const;
+  /// Combines the values of the ranks up to this one.
+  Request start_scan(ConstBytes values, Bytes result, const Operator& combine) const;
+  /// The same without this one's. It leaves the result of rank 0 as it is.
+  Request start_exclusive_scan(ConstBytes values, Bytes result, const Operator& combine) const;
+  /// Each member gets its block of the result. Parts must follow one another from the start.
+  Request start_reduce_scatter(ConstBlocks values, Bytes mine, const Operator& combine) const;
+  /// In these three, `mine` may lie within `all`. Only the root's `all` is used, but if that has
+  /// parts, the other members say so with `{{}, {}}`.
+  Request start_gather(Rank root, ConstBytes mine, Blocks all) const;
+  Request start_scatter(Rank root, ConstBlocks all, Bytes mine) const;
+  Request start_allgather(ConstBytes mine, Blocks all) const;
+  /// Both have parts, or neither. If they overlap, the outgoing blocks are copied first.
+  Request start_alltoall(ConstBlocks outgoing, Blocks incoming) const;
+  /// For when no member knows who will send to it. `incoming` must be empty, and is left alone like
+  /// any buffer until the end. Then it has this member's parcels, in the order of their sources.
+  Request start_sparse_exchange(std::span<const Parcel> outgoing,
+                                std::vector<ReceivedParcel>& incoming) const;
+
+  /// These start a collective, and wait for it.
   Result<> barrier() const;
   Result<> broadcast(Rank root, Bytes data) const;
   /// `all` is `size()` times as long as `mine`.
   Result<> allgather(ConstBytes mine, Bytes all) const;
   /// In place. Every member gets the same bits.
   Result<> allreduce(Bytes values, Element element, Reduction reduction) const;
-  template <typename Number, std::size_t extent>
-    requires std::is_arithmetic_v<Number> && (sizeof(Number) == 4 || sizeof(Number) == 8)
-  Result<> allreduce(std::span<Number, extent> values, Reduction reduction) const {
-    constexpr bool wide = sizeof(Number) == 8;
-    if constexpr (std::is_floating_point_v<Number>) {
-      return allreduce(values, wide ? Element::float64 : Element::float32, reduction);
-    } else if constexpr (std::is_signed_v<Number>) {
-      return allreduce(values, wide ? Element::int64 : Element::int32, reduction);
-    } else {
-      return allreduce(values, wide ? Element::uint64 : Element::uint32, reduction);
-    }
+  template <typename Value, std::size_t extent>
+  Result<> allreduce(std::span<Value, extent> values, Reduction reduction) const {
+    return allreduce(values, operator_for<Value>(reduction).element, reduction);
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rank/collective/operation.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::cli {
@@ -32,7 +33,7 @@ Label Label::of(Context context, Tag tag, std::uint64_t ignore) {
   Label label{fmt::format("context {}", context.value & ~wire::private_contexts),
               std::to_string(tag.value)};
   if (context.value >= wire::private_contexts) {
-    label = {label.context, fmt::format("{:#x} (a collective)", tag.value), true};
+    label = {label.context, fmt::format("of the {}", name_of_collective(tag)), true};
   } else if (ignore == ~std::uint64_t{0}) {
     label.tag = "any";
   } else if (ignore != 0) {
@@ -44,6 +45,10 @@ Label Label::of(Context context, Tag tag, std::uint64_t ignore) {
 std::string Label::text() const {
   const std::string start = tag == "any" ? "any tag" : "tag " + tag;
   return context.ends_with(" 0") ? start : start + " in " + context;
+}
+
+const char* name_of_collective(Tag tag) {
+  return name(rank::operation_of(collective::kind_in(tag)));
 }
 
 const char* name(Activity activity) {

@@ -21,6 +21,8 @@ struct Label {
   [[nodiscard]] std::string text() const;
 };
 
+/// For the tag of one of its steps.
+const char* name_of_collective(Tag tag);
 const char* name(wire::Activity activity);
 const char* name(wire::Wait wait);
 /// Completes "waits for ...".

@@ -29,9 +29,9 @@ class Deadline(unittest.TestCase):
         self.assertEqual(len(result["cases"]), 8)
 
     def test_first_contact_is_timed_between_machines_that_have_not_met(self):
-        result = self.bench("--machines 6 --ranks-per-machine 1 --case first_contact --scale 0.01")
+        result = self.bench("--machines 9 --ranks-per-machine 1 --case first_contact --scale 0.01")
         self.assertGreater(result["first_contacts"], 0)
-        self.assertEqual(result["transfers"], 30)
+        self.assertEqual(result["transfers"], 72)
 
     def test_nothing_is_subtracted_without_real_time_priority(self):
         prefix = "prlimit --rtprio=0"

@@ -47,6 +47,14 @@ TEST(Status, NamesTheRankThatHoldsUpABarrier) {
   const Json status = job.status_with("holds up ranks 0, 2-5");
   EXPECT_EQ(status["findings"].size(), 1);
   EXPECT_EQ(status["findings"][0]["ranks"], Json::array({1}));
+  EXPECT_THAT(job.status(), HasSubstr("It has not entered the barrier in context 0."));
+}
+
+TEST(Status, NamesACollectiveAndAllWhoHaveNotEnteredIt) {
+  const WaitingJob job(scene("--machines 2 --ranks-per-machine 3", "absentees"), 6);
+  const Json status = job.status_with(
+      "The allreduce in context 0 has been entered by ranks 0-2, 5, but not by ranks 3-4.");
+  EXPECT_EQ(status["findings"][0]["kind"], "collective");
 }
 
 TEST(Status, ListsLostPeers) {

@@ -56,6 +56,14 @@ void straggler(const Job& job) {
   ::pause();
 }
 
+/// Ranks 3 and 4 never get to the allreduce, and only the first would wait for the second.
+void absentees(const Job& job) {
+  int rank = job.world().rank().value;
+  if (rank != 3 && rank != 4)
+    std::ignore = job.world().allreduce(std::span{&rank, 1}, Reduction::sum);
+  ::pause();
+}
+
 void loss(const Job& job) {
   std::ignore = job.world().barrier();
   if (job.world().rank() == Rank{1}) ::_exit(1);
@@ -98,10 +106,9 @@ void traffic(const Job& job) {
 
 int main(int, char** arguments) {
   const std::map<std::string, void (*)(const Job&)> scenes{
-      {"cycle", cycle},         {"mismatch", mismatch},
-      {"straggler", straggler}, {"loss", loss},
-      {"flood", flood},         {"traffic", traffic},
-      {"death", death},         {"lasting-mismatch", lasting_mismatch}};
+      {"cycle", cycle},         {"mismatch", mismatch}, {"straggler", straggler},
+      {"absentees", absentees}, {"loss", loss},         {"flood", flood},
+      {"traffic", traffic},     {"death", death},       {"lasting-mismatch", lasting_mismatch}};
   const auto job = Job::join();
   if (!job) return 1;
   std::puts("joined");

@@ -108,7 +108,7 @@ endif()
 # Each of these leaves its job damaged, and so has one to itself.
 foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsEndAtAWithdrawal
               LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent FurtherEndpoints FlushReports
-              GroupsOfOneContext AFailureOutlives)
+              GroupsOfOneContext AFailureOutlives StartedCollectives)
   conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2
               --on-failure continue)
 endforeach()

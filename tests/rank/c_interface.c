@@ -163,6 +163,81 @@ static void test_groups(void) {
   orrery_group_free(seconds);
 }
 
+static void keep_upper(const void* lower, const void* upper, void* result, size_t count,
+                       void* state) {
+  (void)lower;
+  (void)state;
+  memmove(result, upper, count * sizeof(int));
+}
+
+#define FINISH(request) MUST(orrery_finish(request, NULL, &error))
+
+static void test_reductions(void) {
+  const orrery_operator sum = {.element = ORRERY_INT32, .reduction = ORRERY_SUM};
+  const orrery_operator last = {.function = keep_upper, .width = sizeof(int)};
+  const int values[8] = {1, 2, 3, 4, 5, 6, 7, 8};
+  int result = 0;
+  FINISH(orrery_start_exclusive_scan(world, values, &result, 1, sum));
+  CHECK(result == self);
+  FINISH(orrery_start_scan(world, values, &result, 1, sum));
+  CHECK(result == self + 1);
+  FINISH(orrery_start_reduce(world, 0, values, self == 0 ? &result : NULL, 1, sum));
+  CHECK(self != 0 || result == size);
+  FINISH(orrery_start_reduce_scatter(world, values, &result, 1, sum));
+  CHECK(result == size * (self + 1));
+  FINISH(orrery_start_allreduce(world, &self, &result, 1, last));
+  CHECK(result == size - 1);
+  orrery_part parts[8] = {{0, 0}};
+  parts[size - 1].length = sizeof result;
+  FINISH(orrery_start_reduce_scatterv(world, values, sizeof values, parts, &result,
+                                      parts[self].length, sum));
+  CHECK(result == (self == size - 1 ? size : size - 1));
+}
+
+static void test_blocks(void) {
+  int all[8] = {0};
+  int swapped[8] = {0};
+  int mine = -1;
+  orrery_part backwards[8];
+  for (int rank = 0; rank < size; ++rank)
+    backwards[rank] = (orrery_part){(size - 1 - rank) * sizeof mine, sizeof mine};
+  FINISH(orrery_start_gather(world, 0, &self, sizeof self, all));
+  FINISH(orrery_start_scatterv(world, 0, all, sizeof all, self == 0 ? backwards : NULL, &mine,
+                               sizeof mine));
+  CHECK(mine == size - 1 - self);
+  FINISH(orrery_start_gatherv(world, 0, &next, sizeof next, all, sizeof all, backwards));
+  FINISH(orrery_start_scatter(world, 0, all, &mine, sizeof mine));
+  CHECK(mine == (size - self) % size);
+  FINISH(orrery_start_allgatherv(world, &self, sizeof self, all, sizeof all, backwards));
+  FINISH(orrery_start_alltoall(world, all, swapped, sizeof mine));
+  CHECK(swapped[next] == size - 1 - self);
+  FINISH(orrery_start_alltoallv(world, all, sizeof all, backwards, swapped, sizeof swapped,
+                                backwards));
+  CHECK(swapped[next] == self);
+  CHECK(orrery_finish(orrery_start_allgatherv(world, &self, sizeof self, all, sizeof all, NULL),
+                      NULL, NULL) == ORRERY_BAD_ARGUMENT);
+}
+
+static void test_sparse_exchange_in_a_split_group(void) {
+  orrery_group* copy;
+  orrery_group* reversed;
+  orrery_parcels* incoming;
+  MUST(orrery_group_duplicate(world, &copy, &error));
+  MUST(orrery_group_split(copy, 0, -self, &reversed, &error));
+  MUST(orrery_parcels_create(&incoming, &error));
+  const orrery_parcel outgoing = {0, &self, sizeof self};
+  FINISH(orrery_start_sparse_exchange(reversed, &outgoing, 1, incoming));
+  CHECK((int)orrery_parcels_count(incoming) == (self == size - 1 ? size : 0));
+  for (int index = 0; self == size - 1 && index < size; ++index) {
+    const orrery_parcel parcel = orrery_parcels_at(incoming, index);
+    CHECK(parcel.peer == index && *(const int*)parcel.data == size - 1 - index);
+  }
+  CHECK(orrery_parcels_at(incoming, size).peer == ORRERY_NO_RANK);
+  orrery_parcels_free(incoming);
+  orrery_group_free(reversed);
+  orrery_group_free(copy);
+}
+
 static void test_events(void) {
   if (self == 0) _Exit(0);
   orrery_event event;
@@ -196,6 +271,9 @@ int main(int count, char** arguments) {
     orrery_statistics statistics;
     MUST(orrery_endpoint_statistics(job, &statistics, &error));
     CHECK(statistics.pipeline_messages == 1 && statistics.agent_process != 0);
+    test_reductions();
+    test_blocks();
+    test_sparse_exchange_in_a_split_group();
   }
   MUST(orrery_leave(job, &error));
   orrery_endpoint_free(job);

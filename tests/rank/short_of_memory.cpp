@@ -88,19 +88,35 @@ void starve_local_calls(const Job& job) {
 }
 
 /// Rank 0 alone runs dry, and no other may be left waiting for it.
-void starve_collectives(const Group& world) {
+template <typename Sum>
+void starve_collectives(const Group& world, Sum sum) {
   for (std::uint32_t allowed = 0;; ++allowed) {
-    const Group fresh = world.with_context({100 + allowed}).value();
+    const Group fresh = world.duplicate().value();
     std::array<int, 100> values{1};
     ran_dry = false;
     if (world.rank() == Rank{0}) allocations_left = allowed;
-    const bool done = fresh.allreduce(std::span{values}, Reduction::sum).has_value();
+    const bool done = sum(fresh, std::span{values});
     allocations_left = plenty;
     require(!done || values[0] == world.size(), "the sum is right");
     std::array again{ran_dry};
     require(world.broadcast(Rank{0}, std::span{again}).has_value(), "the world is whole");
     if (!again[0]) return require(done, "allreduce");
   }
+}
+
+bool sum_by_allreduce(const Group& group, std::span<int> values) {
+  return group.allreduce(values, Reduction::sum).has_value();
+}
+
+/// The others may have their new group though rank 0 has none, so a barrier settles that first.
+bool sum_by_exchange(const Group& parent, std::span<int> values) {
+  const auto group = parent.split(0);
+  if (!parent.barrier()) return false;
+  const std::array<Parcel, 3> outgoing{{{Rank{0}}, {Rank{1}}, {Rank{2}}}};
+  std::vector<ReceivedParcel> incoming;
+  const bool done = group.value().start_sparse_exchange(outgoing, incoming).wait().has_value();
+  values[0] = static_cast<int>(incoming.size());
+  return done;
 }
 
 /// The last rank dies while the others have no memory at all. They hear of it, and leave.
@@ -156,6 +172,7 @@ void operator delete(void* memory, std::size_t, std::align_val_t) noexcept {
 int main() {
   Job job = Job::join().value();
   starve_local_calls(job);
-  starve_collectives(job.world());
+  starve_collectives(job.world(), sum_by_allreduce);
+  starve_collectives(job.world(), sum_by_exchange);
   starve_events(job);
 }

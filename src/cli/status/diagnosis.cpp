@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/status/stuck_collectives.hpp"
 #include "cli/status/wait_graph.hpp"
 
 namespace orrery::cli {
@@ -15,11 +16,6 @@ constexpr std::size_t cycle_steps_shown = 6;
 
 bool is_old(const Entry& entry) {
   return entry.pending.age_milliseconds >= suspicious_milliseconds;
-}
-
-/// Whether only another rank's program can end the wait, and has long failed to.
-bool is_stuck(const Entry& operation) {
-  return is_old(operation) && operation.pending.wait <= Wait::envelope_room;
 }
 
 void find_silent_machines(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
@@ -134,6 +130,25 @@ void find_stragglers(const JobSnapshot& job_snapshot, const WaitGraph& graph,
   }
 }
 
+/// A collective that lacks only stragglers needs no finding of its own.
+void find_absent_members(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
+  for (const StuckCollective& stuck : find_stuck_collectives(job_snapshot)) {
+    std::size_t stragglers = 0;
+    for (Finding& finding : findings) {
+      if (finding.kind != Kind::straggler || !stuck.absent.contains(finding.parties[0])) continue;
+      finding.text += fmt::format(" It has not entered the {}.", stuck.name);
+      ++stragglers;
+    }
+    if (stragglers == stuck.absent.size()) continue;
+    const std::vector<PartyIndex> absent(stuck.absent.begin(), stuck.absent.end());
+    findings.push_back(
+        {Kind::collective, absent,
+         fmt::format("The {} has been entered by {}, but not by {}.", stuck.name,
+                     job_snapshot.name_of({stuck.inside.begin(), stuck.inside.end()}),
+                     job_snapshot.name_of(absent))});
+  }
+}
+
 void find_standstill(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
   std::vector<std::uint64_t> stuck(job_snapshot.parties.size());
   for (const Entry& operation : job_snapshot.operations) {
@@ -168,12 +183,17 @@ void find_full_receivers(const JobSnapshot& job_snapshot, std::vector<Finding>& 
 
 }  // namespace
 
+bool is_stuck(const Entry& operation) {
+  return is_old(operation) && operation.pending.wait <= Wait::envelope_room;
+}
+
 const char* name(Kind kind) {
   switch (kind) {
     case Kind::silent_machine: return "silent_machine";
     case Kind::tag_mismatch: return "tag_mismatch";
     case Kind::context_mismatch: return "context_mismatch";
     case Kind::cycle: return "cycle";
+    case Kind::collective: return "collective";
     case Kind::straggler: return "straggler";
     case Kind::standstill: return "standstill";
     case Kind::envelope_limit: return "envelope_limit";
@@ -193,6 +213,7 @@ std::vector<Finding> diagnose(const JobSnapshot& job_snapshot) {
   const auto cycles = graph.cycles();
   for (const auto& cycle : cycles) findings.push_back(describe_cycle(job_snapshot, cycle));
   find_stragglers(job_snapshot, graph, findings);
+  find_absent_members(job_snapshot, findings);
   if (cycles.empty()) find_standstill(job_snapshot, findings);
   find_full_receivers(job_snapshot, findings);
   std::ranges::stable_sort(findings, {}, &Finding::kind);

@@ -14,6 +14,7 @@ struct Finding {
     tag_mismatch,
     context_mismatch,
     cycle,
+    collective,  ///< Ranks wait in one for members that have not entered it.
     straggler,   ///< Others wait for a rank that waits for nobody.
     standstill,  ///< Every rank waits, in a pattern that wildcards hide.
     envelope_limit,
@@ -28,6 +29,9 @@ const char* name(Finding::Kind kind);
 
 /// Younger waits are ordinary traffic, and may be over before the next machine is seen.
 inline constexpr std::uint64_t suspicious_milliseconds = 1000;
+
+/// Whether only another rank's program can end the wait, and has long failed to.
+bool is_stuck(const Entry& operation);
 
 /// In the order of their kinds, which puts causes before their effects.
 std::vector<Finding> diagnose(const JobSnapshot& job_snapshot);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "os/socket.hpp"
+#include "rank/collective/whereabouts.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -18,10 +19,13 @@ class Painter {
           {os::to_string(response.agent_id.address),
            response.snapshot.map([](const wire::Snapshot& snapshot) { return snapshot.header; })});
     }
+    std::vector<rank::Whereabouts> world;
     for (Rank rank; rank.value < std::ssize(job.table.ranks); ++rank.value) {
       const wire::PeerId place = job.table.ranks[rank.value];
       party_at(place.machine.value, place.slot, rank);
+      world.push_back({job.table.machines.front().job, place});
     }
+    job_snapshot_.world = {rank::fingerprint_of(world) >> wire::round_bits};
   }
 
   JobSnapshot paint() && {

@@ -3,6 +3,7 @@
 
 #include "cli/status/survey.hpp"
 #include "cli/wording.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::cli {
 
@@ -56,6 +57,7 @@ struct JobSnapshot {
   static JobSnapshot of(const JobAccess& job, const std::vector<Response>& responses);
 
   std::string job;
+  wire::Fingerprint world;
   std::vector<MachineSight> machines;
   std::vector<Party> parties;  ///< The table's ranks first, in order.
   std::vector<Entry> operations;

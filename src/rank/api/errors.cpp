@@ -112,6 +112,14 @@ const char* name(Operation operation) {
     case Operation::broadcast: return "broadcast";
     case Operation::allgather: return "allgather";
     case Operation::allreduce: return "allreduce";
+    case Operation::reduce: return "reduce";
+    case Operation::gather: return "gather";
+    case Operation::scatter: return "scatter";
+    case Operation::alltoall: return "alltoall";
+    case Operation::reduce_scatter: return "reduce_scatter";
+    case Operation::scan: return "scan";
+    case Operation::exclusive_scan: return "exclusive_scan";
+    case Operation::sparse_exchange: return "sparse_exchange";
   }
   return "unknown";
 }

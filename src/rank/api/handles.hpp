@@ -32,6 +32,7 @@ struct Handles {
     group.state_ = std::move(state);
     return group;
   }
+  static GroupState& group_state(const Group& group) { return *group.state_; }
 };
 
 }  // namespace orrery::rank

@@ -42,12 +42,12 @@ namespace orrery::rank::c {
 
 // The enumerations have the same values on both sides.
 static_assert(ORRERY_SYSTEM == static_cast<int>(Cause::system));
-static_assert(ORRERY_OPERATION_ALLREDUCE == static_cast<int>(Operation::allreduce));
+static_assert(ORRERY_OPERATION_SPARSE_EXCHANGE == static_cast<int>(Operation::sparse_exchange));
 static_assert(ORRERY_PROTOCOL_PIPELINE == static_cast<int>(Protocol::pipeline));
 static_assert(ORRERY_ACCESS_READ_WRITE == static_cast<int>(Access::read_write));
 static_assert(ORRERY_BITS64 == static_cast<int>(Width::bits64));
-static_assert(ORRERY_MAXIMUM == static_cast<int>(Reduction::maximum));
-static_assert(ORRERY_FLOAT64 == static_cast<int>(Element::float64));
+static_assert(ORRERY_BITWISE_XOR == static_cast<int>(Reduction::bitwise_xor));
+static_assert(ORRERY_COMPLEX128 == static_cast<int>(Element::complex128));
 static_assert(ORRERY_CHANGE_RESTARTED == static_cast<int>(PeerChange::restarted));
 static_assert(ORRERY_ANY_SOURCE == any_source.value && ORRERY_NO_RANK == no_rank.value);
 static_assert(Timeout{ORRERY_FOREVER} == forever);

@@ -1,7 +1,6 @@
-// orrery.h: messages, one-sided operations, requests and collectives.
+// orrery.h: messages, one-sided operations and requests.
 #include "rank/api/waiting.hpp"
 #include "rank/c/convert.hpp"
-#include "rank/collective/reduction.hpp"
 
 using namespace orrery;
 using namespace orrery::rank::c;
@@ -182,27 +181,4 @@ orrery_request* orrery_accumulate(const orrery_group* group, orrery_remote targe
 orrery_request* orrery_store(const orrery_group* group, orrery_remote target, uint64_t value,
                              orrery_width width) {
   return to_c(group->group.store(place_of(target), value, from_c<Width>(width)));
-}
-
-orrery_cause orrery_barrier(const orrery_group* group, orrery_error* error) {
-  return report(group->group.barrier(), error);
-}
-
-orrery_cause orrery_broadcast(const orrery_group* group, int32_t root, void* data, size_t length,
-                              orrery_error* error) {
-  return report(group->group.broadcast({root}, {data, length}), error);
-}
-
-orrery_cause orrery_allgather(const orrery_group* group, const void* mine, size_t length, void* all,
-                              orrery_error* error) {
-  return report(
-      group->group.allgather({mine, length}, {all, length_of(length, group->group.size())}), error);
-}
-
-orrery_cause orrery_allreduce(const orrery_group* group, void* values, size_t count,
-                              orrery_element element, orrery_reduction reduction,
-                              orrery_error* error) {
-  const auto kind = from_c<Element>(element);
-  const Bytes bytes{values, length_of(count, rank::width_of(kind))};
-  return report(group->group.allreduce(bytes, kind, from_c<Reduction>(reduction)), error);
 }

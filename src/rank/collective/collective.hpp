@@ -1,84 +1,73 @@
 #pragma once
 
-#include <array>
+#include <cfenv>
 
-#include "rank/collective/group_state.hpp"
+#include "core/collective/sparse_exchange.hpp"
+#include "rank/collective/failure_handler.hpp"
+#include "rank/collective/operation.hpp"
+#include "rank/collective/request_slots.hpp"
 
 namespace orrery::rank {
 
-/// One member's part in one collective: the sends and receives of its schedule.
-///
-/// No member may be left waiting, though a loss need not be known to all, and the others may be in
-/// a later collective than the one that failed here. So a member that fails bids farewell to all
-/// who could ever wait for it, by closing the collectives' context at their agents. A farewell
-/// can't reach a member that is lost, or has yet to start. So the member closes its own context
-/// for good, and whoever has waited a while for it asks its agent, again and again.
-///
-/// Messages between two members keep their order, which alone tells one collective from the next.
-/// A count would differ between members that have made the same group a different number of times.
-class Collective {
- public:
-  /// No schedule has more rounds.
-  static constexpr unsigned round_limit = 34;
-  /// Nor more sends. A speaker has up to 36 in teams, and one for each of 17 children.
-  static constexpr unsigned send_limit = 53;
-
-  Collective(GroupState& group, Operation operation);
-
-  [[nodiscard]] bool failed() const { return failure_.has_value(); }
-
-  /// Returns at once. `data` must stay as it is until `settle` or `finish`.
-  void send(int to, unsigned round, ByteView data);
-  /// Waits for a message of exactly this length.
-  void receive(int from, unsigned round, ByteSpan buffer);
-  /// Waits for the sends so far.
-  void settle();
-  Result<> finish();
-
- private:
-  struct Send {
-    Request request;
-    Rank to;
-  };
-
-  [[nodiscard]] Tag tag_of(unsigned round) const {
-    return {group_.history().fingerprint.value << wire::round_bits | round};
-  }
-  /// Returns once the send has ended or the group is broken.
-  void listen_beside(Send& send);
-  /// Withdraws the request if the collective has failed, or fails first.
-  Result<Completion> await(Request& request, Rank partner);
-  /// Returns once `over` holds or the group is broken, be it only at the partner.
-  template <typename Condition>
-  void wait_for(Rank partner, const Condition& over);
-
-  void notice_breakage();
-  /// For a value that the agent of the member `closed_at` has given.
-  void fail_as_told(std::uint64_t value, Rank closed_at, std::string_view detail);
-  /// Swaps the two ends if it was the witness who was cut off. Returns false if it takes the
-  /// culprit's answer to tell, and this group can't ask it.
-  bool weigh(wire::Blame& blame);
-  /// Whether that peer can be reached now.
-  bool answers(wire::PeerId peer);
-  void look_for_farewell(Rank leaver);
-  void wait_for_stores_of_culprit();
-  void fail(Cause cause, Rank culprit, std::string_view detail);
-  void fail_over(const Error& error, Rank partner);
-
-  GroupState& group_;
-  const Operation operation_;
-  const Context context_;
-  std::optional<Error> failure_;
-  std::array<Send, send_limit> sends_;
-  std::size_t send_count_ = 0;
+/// A call whose arguments have been checked.
+struct Invocation {
+  collective::Call call;
+  ByteView input;
+  ByteSpan output;
+  collective::Reducer reducer;
+  std::span<const Parcel> outgoing;
+  std::vector<ReceivedParcel>* incoming = nullptr;
 };
 
-/// Breaks the group, and lets any member that asks know it. It can't fail.
-void close_collectives(GroupState& group);
-/// Tells every member that could wait for this one that the broken group is over, once.
-void bid_farewell(GroupState& group);
+/// One member's part in one collective.
+///
+///     started ─> queued ─> running ─┬─> finished
+///                  │          └─> failing ─┘
+///                  └─ dropped ─────────────┘
+///
+/// When its request is dropped, it goes back to its group, which keeps a few for their schedules.
+class Collective final : public CollectiveQueue::Entry, private collective::ParcelStore {
+ public:
+  /// A member that fails here has failed like any other, or the rest would wait for it.
+  static Request start(const std::shared_ptr<GroupState>& group, const Invocation& invocation);
 
-/// All whom `self` sends to or receives from, in any collective of its group.
-std::vector<Rank> possible_partners(const Topology& meeting, int self);
+  explicit Collective(GroupState& group) : group_(group) {}
+
+  [[nodiscard]] const collective::Call& last_call() const { return invocation_.call; }
+  /// Whether it has the schedule for that call already.
+  [[nodiscard]] bool has_planned(const collective::Call& call) const {
+    return call.repeats(invocation_.call) && planned_size_ == group_.topology().size();
+  }
+
+ private:
+  enum class Phase : std::uint8_t { started, queued, running };
+
+  void prepare(const Invocation& invocation);
+  void advance() override;
+  void released() override;
+  ByteSpan make_room(int from, std::size_t length) override;
+
+  [[nodiscard]] bool is_sparse() const { return invocation_.incoming != nullptr; }
+  void begin();
+  /// True once it has succeeded.
+  bool run();
+  collective::Progress take_steps();
+  void end(const Ending& ending);
+
+  GroupState& group_;
+  std::shared_ptr<GroupState> group_holder_;  ///< While it has a request.
+  Invocation invocation_;                     ///< Its lists are not kept.
+  std::vector<Parcel> outgoing_;
+  std::size_t planned_size_ = 0;
+  collective::Schedule schedule_;
+  std::thread::id starter_;
+  femode_t starters_modes_{};
+  Phase phase_ = Phase::started;
+  RequestSlots slots_{group_};
+  collective::InFlight messages_{slots_};
+  collective::Executor executor_{messages_};
+  collective::SparseExchange exchange_{messages_};
+  FailureHandler failures_{group_};
+};
 
 }  // namespace orrery::rank

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rank/collective/collective_queue.hpp"
+
 namespace orrery::rank {
 
 void GroupLog::note_collective(wire::Fingerprint fingerprint, Context context,
@@ -31,6 +33,19 @@ void GroupLog::note_new_agent() {
 std::optional<Rank> GroupLog::culprit(wire::Fingerprint fingerprint, Context context) const {
   const auto told = told_.find(fingerprint, context);
   return told ? told : untold_.find(fingerprint, context);
+}
+
+std::shared_ptr<CollectiveQueue> GroupLog::queue_of(wire::Fingerprint fingerprint,
+                                                    Context context) {
+  std::weak_ptr<CollectiveQueue>& known = queues_[{fingerprint, context}];
+  std::shared_ptr<CollectiveQueue> queue = known.lock();
+  if (!queue) known = queue = std::make_shared<CollectiveQueue>();
+  return queue;
+}
+
+void GroupLog::forget_unused_queue(wire::Fingerprint fingerprint, Context context) {
+  const auto found = queues_.find({fingerprint, context});
+  if (found != queues_.end() && found->second.expired()) queues_.erase(found);
 }
 
 void GroupLog::break_groups(Intact& intact, Rank culprit) {

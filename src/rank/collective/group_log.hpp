@@ -1,12 +1,16 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
+#include "rank/collective/fresh_contexts.hpp"
 #include "rank/session/members.hpp"
 #include "wire/broken_groups.hpp"
 
 namespace orrery::rank {
+
+class CollectiveQueue;
 
 /// The groups that have had a collective at this endpoint, whether or not they have a handle now.
 ///
@@ -14,7 +18,7 @@ namespace orrery::rank {
 /// breaks the group for good, even one that is idle, or has been dropped and may be made again.
 class GroupLog {
  public:
-  /// Only this needs memory.
+  /// Only this and `queue_of` need memory.
   void note_collective(wire::Fingerprint fingerprint, Context context, const RankTable& members,
                        Rank self);
   /// Telling it again of a loss does no harm, until that peer's return has been acknowledged.
@@ -28,6 +32,12 @@ class GroupLog {
 
   /// The closed contexts whose blame is in doubt here, while its culprit could not be asked.
   std::set<Context>& in_doubt() { return in_doubt_; }
+
+  FreshContexts& fresh_contexts() { return fresh_contexts_; }
+  /// The queue that all equal groups share.
+  std::shared_ptr<CollectiveQueue> queue_of(wire::Fingerprint fingerprint, Context context);
+  /// For a group that has let go of that queue.
+  void forget_unused_queue(wire::Fingerprint fingerprint, Context context);
 
   /// Broken groups of which the agent has yet to be told, or null.
   [[nodiscard]] const wire::BrokenGroups::Block* next_to_tell() const {
@@ -50,6 +60,8 @@ class GroupLog {
   wire::BrokenGroups untold_;
   wire::BrokenGroups told_;
   std::set<Context> in_doubt_;
+  FreshContexts fresh_contexts_;
+  std::map<std::pair<wire::Fingerprint, Context>, std::weak_ptr<CollectiveQueue>> queues_;
 };
 
 }  // namespace orrery::rank

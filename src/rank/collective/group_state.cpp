@@ -1,7 +1,7 @@
 // Making groups, and keeping the agent told of their members.
 #include "rank/collective/group_state.hpp"
 
-#include "rank/collective/collective.hpp"
+#include "rank/collective/failure_handler.hpp"
 
 #include <algorithm>
 
@@ -74,12 +74,12 @@ GroupState::~GroupState() {
   if (session_->inherited()) return;
   // Members that know nothing of the loss may be waiting in a collective that never began here.
   if (history_.begun && broken()) {
+    found_memory_for([&] { find_topology(); });
     close_collectives(*this);
-    found_memory_for([&] {
-      plan_meeting();
-      bid_farewell(*this);
-    });
   }
+  if (queue_) change_queue(nullptr);
+  if (allows_wildcards_)
+    tell_agent_of_self(made_in_, wire::Enrolment::dismiss, collective_context());
   if (enrolled_) {
     const std::lock_guard only_one(session_->membership_mutex());
     leave_own_context();
@@ -173,10 +173,7 @@ Result<Rank> GroupState::admit(std::span<const Address> addresses) {
   if (peers.empty()) return first;
   for (const auto& [context, groups] : members_.contexts) {
     tell_agent(wire::Enrolment::enroll, context, first.value);
-    if (first.value > 0) continue;
-    session_->notify(members_.epoch, wire::EnrollCommand{.change = wire::Enrolment::dismiss,
-                                                         .peer = session_->identity().self,
-                                                         .context = context});
+    if (first.value == 0) tell_agent_of_self(members_.epoch, wire::Enrolment::dismiss, context);
   }
   return first;
 }
@@ -236,6 +233,19 @@ void GroupState::tell_agent_of(const Members& members, Epoch epoch, wire::Enrolm
   for (auto rank = static_cast<int>(first_rank); rank < members.size; ++rank) {
     tell_of(members.table.peer_of(Rank{rank}));
   }
+}
+
+void GroupState::tell_agent_of_self(Epoch epoch, wire::Enrolment change, Context context) {
+  session_->notify(
+      epoch,
+      wire::EnrollCommand{.change = change, .peer = session_->identity().self, .context = context});
+}
+
+/// With nobody enrolled, the job's ranks would count as that context's members. A new agent need
+/// not be told, since it breaks the group.
+void GroupState::allow_wildcards_in_collectives() {
+  if (!std::exchange(allows_wildcards_, true))
+    tell_agent_of_self(made_in_, wire::Enrolment::enroll, collective_context());
 }
 
 /// A wildcard that is posted through this group fails for the members of idle ones too.
@@ -348,7 +358,7 @@ void GroupState::begin_collective() {
                                                    .peer = wire::any_peer,
                                                    .context = context_});
   }
-  if (!plan_meeting()) return;
+  if (!find_topology()) return;
   {
     const Session::Lock held = session_->lock();
     look_for_culprit_among_newcomers();
@@ -366,13 +376,36 @@ void GroupState::consult_log() {
 }
 
 /// A newcomer has heard no farewell, and may have been lost before it was added.
-bool GroupState::plan_meeting() {
-  if (meeting_ && meeting_->size() == size()) return false;
+bool GroupState::find_topology() {
+  if (!has_grown()) return false;
   const std::vector<Whereabouts> members = whereabouts_of_members();
-  meeting_ = Topology::across(machines_of(members), self().value);
-  history_.fingerprint = {fingerprint_of(members) >> wire::round_bits};
+  collective::Topology topology(machines_of(members), self().value);
+  const wire::Fingerprint fingerprint{fingerprint_of(members) >> wire::round_bits};
+  Session::Lock held = session_->lock();
+  std::shared_ptr<CollectiveQueue> queue = session_->groups().queue_of(fingerprint, context_);
+  held.unlock();
+  change_queue(std::move(queue));
+  topology_ = std::move(topology);
+  history_.fingerprint = fingerprint;
   history_.bade_farewell = false;
   return true;
+}
+
+/// The old one is freed without the lock, as its scratch may be large.
+void GroupState::change_queue(std::shared_ptr<CollectiveQueue> queue) {
+  queue_ = std::move(queue);
+  const Session::Lock held = session_->lock();
+  session_->groups().forget_unused_queue(history_.fingerprint, context_);
+}
+
+void GroupState::abandon_collectives() {
+  if (queue_) queue_->note_gap();
+  Session::Lock held = session_->lock();
+  const Rank lost = lost_member();
+  const wire::Blame blame{digest_of_member(lost != no_rank ? lost : self()),
+                          digest_of_member(self())};
+  held.unlock();
+  session_->close_context(collective_context(), blame.packed());
 }
 
 std::vector<Whereabouts> GroupState::whereabouts_of_members() {
@@ -389,17 +422,19 @@ Whereabouts GroupState::whereabouts_of_member(Rank rank) const {
   return {session_->job().machines.front().job, peer};
 }
 
+Rank GroupState::lost_member() const {
+  if (session_->epoch() != made_in_) return self();
+  const PeerLog& peers = session_->peers();
+  const Rank lost = peers.lost_member(members_.table, made_at_, members_.added_at);
+  return lost != no_rank && peers.was_lost_while_away(members_.table.peer_of(lost)) ? self() : lost;
+}
+
 void GroupState::look_for_losses() {
   const Session::Lock held = session_->lock();
   disturbances_seen_ = session_->disturbances();
   if (history_.broken_by) return;
-  if (session_->epoch() != made_in_) {
-    history_.broken_by = self();
-  } else if (const Rank lost =
-                 session_->peers().lost_member(members_.table, made_at_, members_.added_at);
-             lost != no_rank) {
-    const bool was_away = session_->peers().was_lost_while_away(members_.table.peer_of(lost));
-    history_.broken_by = was_away ? self() : lost;
+  if (const Rank lost = lost_member(); lost != no_rank || session_->epoch() != made_in_) {
+    history_.broken_by = lost;
   } else if (const auto closed = session_->closed_contexts().find(collective_context())) {
     break_for(wire::Blame::unpack(*closed).value_or(wire::Blame{}));
     history_.in_doubt = session_->groups().in_doubt().contains(collective_context());

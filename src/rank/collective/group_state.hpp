@@ -2,8 +2,10 @@
 
 #include <vector>
 
+#include "core/collective/topology.hpp"
 #include "rank/api/handles.hpp"
-#include "rank/collective/topology.hpp"
+#include "rank/collective/collective_queue.hpp"
+#include "rank/collective/schedule_cache.hpp"
 #include "rank/collective/whereabouts.hpp"
 #include "rank/session/session.hpp"
 #include "wire/blame.hpp"
@@ -13,7 +15,8 @@ namespace orrery::rank {
 
 using wire::private_contexts;
 
-/// What a group's collectives keep from one to the next.
+/// What a group's collectives keep from one to the next. While any is unfinished, only the first in
+/// the queue may change it, and others may read only `begun` and `fingerprint`.
 struct CollectiveHistory {
   bool begun = false;
   wire::Fingerprint fingerprint;
@@ -23,8 +26,8 @@ struct CollectiveHistory {
   std::optional<wire::Blame> heard;
   bool in_doubt = false;  ///< Whether `heard` is to be weighed once the culprit is a member.
   bool bade_farewell = false;
-  bool waited_for_culprit = false;  ///< For a write of it that may have been stuck here.
-  std::vector<std::byte> scratch;
+  bool waited_for_culprit = false;      ///< For a write of it that may have been stuck here.
+  std::uint32_t detached_messages = 0;  ///< Since one was last awaited instead.
 };
 
 /// What the copies of one Group share.
@@ -83,10 +86,22 @@ class GroupState {
   /// It answers for any other member too, and never while a write of that one is stuck here.
   RequestState& ask_for_last_word(Context context, Rank leaver);
 
-  /// For a member, between collectives.
+  /// For a member, at the start of each collective. If the group has grown, none may be unfinished.
   void begin_collective();
+  /// Whether it has more members than at its last collective.
+  [[nodiscard]] bool has_grown() const {
+    return !topology_ || std::cmp_not_equal(topology_->size(), size());
+  }
+  [[nodiscard]] bool has_unfinished_collectives() const { return queue_ && !queue_->empty(); }
+  /// Breaks the group for a collective that will not run here. Any thread may call it.
+  void abandon_collectives();
+  /// Keeps the loss of an endpoint that is no member from failing the collectives' wildcards.
+  void allow_wildcards_in_collectives();
   [[nodiscard]] Context collective_context() const { return {context_.value | private_contexts}; }
-  [[nodiscard]] const Topology& meeting() const { return meeting_.value(); }
+  [[nodiscard]] bool has_topology() const { return topology_.has_value(); }
+  [[nodiscard]] const collective::Topology& topology() const { return topology_.value(); }
+  CollectiveQueue& queue() { return *queue_; }
+  ScheduleCache& schedule_cache() { return schedule_cache_; }
   CollectiveHistory& history() { return history_; }
   /// Breaks the group if the log says so. That may be ahead of the reports that have been read, so
   /// it is not for a collective whose last steps may have succeeded.
@@ -113,8 +128,10 @@ class GroupState {
     return made;
   }
   void look_for_losses();
+  void tell_agent_of_self(Epoch epoch, wire::Enrolment change, Context context);
   /// It does nothing more once done, until the group grows. Returns whether it did anything.
-  bool plan_meeting();
+  bool find_topology();
+  void change_queue(std::shared_ptr<CollectiveQueue> queue);
   std::vector<Whereabouts> whereabouts_of_members();
 
   /// With the session's lock or the membership mutex.
@@ -126,6 +143,8 @@ class GroupState {
   [[nodiscard]] Rank member_with(wire::Digest digest) const;
   /// Looks among the members and the job's ranks.
   [[nodiscard]] std::optional<wire::PeerId> peer_with(wire::Digest digest) const;
+  /// The member to blame for a loss that is known here at first hand, or `no_rank`.
+  [[nodiscard]] Rank lost_member() const;
   void break_for(wire::Blame blame);
   void look_for_culprit_among_newcomers();
 
@@ -151,7 +170,10 @@ class GroupState {
   PeerLog::Stamp made_at_ = 0;
   std::uint64_t disturbances_seen_ = 0;
   CollectiveHistory history_;
-  std::optional<Topology> meeting_;
+  bool allows_wildcards_ = false;
+  std::optional<collective::Topology> topology_;
+  std::shared_ptr<CollectiveQueue> queue_;
+  ScheduleCache schedule_cache_;
 };
 
 }  // namespace orrery::rank

@@ -14,11 +14,11 @@ Whereabouts whereabouts_of(const wire::EndpointAddress& address) {
           address.agent.seated_at};
 }
 
-std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members) {
-  std::vector<wire::MachineId> machines;
-  std::map<std::pair<std::uint64_t, wire::MachineId>, std::uint16_t> names;
+std::vector<int> machines_of(std::span<const Whereabouts> members) {
+  std::vector<int> machines;
+  std::map<std::pair<std::uint64_t, wire::MachineId>, int> names;
   for (const auto& [job, place, tenure, seated_at] : members)
-    machines.push_back({names.try_emplace({job, place.machine}, names.size()).first->second});
+    machines.push_back(names.try_emplace({job, place.machine}, names.size()).first->second);
   return machines;
 }
 

@@ -19,8 +19,8 @@ struct Whereabouts {
 
 Whereabouts whereabouts_of(const wire::EndpointAddress& address);
 
-/// A name for each member's machine. Only which of them are equal means anything.
-std::vector<wire::MachineId> machines_of(std::span<const Whereabouts> members);
+/// Each member's machine, numbered from 0 in the order in which they first appear.
+std::vector<int> machines_of(std::span<const Whereabouts> members);
 std::uint64_t fingerprint_of(std::span<const Whereabouts> members);
 
 }  // namespace orrery::rank

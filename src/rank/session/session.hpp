@@ -410,7 +410,7 @@ class Session {
   std::uint64_t looked_ahead_to_ = 0;    ///< In the report ring.
   std::uint64_t disturbances_told_ = 0;  ///< The watchdog's own.
   /// For each operation, what all posts share that find no memory even for their refusal.
-  std::array<RequestState, static_cast<std::size_t>(Operation::allreduce) + 1> last_resorts_;
+  std::array<RequestState, static_cast<std::size_t>(Operation::sparse_exchange) + 1> last_resorts_;
   std::atomic<Epoch> names_date_from_;
   bool receiving_ = true;
   bool has_sent_ = false;  ///< Successfully, through the present agent.

@@ -247,6 +247,31 @@ TEST_F(Fault, ALossBreaksADroppedGroupAndNoOtherOfItsContext) {
 }
 
 /// A process with much memory takes a while to exit, and can't be read meanwhile.
+TEST_F(Fault, StartedCollectivesAllEndAndSurvivorsExchangeOn) {
+  const Rank victim{3};
+  const Group survivors = must(group.split(self == victim ? -1 : 0));
+  std::vector<double> values(100'000);
+  std::vector<ReceivedParcel> incoming;
+  std::vector<Request> requests;
+  if (self != victim) {
+    requests.push_back(group.start_allreduce(std::span{values}, std::span{values},
+                                             operator_for<double>(Reduction::sum)));
+    requests.push_back(group.start_sparse_exchange({}, incoming));
+    requests.push_back(group.start_broadcast(self, {}));
+  }
+  gather_at(victim);
+  if (self == victim) std::_Exit(0);
+  for (Request& request : requests) {
+    const auto done = request.wait(30s);
+    ASSERT_EQ(cause_of(done), Cause::group_broken);
+    EXPECT_EQ(done.error().peer, victim);
+  }
+  // The loss is known and not acknowledged, which fails a wildcard of the world.
+  ASSERT_TRUE(job().next_event(30s));
+  must(survivors.start_sparse_exchange(std::array{Parcel{Rank{0}}}, incoming).wait());
+  EXPECT_EQ(incoming.size(), self == Rank{0} ? 3 : 0);
+}
+
 TEST_F(Fault, AnExitingRankIsReportedDeadAndNotAsABadBuffer) {
   const Rank victim{3};
   std::vector<std::byte> memory(self == victim ? 256 << 20 : 1 << 20, std::byte{1});

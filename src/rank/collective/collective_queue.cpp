@@ -1,0 +1,40 @@
+#include "rank/collective/collective_queue.hpp"
+
+#include "rank/session/session.hpp"
+
+namespace orrery::rank {
+
+void CollectiveQueue::push(Entry& entry) {
+  const std::lock_guard held(lock_);
+  entry.previous_ = std::exchange(last_, &entry);
+  entry.next_ = nullptr;
+  if (entry.previous_ != nullptr) entry.previous_->next_ = &entry;
+  entry.is_first_.store(entry.previous_ == nullptr, std::memory_order_relaxed);
+}
+
+/// The lock keeps the next entry from finishing, and being freed, before it has been woken.
+void CollectiveQueue::remove(Entry& entry, Session& session) {
+  const std::lock_guard held(lock_);
+  (entry.next_ != nullptr ? entry.next_->previous_ : last_) = entry.previous_;
+  if (entry.previous_ != nullptr) {
+    entry.previous_->next_ = entry.next_;
+  } else if (entry.next_ != nullptr) {
+    entry.next_->is_first_.store(true, std::memory_order_release);
+    session.wake(*entry.next_);
+  }
+}
+
+bool CollectiveQueue::empty() {
+  const std::lock_guard held(lock_);
+  return last_ == nullptr;
+}
+
+std::byte* CollectiveQueue::scratch(std::size_t length) {
+  if (length > scratch_bytes_) {
+    scratch_ = std::make_unique_for_overwrite<Line[]>(length / sizeof(Line) + 1);
+    scratch_bytes_ = length;
+  }
+  return reinterpret_cast<std::byte*>(scratch_.get());
+}
+
+}  // namespace orrery::rank

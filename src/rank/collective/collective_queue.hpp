@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include "rank/session/spin_lock.hpp"
+#include "rank/session/task.hpp"
+
+namespace orrery::rank {
+
+/// The unfinished collectives of a group, which run one after another in the order of their starts.
+/// Only that order tells their messages apart. So equal groups, which are one, share a queue.
+class CollectiveQueue {
+ public:
+  class Entry : public Task {
+   public:
+    /// Whether all that started before it have left the queue.
+    [[nodiscard]] bool is_first() const { return is_first_.load(std::memory_order_acquire); }
+
+   protected:
+    ~Entry() = default;
+
+   private:
+    friend class CollectiveQueue;
+    std::atomic<bool> is_first_ = false;
+    Entry* previous_ = nullptr;
+    Entry* next_ = nullptr;
+  };
+
+  void push(Entry& entry);
+  /// Wakes the entry that is first because of it.
+  void remove(Entry& entry, Session& session);
+  [[nodiscard]] bool empty();
+
+  /// A collective has been left out, so those after it must not run.
+  void note_gap() { has_gap_ = true; }
+  [[nodiscard]] bool has_gap() const { return has_gap_; }
+
+  /// For the first entry. It is aligned to a cache line, and kept for later ones.
+  std::byte* scratch(std::size_t length);
+
+ private:
+  struct alignas(cache_line_bytes) Line {
+    std::array<std::byte, cache_line_bytes> bytes;
+  };
+
+  SpinLock lock_;
+  Entry* last_ = nullptr;
+  std::atomic<bool> has_gap_ = false;
+  std::unique_ptr<Line[]> scratch_;
+  std::size_t scratch_bytes_ = 0;
+};
+
+}  // namespace orrery::rank
