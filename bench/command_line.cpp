@@ -109,7 +109,7 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
       parser.add_option("--copies", command.options.copies, "Machines that keep each rank's state")
           ->check(CLI::Range(2, 100).description(""));
     }
-    if (scenario.function == deadline) {
+    if (scenario.function == deadline || scenario.function == collectives) {
       parser.add_option("--case", command.options.only, "Run this case alone");
     }
     if (scenario.function == sweep) {

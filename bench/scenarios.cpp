@@ -33,6 +33,7 @@ std::span<const Scenario> scenarios() {
       {"burst", "Bursts of 2,000 messages of 256 B", burst, pair, 200, 2},
       {"rate", "Windows of 64 small messages, between many pairs at once", rate, {1, 8}, 20, 2},
       {"stencil", "Compute, six halos and two allreduces", stencil, reference, 1000, 1},
+      {"collectives", "Short and long ones, and one beside compute", collectives, reference, 9, 1},
       {"read", "256 B reads from a computing rank", read_while_computing, pair, 5, 2},
       {"busy-read", "The same while blocks flow both ways", read_while_blocks_flow, pair, 5, 2},
       {"block", "One 256 MB block: its rate, and its CPU time", block, pair, 10, 2},

@@ -18,6 +18,7 @@ void latency(Run& run);
 void burst(Run& run);
 void rate(Run& run);
 void stencil(Run& run);
+void collectives(Run& run);
 void read_while_computing(Run& run);
 void read_while_blocks_flow(Run& run);
 void block(Run& run);

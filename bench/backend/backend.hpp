@@ -99,6 +99,15 @@ class Backend {
     allreduce({&value, 1}, combine);
     return value;
   }
+  // The models of a library that the tests use do without these three.
+  virtual void broadcast(int /*root*/, ByteSpan /*data*/) { count_error("there is no broadcast"); }
+  virtual void alltoall(ByteView /*outgoing*/, ByteSpan /*incoming*/) {
+    count_error("there is no alltoall");
+  }
+  /// An allreduce that does not wait.
+  virtual void start_sum(Slot /*slot*/, std::span<double> /*values*/) {
+    count_error("no allreduce can be started");
+  }
 
   /// Memory from the library's own allocator, or null.
   virtual std::shared_ptr<std::byte> allocate(std::size_t length) = 0;

@@ -147,6 +147,20 @@ class MpiBackend final : public Backend {
                   combine == Combine::sum ? MPI_SUM : MPI_MAX, world_);
   }
 
+  void broadcast(int root, ByteSpan data) override {
+    MPI_Bcast(data.data(), count_of(data), MPI_BYTE, root, world_);
+  }
+
+  void alltoall(ByteView outgoing, ByteSpan incoming) override {
+    const int block = count_of(outgoing) / layout_.ranks();
+    MPI_Alltoall(outgoing.data(), block, MPI_BYTE, incoming.data(), block, MPI_BYTE, world_);
+  }
+
+  void start_sum(Slot slot, std::span<double> values) override {
+    MPI_Iallreduce(MPI_IN_PLACE, values.data(), static_cast<int>(values.size()), MPI_DOUBLE,
+                   MPI_SUM, world_, &requests_[slot]);
+  }
+
   std::shared_ptr<std::byte> allocate(std::size_t length) override {
     std::byte* memory = nullptr;
     MPI_Alloc_mem(static_cast<MPI_Aint>(length), MPI_INFO_NULL, &memory);

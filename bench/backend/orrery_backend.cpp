@@ -103,6 +103,18 @@ class OrreryBackend final : public Backend {
         world_.allreduce(values, combine == Combine::sum ? Reduction::sum : Reduction::maximum));
   }
 
+  void broadcast(int root, ByteSpan data) override {
+    succeeded(world_.broadcast(Rank{root}, data));
+  }
+
+  void alltoall(ByteView outgoing, ByteSpan incoming) override {
+    succeeded(world_.start_alltoall(outgoing, incoming).wait());
+  }
+
+  void start_sum(Slot slot, std::span<double> values) override {
+    requests_[slot] = world_.start_allreduce(values, values, operator_for<double>(Reduction::sum));
+  }
+
   std::shared_ptr<std::byte> allocate(std::size_t length) override {
     auto allocation = Allocation::create(length);
     if (!succeeded(allocation)) return nullptr;

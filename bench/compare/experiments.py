@@ -119,6 +119,11 @@ STENCILS = [
         ("64k", 65536, 20, 300),
     )
 ]
+COLLECTIVES = [
+    local("collectives-1x8", 8, "collectives"),
+    Experiment("collectives-3x8", FULL, ["collectives"], (1 / 20, math.inf), PLAIN),
+    Experiment("collectives-2x16", DENSE_FULL, ["collectives"], (1 / 20, math.inf), PLAIN),
+]
 WAITING = [*ONE_WAY, *RATES, *STENCILS]
 EXPERIMENTS = [
     Experiment("full", FULL, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
@@ -127,6 +132,7 @@ EXPERIMENTS = [
     Experiment("reference", REFERENCE, STEPS, MOSTLY_OVER_TCP, OPEN_MPI_THREAD),
     *SMALL,
     *WAITING,
+    *COLLECTIVES,
     *VARIATIONS,
 ]
 
@@ -166,6 +172,18 @@ def both_sends(title: str, experiment: Experiment, figure: str) -> list[Row]:
             (f"{title}, buffered", f"buffered_{figure}", not long),
             (title, figure, long),
         )
+    ]
+
+
+def collective_rows(experiment: Experiment) -> list[Row]:
+    short = 0.7 if experiment.layout.machines > 1 else 1
+    bounds = {"barrier": short, "allreduce_8b": short}
+    bounds |= {f"{kind}_{size}mb": 1 for kind in ("allreduce", "broadcast") for size in (1, 64)}
+    bounds |= {"alltoall_8b": 1, "alltoall_1kb": 1, "alltoall_64kb": 1.3}
+    name = experiment.name
+    return [
+        *(Row(f"{k}, us", name, f"{k}_us", ours(bound), BEST_PEER) for k, bound in bounds.items()),
+        Row("Left of a 64 MB allreduce after the compute, us", name, "overlap_left_us"),
     ]
 
 
@@ -210,5 +228,6 @@ ROWS = [
     *(row for each in ONE_WAY for row in both_sends("One way, us", each, "one_way_us")),
     *(row for each in RATES for row in both_sends("16 B messages, M/s", each, RATE)),
     *(row for each in STENCILS for row in both_sends("Step, p50, us", each, "step_us_p50")),
+    *(row for each in COLLECTIVES for row in collective_rows(each)),
     *(Row("Added to the step, p50, ms", varied.name, "added_ms_p50") for varied in VARIATIONS),
 ]

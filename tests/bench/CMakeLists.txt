@@ -19,6 +19,7 @@ foreach(scenario latency burst read busy-read block matching tcp)
   bench_test(${scenario} ${bench} ${scenario} ${small})
 endforeach()
 bench_test(stencil ${bench} stencil --machines 2 --ranks-per-machine 4 --bind none ${small})
+bench_test(collectives ${bench} collectives --machines 2 --ranks-per-machine 2 --bind none ${small})
 bench_test(rate ${bench} rate --ranks-per-machine 3 --threads 2 --one-context --bind none ${small})
 # Deep enough for the agent and the ranks to look ahead.
 bench_test(DeepMatching ${bench} matching --steps 2 --scale 0.1)
