@@ -13,3 +13,7 @@ With that bound alone the slowest halo took 0.7 to 2.1 s in four runs, and with 
 **Cost.** None measured.
 
 **Test.** `tests/cases/halo-waits-behind-a-window-that-a-slow-link-has-opened`, and `Pacer.TheTimeThatOnePayloadTakesOnASlowLinkIsNoRest`.
+
+**On a busy host** the case also met another weakness, which is not cured. The likely cause is that a ping is slow because an agent waited for its core, so that an idle link gets the first window of a long one.
+With twelve jobs and six spinning processes on one core, 4 of 6 runs had a halo of 2.6 to 2.8 s. The case now makes some round trips just before its writes, and then 12 of 12 took 1.0 s.
+The limit of 2.5 s is unchanged. Halos on so slow a link stay an [open bug](halo-waits-for-a-payload-on-a-slow-link.md).

@@ -12,6 +12,9 @@ int main(int, char** arguments) {
   Key keys[2];
   must(world.allgather(bytes(key), bytes(keys)));
   sleep_for(100ms);
+  // On a busy host a ping can be slow, and an idle link is then taken for a long one until it has
+  // shown a quick round trip.
+  for (int trip = 0; trip < 200; ++trip) must(world.barrier());
   constexpr int halos = 20;
   double sent_at[halos];
   std::vector<Request> requests;
