@@ -20,12 +20,15 @@ auto fields(Transfer& it) {
 auto fields(Ballot& it) {
   return std::tie(it.round, it.leader);
 }
+auto fields(Doubt& it) {
+  return std::tie(it.peer, it.age_milliseconds);
+}
 auto fields(Hop& it) {
   return std::tie(it.rank, it.cookie);
 }
 auto fields(View& it) {
   return std::tie(it.number, it.outcome, it.shape, it.base, it.entries, it.holders, it.transfers,
-                  it.lost, it.short_of_slots, it.futile_views, it.repair_after);
+                  it.lost, it.needed, it.futile_views, it.repair_after);
 }
 auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.accepted_in, it.accepted,

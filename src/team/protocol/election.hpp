@@ -31,6 +31,10 @@ class Election {
  private:
   /// The members before this one that seem alive.
   [[nodiscard]] std::vector<Rank> predecessors() const;
+  [[nodiscard]] std::size_t count_reachable() const;
+  /// Nothing cuts short the back-off of such a member. If it is heard but can't hear, its ballots
+  /// would otherwise keep overtaking those of the members that have a quorum.
+  [[nodiscard]] bool still_lacks_quorum() const;
   Duration delay_behind(std::size_t predecessors);
   void wait(Duration least);
 
@@ -41,6 +45,8 @@ class Election {
   std::optional<Rank> leader_;
   Instant stand_at_ = never;
   int failures_ = 0;
+  std::size_t reachable_when_standing_ = 0;
+  bool lacked_quorum_ = false;  ///< In its own last ballot.
 };
 
 }  // namespace orrery::team

@@ -39,7 +39,12 @@ void Member::suspect(Rank rank) {
   if (rank != environment_.self.rank && !environment_.suspects(rank)) {
     environment_.suspected[rank.value] = true;
     ++suspect_count_;
-    if (view()->has_member(rank)) flaps_.note_loss(rank, checkpoints_.confirmed().id);
+    // Until the base is in place, any member may be the source of a shard.
+    const bool is_needed = view()->has_participant(rank) ||
+                           (view()->has_member(rank) && checkpoints_.confirmed_sequence() == 0);
+    if (is_needed && environment_.is_participant()) {
+      flaps_.note_loss(rank, checkpoints_.confirmed().id);
+    }
     election_.reconsider();
   }
   if (revoked() || !environment_.is_participant()) return;
@@ -62,13 +67,14 @@ void Member::tick() {
   if (outcome_ == Ending::running && checkpoints_.confirmed().label.last) end(Ending::finished);
   if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
   if (outcome_ == Ending::running) {
+    if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
     if (checkpoints_.mislabelled() || checkpoints_.repair_is_due()) revoke();
     checkpoints_.tick();
     relay_.tick();
     drive_proposer();
   }
-  if (outcome_ == Ending::running && is_bystander() && environment_.now >= term_.hello_at) {
-    say_hello();
+  if (outcome_ == Ending::running && environment_.now >= hello_due_at()) {
+    revoked() || is_bystander() ? say_hello() : greet_outsiders();
   }
   if (flood_) flood_->tick();
 }
@@ -77,7 +83,7 @@ Instant Member::deadline() const {
   if (outcome_ != Ending::running) return flood_ ? flood_->deadline() : never;
   return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
                    proposer_.deadline(), out_of_patience_at(),
-                   is_bystander() ? term_.hello_at : never});
+                   hello_due_at()});
 }
 
 bool Member::may_leave() const {
@@ -221,6 +227,7 @@ void Member::freeze() {
   checkpoints_.freeze();
   environment_.host.leave_view();
   term_.waiting_since = environment_.now;
+  if (environment_.is_member()) term_.hello_at = environment_.now + phase_limit;
   election_.open();
 }
 
@@ -262,6 +269,22 @@ Instant Member::out_of_patience_at() const {
   return revoked() || is_bystander() ? term_.waiting_since + environment_.patience : never;
 }
 
+/// A member that has long waited for a view may have been left out of one, and must ask to hear so.
+Instant Member::hello_due_at() const {
+  if (revoked() || is_bystander()) return term_.hello_at;
+  const bool has_outsiders = view()->members.size() < view()->entries.size();
+  const bool greets = has_outsiders && view()->participants.front() == environment_.self.rank;
+  return greets ? term_.hello_at : never;
+}
+
+/// A process that has been left out may have noticed no loss, and think that its view goes on.
+void Member::greet_outsiders() {
+  term_.hello_at = environment_.now + phase_limit;
+  for (const Rank rank : environment_.reachable(environment_.all_ranks())) {
+    if (!view()->has_member(rank)) environment_.send(rank, Hello{environment_.self.token});
+  }
+}
+
 void Member::say_hello() {
   term_.hello_at = environment_.now + hello_interval;
   const std::vector<Rank>& participants = view()->participants;
@@ -277,7 +300,7 @@ void Member::say_hello() {
   const auto suspected = [&](Rank rank) {
     return environment_.suspects(rank) || flaps_.distrusts(rank);
   };
-  const bool could_work = view()->short_of_slots && std::ranges::none_of(participants, suspected);
+  const bool could_work = std::ranges::binary_search(view()->needed, environment_.self.rank) && std::ranges::none_of(participants, suspected);
   environment_.send(*contact,
                     Hello{environment_.self.token, !environment_.is_member() || could_work});
 }

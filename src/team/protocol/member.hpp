@@ -68,7 +68,9 @@ class Member {
   void drive_proposer();
   [[nodiscard]] bool is_bystander() const;
   [[nodiscard]] Instant out_of_patience_at() const;
+  [[nodiscard]] Instant hello_due_at() const;
   void say_hello();
+  void greet_outsiders();
 
   Environment environment_;
   Checkpoints checkpoints_{environment_};

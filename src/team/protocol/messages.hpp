@@ -15,6 +15,12 @@ struct Ballot {
 
 enum class Phase : std::uint8_t { prepare, accept, decide };
 
+/// A path that has failed again and again, though it may seem sound now.
+struct Doubt {
+  Rank peer;
+  std::uint32_t age_milliseconds = 0;  ///< Of its last failure.
+};
+
 /// A process's answer to a prepare. It counts as a vote only if the view names the process.
 struct Promise {
   Rank rank;
@@ -28,7 +34,7 @@ struct Promise {
   Checkpoint confirmed;  ///< The last that it knows all participants to have been ready for.
   std::vector<ShardId> held;
   std::vector<Rank> suspects;    ///< Ranks that it can't reach, at most one of each machine.
-  std::vector<Rank> unreliable;  ///< Ranks that it has lost again and again, likewise.
+  std::vector<Doubt> unreliable;  ///< Likewise one for each machine.
   bool saw_fault = false;        ///< Whether it has lost touch with any process during this view.
 };
 

@@ -13,9 +13,11 @@ using Machines = std::set<std::int32_t>;
 /// For each machine, those that it can't reach or that can't reach it. Both ends have answered.
 class Cuts {
  public:
-  Cuts(const Promises& promises, bool with_unreliable) {
+  /// An unreliable path counts as cut if the age of its last failure is below `age_limit`.
+  Cuts(const Promises& promises, std::uint64_t age_limit) {
     for (const auto& entry : promises) {
       const Promise& promise = entry.second;
+      ++sizes_[promise.machine];
       const auto add = [&](Rank suspect) {
         const auto other = promises.find(suspect);
         if (other == promises.end() || other->second.machine == promise.machine) return;
@@ -23,7 +25,9 @@ class Cuts {
         ends_[other->second.machine].insert(promise.machine);
       };
       std::ranges::for_each(promise.suspects, add);
-      if (with_unreliable) std::ranges::for_each(promise.unreliable, add);
+      for (const Doubt& doubt : promise.unreliable) {
+        if (doubt.age_milliseconds < age_limit) add(doubt.peer);
+      }
     }
   }
 
@@ -33,13 +37,13 @@ class Cuts {
   }
 
   /// A greedy vertex cover: machines without which no cut remains. It spares the `favoured`
-  /// machines if it can, and then those with the fewest cuts.
+  /// machines if it can, and then those with the fewest cuts for each of their processes.
   [[nodiscard]] Machines cover(const Machines& favoured) const {
     std::vector<std::int32_t> order;
     order.reserve(ends_.size());
     for (const auto& [machine, others] : ends_) order.push_back(machine);
     std::ranges::stable_sort(order, {}, [&](std::int32_t machine) {
-      return std::pair(!favoured.contains(machine), ends_.at(machine).size());
+      return std::pair(!favoured.contains(machine), static_cast<double>(ends_.at(machine).size()) / sizes_.at(machine));
     });
     Machines covered;
     for (const std::int32_t machine : order) {
@@ -51,6 +55,7 @@ class Cuts {
 
  private:
   std::map<std::int32_t, Machines> ends_;
+  std::map<std::int32_t, int> sizes_;
 };
 
 Slot slot_of(const View& view, const Promise& promise) {
@@ -93,6 +98,7 @@ Sources sources_of(const Checkpoint& base, const Promises& promises) {
 struct Assignment {
   std::vector<Location> owners;  ///< By slot.
   std::vector<Location> spares;
+  std::vector<Rank> barred;
 };
 
 Assignment assign(const View& view, const Promises& promises, const Machines& barred,
@@ -100,7 +106,10 @@ Assignment assign(const View& view, const Promises& promises, const Machines& ba
   Assignment assignment{.owners = std::vector<Location>(view.holders.size(), {no_rank})};
   assignment.owners.resize(std::max(wanted, view.holders.size()), {no_rank});
   for (const auto& [rank, promise] : promises) {
-    if (barred.contains(promise.machine)) continue;
+    if (barred.contains(promise.machine)) {
+ assignment.barred.push_back(rank);
+ continue;
+}
     const Slot slot = slot_of(view, promise);
     (slot == no_slot ? assignment.spares.emplace_back() : assignment.owners[slot]) = {
         rank, promise.machine, promise.rack};
@@ -114,17 +123,25 @@ Assignment assign(const View& view, const Promises& promises, const Machines& ba
   return assignment;
 }
 
-/// Leaves the machines that have slots in place, unless moving one of them fills more slots.
-Assignment best_assignment(const View& view, const Promises& promises, const Cuts& cuts,
-                           std::size_t wanted) {
+/// The sets of machines that a view may leave idle, best first. The first leaves the machines that
+/// have slots in place, the second leaves the most processes, and the last bars the other ends.
+std::vector<Machines> covers_of(const Cuts& cuts, const View& view, const Promises& promises) {
   Machines working;
   for (const auto& [rank, promise] : promises) {
     if (slot_of(view, promise) != no_slot) working.insert(promise.machine);
   }
-  Assignment steady = assign(view, promises, cuts.cover(working), wanted);
-  if (steady.owners.size() >= wanted) return steady;
-  Assignment other = assign(view, promises, cuts.cover({}), wanted);
-  return other.owners.size() > steady.owners.size() ? other : steady;
+  const Machines steady = cuts.cover(working);
+  if (steady.empty()) return {steady};
+  return {steady, cuts.cover({}), cuts.cover(steady)};
+}
+
+bool is_short(const View& next, const Promises& promises) {
+  const auto lacks_copies = [&](const std::vector<Rank>& holders) {
+    std::set<std::int32_t> racks;
+    for (const Rank holder : holders) racks.insert(promises.at(holder).rack);
+    return racks.size() < next.shape.copies;
+  };
+  return next.holders.size() < next.shape.slots || std::ranges::any_of(next.holders, lacks_copies);
 }
 
 /// Brings each shard of the base to the holders of the slot that inherits it. Returns false if one
@@ -190,25 +207,39 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
     return next;
   }
 
-  const Assignment assignment = best_assignment(view, promises, cuts, shape.slots);
-  if (assignment.owners.size() < shape.fewest_slots) return tl::unexpected(Ending::too_few_members);
-  next->short_of_slots = assignment.owners.size() < shape.slots;
-  next->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
-  if (!plan_transfers(*next, sources, promises, cuts)) {
-    return tl::unexpected(Ending::checkpoint_lost);
+  std::shared_ptr<View> best;
+  Ending obstacle = Ending::too_few_members;
+  for (const Machines& barred : covers_of(cuts, view, promises)) {
+    const Assignment assignment = assign(view, promises, barred, shape.slots);
+    if (assignment.owners.size() < (best ? best->holders.size() + 1 : shape.fewest_slots)) continue;
+    auto candidate = std::make_shared<View>(*next);
+    candidate->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
+    if (!barred.empty() && is_short(*candidate, promises)) candidate->needed = assignment.barred;
+    if (plan_transfers(*candidate, sources, promises, cuts)) best = std::move(candidate);
+    obstacle = Ending::checkpoint_lost;
   }
-  next->derive();
-  compare(view, promises, *next);
-  return next;
+  if (!best) return tl::unexpected(obstacle);
+  best->derive();
+  compare(view, promises, *best);
+  return best;
 }
 
 }  // namespace
 
 tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises& promises,
                                                 const Shape& shape) {
-  const auto careful = plan_around(Cuts(promises, true), view, promises, shape);
-  // An unreliable path may have mended, so it is worth a try if there is no view without it.
-  return careful ? careful : plan_around(Cuts(promises, false), view, promises, shape);
+  std::uint64_t age_limit = 0;
+  for (const auto& [rank, promise] : promises) {
+    for (const Doubt& doubt : promise.unreliable) {
+      age_limit = std::max(age_limit, doubt.age_milliseconds + std::uint64_t{1});
+    }
+  }
+  // An unreliable path may have mended, so it is worth a try if there is no view without it. Those
+  // that failed longest ago are tried first.
+  for (;; age_limit /= 2) {
+    auto planned = plan_around(Cuts(promises, age_limit), view, promises, shape);
+    if (planned || age_limit == 0) return planned;
+  }
 }
 
 }  // namespace orrery::team

@@ -48,6 +48,7 @@ void Proposer::tick() {
   const bool late = environment_.now >= sweep_->started() + phase_limit;
   switch (sweep_->request().phase) {
     case Phase::prepare:
+      if (has_quorum()) ask_for_suspects();
       if (has_quorum() && has_waited_enough()) return propose();
       if (late) return fail(has_quorum() ? Ending::too_few_members : Ending::no_quorum);
       break;
@@ -67,14 +68,15 @@ void Proposer::tick() {
 
 Instant Proposer::deadline() const {
   if (!sweep_) return never;
-  const Instant first = sweep_->started() + wait_for_suspects;
+  const Instant first = suspects_awaited_until_;
   return std::min(sweep_->deadline(),
                   environment_.now < first ? first : sweep_->started() + phase_limit);
 }
 
 void Proposer::begin(SweepRequest request, std::vector<Rank> targets) {
   votes_ = 0;
-  first_has_voted_ = false;
+  first_has_voted_ = has_asked_for_suspects_ = false;
+  suspects_awaited_until_ = environment_.now + wait_for_suspects;
   own_request_ = request;
   sweep_.emplace(environment_, std::move(request), std::move(targets));
 }
@@ -88,6 +90,20 @@ bool Proposer::has_quorum() const {
   return environment_.view->is_quorum(votes_, first_has_voted_);
 }
 
+/// Once only suspects are missing, they get one round trip through a relay, with time to spare. A
+/// leader whose last ballot has come to nothing without them gives them the longest wait.
+void Proposer::ask_for_suspects() {
+  const auto is_settled = [&](Rank rank) {
+    return sweep_->has_answered(rank) || environment_.suspects(rank);
+  };
+  if (has_asked_for_suspects_ || !std::ranges::all_of(sweep_->targets(), is_settled)) return;
+  has_asked_for_suspects_ = true;
+  sweep_->ask_through_relays();
+  if (sweep_->request().obstacle != Ending::no_quorum) return;
+  const Duration wait = shortest_wait_for_suspects + 3 * (environment_.now - sweep_->started());
+  suspects_awaited_until_ = std::min(suspects_awaited_until_, environment_.now + wait);
+}
+
 /// A process that is left out costs the team its slot and its copies, so the leader doesn't go
 /// ahead with the first quorum. The first view waits longest, since processes start slowly.
 bool Proposer::has_waited_enough() const {
@@ -97,7 +113,7 @@ bool Proposer::has_waited_enough() const {
                         : waited >= phase_limit;
   return std::ranges::all_of(sweep_->targets(), [&](Rank rank) {
     return sweep_->has_answered(rank) ||
-           (waited >= wait_for_suspects && (late || environment_.suspects(rank)));
+           (environment_.now >= suspects_awaited_until_ && (late || environment_.suspects(rank)));
   });
 }
 

@@ -44,6 +44,7 @@ class Proposer {
   void begin(SweepRequest request, std::vector<Rank> targets);
   void count_vote(Rank rank);
   [[nodiscard]] bool has_quorum() const;
+  void ask_for_suspects();
   [[nodiscard]] bool has_waited_enough() const;
   void propose();
   void fail(Ending obstacle);
@@ -54,6 +55,8 @@ class Proposer {
   Promises promises_;
   std::size_t votes_ = 0;
   bool first_has_voted_ = false;
+  Instant suspects_awaited_until_;
+  bool has_asked_for_suspects_ = false;
 
   std::optional<SweepRequest> own_request_;
   SharedView chosen_;

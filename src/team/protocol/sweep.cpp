@@ -66,8 +66,15 @@ void Sweep::tick() {
   retry_at_ = environment_.now + interval_;
   std::erase_if(missing_, [&](Rank rank) { return has_answered(rank); });
   delegate(environment_, request_, missing_, true);
+  ask_through_relays();
+}
 
-  const std::vector<Rank> relays = environment_.reachable(responders_);
+void Sweep::ask_through_relays() {
+  std::erase_if(missing_, [&](Rank rank) { return has_answered(rank); });
+  std::vector<Rank> relays = environment_.reachable(responders_);
+  // A rank of this machine is behind the same cuts.
+  const int own = environment_.host.machine_of(environment_.self.rank);
+  std::erase_if(relays, [&](Rank rank) { return environment_.host.machine_of(rank) == own; });
   if (relays.empty()) return;
   for (const auto run : runs_of(missing_)) {
     SweepRequest request = request_;

@@ -25,6 +25,8 @@ class Sweep {
   [[nodiscard]] bool has_answered(Rank rank) const { return answered_[rank.value]; }
   /// Returns false if the rank had answered before.
   bool note_answer(Rank rank);
+  /// Asks for the missing ranks through ranks of other machines that have answered.
+  void ask_through_relays();
 
   void tick();
   [[nodiscard]] Instant deadline() const { return retry_at_; }

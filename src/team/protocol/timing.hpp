@@ -17,6 +17,8 @@ inline constexpr Duration relay_wait = 30ms;
 inline constexpr Duration first_retry = 100ms;
 inline constexpr Duration slowest_retry = 1s;
 /// How long a leader waits for ranks that it can't reach, which may yet answer through a relay.
+/// Between these limits, it grows with the time that the others have taken to answer.
+inline constexpr Duration shortest_wait_for_suspects = 60ms;
 inline constexpr Duration wait_for_suspects = 250ms;
 /// How long a phase waits for anybody. By then the contract has every silent peer reported lost.
 inline constexpr Duration phase_limit = 5s;
@@ -29,8 +31,10 @@ inline constexpr Duration repeat_interval = 500ms;
 inline constexpr Duration hello_interval = 1s;
 /// A peer that is lost again within `flap_memory` of the last hold's end is avoided for a time.
 inline constexpr Duration flap_memory = 60s;
-inline constexpr Duration first_flap_hold = 30s;
+inline constexpr Duration first_flap_hold = 5s;
 inline constexpr Duration longest_flap_hold = 1h;
+/// A peer that works for this long after a hold starts from the first hold again.
+inline constexpr Duration flap_probation = 10s;
 /// It counts as cut off after this many losses, over the user's patience, with no new checkpoint.
 inline constexpr int hopeless_flap_count = 10;
 
@@ -39,6 +43,7 @@ inline constexpr std::size_t suspect_limit = 32;
 /// The team stops after this many views in a row with neither a fault nor a new checkpoint.
 inline constexpr std::uint32_t futile_view_limit = 5;
 
+static_assert(relay_wait < shortest_wait_for_suspects);
 static_assert(first_retry + 2 * relay_wait < wait_for_suspects);
 
 }  // namespace orrery::team

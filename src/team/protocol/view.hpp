@@ -91,7 +91,9 @@ struct View {
   std::vector<std::vector<Rank>> holders;  ///< By slot. The first holder computes in the slot.
   std::vector<Transfer> transfers;
   std::vector<Rank> lost;  ///< The ranks whose processes have lost a slot since the base was saved.
-  bool short_of_slots = false;
+  /// The members that a cut keeps from the work, if the view is short of slots or of copies without
+  /// them. They are in ascending order, and ask for a new view once they can reach the participants.
+  std::vector<Rank> needed;
   /// How many views in a row have ended with neither a fault nor a new checkpoint.
   std::uint32_t futile_views = 0;
   /// How many checkpoints must be confirmed before this view is ended only to mend its membership.

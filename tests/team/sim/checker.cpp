@@ -8,6 +8,8 @@ namespace {
 
 /// From the end of the passing faults to the finish, beside the time for the steps.
 constexpr Duration time_to_recover = 60s;
+/// From then until every process has asked for its place again, if no path has kept failing.
+constexpr Duration time_to_return = 12s;
 
 }  // namespace
 
@@ -44,6 +46,7 @@ void Checker::inspect(const Process& process, const std::map<ShardId, Label>& sh
   if (member.checkpoints().confirmed_sequence() > 0) {
     const std::uint64_t step = member.checkpoints().confirmed().label.step;
     const auto [known, is_new] = confirmed_steps_.emplace(member.view()->number, step);
+    if (!is_new && step > known->second) check_is_whole(*member.view());
     if (is_new || step > known->second) note_confirmed(known->first, known->second = step);
   }
   std::set<CheckpointId> checkpoints;
@@ -69,24 +72,46 @@ void Checker::note_confirmed(std::uint32_t view, std::uint64_t step) {
   }
 }
 
+/// The view has just confirmed a checkpoint. A request for a repair rides on the next one.
+void Checker::check_is_whole(const View& view) {
+  const Faults& faults = world_.faults;
+  const Instant due = faults.calm_from() + time_to_return + faults.time_spent_flapping();
+  if (!faults.lasting_ends().empty() || world_.timeline.now() < due) return;
+  if (++calm_checkpoints_ <= view.repair_after + 2) return;
+  std::size_t alive = 0;
+  std::set<int> machines;
+  for (Rank rank; rank.value < world_.size(); ++rank.value) {
+    if (world_.process(rank).killed()) continue;
+    ++alive;
+    machines.insert(world_.places[rank.value].machine);
+    world_.timeline.require(is_there(view, rank, -1), "rank {} is not taken back", rank.value);
+  }
+  world_.timeline.require(view.holders.size() == std::min<std::size_t>(alive, world_.shape.slots),
+                          "the team stays shrunk");
+  world_.timeline.require(
+      view.holders.front().size() == std::min<std::size_t>(machines.size(), world_.shape.copies),
+      "the team stays short of copies");
+}
+
 void Checker::judge_the_end() {
   auto& timeline = world_.timeline;
   const Faults& faults = world_.faults;
   const std::vector<int>& ends = faults.lasting_ends();
   if (!finished_at_) {
+    // A cut between two machines excuses a stop only if the team can do without neither.
     const bool has_cause = ends.empty()
                                ? may_stop(-1)
-                               : std::ranges::any_of(ends, [&](int end) { return may_stop(end); });
+                               : std::ranges::all_of(ends, [&](int end) { return may_stop(end); });
     return timeline.require(has_cause, "the team gave up without cause");
   }
   const Duration work = world_.last_step * (2 * world_.step_time + 3s);
   timeline.require(*finished_at_ < faults.calm_from() + time_to_recover + work,
                    "the team took too long to recover");
   if (*finished_at_ < faults.calm_from()) return;
+  // A machine that is cut off from all the others may hold the quorum, and finish by itself.
   for (const Process& process : world_.processes) {
     const bool is_cut = std::ranges::count(ends, world_.places[process.rank().value].machine) > 0;
-    timeline.require(process.killed() || is_cut || process.member().outcome() == Ending::finished ||
-                         (!ends.empty() && may_stop(ends.front())),
+    timeline.require(process.killed() || is_cut || process.member().outcome() == Ending::finished || (ends.size() == 1 && may_stop(ends.front())),
                      "rank {} never hears that the team has finished", process.rank().value);
   }
 }

@@ -4,6 +4,7 @@
 // right shards, the team finishes only if every slot has, and a process holds two checkpoints at
 // most. Liveness: once the passing faults are over, the team finishes, and soon, unless lasting
 // losses have taken its quorum, too many of its processes, or as many racks as there are copies.
+// If it runs on for long enough, it also takes back every live process, and fills its slots again.
 #pragma once
 
 #include <set>
@@ -28,6 +29,7 @@ class Checker {
 
  private:
   void note_confirmed(std::uint32_t view, std::uint64_t step);
+  void check_is_whole(const View& view);
   /// Whether the contract lets the team stop, if the machine `absent` counts as lost too.
   [[nodiscard]] bool may_stop(int absent) const;
   [[nodiscard]] bool may_have_lost_a_shard(int absent) const;
@@ -37,6 +39,7 @@ class Checker {
   std::map<std::uint32_t, SharedView> views_;
   std::map<std::uint32_t, std::uint64_t> confirmed_steps_;  ///< The latest in each view.
   std::map<std::uint32_t, std::size_t> finished_slots_;     ///< How many in each view.
+  std::uint32_t calm_checkpoints_ = 0;  ///< How many were confirmed when nothing hindered a repair.
   std::optional<Instant> finished_at_;
 };
 

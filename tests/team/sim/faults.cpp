@@ -185,6 +185,7 @@ void Faults::add(Cut cut, std::optional<Duration> length, bool is_noticed_at_onc
   if (is_noticed_at_once) notice(added);
   lasts_until(world_.timeline.now() + length.value_or(lease_duration) + detection_spread);
   if (!length) return;
+  if (added.flaps) time_spent_flapping_ += *length;
   world_.timeline.after(*length, [this, &added] {
     world_.timeline.trace("a cut heals");
     added.active = false;

@@ -31,6 +31,8 @@ class Faults {
   [[nodiscard]] Instant calm_from() const { return calm_from_; }
   /// The machines at the ends of the cut that never heals. For a machine cut off, only that.
   [[nodiscard]] const std::vector<int>& lasting_ends() const { return lasting_ends_; }
+  /// The total length of the passing cuts that seem mended each time that they are noticed.
+  [[nodiscard]] Duration time_spent_flapping() const { return time_spent_flapping_; }
   [[nodiscard]] int revocations() const { return revocations_; }
 
   [[nodiscard]] bool passes(Rank from, Rank to);
@@ -67,6 +69,7 @@ class Faults {
   std::vector<Rank> departed_;
   Instant last_strike_by_;
   Instant calm_from_;
+  Duration time_spent_flapping_{};
   int loss_percent_ = 0;
   int delay_percent_ = 0;
   int restart_percent_ = 0;

@@ -30,6 +30,8 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   current_.resize(size());
   for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
   faults.plan();
+  // Some teams work on long after their faults, so that they have the time to become whole again.
+  if (seed % 4 == 0 && step_time >= 2s) last_step += 70s / step_time;
 }
 
 void World::run() {
