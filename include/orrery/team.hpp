@@ -64,7 +64,7 @@ class Generation {
 
   /// Greater for each later generation, and the same at all its ranks. The first is at least 1.
   [[nodiscard]] std::uint32_t number() const;
-  /// The ranks of this generation, in context 0. The context 0x7fab0005 is the team's own.
+  /// The ranks of this generation, in context 0. Contexts from 0x7fab0000 are Orrery's own.
   [[nodiscard]] Group group() const;
   /// The endpoint of that group. It leaves when the generation is revoked.
   [[nodiscard]] const Endpoint& endpoint() const;
@@ -83,6 +83,12 @@ class Generation {
   Result<> save(std::uint64_t step, ConstBytes state);
   /// A step before which no later generation starts.
   [[nodiscard]] std::uint64_t confirmed() const;
+
+  /// Every rank calls it, and gets the AND of all their `bits`. Unlike a collective, it ends alike
+  /// everywhere: the ranks that go on to the next generation all get that, or all get `group_broken`.
+  /// If it succeeds at a rank that is then lost, it does at those too. After a loss, it waits until
+  /// the next generation is chosen.
+  Result<std::uint64_t> agree(std::uint64_t bits);
 
   /// Ends the generation at every rank. Losing one of its members does the same.
   void revoke();

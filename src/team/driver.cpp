@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bitset>
+
 #include "base/secret.hpp"
 #include "rank/api/errors.hpp"
 
@@ -110,6 +112,39 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   attempt.last_step = label.step;
   poll_soon();
   return {};
+}
+
+Result<std::uint64_t> Driver::agree(Attempt& attempt, std::uint64_t bits) {
+  const View& view = *attempt.view;
+  Agreement agreement{view.number, ++attempt.agreements, bits};
+  if (reach(attempt, agreement)) return agreement.bits;
+  revoke(view);
+  Lock lock(mutex_);
+  progress_.wait(lock, [&] { return has_ended() || member_.view()->number > view.number; });
+  const Agreement& agreed = member_.view()->agreed;
+  if (agreed.view == agreement.view && agreed.sequence == agreement.sequence) return agreed.bits;
+  return revoked(view);
+}
+
+Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
+  if (!attempt.agreeing) {
+    auto group = attempt.endpoint->group().with_context(wire::team_agreement_context);
+    if (!group) return tl::unexpected(group.error());
+    attempt.agreeing = std::move(*group);
+  }
+  // The AND of a bit is its minimum.
+  std::bitset<64> bits(agreement.bits);
+  std::array<std::uint32_t, bits.size()> flags{};
+  for (std::size_t bit = 0; bit < bits.size(); ++bit) flags[bit] = bits[bit] ? 1 : 0;
+  if (auto done = attempt.agreeing->allreduce(std::span(flags), Reduction::minimum); !done) return done;
+  for (std::size_t bit = 0; bit < bits.size(); ++bit) bits[bit] = flags[bit] != 0;
+  agreement.bits = bits.to_ullong();
+  {
+    const Lock lock(mutex_);
+    if (!is_current(*attempt.view)) return revoked(*attempt.view);
+    member_.record(agreement);
+  }
+  return attempt.agreeing->barrier();
 }
 
 Result<> Driver::finish(Attempt& attempt) {

@@ -24,6 +24,8 @@ struct Attempt {
   std::vector<SharedShard> restored;
   std::vector<Shard> shards;  ///< The bytes of `restored`.
   std::uint64_t last_step = 0;
+  std::optional<Group> agreeing;  ///< The slots again, in the context for `agree`.
+  std::uint64_t agreements = 0;
 };
 
 class Driver : public std::enable_shared_from_this<Driver> {
@@ -37,6 +39,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
 
   Result<std::unique_ptr<Attempt>> next();
   Result<> save(Attempt& attempt, Label label, ConstBytes state);
+  Result<std::uint64_t> agree(Attempt& attempt, std::uint64_t bits);
   Result<> finish(Attempt& attempt);
   void revoke(const View& view);
   [[nodiscard]] std::uint64_t confirmed();
@@ -45,6 +48,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  /// Succeeds once every slot has recorded the agreement.
+  Result<> reach(Attempt& attempt, Agreement& agreement);
   void run();
   /// One round of the protocol. Returns whether more work is likely to follow soon.
   bool poll();

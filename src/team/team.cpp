@@ -14,8 +14,6 @@ namespace {
 using rank::error;
 using rank::within_memory;
 
-constexpr Context control_context{0x7fab0004};
-
 static_assert(static_cast<int>(TeamOutcome::too_few_members) ==
               static_cast<int>(team::Ending::too_few_members));
 
@@ -109,6 +107,10 @@ std::uint64_t Generation::confirmed() const {
   return attempt_->driver->confirmed();
 }
 
+Result<std::uint64_t> Generation::agree(std::uint64_t bits) {
+  return within_memory(Operation::group, [&] { return attempt_->driver->agree(*attempt_, bits); });
+}
+
 void Generation::revoke() {
   attempt_->driver->revoke(*attempt_->view);
 }
@@ -123,7 +125,7 @@ Result<Team> Team::join(const TeamPlan& plan) {
     if (!job) return tl::unexpected(job.error());
     const TeamPlan whole = with_defaults(plan, *job);
     auto all_ranks = check(whole, job->world().size()).and_then([&] {
-      return job->world().with_context(control_context);
+      return job->world().with_context(wire::team_control_context);
     });
     if (!all_ranks) return tl::unexpected(all_ranks.error());
     auto driver = std::make_shared<team::Driver>(std::move(*job), std::move(*all_ranks), whole);

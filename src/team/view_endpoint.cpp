@@ -1,11 +1,11 @@
 #include "team/view_endpoint.hpp"
 
 #include "base/bytes.hpp"
+#include "wire/team_note.hpp"
 
 namespace orrery::team {
 namespace {
 
-constexpr Context shard_context{0x7fab0005};
 constexpr std::size_t piece_bytes = 2 * mebibyte;
 /// Transfers share a link equally, so these limit how much of it a process's shards take. The
 /// application runs during a save, and waits during a restore.
@@ -32,7 +32,7 @@ Result<> ViewEndpoint::enter(SharedView view, Rank self) {
   view_ = std::move(view);
   // The endpoint may have waited through losses and returns that are over by now.
   while (const auto event = endpoint_.next_event()) endpoint_.acknowledge(*event);
-  auto peers = endpoint_.group(shard_context, {});
+  auto peers = endpoint_.group(wire::team_shard_context, {});
   if (!peers) return tl::unexpected(peers.error());
   peers_ = std::move(*peers);
   if (view_->duties[self.value].slot == no_slot) return {};

@@ -176,7 +176,8 @@ std::optional<Promise> Member::promise() {
                   .rack = rack,
                   .accepted_in = term_.accepted_in,
                   .accepted = term_.accepted,
-                  .suspects = main_suspects(),
+                  .agreed = term_.agreed,
+.suspects = main_suspects(),
                   .saw_fault = term_.saw_fault};
   checkpoints_.describe(promise);
   flaps_.describe(promise);
@@ -204,7 +205,7 @@ std::vector<Rank> Member::main_suspects() const {
 void Member::adopt(SharedView view) {
   freeze();
   environment_.view = std::move(view);
-  term_ = {.waiting_since = environment_.now, .hello_at = environment_.now};
+  term_ = {.agreed = environment_.view->agreed, .waiting_since = environment_.now, .hello_at = environment_.now};
   election_.close();
   proposer_.stop();
   relay_.clear();

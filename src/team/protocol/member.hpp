@@ -38,6 +38,9 @@ class Member {
   void revoke();
   void save(Label label) { checkpoints_.save(label); }
   void shard_arrived(ShardId shard, Label label) { checkpoints_.shard_arrived(shard, label); }
+  /// The view is not revoked. The agreement stands for good once every slot has recorded it, and
+  /// otherwise the next view says whether it does.
+  void record(Agreement agreement) { term_.agreed = agreement; }
   void tick();
   [[nodiscard]] Instant deadline() const;
 
@@ -87,6 +90,7 @@ class Member {
     Ballot promised;
     Ballot accepted_in;
     SharedView accepted;
+    Agreement agreed;
     bool saw_fault = false;
     Ending obstacle = Ending::no_quorum;
     Instant waiting_since;

@@ -32,6 +32,7 @@ struct Promise {
   SharedView accepted;
   Checkpoint ready;      ///< The last of which it has held all the shards that it should.
   Checkpoint confirmed;  ///< The last that it knows all participants to have been ready for.
+  Agreement agreed;  ///< The last whose result it has recorded.
   std::vector<ShardId> held;
   std::vector<Rank> suspects;    ///< Ranks that it can't reach, at most one of each machine.
   std::vector<Doubt> unreliable;  ///< Likewise one for each machine.

@@ -81,6 +81,17 @@ std::optional<Checkpoint> choose_base(const View& view, const Promises& promises
   return labels_differ ? least->confirmed : least->ready;
 }
 
+/// If all the slots that answer have recorded an agreement, its call may have succeeded at a slot
+/// that is lost. If one has not, the call has succeeded nowhere.
+Agreement choose_agreement(const View& view, const Promises& promises) {
+  std::optional<Agreement> least;
+  for (const auto& [rank, promise] : promises) {
+    if (slot_of(view, promise) == no_slot) continue;
+    least = std::min(least.value_or(promise.agreed), promise.agreed);
+  }
+  return least.value_or(view.agreed);
+}
+
 using Sources = std::vector<std::vector<const Promise*>>;
 
 /// For each shard of the base, the processes that have it.
@@ -197,6 +208,7 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
 
   auto next =
       std::make_shared<View>(View{.number = view.number + 1, .shape = shape, .base = *base});
+  next->agreed = choose_agreement(view, promises);
   next->entries.resize(view.entries.size());
   for (const auto& [rank, promise] : promises) {
     next->entries[rank.value] = {promise.token, promise.address};

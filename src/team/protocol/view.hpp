@@ -46,6 +46,14 @@ struct Checkpoint {
   std::uint32_t shard_count = 0;  ///< 0 before the first save.
 };
 
+/// The result of one call of `agree`. Later ones compare greater.
+struct Agreement {
+  std::uint64_t view = 0;
+  std::uint64_t sequence = 0;  ///< From 1 in each view.
+  std::uint64_t bits = 0;
+  friend auto operator<=>(Agreement, Agreement) = default;
+};
+
 /// How a team has ended for one process. The members agree on `finished` and `no_progress`. Each
 /// process arrives at the others by itself, when it has waited too long for a view.
 enum class Ending : std::uint8_t {
@@ -87,6 +95,7 @@ struct View {
   Shape shape;  ///< The first leader's, so that a machine which rejoins with other options changes
                 ///< nothing.
   Checkpoint base;
+  Agreement agreed;  ///< The last that stands of all the views before. Any later one has failed.
   std::vector<Entry> entries;              ///< By rank in the job.
   std::vector<std::vector<Rank>> holders;  ///< By slot. The first holder computes in the slot.
   std::vector<Transfer> transfers;

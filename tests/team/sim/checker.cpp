@@ -24,6 +24,7 @@ void Checker::entered(const Process& process, const SharedView& view) {
                         process.rank().value, view->number, view->members.size(),
                         view->holders.size(), view->base.label.step);
   for (const auto& [number, step] : confirmed_steps_) note_confirmed(number, step);
+  check_agreements();
 }
 
 void Checker::restored(const Process& process) {
@@ -37,6 +38,26 @@ void Checker::restored(const Process& process) {
 
 void Checker::saved(const Process& process, Label label) {
   finished_slots_[process.member().view()->number] += label.last ? 1 : 0;
+}
+
+void Checker::recorded(const Process& process, Agreement agreement) {
+  std::set<Rank>& recorders = recorders_[agreement];
+  recorders.insert(process.rank());
+  if (recorders.size() == process.member().view()->holders.size()) check_agreements();
+}
+
+void Checker::check_agreements() {
+  for (const auto& [agreement, recorders] : recorders_) {
+    if (!views_.contains(agreement.view + 1)) continue;
+    const View& view = *views_.at(agreement.view);
+    const View& next = *views_.at(agreement.view + 1);
+    for (const std::vector<Rank>& holders : view.holders) {
+      const Rank owner = holders.front();
+      if (!next.names(owner, view.entries[owner.value].token)) continue;
+      world_.timeline.require(next.agreed >= agreement ? recorders.contains(owner) : recorders.size() < view.holders.size(),
+                              "the slots of view {} differ on an agreement", view.number);
+    }
+  }
 }
 
 void Checker::inspect(const Process& process, const std::map<ShardId, Label>& shards) {

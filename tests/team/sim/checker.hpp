@@ -4,6 +4,7 @@
 // right shards, the team finishes only if every slot has, and a process holds two checkpoints at
 // most. Liveness: once the passing faults are over, the team finishes, and soon, unless lasting
 // losses have taken its quorum, too many of its processes, or as many racks as there are copies.
+// An agreement stands in the next view if all slots have recorded it, and only if all survivors have.
 // If it runs on for long enough, it also takes back every live process, and fills its slots again.
 #pragma once
 
@@ -20,6 +21,7 @@ class Checker {
   void entered(const Process& process, const SharedView& view);
   void restored(const Process& process);
   void saved(const Process& process, Label label);
+  void recorded(const Process& process, Agreement agreement);
   /// After each of the process's events.
   void inspect(const Process& process, const std::map<ShardId, Label>& shards);
   void judge_the_end();
@@ -29,6 +31,7 @@ class Checker {
 
  private:
   void note_confirmed(std::uint32_t view, std::uint64_t step);
+  void check_agreements();
   void check_is_whole(const View& view);
   /// Whether the contract lets the team stop, if the machine `absent` counts as lost too.
   [[nodiscard]] bool may_stop(int absent) const;
@@ -39,6 +42,7 @@ class Checker {
   std::map<std::uint32_t, SharedView> views_;
   std::map<std::uint32_t, std::uint64_t> confirmed_steps_;  ///< The latest in each view.
   std::map<std::uint32_t, std::size_t> finished_slots_;     ///< How many in each view.
+  std::map<Agreement, std::set<Rank>> recorders_;
   std::uint32_t calm_checkpoints_ = 0;  ///< How many were confirmed when nothing hindered a repair.
   std::optional<Instant> finished_at_;
 };

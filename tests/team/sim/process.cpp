@@ -141,6 +141,10 @@ void Process::run_program() {
   shards_[member_.checkpoints().next_shard()] = label;
   world_.checker.saved(*this, label);
   member_.save(label);
+  // A slot can save only after all have saved before, just as with the results of `agree`.
+  const Agreement agreement{member_.view()->number, label.step};
+  world_.checker.recorded(*this, agreement);
+  member_.record(agreement);
   member_.tick();
   begin_step();
 }
