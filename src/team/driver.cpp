@@ -127,6 +127,8 @@ Result<std::uint64_t> Driver::agree(Attempt& attempt, std::uint64_t bits) {
 }
 
 Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
+  // The messages of a further call must not meet the barrier of one that has failed.
+  if (const Lock lock(mutex_); !is_current(*attempt.view)) return revoked(*attempt.view);
   if (!attempt.agreeing) {
     auto group = attempt.endpoint->group().with_context(wire::team_agreement_context);
     if (!group) return tl::unexpected(group.error());

@@ -9,6 +9,8 @@
 namespace orrery::team {
 namespace {
 
+constexpr std::size_t recoveries_kept = 5;
+
 /// Such as "ranks 2, 3".
 std::string list(const char* noun, const std::vector<int>& numbers) {
   constexpr std::size_t named_limit = 8;
@@ -66,14 +68,39 @@ void Reporter::observe(const Member& member, Instant now, const std::string& tro
   // The first participant is the first to know that every rank and every copy is in place.
   const bool speaks = view.participants.front() == job_.world().rank();
   if (speaks && member.checkpoints().confirmed_sequence() == 0) return;
-  if (speaks && view.number > 1) tell(recovered, describe_recovery(view, now - *stalled_since_));
+  if (view.number > 1) note_recovery(view, now - *stalled_since_);
   stalled_since_.reset();
+  figures_.clear();
+  if (!speaks || view.number == 1) return;
+  post_figures();
+  tell(recovered, describe(recoveries_.front()));
 }
 
-std::string Reporter::describe_recovery(const View& view, Duration took) const {
+void Reporter::note_recovery(const View& view, Duration took) {
+  recoveries_.push_front({.generation = view.number,
+                          .size = static_cast<std::uint32_t>(view.holders.size()),
+                          .step = view.base.label.step,
+                          .milliseconds = static_cast<std::uint32_t>(took / 1ms),
+                          .lost_count = view.lost.size(),
+                          .lost = view.lost});
+  if (recoveries_.size() > recoveries_kept) recoveries_.pop_back();
+}
+
+/// Whatever fails these receives also revokes the view, so they are posted again after it.
+void Reporter::post_figures() {
+  const auto group = job_.world().with_context(wire::team_report_context);
+  if (!group) return;
+  for (const wire::TeamRecovery& recovery : recoveries_) {
+    for (const auto& [tag, value] : recovery.encode()) {
+      figures_.push_back(group->receive(group->rank(), {tag, value}, std::span<std::byte>()));
+    }
+  }
+}
+
+std::string Reporter::describe(const wire::TeamRecovery& recovery) const {
   std::vector<int> ranks;
   std::vector<int> machines;
-  for (const Rank rank : view.lost) {
+  for (const Rank rank : recovery.lost) {
     ranks.push_back(rank.value);
     const int machine = job_.machine_of(rank);
     if (std::ranges::count(machines, machine) == 0) machines.push_back(machine);
@@ -82,8 +109,7 @@ std::string Reporter::describe_recovery(const View& view, Duration took) const {
                                          : fmt::format("lost {} on {}; ", list("rank", ranks),
                                                        list("machine", machines));
   return fmt::format("{}went back to step {} in {:.2f} s, as generation {} with {} ranks", loss,
-                     view.base.label.step, std::chrono::duration<double>(took).count(), view.number,
-                     view.holders.size());
+                     recovery.step, recovery.milliseconds / 1e3, recovery.generation, recovery.size);
 }
 
 void Reporter::tell(wire::TeamNote::Kind kind, const std::string& text) const {

@@ -1,10 +1,14 @@
 // Puts a team's recoveries and its end into words, and tells the launcher if that wants to know.
+// It also keeps the latest recoveries where `orrery status` finds them.
 #pragma once
+
+#include <deque>
 
 #include "base/descriptor.hpp"
 #include "orrery/orrery.hpp"
 #include "team/protocol/member.hpp"
 #include "wire/team_note.hpp"
+#include "wire/team_recovery.hpp"
 
 namespace orrery::team {
 
@@ -19,7 +23,9 @@ class Reporter {
   void observe(const Member& member, Instant now, const std::string& trouble);
 
  private:
-  [[nodiscard]] std::string describe_recovery(const View& view, Duration took) const;
+  [[nodiscard]] std::string describe(const wire::TeamRecovery& recovery) const;
+  void note_recovery(const View& view, Duration took);
+  void post_figures();
   void tell(wire::TeamNote::Kind kind, const std::string& text) const;
 
   const Job& job_;
@@ -27,6 +33,8 @@ class Reporter {
   bool has_told_end_ = false;
   std::uint32_t seen_view_ = 0;
   std::optional<Instant> stalled_since_;  ///< From a revocation until a later view is restored.
+  std::deque<wire::TeamRecovery> recoveries_;  ///< The latest comes first.
+  std::vector<Request> figures_;
 };
 
 }  // namespace orrery::team

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/status/recoveries.hpp"
 #include "os/socket.hpp"
 #include "rank/collective/whereabouts.hpp"
 
@@ -133,7 +134,9 @@ const char* Party::state() const {
 }
 
 JobSnapshot JobSnapshot::of(const JobAccess& job, const std::vector<Response>& responses) {
-  return Painter(job, responses).paint();
+  JobSnapshot job_snapshot = Painter(job, responses).paint();
+  extract_recoveries(job_snapshot, job.table.ranks.size());
+  return job_snapshot;
 }
 
 std::string JobSnapshot::name_of(std::vector<PartyIndex> several) const {

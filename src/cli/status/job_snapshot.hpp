@@ -4,6 +4,7 @@
 #include "cli/status/survey.hpp"
 #include "cli/wording.hpp"
 #include "wire/contexts.hpp"
+#include "wire/team_recovery.hpp"
 
 namespace orrery::cli {
 
@@ -63,6 +64,7 @@ struct JobSnapshot {
   std::vector<Entry> operations;
   std::vector<Entry> messages;
   std::vector<Loss> losses;
+  std::vector<wire::TeamRecovery> recoveries;
   std::optional<Rank> focus;  ///< Set by `narrow_to`.
 
   [[nodiscard]] std::string name_of(PartyIndex party) const {

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/status/recoveries.hpp"
 #include "cli/status/views.hpp"
 #include "orrery/orrery.hpp"
 
@@ -77,6 +78,12 @@ Json describe(const JobSnapshot& job_snapshot, const Loss& loss) {
           {"messages_set_aside", loss.details.messages_set_aside}};
 }
 
+Json describe(const JobSnapshot& job_snapshot, const wire::TeamRecovery& recovery) {
+  const auto [ranks, machines] = lost_in(job_snapshot, recovery);
+  return {{"generation", recovery.generation}, {"size", recovery.size}, {"lost_count", recovery.lost_count},
+  {"lost_ranks", ranks}, {"lost_machines", machines}, {"step", recovery.step}, {"seconds", recovery.milliseconds / 1e3}};
+}
+
 }  // namespace
 
 /// Items are turned into text one at a time, as a tree of a million would take gigabytes.
@@ -96,6 +103,7 @@ std::string as_json(const JobSnapshot& job_snapshot, const std::vector<Finding>&
   add_list("operations", job_snapshot.operations);
   add_list("messages", job_snapshot.messages);
   add_list("lost_peers", job_snapshot.losses);
+  add_list("recoveries", job_snapshot.recoveries);
   return text + "}\n";
 }
 

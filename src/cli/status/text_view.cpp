@@ -2,6 +2,7 @@
 #include <map>
 #include <set>
 
+#include "cli/status/recoveries.hpp"
 #include "cli/status/views.hpp"
 #include "cli/table.hpp"
 #include "orrery/orrery.hpp"
@@ -73,6 +74,7 @@ class Writer {
   std::string write(const std::vector<Finding>& findings) && {
     write_heading();
     write_findings(findings);
+    text_ += recoveries_as_text(job_snapshot_);
     write_entries("Waiting operations", job_snapshot_.operations, &Party::operations,
                   &Writer::operation_row);
     write_entries("Unmatched messages", job_snapshot_.messages, &Party::messages,
