@@ -181,6 +181,8 @@ void Attempt::lose_a_machine(Stepper& stepper, const State& state) {
 
 int Attempt::resume_and_report() {
   findings_.work_rate = backend_->combined(findings_.work_rate, Combine::maximum);
+  // Every rank has had its part in that collective, so each has its group and its shards.
+  const Instant restored_at = Clock::now();
   Stepper stepper(run_, threads_, 0, findings_.work_rate);
   State state(generation_.shards());
   Instant resumed_at;
@@ -190,11 +192,11 @@ int Attempt::resume_and_report() {
   state.advance();
   const bool differs = !State::after(options_, run_.rank, version_ + 1).matches(state.bytes());
 
-  std::array worst{differs || version_ == 0 ? 1.0 : 0.0, 0.0, 0.0, 0.0};
+  std::array worst{differs || version_ == 0 ? 1.0 : 0.0, 0.0, 0.0, 0.0, 0.0};
   if (const auto& [fault_at, error_at] = std::pair(findings_.fault_at, findings_.error_at);
       fault_at && error_at) {
     worst = {worst[0], in_seconds(*error_at - *fault_at), in_seconds(resumed_at - *error_at),
-             in_seconds(resumed_at - *fault_at)};
+             in_seconds(resumed_at - *fault_at), in_seconds(restored_at - *error_at)};
   }
   backend_->allreduce(worst, Combine::maximum);
   if (findings_.errors > 0 || worst[0] != 0)
@@ -208,6 +210,7 @@ int Attempt::resume_and_report() {
   report.add("failures", findings_.failures, "generations lost");
   report.add("detect_s", worst[1], "from the fault to the error, s");
   report.add("resume_s", worst[2], "from the error to the next step, s");
+  report.add("restore_s", worst[4], "  of that, until every rank has its state");
   report.add("downtime_s", worst[3], "from the fault to the next step, s");
   report.add("same_answer", worst[0] == 0, "the same answer as with no fault");
   return conclude(run_);

@@ -29,10 +29,18 @@ void Checkpoints::reset() {
 void Checkpoints::start() {
   frozen_ = false;
   if (!environment_.is_member()) return;
-  for (const auto& [slot, from, to] : view().transfers) {
-    const ShardId shard{view().base.id, slot};
-    if (from == environment_.self.rank) environment_.host.send_shard(to, shard);
-    if (to == environment_.self.rank) environment_.host.receive_shard(from, shard);
+  std::vector<Transfer> incoming;
+  for (const Transfer& transfer : view().transfers) {
+    if (transfer.to == environment_.self.rank) incoming.push_back(transfer);
+    if (transfer.from != environment_.self.rank) continue;
+    environment_.host.send_shard(transfer.to, {view().base.id, transfer.shard});
+  }
+  // The application waits only for its own shards, so those come first.
+  std::ranges::stable_partition(incoming, [&](const Transfer& transfer) {
+    return view().heir_of(transfer.shard) == duties().slot;
+  });
+  for (const Transfer& transfer : incoming) {
+    environment_.host.receive_shard(transfer.from, {view().base.id, transfer.shard});
   }
   advance();
 }
