@@ -58,7 +58,8 @@ orrery_cause orrery_generation_save(orrery_generation* generation, uint64_t step
                                     size_t length, orrery_error* error);
 uint64_t orrery_generation_confirmed(const orrery_generation* generation);
 /* Replaces `*bits` with the result, if it succeeds. */
-orrery_cause orrery_generation_agree(orrery_generation* generation, uint64_t* bits, orrery_error* error);
+orrery_cause orrery_generation_agree(orrery_generation* generation, uint64_t* bits,
+                                     orrery_error* error);
 void orrery_generation_revoke(orrery_generation* generation);
 orrery_cause orrery_generation_finish(orrery_generation* generation, orrery_error* error);
 /* Revokes it, if that has not been done. */

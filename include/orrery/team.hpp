@@ -85,9 +85,9 @@ class Generation {
   [[nodiscard]] std::uint64_t confirmed() const;
 
   /// Every rank calls it, and gets the AND of all their `bits`. Unlike a collective, it ends alike
-  /// everywhere: the ranks that go on to the next generation all get that, or all get `group_broken`.
-  /// If it succeeds at a rank that is then lost, it does at those too. After a loss, it waits until
-  /// the next generation is chosen.
+  /// everywhere: the ranks that go on to the next generation all get that, or all get
+  /// `group_broken`. If it succeeds at a rank that is then lost, it does at those too. After a
+  /// loss, it waits until the next generation is chosen.
   Result<std::uint64_t> agree(std::uint64_t bits);
 
   /// Ends the generation at every rank. Losing one of its members does the same.

@@ -89,9 +89,12 @@ uint64_t orrery_generation_confirmed(const orrery_generation* generation) {
   return generation->generation->confirmed();
 }
 
-orrery_cause orrery_generation_agree(orrery_generation* generation, uint64_t* bits, orrery_error* error) {
-  if (bits == nullptr) return report(Result<>(rank::error(Operation::group, Cause::bad_buffer)), error);
-  return report(generation->generation->agree(*bits).map([&](std::uint64_t all) { *bits = all; }), error);
+orrery_cause orrery_generation_agree(orrery_generation* generation, uint64_t* bits,
+                                     orrery_error* error) {
+  if (bits == nullptr)
+    return report(Result<>(rank::error(Operation::group, Cause::bad_buffer)), error);
+  return report(generation->generation->agree(*bits).map([&](std::uint64_t all) { *bits = all; }),
+                error);
 }
 
 void orrery_generation_revoke(orrery_generation* generation) {

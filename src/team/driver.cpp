@@ -138,7 +138,8 @@ Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
   std::bitset<64> bits(agreement.bits);
   std::array<std::uint32_t, bits.size()> flags{};
   for (std::size_t bit = 0; bit < bits.size(); ++bit) flags[bit] = bits[bit] ? 1 : 0;
-  if (auto done = attempt.agreeing->allreduce(std::span(flags), Reduction::minimum); !done) return done;
+  if (auto done = attempt.agreeing->allreduce(std::span(flags), Reduction::minimum); !done)
+    return done;
   for (std::size_t bit = 0; bit < bits.size(); ++bit) bits[bit] = flags[bit] != 0;
   agreement.bits = bits.to_ullong();
   {

@@ -109,7 +109,8 @@ std::string Reporter::describe(const wire::TeamRecovery& recovery) const {
                                          : fmt::format("lost {} on {}; ", list("rank", ranks),
                                                        list("machine", machines));
   return fmt::format("{}went back to step {} in {:.2f} s, as generation {} with {} ranks", loss,
-                     recovery.step, recovery.milliseconds / 1e3, recovery.generation, recovery.size);
+                     recovery.step, recovery.milliseconds / 1e3, recovery.generation,
+                     recovery.size);
 }
 
 void Reporter::tell(wire::TeamNote::Kind kind, const std::string& text) const {

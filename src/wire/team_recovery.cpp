@@ -57,7 +57,8 @@ std::vector<TeamRecovery> TeamRecovery::decode(std::span<const Figure> figures,
   for (const auto& [number, value_of] : values) {
     if (value_of.size() < static_cast<std::size_t>(Kind::lost_run)) continue;
     const auto [slots, time] = split(value_of.at(Kind::size_and_time));
-    recoveries.push_back({number, slots, value_of.at(Kind::step), time, value_of.at(Kind::lost_count),
+    recoveries.push_back({number, slots, value_of.at(Kind::step), time,
+                          value_of.at(Kind::lost_count),
                           std::vector(ranks[number].begin(), ranks[number].end())});
   }
   return recoveries;

@@ -29,7 +29,8 @@ struct TeamRecovery {
   std::vector<Rank> lost;  ///< In ascending order. The figures hold only the first few runs.
 
   [[nodiscard]] std::vector<Figure> encode() const;
-  /// The oldest comes first. A recovery that lacks any of its figures but runs of ranks is left out.
+  /// The oldest comes first. A recovery that lacks any of its figures but runs of ranks is left
+  /// out.
   static std::vector<TeamRecovery> decode(std::span<const Figure> figures, std::size_t rank_count);
 };
 

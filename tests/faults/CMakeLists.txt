@@ -24,3 +24,6 @@ target_link_libraries(faults-host-probe PRIVATE Threads::Threads)
 add_library(faults-wrong-clock MODULE injector/wrong_clock.cpp)
 
 orrery_tests(faults faults_checker faults_client)
+add_test(NAME TeamChecker.FindsPlantedViolations
+         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/injector/team_checker_test.py)
+set_tests_properties(TeamChecker.FindsPlantedViolations PROPERTIES LABELS faults)

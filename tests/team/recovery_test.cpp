@@ -137,6 +137,54 @@ TEST_F(Recovery, ASpareMachineTakesOverFromAKilledOne) {
           "orrery: lost ranks 0, 1 on machine 0; went back to step [1-9][0-9]* in [0-9.]+ s"));
 }
 
+TEST_F(Recovery, StatusSaysWhatWasLostAndHowFarTheJobWentBack) {
+  start("--machines 4 --spare-machines 1 --ranks-per-machine 2 --restarts-per-minute 0");
+  await_progress();
+  kill_together(machine(0));
+  const std::string report =
+      job_->await("lost ranks 0, 1 on machine 0; (went back to .* s), as").front();
+  const auto status = [&](const std::string& option) {
+    Command command({ORRERY_COMMAND, "status", std::to_string(job_->process()), option});
+    command.wait();
+    return command.output();
+  };
+  std::string text;
+  ASSERT_TRUE(eventually([&] {
+    return (text = status("--all")).find(report) != std::string::npos;
+  })) << text;
+  EXPECT_THAT(text,
+              ContainsRegex("generation [0-9]+ +6 ranks +lost ranks 0-1 on machine 0 +" + report));
+  EXPECT_THAT(text, Not(HasSubstr("from any rank")));
+  EXPECT_TRUE(eventually([&] {
+    return status("--json").find(R"("lost_ranks":[0,1],"lost_machines":[0],"step":)") !=
+           std::string::npos;
+  }));
+  finish();
+}
+
+TEST_F(Recovery, EachAgreementEndsAlikeAtAllSurvivors) {
+  start("--machines 3 --ranks-per-machine 2", {"agreements=20"});
+  int generation = await_progress();
+  for (const int victim : {2, 0, 1}) {
+    ::kill(processes_on(*job_, victim, {"team_ranks"}).at(0), SIGKILL);
+    const Words last =
+        job_->await(fmt::format(R"(generation {} has agreed up to (\d+)\n)", generation), 5);
+    EXPECT_THAT(last, Each(testing::AllOf(last.front(), Not("0"))));
+    generation = await_progress(generation + 1);
+  }
+  finish();
+}
+
+TEST_F(Recovery, TwoCopiesOutliveAWholeRack) {
+  start("--machines 6 --restarts-per-minute 0", {"copies=2", "fewest=4", "machines_per_rack=2"});
+  const int first = await_progress();
+  std::vector<pid_t> victims = machine(0);
+  std::ranges::copy(machine(1), std::back_inserter(victims));
+  kill_together(victims);
+  await_progress(first + 1, of_size(4));
+  EXPECT_GT(finish().step, 0);
+}
+
 TEST_F(Recovery, SucceedsWithoutAMachineWhoseOwnLauncherIsKilled) {
   start("--machines 3 --spare-machines 1");
   const int first = await_progress();

@@ -21,6 +21,9 @@ static orrery_cause attempt(orrery_generation* generation, orrery_error* error) 
     }
     if (cause != ORRERY_OK) return cause;
   }
+  uint64_t bits = ~(UINT64_C(1) << orrery_rank(group));
+  if (orrery_generation_agree(generation, &bits, error) != ORRERY_OK) return error->cause;
+  if (bits != ~UINT64_C(7)) count = 0;
   orrery_statistics statistics;
   const orrery_endpoint* endpoint = orrery_generation_endpoint(generation);
   if (orrery_endpoint_statistics(endpoint, &statistics, error) != ORRERY_OK) return error->cause;

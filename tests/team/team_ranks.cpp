@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t steps_between_saves = 5;
 
 std::map<std::string, std::string> arguments;
+std::uint64_t last_agreed = 0;
 
 int number(const std::string& name, int otherwise = 0) {
   return arguments.contains(name) ? std::stoi(arguments[name]) : otherwise;
@@ -27,8 +28,16 @@ int rank_in_job() {
   return std::atoi(std::getenv("ORRERY_RANK"));
 }
 
+int rack() {
+  const int machines = number("machines_per_rack");
+  return machines > 0 ? std::atoi(std::getenv("ORRERY_MACHINE")) / machines : -1;
+}
+
 template <typename... Values>
 void say(fmt::format_string<Values...> format, Values&&... values) {
+  if (arguments.contains("times")) {
+    fmt::print("{:.4f} ", std::chrono::system_clock::now().time_since_epoch() / 1.0s);
+  }
   fmt::print("{}\n", fmt::format(format, std::forward<Values>(values)...));
   std::fflush(stdout);
 }
@@ -92,8 +101,19 @@ Result<> take_step(const Group& ring, Cells& cells, std::uint64_t step) {
   });
 }
 
+/// Each rank clears its own bit of a word that has the serial number in its upper half.
+Result<> agree(Generation& generation, std::uint64_t serial) {
+  const Group group = generation.group();
+  const std::uint64_t word = serial << 32 | 0xffffffff;
+  const auto bits = generation.agree(word & ~(std::uint64_t{1} << group.rank().value));
+  if (bits && *bits != word >> group.size() << group.size())
+    say("WRONG bits in agreement {}", serial);
+  return bits.map([&](std::uint64_t) { last_agreed = serial; });
+}
+
 Result<> attempt(Generation& generation) {
   const Group group = generation.group();
+  last_agreed = 0;
   Cells cells = restore(generation);
   if (generation.step() > 0) trap("die_when_restored");
   if (auto checked = check(group, cells, generation.step()); !checked) return checked;
@@ -106,6 +126,9 @@ Result<> attempt(Generation& generation) {
   std::uint64_t step = generation.step();
   while (stops == 0) {
     if (auto taken = take_step(group, cells, ++step); !taken) return taken;
+    for (int turn = 0, turns = number("agreements"); turn < turns; ++turn) {
+      if (auto agreed = agree(generation, step * turns + turn); !agreed) return agreed;
+    }
     if (step % steps_between_saves != 0) continue;
     // Grows in the first generation that gets so far, which must not cost the checkpoint before.
     const bool overflows = arguments.contains("overflow") && generation.step() == 0 && step == 20;
@@ -135,6 +158,7 @@ int main(int count, char** words) {
   auto team = Team::join({.slots = number("slots"),
                           .fewest_slots = number("fewest"),
                           .copies = number("copies", 3),
+                          .rack = rack(),
                           .checkpoint_bytes = static_cast<std::uint64_t>(number("budget")),
                           .patience = number("patience", 60) * 1s});
   if (!team) {
@@ -151,6 +175,8 @@ int main(int count, char** words) {
     if (const auto done = attempt(*generation); !done) {
       say("rank {} leaves generation {}: {}", rank_in_job(), generation->number(),
           done.error().message());
+      if (arguments.contains("agreements"))
+        say("generation {} has agreed up to {}", generation->number(), last_agreed);
       trap("die_while_agreeing");
     }
   }

@@ -80,8 +80,13 @@ Json describe(const JobSnapshot& job_snapshot, const Loss& loss) {
 
 Json describe(const JobSnapshot& job_snapshot, const wire::TeamRecovery& recovery) {
   const auto [ranks, machines] = lost_in(job_snapshot, recovery);
-  return {{"generation", recovery.generation}, {"size", recovery.size}, {"lost_count", recovery.lost_count},
-  {"lost_ranks", ranks}, {"lost_machines", machines}, {"step", recovery.step}, {"seconds", recovery.milliseconds / 1e3}};
+  return {{"generation", recovery.generation},
+          {"size", recovery.size},
+          {"lost_count", recovery.lost_count},
+          {"lost_ranks", ranks},
+          {"lost_machines", machines},
+          {"step", recovery.step},
+          {"seconds", recovery.milliseconds / 1e3}};
 }
 
 }  // namespace

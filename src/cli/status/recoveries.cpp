@@ -21,9 +21,11 @@ std::string describe_loss(const JobSnapshot& job_snapshot, const wire::TeamRecov
   const auto list = [](const char* noun, const std::vector<int>& numbers) {
     return fmt::format("{}{} {}", noun, numbers.size() > 1 ? "s" : "", format_ranges(numbers));
   };
-  const std::string places = fmt::format("{} on {}", list("rank", ranks), list("machine", machines));
+  const std::string places =
+      fmt::format("{} on {}", list("rank", ranks), list("machine", machines));
   if (recovery.lost_count == ranks.size()) return "lost " + places;
-  return "lost " + count_of(recovery.lost_count, "rank") + (ranks.empty() ? "" : ", among them " + places);
+  return "lost " + count_of(recovery.lost_count, "rank") +
+         (ranks.empty() ? "" : ", among them " + places);
 }
 
 }  // namespace
@@ -33,7 +35,8 @@ void extract_recoveries(JobSnapshot& job_snapshot, std::size_t rank_count) {
   std::erase_if(job_snapshot.operations, [&](const Entry& entry) {
     const wire::Pending& pending = entry.pending;
     if (!is_kept_posted(pending)) return false;
-    if (pending.context == wire::team_report_context) figures.push_back({pending.tag, pending.ignore});
+    if (pending.context == wire::team_report_context)
+      figures.push_back({pending.tag, pending.ignore});
     std::uint64_t& count = job_snapshot.parties[entry.party].operations;
     count -= count > 0 ? 1 : 0;
     return true;
@@ -58,7 +61,8 @@ std::string recoveries_as_text(const JobSnapshot& job_snapshot) {
   for (const wire::TeamRecovery& recovery : job_snapshot.recoveries) {
     table.add({fmt::format("generation {}", recovery.generation), count_of(recovery.size, "rank"),
                describe_loss(job_snapshot, recovery),
-               fmt::format("went back to step {} in {:.2f} s", recovery.step, recovery.milliseconds / 1e3)});
+               fmt::format("went back to step {} in {:.2f} s", recovery.step,
+                           recovery.milliseconds / 1e3)});
   }
   return "\nThe team's latest recoveries:\n" + table.text();
 }

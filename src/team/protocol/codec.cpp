@@ -27,12 +27,13 @@ auto fields(Hop& it) {
   return std::tie(it.rank, it.cookie);
 }
 auto fields(View& it) {
-  return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.entries, it.holders, it.transfers,
-                  it.lost, it.needed, it.futile_views, it.repair_after);
+  return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.entries, it.holders,
+                  it.transfers, it.lost, it.needed, it.futile_views, it.repair_after);
 }
 auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.accepted_in, it.accepted,
-                  it.ready, it.confirmed, it.agreed, it.held, it.suspects, it.unreliable, it.saw_fault);
+                  it.ready, it.confirmed, it.agreed, it.held, it.suspects, it.unreliable,
+                  it.saw_fault);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);

@@ -82,8 +82,7 @@ void Member::tick() {
 Instant Member::deadline() const {
   if (outcome_ != Ending::running) return flood_ ? flood_->deadline() : never;
   return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
-                   proposer_.deadline(), out_of_patience_at(),
-                   hello_due_at()});
+                   proposer_.deadline(), out_of_patience_at(), hello_due_at()});
 }
 
 bool Member::may_leave() const {
@@ -177,7 +176,7 @@ std::optional<Promise> Member::promise() {
                   .accepted_in = term_.accepted_in,
                   .accepted = term_.accepted,
                   .agreed = term_.agreed,
-.suspects = main_suspects(),
+                  .suspects = main_suspects(),
                   .saw_fault = term_.saw_fault};
   checkpoints_.describe(promise);
   flaps_.describe(promise);
@@ -205,7 +204,9 @@ std::vector<Rank> Member::main_suspects() const {
 void Member::adopt(SharedView view) {
   freeze();
   environment_.view = std::move(view);
-  term_ = {.agreed = environment_.view->agreed, .waiting_since = environment_.now, .hello_at = environment_.now};
+  term_ = {.agreed = environment_.view->agreed,
+           .waiting_since = environment_.now,
+           .hello_at = environment_.now};
   election_.close();
   proposer_.stop();
   relay_.clear();
@@ -301,7 +302,8 @@ void Member::say_hello() {
   const auto suspected = [&](Rank rank) {
     return environment_.suspects(rank) || flaps_.distrusts(rank);
   };
-  const bool could_work = std::ranges::binary_search(view()->needed, environment_.self.rank) && std::ranges::none_of(participants, suspected);
+  const bool could_work = std::ranges::binary_search(view()->needed, environment_.self.rank) &&
+                          std::ranges::none_of(participants, suspected);
   environment_.send(*contact,
                     Hello{environment_.self.token, !environment_.is_member() || could_work});
 }

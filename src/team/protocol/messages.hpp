@@ -32,11 +32,11 @@ struct Promise {
   SharedView accepted;
   Checkpoint ready;      ///< The last of which it has held all the shards that it should.
   Checkpoint confirmed;  ///< The last that it knows all participants to have been ready for.
-  Agreement agreed;  ///< The last whose result it has recorded.
+  Agreement agreed;      ///< The last whose result it has recorded.
   std::vector<ShardId> held;
-  std::vector<Rank> suspects;    ///< Ranks that it can't reach, at most one of each machine.
+  std::vector<Rank> suspects;     ///< Ranks that it can't reach, at most one of each machine.
   std::vector<Doubt> unreliable;  ///< Likewise one for each machine.
-  bool saw_fault = false;        ///< Whether it has lost touch with any process during this view.
+  bool saw_fault = false;         ///< Whether it has lost touch with any process during this view.
 };
 
 /// A process that a request has passed through, and that process's own number for the request.

@@ -43,7 +43,8 @@ class Cuts {
     order.reserve(ends_.size());
     for (const auto& [machine, others] : ends_) order.push_back(machine);
     std::ranges::stable_sort(order, {}, [&](std::int32_t machine) {
-      return std::pair(!favoured.contains(machine), static_cast<double>(ends_.at(machine).size()) / sizes_.at(machine));
+      return std::pair(!favoured.contains(machine),
+                       static_cast<double>(ends_.at(machine).size()) / sizes_.at(machine));
     });
     Machines covered;
     for (const std::int32_t machine : order) {
@@ -118,9 +119,9 @@ Assignment assign(const View& view, const Promises& promises, const Machines& ba
   assignment.owners.resize(std::max(wanted, view.holders.size()), {no_rank});
   for (const auto& [rank, promise] : promises) {
     if (barred.contains(promise.machine)) {
- assignment.barred.push_back(rank);
- continue;
-}
+      assignment.barred.push_back(rank);
+      continue;
+    }
     const Slot slot = slot_of(view, promise);
     (slot == no_slot ? assignment.spares.emplace_back() : assignment.owners[slot]) = {
         rank, promise.machine, promise.rack};

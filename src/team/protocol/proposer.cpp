@@ -36,6 +36,7 @@ void Proposer::hear(SweepReply reply) {
     const Rank rank = promise.rank;
     if (!sweep_->note_answer(rank)) continue;
     if (environment_.view->names(rank, promise.token)) count_vote(rank);
+    last_answer_at_ = environment_.now;
     promises_[rank] = std::move(promise);
   }
   for (const Rank rank : reply.acks) {
@@ -100,7 +101,7 @@ void Proposer::ask_for_suspects() {
   has_asked_for_suspects_ = true;
   sweep_->ask_through_relays();
   if (sweep_->request().obstacle != Ending::no_quorum) return;
-  const Duration wait = shortest_wait_for_suspects + 3 * (environment_.now - sweep_->started());
+  const Duration wait = shortest_wait_for_suspects + 2 * (last_answer_at_ - sweep_->started());
   suspects_awaited_until_ = std::min(suspects_awaited_until_, environment_.now + wait);
 }
 

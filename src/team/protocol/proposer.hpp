@@ -55,6 +55,7 @@ class Proposer {
   Promises promises_;
   std::size_t votes_ = 0;
   bool first_has_voted_ = false;
+  Instant last_answer_at_;
   Instant suspects_awaited_until_;
   bool has_asked_for_suspects_ = false;
 

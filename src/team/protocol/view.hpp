@@ -101,7 +101,8 @@ struct View {
   std::vector<Transfer> transfers;
   std::vector<Rank> lost;  ///< The ranks whose processes have lost a slot since the base was saved.
   /// The members that a cut keeps from the work, if the view is short of slots or of copies without
-  /// them. They are in ascending order, and ask for a new view once they can reach the participants.
+  /// them. They are in ascending order, and ask for a new view once they can reach the
+  /// participants.
   std::vector<Rank> needed;
   /// How many views in a row have ended with neither a fault nor a new checkpoint.
   std::uint32_t futile_views = 0;

@@ -1,6 +1,7 @@
 """Runs jobs of the recording client side by side, injects faults, and checks the records."""
 
 import argparse
+import json
 import os
 import random
 import shutil
@@ -16,9 +17,11 @@ from pathlib import Path
 
 import plans
 import schedule
+import team_job
 from faults import KillAgent
 from host import Host
 from job import Job
+from team_plans import TeamPlan
 
 START_UP = 5
 # Between rounds: time for the job to be whole again, and for collectives to succeed.
@@ -66,6 +69,15 @@ class Run:
     plan: plans.Plan
 
     @property
+    def has_team(self):
+        """Such a job checks its own record, and gives the violations among its troubles."""
+        return isinstance(self.plan, TeamPlan)
+
+    @property
+    def fault_count(self):
+        return sum(map(len, self.plan.rounds))
+
+    @property
     def seconds(self):
         rounds = [[make(None) for make in makers] for makers in self.plan.rounds]
         return timetable(rounds, START_UP)[1] + (self.plan.least_seconds or LAST_RESPITE)
@@ -98,6 +110,10 @@ def inject(plan, job):
         job.close()
 
 
+def summary(fault_count, troubles):
+    return json.dumps({"faults": fault_count, "violations": len(troubles)})
+
+
 class Campaign:
     """Carries out the chosen runs, and prints each one's verdict as soon as it is known."""
 
@@ -122,23 +138,28 @@ class Campaign:
         plan = run.plan
         folder = self.options.records / run.name
         folder.mkdir(parents=True)
-        job = Job(self.options.build, folder, plan.machines, plan.ranks_per_machine, cores)
+        shape = (self.options.build, folder, plan.machines, plan.ranks_per_machine, cores)
         try:
+            job = team_job.job_for(plan, *shape) if run.has_team else Job(*shape)
             troubles = inject(plan, job)
         except (OSError, subprocess.CalledProcessError) as error:
             return [f"{folder}: {error}"]
-        self.host.describe(job, plan.settings.get("ORRERY_NETWORK", "native"))
+        if not run.has_team:
+            self.host.describe(job, plan.settings.get("ORRERY_NETWORK", "native"))
         self.reporter.submit(self._report, run, troubles)
         return troubles
 
     def _report(self, run, troubles):
         """The checker runs at the lowest priority here, as other jobs are still being timed."""
         command = ["chrt", "--idle", "0", self.checker, self.options.records / run.name]
-        verdict = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+        if run.has_team:
+            verdict = summary(run.fault_count, troubles)
+        else:
+            verdict = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
         self.reported += 1
         minutes, seconds = divmod(int(time.time() - self.start), 60)
         words = [f"[{minutes:2}:{seconds:02} {self.reported:2}/{len(self.runs)}]", run.name]
-        print(*words, *verdict[-1:], *["TROUBLE"] * bool(troubles), flush=True)
+        print(*words, *verdict.splitlines()[-1:], *["TROUBLE"] * bool(troubles), flush=True)
 
 
 def parse_options():
@@ -180,7 +201,7 @@ def main():
     for folder in folders:
         shutil.rmtree(folder, ignore_errors=True)
     options.records.mkdir(parents=True, exist_ok=True)
-    planned = sum(len(faults) for run in runs for faults in run.plan.rounds)
+    planned = sum(run.fault_count for run in runs)
     print(f"{planned} faults in {len(runs)} jobs, recorded in {options.records}", flush=True)
     campaign = Campaign(runs, options)
     troubles = campaign.carry_out_all()
@@ -188,8 +209,13 @@ def main():
         print("TROUBLE", trouble, flush=True)
 
     recorded = [folder for folder in folders if (folder / "host.log").exists()]
-    command = [campaign.checker, "--least-faults", str(planned), *recorded]
-    status = subprocess.run(command).returncode
+    if runs and all(run.has_team for run in runs):
+        print(summary(planned, troubles))
+        status = 0
+    else:
+        least = sum(run.fault_count for run in runs if not run.has_team)
+        command = [campaign.checker, "--least-faults", str(least), *recorded]
+        status = subprocess.run(command).returncode
     if troubles or status not in (0, ONLY_LATE):
         return 1
     if status == 0 and not options.keep:

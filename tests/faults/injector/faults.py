@@ -258,6 +258,10 @@ class CutInbound(CutOutbound):
         self.directions = [(far, near) for near, far in self.directions]
 
 
+class CutLargePackets(CutOutbound):
+    condition = "ip length > 1000"
+
+
 class LightLoss(Filter):
     what = "loss"
     condition = "numgen random mod 100 < 1"

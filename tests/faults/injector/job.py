@@ -63,7 +63,7 @@ class Machine:
         return self.processes("orrery-agent")
 
     def ranks(self):
-        return self.processes("faults-client")
+        return self.processes("faults-client", "team_ranks", "galaxy")
 
     def everything(self):
         return self.launchers() + self.agents() + self.ranks()
@@ -84,6 +84,8 @@ class Job:
         self.pinned = False
         self.spare_cores = True
         self.client = []
+        self.policy = "restart"
+        self.shape = ["--machines", machines, "--ranks-per-machine", ranks_per_machine]
         self.environment = os.environ | {"ORRERY_SECRET": secrets.token_hex(16)}
 
     def start(self, client_options, settings, pinned, spare_cores):
@@ -92,14 +94,13 @@ class Job:
         self.environment |= settings
         (self.folder / "faults.log").touch()
         self.make_network()
-        self.client = [self.build / "tests/faults-client", "--records", self.folder]
-        self.client += client_options
+        self.client = self.command(client_options)
+        meeting = f"{self.machines[0].host}:{MEETING_PORT}"
         for machine in self.machines:
-            self._launch(
-                machine,
-                ["--machines", len(self.machines), "--ranks-per-machine", self.ranks_per_machine]
-                + ["--meet", f"{self.machines[0].host}:{MEETING_PORT}"],
-            )
+            self._launch(machine, [*self.shape, "--meet", meeting])
+
+    def command(self, client_options):
+        return [self.build / "tests/faults-client", "--records", self.folder, *client_options]
 
     def rejoin(self, machine, through, wrong_clock):
         prefix = []
@@ -124,11 +125,14 @@ class Job:
         ranks = self.machines[rank // self.ranks_per_machine].ranks()
         return [each for each in ranks if wanted in read_process_file(each, "environ").split(b"\0")]
 
+    def good_statuses(self):
+        """docs/running.md gives the status 1 for a machine that is gone."""
+        return (0, 1) if any(machine.gone for machine in self.machines) else (0,)
+
     def wait(self, deadline):
         """Returns what went wrong with the launchers, if anything."""
         troubles = []
-        # docs/running.md gives the status 1 for a machine that is gone.
-        good = (0, 1) if any(machine.gone for machine in self.machines) else (0,)
+        good = self.good_statuses()
         for machine in self.machines:
             try:
                 status = machine.launcher.wait(max(0.0, deadline - time.time()))
@@ -196,7 +200,7 @@ class Job:
             options = [*options, "--bind", "none"]
         command = [*prefix, self.build / "bin/orrery", "run", *options, "--verbose"]
         command += ["--machine-index", machine.index, "--listen", f"{machine.host}:{machine.port}"]
-        command += ["--on-failure", "restart", "--", *self.client]
+        command += ["--on-failure", self.policy, "--", *self.client]
         with open(self.folder / f"machine-{machine.index}.log", "a") as log:
             machine.launcher = subprocess.Popen(
                 machine.inside(*map(str, command)),

@@ -1,15 +1,12 @@
-"""Which faults each job suffers. A round is a list of faults that begin together."""
+"""The plans of the recording client, and the list of all plans."""
 
-from dataclasses import dataclass, field
 from functools import partial
 
 import faults as f
+from plan import LASTING, MACHINES, RANKS_PER_MACHINE, Plan, fault
+from team_plans import teams
 
-MACHINES = 4
-RANKS_PER_MACHINE = 2
 MIXED_JOBS = 6
-# Long enough that an error is owed, with time to see one that comes late.
-LASTING = 7
 # The client's windows need up to 16 MB of a machine's pinned memory.
 TIGHT_BUDGETS = {
     "ORRERY_UNEXPECTED_BYTES": "32K",
@@ -23,43 +20,6 @@ LATE_BLOCKS = [*LARGE_BLOCKS, "--late-blocks", 0.2]
 POLLING = {"ORRERY_POLL": "1"}
 SLOW_LINKS = {"ORRERY_NETWORK": "ethernet-1"}
 SPARSE = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-from", 4e9]
-
-
-@dataclass
-class Plan:
-    """Each fault in `rounds` still lacks its first argument, the job."""
-
-    name: str
-    rounds: list
-    machines: int = MACHINES
-    ranks_per_machine: int = RANKS_PER_MACHINE
-    client_options: list = field(default_factory=list)
-    settings: dict = field(default_factory=dict)
-    least_seconds: float = 0
-    # No rank writes to a stranger until the first fault has begun.
-    strangers_late: bool = False
-    # The ranks begin to wind down as the first round begins. If that round kills an agent, each
-    # then probes all others, so no two machines stay strangers.
-    ends_with_first_round: bool = False
-    # It wants the whole host, so it runs after the others.
-    alone: bool = False
-    # Each machine has its own share of the cores.
-    pinned: bool = False
-    # Without them, that share is at most one core for each rank.
-    spare_cores: bool = True
-    # It is confined to this many cores, which no other job may use meanwhile.
-    confined_to: int = 0
-    # About how many cores it needs at its busiest. Jobs run side by side while there are enough.
-    appetite: float = 2
-
-
-def fault(kind, *arguments, delay=0, **options):
-    def make(job):
-        made = kind(job, *arguments, **options)
-        made.delay = delay
-        return made
-
-    return make
 
 
 def _single_faults(machine, rank, neighbour):
@@ -613,6 +573,6 @@ def outages(_random):
 # `short` and `forsaken` add nothing to these.
 EVERYTHING = [
     *(full, collectives, piles, strained, envelopes, profiles),
-    *(compute, progress, outages, overload, wide),
+    *(compute, progress, outages, overload, wide, teams),
 ]
 BY_NAME = {plan.__name__: plan for plan in [*EVERYTHING, short, forsaken]}

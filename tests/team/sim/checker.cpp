@@ -54,7 +54,8 @@ void Checker::check_agreements() {
     for (const std::vector<Rank>& holders : view.holders) {
       const Rank owner = holders.front();
       if (!next.names(owner, view.entries[owner.value].token)) continue;
-      world_.timeline.require(next.agreed >= agreement ? recorders.contains(owner) : recorders.size() < view.holders.size(),
+      world_.timeline.require(next.agreed >= agreement ? recorders.contains(owner)
+                                                       : recorders.size() < view.holders.size(),
                               "the slots of view {} differ on an agreement", view.number);
     }
   }
@@ -132,7 +133,8 @@ void Checker::judge_the_end() {
   // A machine that is cut off from all the others may hold the quorum, and finish by itself.
   for (const Process& process : world_.processes) {
     const bool is_cut = std::ranges::count(ends, world_.places[process.rank().value].machine) > 0;
-    timeline.require(process.killed() || is_cut || process.member().outcome() == Ending::finished || (ends.size() == 1 && may_stop(ends.front())),
+    timeline.require(process.killed() || is_cut || process.member().outcome() == Ending::finished ||
+                         (ends.size() == 1 && may_stop(ends.front())),
                      "rank {} never hears that the team has finished", process.rank().value);
   }
 }

@@ -4,8 +4,9 @@
 // right shards, the team finishes only if every slot has, and a process holds two checkpoints at
 // most. Liveness: once the passing faults are over, the team finishes, and soon, unless lasting
 // losses have taken its quorum, too many of its processes, or as many racks as there are copies.
-// An agreement stands in the next view if all slots have recorded it, and only if all survivors have.
-// If it runs on for long enough, it also takes back every live process, and fills its slots again.
+// An agreement stands in the next view if all slots have recorded it, and only if all survivors
+// have. If it runs on for long enough, it also takes back every live process, and fills its slots
+// again.
 #pragma once
 
 #include <set>

@@ -1,0 +1,135 @@
+"""Faults for jobs that recover with a team. The programs are team_ranks and examples/galaxy."""
+
+from dataclasses import dataclass
+
+import faults as f
+from plan import LASTING, Plan, fault
+
+# Long enough that the team must be seen working before the fault ends.
+LONG = 20
+
+
+@dataclass
+class TeamPlan(Plan):
+    program: str = "team_ranks"
+    spare_machines: int = 0
+    # The team must stop after the last round, with an error that has these words.
+    stops_with: str = ""
+    # The record must have these words.
+    says: str = ""
+
+
+def _deaths(random):
+    """Each machine in turn, and then two at once, which three copies outlive."""
+    a, b, c, d, e = random.sample(range(5), 5)
+    return [
+        [fault(f.KillRank, 0, [2 * a])],
+        [fault(f.KillAgent, 0, [b])],
+        [fault(f.LosePower, LONG, [c], through=a)],
+        [fault(f.KillMachine, 1, [d], through=a, moves=True)],
+        [fault(f.LosePower, LASTING, [a], through=b), fault(f.KillMachine, 1, [e], through=b)],
+    ]
+
+
+def _pauses(random):
+    """A machine that wakes has lost every other one, and so has lost some for the second time."""
+    a, b, c, d, _ = random.sample(range(5), 5)
+    return [
+        [fault(f.StopMachine, LASTING, [a])],
+        [fault(f.StopMachine, LONG, [b])],
+        [fault(f.StopAgent, LASTING, [c])],
+        [fault(f.StopRank, LASTING, [2 * d + 1])],
+        [fault(f.StopMachine, LASTING, [a]), fault(f.StopAgent, LASTING, [b], delay=3.3)],
+    ]
+
+
+def _cuts(random):
+    a, b, c, d, e = random.sample(range(5), 5)
+    return [
+        [fault(f.Cut, LONG, [a, b], [c, d, e])],
+        [fault(f.Cut, LONG, [0], [1])],
+        [fault(f.CutOutbound, LONG, [c], [d])],
+        [fault(f.CutInbound, LONG, [0])],
+        [fault(f.CutOutbound, LONG, [e])],
+    ]
+
+
+def _failing_paths():
+    """No generation of three machines avoids both paths, and the first has mended only just now."""
+    faults = [
+        fault(f.CutLargePackets, 30, [0], [1]),
+        fault(f.CutLargePackets, 30, [2], [3], delay=30),
+    ]
+    return TeamPlan("two-failing-paths", [faults], 4, 1, ["fewest=3"], least_seconds=30)
+
+
+def _racks():
+    """Machines 0 and 1 are a rack, and would keep each other's only copies if that were ignored."""
+
+    def lose(first):
+        return [fault(f.LosePower, LASTING, [each], through=5) for each in (first, first + 1)]
+
+    rounds = [lose(0), lose(2), [fault(f.Cut, LONG, [4, 5])]]
+    return TeamPlan("racks", rounds, 6, 1, ["copies=2", "fewest=4", "machines_per_rack=2"])
+
+
+def _beyond_the_promises():
+    def restart(*machines):
+        return [[fault(f.KillMachine, 1, [machine], through=4) for machine in machines]]
+
+    return [
+        TeamPlan(name, rounds, 5, 1, [copies, "patience=15"], stops_with=words)
+        for name, rounds, copies, words in [
+            ("every-copy", restart(0, 1), "copies=2", "the last checkpoint is lost"),
+            # Every shard survives, so only the votes of the restarted machines are missing.
+            ("most-voters", restart(0, 1, 2), "copies=5", "no quorum"),
+        ]
+    ]
+
+
+def _galaxies():
+    """Machines 0 and 1 compute, and machine 2 holds the third copies.
+
+    A harmless pause of a holder keeps a save open, and one of any voter keeps a recovery open.
+    """
+    victims = {
+        "kill-rank": (f.KillRank, 0),
+        "kill-agent": (f.KillAgent, 0),
+        "lose-power": (f.LosePower, 1),
+        "stop-rank": (f.StopRank, LASTING),
+        "stop-agent": (f.StopAgent, LASTING),
+        "stop-machine": (f.StopMachine, LASTING),
+        "cut": (f.Cut, LASTING),
+        "cut-one-way": (f.CutInbound, LASTING),
+    }
+    moments = {
+        "step": [],
+        "save": [fault(f.StopMachine, 2, [2])],
+        "recovery": [fault(f.StopMachine, 2, [4]), fault(f.KillRank, 0, [1], delay=0.4)],
+    }
+    for name, (kind, seconds) in victims.items():
+        options = {"through": 3} if kind is f.LosePower else {}
+        blow = fault(kind, seconds, [0], delay=1.5, **options)
+        for moment, setting in moments.items():
+            rounds = [[*setting, blow]]
+            yield TeamPlan(
+                f"galaxy-{name}-in-a-{moment}", rounds, 5, 1, program="galaxy", spare_machines=3
+            )
+
+
+def teams(random):
+    mixed = [
+        TeamPlan(f"{name}-{way}", rounds(random), 5, 2, ["fewest=6"], spare_machines=spares)
+        for name, rounds in {"deaths": _deaths, "pauses": _pauses, "cuts": _cuts}.items()
+        for way, spares in {"shrinking": 0, "with-a-spare": 1}.items()
+    ]
+    full_budget = TeamPlan(
+        "full-budget",
+        [[fault(f.KillRank, 0, [1])]],
+        client_options=["budget=1000000", "overflow=1"],
+        says="needs a checkpoint_bytes of",
+    )
+    plans = [*mixed, _failing_paths(), _racks(), full_budget, *_beyond_the_promises()]
+    for plan in plans:
+        plan.appetite = 0.5
+    return [*plans, *_galaxies()]

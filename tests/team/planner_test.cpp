@@ -1,0 +1,105 @@
+// Which machines a view does without, when paths are cut or keep failing.
+#include "team/protocol/planner.hpp"
+
+#include <gmock/gmock.h>
+
+#include "team/protocol/flap_damper.hpp"
+
+namespace orrery::team {
+namespace {
+
+using testing::ElementsAre;
+
+/// One promise for each entry, which is the machine of that rank.
+Promises promises_on(const std::vector<int>& machines) {
+  Promises promises;
+  for (Rank rank; const int machine : machines) {
+    promises[rank] = {.rank = rank, .token = first_start, .machine = machine, .rack = machine};
+    ++rank.value;
+  }
+  return promises;
+}
+
+SharedView plan(const Promises& promises, Shape shape) {
+  return plan_successor(*View::founding(static_cast<int>(promises.size())), promises, shape)
+      .value();
+}
+
+TEST(Planner, TriesThePathThatFailedLongestAgoFirst) {
+  Promises promises = promises_on({0, 1, 2, 3});
+  promises[{0}].unreliable = {{{1}, 8000}};
+  promises[{2}].unreliable = {{{3}, 50}};
+  EXPECT_THAT(plan(promises, {4, 3, 2})->participants, ElementsAre(Rank{0}, Rank{1}, Rank{2}));
+}
+
+TEST(Planner, DoesWithoutTheSmallerEndOfACut) {
+  Promises promises = promises_on({0, 1, 1, 2});
+  promises[{0}].suspects = {{1}};
+  EXPECT_THAT(plan(promises, {3, 3, 2})->participants, ElementsAre(Rank{1}, Rank{2}, Rank{3}));
+}
+
+TEST(Planner, WantsAMachineBackIfACopyIsMissingWithoutIt) {
+  Promises promises = promises_on({0, 1, 2});
+  promises[{0}].suspects = {{2}};
+  EXPECT_THAT(plan(promises, {2, 2, 3})->needed, ElementsAre(Rank{2}));
+  EXPECT_THAT(plan(promises, {2, 2, 2})->needed, ElementsAre());
+}
+
+/// Rank 0's damper, in a team of two machines.
+class Flaps : public testing::Test, Host {
+ protected:
+  void enter_next_view() {
+    auto next = std::make_shared<View>(*plan(promises_on({0, 1}), {2, 2, 2}));
+    next->number = environment_.view->number + 1;
+    environment_.view = next;
+  }
+  void lose_next_view() {
+    enter_next_view();
+    damper_.note_loss(peer, {});
+  }
+  Duration wait_out_the_hold() {
+    const Instant start = environment_.now;
+    while (damper_.distrusts(peer)) environment_.now += 1s;
+    return environment_.now - start;
+  }
+
+  static constexpr Rank peer{1};
+  Environment environment_{
+      .host = *this, .self = {{0}, first_start}, .patience = 60s, .view = View::founding(2)};
+  FlapDamper damper_{environment_};
+
+ private:
+  void send(Rank /*to*/, Message /*message*/) override {}
+  [[nodiscard]] int machine_of(Rank rank) const override { return rank.value; }
+  std::optional<Address> next_address() override { return {}; }
+  bool enter_view(const SharedView& /*view*/, bool /*as_member*/) override { return true; }
+  void leave_view() override {}
+  void send_shard(Rank /*to*/, ShardId /*shard*/) override {}
+  void receive_shard(Rank /*from*/, ShardId /*shard*/) override {}
+  void drop_shard(ShardId /*shard*/) override {}
+};
+
+TEST_F(Flaps, LossesWithWorkBetweenThemAreNotHeldAgainstAMachine) {
+  lose_next_view();
+  enter_next_view();
+  damper_.note_progress();
+  damper_.note_loss(peer, {});
+  EXPECT_FALSE(damper_.distrusts(peer));
+}
+
+TEST_F(Flaps, AMachineIsLostOnlyOnceInAView) {
+  lose_next_view();
+  damper_.note_loss(peer, {});
+  EXPECT_FALSE(damper_.distrusts(peer));
+}
+
+TEST_F(Flaps, APathThatBreaksEveryViewIsAvoidedForLongerEachTime) {
+  lose_next_view();
+  for (const int factor : {1, 2, 4, 8, 16, 32}) {
+    lose_next_view();
+    EXPECT_EQ(wait_out_the_hold(), factor * first_flap_hold);
+  }
+}
+
+}  // namespace
+}  // namespace orrery::team
