@@ -1,6 +1,7 @@
 // The ranks of the tests of recovery. They step a long array until a file appears, check every cell
 // that they restore, and print a record of their generations. Arguments are NAME=VALUE.
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -36,7 +37,10 @@ int rack() {
 template <typename... Values>
 void say(fmt::format_string<Values...> format, Values&&... values) {
   if (arguments.contains("times")) {
-    fmt::print("{:.4f} ", std::chrono::system_clock::now().time_since_epoch() / 1.0s);
+    // The call goes past any wrong clock that has been preloaded.
+    timespec now{};
+    ::syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
+    fmt::print("{}.{:09} ", now.tv_sec, now.tv_nsec);
   }
   fmt::print("{}\n", fmt::format(format, std::forward<Values>(values)...));
   std::fflush(stdout);

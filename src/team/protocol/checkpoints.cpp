@@ -148,8 +148,6 @@ void Checkpoints::advance() {
   if (mislabelled_) return;
   if (position_ > 0) return report();
 
-  wants_repair_ |= std::ranges::any_of(view().members,
-                                       [&](Rank member) { return environment_.suspects(member); });
   repair_is_due_ = wants_repair_ && ready_sequence_ > view().repair_after;
   confirm();
 }

@@ -39,6 +39,7 @@ void Member::suspect(Rank rank) {
   if (rank != environment_.self.rank && !environment_.suspects(rank)) {
     environment_.suspected[rank.value] = true;
     ++suspect_count_;
+    note_lost_bystander(rank);
     // Until the base is in place, any member may be the source of a shard.
     const bool is_needed = view()->has_participant(rank) ||
                            (view()->has_member(rank) && checkpoints_.confirmed_sequence() == 0);
@@ -56,7 +57,14 @@ void Member::trust(Rank rank) {
   term_.saw_fault = true;
   environment_.suspected[rank.value] = false;
   --suspect_count_;
+  term_.newly_lost.erase(rank);
   election_.reconsider();
+}
+
+void Member::note_lost_bystander(Rank rank) {
+  if (view()->has_member(rank) && !view()->has_participant(rank) && term_.newly_lost.size() < suspect_limit) {
+    term_.newly_lost.insert(rank);
+  }
 }
 
 void Member::revoke() {
@@ -68,6 +76,7 @@ void Member::tick() {
   if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
   if (outcome_ == Ending::running) {
     if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
+    if (!term_.newly_lost.empty()) checkpoints_.ask_for_repair();
     if (checkpoints_.mislabelled() || checkpoints_.repair_is_due()) revoke();
     checkpoints_.tick();
     relay_.tick();
@@ -180,6 +189,7 @@ std::optional<Promise> Member::promise() {
                   .saw_fault = term_.saw_fault};
   checkpoints_.describe(promise);
   flaps_.describe(promise);
+  term_.suspected_at_promise = environment_.suspected;
   return promise;
 }
 
@@ -204,6 +214,8 @@ std::vector<Rank> Member::main_suspects() const {
 void Member::adopt(SharedView view) {
   freeze();
   environment_.view = std::move(view);
+  std::vector<bool> was_suspected = std::move(term_.suspected_at_promise);
+  was_suspected.resize(environment_.suspected.size());
   term_ = {.agreed = environment_.view->agreed,
            .waiting_since = environment_.now,
            .hello_at = environment_.now};
@@ -220,7 +232,9 @@ void Member::adopt(SharedView view) {
   checkpoints_.start();
   if (suspect_count_ == 0) return;
   for (const Rank member : environment_.view->members) {
-    if (environment_.suspects(member)) suspect(member);
+    if (!environment_.suspects(member)) continue;
+    if (!was_suspected[member.value]) note_lost_bystander(member);
+    suspect(member);
   }
 }
 

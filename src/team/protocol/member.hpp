@@ -65,6 +65,7 @@ class Member {
   std::optional<Promise> promise();
   [[nodiscard]] std::vector<Rank> main_suspects() const;
 
+  void note_lost_bystander(Rank rank);
   void adopt(SharedView view);
   void freeze();
   void end(Ending outcome);
@@ -91,6 +92,10 @@ class Member {
     Ballot accepted_in;
     SharedView accepted;
     Agreement agreed;
+    /// The bystanders that it has lost since its last promise. One that it had lost before has answered
+    /// all the same, and would be in the next view too.
+    std::set<Rank> newly_lost;
+    std::vector<bool> suspected_at_promise;
     bool saw_fault = false;
     Ending obstacle = Ending::no_quorum;
     Instant waiting_since;

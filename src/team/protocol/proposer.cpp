@@ -6,6 +6,8 @@ namespace orrery::team {
 
 void Proposer::lead(Ballot ballot, Ending obstacle) {
   promises_.clear();
+  answering_machines_.clear();
+  suspect_lists_.clear();
   begin({.phase = Phase::prepare, .ballot = ballot, .obstacle = obstacle},
         environment_.all_ranks());
 }
@@ -36,6 +38,8 @@ void Proposer::hear(SweepReply reply) {
     const Rank rank = promise.rank;
     if (!sweep_->note_answer(rank)) continue;
     if (environment_.view->names(rank, promise.token)) count_vote(rank);
+    answering_machines_.insert(promise.machine);
+    suspect_lists_.insert(promise.suspects);
     last_answer_at_ = environment_.now;
     promises_[rank] = std::move(promise);
   }
@@ -91,13 +95,30 @@ bool Proposer::has_quorum() const {
   return environment_.view->is_quorum(votes_, first_has_voted_);
 }
 
+/// Leases run out up to half a second apart, so the leader takes others' word for a silent machine.
+/// It doesn't take that of a member who suspects a machine that answers.
+std::set<int> Proposer::lost_to_others() const {
+  const auto machine_of = [&](Rank rank) { return environment_.host.machine_of(rank); };
+  const auto answers = [&](Rank rank) { return answering_machines_.contains(machine_of(rank)); };
+  std::set<int> machines;
+  for (const std::vector<Rank>& suspects : suspect_lists_) {
+    if (std::ranges::any_of(suspects, answers)) continue;
+    for (const Rank rank : suspects) machines.insert(machine_of(rank));
+  }
+  return machines;
+}
+
+bool Proposer::misses_only_suspects() const {
+  const std::set<int> silent = environment_.view->number > 0 ? lost_to_others() : std::set<int>();
+  return std::ranges::all_of(sweep_->targets(), [&](Rank rank) {
+    return sweep_->has_answered(rank) || environment_.suspects(rank) || silent.contains(environment_.host.machine_of(rank));
+  });
+}
+
 /// Once only suspects are missing, they get one round trip through a relay, with time to spare. A
 /// leader whose last ballot has come to nothing without them gives them the longest wait.
 void Proposer::ask_for_suspects() {
-  const auto is_settled = [&](Rank rank) {
-    return sweep_->has_answered(rank) || environment_.suspects(rank);
-  };
-  if (has_asked_for_suspects_ || !std::ranges::all_of(sweep_->targets(), is_settled)) return;
+  if (has_asked_for_suspects_ || !misses_only_suspects()) return;
   has_asked_for_suspects_ = true;
   sweep_->ask_through_relays();
   if (sweep_->request().obstacle != Ending::no_quorum) return;
@@ -112,10 +133,8 @@ bool Proposer::has_waited_enough() const {
   const bool late = environment_.view->number == 0
                         ? environment_.now - founded_ >= environment_.patience / 2
                         : waited >= phase_limit;
-  return std::ranges::all_of(sweep_->targets(), [&](Rank rank) {
-    return sweep_->has_answered(rank) ||
-           (environment_.now >= suspects_awaited_until_ && (late || environment_.suspects(rank)));
-  });
+  if (environment_.now >= suspects_awaited_until_) return late || misses_only_suspects();
+  return std::ranges::all_of(sweep_->targets(), [&](Rank rank) { return sweep_->has_answered(rank); });
 }
 
 void Proposer::propose() {

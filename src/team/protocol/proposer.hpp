@@ -9,6 +9,7 @@
 // This process is an acceptor too. Its member answers each request, and hands the answer to `hear`.
 #pragma once
 
+#include <set>
 #include <utility>
 
 #include "team/protocol/planner.hpp"
@@ -44,6 +45,8 @@ class Proposer {
   void begin(SweepRequest request, std::vector<Rank> targets);
   void count_vote(Rank rank);
   [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] std::set<int> lost_to_others() const;
+  [[nodiscard]] bool misses_only_suspects() const;
   void ask_for_suspects();
   [[nodiscard]] bool has_waited_enough() const;
   void propose();
@@ -55,6 +58,8 @@ class Proposer {
   Promises promises_;
   std::size_t votes_ = 0;
   bool first_has_voted_ = false;
+  std::set<int> answering_machines_;
+  std::set<std::vector<Rank>> suspect_lists_;  ///< Those of the promises, each once.
   Instant last_answer_at_;
   Instant suspects_awaited_until_;
   bool has_asked_for_suspects_ = false;
