@@ -125,7 +125,10 @@ void Machine::start_ranks() {
 void Machine::start_rank(RankProcess& rank) {
   if (state_ != State::running) return;
   if (printer_.backlog() > backlog_limit) {
-    return loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
+    return loop_.after(restart_pause, [this, &rank] {
+      start_rank(rank);
+      if (has_withdrawn_from_team_) signal_ranks(SIGKILL);
+    });
   }
   agent_.forget_departure(rank.slot, rank.rank);
   const auto output = rank.output.open();
@@ -365,6 +368,7 @@ void Machine::on_agent_ending(const Ending& ending) {
   if (stops_at_failure() && !rejoins && !job_is_over) return fail(failure);
   if (rejoins || job_ending || job_is_over) return report(failure.reason + " after its last rank");
   if (!agent_restarts_.spend(Clock::now())) {
+    if (recovers()) return withdraw_from_team(failure);
     // Nothing else may be able to carry the order to stop.
     if (gives_orders_through_agent()) replace_agent();
     return fail({failure.status, failure.reason + ", and has used up its restarts"});

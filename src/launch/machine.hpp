@@ -111,6 +111,9 @@ class Machine {
   [[nodiscard]] bool is_expendable(const RankProcess& rank) const;
   /// Whether the failed rank is to be started again for its team. That spends one of its restarts.
   bool replaces_for_team(RankProcess& rank);
+  /// Ends this machine's ranks for good, since its agent keeps dying. The team goes on without
+  /// them.
+  void withdraw_from_team(const Failure& failure);
   [[nodiscard]] std::optional<Failure> team_failure() const;
 
   // machine_stop.cpp
@@ -188,6 +191,7 @@ class Machine {
   bool output_is_lost_ = false;
   PipeEnds team_notes_;
   bool team_has_finished_ = false;
+  bool has_withdrawn_from_team_ = false;
   bool has_told_why_team_failed_ = false;
   int status_of_last_loss_ = exit_status::failed;
   bool over_ = false;  ///< Only the output is left.

@@ -68,12 +68,22 @@ bool Machine::is_expendable(const RankProcess& rank) const {
 }
 
 bool Machine::replaces_for_team(RankProcess& rank) {
-  return recovers() && !team_has_finished_ && !rank.team_ending && !rank.began_mpi &&
-         rank.restarts.spend(Clock::now());
+  return recovers() && !team_has_finished_ && !has_withdrawn_from_team_ && !rank.team_ending &&
+         !rank.began_mpi && rank.restarts.spend(Clock::now());
+}
+
+void Machine::withdraw_from_team(const Failure& failure) {
+  report(failure.reason + ", and has used up its restarts; carrying on without that machine");
+  has_withdrawn_from_team_ = true;
+  signal_ranks(SIGKILL);
 }
 
 std::optional<Failure> Machine::team_failure() const {
   if (auto failure = verdict_.failure(); failure || team_has_finished_) return failure;
+  if (has_withdrawn_from_team_) {
+    return Failure{exit_status::of_signal(SIGKILL),
+                   fmt::format("machine {} has left the job", place_.id.value)};
+  }
   return Failure{status_of_last_loss_, "the job has ended before any team has finished"};
 }
 

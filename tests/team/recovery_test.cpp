@@ -140,7 +140,7 @@ TEST_F(Recovery, ASpareMachineTakesOverFromAKilledOne) {
 TEST_F(Recovery, StatusSaysWhatWasLostAndHowFarTheJobWentBack) {
   start("--machines 4 --spare-machines 1 --ranks-per-machine 2 --restarts-per-minute 0");
   await_progress();
-  kill_together(machine(0));
+  kill_together(processes_on(*job_, 0, {"team_ranks"}));
   const std::string report =
       job_->await("lost ranks 0, 1 on machine 0; (went back to .* s), as").front();
   const auto status = [&](const std::string& option) {
@@ -175,7 +175,7 @@ TEST_F(Recovery, EachAgreementEndsAlikeAtAllSurvivors) {
   finish();
 }
 
-TEST_F(Recovery, TwoCopiesOutliveAWholeRack) {
+TEST_F(Recovery, TwoCopiesOutliveARackThatNeverReturns) {
   start("--machines 6 --restarts-per-minute 0", {"copies=2", "fewest=4", "machines_per_rack=2"});
   const int first = await_progress();
   std::vector<pid_t> victims = machine(0);
@@ -183,6 +183,7 @@ TEST_F(Recovery, TwoCopiesOutliveAWholeRack) {
   kill_together(victims);
   await_progress(first + 1, of_size(4));
   EXPECT_GT(finish().step, 0);
+  EXPECT_THAT(job_->errors(), HasSubstr("used up its restarts; carrying on without that machine"));
 }
 
 TEST_F(Recovery, SucceedsWithoutAMachineWhoseOwnLauncherIsKilled) {

@@ -11,6 +11,7 @@ LONG = 20
 
 @dataclass
 class TeamPlan(Plan):
+    appetite: float = 0.7
     program: str = "team_ranks"
     spare_machines: int = 0
     # The team must stop after the last round, with an error that has these words.
@@ -130,6 +131,4 @@ def teams(random):
         says="needs a checkpoint_bytes of",
     )
     plans = [*mixed, _failing_paths(), _racks(), full_budget, *_beyond_the_promises()]
-    for plan in plans:
-        plan.appetite = 0.5
     return [*plans, *_galaxies()]
