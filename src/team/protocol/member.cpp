@@ -62,7 +62,8 @@ void Member::trust(Rank rank) {
 }
 
 void Member::note_lost_bystander(Rank rank) {
-  if (view()->has_member(rank) && !view()->has_participant(rank) && term_.newly_lost.size() < suspect_limit) {
+  if (view()->has_member(rank) && !view()->has_participant(rank) &&
+      term_.newly_lost.size() < suspect_limit) {
     term_.newly_lost.insert(rank);
   }
 }

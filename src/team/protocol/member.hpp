@@ -92,8 +92,8 @@ class Member {
     Ballot accepted_in;
     SharedView accepted;
     Agreement agreed;
-    /// The bystanders that it has lost since its last promise. One that it had lost before has answered
-    /// all the same, and would be in the next view too.
+    /// The bystanders that it has lost since its last promise. One that it had lost before has
+    /// answered all the same, and would be in the next view too.
     std::set<Rank> newly_lost;
     std::vector<bool> suspected_at_promise;
     bool saw_fault = false;

@@ -111,7 +111,8 @@ std::set<int> Proposer::lost_to_others() const {
 bool Proposer::misses_only_suspects() const {
   const std::set<int> silent = environment_.view->number > 0 ? lost_to_others() : std::set<int>();
   return std::ranges::all_of(sweep_->targets(), [&](Rank rank) {
-    return sweep_->has_answered(rank) || environment_.suspects(rank) || silent.contains(environment_.host.machine_of(rank));
+    return sweep_->has_answered(rank) || environment_.suspects(rank) ||
+           silent.contains(environment_.host.machine_of(rank));
   });
 }
 
@@ -134,7 +135,8 @@ bool Proposer::has_waited_enough() const {
                         ? environment_.now - founded_ >= environment_.patience / 2
                         : waited >= phase_limit;
   if (environment_.now >= suspects_awaited_until_) return late || misses_only_suspects();
-  return std::ranges::all_of(sweep_->targets(), [&](Rank rank) { return sweep_->has_answered(rank); });
+  return std::ranges::all_of(sweep_->targets(),
+                             [&](Rank rank) { return sweep_->has_answered(rank); });
 }
 
 void Proposer::propose() {
