@@ -90,7 +90,9 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
     host_.trouble = fits.error().detail;
     return fits;
   }
+  const Duration spread = attempt.cadence.spread_for_save_at(Clock::now());
   while (is_current(view) && !member_.checkpoints().can_save()) {
+    attempt.endpoint->spread_saves_over({});
     busy_until_ = now_ + busy_time;
     progress_.wait(lock);
   }
@@ -108,6 +110,7 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   lock.lock();
   if (!is_current(view)) return revoked(view);
   host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
+  attempt.endpoint->spread_saves_over(spread);
   member_.save(label);
   attempt.last_step = label.step;
   poll_soon();

@@ -11,6 +11,7 @@
 #include "orrery/team.hpp"
 #include "team/job_host.hpp"
 #include "team/reports.hpp"
+#include "team/save_cadence.hpp"
 
 namespace orrery::team {
 
@@ -24,6 +25,7 @@ struct Attempt {
   std::vector<SharedShard> restored;
   std::vector<Shard> shards;  ///< The bytes of `restored`.
   std::uint64_t last_step = 0;
+  SaveCadence cadence;
   std::optional<Group> agreeing;  ///< The slots again, in the context for `agree`.
   std::uint64_t agreements = 0;
 };

@@ -14,7 +14,7 @@ bool JobHost::poll(Member& member) {
     leaver.thread.join();
     return true;
   });
-  return had_events || !messages.empty() || (current_ && current_->is_receiving());
+  return had_events || !messages.empty() || (current_ && current_->is_hurried());
 }
 
 void JobHost::leave() {

@@ -54,11 +54,10 @@ void ViewEndpoint::leave() {
 }
 
 void ViewEndpoint::send(Rank to, ShardId id, SharedShard shard) {
-  auto& [kept, requests] = outgoing_.emplace_back(Outgoing{std::move(shard)});
-  requests.push_back(peers_.send(peer(to), tag_of(id), std::span(&kept->header, 1)));
-  for (std::size_t offset = 0; offset < kept->header.length; offset += piece_bytes) {
-    requests.push_back(peers_.send(peer(to), tag_of(id), piece_at(*kept, offset)));
-  }
+  Outgoing& outgoing = outgoing_.emplace_back(Outgoing{peer(to), id, std::move(shard)});
+  outgoing.requests.push_back(
+      peers_.send(outgoing.to, tag_of(id), std::span(&outgoing.shard->header, 1)));
+  post_due_pieces(outgoing);
 }
 
 void ViewEndpoint::receive(Rank from, ShardId id) {
@@ -68,10 +67,14 @@ void ViewEndpoint::receive(Rank from, ShardId id) {
 }
 
 Result<std::vector<ViewEndpoint::Arrival>> ViewEndpoint::poll(ShardStore& store) {
+  is_behind_ = false;
   for (Outgoing& outgoing : outgoing_) {
     if (const auto reaped = reap(outgoing.requests); !reaped) return tl::unexpected(reaped.error());
+    post_due_pieces(outgoing);
   }
-  outgoing_.remove_if([](const Outgoing& outgoing) { return outgoing.requests.empty(); });
+  outgoing_.remove_if([](const Outgoing& outgoing) {
+    return outgoing.requests.empty() && outgoing.posted == outgoing.shard->header.length;
+  });
 
   std::vector<Arrival> arrivals;
   for (auto incoming = incoming_.begin(); incoming != incoming_.end();) {
@@ -94,28 +97,46 @@ Rank ViewEndpoint::peer(Rank rank_in_job) {
 }
 
 Tag ViewEndpoint::tag_of(ShardId id) const {
-  const std::uint64_t sequence = id.checkpoint == view_->base.id ? 1 : id.checkpoint.sequence;
+  const std::uint64_t sequence = is_of_base(id) ? 1 : id.checkpoint.sequence;
   return {sequence << 32 | id.slot};
+}
+
+void ViewEndpoint::post_due_pieces(Outgoing& outgoing) {
+  const std::size_t length = outgoing.shard->header.length;
+  while (outgoing.posted < length) {
+    if (!is_of_base(outgoing.id) && outgoing.posted > 0) {
+      const double share = static_cast<double>(outgoing.posted) / static_cast<double>(length);
+      if (Clock::now() - outgoing.started < share * spread_) return;
+      if (outgoing.requests.size() >= pieces_while_saving) {
+        is_behind_ = true;
+        return;
+      }
+    }
+    const auto piece = piece_at(*outgoing.shard, outgoing.posted);
+    outgoing.requests.push_back(peers_.send(outgoing.to, tag_of(outgoing.id), piece));
+    outgoing.posted += piece.size();
+  }
 }
 
 Result<bool> ViewEndpoint::advance(Incoming& incoming, ShardStore& store) {
   const auto reaped = reap(incoming.requests);
   if (!reaped) return tl::unexpected(reaped.error());
   if (incoming.shard) {
-    pieces_in_flight_ -= *reaped;
+    if (is_of_base(incoming.id)) pieces_in_flight_ -= *reaped;
   } else {
     if (*reaped == 0) return false;
     auto shard = store.make(incoming.header);
     if (!shard) return tl::unexpected(shard.error());
     incoming.shard = std::move(*shard);
   }
-  const std::size_t window =
-      incoming.id.checkpoint == view_->base.id ? pieces_while_restoring : pieces_while_saving;
-  while (incoming.posted < incoming.header.length && pieces_in_flight_ < window) {
+  while (incoming.posted < incoming.header.length) {
+    if (is_of_base(incoming.id)) {
+      if (pieces_in_flight_ == pieces_while_restoring) break;
+      ++pieces_in_flight_;
+    }
     const auto piece = piece_at(*incoming.shard, incoming.posted);
     incoming.requests.push_back(peers_.receive(incoming.from, tag_of(incoming.id), piece));
     incoming.posted += piece.size();
-    ++pieces_in_flight_;
   }
   return incoming.posted == incoming.header.length && incoming.requests.empty();
 }

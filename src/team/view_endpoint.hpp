@@ -1,13 +1,15 @@
 // The endpoint that a member uses in one view only, for the application's group and for shards.
 // Leaving it ends all of them at once, and nothing of a revoked view can reach a later one.
 //
-// A shard travels as a header and then in pieces. The sender posts them all, and they wait there.
-// The receiver paces them, by posting receives for only a few at a time.
+// A shard travels as a header and then in pieces. In a save the sender paces them, since it knows
+// when its application will next need them to have arrived. In a restore the receiver does, by
+// posting receives for only a few at a time, since it knows which shard its application waits for.
 #pragma once
 
 #include <deque>
 #include <list>
 
+#include "base/time.hpp"
 #include "team/shard_store.hpp"
 
 namespace orrery::team {
@@ -30,17 +32,23 @@ class ViewEndpoint {
   /// Only for a member that has a slot.
   [[nodiscard]] const Group& group() const { return slots_; }
 
+  /// The copies of a save, also those that have begun, are spread over this time.
+  void spread_saves_over(Duration time) { spread_ = time; }
   void send(Rank to, ShardId id, SharedShard shard);
   void receive(Rank from, ShardId id);
   /// Advances the transfers, and returns the shards that are complete. Fails if any has failed.
   Result<std::vector<Arrival>> poll(ShardStore& store);
-  /// Whether pieces are arriving, so that `poll` should be called often.
-  [[nodiscard]] bool is_receiving() const { return pieces_in_flight_ > 0; }
+  /// Whether pieces wait only for others to finish, so that `poll` should be called often.
+  [[nodiscard]] bool is_hurried() const { return is_behind_ || pieces_in_flight_ > 0; }
 
  private:
   // A request is declared after its buffer, so that it is dropped first.
   struct Outgoing {
+    Rank to;
+    ShardId id;
     SharedShard shard;
+    Instant started = Clock::now();
+    std::size_t posted = 0;  ///< How many bytes have had their sends.
     std::deque<Request> requests;
   };
   struct Incoming {
@@ -54,6 +62,8 @@ class ViewEndpoint {
 
   Rank peer(Rank rank_in_job);
   [[nodiscard]] Tag tag_of(ShardId id) const;
+  [[nodiscard]] bool is_of_base(ShardId id) const { return id.checkpoint == view_->base.id; }
+  void post_due_pieces(Outgoing& outgoing);
   Result<bool> advance(Incoming& incoming, ShardStore& store);
 
   Endpoint endpoint_;
@@ -63,7 +73,9 @@ class ViewEndpoint {
   std::map<Rank, Rank> peer_ranks_;
   std::list<Outgoing> outgoing_;
   std::list<Incoming> incoming_;
-  std::size_t pieces_in_flight_ = 0;
+  std::size_t pieces_in_flight_ = 0;  ///< Of the base, to this process.
+  Duration spread_{};
+  bool is_behind_ = false;
 };
 
 }  // namespace orrery::team
