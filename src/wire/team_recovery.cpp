@@ -49,7 +49,8 @@ std::vector<TeamRecovery> TeamRecovery::decode(std::span<const Figure> figures,
     const auto [number, kind] = split(figure.tag.value);
     if (Kind{kind} < Kind::lost_run) values[number][Kind{kind}] = figure.value;
     if (Kind{kind} != Kind::lost_run) continue;
-    for (auto [rank, last] = split(figure.value); rank <= last && rank < rank_count; ++rank) {
+    const auto [first, last] = split(figure.value);
+    for (std::uint32_t rank = first; rank <= last && rank < rank_count; ++rank) {
       ranks[number].insert({static_cast<std::int32_t>(rank)});
     }
   }
