@@ -100,7 +100,7 @@ Commit 001be928 spreads a save's copies over a third of the time between saves, 
 | From the error to the next step, s | 1.13, 1.06, 1.12 | 1.13, 0.95, 1.13 |
 | From the fault to the next step, s | 4.20, 4.20, 4.58 | 4.36, 4.09, 4.27 |
 
-The load drowns any difference, so these say nothing about the aim of 3%. Spreading was taken out again, since it delays the confirmation for a gain that could not be shown. It should lower the p99, and deserves a run on a quiet machine.
+The load drowns any difference, so these say nothing about the aim of 3%. Spreading was taken out again, since it delays the confirmation for a gain that could not be shown. It [came back](spreading-a-save.md) after runs on a quiet machine.
 The time to the next step includes 0.25 s in which the leader waits for the lost ranks to answer through a relay, and the benchmark's making of its buffers. The answer was right in every run.
 
 ## What is left

@@ -1,0 +1,36 @@
+# What saving costs, and where a recovery's second goes
+
+The aims are that saving adds at most 3% to the mean step, and that the next step starts within 1 s of the error. All runs are `orrery bench recovery --machines 3 --ranks-per-machine 8 --cores-per-machine 8`
+on a quiet 32-core virtual machine, with 64 MB a rank in three copies. Each row is one run, since time on that host was short. Two rows of the same code differ by up to three points, so small differences mean nothing.
+
+## Saving
+
+A save moves 3 GB between machines, where a step moves 1.7 GB in all. Sent at once, nearly all its cost falls on one step.
+
+| Copies are spread over | Steps | Added to the mean step | Slowest step without saving, ms | With |
+|---|---|---|---|---|
+| No time | 30 | 5.5% | 575 | 782 |
+| No time | 10 | 6.1% | 528 | 732 |
+| No time, on the host of the next rows | 20 | 2.7% | 572 | 740 |
+| 2 s | 20 | 2.1% | 549 | 621 |
+| 4 s | 40 | 3.3% | 567 | 640 |
+
+So spreading clearly shortens the slowest step, and a gain in the mean is not shown. It delays the confirmation, so a loss repeats that much more work on average. The product spreads over half the time between
+saves and at most 10 s, and hurries as soon as the application waits in `save`. The sender paces, because a holder that is a spare can't know that the application waits.
+About 40% of the benchmark's time is filling and verifying, which is not timed, and a spread save uses that time too. `checkpoint_overhead_with_untimed` counts it: 5.8% with no spreading, and 5.0% over 4 s.
+
+## From the error to the next step
+
+Times are from the first error until the last rank has got so far, in seconds.
+
+| | At first | With no wait for the leader's own lease | And buffers that are kept |
+|---|---|---|---|
+| Requests dropped, and buffers freed | 0.37, 0.68 | 0.42 | 0.05, 0.18 |
+| The view is chosen | 0.37, 0.26 | 0.43 | 0.23, 0.25 |
+| Every rank has its shards | 0.72, 0.70 | 0.80 | 0.56, 0.64 |
+| The step starts | 1.25, 1.24 | 1.40 | 0.84, 0.83 |
+
+**Most of that gain is a change to the benchmark, not to Orrery.** It used to free all its buffers at the error, and to fault in new ones, up to 600 MB a rank. It now keeps its heap, and touches one in each spare at the start,
+as a simulation with fixed arrays does. A program that makes such buffers anew pays about 0.5 s more. The wrong guess was that the leader's wait of 0.25 s for suspects was the main cost:
+it now shrinks to 60 ms if the others answer quickly, but in these runs they didn't.
+A rank also can't drop its transfers with the silent machine until its own lease has run out, which took up to 0.46 s longer than the first.
