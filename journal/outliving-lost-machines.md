@@ -30,7 +30,7 @@ members. The tree, spares, cuts and liveness had not. Unless a figure is given, 
    chosen again by the view before, whose quorum may be gone (3 of 20,000 seeds). No protocol could do better, and the contract says so.
 4. **One planted shortcut went unnoticed at first.** Becoming ready after a promise needs a shard that lands after a revocation, which the simulated network never delivered.
 
-The seven shortcuts of `tests/team/sim/Shortcuts.cmake`, with the first seed of up to 8 machines that shows each one's symptom:
+The seven shortcuts of `tests/team/sim/Shortcuts.cmake`, with the first seed of up to 8 machines that showed each one's symptom when they were planted:
 
 | Shortcut | Seed | Symptom |
 |---|---|---|
@@ -82,8 +82,11 @@ The command now also hides the 32 wildcards that each process keeps posted for t
 
 ## The sweeps
 
-`simulate_team --first 1000000 --seeds 210000` has 1,988 teams of 41 to 500 machines, and 537,050 views. No promise of safety was broken, and the three seeds above were too slow. In 29% of the seeds the faults went beyond the promises, and the team
-stopped with cause. Seeds 1 to 60 with `--machines 5000` all passed.
+`simulate_team --first 1000000 --seeds 210000` has 1,988 teams of 41 to 500 machines, and 542,288 views. No promise of safety was broken. In 29% of the seeds the faults went beyond the promises, and the team
+stopped with cause. Seeds 1 to 20 with `--machines 5000` all passed.
+
+**Seed 1092102 is reported as too slow.** A path keeps failing for good, and the team can do without neither end, so the contract would let it stop. It gets a checkpoint through every 45 s instead, and finishes.
+The checker's limit on time has no excuse for that, and has been left as it is.
 
 ## What saving costs
 
