@@ -13,7 +13,8 @@ constexpr const char* recursive_multiplying = "recursive multiplying";
 class Ordering {
  public:
   Ordering(const Topology& topology, bool needs_rank_order) : topology_(topology) {
-    if (needs_rank_order && !topology.in_rank_order()) flat_ = topology.flattened();
+    if (needs_rank_order && !topology.in_rank_order())
+      flat_ = Topology::flat(topology.size(), topology.self());
   }
   [[nodiscard]] bool is_flat() const { return flat_.has_value(); }
   [[nodiscard]] const Topology& topology() const { return flat_ ? *flat_ : topology_; }
@@ -106,7 +107,8 @@ void choose(Builder& builder) {
     case Kind::barrier:
     case Kind::sparse_exchange:
       builder.name(recursive_multiplying);
-      return builder.check_by_barrier();
+      allreduce_short(builder, builder.topology.short_stages(), 0);
+      return;
     case Kind::broadcast: return plan_broadcast(builder);
     case Kind::allgather: return plan_allgather(builder);
     case Kind::allreduce:

@@ -155,14 +155,14 @@ class Pipeline {
     if (!kept.empty()) builder_.copy(work(*meeting, kept), results(*meeting, kept), kept.size());
   }
 
-  /// The running total stays in the scratch until the end, as the input may be the output.
+  /// The running total reaches the member's own place only with its terms, which may lie there.
   void combine(const Meeting& meeting) {
     const Range own = share_of(meeting, meeting.stage.self);
     if (own.empty()) return;
     Place total = terms_of(meeting, 0);
     for (std::size_t other = 1; other < meeting.stage.size(); ++other) {
-      const bool is_last = other + 1 == meeting.stage.size();
-      const Place next = is_last ? work(meeting, own) : arrivals_[meeting.index];
+      const bool goes_home = other == meeting.stage.self || other + 1 == meeting.stage.size();
+      const Place next = goes_home ? work(meeting, own) : terms_of(meeting, other);
       builder_.reduce(std::exchange(total, next), terms_of(meeting, other), next, own.size());
     }
   }

@@ -31,7 +31,9 @@ enum class Action : std::uint8_t {
   await,    ///< Waits for the message in `slot`.
   detach,   ///< Checks the empty message in `slot` if it has ended, and else lets it end alone.
   copy,     ///< From `source` to `target`, which may overlap.
-  reduce,   ///< Combines `source` with `upper` into `target`, which may be either of them.
+  /// Combines `source` with `upper` into `target`, which may be either of them. If it is `source`,
+  /// `upper` may be overwritten too.
+  reduce,
 };
 
 struct Step {
@@ -68,6 +70,8 @@ struct Tuning {
   std::size_t segment = 4 << 20;
   /// How many peers a member deals with at once, where it has a message for each.
   std::size_t window = 32;
+  /// Without it, no message is added only to find members that disagree, and those may hang.
+  bool checks_agreement = true;
 };
 
 /// Replaces the contents of `schedule`, whose memory is used again. A sparse exchange gets that of

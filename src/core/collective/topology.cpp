@@ -83,10 +83,10 @@ Topology::Topology(std::vector<int> machines, int self)
   tree_ = tree_node_in(short_stages_);
 }
 
-Topology Topology::flattened() const {
-  std::vector<int> machines(size());
+Topology Topology::flat(std::size_t size, int self) {
+  std::vector<int> machines(size);
   std::iota(machines.begin(), machines.end(), 0);
-  return {std::move(machines), self_};
+  return {std::move(machines), self};
 }
 
 Stages Topology::stages(std::size_t lanes) const {

@@ -60,8 +60,8 @@ class Topology {
 
   /// `machines` has each member's, numbered from 0 in the order in which they first appear.
   Topology(std::vector<int> machines, int self);
-  /// The same group with a machine for each member, so that positions are ranks.
-  [[nodiscard]] Topology flattened() const;
+  /// A group with a machine for each member, so that positions are ranks.
+  static Topology flat(std::size_t size, int self);
 
   [[nodiscard]] int self() const { return self_; }
   [[nodiscard]] std::size_t size() const { return machines_.size(); }
