@@ -8,10 +8,15 @@ namespace orrery::mpi::coll {
 namespace {
 
 using collective::Action;
+using collective::Area;
 
 /// A planned schedule counts in bytes, but an item may have gaps. So it is planned for values of
 /// this width, to which it also aligns its scratch, and each such value stands for one item.
 constexpr std::size_t item_width = cache_line_bytes;
+
+Block items_of(const Block& block, std::size_t offset, std::size_t length) {
+  return block.items(static_cast<std::ptrdiff_t>(offset / item_width), length / item_width);
+}
 
 /// MPI does not ask that ranks which disagree be found.
 collective::Tuning tuning_for(const Block& terms) {
@@ -40,6 +45,38 @@ collective::Schedule plan(MPI_Comm comm, collective::Kind kind, const Block& ter
   return planned;
 }
 
+/// The items of a type may interleave, as a matrix's columns do, so a buffer can't hold any number
+/// of them. Each run of items that the steps use together therefore has a buffer of its own.
+class ScratchRuns {
+ public:
+  ScratchRuns(Schedule& schedule, const collective::Schedule& planned, const Block& terms) {
+    absl::InlinedVector<collective::Range, 32> used;
+    for (const collective::Step& step : planned.steps) {
+      if (step.length > 0 && step.action != Action::send && step.target.area == Area::scratch)
+        used.push_back({step.target.offset, step.target.offset + step.length});
+    }
+    std::ranges::sort(used, {}, &collective::Range::begin);
+    for (const auto* next = used.begin(); next != used.end();) {
+      collective::Range run = *next;
+      for (; next != used.end() && next->begin < run.end; ++next)
+        run.end = std::max(run.end, next->end);
+      runs_.push_back({run.begin, schedule.scratch_like(items_of(terms, 0, run.size()))});
+    }
+  }
+
+  [[nodiscard]] Block at(std::size_t offset, std::size_t length) const {
+    const Run& run = *std::prev(std::ranges::upper_bound(runs_, offset, {}, &Run::offset));
+    return items_of(run.block, offset - run.offset, length);
+  }
+
+ private:
+  struct Run {
+    std::size_t offset;
+    Block block;
+  };
+  absl::InlinedVector<Run, 16> runs_;
+};
+
 /// MPI's operators overwrite their upper operand.
 void add_reduce(Schedule& schedule, const Block& lower, const Block& upper, const Block& target,
                 MPI_Op op) {
@@ -55,16 +92,13 @@ void add_planned_reduction(Schedule& schedule, collective::Kind kind, const Bloc
                            const Block& result, MPI_Op op, const int* counts) {
   const Channel channel = schedule.reserve_channel(schedule.comm());
   const collective::Schedule planned = plan(channel.comm, kind, terms, counts);
-  const std::size_t scratch_items = planned.scratch_bytes / item_width;
-  const std::array areas{
-      terms, result,
-      scratch_items == 0 ? terms : schedule.scratch_like(terms.items(0, scratch_items))};
+  const ScratchRuns scratch(schedule, planned, terms);
   absl::InlinedVector<std::size_t, 32> messages(planned.slot_count);
   std::size_t posted = 0;
   for (const collective::Step& step : planned.steps) {
     const auto block = [&](collective::Place place) {
-      return areas.at(static_cast<std::size_t>(place.area))
-          .items(static_cast<std::ptrdiff_t>(place.offset / item_width), step.length / item_width);
+      if (place.area == Area::scratch) return scratch.at(place.offset, step.length);
+      return items_of(place.area == Area::input ? terms : result, place.offset, step.length);
     };
     switch (step.action) {
       case Action::send:
@@ -77,6 +111,7 @@ void add_planned_reduction(Schedule& schedule, collective::Kind kind, const Bloc
         break;
       case Action::await:
       case Action::detach: schedule.wait_for(messages[step.slot]); break;
+      case Action::settle: break;
       case Action::copy: schedule.copy(block(step.source), block(step.target)); break;
       case Action::reduce:
         add_reduce(schedule, block(step.source), block(step.upper), block(step.target), op);
