@@ -1,6 +1,7 @@
-// The one pattern of messages that the simulation needs.
+// The two patterns of messages that the simulation needs.
 #pragma once
 
+#include <cstring>
 #include <orrery/orrery.hpp>
 #include <stdexcept>
 #include <vector>
@@ -14,34 +15,40 @@ Value must(orrery::Result<Value> result) {
   if constexpr (!std::is_void_v<Value>) return std::move(*result);
 }
 
-/// Sends `items_for(rank)` to each rank, and returns what they sent here, in the order of their
-/// ranks. Every rank must call it. Messages match in order, so one tag does for all exchanges.
+/// Sends `items_for(rank)` to each rank for which there are any, and returns what was sent here, in
+/// the order of the senders' ranks. Every rank must call it.
 template <typename Item>
 std::vector<Item> exchange(const orrery::Group& world, const auto& items_for) {
-  constexpr orrery::Tag tag{1};
-  std::vector<Item> received;
-  std::vector<orrery::Request> requests;
-  requests.reserve(2 * world.size());
+  std::vector<orrery::Parcel> outgoing;
   for (orrery::Rank to; to.value < world.size(); ++to.value) {
-    requests.push_back(world.send(to, tag, std::span<const Item>(items_for(to))));
+    const std::span<const Item> items = items_for(to);
+    if (!items.empty()) outgoing.push_back({to, std::as_bytes(items)});
   }
+  std::vector<orrery::ReceivedParcel> incoming;
+  must(world.start_sparse_exchange(outgoing, incoming).wait());
 
-  // A claim tells a message's length before there is a buffer for it.
-  std::vector<orrery::Claim> claims;
-  std::size_t length = 0;
-  for (orrery::Rank from; from.value < world.size(); ++from.value) {
-    claims.push_back(must(world.claim(from, tag, orrery::forever)));
-    length += claims.back().message().length;
+  std::vector<Item> received;
+  for (const auto& [source, bytes] : incoming) {
+    const std::size_t held = received.size();
+    received.resize(held + bytes.size() / sizeof(Item));
+    std::memcpy(&received[held], bytes.data(), bytes.size());
   }
-  received.resize(length / sizeof(Item));
-  std::span<Item> rest{received};
-  for (orrery::Claim& claim : claims) {
-    const std::size_t count = claim.message().length / sizeof(Item);
-    requests.push_back(std::move(claim).receive(rest.first(count)));
-    rest = rest.subspan(count);
-  }
-  must(orrery::wait_all(requests));
   return received;
+}
+
+/// Every rank's items, in the order of the ranks.
+template <typename Item>
+std::vector<Item> gather_everywhere(const orrery::Group& world, std::span<const Item> own) {
+  const std::size_t own_length = own.size_bytes();
+  std::vector<std::size_t> lengths(world.size());
+  must(world.allgather(std::span{&own_length, 1}, std::span{lengths}));
+  std::vector<orrery::Part> parts(world.size());
+  std::size_t total = 0;
+  for (int rank = 0; rank < world.size(); total += lengths[rank++])
+    parts[rank] = {total, lengths[rank]};
+  std::vector<Item> all(total / sizeof(Item));
+  must(world.start_allgather(own, {std::span{all}, parts}).wait());
+  return all;
 }
 
 }  // namespace galaxy

@@ -25,7 +25,7 @@ Tree::Tree(const orrery::Generation& generation, double width, std::span<const S
            std::span<const Star> halo)
     : world_(generation.group()), self_(world_.rank()), width_(width), keys_(world_.size()) {
   const std::vector<Node> own_cells = build_cells(own);
-  auto cells = exchange<Node>(world_, [&](orrery::Rank) { return std::span{own_cells}; });
+  auto cells = gather_everywhere<Node>(world_, own_cells);
   // A cell of the halo is opened by most walks near it, so it is built again here instead of read.
   for (const Node& copy : build_cells(halo)) {
     *std::ranges::lower_bound(cells, copy.place, {}, &Node::place) = copy;
