@@ -48,6 +48,9 @@ So a second allreduce confirms that each member has reserved it.
 ## What the simulation found
 
 - The planner joins adjacent copies into one. In an alltoall on a machine with one member it joined two of which the second read what the first wrote, and gave a wrong block (seed 31 then).
+- A barrier succeeded that one member had not entered, once in 97,000 trials of broadcasts with a disagreement. That member had called a barrier in place of the broadcast. Its message to the root went into a receive that the root
+  had detached and forgotten, and its message to another teammate was taken for the next barrier's. Detached receives are now kept, and any collective but a short broadcast checks them before it sends. That costs no wait, since it needs those members anyway.
+  A group that is dropped and made again in between forgets them.
 - Two of its first checks were wrong. One wanted a disagreement to be *named* in the call that had it, but a root that has run ahead may name it in its next call, and the other member then fails with `group_broken`.
   The other applied the 5 s to a run with no fault, which had hundreds of segments on a slow path.
 - Two planted bugs were given up. Parcels that are not synchronous passed 20,000 seeds, since an ordinary send also ends only once it has arrived. An executor that looks only at the message that it waits for was caught, but only once in some thousands of seeds.

@@ -24,7 +24,7 @@ add_test(NAME CollectiveSimulation.FiveHundredMachines
          COMMAND simulate_collectives --seeds 12 --stride 13 --machines 500)
 set_tests_properties(CollectiveSimulation.FiveHundredMachines PROPERTIES LABELS sim)
 foreach(bug IN LISTS shortcuts)
-  add_test(NAME CollectiveSimulation.Catches.${bug} COMMAND simulate_collectives_with_bugs --seeds 20000 --bug ${bug}
+  add_test(NAME CollectiveSimulation.Catches.${bug} COMMAND simulate_collectives_with_bugs --seeds 200000 --bug ${bug}
                                                             ${seeds_of_${bug}})
   set_tests_properties(CollectiveSimulation.Catches.${bug} PROPERTIES LABELS sim PASS_REGULAR_EXPRESSION
                                                                       "${symptom_of_${bug}}")

@@ -13,6 +13,7 @@ Builder::Builder(const Call& of, const Topology& in, const Tuning& by, Schedule&
   schedule_.slot_count = 0;
   schedule_.scratch_bytes = 0;
   schedule_.signature = signature_of(call);
+  schedule_.steps.push_back({.action = Action::settle});
 }
 
 void Builder::check_by_barrier() {

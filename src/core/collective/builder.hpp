@@ -21,6 +21,10 @@ class Builder {
   void check_by_barrier();
   /// The same for an algorithm in which each member's result depends on all members anyway.
   void check_with_neighbours();
+  /// A schedule first waits for all detached messages. Otherwise a member that disagreed with a
+  /// broadcast could have its messages taken for those of a later collective. That can't happen on
+  /// the edges of the tree, so a schedule that uses no others may leave so many unchecked.
+  void allow_detached(std::size_t count) { schedule_.steps.front().length = count; }
   void name(const char* algorithm) { schedule_.algorithm = algorithm; }
 
   Place scratch(std::size_t length);

@@ -28,6 +28,7 @@ bool Executor::take(const Step& step) {
       break;
     case Action::await: return messages_.take(step.slot).has_value();
     case Action::detach: return messages_.detach(step.slot);
+    case Action::settle: return messages_.settle(length);
     case Action::copy: {
       const std::byte* source = readable(step.source, length).data();
       std::byte* target = writable(step.target, length).data();

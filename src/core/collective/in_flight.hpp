@@ -29,6 +29,8 @@ class InFlight {
   std::optional<int> take(Slot slot);
   /// As `Action::detach`. True if the slot is free.
   bool detach(Slot slot);
+  /// As `Action::settle`.
+  bool settle(std::size_t allowed);
   /// Cancels the message, and ignores how it ends. True once the slot is free.
   bool withdraw(Slot slot);
   /// The same for all. Once that is true, nothing touches the collective's buffers.
@@ -55,7 +57,7 @@ class InFlight {
   };
 
   /// Notes the failure, if it is one.
-  bool is_good(const Message& message, const Ending& ending);
+  bool is_good(const Message& message, const Ending& ending, Signature expected);
 
   Transport& transport_;
   Signature signature_;

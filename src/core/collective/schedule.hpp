@@ -30,7 +30,9 @@ enum class Action : std::uint8_t {
   receive,  ///< Posts a receive from `peer` into `target`.
   await,    ///< Waits for the message in `slot`.
   detach,   ///< Checks the empty message in `slot` if it has ended, and else lets it end alone.
-  copy,     ///< From `source` to `target`, which may overlap.
+  /// Checks what earlier collectives have detached, and waits until at most `length` are left.
+  settle,
+  copy,  ///< From `source` to `target`, which may overlap.
   /// Combines `source` with `upper` into `target`, which may be either of them. If it is `source`,
   /// `upper` may be overwritten too.
   reduce,

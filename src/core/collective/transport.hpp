@@ -25,6 +25,14 @@ struct Envelope {
   bool synchronous = false;  ///< Whether a send ends only once a receive has matched it.
 };
 
+/// A receive that an earlier collective has not waited for.
+struct Detached {
+  int peer = 0;
+  Signature expected;
+  std::optional<Ending> ending;
+  std::size_t later_ones = 0;
+};
+
 /// No method waits. A post that is refused gives a message that has ended already.
 class Transport {
  public:
@@ -34,8 +42,10 @@ class Transport {
   /// Frees the slot of a message that has ended.
   virtual void release(Slot slot) = 0;
   /// Frees the slot of an empty message, which goes on. It must refuse if a receive's message has
-  /// arrived, and may refuse in order to limit their number. The message is then awaited.
-  virtual bool detach(Slot slot) = 0;
+  /// arrived. A receive joins a list that lasts from one collective of the group to the next.
+  virtual bool detach(Slot slot, Signature expected) = 0;
+  /// The oldest in that list. If it has ended, it is taken out.
+  virtual std::optional<Detached> oldest_detached() = 0;
   /// Asks that the message end soon, with or without success.
   virtual void cancel(Slot slot) = 0;
 

@@ -12,6 +12,9 @@ constexpr int nobody = TreeNode::no_parent;
 /// How many segments of a pipeline are in flight between two members.
 constexpr std::size_t pipeline_depth = 4;
 
+/// This limits how far the root of short broadcasts can run ahead, and so its requests.
+constexpr std::size_t most_detached = 1 << 16;
+
 /// From whom a member gets the values, and to whom it passes them on.
 struct Route {
   int source = nobody;
@@ -80,6 +83,7 @@ void pipeline(Builder& builder, std::size_t segments, const Fetch& fetch, const 
 void broadcast_short(Builder& builder) {
   const std::size_t length = builder.call.length;
   const Route route = route_in_spanning_tree(builder.topology, builder.call.root);
+  builder.allow_detached(most_detached);
   const Messages checks = builder.batch([&] {
     for (const int target : route.targets) builder.receive(target, {}, 0);
     if (route.source != nobody) builder.send(route.source, {}, 0);

@@ -29,6 +29,13 @@ bool CollectiveQueue::empty() {
   return last_ == nullptr;
 }
 
+void CollectiveQueue::settle_oldest_detached() {
+  detached_[settled_++].receive.reset();
+  if (2 * settled_ < detached_.size()) return;
+  detached_.erase(detached_.begin(),
+                  detached_.begin() + static_cast<std::ptrdiff_t>(std::exchange(settled_, 0)));
+}
+
 std::byte* CollectiveQueue::scratch(std::size_t length) {
   if (length > scratch_bytes_) {
     scratch_ = std::make_unique_for_overwrite<Line[]>(length / sizeof(Line) + 1);

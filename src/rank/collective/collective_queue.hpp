@@ -1,7 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
+#include "core/collective/signature.hpp"
+#include "rank/collective/detached_request.hpp"
 #include "rank/session/spin_lock.hpp"
 #include "rank/session/task.hpp"
 
@@ -26,6 +29,11 @@ class CollectiveQueue {
     Entry* next_ = nullptr;
   };
 
+  struct Detached {
+    DetachedRequest receive;
+    collective::Signature expected;
+  };
+
   void push(Entry& entry);
   /// Wakes the entry that is first because of it.
   void remove(Entry& entry, Session& session);
@@ -35,7 +43,15 @@ class CollectiveQueue {
   void note_gap() { has_gap_ = true; }
   [[nodiscard]] bool has_gap() const { return has_gap_; }
 
-  /// For the first entry. It is aligned to a cache line, and kept for later ones.
+  // The rest is for the first entry.
+
+  /// The receives that earlier entries have detached, oldest first.
+  [[nodiscard]] std::span<const Detached> detached() const {
+    return std::span{detached_}.subspan(settled_);
+  }
+  void add_detached(Detached newest) { detached_.push_back(std::move(newest)); }
+  void settle_oldest_detached();
+  /// It is aligned to a cache line, and kept for later ones.
   std::byte* scratch(std::size_t length);
 
  private:
@@ -46,6 +62,8 @@ class CollectiveQueue {
   SpinLock lock_;
   Entry* last_ = nullptr;
   std::atomic<bool> has_gap_ = false;
+  std::vector<Detached> detached_;
+  std::size_t settled_ = 0;  ///< So many at its front are empty.
   std::unique_ptr<Line[]> scratch_;
   std::size_t scratch_bytes_ = 0;
 };

@@ -49,10 +49,7 @@ class FailureHandler {
   };
 
   /// Nobody waits for the answer to a question that no longer matters.
-  struct Detach {
-    void operator()(RequestState* request) const { request->session->detach(*request); }
-  };
-  using Question = std::unique_ptr<RequestState, Detach>;
+  using Question = DetachedRequest;
 
   template <typename... Arguments>
   void describe(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -26,8 +26,7 @@ struct CollectiveHistory {
   std::optional<wire::Blame> heard;
   bool in_doubt = false;  ///< Whether `heard` is to be weighed once the culprit is a member.
   bool bade_farewell = false;
-  bool waited_for_culprit = false;      ///< For a write of it that may have been stuck here.
-  std::uint32_t detached_messages = 0;  ///< Since one was last awaited instead.
+  bool waited_for_culprit = false;  ///< For a write of it that may have been stuck here.
 };
 
 /// What the copies of one Group share.

@@ -3,9 +3,12 @@
 namespace orrery::rank {
 namespace {
 
-/// After so many detached messages, one is awaited. That limits how far the root of short
-/// broadcasts can run ahead. It is a prime, so that each of the root's neighbours has its turn.
-constexpr std::uint32_t most_detached = 65'521;
+std::optional<collective::Ending> ending_of(const RequestState& request) {
+  if (!request.finished()) return std::nullopt;
+  const Completion& done = request.completion;
+  const Rank peer = request.peer == any_source ? done.peer : request.peer;
+  return {{request.cause, peer.value, done.length, done.immediate, request.detail}};
+}
 
 }  // namespace
 
@@ -21,25 +24,28 @@ void RequestSlots::receive(Slot slot, const collective::Envelope& envelope, Byte
 }
 
 std::optional<collective::Ending> RequestSlots::ending(Slot slot) {
-  const RequestState& request = *Handles::state(requests_[slot]);
-  if (!request.finished()) return std::nullopt;
-  const Completion& done = request.completion;
-  const Rank peer = request.peer == any_source ? done.peer : request.peer;
-  return {{request.cause, peer.value, done.length, done.immediate, request.detail}};
+  return ending_of(*Handles::state(requests_[slot]));
 }
 
-bool RequestSlots::detach(Slot slot) {
+bool RequestSlots::detach(Slot slot, collective::Signature expected) {
   // Of two members that have sent to each other, at least one must see the other's message.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  std::uint32_t& detached = group_.history().detached_messages;
-  if (requests_[slot].test()) {
-    detached %= most_detached;
-    return false;
-  }
-  if (detached == most_detached) return false;
-  ++detached;
-  group_.session().detach(*Handles::release(std::move(requests_[slot])));
+  group_.session().progress();
+  if (ending(slot)) return false;
+  DetachedRequest request(Handles::release(std::move(requests_[slot])));
+  if (request->operation == Operation::receive)
+    group_.queue().add_detached({std::move(request), expected});
   return true;
+}
+
+std::optional<collective::Detached> RequestSlots::oldest_detached() {
+  const auto detached = group_.queue().detached();
+  if (detached.empty()) return std::nullopt;
+  const auto& [request, expected] = detached.front();
+  const collective::Detached oldest{request->peer.value, expected, ending_of(*request),
+                                    detached.size() - 1};
+  if (oldest.ending) group_.queue().settle_oldest_detached();
+  return oldest;
 }
 
 void RequestSlots::cancel(Slot slot) {

@@ -22,7 +22,8 @@ class RequestSlots final : public collective::Transport {
   void receive(Slot slot, const collective::Envelope& envelope, ByteSpan buffer) override;
   std::optional<collective::Ending> ending(Slot slot) override;
   void release(Slot slot) override { requests_[slot] = {}; }
-  bool detach(Slot slot) override;
+  bool detach(Slot slot, collective::Signature expected) override;
+  std::optional<collective::Detached> oldest_detached() override;
   void cancel(Slot slot) override;
 
  private:

@@ -13,8 +13,9 @@ plant(ResultBeforeTheSendsEnd "changed while it was being sent" plan.cpp
 plant(RootIsNotCompared "${disagreement}" signature.cpp "root = call.root %" "root = TAKEN ? 0 : call.root %")
 plant(NeighboursAreNotGreeted "${disagreement}" builder.cpp "    receive(neighbour, {}, 0);"
       "    if (TAKEN) return;\n    receive(neighbour, {}, 0);")
-plant(DetachWithoutALook "${disagreement}" in_flight.cpp "  if (!transport_.detach(slot))"
-      "  if (TAKEN) transport_.release(slot);\n  else if (!transport_.detach(slot))")
+plant(DetachWithoutALook "${disagreement}" in_flight.cpp "  if (!transport_.detach(slot, signature_))"
+      "  if (TAKEN) transport_.release(slot);\n  else if (!transport_.detach(slot, signature_))")
+plant(DetachedAreNotAwaited "has left a barrier|worked again|wrong" executor.cpp "settle(length)" "settle(TAKEN ? 99 : length)")
 plant(FailureLeavesItsMessages "in flight" in_flight.cpp "all &= withdraw(slot)" "all &= (TAKEN && slot > 0) || withdraw(slot)")
 plant(OwnValuesComeFirst "other bits" recursive_multiplying.cpp
       "    ascent.last = ascent.totals[index];"
@@ -31,7 +32,8 @@ plant(ExchangeBeginsWithoutABarrier "wrong parcels|${disagreement}" sparse_excha
       "first = executor_.advance()" "first = TAKEN ? Progress::finished : executor_.advance()")
 plant(NoFarewells "has not ended" topology.cpp "  std::vector<int> found;" "  std::vector<int> found;\n  if (TAKEN) return found;")
 
-# This one shows only where some members are in a broadcast, and others disagree.
+# These two show only where some members are in a broadcast, and others disagree.
 set(seeds_of_DetachWithoutALook --seed 13 --stride 48 --machines 2 --ranks-per-machine 1)
+set(seeds_of_DetachedAreNotAwaited --seed 13 --stride 48 --machines 4 --ranks-per-machine 1)
 
 write_planted_sources()

@@ -37,7 +37,7 @@ void Port::send(Slot slot, const Envelope& envelope, ByteView data) {
 
 void Port::receive(Slot slot, const Envelope& envelope, ByteSpan buffer) {
   std::ranges::fill(buffer, std::byte{0xee});
-  const Handle receive = occupy(slot, {.envelope = envelope, .buffer = buffer});
+  const Handle receive = occupy(slot, {.envelope = envelope, .buffer = buffer, .is_receive = true});
   if (closed_) return end(*receive, Cause::group_broken);
   const bool is_wildcard = envelope.peer == any_source.value;
   if (const Handle send = take_first(unexpected_, envelope.stream, envelope.peer, is_wildcard))
@@ -45,10 +45,20 @@ void Port::receive(Slot slot, const Envelope& envelope, ByteSpan buffer) {
   posted_.emplace(std::pair{envelope.stream, envelope.peer}, receive);
 }
 
-bool Port::detach(Slot slot) {
+bool Port::detach(Slot slot, Signature /*expected*/) {
   if (slots_.at(slot)->ending) return false;
+  if (slots_[slot]->is_receive) detached_.push_back(slots_[slot]);
   release(slot);
   return true;
+}
+
+std::optional<Detached> Port::oldest_detached() {
+  if (detached_.empty()) return std::nullopt;
+  const Operation& first = *detached_.front();
+  const Detached oldest{first.envelope.peer, first.envelope.signature, first.ending,
+                        detached_.size() - 1};
+  if (oldest.ending) detached_.pop_front();
+  return oldest;
 }
 
 void Port::arrive(const Handle& send) {

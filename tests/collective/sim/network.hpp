@@ -30,7 +30,8 @@ class Port : public Transport {
   void receive(Slot slot, const Envelope& envelope, ByteSpan buffer) override;
   std::optional<Ending> ending(Slot slot) override { return slots_.at(slot)->ending; }
   void release(Slot slot) override { slots_.at(slot).reset(); }
-  bool detach(Slot slot) override;
+  bool detach(Slot slot, Signature expected) override;
+  std::optional<Detached> oldest_detached() override;
   void cancel(Slot slot) override { end(*slots_.at(slot), Cause::cancelled); }
 
   /// Fails its receives, and all sends to it, for good.
@@ -55,6 +56,7 @@ class Port : public Transport {
     ByteSpan buffer;
     Bytes posted;  ///< What `data` held at the post.
     bool is_eager = false;
+    bool is_receive = false;
     std::optional<Ending> ending;
   };
   using Handle = std::shared_ptr<Operation>;
@@ -68,6 +70,7 @@ class Port : public Transport {
   static void end(Operation& operation, Cause cause);
 
   std::vector<Handle> slots_;
+  std::deque<Handle> detached_;
   Queue posted_;
   Queue unexpected_;
   bool closed_ = false;

@@ -77,7 +77,12 @@ class Trial {
     for (const Kind kind : {first, second, Kind::barrier})
       records_.emplace_back(Order::draw(random_, kind, size_));
     if (size_ == 1) fault_ = Fault::none;
-    if (fault_ == Fault::disagreement) dissent_.emplace(draw_dissent(random_, records_[0].order));
+    if (fault_ == Fault::disagreement) {
+      // The commonest mistake is to leave a call out.
+      const bool skips = second != first && random_.one_in(2);
+      dissent_.emplace(skips ? Order::draw(random_, second, size_)
+                             : draw_dissent(random_, records_[0].order));
+    }
     add_members();
     const Duration when = 1us * random_.below(random_.one_in(2) ? 300 : 10'000);
     if (fault_ == Fault::crash) network_.after(when, [this] { crash(); });

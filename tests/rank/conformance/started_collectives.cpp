@@ -273,6 +273,15 @@ TEST_F(CollectivesInFlight, ShortBroadcastsWithTwoRootsOrNoneFail) {
   }
 }
 
+/// Rank 2 leaves the broadcast out. Rank 1 must not take its term for that of the next call.
+TEST_F(CollectivesInFlight, NoneSucceedsAfterABroadcastThatAMemberHasSkipped) {
+  const Group three = must(group.split(size >= 3 && rank < 3 ? 0 : -1));
+  if (three.size() == 0) return;
+  std::int64_t value = 1;
+  if (rank != 2) std::ignore = three.broadcast(Rank{0}, {});
+  EXPECT_FALSE(three.allreduce(one(value), Reduction::sum));
+}
+
 TEST_F(CollectivesInFlight, BadArgumentsAreRefusedAndHarmNobody) {
   Numbers numbers(2 * size + 1);
   const std::span values{numbers};
