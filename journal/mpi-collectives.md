@@ -59,3 +59,21 @@ The first version was slower in three places, at 256 KB:
 
 That table has rank 0 as the root. A review timed another root, and found `MPI_Reduce` with a program's operator at 2.2 us against Open MPI's 0.3 for 4 B, and at 2,340 against 740 for 1 MB, since the result went through rank 0.
 The tree now has the root at its top if the operator commutes.
+
+## Planning them with Orrery's own schedules
+
+Once [Orrery's collectives were schedules](collectives-as-schedules.md), the allreduce, scans and reduce-scatter for a program's operator were built from those, and their steps run through Open MPI's `pml`.
+The code is in the parent of the commit "mpi: go back to the component's own reductions". It was right, but too slow to keep.
+
+Microseconds on four ranks with Open MPI's shared memory, on a busy host. Each run gives the best of 31 batches, and the table has the range of three alternating runs.
+
+| Call | 8 B, own | 8 B, planned | 256 KB, own | 256 KB, planned |
+|---|---|---|---|---|
+| `MPI_Allreduce` | 1.3 to 1.5 | 2.9 to 3.1 | 236 to 277 | 128 to 158 |
+| `MPI_Scan` | 0.4 to 0.6 | 3.0 to 3.2 | 124 to 154 | 115 to 154 |
+| `MPI_Reduce_scatter_block`, for each rank | 1.6 to 1.9 | 3.3 to 3.6 | 216 to 276 | 3,384 to 4,328 |
+
+The adapter planned each call anew and took new scratch for it, whose page faults probably explain the last figure. A short planned scan also waits for all ranks, where the chain lets the first run ahead.
+Its first version gave wrong values: it laid all scratch out as one array of the call's type, but the items of a type such as a matrix's column interleave, so only so many fit into one buffer.
+
+So MPI should call the public collectives, which keep their schedules and scratch, with packed values and an `Operator`. For that, a step whose result is its lower operand may always overwrite its upper one, as MPI's operators do.

@@ -17,12 +17,11 @@ Builder::Builder(const Call& of, const Topology& in, const Tuning& by, Schedule&
 }
 
 void Builder::check_by_barrier() {
-  owes_barrier_ = tuning.checks_agreement;
+  owes_barrier_ = true;
   stream_ = Stream::data;
 }
 
 void Builder::check_with_neighbours() {
-  if (!tuning.checks_agreement) return;
   const auto greet = [&](int neighbour) {
     receive(neighbour, {}, 0);
     send(neighbour, {}, 0);

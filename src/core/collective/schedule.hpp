@@ -72,8 +72,6 @@ struct Tuning {
   std::size_t segment = 4 << 20;
   /// How many peers a member deals with at once, where it has a message for each.
   std::size_t window = 32;
-  /// Without it, no message is added only to find members that disagree, and those may hang.
-  bool checks_agreement = true;
 };
 
 /// Replaces the contents of `schedule`, whose memory is used again. A sparse exchange gets that of

@@ -7,12 +7,10 @@ namespace {
 
 void construct(Module* module) {
   std::construct_at(&module->reserved_tags);
-  std::construct_at(&module->topology);
 }
 
 void destruct(Module* module) {
   std::destroy_at(&module->reserved_tags);
-  std::destroy_at(&module->topology);
 }
 
 OBJ_CLASS_INSTANCE(Module, mca_coll_base_module_t, construct, destruct);

@@ -3,9 +3,7 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 
-#include "core/collective/topology.hpp"
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::coll {
@@ -25,7 +23,6 @@ struct Module : mca_coll_base_module_t {
   Table inherited;
   /// How many tags have been reserved, for each root that `Schedule::reserve_channel` was given.
   std::map<int, std::uint32_t> reserved_tags;
-  std::optional<collective::Topology> topology;  ///< From the first planned reduction on.
 };
 
 }  // namespace orrery::mpi::coll

@@ -8,12 +8,13 @@
 #include <utility>
 
 #include "mpi/coll/exchanges.hpp"
-#include "mpi/coll/planned.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
 
-using collective::Kind;
+// A message between every two ranks pays if they are this few, or its bytes this many.
+constexpr int few_ranks = 4;
+constexpr std::size_t long_share = 1024;
 
 Block terms_of(const void* in, const Block& result) {
   return {in == MPI_IN_PLACE ? result.buffer : in, result.count, result.type};
@@ -83,6 +84,69 @@ void allreduce_between_groups(Schedule& schedule, const Block& terms, const Bloc
   broadcast_by_tree(schedule, result, 0, local);
 }
 
+/// The first ranks pair up until a power of two is left, and the odd one of a pair stands for both.
+void allreduce_by_recursive_doubling(Schedule& schedule, const Block& terms, const Block& result,
+                                     MPI_Op op) {
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  const int rank = channel.comm->c_my_rank;
+  const int size = ompi_comm_size(channel.comm);
+  const auto doublers = static_cast<int>(std::bit_floor(static_cast<unsigned>(size)));
+  const int pairs = size - doublers;
+  const bool is_paired = rank < 2 * pairs;
+  if (is_paired && rank % 2 == 0) {
+    send_and_wait(schedule, terms, rank + 1, channel);
+    return schedule.receive(result, rank + 1, channel);
+  }
+  schedule.copy(terms, result);
+  if (size == 1) return;
+  Block partial = result;
+  Block spare = schedule.scratch_like(result);
+  if (is_paired) {
+    receive_and_wait(schedule, spare, rank - 1, channel);
+    schedule.reduce(spare, partial, op);
+  }
+  const int index = is_paired ? rank / 2 : rank - pairs;
+  for (int bit = 1; bit < doublers; bit *= 2) {
+    const int other = index ^ bit;
+    const int peer = other < pairs ? 2 * other + 1 : other + pairs;
+    schedule.receive(spare, peer, channel);
+    send_and_wait(schedule, partial, peer, channel);
+    if (peer > rank) std::swap(partial, spare);
+    schedule.reduce(spare, partial, op);
+  }
+  if (is_paired) schedule.send(partial, rank - 1, channel);
+  schedule.copy(partial, result);
+}
+
+/// Each rank gets everybody's terms for its own share, and combines those.
+void reduce_scatter_directly(Schedule& schedule, const Block& terms, const Block& result,
+                             const int* counts, MPI_Op op) {
+  const Channel channel = schedule.ordered_channel();
+  const int rank = channel.comm->c_my_rank;
+  const int size = ompi_comm_size(channel.comm);
+  std::vector<Block> shares = schedule.scratches_like(result, result.is_empty() ? 0 : size);
+  for (int peer = 0; peer < std::ssize(shares); ++peer) {
+    if (peer != rank) schedule.receive(shares[peer], peer, channel);
+  }
+  Block own;
+  std::ptrdiff_t first = 0;
+  for (int peer = 0; peer < size; first += counts[peer++]) {
+    const Block share = terms.items(first, counts[peer]);
+    if (peer == rank) own = share;
+    if (peer != rank && !share.is_empty()) schedule.send(share, peer, channel);
+  }
+  if (result.is_empty()) return;
+  // The last share is overwritten, so it can't be the program's own terms.
+  if (rank == size - 1) {
+    schedule.copy(own, shares[rank]);
+  } else {
+    shares[rank] = own;
+  }
+  schedule.wait();
+  for (int peer = size - 2; peer >= 0; --peer) schedule.reduce(shares[peer], shares.back(), op);
+  schedule.copy(shares.back(), result);
+}
+
 }  // namespace
 
 void reduce(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
@@ -110,13 +174,13 @@ void allreduce(Schedule& schedule, const void* in, void* out, int count, MPI_Dat
                MPI_Op op) {
   const Block result(out, count, type);
   if (result.is_empty()) return;
-  const Block terms = terms_of(in, result);
-  if (OMPI_COMM_IS_INTER(schedule.comm()))
-    return allreduce_between_groups(schedule, terms, result, op);
-  add_planned_reduction(schedule, Kind::allreduce, terms, result, op);
+  const auto algorithm = OMPI_COMM_IS_INTER(schedule.comm()) ? allreduce_between_groups
+                                                             : allreduce_by_recursive_doubling;
+  algorithm(schedule, terms_of(in, result), result, op);
 }
 
-/// Between groups, a leader gets the whole result and scatters it.
+/// Between groups, and for short shares among many ranks, a leader gets the whole result and
+/// scatters it.
 void reduce_scatter(Schedule& schedule, const void* in, void* out, const int* counts,
                     MPI_Datatype type, MPI_Op op) {
   MPI_Comm comm = schedule.comm();
@@ -125,14 +189,17 @@ void reduce_scatter(Schedule& schedule, const void* in, void* out, const int* co
       terms_of(in, Block(out, std::accumulate(counts, counts + size, std::size_t{0}), type));
   if (terms.is_empty()) return;
   const Block result(out, counts[comm->c_my_rank], type);
-  if (OMPI_COMM_IS_INTRA(comm))
-    return add_planned_reduction(schedule, Kind::reduce_scatter, terms, result, op, counts);
+  if (OMPI_COMM_IS_INTRA(comm) && (size <= few_ranks || terms.bytes() / size >= long_share)) {
+    return reduce_scatter_directly(schedule, terms, result, counts, op);
+  }
   const Channel local = reserve_local_channel(schedule);
-  const Channel across = schedule.reserve_channel(comm);
-  const Block own = reduce_to_leader(schedule, terms, op, local);
+  const Channel across = OMPI_COMM_IS_INTER(comm) ? schedule.reserve_channel(comm) : Channel{};
+  Block total = reduce_to_leader(schedule, terms, op, local);
   if (comm->c_my_rank != 0) return schedule.receive(result, 0, local);
-  const Block total = schedule.scratch_like(terms);
-  swap_between_leaders(schedule, own, total, across);
+  if (OMPI_COMM_IS_INTER(comm)) {
+    const Block own = std::exchange(total, schedule.scratch_like(terms));
+    swap_between_leaders(schedule, own, total, across);
+  }
   std::ptrdiff_t first = counts[0];
   for (int rank = 1; rank < size; first += counts[rank++]) {
     schedule.send(total.items(first, counts[rank]), rank, local);
@@ -146,17 +213,38 @@ void reduce_scatter_block(Schedule& schedule, const void* in, void* out, int cou
   reduce_scatter(schedule, in, out, counts.data(), type, op);
 }
 
+/// The partial result passes along the ranks.
 void scan(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type, MPI_Op op) {
   const Block result(out, count, type);
-  if (!result.is_empty())
-    add_planned_reduction(schedule, Kind::scan, terms_of(in, result), result, op);
+  if (result.is_empty()) return;
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  const int rank = channel.comm->c_my_rank;
+  schedule.copy(terms_of(in, result), result);
+  if (rank > 0) {
+    const Block earlier = schedule.scratch_like(result);
+    receive_and_wait(schedule, earlier, rank - 1, channel);
+    schedule.reduce(earlier, result, op);
+  }
+  if (rank + 1 < ompi_comm_size(channel.comm)) schedule.send(result, rank + 1, channel);
 }
 
 void exscan(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type,
             MPI_Op op) {
   const Block result(out, count, type);
-  if (!result.is_empty())
-    add_planned_reduction(schedule, Kind::exclusive_scan, terms_of(in, result), result, op);
+  if (result.is_empty()) return;
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  const int rank = channel.comm->c_my_rank;
+  const bool is_last = rank + 1 == ompi_comm_size(channel.comm);
+  if (rank == 0) {
+    if (!is_last) schedule.send(terms_of(in, result), 1, channel);
+    return;
+  }
+  if (is_last) return schedule.receive(result, rank - 1, channel);
+  const Block partial = schedule.scratch_like(result);
+  schedule.copy(terms_of(in, result), partial);
+  receive_and_wait(schedule, result, rank - 1, channel);
+  schedule.reduce(result, partial, op);
+  schedule.send(partial, rank + 1, channel);
 }
 
 }  // namespace orrery::mpi::coll

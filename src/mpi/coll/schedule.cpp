@@ -115,14 +115,9 @@ void Schedule::wait() {
   add({.kind = Step::Kind::wait});
 }
 
-void Schedule::wait_for(std::size_t message) {
-  add({.kind = Step::Kind::wait, .message = message});
-}
-
 void Schedule::add(const Step& step) {
   if (mode_ == Mode::blocking) {
-    if (step.message && !has_failed()) await_end(posted_[*step.message]);
-    if (step.kind == Step::Kind::wait && !step.message) finish();
+    if (step.kind == Step::Kind::wait) finish();
     if (!has_failed()) note(take(step));
     return;
   }
@@ -146,11 +141,8 @@ void Schedule::rewind() {
 
 bool Schedule::advance() {
   for (; next_ < steps_.size() && !has_failed(); ++next_) {
-    const Step& step = steps_[next_];
-    if (step.kind == Step::Kind::wait &&
-        !(step.message ? has_ended(posted_[*step.message]) : reap()))
-      return false;
-    note(take(step));
+    if (steps_[next_].kind == Step::Kind::wait && !reap()) return false;
+    note(take(steps_[next_]));
   }
   return reap();
 }
@@ -161,7 +153,7 @@ int Schedule::finish() {
 }
 
 int Schedule::take(const Step& step) {
-  const auto& [kind, peer, from, to, channel, op, message] = step;
+  const auto& [kind, peer, from, to, channel, op] = step;
   MPI_Request request = nullptr;
   int error = MPI_SUCCESS;
   switch (kind) {
@@ -175,7 +167,7 @@ int Schedule::take(const Step& step) {
       break;
     case Step::Kind::copy: return coll::copy(from, to);
     case Step::Kind::reduce: return apply(from, to, op);
-    case Step::Kind::wait: return message ? posted_[*message]->req_status.MPI_ERROR : MPI_SUCCESS;
+    case Step::Kind::wait: return MPI_SUCCESS;
   }
   if (error == MPI_SUCCESS) posted_.push_back(request);
   return error;

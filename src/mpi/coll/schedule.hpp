@@ -7,7 +7,6 @@
 
 #include <array>
 #include <memory_resource>
-#include <optional>
 #include <vector>
 
 #include "mpi/coll/block.hpp"
@@ -53,8 +52,6 @@ class Schedule {
   void reduce(const Block& left, const Block& right, MPI_Op op);
   /// The later steps wait until all earlier messages have completed. The schedule ends with one.
   void wait();
-  /// The same for one message. They are counted from 0, since the start or the last `wait`.
-  void wait_for(std::size_t message);
 
   /// Makes ready to take the steps from the first.
   void rewind();
@@ -75,7 +72,6 @@ class Schedule {
     Block to = {};
     Channel channel = {};
     MPI_Op op = nullptr;
-    std::optional<std::size_t> message = {};  ///< For a wait that is not for all.
   };
 
   void add(const Step& step);
