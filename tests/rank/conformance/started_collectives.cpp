@@ -41,8 +41,8 @@ class CollectivesInFlight : public Conformance {
     std::vector<Part> parts;
     Buffer bytes;
 
-    std::span<std::byte> of(int rank) {
-      return std::span{bytes}.subspan(parts[rank].offset, parts[rank].length);
+    std::span<std::byte> of(int member) {
+      return std::span{bytes}.subspan(parts[member].offset, parts[member].length);
     }
   };
   [[nodiscard]] Ragged ragged(std::size_t count, int shift = 0) const {
@@ -333,6 +333,7 @@ TEST_F(CollectivesInFlight, ThreadsThatDuplicateAtOnceNeverShareAContext) {
   std::vector<Context> contexts(3 * each);
   {
     std::vector<std::jthread> threads;
+    threads.reserve(3);
     for (int thread = 0; thread < 3; ++thread) {
       threads.emplace_back([&, thread, parent = must(group.duplicate())] {
         for (Context& made : std::span{contexts}.subspan(thread * each, each))
