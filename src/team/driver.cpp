@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <bitset>
-
 #include "base/secret.hpp"
 #include "rank/api/errors.hpp"
 
@@ -137,14 +135,9 @@ Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
     if (!group) return tl::unexpected(group.error());
     attempt.agreeing = std::move(*group);
   }
-  // The AND of a bit is its minimum.
-  std::bitset<64> bits(agreement.bits);
-  std::array<std::uint32_t, bits.size()> flags{};
-  for (std::size_t bit = 0; bit < bits.size(); ++bit) flags[bit] = bits[bit] ? 1 : 0;
-  if (auto done = attempt.agreeing->allreduce(std::span(flags), Reduction::minimum); !done)
-    return done;
-  for (std::size_t bit = 0; bit < bits.size(); ++bit) bits[bit] = flags[bit] != 0;
-  agreement.bits = bits.to_ullong();
+  auto combined =
+      attempt.agreeing->allreduce(std::span(&agreement.bits, 1), Reduction::bitwise_and);
+  if (!combined) return combined;
   {
     const Lock lock(mutex_);
     if (!is_current(*attempt.view)) return revoked(*attempt.view);
