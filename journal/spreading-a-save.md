@@ -34,3 +34,15 @@ Times are from the first error until the last rank has got so far, in seconds.
 as a simulation with fixed arrays does. A program that makes such buffers anew pays about 0.5 s more. The wrong guess was that the leader's wait of 0.25 s for suspects was the main cost:
 it now shrinks to 60 ms if the others answer quickly, but in these runs they didn't.
 A rank also can't drop its transfers with the silent machine until its own lease has run out, which took up to 0.46 s longer than the first.
+
+## Ten times the state, and a trial that showed nothing
+
+Three more runs had a further change: each process opens its next endpoint ahead, and a spare touches one shard's memory ahead. Their host was starved, and the change is not in the product, since no gain was shown.
+
+| Run | Time that the cores waited for the host | Outcome |
+|---|---|---|
+| Full, 10 steps, buffers made anew | 478 s in 86 s | Steps of up to 5.3 s, and 1.56 s from the error to the step. |
+| Full, 70 steps | 1,430 s in 180 s | Cut off at that time, with no result. |
+| 640 MB a rank, 3 x 4 ranks on 4 cores each, 20 steps | 53 s in 106 s | Saving added 22% to the mean step, and the slowest took 1,797 ms against 640. From the error, 3.9 s to the state and 4.4 s to the step. The answer was right. |
+
+The full layout would need about 140 GB for that state. No run was long enough for a true p99, which needs 300 steps.
