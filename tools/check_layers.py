@@ -6,20 +6,23 @@ import sys
 from pathlib import Path
 
 # What each folder may include beside itself. "types" is include/orrery/*types.hpp, the vocabulary
-# that every layer shares, and "interface" is the rest of include/orrery.
+# that every layer shares, and "interface" is the rest of include/orrery. "match" is src/core/match,
+# which ranks run too.
 _BOTTOM = {"types", "base", "wire"}
-_BELOW_LAUNCH = _BOTTOM | {"core", "os", "ipc", "agent", "bootstrap", "interface", "rank"}
+_CORE = _BOTTOM | {"match", "core"}
+_BELOW_LAUNCH = _CORE | {"os", "ipc", "agent", "bootstrap", "interface", "rank"}
 MAY_INCLUDE = {
     "types": set(),
     "interface": {"types"},
     "base": {"types"},
     "wire": {"types", "base"},
-    "core": _BOTTOM,
+    "match": _BOTTOM,
+    "core": _CORE,
     "os": _BOTTOM,
     "ipc": _BOTTOM,
-    "agent": _BOTTOM | {"core", "os", "ipc"},
-    "bootstrap": _BOTTOM | {"core", "os", "ipc", "agent"},
-    "rank": _BOTTOM | {"os", "ipc", "bootstrap", "interface"},
+    "agent": _CORE | {"os", "ipc"},
+    "bootstrap": _CORE | {"os", "ipc", "agent"},
+    "rank": _BOTTOM | {"match", "os", "ipc", "bootstrap", "interface"},
     "team": _BOTTOM | {"interface", "rank"},
     "provider": _BOTTOM | {"os", "ipc", "bootstrap", "interface", "rank"},
     "mpi": _BOTTOM | {"interface"},
@@ -47,6 +50,8 @@ def layer_of(name):
         return "collective"
     if name in ("orrery/types.hpp", "orrery/collective_types.hpp"):
         return "types"
+    if name.startswith("core/match/"):
+        return "match"
     folder = name.partition("/")[0]
     return "interface" if folder == "orrery" else folder
 
@@ -55,7 +60,7 @@ def objection(layer, included):
     """Why a file of the layer may not include that name, or None."""
     if ".." in included.split("/"):
         return "includes are written from the top of src/, include/ or the repository"
-    if layer in ("collective", "core") and OUTSIDE_WORLD.fullmatch(included):
+    if layer in ("collective", "match", "core") and OUTSIDE_WORLD.fullmatch(included):
         return "the core has no sockets or threads"
     other = layer_of(included)
     if other in MAY_INCLUDE and other != layer and other not in MAY_INCLUDE[layer]:

@@ -295,6 +295,8 @@ orrery_request* orrery_receive(const orrery_group* group, int32_t from, uint64_t
                                uint64_t ignore, void* buffer, size_t length);
 orrery_cause orrery_probe(const orrery_group* group, int32_t from, uint64_t tag, uint64_t ignore,
                           int64_t timeout, orrery_completion* message, orrery_error* error);
+orrery_request* orrery_start_probe(const orrery_group* group, int32_t from, uint64_t tag,
+                                   uint64_t ignore);
 orrery_cause orrery_probe_and_claim(const orrery_group* group, int32_t from, uint64_t tag,
                                     uint64_t ignore, int64_t timeout, orrery_claim** claim,
                                     orrery_completion* message, orrery_error* error);

@@ -291,6 +291,9 @@ class Group {
   /// Describes the message that such a receive would get. Fails with `no_message` if there is
   /// none within the timeout.
   Result<Completion> probe(Rank from, TagFilter filter, Timeout timeout = {}) const;
+  /// As `probe`, but it finishes when there is such a message, and can be waited for or cancelled
+  /// as a receive can.
+  Request start_probe(Rank from, TagFilter filter) const;
   /// As `probe`, but no other receive can get the message afterwards.
   Result<Claim> claim(Rank from, TagFilter filter, Timeout timeout = {}) const;
 

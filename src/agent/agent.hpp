@@ -9,6 +9,7 @@
 #include "agent/control_threads.hpp"
 #include "agent/copy_executor.hpp"
 #include "agent/insight/instruments.hpp"
+#include "agent/insight/rank_status.hpp"
 #include "agent/ledger_file.hpp"
 #include "agent/network.hpp"
 #include "agent/polling_threads.hpp"
@@ -102,6 +103,18 @@ class Agent final : core::Host {
   }
   void announce(core::SessionId session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
+  }
+  void notify(core::SessionId session, ByteView notice, ByteView payload, bool is_urgent) override {
+    // A message counts for the post of its receive too.
+    operations_ += 2;
+    sessions_[session].reporter.notify(notice, payload, is_urgent);
+  }
+  const wire::MatcherStatus* status_of(core::SessionId session) override {
+    return &sessions_[session].channel.matcher;
+  }
+  void add_to(wire::Snapshot& snapshot, core::SessionId session, wire::Slot slot,
+              std::size_t share) override {
+    add_rank_status(snapshot, slot, sessions_[session].channel, share, engine_time());
   }
   void acquaint(core::SessionId session, const wire::PeerReport& report) override {
     announce(session, report);

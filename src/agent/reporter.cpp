@@ -7,13 +7,26 @@ constexpr std::size_t batch_bytes = 8 * kibibyte;
 
 }  // namespace
 
+/// A round's first record goes out at once, as it may be all that the rank waits for.
+inline void Reporter::write(ByteView head, ByteView payload, bool is_watched) {
+  if (!backlog_.empty() || !writer_.stage_bytes(head, payload))
+    return backlog_.append(head, payload);
+  if (is_watched) fresh_end_ = writer_.position();
+  if (!std::exchange(written_, true) || writer_.staged_bytes() >= batch_bytes) writer_.publish();
+}
+
 void Reporter::complete(wire::CompletionReport report, ByteView payload) {
   report.unplaced = static_cast<std::uint32_t>(payload.size());
-  write_in_order(report, payload);
+  write(bytes_of(report), payload, !payload.empty());
 }
 
 void Reporter::announce(const wire::PeerReport& report) {
-  write_in_order(report);
+  write(bytes_of(report), {}, true);
+}
+
+void Reporter::notify(ByteView notice, ByteView payload, bool is_urgent) {
+  is_urgent_ |= is_urgent;
+  write(notice, payload, true);
 }
 
 std::optional<Instant> Reporter::next_visit(Instant now) const {
@@ -22,67 +35,57 @@ std::optional<Instant> Reporter::next_visit(Instant now) const {
   return lying_ ? std::optional{lying_->due} : std::nullopt;
 }
 
-template <typename Report>
-void Reporter::write_in_order(const Report& report, ByteView payload) {
-  if (backlog_.empty() && write(report, payload)) return;
-  backlog_.append(bytes_of(report));
-  backlog_.append(payload);
-  backlog_payload_bytes_ += payload.size();
-}
-
-/// A round's first report goes out at once, as it may be all that the rank waits for.
-template <typename Report>
-bool Reporter::write(const Report& report, ByteView payload) {
-  if (!writer_.stage(report, payload)) return false;
-  if (!payload.empty()) fresh_end_ = writer_.position();
-  if (!std::exchange(written_, true) || writer_.staged_bytes() >= batch_bytes) writer_.publish();
-  return true;
-}
-
 void Reporter::catch_up(Instant now) {
   if (!backlog_.empty()) write_backlog();
   writer_.publish();
-  if (!backlog_.empty() && std::exchange(called_at_, full_at_) != full_at_)
-    channel_.call_progress_thread();
-  watch_payloads(now);
-
-  if (!std::exchange(written_, false)) return;
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (channel_.rank_asleep.load(std::memory_order_relaxed) != 0) {
-    ipc::wake_rank(channel_.rank_asleep);
-  } else if (channel_.has_tasks.load(std::memory_order_relaxed) != 0 &&
-             channel_.is_waiting.load(std::memory_order_relaxed) == 0) {
-    channel_.call_progress_thread();
-  }
+  watch_records(now);
+  if (std::exchange(written_, false)) wake_rank(now);
 }
 
 void Reporter::write_backlog() {
   full_at_ = released();
-  while (!backlog_.empty()) {
-    ByteView rest = backlog_.bytes();
-    if (static_cast<wire::ReportKind>(rest.front()) == wire::ReportKind::completion) {
-      const auto report = take<wire::CompletionReport>(rest).value();
-      if (!write(report, rest.first(report.unplaced))) return;
-      rest = rest.subspan(report.unplaced);
-      backlog_payload_bytes_ -= report.unplaced;
-    } else if (!write(take<wire::PeerReport>(rest).value())) {
-      return;
-    }
-    backlog_.drop_front(backlog_.size() - rest.size());
+  if (backlog_.move_into(writer_)) {
+    written_ = true;
+    fresh_end_ = writer_.position();
   }
-  backlog_.trim(mebibyte);
+  channel_.reports_wait.store(backlog_.empty() ? 0 : 1, std::memory_order_relaxed);
+  if (!backlog_.empty() && channel_.is_waiting.load() == 0 &&
+      std::exchange(called_at_, full_at_) != full_at_) {
+    call_progress_thread();
+  }
 }
 
-/// The rank's position is read only when payloads are due, as that takes its cache line.
-void Reporter::watch_payloads(Instant now) {
-  if (lying_ && now >= lying_->due) {
-    if (released() < lying_->end) {
-      channel_.call_progress_thread();
-      fresh_end_ = 0;
+void Reporter::wake_rank(Instant now) {
+  const bool is_urgent = std::exchange(is_urgent_, is_urgent_ && !backlog_.empty());
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  ipc::wake_rank(channel_.rank_asleep);
+  if (!is_urgent && channel_.has_tasks.load(std::memory_order_relaxed) == 0) return;
+  if (channel_.is_waiting.load(std::memory_order_relaxed) != 0) return;
+  // An application that polls would only lose its core to the progress thread.
+  const bool is_given_time = lying_ && lying_->is_urgent;
+  if (channel_.has_looked.exchange(0) == 0 && !is_given_time) return call_progress_thread();
+  const Instant due = now + urgent_lying_limit;
+  lying_ = Lying{writer_.position(), lying_ ? std::min(lying_->due, due) : due, true};
+  fresh_end_ = 0;
+}
+
+/// The rank's position is seldom read, as that takes its cache line.
+void Reporter::watch_records(Instant now) {
+  if (lying_ && (now >= lying_->due || lying_->is_urgent)) {
+    if (released() >= lying_->end) {
+      lying_.reset();
+    } else if (now >= lying_->due) {
+      call_progress_thread();
     }
-    lying_.reset();
   }
   if (!lying_ && fresh_end_ != 0) lying_ = Lying{std::exchange(fresh_end_, 0), now + lying_limit};
+}
+
+/// That thread reads all that has been published.
+void Reporter::call_progress_thread() {
+  channel_.call_progress_thread();
+  lying_.reset();
+  fresh_end_ = 0;
 }
 
 }  // namespace orrery::agent

@@ -1,32 +1,38 @@
-// Gets completions, and the small payloads that come with them, into one rank's report ring.
+// Gets completions, notices and their payloads into one rank's report ring, and has them read.
 #pragma once
 
 #include <optional>
 
-#include "base/byte_queue.hpp"
 #include "ipc/channel.hpp"
+#include "ipc/ring_backlog.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::agent {
 
-/// The rank copies each payload from the ring to its buffer. If its application doesn't come for
-/// them soon, its progress thread is called, so they are in place whether or not it ever looks.
+/// The rank matches each message and copies each payload itself. If its application doesn't come
+/// for them soon, its progress thread is called, so they are in place whether or not it ever looks.
 ///
-/// When the ring is full, reports wait here until that thread has made room. There is at most one
-/// for each of the rank's requests, and `backlog_limit` bounds the rest.
+/// When the ring is full, records wait here until that thread has made room. There is at most one
+/// completion for each of the rank's requests, the engine's credit bounds the messages, and
+/// `backlog_limit` bounds the rest.
 class Reporter {
  public:
+  /// Four times the budget for unexpected payloads takes its place, if that is more.
   static constexpr std::size_t backlog_limit =
       2 * sizeof(wire::CompletionReport) * wire::request_limit;
-  /// How long a payload may lie in the ring before the progress thread is called.
+  /// How long a payload or a notice may lie in the ring before the progress thread is called.
   static constexpr Duration lying_limit = 4ms;
+  /// The same for what another rank or a task waits for, if the application has looked lately. If
+  /// it hasn't, the thread is called at once.
+  static constexpr Duration urgent_lying_limit = 200us;
 
   explicit Reporter(ipc::Channel& channel) : channel_(channel), writer_(channel.reports) {}
 
-  /// False while so many payloads wait for room that the next is better written to its buffer.
-  [[nodiscard]] bool takes_payload() const { return backlog_payload_bytes_ < 4 * mebibyte; }
+  /// False while so much waits for room that a read's payload is better written to its buffer.
+  [[nodiscard]] bool takes_payload() const { return backlog_.bytes() < 4 * mebibyte; }
   void complete(wire::CompletionReport report, ByteView payload);
   void announce(const wire::PeerReport& report);
+  void notify(ByteView notice, ByteView payload, bool is_urgent);
 
   /// Ends a round of reports, and wakes the rank if it sleeps.
   void flush(Instant now) {
@@ -34,22 +40,25 @@ class Reporter {
   }
   /// When `flush` must be called again, though nothing else happens.
   [[nodiscard]] std::optional<Instant> next_visit(Instant now) const;
-  [[nodiscard]] bool overflows() const { return backlog_.size() > backlog_limit; }
+  [[nodiscard]] bool overflows(std::uint64_t unexpected_bytes) const {
+    return backlog_.bytes() > backlog_limit && backlog_.bytes() / 4 > unexpected_bytes;
+  }
 
  private:
-  /// Payloads that the rank may not have taken yet.
+  /// Records that the rank may not have taken yet.
   struct Lying {
     std::uint64_t end;  ///< In the ring.
     Instant due;
+    bool is_urgent = false;
   };
 
-  template <typename Report>
-  void write_in_order(const Report& report, ByteView payload = {});
-  template <typename Report>
-  bool write(const Report& report, ByteView payload = {});
+  /// A watched record must be read even if the application makes no call.
+  void write(ByteView head, ByteView payload, bool is_watched);
   void catch_up(Instant now);
   void write_backlog();
-  void watch_payloads(Instant now);
+  void wake_rank(Instant now);
+  void watch_records(Instant now);
+  void call_progress_thread();
   [[nodiscard]] std::uint64_t released() const {
     return channel_.reports.released.load(std::memory_order_acquire);
   }
@@ -57,14 +66,14 @@ class Reporter {
   ipc::Channel& channel_;
   ipc::RingWriter writer_;
   bool written_ = false;
+  bool is_urgent_ = false;  ///< An urgent notice is among those written, or in the backlog.
 
-  ByteQueue backlog_;  ///< Reports, each followed by its payload.
-  std::size_t backlog_payload_bytes_ = 0;
+  ipc::RingBacklog backlog_;
   std::uint64_t full_at_ = 0;             ///< Where the rank stood when the backlog was last tried.
   std::uint64_t called_at_ = UINT64_MAX;  ///< Where it stood when a full ring last had it called.
 
   std::optional<Lying> lying_;
-  std::uint64_t fresh_end_ = 0;  ///< The end of the last payload that is not in `lying_`, or 0.
+  std::uint64_t fresh_end_ = 0;  ///< The end of the last watched record not in `lying_`, or 0.
 };
 
 }  // namespace orrery::agent

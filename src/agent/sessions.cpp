@@ -114,23 +114,25 @@ std::size_t Sessions::take_commands(Session& session) {
     return 1;
   }
   std::size_t count = 0;
-  core::CommandBatch turn = engine_.batch_for(*session.endpoint);
-  // A lone command has nothing to overlap with, so the first is never looked at ahead.
-  for (std::size_t until_look = 1; session.endpoint != nullptr && !session.ended; --until_look) {
+  core::CommandBatch turn = engine_.command_batch();
+  while (session.endpoint != nullptr && !session.ended) {
     ipc::RingReader reader = session.commands;
-    if (until_look == 0) {
-      until_look = engine_.lookahead().at_commands(*session.endpoint,
-                                                   [reader]() mutable { return reader.read(); });
-    }
     const ByteView record = reader.read();
     if (record.empty() || !turn.admits(record)) break;
     session.commands = reader;
     ++count;
-    if (!engine_.command(*session.endpoint, record)) end(session);
+    if (!execute(*session.endpoint, record)) end(session);
   }
   session.commands.release();
   // A turn that only prepared for its first command is work too.
   return std::max<std::size_t>(count, 1);
+}
+
+bool Sessions::execute(core::Endpoint& endpoint, ByteView record) {
+  if (static_cast<wire::CommandKind>(record.front()) != wire::CommandKind::trace)
+    return engine_.command(endpoint, record);
+  const auto command = take<wire::TraceCommand>(record);
+  return command && engine_.tracer().relay(endpoint.id, command->event);
 }
 
 void Sessions::flush(Instant now) {
@@ -144,7 +146,8 @@ void Sessions::tick(Instant now) {
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];
     session.couriers.trim();
-    if (session.reporter.overflows() || session.is_exiting()) end(session);
+    if (session.reporter.overflows(settings_.unexpected_bytes) || session.is_exiting())
+      end(session);
     if (session.ended || session.endpoint == nullptr) continue;
     session.channel.dropped_sends.store(engine_.dropped_sends(*session.endpoint),
                                         std::memory_order_relaxed);
@@ -281,11 +284,15 @@ void Sessions::admit(Newcomer& newcomer) {
   poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   doorbells_.watch(session->doorbell, EPOLLIN | EPOLLET, {Source::doorbell});
   cores_.add_rank(cores_of(process));
+  // The matcher starts no receive before it has read what the engine has just written.
+  session->reporter.flush(Clock::now());
   lenders_.add(session->mapping);
   const wire::AttachReply reply{
       .restarted = attached->restarted,
       .cores = plan_.cores,
+      .traces = engine_.tracer().recording(),
       .self = attached->id,
+      .unexpected_bytes = settings_.unexpected_bytes,
       .address = attached->address,
       .proof = plan_.secret.prove(wire::agent_purpose, {newcomer.request.nonce})};
   std::vector handed{session->doorbell.get(), own_process_.get(), table_file_.get(),

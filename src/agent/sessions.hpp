@@ -109,6 +109,8 @@ class Sessions {
   tl::expected<core::Engine::Attached, wire::AttachRefusal> attach(const Newcomer& newcomer);
   void refuse(const Descriptor& socket, wire::AttachRefusal refusal) const;
   std::size_t take_commands(Session& session);
+  /// False if the command is malformed.
+  bool execute(core::Endpoint& endpoint, ByteView record);
   void announce(ipc::AgentState state);
   void end(Session& session);
   void remove_ended();

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <array>
-#include <memory>
-#include <vector>
+
+#include "base/reserve.hpp"
 
 namespace orrery {
 
@@ -14,7 +14,7 @@ class ChunkedArray {
  public:
   /// To at least `count` values, of which the new ones are value-initialised.
   void grow_to(std::size_t count) {
-    while (size() < count) chunks_.push_back(std::make_unique<Chunk>());
+    while (size() < count) chunks_.push_back(reserve::make_unique<Chunk>());
   }
 
   Value& operator[](std::size_t index) {
@@ -29,7 +29,7 @@ class ChunkedArray {
  private:
   using Chunk = std::array<Value, chunk_size>;
 
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  reserve::Vector<reserve::Unique<Chunk>> chunks_;
 };
 
 }  // namespace orrery

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/chunked_array.hpp"
 
@@ -48,7 +47,7 @@ class Pool {
 
  private:
   ChunkedArray<Value, chunk_size> objects_;
-  std::vector<PoolIndex> vacant_;
+  reserve::Vector<PoolIndex> vacant_;
   PoolIndex extent_ = 0;
 };
 

@@ -1,2 +1,3 @@
 add_subdirectory(collective)
-orrery_layer(core orrery_wire absl::btree absl::function_ref absl::flat_hash_map absl::flat_hash_set)
+add_subdirectory(match)
+orrery_layer(core orrery_match absl::btree)

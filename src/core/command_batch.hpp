@@ -13,43 +13,23 @@ class CommandBatch {
   /// A command that starts a fetch brings over ten times the work, though in later rounds.
   static constexpr std::size_t most_pulls = 16;
 
-  CommandBatch(Endpoint& endpoint, Directory& directory, const Puller& puller,
-               BatchLimit batch_limit)
-      : endpoint_(endpoint),
-        directory_(directory),
-        puller_(puller),
-        pull_limit_(puller.size() + most_pulls),
-        batch_limit_(batch_limit) {}
+  CommandBatch(const Puller& puller, BatchLimit batch_limit)
+      : puller_(puller), pull_limit_(puller.size() + most_pulls), batch_limit_(batch_limit) {}
 
   /// If so, the command must be offered to the engine next. If not, the turn is over.
   bool admits(ByteView record) {
-    return ++commands_ <= most_commands && puller_.size() < pull_limit_ && has_time_for(record) &&
-           (endpoint_.envelopes <= UnexpectedQueue::indexing_step || is_prepared_for(record));
+    return ++commands_ <= most_commands && puller_.size() < pull_limit_ && has_time_for(record);
   }
 
  private:
-  /// One acknowledgement, say, may put a million messages through matching.
+  /// One acknowledgement, say, may concern every peer of the job.
   bool has_time_for(ByteView record) {
     using enum wire::CommandKind;
     const auto kind = static_cast<wire::CommandKind>(record.front());
-    const bool is_transfer = kind == send || kind == receive || kind == access;
+    const bool is_transfer = kind == send || kind == access || kind >= fetch;
     return is_transfer ? batch_limit_.admits() : batch_limit_.admits_long_item();
   }
 
-  /// A receive that has to walk a deep queue does so over as many turns as it takes.
-  bool is_prepared_for(ByteView record) {
-    const auto receive = take<wire::ReceiveCommand>(record);
-    if (!receive || receive->kind != wire::CommandKind::receive) return true;
-    const Pattern pattern{directory_.peer_named(receive->source), receive->tag, receive->ignore};
-    UnexpectedQueue& queue = endpoint_.queues(receive->context).unexpected;
-    while (!queue.prepare_for(pattern)) {
-      if (!batch_limit_.admits_long_item()) return false;
-    }
-    return true;
-  }
-
-  Endpoint& endpoint_;
-  Directory& directory_;
   const Puller& puller_;
   const std::size_t pull_limit_;
   BatchLimit batch_limit_;

@@ -8,14 +8,16 @@ namespace orrery::core {
 
 bool Engine::command(Endpoint& endpoint, ByteView record) {
   using namespace wire;
-  if (record.empty() || endpoint.leave_request) return false;
+  if (record.empty()) return false;
+  const auto kind = static_cast<CommandKind>(record.front());
+  // A leaver's matcher may still answer the notices that were on their way to it.
+  if (endpoint.leave_request)
+    return kind >= CommandKind::fetch || kind == CommandKind::close_contexts;
   // A command is a sign of life.
   if (endpoints_.seat_of(endpoint).member.state == wire::MemberState::stopped)
     rank_watched(endpoint, Silence(tick_interval));
-  switch (static_cast<CommandKind>(record.front())) {
+  switch (kind) {
     case CommandKind::send: return decode<SendCommand>(endpoint, record);
-    case CommandKind::receive: return decode<ReceiveCommand>(endpoint, record);
-    case CommandKind::receive_claimed: return decode<ReceiveClaimedCommand>(endpoint, record);
     case CommandKind::cancel: return decode<CancelCommand>(endpoint, record);
     case CommandKind::access: return decode<AccessCommand>(endpoint, record);
     case CommandKind::expose: return decode<ExposeCommand>(endpoint, record);
@@ -28,8 +30,27 @@ bool Engine::command(Endpoint& endpoint, ByteView record) {
     case CommandKind::leave: return decode<LeaveCommand>(endpoint, record);
     case CommandKind::close_contexts: return decode<CloseContextsCommand>(endpoint, record);
     case CommandKind::break_groups: return decode<BreakGroupsCommand>(endpoint, record);
+    default: return matchers_command(endpoint, kind, record);
   }
-  return false;
+}
+
+bool Engine::matchers_command(Endpoint& endpoint, wire::CommandKind kind, ByteView record) {
+  using namespace wire;
+  const auto to = [&]<typename Command>(auto& part, const std::optional<Command>& command) {
+    return command && part.execute(endpoint, *command);
+  };
+  switch (kind) {
+    case CommandKind::fetch: return to(rendezvous_, take<FetchCommand>(record));
+    case CommandKind::collect: return to(rendezvous_, take<CollectCommand>(record));
+    case CommandKind::release: return to(rendezvous_, take<ReleaseCommand>(record));
+    case CommandKind::verdict: return to(receiver_, take<VerdictCommand>(record));
+    case CommandKind::search: return to(backpressure_, take<SearchCommand>(record));
+    case CommandKind::watch: return decode<WatchCommand>(endpoint, record);
+    case CommandKind::drained: return decode<DrainedCommand>(endpoint, record);
+    case CommandKind::echo: return decode<EchoCommand>(endpoint, record);
+    case CommandKind::credit: admission_.review(endpoint); return true;
+    default: return false;
+  }
 }
 
 /// The command is copied out first, since the rank can still write to the record.
@@ -38,8 +59,6 @@ bool Engine::decode(Endpoint& endpoint, ByteView record) {
   auto command = take<Command>(record);
   if (!command) return false;
   if constexpr (requires { command->peer; }) command->peer = directory_.peer_named(command->peer);
-  if constexpr (requires { command->source; })
-    command->source = directory_.peer_named(command->source);
   environment_.tracer.posted(endpoint.id, *command);
   if constexpr (std::is_same_v<Command, wire::SendCommand>) {
     if (!execute(endpoint, *command, record)) return false;
@@ -80,11 +99,12 @@ bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteV
 }
 
 /// A message for a rank of this machine need not go round by the stream, if it would be the very
-/// next frame read from there, and would meet its receive. False if nothing was done.
+/// next frame read from there, and would be admitted. False if nothing was done.
 bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy) {
   Machine& self = directory_.self();
   const std::uint64_t length = command.buffer.length;
-  if (command.peer.machine != self.id || copy.size() != length || length > always_eager_limit ||
+  if (command.peer.machine != self.id || command.synchronous != 0 || copy.size() != length ||
+      length > always_eager_limit ||
       propose(environment_.settings, command.protocol, length) != Protocol::eager) {
     return false;
   }
@@ -95,14 +115,15 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
     return false;
   }
   const Member& member = self.members[command.peer.slot.value];
-  const auto target = endpoints_.addressed(command.peer.slot, member.life);
-  const Envelope envelope{.tag = command.tag,
-                          .immediate = command.immediate,
-                          .length = length,
-                          .proposal = Protocol::eager,
-                          .source = sender.id};
-  if (!target || !receiver_.deliver_if_awaited(**target, command.context, envelope, copy))
-    return false;
+  const wire::EnvelopeFrame frame{.proposal = Protocol::eager,
+                                  .source = sender.id.slot,
+                                  .target = command.peer.slot,
+                                  .life = member.life,
+                                  .context = command.context,
+                                  .tag = command.tag,
+                                  .immediate = command.immediate,
+                                  .length = length};
+  if (!receiver_.admit_at_once(self, frame, copy)) return false;
   endpoints_.complete(sender, {.protocol = Protocol::eager,
                                .request = command.request,
                                .peer = command.peer,
@@ -113,36 +134,9 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
   return true;
 }
 
-bool Engine::execute(Endpoint& endpoint, const wire::ReceiveCommand& command) {
-  if (command.mode > wire::ReceiveMode::claim || !Endpoints::begin(endpoint, command.request)) {
-    return false;
-  }
-  if (is_possible(command.buffer)) {
-    receiver_.post(endpoint, command);
-  } else {
-    endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.source);
-  }
-  return true;
-}
-
-bool Engine::execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
-  if (!endpoint.claims.contains(command.claim)) return false;
-  // A receive that ends the claim may still be under way.
-  RequestRecord& claim = endpoint.requests[command.claim.value];
-  if (claim.place != RequestRecord::Place::claimed) return false;
-  if (command.request == command.claim) claim = {};
-  if (!Endpoints::begin(endpoint, command.request)) return false;
-  receiver_.post(endpoint, command);
-  return true;
-}
-
 bool Engine::execute(Endpoint& endpoint, const wire::CancelCommand& command) {
   if (command.request.value >= endpoint.requests.size()) return true;
   const RequestRecord record = endpoint.requests[command.request.value];
-  if (record.place == RequestRecord::Place::posted) {
-    command.abandon != 0 ? searcher_.drop(endpoint, command.request)
-                         : searcher_.cancel(endpoint, command.request);
-  }
   if (record.place == RequestRecord::Place::sender)
     command.abandon != 0 ? sender_.abandon(record.index) : sender_.recall(record.index);
   if (record.place == RequestRecord::Place::puller && command.abandon != 0)
@@ -231,9 +225,11 @@ bool Engine::execute(Endpoint& endpoint, const wire::ResolveCommand& command) {
 
 bool Engine::execute(Endpoint& endpoint, const wire::EnrollCommand& command) {
   switch (command.change) {
-    case wire::Enrolment::enroll: return receiver_.enroll(endpoint, command.context, command.peer);
-    case wire::Enrolment::dismiss: endpoint.dismiss(command.context, command.peer); return true;
-    case wire::Enrolment::watch: receiver_.watch_members(endpoint, command.context); return true;
+    case wire::Enrolment::enroll: return watches_.enroll(endpoint, command.context, command.peer);
+    case wire::Enrolment::dismiss:
+      Watches::dismiss(endpoint, command.context, command.peer);
+      return true;
+    case wire::Enrolment::watch: watches_.watch_members(endpoint, command.context); return true;
   }
   return false;
 }
@@ -252,7 +248,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::BreakGroupsCommand& command
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
-  peer_failures_.acknowledge(endpoint, command);
+  quarantines_.acknowledge(endpoint, command);
   return true;
 }
 
@@ -260,9 +256,10 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
   if (command.buffer.length != sizeof(Statistics) || !Endpoints::begin(endpoint, command.request)) {
     return false;
   }
+  admission_.refresh_all();
   Statistics statistics = environment_.statistics;
-  statistics.unexpected_bytes = endpoint.payloads.used_bytes();
-  statistics.unexpected_peak_bytes = endpoint.payloads.peak_bytes();
+  statistics.unexpected_bytes = endpoint.matcher.status->kept_bytes;
+  statistics.unexpected_peak_bytes = endpoint.matcher.status->peak_bytes;
   endpoints_.complete(endpoint, {.request = command.request, .address = command.buffer.address},
                       bytes_of(statistics));
   return true;
@@ -277,6 +274,30 @@ bool Engine::execute(Endpoint& endpoint, const wire::StopReceivingCommand&) {
 bool Engine::execute(Endpoint& endpoint, const wire::LeaveCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
   lifecycle_.leave(endpoint, command);
+  return true;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::WatchCommand& command) {
+  return watches_.watch(endpoint, command.peer);
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::DrainedCommand& command) {
+  const Member* member = directory_.find(command.peer);
+  if (member != nullptr && member->state == wire::MemberState::left)
+    endpoint.matcher.undrained.erase(directory_.name_of(command.peer));
+  return true;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::EchoCommand& command) {
+  if (command.at_tick != 0) {
+    endpoint.matcher.awaits_tick = true;
+    return true;
+  }
+  standings_.end_news(endpoint);
+  const bool at_cap = Backpressure::refuses_any(endpoint) && admission_.is_at_cap(endpoint);
+  endpoints_.notify(
+      endpoint,
+      wire::EchoNotice{.at_cap = at_cap, .envelopes_freed = endpoint.credit.seen.envelopes_freed});
   return true;
 }
 

@@ -15,8 +15,8 @@
 
 #include <optional>
 
+#include "base/buffer_cache.hpp"
 #include "base/pool.hpp"
-#include "core/buffer_cache.hpp"
 #include "core/copy.hpp"
 
 namespace orrery::core {

@@ -19,14 +19,6 @@ bool was_stood_in_for(const wire::AgentId& agent, std::span<const SlotState> sea
   return seat.awaited && owner.process != 0 && seat.endpoint->owner.process == owner.process;
 }
 
-/// False only if no receive accepts anything from there. Many contexts are not looked through.
-bool may_await(const Endpoint& endpoint, wire::MachineId machine) {
-  if (endpoint.unfinished == 0) return false;
-  if (endpoint.contexts.size() > ContextIndex::most_unlisted) return true;
-  return std::ranges::any_of(endpoint.contexts | std::views::values,
-                             [&](const auto& queues) { return queues.posted.may_await(machine); });
-}
-
 }  // namespace
 
 Engine::Engine(Host& host, const Settings& settings, std::shared_ptr<const wire::JobTable> table,
@@ -46,8 +38,6 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
 void Engine::work() {
   if (!round_limit_) round_limit_.emplace(environment_.host);
   do {
-    receiver_.flush();
-    searcher_.flush();
     sender_.flush();
     puller_.flush();
     collector_.flush();
@@ -67,8 +57,6 @@ void Engine::copied(CopyBatch& batch) {
 
 void Engine::flush(bool bare_acknowledgements) {
   sender_.begin_round();
-  searcher_.begin_round();
-  recaller_.flush();
   work();
   round_limit_.reset();
   egress_.flush();
@@ -80,6 +68,8 @@ void Engine::flush(bool bare_acknowledgements) {
   }
   links_.flush(bare_acknowledgements);
   detector_.flush();
+  backpressure_.flush();
+  standings_.flush();
 }
 
 tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId session,
@@ -97,21 +87,22 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
   read_all_of_own_stream();
 
   Endpoint& endpoint = **seated;
-  endpoint.session = session;
+  endpoints_.attach(endpoint, session);
   environment_.tracer.attached(endpoint.id, directory_.find(endpoint.id)->incarnation, owner);
-  peer_failures_.brief(endpoint);
+  quarantines_.brief(endpoint);
   if (has_lost_agent) {
     sweeper_.brief(endpoint);
-    peer_failures_.quarantine_from_all(endpoint, Cause::agent_lost);
+    quarantines_.quarantine_from_all(endpoint, Cause::agent_lost);
     // This agent's table may name incarnations that the survivor knows to be dead.
     for (Machine* machine : directory_.met()) {
       if (directory_.in_job(machine->id) || !machine->all_have_left()) links_.want(*machine);
     }
   } else {
-    peer_failures_.acquaint(endpoint);
+    quarantines_.acquaint(endpoint);
   }
   // It may also have been declared stopped before it attached.
-  peer_failures_.reconcile(endpoint);
+  quarantines_.reconcile(endpoint);
+  standings_.end_news(endpoint);
   const SlotState& seat = endpoints_.seat_of(endpoint);
   const std::uint16_t generation = seat.member.generation;
   wire::EndpointAddress address{.agent = agent_id,
@@ -155,6 +146,7 @@ wire::JobTable Engine::current_table() const {
 }
 
 wire::Snapshot Engine::snapshot() {
+  admission_.refresh_all();
   return SnapshotTaker(environment_, directory_, endpoints_, sender_, puller_).take();
 }
 
@@ -172,15 +164,17 @@ void Engine::tick() {
   links_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
   accesses_.retry_busy();
-  receiver_.tick();
-  collector_.tick();
+  admission_.tick();
+  backpressure_.tick();
+  quarantines_.tick();
+  collector_.ask_again();
   sweeper_.tick();
   endpoints_.copies().trim();
 }
 
 void Engine::ask_again() {
   puller_.wake_resting();
-  collector_.tick();
+  collector_.ask_again();
 }
 
 /// Ranks of one machine use the same protocols as any others, over a stream that goes nowhere.
@@ -227,7 +221,7 @@ bool Engine::is_awaited(const Machine& machine) {
   if (!machine.has_live_members()) return false;
   return sender_.has_operations_with(machine) ||
          std::ranges::any_of(endpoints_.seats(), [&](const SlotState& seat) {
-           return seat.endpoint && may_await(*seat.endpoint, machine.id);
+           return seat.endpoint && seat.endpoint->may_await(machine);
          });
 }
 
@@ -253,7 +247,6 @@ void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
     accesses_.abort(*machine);
     responder_.abort(*machine);
     collector_.abort(*machine);
-    recaller_.abort(*machine);
   }
   peer_failures_.lose(machines, cause);
   for (const Machine* machine : machines) lifecycle_.note_loss(*machine, cause);

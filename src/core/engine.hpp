@@ -9,8 +9,8 @@
 #include "core/endpoint/rank_lifecycle.hpp"
 #include "core/endpoint/resolver.hpp"
 #include "core/endpoint/sweeper.hpp"
-#include "core/message/lookahead.hpp"
-#include "core/message/recaller.hpp"
+#include "core/endpoint/watches.hpp"
+#include "core/message/rendezvous.hpp"
 #include "core/message/responder.hpp"
 
 namespace orrery::core {
@@ -70,8 +70,7 @@ class Engine final : LinkObserver {
   /// If so, the host must `flush` again soon, with or without an event.
   [[nodiscard]] bool has_more_to_flush() const {
     return !own_frames_.empty() || sender_.waits_for_next_round() ||
-           responder_.waits_for_next_round() || searcher_.waits_for_next_round() ||
-           recaller_.waits_for_next_round() || receiver_.has_more_to_flush();
+           responder_.waits_for_next_round();
   }
   /// After a `flush`: when the next is due, if no event comes.
   [[nodiscard]] Instant next_flush() const {
@@ -86,12 +85,8 @@ class Engine final : LinkObserver {
   /// False if the record is malformed. The host then ends the session.
   [[nodiscard]] bool command(Endpoint& endpoint, ByteView record);
   /// A host that takes only what this admits in each round serves all its ranks promptly.
-  [[nodiscard]] CommandBatch batch_for(Endpoint& endpoint) {
-    return {endpoint, directory_, puller_, batch_limit()};
-  }
+  [[nodiscard]] CommandBatch command_batch() const { return {puller_, batch_limit()}; }
   [[nodiscard]] BatchLimit batch_limit() const { return BatchLimit(environment_.host); }
-  /// A host that shows it the coming commands has them matched sooner in deep queues.
-  Lookahead& lookahead() { return lookahead_; }
   /// These have no request any more, so the host must tell the library, which limits them.
   [[nodiscard]] std::uint32_t dropped_sends(const Endpoint& endpoint) const {
     return sender_.abandoned_by(endpoint.id.slot);
@@ -210,8 +205,6 @@ class Engine final : LinkObserver {
   bool execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy = {});
   bool report_last_word(Endpoint& endpoint, const wire::AccessCommand& command);
   bool take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy);
-  bool execute(Endpoint& endpoint, const wire::ReceiveCommand& command);
-  bool execute(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command);
   bool execute(Endpoint& endpoint, const wire::CancelCommand& command);
   bool execute(Endpoint& endpoint, const wire::AccessCommand& command);
   bool execute(Endpoint& endpoint, const wire::ExposeCommand& command);
@@ -224,6 +217,10 @@ class Engine final : LinkObserver {
   bool execute(Endpoint& endpoint, const wire::StatisticsCommand& command);
   bool execute(Endpoint& endpoint, const wire::StopReceivingCommand& command);
   bool execute(Endpoint& endpoint, const wire::LeaveCommand& command);
+  bool execute(Endpoint& endpoint, const wire::WatchCommand& command);
+  bool execute(Endpoint& endpoint, const wire::DrainedCommand& command);
+  bool execute(Endpoint& endpoint, const wire::EchoCommand& command);
+  bool matchers_command(Endpoint& endpoint, wire::CommandKind kind, ByteView record);
 
   // frames.cpp
   enum class Reading : std::uint8_t { taken, incomplete, malformed };
@@ -235,7 +232,7 @@ class Engine final : LinkObserver {
 
   void link_opening(Machine& machine) override;
   void link_greeted(Machine& machine, std::uint64_t acknowledged) override {
-    peer_failures_.fence(machine, acknowledged);
+    quarantines_.fence(machine, acknowledged);
     machine.collections = {};
   }
   void link_connected(Machine& machine) override;
@@ -263,35 +260,42 @@ class Engine final : LinkObserver {
   Detector detector_{environment_, directory_, links_};
   Ledger ledger_{environment_, directory_};
   Endpoints endpoints_{environment_, directory_};
-  Lookahead lookahead_{directory_, endpoints_};
   PinCache pins_{environment_};
   Regions regions_{environment_, endpoints_, pins_};
   Sender sender_{environment_, directory_, links_, endpoints_, pins_};
   EgressScheduler egress_{environment_, directory_, links_, sender_};
   Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
 
-  Searcher searcher_{directory_, links_, endpoints_};
-  Admission admission_{environment_, directory_, links_, endpoints_, searcher_};
-  Recaller recaller_{environment_, directory_, endpoints_, admission_};
-  Collector collector_{environment_, directory_, links_, endpoints_};
-  Receiver receiver_{environment_, directory_, links_,  endpoints_,
-                     admission_,   searcher_,  puller_, collector_};
+  Tickets tickets_{environment_, directory_, endpoints_};
+  Backpressure backpressure_{directory_, links_, endpoints_};
+  Admission admission_{environment_, directory_, links_, endpoints_, backpressure_};
+  Collector collector_{environment_, directory_, links_, endpoints_, admission_};
+  Standings standings_{directory_, endpoints_, collector_};
+  Watches watches_{directory_, links_, endpoints_, standings_};
+  Receiver receiver_{environment_,
+                     directory_,
+                     links_,
+                     endpoints_,
+                     {tickets_, admission_, backpressure_, collector_, standings_}};
+  Rendezvous rendezvous_{environment_, directory_, links_, endpoints_,
+                         tickets_,     collector_, puller_};
   Responder responder_{environment_, directory_, links_,  endpoints_,
                        pins_,        regions_,   sender_, egress_};
   AccessResponder accesses_{environment_, directory_, links_,   endpoints_,
                             regions_,     puller_,    receiver_};
-  PeerFailures peer_failures_{environment_, directory_, endpoints_, admission_, receiver_,
-                              sender_,      puller_,    accesses_,  ledger_};
-  Resolver resolver_{environment_, directory_, detector_, endpoints_, peer_failures_};
-  Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, puller_};
-  RankLifecycle lifecycle_{
-      environment_,
-      directory_,
-      links_,
-      detector_,
-      endpoints_,
-      ledger_,
-      {receiver_, sender_, puller_, responder_, accesses_, regions_, pins_, peer_failures_}};
+  Quarantines quarantines_{environment_, directory_, endpoints_, standings_, accesses_};
+  PeerFailures peer_failures_{environment_,  directory_, endpoints_, standings_, quarantines_,
+                              backpressure_, sender_,    puller_,    accesses_,  ledger_};
+  Resolver resolver_{environment_, directory_, detector_, endpoints_, standings_, peer_failures_};
+  Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, standings_, puller_};
+  RankLifecycle lifecycle_{environment_,
+                           directory_,
+                           links_,
+                           detector_,
+                           endpoints_,
+                           ledger_,
+                           {receiver_, sender_, puller_, responder_, accesses_, regions_, pins_,
+                            peer_failures_, quarantines_, standings_}};
   ByteQueue own_frames_;  ///< Taken from this machine's own stream, and yet to be read.
   std::optional<BatchLimit> round_limit_;  ///< For reading those, until the next `flush` ends.
   bool left_frames_unread_ = false;

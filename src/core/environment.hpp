@@ -4,7 +4,7 @@
 #include "base/time.hpp"
 #include "core/agent_clock.hpp"
 #include "core/host.hpp"
-#include "core/insight/tracer.hpp"
+#include "core/match/tracer.hpp"
 #include "core/pacing/host_load.hpp"
 #include "core/timing.hpp"
 

@@ -33,10 +33,7 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   if (!bytes.empty()) sender.link.evictions.note_heard();
   Reading reading = Reading::taken;
   BatchLimit batch_limit(environment_.host);
-  // A lone frame has nothing to overlap with, so the first is never looked at ahead.
-  for (std::size_t until_look = 1; reading == Reading::taken && !bytes.empty(); --until_look) {
-    if (!admits_frame(batch_limit, bytes)) break;
-    if (until_look == 0) until_look = lookahead_.at_frames(machine, bytes);
+  while (reading == Reading::taken && !bytes.empty() && admits_frame(batch_limit, bytes)) {
     reading = read_frame(sender, bytes);
     // The frame has cost it its connection. The next hello asks for the rest again.
     if (sender.link.connection != ConnectionState::up) break;
@@ -46,12 +43,10 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   return offered - bytes.size();
 }
 
-/// News of a member has every endpoint and operation here looked at, and a recall may have many
-/// messages indexed.
+/// News of a member has every endpoint and operation here looked at.
 bool Engine::admits_frame(BatchLimit& batch_limit, ByteView bytes) {
   const auto kind = static_cast<wire::FrameKind>(bytes.front());
-  const bool is_long = kind == wire::FrameKind::member || kind == wire::FrameKind::recall;
-  return is_long ? batch_limit.admits_long_item() : batch_limit.admits();
+  return kind == wire::FrameKind::member ? batch_limit.admits_long_item() : batch_limit.admits();
 }
 
 /// Reads which endpoints here the machine has evicted. True if that list is complete.
@@ -61,7 +56,7 @@ bool Engine::read_evictions(Machine& machine, ByteView& bytes) {
     if (endpoints_.in(*slot) == nullptr) continue;
     Endpoint& endpoint = *endpoints_.seats()[slot->value].endpoint;
     lifecycle_.stop_if_was_overdue(endpoint);
-    peer_failures_.fence(endpoint, machine, evictions.peer_acknowledged());
+    quarantines_.fence(endpoint, machine, evictions.peer_acknowledged());
   }
   links_.list(machine);
   return !evictions.awaits_peer();
@@ -111,7 +106,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
       return read<EnvelopeFrame>(machine, bytes, Urgency::awaited, to(receiver_));
     case FrameKind::nack: return read<NackFrame>(machine, bytes, Urgency::idle, to(sender_));
     case FrameKind::recall:
-      return read<RecallFrame>(machine, bytes, Urgency::awaited, to(recaller_));
+      return read<RecallFrame>(machine, bytes, Urgency::awaited, to(rendezvous_));
     case FrameKind::resume:
       return read<ResumeFrame>(machine, bytes, Urgency::idle,
                                [&](const ResumeFrame& frame, ByteView) {
@@ -121,7 +116,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
                                  return true;
                                });
     case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(sender_));
-    case FrameKind::pass: return read<PassFrame>(machine, bytes, Urgency::idle, to(searcher_));
+    case FrameKind::pass: return read<PassFrame>(machine, bytes, Urgency::idle, to(backpressure_));
     case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(accesses_));
     case FrameKind::fetch: return read<FetchFrame>(machine, bytes, Urgency::idle, to(responder_));
     case FrameKind::slice_ack:

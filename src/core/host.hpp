@@ -6,7 +6,8 @@
 #include "wire/frames.hpp"
 #include "wire/greeting.hpp"
 #include "wire/ledger.hpp"
-#include "wire/reports.hpp"
+#include "wire/rank_protocol.hpp"
+#include "wire/snapshot.hpp"
 
 namespace orrery::core {
 
@@ -54,6 +55,15 @@ class Host {
   /// False while too many payloads wait for the rank. The engine then queues copies for them.
   virtual bool takes_payload(SessionId /*session*/) { return true; }
   virtual void announce(SessionId session, const wire::PeerReport& report) = 0;
+  /// A notice for the session's matcher, in order with the reports. The two views make one record,
+  /// whose payload is within `wire::payload_limit`. The rank must read every notice within a few
+  /// milliseconds even if its application makes no call, and an urgent one at once.
+  virtual void notify(SessionId session, ByteView notice, ByteView payload, bool is_urgent) = 0;
+  /// What that matcher publishes. It is never null, and lasts until the session is released.
+  virtual const wire::MatcherStatus* status_of(SessionId session) = 0;
+  /// Lists that matcher's waiting receives and messages, up to `share` of each.
+  virtual void add_to(wire::Snapshot& /*snapshot*/, SessionId /*session*/, wire::Slot /*slot*/,
+                      std::size_t /*share*/) {}
   /// For the library alone, which judges a later agent's reports by it.
   virtual void acquaint(SessionId /*session*/, const wire::PeerReport& /*report*/) {}
   /// The endpoint has begun to leave, or has died. No peer has been told yet.

@@ -10,7 +10,9 @@
 #include "ipc/lending.hpp"
 #include "ipc/pager_line.hpp"
 #include "ipc/ring.hpp"
+#include "ipc/status_page.hpp"
 #include "ipc/user_time.hpp"
+#include "wire/rank_protocol.hpp"
 
 namespace orrery::ipc {
 
@@ -70,6 +72,12 @@ struct Channel {
   /// Not 0 only while a thread waits in the library. Whoever clears it fences, and looks at the
   /// ring once more. So a writer that finds it set after its own fence need call no other thread.
   Word<std::uint32_t> is_waiting;
+  /// The application sets it when it looks at the ring, and the agent clears it after urgent
+  /// records.
+  Word<std::uint32_t> has_looked;
+  /// Not 0 while the agent has reports that the ring has no room for. The rank then rings as it
+  /// reads.
+  Word<std::uint32_t> reports_wait;
 
   Word<std::uint64_t> agent_pulse;
   Word<std::uint64_t> rank_pulse;
@@ -81,12 +89,17 @@ struct Channel {
 
   Fuses rank_death;  ///< For the DeathMark of the rank's watchdog.
 
+  alignas(2 * cache_line_bytes) wire::MatcherStatus matcher;
+  alignas(2 * cache_line_bytes) StatusPage status;
+
   Ring commands;
   Ring reports;
 
   /// Has the rank take its reports in, though its application may be making no call.
   void call_progress_thread();
 };
+
+static_assert(sizeof(wire::Arrival) + wire::payload_limit <= Ring::record_limit);
 
 inline void heartbeat(std::atomic<std::uint64_t>& pulse, Instant now) {
   pulse.store(static_cast<std::uint64_t>(now.time_since_epoch().count()),

@@ -20,7 +20,7 @@ namespace orrery::ipc {
 
 struct Ring {
   static constexpr std::size_t capacity = mebibyte;
-  static constexpr std::size_t record_limit = 16 * kibibyte;
+  static constexpr std::size_t record_limit = 257 * kibibyte;
   static constexpr std::size_t header_bytes = 8;
 
   static constexpr std::size_t footprint(std::size_t length) {
@@ -55,7 +55,10 @@ class RingWriter {
   /// Appends one record made of both parts, within `record_limit`. False if the ring is full.
   template <Plain Head>
   bool write(const Head& head, ByteView tail = {}) {
-    const bool staged = stage(head, tail);
+    return write_bytes(bytes_of(head), tail);
+  }
+  [[gnu::always_inline]] bool write_bytes(ByteView head, ByteView tail) {
+    const bool staged = stage_bytes(head, tail);
     publish();
     return staged;
   }
@@ -64,7 +67,11 @@ class RingWriter {
   /// each line from under the writer, and so slow them both to one cache miss after another.
   template <Plain Head>
   bool stage(const Head& head, ByteView tail = {}) {
-    const std::size_t length = sizeof(Head) + tail.size();
+    return stage_bytes(bytes_of(head), tail);
+  }
+  /// It is inlined, as most callers know the head's length when they are compiled.
+  [[gnu::always_inline]] bool stage_bytes(ByteView head, ByteView tail) {
+    const std::size_t length = head.size() + tail.size();
     const std::uint64_t next = position_ + Ring::footprint(length);
     if (!fits(next)) return false;
     // The reader had these lines last. A store that had to wait for one would hold up all others.
@@ -107,17 +114,16 @@ class RingWriter {
   static constexpr std::size_t cleared_ahead = 8 * cache_line_bytes;
 
   /// The first line comes last. The reader polls it, and would take it back between two stores.
-  template <Plain Head>
-  static void fill(std::byte* record, const Head& head, ByteView tail) {
-    constexpr std::size_t room =
-        cache_line_bytes - std::min(Ring::header_bytes + sizeof(Head), cache_line_bytes);
+  [[gnu::always_inline]] static void fill(std::byte* record, ByteView head, ByteView tail) {
+    const std::size_t room =
+        cache_line_bytes - std::min(Ring::header_bytes + head.size(), cache_line_bytes);
     if (tail.size() > room) {
-      copy_bytes(record + sizeof(Head) + room, tail.subspan(room));
-      std::memcpy(record + sizeof(Head), tail.data(), room);
+      copy_bytes(record + head.size() + room, tail.subspan(room));
+      std::memcpy(record + head.size(), tail.data(), room);
     } else {
-      copy_bytes(record + sizeof(Head), tail);
+      copy_bytes(record + head.size(), tail);
     }
-    std::memcpy(record, &head, sizeof(Head));
+    if (!head.empty()) std::memcpy(record, head.data(), head.size());
   }
 
   static constexpr std::size_t owned_ahead = kibibyte;

@@ -4,7 +4,7 @@ pkg_check_modules(fabric REQUIRED IMPORTED_TARGET GLOBAL libfabric)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(orrery-fi MODULE ${sources})
 target_include_directories(orrery-fi PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(orrery-fi PRIVATE orrery PkgConfig::fabric)
+target_link_libraries(orrery-fi PRIVATE orrery orrery_base PkgConfig::fabric)
 target_compile_definitions(orrery-fi PRIVATE ORRERY_VERSION_MAJOR=${PROJECT_VERSION_MAJOR}
                                              ORRERY_VERSION_MINOR=${PROJECT_VERSION_MINOR})
 target_link_options(orrery-fi PRIVATE LINKER:--no-undefined

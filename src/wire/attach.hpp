@@ -64,9 +64,10 @@ enum class AttachRefusal : std::uint8_t {
 struct AttachReply {
   AttachRefusal refusal{};
   std::uint8_t restarted = 0;
-  CoreLayout cores{};  ///< Decides how a rank waits.
-  std::uint8_t unused = 0;
+  CoreLayout cores{};       ///< Decides how a rank waits.
+  std::uint8_t traces = 0;  ///< Not 0 if the agent wants the matcher's TraceCommands.
   PeerId self;
+  std::uint64_t unexpected_bytes = 0;  ///< The agent's setting.
   EndpointAddress address;
   Proof proof{};  ///< Of `agent_purpose`, over the rank's nonce.
 };

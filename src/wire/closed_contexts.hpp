@@ -9,14 +9,17 @@
 
 namespace orrery::wire {
 
+struct ClosedRun {
+  Context first;
+  Context last;
+  std::uint64_t value = 0;  ///< What their errors carry.
+};
+
 /// None is ever forgotten. Consecutive ones with the same value share an entry.
-class ClosedContexts {
+template <template <typename> typename Allocator>
+class BasicClosedContexts {
  public:
-  struct Run {
-    Context first;
-    Context last;
-    std::uint64_t value = 0;  ///< What their errors carry.
-  };
+  using Run = ClosedRun;
 
   /// Those that were closed already keep their value.
   void close(Run run) {
@@ -41,6 +44,8 @@ class ClosedContexts {
   }
 
  private:
+  using Runs = std::map<Context, Run, std::less<>, Allocator<std::pair<const Context, Run>>>;
+
   /// It overlaps no other. If memory runs out, nothing has changed.
   void insert(const Run& run) {
     const auto added = by_last_.emplace(run.last, run).first;
@@ -49,14 +54,16 @@ class ClosedContexts {
     if (next != by_last_.end()) join(added, next);
   }
 
-  void join(std::map<Context, Run>::iterator lower, std::map<Context, Run>::iterator upper) {
+  void join(typename Runs::iterator lower, typename Runs::iterator upper) {
     if (lower->second.value != upper->second.value) return;
     if (lower->second.last.value + 1 != upper->second.first.value) return;
     upper->second.first = lower->second.first;
     by_last_.erase(lower);
   }
 
-  std::map<Context, Run> by_last_;
+  Runs by_last_;
 };
+
+using ClosedContexts = BasicClosedContexts<std::allocator>;
 
 }  // namespace orrery::wire

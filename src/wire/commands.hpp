@@ -31,6 +31,17 @@ enum class CommandKind : std::uint8_t {
   leave,
   close_contexts,
   break_groups,
+  // The matcher's own, which rank_protocol.hpp describes.
+  fetch,
+  collect,
+  release,
+  verdict,
+  search,
+  watch,
+  drained,
+  echo,
+  credit,
+  trace,
 };
 
 /// `buffer` is the application's, or a copy of that in the send pool. It must stay as it is until

@@ -46,13 +46,21 @@ struct AcknowledgementFrame {
   std::uint64_t position = 0;
 };
 
+/// Whether a search has picked a message from among those that are held back.
+enum class Pick : std::uint8_t {
+  none,
+  in_order,  ///< It is the oldest, so it may also be kept like any other.
+  /// Older ones are held back, so it is only for a receive that the last PassFrame covers. Unless
+  /// it is finished at once, `Nack::taken` or `Nack::returned` answers it.
+  overtaking,
+};
+
 /// A message. If `proposal` is eager the payload follows, and otherwise it is a request to send.
 struct EnvelopeFrame {
   FrameKind kind = FrameKind::envelope;
   Protocol proposal{};
   std::uint8_t synchronous = 0;
-  /// Older messages are held back, so it is only for a receive that the last PassFrame covers.
-  std::uint8_t overtakes = 0;
+  Pick pick{};
   Slot source;
   Slot target;
   Life life;
@@ -71,6 +79,9 @@ enum class Nack : std::uint8_t {
   declined,     ///< The same, for lack of room: send this target no more payloads until invited.
   held,         ///< Nothing is kept: send this target only what it searches for, until invited.
   uncollected,  ///< Not for an envelope, but for a collected payload: it has not been kept.
+  undecided,    ///< As `held`, but for a pick, which one of the next two answers later.
+  taken,        ///< A receive has taken the pick, which goes on as if it were `deferred`.
+  returned,     ///< None has, so it is `held`.
 };
 
 /// The receiver's answer to an envelope that it didn't take as proposed.

@@ -5,7 +5,25 @@
 
 namespace orrery::wire {
 
-enum class ReportKind : std::uint8_t { completion = 1, peer, acquaintance, vacancy };
+enum class ReportKind : std::uint8_t {
+  completion = 1,
+  peer,
+  acquaintance,
+  vacancy,
+  // The notices for the matcher, which rank_protocol.hpp describes.
+  arrival,
+  payload,
+  recall,
+  news,
+  standing,
+  discard,
+  orphan,
+  interruption,
+  closed,
+  search,
+  echo,
+  credit,
+};
 
 struct CompletionReport {
   ReportKind kind = ReportKind::completion;

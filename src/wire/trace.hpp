@@ -52,6 +52,14 @@ struct TraceEvent {
   /// For a receive that is posted: the tag's bits that it ignores, or its claim's request.
   std::uint64_t sequence = 0;
 };
+
+/// An event of a rank's matcher, in the command ring. The agent fills in its time and slot.
+struct TraceCommand {
+  CommandKind kind = CommandKind::trace;
+  std::array<std::uint8_t, 7> unused{};
+  TraceEvent event;
+};
+
 static_assert(Plain<TraceHeader> && Plain<TraceEvent>);
 
 }  // namespace orrery::wire

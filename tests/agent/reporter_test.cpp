@@ -51,6 +51,49 @@ TEST_F(ReporterTest, TheProgressThreadIsCalledForPayloadsThatTheRankLeavesLying)
   EXPECT_EQ(reporter.next_visit(now), std::nullopt);
 }
 
+TEST_F(ReporterTest, AnUrgentNoticeCallsTheProgressThreadOnlyIfNobodyLooks) {
+  const auto notify = [&] {
+    reporter.notify(bytes_of(wire::EchoNotice{}), {}, true);
+    reporter.flush(now);
+  };
+  const auto read = [&] {
+    while (!reader.read().empty()) reader.release();
+  };
+  notify();
+  EXPECT_TRUE(was_called());
+
+  channel->is_waiting.store(1);
+  notify();
+  EXPECT_FALSE(was_called());
+  read();
+  channel->is_waiting.store(0);
+
+  for (const bool polls_on : {true, false}) {
+    channel->has_looked.store(1);
+    notify();
+    EXPECT_FALSE(was_called());
+    if (polls_on) read();
+    reporter.flush(now += Reporter::urgent_lying_limit);
+    EXPECT_EQ(was_called(), !polls_on);
+  }
+}
+
+TEST_F(ReporterTest, TheLongestMessagesPassThroughAFullRingWholeAndInOrder) {
+  constexpr std::uint8_t count = 20;
+  const auto payload_of = [](std::uint8_t number) {
+    return std::vector(number % 2 == 0 ? wire::payload_limit : number, std::byte{number});
+  };
+  for (std::uint8_t number = 0; number < count; ++number)
+    reporter.notify(bytes_of(wire::Arrival{}), payload_of(number), false);
+  for (std::uint8_t number = 0; number < count; ++number) {
+    reporter.flush(now);
+    ByteView record = reader.read();
+    ASSERT_TRUE(take<wire::Arrival>(record));
+    ASSERT_TRUE(std::ranges::equal(record, payload_of(number)));
+    reader.release();
+  }
+}
+
 TEST_F(ReporterTest, PayloadsForARankThatTakesNothingAreBounded) {
   std::vector<std::byte> buffer(wire::inline_limit);
   const std::vector payload(buffer.size(), std::byte{7});

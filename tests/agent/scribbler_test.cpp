@@ -73,7 +73,7 @@ TEST_F(Scribbler, NoiseOverItsWholeChannelEndsOnlyItself) {
     // Traffic first, so that the noise finds the agent in the middle of things.
     const PeerId self = rank.tie.reply.self;
     for (std::uint32_t request = 0; request < 2000; request += 2) {
-      rank.post(ReceiveCommand{.request = {request}, .source = self, .buffer = {8, 64}});
+      rank.post(SendCommand{.synchronous = 1, .request = {request}, .peer = self});
       rank.post(SendCommand{.request = {request + 1}, .peer = self});
     }
     rank.ring();
@@ -90,8 +90,8 @@ TEST_F(Scribbler, NoiseOverItsWholeChannelEndsOnlyItself) {
 TEST_F(Scribbler, ARequestNumberPastTheLimitEndsOnlyItself) {
   for (const std::uint32_t number : {request_limit, UINT32_MAX}) {
     WildRank rank(place);
-    rank.post(ReceiveCommand{.request = {request_limit - 1}, .source = any_peer});
-    rank.post(ReceiveCommand{.request = {number}, .source = any_peer});
+    rank.post(SendCommand{.request = {request_limit - 1}, .peer = rank.tie.reply.self});
+    rank.post(SendCommand{.request = {number}, .peer = rank.tie.reply.self});
     EXPECT_TRUE(rank.gets_thrown_out());
   }
 }

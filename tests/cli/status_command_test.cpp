@@ -74,6 +74,17 @@ TEST(Status, ReportsAFrozenAgentAndStillShowsTheOthers) {
   for (const pid_t process : {rank, agent}) ::kill(process, SIGCONT);
 }
 
+TEST(Status, AStoppedRankShowsItsReceiveAndTheMessageThatItHasNotRead) {
+  const WaitingJob job(scene("--machines 2", "stopped"), 2, {{"ORRERY_ALLOW_STOPPED", "on"}});
+  const Json status = job.status_with("tag_mismatch");
+  EXPECT_EQ(status["ranks"][1]["operations"], 1);
+  EXPECT_EQ(status["operations"].back()["tag"], 7);
+  EXPECT_EQ(status["messages"].back()["tag"], 8);
+  const pid_t stopped = status["ranks"][1]["process"];
+  ASSERT_GT(stopped, 0);
+  ::kill(stopped, SIGKILL);
+}
+
 TEST(Status, AMillionEnvelopesAreCountedInLittleMemory) {
   if (SANITIZED) GTEST_SKIP() << "the sanitizers' own memory would be measured";
   const WaitingJob job(scene("--machines 2", "flood"), 2);

@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 #include <map>
 #include <orrery/orrery.hpp>
 #include <string>
@@ -40,6 +41,26 @@ void lasting_mismatch(const Job& job) {
   if (job.world().rank() == Rank{0}) std::signal(SIGTERM, SIG_IGN);
   use_different_tags(job.world());
   std::ignore = job.next_event(forever);
+}
+
+/// Rank 1 stops, with only the last of more receives than it can list still waiting.
+void stopped(const Job& job) {
+  const Group world = job.world();
+  if (world.rank() == Rank{0}) {
+    pid_t other = 0;
+    std::ignore = world.receive(Rank{1}, Tag{1}, std::span{&other, 1}).wait();
+    const std::string path = "/proc/" + std::to_string(other) + "/stat";
+    for (std::string line; line.find(") T ") == std::string::npos; ::usleep(1000))
+      std::getline(std::ifstream(path), line);
+    return mismatch(job);
+  }
+  std::vector<Request> others(10'000);
+  for (Request& receive : others) receive = world.receive(Rank{0}, Tag{2}, {});
+  const Request last = world.receive(Rank{0}, Tag{7}, {});
+  others.clear();
+  const pid_t own = ::getpid();
+  std::ignore = world.send(Rank{0}, Tag{1}, std::span{&own, 1}).wait();
+  std::raise(SIGSTOP);
 }
 
 /// Rank 1 dies with a receive posted.
@@ -108,7 +129,8 @@ int main(int, char** arguments) {
   const std::map<std::string, void (*)(const Job&)> scenes{
       {"cycle", cycle},         {"mismatch", mismatch}, {"straggler", straggler},
       {"absentees", absentees}, {"loss", loss},         {"flood", flood},
-      {"traffic", traffic},     {"death", death},       {"lasting-mismatch", lasting_mismatch}};
+      {"traffic", traffic},     {"death", death},       {"lasting-mismatch", lasting_mismatch},
+      {"stopped", stopped}};
   const auto job = Job::join();
   if (!job) return 1;
   std::puts("joined");

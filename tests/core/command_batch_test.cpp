@@ -11,16 +11,13 @@ class Turns : public testing::Test {
       sender.send(receiver.id(), {.tag = tag, .protocol = protocol});
     world.run_for(100ms);
   }
-  core::CommandBatch next_turn() {
-    return receiver.agent().engine().batch_for(receiver.endpoint());
-  }
-  bool admits(core::CommandBatch& turn, Tag tag) {
-    return turn.admits(bytes_of(wire::ReceiveCommand{.source = sender.id(), .tag = tag}));
-  }
+  core::CommandBatch next_turn() { return receiver.agent().engine().command_batch(); }
+
   std::size_t receives_in_a_turn() {
     core::CommandBatch turn = next_turn();
     Tag tag;
-    for (; admits(turn, tag); ++tag.value) receiver.receive(sender.id(), {.tag = tag});
+    for (; turn.admits(bytes_of(wire::FetchCommand{})); ++tag.value)
+      receiver.receive(sender.id(), {.tag = tag});
     return tag.value;
   }
 
@@ -53,33 +50,6 @@ TEST_F(Turns, EndAfterOneLongCommandThatIsNoTransfer) {
   EXPECT_FALSE(turn.admits(bytes_of(command)));
 }
 
-TEST_F(Turns, EndWhileADeepQueueIsBeingWalked) {
-  constexpr std::uint64_t depth = 5 * core::UnexpectedQueue::walking_step - 1;
-  core::UnexpectedQueue& queue = receiver.endpoint().queues({}).unexpected;
-  for (Tag tag; tag.value < depth; ++tag.value)
-    queue.push(core::Envelope{.tag = tag, .source = sender.id()});
-  receiver.endpoint().envelopes = depth;
-  world.work_between_looks = core::BatchLimit::length;
-  const wire::ReceiveCommand masked{.source = sender.id(), .tag = {depth - 1}, .ignore = 1};
-  for (int count = 1; count <= 3; ++count)
-    EXPECT_EQ(next_turn().admits(bytes_of(masked)), count == 3);
-  queue = {};
-  receiver.endpoint().envelopes = 0;
-}
-
-TEST_F(Turns, ATickLooksAtFewOfManyContextsAndSoonForgetsAllThatAreIdle) {
-  constexpr std::uint32_t count = 8000;
-  std::vector<Operation*> receives;
-  for (Context context; context.value < count; ++context.value)
-    receives.push_back(&receiver.receive(sender.id(), {.context = context}));
-  world.run_for(1s);
-  for (Operation* receive : receives) receiver.cancel(*receive);
-  world.run_for(2 * core::tick_interval);
-  EXPECT_GT(receiver.endpoint().contexts.size(), count / 2);
-  world.run_for(1s);
-  EXPECT_LE(receiver.endpoint().contexts.size(), 64);
-}
-
 /// The parameter is the sender: a rank of the receiver's machine, or of another.
 class SlowFrames : public testing::TestWithParam<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(From, SlowFrames, testing::Values(1, 2));
@@ -90,11 +60,12 @@ TEST_P(SlowFrames, AreReadAFewAtATimeAndInOrder) {
   Process& receiver = world.rank(0);
   Process& sender = world.rank(GetParam());
   world.talk(sender, receiver);
+  world.run_for(core::tick_interval);
   world.work_between_looks = core::BatchLimit::length;
   std::uint64_t kept = 0;
   std::uint64_t most_at_once = 0;
   const auto note = [&](Agent&) {
-    const std::uint64_t now = receiver.endpoint().envelopes;
+    const std::uint64_t now = receiver.endpoint().credit.envelopes;
     most_at_once = std::max(most_at_once, now - std::exchange(kept, now));
   };
   const auto after_step = std::exchange(world.after_step, note);

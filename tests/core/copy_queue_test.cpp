@@ -40,8 +40,8 @@ class Copies : public testing::Test, protected CopyClient {
 
   Instant now;
   CopyQueue queue;
-  Endpoint rank{{{0}, {0}}, 0};
-  Endpoint neighbour{{{0}, {1}}, 0};
+  Endpoint rank{{{0}, {0}}};
+  Endpoint neighbour{{{0}, {1}}};
   std::vector<PoolIndex> ended;
 };
 

@@ -24,6 +24,19 @@ class Simulated : public CheckedWorld {
                                                               : Cause::timed_out;
   }
 
+  /// The same for one of a stopped process, whose report lies in its ring by then.
+  Cause unread_outcome(const Operation& operation, Duration limit = 5s) {
+    return run_until([&] { return operation.outcome.has_value(); }, limit)
+               ? operation.outcome->cause
+               : Cause::timed_out;
+  }
+
+  /// As the process would find them.
+  const Statistics& statistics_of(Process& process) {
+    EXPECT_EQ(outcome(process.ask_statistics()), Cause::none);
+    return process.last_statistics;
+  }
+
   /// Sends one message and receives it.
   void talk(Process& sender, Process& receiver) {
     const Operation& receive = receiver.receive(sender.id(), {});

@@ -22,9 +22,6 @@ Grant grant_of(const Command& command) {
     if (command.mode > AccessMode::write) return {command.kind};
     const bool fills = command.mode == AccessMode::read;
     return {command.kind, command.buffer, fills ? Access::write : Access::read};
-  } else if constexpr (std::is_same_v<Command, ReceiveCommand>) {
-    if (command.mode != ReceiveMode::take) return {command.kind};
-    return {command.kind, command.buffer, Access::write};
   } else if constexpr (std::is_same_v<Command, ExposeCommand>) {
     return {command.kind, command.memory, command.access};
   } else if constexpr (std::is_same_v<Command, WithdrawCommand>) {
@@ -53,8 +50,8 @@ void note(CheckingHost::Session& session, ByteView record) {
 
 void CheckingHost::note_command(core::SessionId session, ByteView record) {
   using namespace wire;
-  note<SendCommand, ReceiveCommand, ReceiveClaimedCommand, AccessCommand, ExposeCommand,
-       WithdrawCommand, ResolveCommand, StatisticsCommand, LeaveCommand>(live(session), record);
+  note<SendCommand, FetchCommand, AccessCommand, ExposeCommand, WithdrawCommand, ResolveCommand,
+       StatisticsCommand, LeaveCommand>(live(session), record);
 }
 
 void CheckingHost::complete(core::SessionId session, const wire::CompletionReport& report,
@@ -83,6 +80,15 @@ void CheckingHost::complete(core::SessionId session, const wire::CompletionRepor
 
 void CheckingHost::announce(core::SessionId session, const wire::PeerReport& report) {
   live(session).last_news = report;
+}
+
+void CheckingHost::notify(core::SessionId session, ByteView notice, ByteView payload,
+                          bool /*is_urgent*/) {
+  require(wire::is_notice(notice) && payload.size() <= wire::payload_limit,
+          "a notice fits into the ring");
+  Record& record = live(session).rank->notices.emplace_back(notice.size() + payload.size());
+  copy_bytes(record.data(), notice);
+  copy_bytes(record.data() + notice.size(), payload);
 }
 
 /// Half of all gibibytes of addresses count as the pool.

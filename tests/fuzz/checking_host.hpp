@@ -8,6 +8,7 @@
 
 #include "base/byte_queue.hpp"
 #include "core/copy.hpp"
+#include "fuzz/matching_rank.hpp"
 
 namespace orrery::fuzz {
 
@@ -24,6 +25,7 @@ class CheckingHost final : public core::Host {
     Key withdraws;
   };
   struct Session {
+    std::shared_ptr<MatchingRank> rank;
     std::map<wire::RequestId, Grant> requests;
     std::map<Key, Grant> regions;
     wire::CompletionReport last_completion;
@@ -59,6 +61,10 @@ class CheckingHost final : public core::Host {
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
   void announce(core::SessionId session, const wire::PeerReport& report) override;
+  void notify(core::SessionId session, ByteView notice, ByteView payload, bool is_urgent) override;
+  const wire::MatcherStatus* status_of(core::SessionId session) override {
+    return &live(session).rank->status;
+  }
   bool takes_payload(core::SessionId session) override { return live(session).takes_payloads; }
   ByteView pooled(core::SessionId session, wire::Extent memory) override;
   void release(core::SessionId session) override;

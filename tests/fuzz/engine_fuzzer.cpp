@@ -15,7 +15,8 @@ Settings choose_settings(Input& input) {
 
 class Script {
  public:
-  explicit Script(Input input) : input_(input), rig_(choose_settings(input_)) {}
+  explicit Script(Input input)
+      : input_(input), settings_(choose_settings(input_)), rig_(settings_) {}
 
   void play() {
     for (wire::Slot slot; slot.value < 2; ++slot.value) {
@@ -27,6 +28,8 @@ class Script {
     while (!input_.empty()) {
       step();
       if (!input_.one_in(4)) rig_.flush();
+      require(rig_.engine.statistics().waiting_envelopes <= settings_.envelope_limit,
+              "no rank can claim more than the cap");
     }
     check_snapshot();
     check_that_all_ends();
@@ -71,7 +74,26 @@ class Script {
   void command() {
     Rig::Process& process = processes_[input_.among({0, 1, 0, 1, 2})];
     if (!rig_.attached(process)) return;
-    rig_.command(process, spoiled(forge_.command(rig_.host.sessions[process.session])));
+    const CheckingHost::Session& session = rig_.host.sessions[process.session];
+    if (input_.one_in(2)) return rig_.command(process, spoiled(forge_.command(session)));
+    MatchingRank& rank = *session.rank;
+    rank.read(input_.one_in(4) ? input_.below(4) : SIZE_MAX);
+    forge_.call(rank, session);
+    if (input_.one_in(16)) return scribble(process, rank);
+    if (!input_.one_in(4)) rig_.run_matcher(process);
+  }
+
+  /// On the matcher's commands, which are also repeated, or on its status.
+  void scribble(Rig::Process& process, MatchingRank& rank) {
+    rank.is_scribbled = true;
+    if (rank.commands.empty()) {
+      wire::MatcherStatus& status = rank.status;
+      *input_.among({&status.envelopes_read, &status.envelopes_freed, &status.bytes_freed}) =
+          input_.any<std::uint64_t>();
+      return;
+    }
+
+    for (const Record& record : rank.commands) rig_.command(process, spoiled(record));
   }
 
   void frame() {
@@ -189,16 +211,22 @@ class Script {
   void check_that_a_newcomer_is_served() {
     Rig::Process process = rig_.attach(wire::no_slot);
     const wire::PeerId self = process.endpoint->id;
-    rig_.command(process, bytes_of(wire::ReceiveCommand{.source = self, .buffer = {8, 8}}));
+    MatchingRank& rank = rig_.rank_of(process);
+    rank.post({.source = self, .buffer = {8, 8}});
     rig_.command(process,
                  bytes_of(wire::SendCommand{.request = {1}, .peer = self, .buffer = {16, 8}}));
-    rig_.wait_out_leases();
+    for (int round = 0; round < 4; ++round) {
+      rig_.run_matcher(process);
+      rig_.wait_out_leases();
+    }
     const CheckingHost::Session& session = rig_.host.sessions.at(process.session);
-    require(session.requests.empty() && session.last_completion.cause == Cause::none,
+    require(session.requests.empty() && session.last_completion.cause == Cause::none &&
+                rank.last_completion.cause == Cause::none && rank.status.awaited_machines == 0,
             "a new endpoint can still send and receive");
   }
 
   Input input_;
+  Settings settings_;
   Rig rig_;
   Forge forge_{input_, rig_};
   std::array<Rig::Process, 3> processes_;

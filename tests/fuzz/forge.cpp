@@ -60,9 +60,9 @@ Record Forge::command(const CheckingHost::Session& session) {
                                      .peer = peer(),
                                      .context = {input_.below<std::uint32_t>(2)}});
     case 29:
-      return record_of(ReceiveClaimedCommand{.request = session.last_completion.request,
-                                             .claim = session.last_completion.request,
-                                             .buffer = buffer()});
+      if (input_.one_in(2)) return record_of(EchoCommand{.at_tick = 1});
+      return input_.one_in(2) ? record_of(WatchCommand{.peer = peer()})
+                              : record_of(DrainedCommand{.peer = peer()});
     case 30:
       if (input_.one_in(2)) return record_of(StopReceivingCommand{});
       return record_of(LeaveCommand{.request = new_request(session)});
@@ -70,12 +70,38 @@ Record Forge::command(const CheckingHost::Session& session) {
   }
 }
 
+void Forge::call(MatchingRank& rank, const CheckingHost::Session& session) {
+  switch (input_.below(12)) {
+    case 7: return rank.receive_claimed(buffer(), input_.one_in(2));
+    case 8:
+      return rank.matcher.execute(
+          CancelCommand{.abandon = input_.below<std::uint8_t>(2),
+                        .request = {rank.last_request.value - input_.below<std::uint32_t>(4)}});
+    case 9:
+      return rank.matcher.execute(AcknowledgeCommand{.give_up = input_.one_in(4),
+                                                     .peer = session.last_news.peer,
+                                                     .serial = session.last_news.serial});
+    case 10: rank.outcome_of_copies = input_.below<core::MatcherHost::Copy>(3); return;
+    case 11: return rank.end_copy(!input_.one_in(3));
+    default:
+      return rank.post({.mode = input_.one_in(3) ? input_.below<ReceiveMode>(3) : ReceiveMode::take,
+                        .waits = !input_.one_in(8),
+                        .source = input_.one_in(3) ? any_peer : peer(),
+                        .context = {input_.one_in(8)},
+                        .tag = {input_.below(2)},
+                        .ignore = input_.below(2),
+                        .buffer = buffer()});
+  }
+}
+
 Record Forge::request(const CheckingHost::Session& session) {
   const RequestId id = new_request(session);
   switch (input_.below(13)) {
     case 0:
+    case 1:
     case 5:
-    case 6: {
+    case 6:
+    case 7: {
       const SendCommand send{.protocol = input_.below<Protocol>(4),
                              .synchronous = input_.one_in(4),
                              .request = id,
@@ -85,18 +111,6 @@ Record Forge::request(const CheckingHost::Session& session) {
                              .buffer = buffer()};
       return record_of(send, send.buffer.length <= inline_limit ? send.buffer.length : 0);
     }
-    case 1:
-    case 7:
-    case 8:
-      return record_of(ReceiveCommand{
-          .mode = input_.one_in(3) ? input_.below<ReceiveMode>(3) : ReceiveMode::take,
-          .waits = !input_.one_in(8),
-          .request = id,
-          .source = input_.one_in(3) ? any_peer : peer(),
-          .context = {input_.one_in(8)},
-          .tag = {input_.below(2)},
-          .ignore = input_.below(2),
-          .buffer = buffer()});
     case 2:
       return record_of(
           ExposeCommand{.access = input_.among({Access::read_write, Access::read, Access::write}),
@@ -136,7 +150,10 @@ Record Forge::frame(MachineId machine) {
 Record Forge::question(MachineId machine) {
   const Slot source{input_.below<std::uint16_t>(2)};
   const Slot target{input_.below<std::uint16_t>(3)};
-  switch (input_.below(9)) {
+  switch (input_.below(10)) {
+    case 9:
+      return frame_of(RecallFrame{
+          .source = source, .target = target, .sequence = {rig_.link(machine).received}});
     case 8:
       return frame_of(
           LastWordFrame{.slot = target,
@@ -192,10 +209,11 @@ Record Forge::question(MachineId machine) {
       return frame_of(EnvelopeFrame{
           .proposal = input_.among({Protocol::eager, Protocol::pull, Protocol::pipeline}),
           .synchronous = input_.one_in(4),
-          .overtakes = input_.one_in(8),
+          .pick = input_.one_in(4) ? input_.below<Pick>(3) : Pick::none,
           .source = source,
           .target = target,
           .life = life_of(target),
+          .collectable = input_.one_in(3),
           .context = {input_.one_in(8)},
           .tag = {input_.below(2)},
           .length = length()});
@@ -207,7 +225,7 @@ Record Forge::answer(MachineId machine) {
   const auto [sequence, sequence_length] = recent(asked.sequences);
   switch (input_.below(5)) {
     case 0: return frame_of(AcknowledgementFrame{.position = asked.position});
-    case 1: return frame_of(NackFrame{.nack = input_.below<Nack>(4), .sequence = sequence});
+    case 1: return frame_of(NackFrame{.nack = input_.below<Nack>(7), .sequence = sequence});
     case 2:
       return frame_of(ResumeFrame{.resume = input_.below<Resume>(2),
                                   .target = {input_.below<std::uint16_t>(2)}});

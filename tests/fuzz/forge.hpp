@@ -7,13 +7,13 @@
 
 namespace orrery::fuzz {
 
-using Record = std::vector<std::byte>;
-
 class Forge {
  public:
   Forge(Input& input, Rig& rig) : input_(input), rig_(rig) {}
 
   Record command(const CheckingHost::Session& session);
+  /// Makes a sound call of the matcher.
+  void call(MatchingRank& rank, const CheckingHost::Session& session);
   Record frame(wire::MachineId machine);
   Record datagram(wire::MachineId machine);
 

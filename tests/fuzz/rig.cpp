@@ -31,13 +31,15 @@ std::shared_ptr<const wire::JobTable> Rig::job_table() {
   return table;
 }
 
-Rig::Rig(const Settings& settings) : engine(host, settings, job_table(), self, Instant{1h}) {
+Rig::Rig(const Settings& settings)
+    : engine(host, settings, job_table(), self, Instant{1h}),
+      unexpected_bytes_(settings.unexpected_bytes) {
   advance({});
 }
 
 Rig::Process Rig::attach(wire::Slot slot, bool survivor) {
   const core::SessionId session{++last_session_.value};
-  host.sessions[session];
+  host.sessions[session].rank = std::make_shared<MatchingRank>(unexpected_bytes_);
   const auto attached = engine.attach(session, slot, survivor);
   if (!attached) host.sessions.erase(session);
   return {session, attached ? attached->endpoint : nullptr};
@@ -46,7 +48,24 @@ Rig::Process Rig::attach(wire::Slot slot, bool survivor) {
 void Rig::command(Process& process, ByteView record) {
   if (!attached(process)) return;
   host.note_command(process.session, record);
-  if (!engine.command(*process.endpoint, record)) kill(process);
+  if (!engine.command(*process.endpoint, record)) return kill(process);
+  // The agent may ignore a fetch, which then grants it nothing.
+  const auto fetch = take<wire::FetchCommand>(record);
+  if (!fetch || fetch->kind != wire::CommandKind::fetch) return;
+  const auto& requests = process.endpoint->requests;
+  if (fetch->request.value >= requests.size() ||
+      requests[fetch->request.value].place == core::RequestRecord::Place::none)
+    host.sessions.at(process.session).requests.erase(fetch->request);
+}
+
+void Rig::run_matcher(Process& process) {
+  for (int round = 0; attached(process); ++round) {
+    require(round < 1000, "a matcher and its agent don't keep each other busy");
+    MatchingRank& rank = rank_of(process);
+    rank.read();
+    if (rank.commands.empty()) return;
+    for (const Record& record : std::exchange(rank.commands, {})) command(process, record);
+  }
 }
 
 void Rig::kill(Process& process) {

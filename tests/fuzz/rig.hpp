@@ -30,6 +30,9 @@ class Rig {
   }
   /// A malformed record ends the process, as it does in the agent.
   void command(Process& process, ByteView record);
+  /// The matcher reads its notices, and the agent takes its commands, until neither has any left.
+  void run_matcher(Process& process);
+  MatchingRank& rank_of(const Process& process) { return *host.sessions.at(process.session).rank; }
   void kill(Process& process);
 
   /// What an honest peer would say on a new connection.
@@ -62,6 +65,7 @@ class Rig {
   core::Engine engine;
 
  private:
+  std::uint64_t unexpected_bytes_;
   Instant now_{1h};
   core::SessionId last_session_;
   std::map<wire::MachineId, ByteQueue> partial_;

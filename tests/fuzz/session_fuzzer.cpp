@@ -66,6 +66,12 @@ class LocalAgent final : core::Host {
   void announce(Id session, const wire::PeerReport& report) override {
     sessions_[session].reporter.announce(report);
   }
+  void notify(Id session, ByteView notice, ByteView payload, bool is_urgent) override {
+    sessions_[session].reporter.notify(notice, payload, is_urgent);
+  }
+  const wire::MatcherStatus* status_of(Id session) override {
+    return &sessions_[session].channel.matcher;
+  }
   ByteView pooled(Id session, wire::Extent memory) override {
     return sessions_[session].memory.pooled(memory);
   }
@@ -128,10 +134,11 @@ struct Process {
     return admitted;
   }
 
+  /// Sends itself a message, and has the agent write to that address.
   void exchange(std::uint32_t request, std::uint64_t address, std::uint64_t length) {
     const Context context{7};
-    commands.write(wire::ReceiveCommand{
-        .request = {request}, .source = self, .context = context, .buffer = {address, length}});
+    commands.write(
+        wire::StatisticsCommand{.request = {request}, .buffer = {address, sizeof(Statistics)}});
     commands.write(wire::SendCommand{
         .request = {request + 1}, .peer = self, .context = context, .buffer = {0, length}});
   }
@@ -153,7 +160,8 @@ void scribble(Input& input, Process& process) {
   auto* place = static_cast<std::byte*>(input.among<void*>(
       {&channel.reports.released, &channel.progress_wanted, &channel.commands.released,
        &channel.rank_asleep, &channel.agent_state, &channel.rank_pulse,
-       channel.reports.at(process.reports.position()) + ahead,
+       &channel.matcher.envelopes_read, &channel.matcher.envelopes_freed,
+       &channel.matcher.bytes_freed, channel.reports.at(process.reports.position()) + ahead,
        channel.reports.at(process.reports.position()) + ahead,
        channel.commands.at(process.commands.position()) + ahead,
        &process.mapping.bytes()[input.any<std::uint32_t>() % (sizeof(Channel) - 8)]}));
@@ -202,13 +210,16 @@ void run(Input input) {
     agent.turn(3ms);
   }
   int successes = 0;
+  int arrivals = 0;
   for (ByteView record; !(record = neighbour.reports.read()).empty();) {
+    if (static_cast<wire::ReportKind>(record.front()) == wire::ReportKind::arrival) ++arrivals;
     const auto report = take<wire::CompletionReport>(record);
     if (report && report->kind == wire::ReportKind::completion && report->cause == Cause::none) {
       ++successes;
     }
   }
-  require(successes == 2, "the neighbour's send and receive succeed");
+  require(successes == 2 && arrivals == 1,
+          "the neighbour's commands succeed, and its message comes");
 }
 
 }  // namespace orrery::fuzz

@@ -49,6 +49,8 @@ static void test_probes(void) {
 
   orrery_completion found;
   orrery_claim* claims[2];
+  MUST(orrery_finish(orrery_start_probe(world, previous, 1, 0), &found, &error));
+  CHECK(found.length == 6);
   MUST(orrery_probe(world, previous, 0, ORRERY_ANY_TAG, ORRERY_FOREVER, &found, &error));
   CHECK(found.length == 6);
   MUST(orrery_probe_and_claim(world, previous, 1, 0, 0, &claims[0], NULL, &error));

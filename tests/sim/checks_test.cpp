@@ -140,14 +140,18 @@ TEST_F(Checks, ADeadRanksClaimExplainsNoEnvelopePastTheCap) {
   dead.receive(world.rank(0).id(), {.mode = wire::ReceiveMode::claim});
   world.kill(dead);
   world.run_for(1s);
-  ++world.agent(1).attach({0})->endpoint().claims_past_cap;
+  Process& successor = *world.agent(1).attach({0});
+  // The check is not shown this claim, which takes a message all the same.
+  std::erase(world.observers, &world.resources);
+  successor.receive(successor.id(), {.mode = wire::ReceiveMode::claim});
+  successor.send(successor.id(), {});
   world.run_for(1s);
   EXPECT_THAT(world.verdict(), HasSubstr("past the cap"));
 }
 
 TEST_F(Checks, AnEnvelopeMayNotOutlastItsRank) {
-  ++world.rank(1).endpoint().envelopes;
   world.rank(1).leave();
+  ++world.rank(1).endpoint().credit.envelopes;
   world.run_for(1s);
   EXPECT_THAT(world.verdict(), HasSubstr("still has envelopes"));
 }
@@ -325,18 +329,27 @@ TEST_F(LateJoinerChecks, NorDoesAnOperationFailForItThen) {
 }
 
 /// Of two messages that have arrived, the first is recalled, and its sender never hears the answer.
-/// If the recall doesn't arrive either, the receiver's agent is made to lose that message earlier.
+/// If the recall doesn't arrive either, the receiver is made to lose that message earlier.
 std::string verdict_on_unanswered_recall(bool arrives) {
   constexpr Context of_mpi{wire::first_mpi_context};
   CheckedWorld world({.machines = 2, .network = {.latency = 1ms}});
   Process& sender = world.rank(0);
   Process& receiver = world.rank(1);
   Operation& first = sender.send(receiver.id(), {.context = of_mpi, .synchronous = true});
+  world.run_for(1s);
+  const wire::SequenceNumber first_sequence{
+      receiver.agent().engine().directory()[sender.id().machine].link.received};
   sender.send(receiver.id(), {.context = of_mpi});
   world.run_for(1s);
   if (!arrives) {
-    core::UnexpectedQueue& queue = receiver.endpoint().queues(of_mpi).unexpected;
-    queue.take(queue.find({sender.id(), {}}));
+    world.tamper_with_command = [&](Process& process, Record& record) {
+      if (&process == &receiver) record.clear();
+    };
+    // That is what the agent would say of a sender that it had lost.
+    receiver.library().deliver(
+        bytes_of(wire::DiscardNotice{
+            .which = wire::Discarded::all, .peer = sender.id(), .last = first_sequence}),
+        {}, true);
     world.run_for(1s);
     world.cut({0});
   }

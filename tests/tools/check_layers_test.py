@@ -22,7 +22,8 @@ class CheckLayers(unittest.TestCase):
     def test_accepts_includes_that_point_down(self):
         for path, included in [
             ("src/base/a.hpp", "orrery/types.hpp"),
-            ("src/core/match/a.cpp", "core/memory/b.hpp"),
+            ("src/core/message/a.cpp", "core/match/b.hpp"),
+            ("src/rank/a.cpp", "core/match/b.hpp"),
             ("src/agent/a.cpp", "os/socket.hpp"),
             ("src/cli/a.cpp", "launch/b.hpp"),
             ("bench/a.cpp", "orrery/orrery.hpp"),

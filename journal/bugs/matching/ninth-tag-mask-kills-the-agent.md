@@ -10,4 +10,4 @@
 
 **Cost.** One look at the clock for every eight commands. A program that cycles through more than eight shapes on a deep queue still pays a walk for many of its receives, but only it waits.
 
-**Test.** `DeepQueue.WalksInStepsForEachNewShapeAndSoonHasItsView`, `Turns.EndWhileADeepQueueIsBeingWalked`, `Turns.EndWhenTheirCommandsTakeLong`, and the case of this name. `Matching.ADeepQueueFindsTheSameWhateverHappensBetweenItsSteps` checks the order against a plain list.
+**Test.** `DeepQueue.WalksInStepsForEachNewShapeAndSoonHasItsView`, `Turns.EndWhenTheirCommandsTakeLong`, and the case of this name. `Matching.ADeepQueueFindsTheSameWhateverHappensBetweenItsSteps` checks the order against a plain list.

@@ -10,4 +10,4 @@
 
 **Cost.** After a burst, the memory of idle contexts comes back at 20,000 a second, and not at once.
 
-**Test.** `Turns.ATickLooksAtFewOfManyContextsAndSoonForgetsAllThatAreIdle`.
+**Test.** `ManyContexts.ThoseThatAreIdleAreForgottenAFewAtATime`. The contexts are [the rank's](../../matching-in-the-rank.md) now, so no tick looks at them.

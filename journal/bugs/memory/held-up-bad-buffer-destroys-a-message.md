@@ -15,6 +15,6 @@ A receive whose message has gone during its trial fails with its sender's loss, 
 
 **Cost.** An eager send of over 8 KB to a waiting receive of a rank that is held up ends only after the holdup. So does any send that needs a postponed receive.
 
-**Since then,** [the copy queue](../../the-copy-queue.md) has replaced this mechanism. Every such copy is now a trial, and no receive is postponed.
+**Since then,** [the copy queue](../../the-copy-queue.md) has replaced this mechanism. Every such copy is now a trial, and no receive is postponed. Since [the rank matches](../../matching-in-the-rank.md), the copy is its progress thread's, and stalls that one context.
 
 **Test.** `HeldUp.ABadBufferLeaves*`, `HeldUp.NoSynchronousSendSucceedsIntoABadBuffer`, `HeldUp.AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage`, `HeldUp.ASlowCopyOfAKeptMessageIsNotMadeAgain`, `SetAside.*`, and the case of this name.

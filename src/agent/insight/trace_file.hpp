@@ -8,7 +8,7 @@
 #include "base/descriptor.hpp"
 #include "base/settings.hpp"
 #include "base/time.hpp"
-#include "core/insight/tracer.hpp"
+#include "core/match/tracer.hpp"
 #include "wire/job_table.hpp"
 
 namespace orrery::agent {

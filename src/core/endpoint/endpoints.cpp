@@ -2,6 +2,15 @@
 #include "core/endpoint/endpoints.hpp"
 
 namespace orrery::core {
+namespace {
+
+/// Leads each notice that waits for its rank to attach.
+struct EarlyLengths {
+  std::uint32_t notice;
+  std::uint32_t payload;
+};
+
+}  // namespace
 
 void Endpoints::complete_with_result(Endpoint& endpoint, const wire::CompletionReport& report,
                                      ByteView payload) {
@@ -37,6 +46,34 @@ void Endpoints::announce(Endpoint& endpoint, wire::PeerReport report) {
   report.peer = name_of(report.peer);
   entry.report = report;
   pass_or_withhold(endpoint, std::move(entry));
+}
+
+bool Endpoints::would_withhold(Endpoint& endpoint, wire::PeerId peer, Cause cause) {
+  const wire::PeerId name = name_of(peer);
+  if (!endpoint.withheld.lets_pass(wire::CompletionReport{.cause = cause, .peer = name}))
+    return true;
+  return endpoint.has_late_store([&](wire::PeerId writer) { return tells_of(name, writer); }) &&
+         is_news(endpoint, {.cause = cause, .peer = peer});
+}
+
+void Endpoints::attach(Endpoint& endpoint, SessionId session) {
+  endpoint.session = session;
+  endpoint.matcher.status = environment_.host.status_of(session);
+  const ByteQueue early = std::exchange(endpoint.matcher.early_notices, {});
+  ByteView rest = early.bytes();
+  while (const auto lengths = take<EarlyLengths>(rest)) {
+    const auto [notice, payload] = *lengths;
+    environment_.host.notify(session, rest.first(notice), rest.subspan(notice, payload), false);
+    rest = rest.subspan(notice + payload);
+  }
+}
+
+void Endpoints::keep_for_attachment(Endpoint& endpoint, ByteView notice, ByteView payload) {
+  ByteQueue& early = endpoint.matcher.early_notices;
+  early.append(bytes_of(EarlyLengths{static_cast<std::uint32_t>(notice.size()),
+                                     static_cast<std::uint32_t>(payload.size())}));
+  early.append(notice);
+  early.append(payload);
 }
 
 void Endpoints::release_reports(Endpoint& endpoint) {

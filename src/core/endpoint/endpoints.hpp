@@ -86,13 +86,15 @@ class Endpoints final : CopyClient {
     return slot.value < seats_.size() ? seats_[slot.value].endpoint.get() : nullptr;
   }
 
+  Endpoint* in(wire::Slot slot) {
+    return slot.value < seats_.size() ? seats_[slot.value].endpoint.get() : nullptr;
+  }
   [[nodiscard]] std::size_t count() const { return filled_.size(); }
 
   /// Gives an empty seat a new endpoint.
   void fill(SlotState& seat) {
     const wire::Slot slot = seat.member.slot;
-    seat.endpoint = std::make_unique<Endpoint>(wire::PeerId{directory_.self().id, slot},
-                                               environment_.settings.unexpected_bytes);
+    seat.endpoint = std::make_unique<Endpoint>(wire::PeerId{directory_.self().id, slot});
     filled_.insert(std::ranges::upper_bound(filled_, slot), slot);
   }
   std::unique_ptr<Endpoint> vacate(SlotState& seat) {
@@ -170,11 +172,9 @@ class Endpoints final : CopyClient {
   void complete(Endpoint& endpoint, const wire::CompletionReport& report, ByteView payload = {},
                 bool as_news = false) {
     RequestRecord& record = endpoint.requests[report.request.value];
-    ORRERY_INVARIANT(record.place != RequestRecord::Place::none &&
-                     record.place != RequestRecord::Place::claimed);
+    ORRERY_INVARIANT(record.place != RequestRecord::Place::none);
     record.place = RequestRecord::Place::none;
     --endpoint.unfinished;
-    if (!endpoint.fetched_claims.empty()) endpoint.end_fetch_of_claim(report.request, report.cause);
     // What ends with its own rank's death is unfinished in a trace, and blames no peer.
     if (!endpoint.alive) return;
     environment_.tracer.reached(wire::Milestone::completed, endpoint.id, report, report.protocol);
@@ -199,6 +199,18 @@ class Endpoints final : CopyClient {
   }
 
   void announce(Endpoint& endpoint, wire::PeerReport report);
+  /// Whether such an error would have to wait for a store now.
+  bool would_withhold(Endpoint& endpoint, wire::PeerId peer, Cause cause);
+  /// Nothing is withheld from the matcher.
+  template <Plain Record>
+  void notify(Endpoint& endpoint, const Record& notice, ByteView payload = {},
+              bool is_urgent = true) {
+    if (!endpoint.session) return keep_for_attachment(endpoint, bytes_of(notice), payload);
+    if (endpoint.alive)
+      environment_.host.notify(*endpoint.session, bytes_of(notice), payload, is_urgent);
+  }
+  /// Gives the endpoint its session, and that the notices which have waited for it.
+  void attach(Endpoint& endpoint, SessionId session);
   /// After a store has ended: passes on the withheld reports that no longer have to wait.
   void release_reports(Endpoint& endpoint);
 
@@ -209,6 +221,7 @@ class Endpoints final : CopyClient {
 
  private:
   void copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) override;
+  static void keep_for_attachment(Endpoint& endpoint, ByteView notice, ByteView payload);
   void end_result(Endpoint& endpoint, PoolIndex token, Cause cause);
   void pass_or_withhold(Endpoint& endpoint, WithheldReports::Entry entry);
   bool tells_of(wire::PeerId name, wire::PeerId writer);

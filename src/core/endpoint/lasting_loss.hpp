@@ -9,7 +9,7 @@ namespace orrery::core {
 
 inline bool is_providers_member(const Endpoint& endpoint, wire::PeerId peer) {
   const auto members = endpoint.members.find(wire::fabric_tagged_context);
-  return members != endpoint.members.end() && members->second.has(peer, false, endpoint.next_order);
+  return members != endpoint.members.end() && members->second.has(peer, false, 0);
 }
 
 /// The provider doesn't resume with a peer that it has heard from either, and may yet insert it.

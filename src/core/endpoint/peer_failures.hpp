@@ -1,21 +1,12 @@
-// What the loss and return of a peer mean for each endpoint here.
-//
-//                lost                      returned                     acknowledged
-//   in standing -----> quarantined, away ------------> quarantined, back ------------> in standing
-//                             ^------------- lost again -------+
-//
-// While a peer is quarantined, its messages are set aside. Those whose senders were never told of
-// their arrival, or whose senders have a successor, are dropped before they can match again. One
-// that a claim held goes back to that claim instead.
-//
-// A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
-// standing to "quarantined, back", and the leaver's messages stay receivable as orphans. A
-// successor that has been announced is lost with its machine, even if it has not joined yet.
+// Takes in the news of other endpoints: their deaths, stops, leaves, returns and successors. It
+// keeps the Directory's members up to date, aborts the transfers that a change ends, and has
+// Quarantines tell each endpoint here.
 #pragma once
 
 #include "core/endpoint/last_words.hpp"
+#include "core/endpoint/quarantines.hpp"
 #include "core/membership/ledger.hpp"
-#include "core/message/receiver.hpp"
+#include "core/message/backpressure.hpp"
 #include "core/message/sender.hpp"
 #include "core/transfer/access_responder.hpp"
 
@@ -24,8 +15,8 @@ namespace orrery::core {
 class PeerFailures {
  public:
   PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
-               Admission& admission, Receiver& receiver, Sender& sender, Puller& puller,
-               AccessResponder& accesses, Ledger& ledger);
+               Standings& standings, Quarantines& quarantines, Backpressure& backpressure,
+               Sender& sender, Puller& puller, AccessResponder& accesses, Ledger& ledger);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
@@ -39,10 +30,10 @@ class PeerFailures {
   /// False if the slot's last tenant has yet to be heard out, or there is no name left.
   bool presume(Machine& machine, wire::Slot slot, std::uint16_t generation);
   /// If that start is of a later tenure than the slot's, the last tenant makes way for it. False if
-  /// there is no name left (losses_tenures.cpp).
+  /// there is no name left (peer_failures_tenures.cpp).
   bool begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t generation);
 
-  // For an address of a start that has not been met (losses_tenures.cpp).
+  // For an address of a start that has not been met (peer_failures_tenures.cpp).
 
   /// What the core knows its endpoint as for now. Nothing if there is no name left.
   std::optional<wire::PeerId> make_way_for(Machine& machine, const wire::EndpointAddress& address);
@@ -67,29 +58,13 @@ class PeerFailures {
     accesses_.end_accesses(peer, endpoint, Cause::bad_key);
   }
 
-  /// Each endpoint's contexts and claims are walked once for all of them.
+  /// Each matcher walks its queues once for all of them.
   void lose(std::span<Machine* const> machines, Cause cause);
   /// The peer has stopped or died, and its agent is out of touch, so nothing waits for an answer.
   void forsake(wire::PeerId peer, Cause cause);
   /// Ends the operations that still await answers about the peer's dead incarnations. The
   /// connection must be down. Nothing needs fencing, since a successor refuses their frames.
   void forsake_predecessors(wire::PeerId peer);
-  /// Drops what the machine sent past the last acknowledgement that it saw. It has failed those
-  /// sends, so they must not take effect once the two sides resume.
-  void fence(const Machine& machine, std::uint64_t acknowledged);
-  /// The same for one endpoint that the machine has forsaken, which may have resumed by itself.
-  void fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
-
-  /// Tells a newly attached endpoint of the losses so far.
-  void brief(Endpoint& endpoint);
-  /// Tells it which incarnations of the job's ranks it starts with.
-  void acquaint(Endpoint& endpoint);
-  /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
-  /// reports those that are there.
-  void quarantine_from_all(Endpoint& endpoint, Cause cause);
-  void reconcile(Endpoint& endpoint);
-
-  void acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
 
  private:
   std::vector<wire::PeerId> mark_as_lost(Machine& machine, Cause cause);
@@ -99,32 +74,19 @@ class PeerFailures {
   /// A launcher gives a slot away only if its tenant `has_left`.
   void end_tenure(Machine& machine, wire::Slot slot, bool has_left);
   void move_in(Machine& machine, wire::PeerId foretold);
-  void drop_all_set_aside(Endpoint& endpoint, Quarantine& quarantine, Cause cause);
   void update(Machine& machine, wire::Slot slot, Member now);
-  Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
-  bool awaits_word_of(wire::PeerId peer);
   void expect_successor(wire::PeerId peer, bool due);
-  void note_bygone_leavers(Endpoint& survivor);
   void mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void note_departure(wire::PeerId leaver, bool refilled);
   void believe_departures(Machine& machine);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
-  void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
-  void quarantine(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
-  void announce_loss(Endpoint& endpoint, wire::PeerId peer, const Quarantine& quarantine);
-  void fence_set_aside(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
-  void set_messages_aside(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
-  template <typename Dropped>
-  void drop_set_aside(Endpoint& endpoint, Quarantine& quarantine, Cause cause, Dropped dropped);
-  void report_return(Endpoint& endpoint, wire::PeerId peer, Quarantine& quarantine,
-                     bool follows_leave = false);
-  void announce(Endpoint& endpoint, wire::PeerReport report);
 
   Environment& environment_;
   Directory& directory_;
   Endpoints& endpoints_;
-  Admission& admission_;
-  Receiver& receiver_;
+  Standings& standings_;
+  Quarantines& quarantines_;
+  Backpressure& backpressure_;
   Sender& sender_;
   Puller& puller_;
   AccessResponder& accesses_;

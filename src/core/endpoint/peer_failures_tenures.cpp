@@ -7,48 +7,16 @@ namespace {
 
 using wire::MemberState;
 
-/// Receives keep their order, so all are posted anew.
-void rename(Endpoint& endpoint, PostedQueue& posted, wire::PeerId from, wire::PeerId to) {
-  if (!posted.may_await(from.machine)) return;
-  const std::vector<PoolIndex> all = posted.all();
-  const auto names_peer = [&](PoolIndex index) { return posted[index].pattern.source == from; };
-  if (std::ranges::none_of(all, names_peer)) return;
-  std::vector<PostedReceive> receives;
-  receives.reserve(all.size());
-  for (const PoolIndex index : all) receives.push_back(posted.take(index));
-  for (PostedReceive& receive : receives) {
-    if (receive.pattern.source == from) receive.pattern.source = to;
-    endpoint.requests[receive.request.value].index = posted.push(receive);
-  }
-}
-
-/// Gives all that the endpoint has of a peer to another name.
-void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to, Stamp now) {
-  const auto is_from_peer = [&](const Envelope& envelope) { return envelope.source == from; };
+/// Gives all that the agent has of a peer to another record. The rank's name for it stays the same.
+void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to) {
   for (auto& [context, members] : endpoint.members) members.rename(from, to);
-  endpoint.for_contexts_concerning({&from, 1}, [&](Context context, ContextQueues& queues) {
-    for (Envelope& envelope : queues.unexpected.take_from({&from, 1}, is_from_peer)) {
-      envelope.source = to;
-      queues.unexpected.push(envelope, now);
-    }
-    rename(endpoint, queues.posted, from, to);
-    endpoint.list(context, to);
-  });
-  for (auto& [request, trial] : endpoint.trials) {
-    if (is_from_peer(trial.message.envelope)) trial.message.envelope.source = to;
-  }
-  for (auto& [context, blockage] : endpoint.blockages) blockage.needs_all_receives = true;
   std::ranges::replace(endpoint.stranded_writers | std::views::values, from, to);
   endpoint.copies.rename_writer(from, to);
-  for (auto& [request, claimed] : endpoint.claims) {
-    if (is_from_peer(claimed.message.envelope)) claimed.message.envelope.source = to;
-  }
   endpoint.later_starts.erase(from);
   endpoint.named_successors.erase(from);
   if (endpoint.bygone_leavers.erase(from) > 0) endpoint.bygone_leavers.insert(to);
   if (endpoint.heard_from.erase(from) > 0) endpoint.heard_from.insert(to);
   if (auto entry = endpoint.quarantined.extract(from)) {
-    for (Kept& message : entry.mapped().set_aside) message.envelope.source = to;
     entry.key() = to;
     endpoint.quarantined.insert(std::move(entry));
   }
@@ -70,9 +38,12 @@ bool PeerFailures::begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t
   const Tenure next = directory_.tenure_under(*alias);
   if (next <= last) return true;
   ledger_.note_alias(machine, *alias);
-  if (machine.make_member(slot).state != MemberState::unknown)
-    end_tenure(machine, slot, next.seated_at == last.seated_at);
+  const bool had_tenant = machine.make_member(slot).state != MemberState::unknown;
+  const wire::PeerId gone = directory_.resting_place_of({machine.id, slot});
+  if (had_tenant) end_tenure(machine, slot, next.seated_at == last.seated_at);
   machine.aliases[slot] = *alias;
+  if (had_tenant)
+    endpoints_.for_each([&](Endpoint& endpoint) { standings_.update(endpoint, gone); });
   const Member* foretold = directory_.find({*alias, slot});
   if (foretold != nullptr && foretold->state == MemberState::present)
     move_in(machine, {*alias, slot});
@@ -88,8 +59,8 @@ void PeerFailures::move_in(Machine& machine, wire::PeerId foretold) {
   // That is what the lack of a line would say, once the tenure is over.
   ledger_.note_member(record, slot, {.state = MemberState::left});
   endpoints_.for_each([&](Endpoint& endpoint) {
-    rename(endpoint, foretold, {machine.id, slot}, Stamp(environment_.now));
-    admission_.search_again(endpoint, machine.id);
+    rename(endpoint, foretold, {machine.id, slot});
+    standings_.update(endpoint, {machine.id, slot});
   });
 }
 
@@ -118,7 +89,7 @@ void PeerFailures::miss_foretold(wire::PeerId peer) {
   if (!directory_.find(peer)->foretold) return;
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (endpoint.later_starts.contains(peer))
-      quarantine(endpoint, {&peer, 1}, Cause::peer_unreachable);
+      quarantines_.quarantine(endpoint, {&peer, 1}, Cause::peer_unreachable);
   });
 }
 
@@ -134,7 +105,8 @@ void PeerFailures::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
   const Member& member = *directory_.find(peer);
   if (member.state != MemberState::left && member.state != MemberState::dead &&
       !wire::is_start_under(address.agent, member.incarnation)) {
-    quarantine(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : Cause::peer_died);
+    quarantines_.quarantine(endpoint, {&peer, 1},
+                            member.lost != Cause::none ? member.lost : Cause::peer_died);
   }
 }
 
@@ -174,7 +146,7 @@ void PeerFailures::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
   const Link& link = directory_[peer.machine].link;
   if (missed_leave && link.stream.acknowledged() < link.introduced_at) return;
   const Cause cause = missed_leave ? Cause::peer_unreachable : Cause::peer_died;
-  quarantine(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : cause);
+  quarantines_.quarantine(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : cause);
   std::optional<Incarnation>& latest = endpoint.quarantined.at(peer).successor;
   if (!latest || !wire::is_later(*latest, successor)) latest = successor;
 }
@@ -197,13 +169,12 @@ void PeerFailures::end_tenure(Machine& machine, wire::Slot slot, bool has_left) 
   const wire::PeerId gone = directory_.resting_place_of(peer);
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (member.state == MemberState::left) {
-      orphan_messages(endpoint, peer);
+      standings_.orphan_messages(endpoint, peer);
     } else if (Quarantine* quarantine = endpoint.quarantine(peer)) {
       quarantine->cause = Cause::peer_died;
-      drop_all_set_aside(endpoint, *quarantine, Cause::peer_died);
+      standings_.discard(endpoint, peer, {.cause = Cause::peer_died});
     }
-    rename(endpoint, peer, gone, Stamp(environment_.now));
-    admission_.note_resumption(endpoint, peer);
+    rename(endpoint, peer, gone);
   });
   Machine& record = directory_[gone.machine];
   if (member.state == MemberState::dead) ledger_.note_member(record, slot, member);

@@ -160,7 +160,7 @@ void RankLifecycle::set_receiving(Endpoint& endpoint, bool receiving) {
   if (seat.endpoint.get() != &endpoint) return;
   endpoint.receiving = receiving;
   ledger_.note_seat(seat.member, endpoint.owner.process, seat.death_notice, !receiving);
-  if (!receiving) holders_.receiver.close(endpoint, Cause::closed);
+  if (!receiving) holders_.receiver.stop_receiving(endpoint);
 }
 
 bool RankLifecycle::watch(Endpoint& endpoint, const Silence& silence) {
@@ -177,7 +177,7 @@ bool RankLifecycle::watch(Endpoint& endpoint, const Silence& silence) {
     if (endpoint.has_late_store()) return false;
     liveness.begin_new_life();
     change(seat, MemberState::present);
-    holders_.losses.reconcile(endpoint);
+    holders_.quarantines.reconcile(endpoint);
     return true;
   }
   const Duration proven = liveness.proven_silence();
@@ -304,7 +304,7 @@ void RankLifecycle::note_landing(Endpoint& endpoint) {
       links_.reply(directory_[machine], as_told(seat, seat.member));
     return true;
   });
-  endpoints_.release_reports(endpoint);
+  holders_.standings.release_withheld(endpoint);
 }
 
 SlotState& RankLifecycle::add_seat() {
@@ -340,7 +340,7 @@ void RankLifecycle::stop(SlotState& seat) {
   note_failure(seat, MemberState::stopped);
   ++seat.member.life.value;
   change(seat, MemberState::stopped);
-  holders_.losses.quarantine_from_all(*seat.endpoint, Cause::self_stopped);
+  holders_.quarantines.quarantine_from_all(*seat.endpoint, Cause::self_stopped);
   abort_transfers(*seat.endpoint, Cause::self_stopped);
 }
 
@@ -412,10 +412,7 @@ void RankLifecycle::tell_of_change(const SlotState& seat) {
 }
 
 void RankLifecycle::abort_transfers(Endpoint& endpoint, Cause cause) {
-  // Senders forget what they were told when they hear of the change.
-  endpoint.declined.clear();
-  endpoint.held.clear();
-  endpoint.searches.end_all();
+  holders_.receiver.abort(endpoint);
   holders_.sender.abort(endpoint, cause);
   holders_.puller.abort(endpoint, cause);
   holders_.accesses.abort(endpoint, cause);
@@ -435,7 +432,7 @@ void RankLifecycle::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   ledger_.note_seat(seat.member, 0, seat.death_notice, false);
   change(seat, state);
   abort_transfers(endpoint, cause);
-  holders_.receiver.close(endpoint, cause);
+  holders_.receiver.note_departure(endpoint);
   holders_.regions.withdraw_all(endpoint);
   departing_.push_back(endpoints_.vacate(seat));
 }

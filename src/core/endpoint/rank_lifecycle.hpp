@@ -16,6 +16,7 @@
 
 #include "core/endpoint/peer_failures.hpp"
 #include "core/membership/detector.hpp"
+#include "core/message/receiver.hpp"
 #include "core/message/responder.hpp"
 #include "wire/attach.hpp"
 
@@ -33,6 +34,8 @@ class RankLifecycle {
     Regions& regions;
     PinCache& pins;
     PeerFailures& losses;
+    Quarantines& quarantines;
+    Standings& standings;
   };
 
   RankLifecycle(Environment& environment, Directory& directory, Links& links, Detector& detector,

@@ -97,6 +97,7 @@ void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveC
   const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
   if (cause == Cause::none) endpoint.unenrolled.insert(machine.id);
   const bool may_be_news = cause == Cause::none && !directory_.is_self(machine);
+  if (may_be_news && named != member->incarnation) standings_.begin_news(endpoint);
   if (may_be_news) peer_failures_.refuse_predecessors(endpoint, peer, named);
   endpoints_.complete_as_news(
       endpoint, {.cause = cause, .request = command.request, .peer = peer, .incarnation = named});
@@ -110,6 +111,7 @@ void Resolver::answer_ahead(Endpoint& endpoint, Machine& machine,
   const auto peer = peer_failures_.make_way_for(machine, address);
   if (!peer) return endpoints_.fail(endpoint, command.request, Cause::try_again);
   const Incarnation named = wire::incarnation_of(address.agent, address.slot, address.generation);
+  standings_.begin_news(endpoint);
   peer_failures_.end_accesses_of(endpoint, *peer);
   endpoints_.complete_as_news(endpoint,
                               {.request = command.request, .peer = *peer, .incarnation = named});

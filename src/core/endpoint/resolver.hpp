@@ -27,11 +27,12 @@ class Resolver {
   };
 
   Resolver(Environment& environment, Directory& directory, Detector& detector, Endpoints& endpoints,
-           PeerFailures& losses)
+           Standings& standings, PeerFailures& losses)
       : environment_(environment),
         directory_(directory),
         detector_(detector),
         endpoints_(endpoints),
+        standings_(standings),
         peer_failures_(losses) {}
 
   /// The request must have begun.
@@ -73,6 +74,7 @@ class Resolver {
   Directory& directory_;
   Detector& detector_;
   Endpoints& endpoints_;
+  Standings& standings_;
   PeerFailures& peer_failures_;
   std::map<Incarnation, Start> unmet_;
   std::map<wire::PeerId, Foretold> foretold_;  ///< By name.

@@ -11,21 +11,12 @@ constexpr Duration sweep_interval = 1s;
 /// Until then, a leaver's address still gives `peer_left`.
 constexpr Duration least_absence = 30s;
 
-void add_senders(const Endpoint& endpoint, MachineSet& machines) {
-  for (const auto& [context, queues] : endpoint.contexts) {
-    queues.unexpected.for_oldest(SIZE_MAX, [&](const Envelope& envelope, Stamp) {
-      machines.insert(envelope.source.machine);
-    });
-  }
-  for (const auto& [request, claimed] : endpoint.claims)
-    machines.insert(claimed.message.envelope.source.machine);
-}
-
-void add_members(const Endpoint& endpoint, MachineSet& machines) {
+void add_peers(const Endpoint& endpoint, MachineSet& machines) {
   const auto add = [&](wire::PeerId peer) { machines.insert(peer.machine); };
   for (const auto& [context, members] : endpoint.members) members.for_each(add);
   for (const auto& [peer, quarantine] : endpoint.quarantined) add(peer);
   std::ranges::for_each(endpoint.bygone_leavers, add);
+  std::ranges::for_each(endpoint.matcher.undrained, add);
 }
 
 }  // namespace
@@ -82,8 +73,7 @@ bool Sweeper::is_long_gone(const Machine& machine) const {
 MachineSet Sweeper::machines_in_use() const {
   MachineSet machines;
   endpoints_.for_each([&](const Endpoint& endpoint) {
-    add_senders(endpoint, machines);
-    add_members(endpoint, machines);
+    add_peers(endpoint, machines);
     std::set<wire::MachineId> sources;
     puller_.collect_sources(endpoint, sources);
     for (const wire::MachineId source : sources) machines.insert(source);
@@ -94,6 +84,7 @@ MachineSet Sweeper::machines_in_use() const {
 void Sweeper::forget(Machine& machine) {
   endpoints_.for_each([&](Endpoint& endpoint) {
     endpoint.message_holders.erase(machine.id);
+    standings_.forget(endpoint, machine);
     tell_of_vacancy(endpoint, machine.id);
   });
   ledger_.note_vacancy(machine);

@@ -10,6 +10,7 @@
 // A library also remembers incarnations by these names, so it is told of each that is given back.
 #pragma once
 
+#include "core/endpoint/standings.hpp"
 #include "core/membership/ledger.hpp"
 #include "core/transfer/puller.hpp"
 
@@ -18,11 +19,12 @@ namespace orrery::core {
 class Sweeper {
  public:
   Sweeper(Environment& environment, Directory& directory, Endpoints& endpoints, Ledger& ledger,
-          const Puller& puller)
+          Standings& standings, const Puller& puller)
       : environment_(environment),
         directory_(directory),
         endpoints_(endpoints),
         ledger_(ledger),
+        standings_(standings),
         puller_(puller) {}
 
   void tick();
@@ -41,6 +43,7 @@ class Sweeper {
   Directory& directory_;
   Endpoints& endpoints_;
   Ledger& ledger_;
+  Standings& standings_;
   const Puller& puller_;
   Instant swept_at_{-1h};
   std::size_t next_ = 0;  ///< Records take turns, so the oldest go first.

@@ -1,22 +1,12 @@
 #include "core/insight/snapshot_taker.hpp"
 
-#include "wire/contexts.hpp"
+#include "core/message/backpressure.hpp"
 
 namespace orrery::core {
 namespace {
 
 using wire::Activity;
 using wire::Wait;
-
-wire::Pending describe(const PostedReceive& receive, Context context) {
-  return {.activity = wire::activity_of(receive.mode),
-          .wait = Wait::message,
-          .peer = receive.pattern.source,
-          .context = context,
-          .tag = receive.pattern.tag,
-          .ignore = receive.pattern.ignore,
-          .length = receive.buffer.length};
-}
 
 }  // namespace
 
@@ -45,14 +35,15 @@ wire::Snapshot SnapshotTaker::take() && {
     entry = {.slot = seat.member.slot, .absence = cause_of(seat.member.state)};
     if (!seat.endpoint) continue;
     Endpoint& endpoint = *seat.endpoint;
-    entry.holds_senders = endpoint.held.empty() ? 0 : 1;
+    entry.holds_senders = Backpressure::refuses_any(endpoint) ? 1 : 0;
     entry.owner = endpoint.owner;
-    entry.messages = endpoint.envelopes + endpoint.claims_past_cap;
+    entry.messages = endpoint.credit.envelopes;
     entry.losses = endpoint.quarantined.size();
-    entry.unexpected_bytes = endpoint.payloads.used_bytes();
+    entry.unexpected_bytes = endpoint.credit.bytes;
     list_requests(endpoint);
-    list_messages(endpoint);
     list_losses(endpoint);
+    if (endpoint.session)
+      environment_.host.add_to(snapshot_, *endpoint.session, entry.slot, share_);
   }
   list_pulls();
   list_links();
@@ -74,19 +65,11 @@ void SnapshotTaker::list_requests(Endpoint& endpoint) {
   const std::size_t end = snapshot_.operations.size() + share_;
   std::uint32_t count = 0;
   for (const RequestRecord& record : endpoint.requests) {
-    if (record.place == RequestRecord::Place::none || record.place == RequestRecord::Place::claimed)
-      continue;
-    if (record.place == RequestRecord::Place::posted &&
-        record.context == wire::fabric_notice_context)
-      continue;
+    if (record.place == RequestRecord::Place::none) continue;
     ++count;
     if (snapshot_.operations.size() == end) continue;
     if (record.place == RequestRecord::Place::sender)
       list(endpoint, record, describe_outgoing(record.index));
-    if (record.place == RequestRecord::Place::posted) {
-      const PostedReceive& receive = endpoint.queues(record.context).posted[record.index];
-      list(endpoint, record, describe(receive, record.context));
-    }
   }
   snapshot_.endpoints[endpoint.id.slot.value].operations = count;
 }
@@ -114,41 +97,15 @@ void SnapshotTaker::list_pulls() {
   }
 }
 
-void SnapshotTaker::list_messages(const Endpoint& endpoint) {
-  const auto in_use = static_cast<std::size_t>(std::ranges::count_if(
-      endpoint.contexts, [](const auto& entry) { return !entry.second.unexpected.empty(); }));
-  const std::size_t end = snapshot_.messages.size() + share_;
-  for (const auto& entry : endpoint.contexts) {
-    if (entry.second.unexpected.empty() || snapshot_.messages.size() >= end) continue;
-    const std::size_t most = std::max<std::size_t>(1, share_ / in_use);
-    entry.second.unexpected.for_oldest(most, [&](const Envelope& envelope, Stamp arrived) {
-      snapshot_.messages.push_back(
-          {.activity = Activity::send,
-           .wait = Wait::receive,
-           .protocol = envelope.proposal,
-           .at_sender = envelope.at_sender,
-           .slot = endpoint.id.slot,
-           .peer = envelope.source,
-           .context = entry.first,
-           .tag = envelope.tag,
-           .length = envelope.length,
-           .age_milliseconds = arrived.milliseconds_before(environment_.now),
-           .sequence = envelope.sequence.value});
-    });
-  }
-}
-
 void SnapshotTaker::list_losses(const Endpoint& endpoint) {
   const std::size_t end = snapshot_.losses.size() + share_;
   for (const auto& [peer, quarantine] : endpoint.quarantined) {
     if (snapshot_.losses.size() == end) return;
-    snapshot_.losses.push_back(
-        {.slot = endpoint.id.slot,
-         .cause = quarantine.cause,
-         .acknowledged = quarantine.acknowledged,
-         .peer = peer,
-         .returned = quarantine.returned_serial != 0,
-         .messages_set_aside = static_cast<std::uint32_t>(quarantine.set_aside.size())});
+    snapshot_.losses.push_back({.slot = endpoint.id.slot,
+                                .cause = quarantine.cause,
+                                .acknowledged = quarantine.acknowledged,
+                                .peer = peer,
+                                .returned = quarantine.returned_serial != 0});
   }
 }
 
@@ -188,7 +145,8 @@ wire::Wait SnapshotTaker::wait_of(const Sender::Outgoing& operation) {
       const auto& held = Sender::line_of(route, operation).held;
       return held && held->is_shut() ? Wait::envelope_room : Wait::turn;
     }
-    case Sender::Stage::sent: return Wait::answer;
+    case Sender::Stage::sent:
+    case Sender::Stage::undecided: return Wait::answer;
     case Sender::Stage::parked: {
       const bool message = std::holds_alternative<wire::EnvelopeFrame>(operation.frame);
       return message && operation.loans == 0 ? Wait::receive : Wait::bytes;

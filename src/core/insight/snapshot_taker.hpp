@@ -24,7 +24,6 @@ class SnapshotTaker {
   void list_links();
   void list_requests(Endpoint& endpoint);
   void list_pulls();
-  void list_messages(const Endpoint& endpoint);
   void list_losses(const Endpoint& endpoint);
   void list(const Endpoint& endpoint, const RequestRecord& record, wire::Pending operation);
 

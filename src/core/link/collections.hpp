@@ -11,28 +11,32 @@ namespace orrery::core {
 /// know where in the stream the payload was.
 class Collections {
  public:
-  /// The payload ends at `position` of the machine's stream, and the answer at `answer` of ours.
-  void note(wire::SequenceNumber sequence, std::uint64_t position, std::uint64_t answer) {
-    recent_[sequence.value] = {position, answer};
+  struct Collection {
+    wire::Slot source;
+    wire::Slot target;
+    std::uint64_t position;  ///< Where the payload ends in the machine's stream.
+    std::uint64_t answer;    ///< Where the answer ends in ours.
+  };
+
+  void note(wire::SequenceNumber sequence, const Collection& collection) {
+    recent_[sequence] = collection;
   }
   /// The machine has acknowledged our stream up to here.
   void forget_heard(std::uint64_t acknowledged) {
     while (!recent_.empty() && recent_.begin()->second.answer <= acknowledged)
       recent_.erase(recent_.begin());
   }
-  /// Where the machine's stream must have been acknowledged to, for that send to have succeeded.
-  [[nodiscard]] std::uint64_t end_of(wire::SequenceNumber sequence) const {
-    const auto found = recent_.find(sequence.value);
-    return found != recent_.end() ? found->second.position : sequence.value;
+  /// Visits the sends that have failed if the machine has seen its stream acknowledged only up to
+  /// `position`, though their envelopes lie before that.
+  template <typename Visit>
+  void for_each_past(std::uint64_t position, Visit visit) const {
+    for (const auto& [sequence, collection] : recent_) {
+      if (sequence.value <= position && collection.position > position) visit(sequence, collection);
+    }
   }
 
  private:
-  struct Collection {
-    std::uint64_t position;
-    std::uint64_t answer;
-  };
-
-  std::map<std::uint64_t, Collection> recent_;
+  std::map<wire::SequenceNumber, Collection> recent_;
 };
 
 }  // namespace orrery::core

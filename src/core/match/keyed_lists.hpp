@@ -7,7 +7,6 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
 #include "base/index_lists.hpp"
 
@@ -117,7 +116,7 @@ class KeyedLists {
   void grow() {
     const std::size_t old_size = places_.size();
     places_.grow_to(old_size + old_size / 4 + 1);
-    std::vector<Place> last;
+    reserve::Vector<Place> last;
     for (std::size_t at = old_size; at-- > 0;) {
       const Place place = std::exchange(places_[at], {});
       if (place.head == no_index) continue;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/pool.hpp"
-#include "wire/frames.hpp"
+#include "wire/rank_protocol.hpp"
 
 namespace orrery::core {
 
@@ -50,21 +50,28 @@ inline Pattern Shape::pattern_for(wire::PeerId source, Tag tag) const {
 
 /// A message that has arrived, whether or not its payload has.
 struct Envelope {
-  static constexpr int length_bits = 58;
+  static constexpr int length_bits = 57;
 
   Tag tag;
   std::uint64_t immediate = 0;
   std::uint64_t length : length_bits = 0;
-  Protocol proposal : 3 {};
+  Protocol proposal : 2 {};
   bool at_sender : 1 = false;    ///< Whether the payload has yet to be fetched.
   bool collectable : 1 = false;  ///< Whether that is done without waiting for a receive.
+  bool collecting : 1 = false;   ///< Whether a PayloadNotice is due.
+  /// Whether it is a pick that a claim holds. The limit on requests bounds those, and they take
+  /// nobody's room.
+  bool is_past_cap : 1 = false;
   /// Whether its sender has left cleanly and `source` now names a successor. No loss affects such a
   /// message. Nobody would answer to its sequence number, so that field holds the sender's
   /// incarnation.
   bool orphaned : 1 = false;
   wire::SequenceNumber sequence;
   wire::PeerId source;
-  PoolIndex payload = no_index;  ///< In the endpoint's PayloadStore.
+  /// Its place in the PayloadStore, or else the proof of its ticket.
+  PoolIndex payload = no_index;
+
+  [[nodiscard]] wire::Ticket ticket() const { return {source, payload, sequence}; }
 
   void orphan(Incarnation sender) {
     orphaned = true;

@@ -15,7 +15,12 @@ void copy_cell(std::byte* target, ByteView source) {
 }  // namespace
 
 PoolIndex PayloadStore::store(ByteView payload) {
-  if (payload.size() > wire::inline_limit) return store_long(payload);
+  if (payload.size() > wire::inline_limit) {
+    SharedBytes room;
+    const PoolIndex index = make_room(payload.size(), room);
+    copy_bytes(room.get(), payload);
+    return index;
+  }
   PoolQueue chain;
   while (!payload.empty()) {
     const std::size_t length = std::min(payload.size(), cell_bytes);
@@ -28,26 +33,26 @@ PoolIndex PayloadStore::store(ByteView payload) {
   return chain.front();
 }
 
-PoolIndex PayloadStore::store_long(ByteView payload) {
-  const Long kept{cache_.take(payload.size()), round_up(payload.size(), cell_bytes)};
-  copy_bytes(kept.bytes.get(), payload);
+PoolIndex PayloadStore::make_room(std::size_t length, SharedBytes& room) {
+  room = cache_.take(length);
+  const Long kept{room, round_up(length, cell_bytes)};
   long_bytes_ += kept.counted;
   peak_bytes_ = std::max(peak_bytes_, used_bytes());
   return first_long + long_.add(kept);
 }
 
-void PayloadStore::copy(PoolIndex payload, ByteSpan into) const {
-  if (is_long(payload))
-    return copy_bytes(into.data(), {long_[payload - first_long].bytes.get(), into.size()});
-  for (PoolIndex cell = payload; cell != no_index && !into.empty(); cell = cells_[cell].next) {
-    const std::size_t length = std::min(into.size(), cell_bytes);
-    copy_cell<cell_bytes>(into.data(), ByteView{cells_[cell].bytes}.first(length));
-    into = into.subspan(length);
-  }
+ByteView PayloadStore::view(PoolIndex payload, std::size_t length) {
+  if (length == 0) return {};
+  if (length <= cell_bytes) return ByteView{cells_[payload].bytes}.first(length);
+  if (is_long(payload)) return {long_[payload - first_long].bytes.get(), length};
+  gathered_.resize(wire::inline_limit);
+  std::byte* next = gathered_.data();
+  for (PoolIndex cell = payload; cell != no_index; cell = cells_[cell].next, next += cell_bytes)
+    copy_cell<cell_bytes>(next, cells_[cell].bytes);
+  return ByteView{gathered_}.first(length);
 }
 
-void PayloadStore::take(PoolIndex payload, ByteSpan into) {
-  copy(payload, into);
+void PayloadStore::remove(PoolIndex payload) {
   if (is_long(payload)) {
     long_bytes_ -= std::exchange(long_[payload - first_long], {}).counted;
     return long_.remove(payload - first_long);

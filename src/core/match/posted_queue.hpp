@@ -4,7 +4,6 @@
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
 #include "core/match/posted_shapes.hpp"
-#include "core/match/reach.hpp"
 
 namespace orrery::core {
 
@@ -14,37 +13,49 @@ struct PostedReceive {
   wire::RequestId request;
   wire::ReceiveMode mode{};
   bool is_dropped = false;  ///< It only peeks, until the machines that are held have looked for it.
-  bool is_on_trial = false;  ///< A message is being copied into its buffer.
-  bool waits = true;         ///< If not, it is here only because a trial blocks it.
-  std::uint64_t order = 0;   ///< Greater for each that is pushed.
+  bool is_indexed = false;
+  std::uint64_t order = 0;  ///< Greater for each that is pushed.
 };
 
 /// An arrival costs at most one hash lookup for each shape that came into use before its match was
-/// posted, whatever the number of receives.
+/// posted, whatever the number of receives. A receive is indexed only once a message has passed it
+/// by, so messages that come in the order of their receives cost no hashing at all.
 class PostedQueue {
  public:
-  PoolIndex push(const PostedReceive& receive);
+  PoolIndex push(const PostedReceive& receive) {
+    const PoolIndex index = receives_.add(receive);
+    unindexed_.append(index);
+    return index;
+  }
   /// The oldest receive that accepts such a message, or `no_index`.
-  [[nodiscard]] PoolIndex find(wire::PeerId source, Tag tag) const;
-  PostedReceive take(PoolIndex index);
+  PoolIndex find(wire::PeerId source, Tag tag) {
+    const PoolIndex found = indexed_ > 0 ? look_up(source, tag) : no_index;
+    if (found != no_index) return found;
+    while (unindexed_.oldest() != no_index &&
+           !receives_[unindexed_.oldest()].pattern.accepts(source, tag)) {
+      index_oldest();
+    }
+    return unindexed_.oldest();
+  }
+  PostedReceive take(PoolIndex index) {
+    receives_[index].is_indexed ? unindex(index) : unindexed_.remove(index);
+    receives_.remove(index);
+    return receives_[index];
+  }
   /// It keeps its place, but takes no message any more.
   void note_dropped(PoolIndex index) {
     receives_[index].mode = wire::ReceiveMode::peek;
     receives_[index].is_dropped = true;
   }
-  void note_trial(PoolIndex index) { receives_[index].is_on_trial = true; }
-  /// Prepares for a `find` and `take`. At the last reach, gives a receive that they may come to.
-  const PostedReceive* prefetch(wire::PeerId source, Tag tag, Reach reach) const;
-  void prefetch_for_push(const Pattern& pattern) const { lists_.prefetch_place(pattern.hash()); }
-
   /// The indexes of all receives, oldest first.
-  [[nodiscard]] std::vector<PoolIndex> all() const;
+  [[nodiscard]] reserve::Vector<PoolIndex> all();
   /// The same for some sources, of which `any_peer` is one: those whose oldest or newest receive is
   /// `wanted`. The receives of other sources cost nothing.
   template <typename Wanted>
-  [[nodiscard]] std::vector<PoolIndex> all_of_sources(Wanted wanted) const {
-    std::vector<PoolIndex> indexes;
+  [[nodiscard]] reserve::Vector<PoolIndex> all_of_sources(Wanted wanted) {
+    reserve::Vector<PoolIndex> indexes;
     if (empty()) return indexes;
+    while (unindexed_.oldest() != no_index) index_oldest();
     sources_.for_each_key([&](PoolIndex oldest, PoolIndex newest) {
       if (wanted(receives_[oldest]) || wanted(receives_[newest]))
         sources_.for_each_among(oldest, [&](PoolIndex index) { indexes.push_back(index); });
@@ -56,23 +67,20 @@ class PostedQueue {
   const PostedReceive& operator[](PoolIndex index) const { return receives_[index]; }
   [[nodiscard]] bool empty() const { return receives_.empty(); }
   [[nodiscard]] std::size_t size() const { return receives_.size(); }
-  /// False only if no receive accepts anything from there.
-  [[nodiscard]] bool may_await(wire::MachineId machine) const {
-    return by_source_.back() > 0 || by_source_[machine.value % machine_classes] > 0;
-  }
 
  private:
-  static constexpr std::size_t machine_classes = 64;
-
-  void sort_by_age(std::vector<PoolIndex>& indexes) const;
-  std::uint32_t& count_for(const Pattern& pattern);
+  [[nodiscard]] PoolIndex look_up(wire::PeerId source, Tag tag) const;
+  void index_oldest();
+  void unindex(PoolIndex index);
+  void sort_by_age(reserve::Vector<PoolIndex>& indexes) const;
   [[nodiscard]] bool is_alike(PoolIndex index, const Pattern& pattern) const;
 
   Pool<PostedReceive> receives_;
+  IndexList unindexed_;  ///< These are younger than all the others.
+  std::size_t indexed_ = 0;
   KeyedLists lists_;
   KeyedLists sources_;
   PostedShapes shapes_;
-  std::array<std::uint32_t, machine_classes + 1> by_source_{};  ///< Wildcards are last.
 };
 
 }  // namespace orrery::core

@@ -1,11 +1,9 @@
 // The shapes of the receives that wait in one context.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
-#include <vector>
 
+#include "core/match/hash_tables.hpp"
 #include "core/match/pattern.hpp"
 
 namespace orrery::core {
@@ -39,10 +37,10 @@ class PostedShapes {
   Use* find(const Shape& shape);
   void index();
 
-  std::vector<Use> uses_;
+  reserve::Vector<Use> uses_;
   std::size_t first_ = 0;  ///< Those before it are unused.
   std::size_t unused_ = 0;
-  absl::flat_hash_map<Key, std::size_t> places_;  ///< Of those in use. Empty while they are few.
+  reserve::HashMap<Key, std::size_t> places_;  ///< Of those in use. Empty while they are few.
 };
 
 }  // namespace orrery::core

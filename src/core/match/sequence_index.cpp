@@ -31,9 +31,8 @@ void SequenceIndex::remove(const Envelopes& envelopes, PoolIndex index) {
   lists_.remove(index, hash_of(envelopes[index].source, envelopes[index].sequence));
 }
 
-std::optional<PoolIndex> SequenceIndex::step_towards(const Envelopes& envelopes,
-                                                     wire::PeerId source,
-                                                     wire::SequenceNumber sequence) {
+PoolIndex SequenceIndex::find(const Envelopes& envelopes, wire::PeerId source,
+                              wire::SequenceNumber sequence) {
   const auto has_key = [&](PoolIndex index) {
     return envelopes[index].source == source && envelopes[index].sequence == sequence;
   };
@@ -43,7 +42,6 @@ std::optional<PoolIndex> SequenceIndex::step_towards(const Envelopes& envelopes,
   const PoolIndex head = lists_.find(hash_of(source, sequence), has_key);
   if (head != no_index) return lists_.find_among(head, is_it);
   for (std::size_t passed = 0; unseen_begin_ < unseen_end_; ++passed) {
-    if (passed == step) return std::nullopt;
     const PoolIndex index = passed % 2 == 0 ? unseen_begin_++ : --unseen_end_;
     add(envelopes, index);
     if (is_it(index)) return index;

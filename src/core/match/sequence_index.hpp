@@ -1,8 +1,7 @@
-// Finds a waiting envelope by its sender and sequence number, which is how a recall names it.
+// Finds a waiting envelope by its sender and sequence number, which is how a notice names it.
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
@@ -15,25 +14,20 @@ class SequenceIndex {
  public:
   using Envelopes = ChunkedArray<Envelope, 64>;
 
-  /// In places of envelopes, vacant or not.
-  static constexpr std::size_t step = 64;
-
   explicit SequenceIndex(const Envelopes& envelopes)
       : unseen_end_(static_cast<PoolIndex>(envelopes.size())) {}
 
   void add(const Envelopes& envelopes, PoolIndex index);
   /// Must come before the envelope is taken, or its sequence number changes.
   void remove(const Envelopes& envelopes, PoolIndex index);
-  /// `no_index` unless that envelope is there, and lacks its payload. Nothing if it takes more
-  /// steps.
-  std::optional<PoolIndex> step_towards(const Envelopes& envelopes, wire::PeerId source,
-                                        wire::SequenceNumber sequence);
+  /// `no_index` unless that envelope is there, and lacks its payload.
+  PoolIndex find(const Envelopes& envelopes, wire::PeerId source, wire::SequenceNumber sequence);
 
  private:
   [[nodiscard]] bool holds(PoolIndex index) const { return index < held_.size() && held_[index]; }
 
   KeyedLists lists_{66};
-  std::vector<bool> held_;
+  reserve::Vector<bool> held_;
   PoolIndex unseen_begin_ = 0;
   PoolIndex unseen_end_;
 };

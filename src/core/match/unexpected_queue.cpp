@@ -26,21 +26,10 @@ PoolIndex UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
   return index;
 }
 
-PoolIndex UnexpectedQueue::find(const Pattern& pattern) {
-  while (true) {
-    if (const auto found = step_towards(pattern)) return *found;
-  }
-}
-
-std::optional<PoolIndex> UnexpectedQueue::step_towards_recalled(wire::PeerId source,
-                                                                wire::SequenceNumber sequence) {
+PoolIndex UnexpectedQueue::find_waiting(wire::PeerId source, wire::SequenceNumber sequence) {
   if (empty()) return no_index;
-  if (!sequences_) sequences_ = std::make_unique<SequenceIndex>(envelopes_);
-  return sequences_->step_towards(envelopes_, source, sequence);
-}
-
-bool UnexpectedQueue::prepare_for(const Pattern& pattern) {
-  return step_towards(pattern).has_value();
+  if (!sequences_) sequences_ = reserve::make_unique<SequenceIndex>(envelopes_);
+  return sequences_->find(envelopes_, source, sequence);
 }
 
 std::optional<PoolIndex> UnexpectedQueue::step_towards(const Pattern& pattern) {
@@ -69,10 +58,10 @@ std::optional<PoolIndex> UnexpectedQueue::walk(const Pattern& pattern) {
   return passed < walking_step ? std::optional{next} : std::nullopt;
 }
 
-std::vector<PoolIndex> UnexpectedQueue::all_from(wire::PeerId source) {
+reserve::Vector<PoolIndex> UnexpectedQueue::all_from(wire::PeerId source) {
   const Pattern pattern = by_source.pattern_for(source, {});
   const auto is_from_source = [&](PoolIndex index) { return accepts(pattern, index); };
-  std::vector<PoolIndex> indexes;
+  reserve::Vector<PoolIndex> indexes;
   if (size_ <= walk_limit) {
     arrivals_.for_each([&](PoolIndex index) {
       if (is_from_source(index)) indexes.push_back(index);
@@ -98,42 +87,17 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
   if (is_drafting()) remove_from_draft(index);
   if (sequences_) sequences_->remove(envelopes_, index);
   arrivals_.remove(index);
+  if (index == marked_) marked_ = no_index;
   envelopes_[index].at_sender = false;
   envelopes_[index].payload = std::exchange(vacant_, index);
   if (--size_ == 0) start_over();
   return envelope;
 }
 
-const Envelope* UnexpectedQueue::prefetch(const Pattern& pattern, Reach reach) const {
-  const auto place = view_of(pattern.shape());
-  if (!place) return nullptr;
-  const View* view = &views_[*place];
-  const std::uint32_t hash = view->shape.hash(pattern.source, pattern.tag);
-  if (reach == Reach::place) {
-    view->lists.prefetch_place(hash);
-  } else if (const PoolIndex index = view->lists.guess(hash); index != no_index) {
-    if (reach == Reach::dependants) return &prefetch_dependants(index);
-    prefetch_entry(index);
-  }
-  return nullptr;
-}
-
 void UnexpectedQueue::prefetch_entry(PoolIndex index) const {
   orrery::prefetch(envelopes_[index]);
   arrivals_.prefetch(index);
   for (const View& view : views()) view.lists.prefetch_entry(index);
-}
-
-const Envelope& UnexpectedQueue::prefetch_dependants(PoolIndex index) const {
-  const Envelope& envelope = envelopes_[index];
-  arrivals_.prefetch_neighbours(index);
-  prefetch_for_push(envelope.source, envelope.tag);  // The same places.
-  prefetch_line(&stamps_[index]);                    // The next to arrive takes this index.
-  return envelope;
-}
-
-void UnexpectedQueue::prefetch_for_push(wire::PeerId source, Tag tag) const {
-  for (const View& view : views()) view.lists.prefetch_place(view.shape.hash(source, tag));
 }
 
 PoolIndex UnexpectedQueue::allocate() {
@@ -167,7 +131,6 @@ std::optional<std::size_t> UnexpectedQueue::view_of(const Shape& shape) const {
 }
 
 std::optional<PoolIndex> UnexpectedQueue::find_as_is(const Pattern& pattern) {
-  // Receives that come in the order of arrival need no view at all.
   const PoolIndex oldest = arrivals_.oldest();
   if (accepts(pattern, oldest)) return oldest;
   if (size_ <= walk_limit)

@@ -1,16 +1,13 @@
 // The messages of one context that no receive has matched yet.
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <tuple>
-#include <vector>
 
-#include "core/insight/stamp.hpp"
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
-#include "core/match/reach.hpp"
 #include "core/match/sequence_index.hpp"
+#include "core/match/stamp.hpp"
 
 namespace orrery::core {
 
@@ -33,27 +30,33 @@ class UnexpectedQueue {
 
   PoolIndex push(const Envelope& envelope, Stamp arrived = {});
   /// The oldest envelope that `pattern` accepts, or `no_index`.
-  PoolIndex find(const Pattern& pattern);
-  /// The envelope with that sequence number if it lacks its payload, or else `no_index`. Nothing if
-  /// it takes more steps.
-  std::optional<PoolIndex> step_towards_recalled(wire::PeerId source,
-                                                 wire::SequenceNumber sequence);
+  PoolIndex find(const Pattern& pattern) {
+    last_shape_ = pattern.shape();
+    // Receives that come in the order of arrival need no view at all.
+    if (empty() || accepts(pattern, arrivals_.oldest())) return arrivals_.oldest();
+    while (true) {
+      if (const auto found = step_towards(pattern)) return *found;
+    }
+  }
+  /// One step of that, which walks and drafts a bounded part. Nothing if it takes more steps.
+  std::optional<PoolIndex> step_towards(const Pattern& pattern);
+  /// The envelope with that sequence number if it lacks its payload, or else `no_index`.
+  PoolIndex find_waiting(wire::PeerId source, wire::SequenceNumber sequence);
   Envelope take(PoolIndex index);
-  /// Does a step of what `find` would have to do. True if no more are needed. Envelopes may come
-  /// and go between the steps.
-  bool prepare_for(const Pattern& pattern);
-  /// Prepares for a `find` and `take`. At the last reach, gives the envelope that they may come to.
-  const Envelope* prefetch(const Pattern& pattern, Reach reach) const;
-  void prefetch_for_push(wire::PeerId source, Tag tag) const;
+
+  /// One envelope may be marked. The mark is `no_index` once that has been taken.
+  void mark(PoolIndex index) { marked_ = index; }
+  [[nodiscard]] PoolIndex marked() const { return marked_; }
+  [[nodiscard]] PoolIndex oldest() const { return arrivals_.oldest(); }
 
   /// Removes the envelopes that are `wanted`, and returns them oldest first.
   template <typename Wanted>
-  std::vector<Envelope> take_if(Wanted wanted) {
-    std::vector<PoolIndex> found;
+  reserve::Vector<Envelope> take_if(Wanted wanted) {
+    reserve::Vector<PoolIndex> found;
     arrivals_.for_each([&](PoolIndex index) {
       if (wanted(envelopes_[index])) found.push_back(index);
     });
-    std::vector<Envelope> taken;
+    reserve::Vector<Envelope> taken;
     taken.reserve(found.size());
     for (const PoolIndex index : found) taken.push_back(take(index));
     return taken;
@@ -62,9 +65,9 @@ class UnexpectedQueue {
   /// The same if only envelopes of these sources are `wanted`, but each source's alone keep their
   /// order. The first call indexes the queue by source, and from then on the others cost nothing.
   template <typename Wanted>
-  std::vector<Envelope> take_from(std::span<const wire::PeerId> sources, Wanted wanted) {
+  reserve::Vector<Envelope> take_from(std::span<const wire::PeerId> sources, Wanted wanted) {
     if (size_ <= sources.size()) return take_if(wanted);
-    std::vector<Envelope> taken;
+    reserve::Vector<Envelope> taken;
     for (const wire::PeerId source : sources) {
       for (const PoolIndex index : all_from(source)) {
         if (wanted(envelopes_[index])) taken.push_back(take(index));
@@ -73,14 +76,17 @@ class UnexpectedQueue {
     return taken;
   }
 
-  /// At the same cost. The visitor may change anything but the source and the tag.
+  /// The visitor may change anything but the source and the tag.
+  template <typename Visit>
+  void change(PoolIndex index, Visit visit) {
+    if (sequences_) sequences_->remove(envelopes_, index);
+    visit(envelopes_[index]);
+    if (sequences_) sequences_->add(envelopes_, index);
+  }
+  /// The same for all of one source, at the cost of `take_from`.
   template <typename Visit>
   void for_each_from(wire::PeerId source, Visit visit) {
-    for (const PoolIndex index : all_from(source)) {
-      if (sequences_) sequences_->remove(envelopes_, index);
-      visit(envelopes_[index]);
-      if (sequences_) sequences_->add(envelopes_, index);
-    }
+    for (const PoolIndex index : all_from(source)) change(index, visit);
   }
 
   /// Visits envelopes with their stamps, oldest first, and no more than `most`, which is not 0.
@@ -93,10 +99,6 @@ class UnexpectedQueue {
   }
 
   const Envelope& operator[](PoolIndex index) const { return envelopes_[index]; }
-  /// Null unless an envelope has that index now, and its payload is with the sender.
-  Envelope* lacking_payload_at(PoolIndex index) {
-    return index < envelopes_.size() && envelopes_[index].at_sender ? &envelopes_[index] : nullptr;
-  }
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
 
@@ -115,14 +117,11 @@ class UnexpectedQueue {
   std::span<View> views() { return std::span{views_}.first(views_used_); }
   [[nodiscard]] std::span<const View> views() const { return std::span{views_}.first(views_used_); }
   void prefetch_entry(PoolIndex index) const;
-  const Envelope& prefetch_dependants(PoolIndex index) const;
   PoolIndex allocate();
   void start_over();
   /// The place of the shape's own view, or else of the one that may serve it too.
   [[nodiscard]] std::optional<std::size_t> view_of(const Shape& shape) const;
-  std::vector<PoolIndex> all_from(wire::PeerId source);
-  /// As `find`. Nothing if it takes more steps.
-  std::optional<PoolIndex> step_towards(const Pattern& pattern);
+  reserve::Vector<PoolIndex> all_from(wire::PeerId source);
   std::optional<PoolIndex> walk(const Pattern& pattern);
   /// As `find`. Nothing if that needs a view of the pattern's own shape first.
   std::optional<PoolIndex> find_as_is(const Pattern& pattern);
@@ -148,16 +147,17 @@ class UnexpectedQueue {
   PoolIndex size_ = 0;
   IndexList arrivals_;
   ChunkedArray<Stamp> stamps_;  ///< By index. Apart, as matching never looks at them.
-  std::vector<View> views_;
+  reserve::Vector<View> views_;
   std::size_t views_used_ = 0;
   /// While the view after those in use is being built, the oldest envelope that it lacks.
   PoolIndex undrafted_ = no_index;
-  std::vector<bool> drafted_;  ///< By index, meanwhile.
-  std::optional<Walk> walk_;   ///< The last one.
-  std::size_t walked_ = 0;     ///< Envelopes, since a draft last began or ended.
+  reserve::Vector<bool> drafted_;  ///< By index, meanwhile.
+  std::optional<Walk> walk_;       ///< The last one.
+  std::size_t walked_ = 0;         ///< Envelopes, since a draft last began or ended.
   std::uint64_t searches_ = 0;
+  PoolIndex marked_ = no_index;
   Shape last_shape_;
-  std::unique_ptr<SequenceIndex> sequences_;  ///< From the first recall until the queue is empty.
+  reserve::Unique<SequenceIndex> sequences_;  ///< From its first use until the queue is empty.
 };
 
 }  // namespace orrery::core

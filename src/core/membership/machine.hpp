@@ -258,6 +258,13 @@ struct Machine {
         static_cast<std::int16_t>(member.life.value - failure.life.value) > 0;
     return member.can_be_lost() && !wire::is_later(member.incarnation, failed) && !in_later_life;
   }
+  /// Adds the members that are `wanted`.
+  template <typename Wanted>
+  void collect_members(std::vector<wire::PeerId>& peers, Wanted wanted) const {
+    for (wire::Slot slot; slot.value < members.size(); ++slot.value) {
+      if (std::invoke(wanted, members[slot.value])) peers.push_back({id, slot});
+    }
+  }
   /// The first member that is not known to have died or left.
   [[nodiscard]] std::optional<wire::PeerId> live_member() const {
     for (wire::Slot slot; slot.value < members.size(); ++slot.value) {

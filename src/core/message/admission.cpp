@@ -5,168 +5,83 @@ namespace {
 
 /// An eighth of the cap is split into at least this many reserves. The rest is first come.
 constexpr std::uint64_t fewest_reserves = 8;
-/// A resume frame may bring a window of this many, and reading those that don't fit is wasted.
-constexpr std::uint64_t envelopes_per_resume = 2048;
+/// No count of a matcher ever rises by this much.
+constexpr std::uint64_t never = std::uint64_t{1} << 62;
 
 std::uint64_t reserve_count(Directory& directory) {
   return std::max<std::uint64_t>(fewest_reserves, directory.ranks_on(directory.self().id));
 }
 
-void count_all_as_late(Endpoint& endpoint, wire::MachineId machine) {
-  const auto hold = endpoint.held.find(machine);
-  if (hold != endpoint.held.end()) hold->second.first_late_serial = 0;
+/// The rank may have written anything, so the result is forced between 0 and `most`.
+std::uint64_t in_use(std::uint64_t charged, std::uint64_t returned, std::uint64_t most) {
+  const std::uint64_t difference = charged - returned;
+  return static_cast<std::int64_t>(difference) < 0 ? 0 : std::min(difference, most);
 }
 
 }  // namespace
 
 Admission::Admission(Environment& environment, Directory& directory, Links& links,
-                     Endpoints& endpoints, Searcher& searcher)
+                     Endpoints& endpoints, Backpressure& backpressure)
     : environment_(environment),
       directory_(directory),
       links_(links),
       endpoints_(endpoints),
-      searcher_(searcher),
+      backpressure_(backpressure),
       reserve_(std::max<std::uint64_t>(
           1, environment.settings.envelope_limit / 8 / reserve_count(directory))) {}
 
-bool Admission::may_take(Endpoint& endpoint, const Machine& machine, const PostedReceive& receive,
-                         bool overtakes) {
-  if (Searcher::covers(endpoint, machine.id, receive)) return true;
-  if (overtakes) return false;
-  const auto hold = endpoint.held.find(machine.id);
-  return hold == endpoint.held.end() ||
-         endpoint.searches.serial_of(receive.request) < hold->second.first_late_serial;
+wire::Nack Admission::decline(Endpoint& endpoint, const Machine& machine) {
+  ++environment_.statistics.declined_messages;
+  // With so much free, it is this payload that is too long, and shorter ones are welcome.
+  if (is_half_free(endpoint)) return wire::Nack::deferred;
+  const bool is_first = endpoint.credit.declined.empty();
+  endpoint.credit.declined.insert(machine.id);
+  if (is_first) ask_for_credit(endpoint);
+  return wire::Nack::declined;
 }
 
-void Admission::send_back(Endpoint& endpoint, Machine& machine, bool overtakes) {
-  Backpressure& hold =
-      endpoint.held.try_emplace(machine.id, Backpressure{endpoint.searches.next_serial()})
-          .first->second;
-  if (overtakes) hold.first_late_serial = 0;
-  pronounce(machine, wire::Nack::held);
-  searcher_.begin(endpoint, machine);
+void Admission::refresh(Endpoint& endpoint) {
+  const wire::MatcherStatus* status = endpoint.matcher.status;
+  if (status == nullptr) return;
+  Credit& credit = endpoint.credit;
+  credit.seen = {status->envelopes_read.load(std::memory_order_relaxed),
+                 status->envelopes_freed.load(std::memory_order_relaxed),
+                 status->bytes_freed.load(std::memory_order_relaxed)};
+  credit.unread = in_use(credit.envelopes_charged, credit.seen.envelopes_read, unread_limit);
+  credit.bytes =
+      in_use(credit.bytes_charged, credit.seen.bytes_freed, environment_.settings.unexpected_bytes);
+  // Whatever a rank claims to keep, it gets no more of the cap than a flood would give it.
+  set_envelopes(endpoint, in_use(credit.envelopes_charged, credit.seen.envelopes_freed,
+                                 credit.envelopes + room_under_cap(endpoint)));
 }
 
-void Admission::keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
-                     ByteView payload) {
-  count(endpoint);
-  environment_.tracer.reached(wire::Milestone::arrived, endpoint.id, {.peer = envelope.source},
-                              envelope.proposal, envelope.sequence);
-  if (envelope.at_sender) return;
-  if (!synchronous && endpoint.payloads.fits(payload.size())) {
-    envelope.payload = endpoint.payloads.store(payload);
-    return;
-  }
-  envelope.at_sender = true;
-  // Only a release sends the resume frame that ends a refusal, and with so much free none may come.
-  const bool declines = !synchronous && !endpoint.payloads.half_free();
-  pronounce(machine, declines ? wire::Nack::declined : wire::Nack::deferred);
-  if (declines) endpoint.declined.insert(machine.id);
-  if (!synchronous) ++environment_.statistics.declined_messages;
+void Admission::refresh_all() {
+  all_refreshed_at_ = environment_.now;
+  endpoints_.for_each([&](Endpoint& endpoint) { refresh(endpoint); });
 }
 
-void Admission::count(Endpoint& endpoint) {
-  if (!has_room(endpoint)) {
-    ++endpoint.claims_past_cap;
-    return;
-  }
-  if (endpoint.envelopes++ < reserve_) ++in_reserves_of_its_kind(endpoint);
-  ++environment_.statistics.waiting_envelopes;
+void Admission::review(Endpoint& endpoint) {
+  refresh(endpoint);
+  invite_if_ample(endpoint);
+  ask_for_credit(endpoint);
 }
 
-void Admission::uncount(Endpoint& endpoint) {
-  if (endpoint.claims_past_cap > 0) {
-    --endpoint.claims_past_cap;
-    return;
-  }
-  if (--endpoint.envelopes < reserve_) --in_reserves_of_its_kind(endpoint);
-  --environment_.statistics.waiting_envelopes;
+void Admission::tick() {
+  refresh_all();
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    invite_if_ample(endpoint);
+    if (!endpoint.holds.empty()) backpressure_.invite_in_turn(endpoint, room_for(endpoint));
+  });
 }
 
-std::uint64_t& Admission::in_reserves_of_its_kind(const Endpoint& endpoint) {
-  return directory_.is_rank(endpoint.id) ? in_ranks_reserves_ : in_other_reserves_;
-}
-
-void Admission::defer(Machine& machine, Envelope& envelope) {
-  envelope.at_sender = true;
-  pronounce(machine, wire::Nack::deferred);
-}
-
-void Admission::release(Endpoint& endpoint, const Envelope& envelope) {
-  uncount(endpoint);
-  endpoint.payloads.take(envelope.payload, {});
-
-  if (!endpoint.declined.empty() && endpoint.payloads.half_free()) {
-    for (const wire::MachineId machine : std::exchange(endpoint.declined, {}))
-      send(endpoint, machine, wire::Resume::payloads);
-  }
-  if (!endpoint.held.empty() && has_ample_room(endpoint)) invite_envelopes(endpoint);
-}
-
-void Admission::drop(Endpoint& endpoint, const Envelope& envelope, Cause cause,
-                     std::uint64_t value) {
-  release(endpoint, envelope);
-  // A sender that has left waits for nothing. Its agent may have a successor by now, to which the
-  // sequence number would name another operation.
-  if (!envelope.at_sender || sender_has_left(envelope)) return;
-  links_.reply(directory_[envelope.source.machine],
-               wire::FinishFrame{
-                   .cause = as_seen_by_peer(cause), .sequence = envelope.sequence, .value = value});
-}
-
-void Admission::orphan(Envelope& envelope) {
-  envelope.orphan(directory_.find(envelope.source)->incarnation);
-}
-
-void Admission::invite_envelopes(Endpoint& endpoint) {
-  for (auto& [machine, hold] : endpoint.held) invite(endpoint, machine, hold);
-}
-
-void Admission::invite(const Endpoint& endpoint, wire::MachineId machine, Backpressure& hold) {
-  if (!std::exchange(hold.invited, true)) send(endpoint, machine, wire::Resume::envelopes);
-}
-
-void Admission::offer_room(Endpoint& endpoint) {
-  if (has_ample_room(endpoint)) return invite_envelopes(endpoint);
-  std::uint64_t room = room_for(endpoint);
-  for (std::size_t left = endpoint.held.size(); left > 0 && room > 0; --left) {
-    auto next = endpoint.held.upper_bound(endpoint.last_offered);
-    if (next == endpoint.held.end()) next = endpoint.held.begin();
-    auto& [machine, hold] = *next;
-    endpoint.last_offered = machine;
-    if (!hold.invited) room -= std::min(room, envelopes_per_resume);
-    invite(endpoint, machine, hold);
-  }
-}
-
-void Admission::note_resumption(Endpoint& endpoint, wire::PeerId source) {
-  count_all_as_late(endpoint, source.machine);
-  searcher_.stop_shunning(endpoint, source);
-}
-
-void Admission::search_again(Endpoint& endpoint, wire::MachineId machine) {
-  count_all_as_late(endpoint, machine);
-  searcher_.look_again(endpoint, machine);
-}
-
-void Admission::suspend_search(Endpoint& endpoint, wire::MachineId machine) {
-  count_all_as_late(endpoint, machine);
-  if (Search* search = endpoint.searches.find(machine)) search->distrust();
-}
-
-void Admission::send(const Endpoint& endpoint, wire::MachineId machine, wire::Resume resume) {
-  links_.reply(directory_[machine],
-               wire::ResumeFrame{.resume = resume, .target = endpoint.id.slot});
-}
-
-std::uint64_t Admission::room_for(const Endpoint& endpoint) const {
+std::uint64_t Admission::room_under_cap(const Endpoint& endpoint) const {
   const std::uint64_t limit = environment_.settings.envelope_limit;
   const std::uint64_t total = environment_.statistics.waiting_envelopes;
   const std::uint64_t reserves =
       std::min<std::uint64_t>(endpoints_.seats().size(), 2 * reserve_count(directory_));
   const std::uint64_t taken = total - in_ranks_reserves_ - in_other_reserves_ + reserves * reserve_;
   const std::uint64_t shared = limit - std::min(limit, taken);
-  const std::uint64_t own = reserve_ - std::min(reserve_, endpoint.envelopes);
+  const std::uint64_t own = reserve_ - std::min(reserve_, endpoint.credit.envelopes);
   // An endpoint that came after the shared part was full has had nothing set aside for it.
   const std::uint64_t owed_to_ranks =
       directory_.is_rank(endpoint.id)
@@ -175,9 +90,46 @@ std::uint64_t Admission::room_for(const Endpoint& endpoint) const {
   return std::min(shared + own, limit - std::min(limit, total + owed_to_ranks));
 }
 
-/// A NACK is always on the frame just read.
-void Admission::pronounce(Machine& machine, wire::Nack nack) {
-  links_.reply(machine, wire::NackFrame{.nack = nack, .sequence = {machine.link.received}});
+bool Admission::finds_room(Endpoint& endpoint) {
+  all_refreshed_at_ != environment_.now ? refresh_all() : refresh(endpoint);
+  return room_for(endpoint) > 0;
+}
+
+void Admission::set_envelopes(Endpoint& endpoint, std::uint64_t count) {
+  const std::uint64_t before = std::exchange(endpoint.credit.envelopes, count);
+  environment_.statistics.waiting_envelopes += count - before;
+  (directory_.is_rank(endpoint.id) ? in_ranks_reserves_ : in_other_reserves_) +=
+      std::min(count, reserve_) - std::min(before, reserve_);
+}
+
+void Admission::invite_if_ample(Endpoint& endpoint) {
+  if (!endpoint.credit.declined.empty() && is_half_free(endpoint)) {
+    for (const wire::MachineId machine : std::exchange(endpoint.credit.declined, {})) {
+      links_.reply(directory_[machine],
+                   wire::ResumeFrame{.resume = wire::Resume::payloads, .target = endpoint.id.slot});
+    }
+  }
+  if (!endpoint.holds.empty() && has_ample_room(endpoint)) backpressure_.invite_all(endpoint);
+}
+
+void Admission::ask_for_credit(Endpoint& endpoint) {
+  const Credit& credit = endpoint.credit;
+  Credit::Counts more{never, never, never};
+  if (!credit.declined.empty())
+    more.bytes_freed = credit.bytes - environment_.settings.unexpected_bytes / 2 + 1;
+  if (Backpressure::has_uninvited(endpoint)) {
+    // Each envelope that is freed adds one to the room, and takes an eighth off what is ample.
+    const std::uint64_t room = room_under_cap(endpoint);
+    if (room <= credit.envelopes / 8) more.envelopes_freed = (credit.envelopes - 8 * room) / 9 + 1;
+    if (credit.unread > unread_limit / 2) more.envelopes_read = credit.unread - unread_limit / 2;
+  } else if (credit.declined.empty()) {
+    return;
+  }
+  endpoints_.notify(
+      endpoint,
+      wire::CreditNotice{.envelopes_read = credit.seen.envelopes_read + more.envelopes_read,
+                         .envelopes_freed = credit.seen.envelopes_freed + more.envelopes_freed,
+                         .bytes_freed = credit.seen.bytes_freed + more.bytes_freed});
 }
 
 }  // namespace orrery::core

@@ -1,85 +1,91 @@
-// The receiver's say over messages that no receive is waiting for. There are two budgets, and
-// neither needs credit or a handshake until it runs out:
+// The agent's side of flow control towards its ranks. It charges each message that it passes on to
+// two budgets, and the rank's matcher returns the credit. Nothing of that crosses the network, and
+// senders hear of a budget only when it runs out:
 //
-//   payloads:   kept --budget full--> declined --half free--> invited, and kept again
-//   envelopes:  kept --cap reached--> held --room--> invited, and kept again
+//   payloads:   admitted --budget full--> declined --half free--> invited, and admitted again
+//   envelopes:  admitted --cap reached--> held --room--> invited, and admitted again
 //
-// The stream is always read to its end. What is not kept is still with its sender, and the
-// Searcher finds it there for any receive that waits.
+// The stream is always read to its end. What is not admitted is still with its sender.
 #pragma once
 
-#include "core/endpoint/endpoints.hpp"
-#include "core/link/links.hpp"
-#include "core/message/searcher.hpp"
+#include "core/message/backpressure.hpp"
 
 namespace orrery::core {
 
 class Admission {
  public:
+  /// An envelope takes more memory on its way than in the matcher, so senders are held back once a
+  /// rank has this many to read.
+  static constexpr std::uint64_t unread_limit = std::uint64_t{1} << 17;
+
   Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-            Searcher& searcher);
+            Backpressure& backpressure);
 
-  /// Whether an earlier message of that machine is still with its sender. This one then can't be
-  /// kept for a later receive, which would get it out of order.
-  static bool is_out_of_order(const Endpoint& endpoint, const Machine& machine,
-                              const wire::EnvelopeFrame& frame) {
-    return frame.overtakes != 0 || (!endpoint.held.empty() && endpoint.held.contains(machine.id));
-  }
-  /// Whether the receive, as the oldest that accepts the envelope, wants none that it has passed.
-  static bool may_take(Endpoint& endpoint, const Machine& machine, const PostedReceive& receive,
-                       bool overtakes);
-  [[nodiscard]] bool has_room(const Endpoint& endpoint) const { return room_for(endpoint) > 0; }
-  /// Leaves the envelope just read with its sender.
-  void send_back(Endpoint& endpoint, Machine& machine, bool overtakes);
-
-  /// Counts the envelope, and stores the payload or leaves it with the sender. Only one that a
-  /// claim takes may be kept without room.
-  void keep(Endpoint& endpoint, Machine& machine, Envelope& envelope, bool synchronous,
-            ByteView payload);
-  /// Leaves the payload just read with its sender, to be fetched for the receive that it has met.
-  void defer(Machine& machine, Envelope& envelope);
-  /// Frees what `keep` took.
-  void release(Endpoint& endpoint, const Envelope& envelope);
-  /// Releases a message that will never be received, and tells a sender that still waits.
-  void drop(Endpoint& endpoint, const Envelope& envelope, Cause cause, std::uint64_t value = 0);
-  /// Unties a kept message from its sender, which has left and is about to get a successor.
-  void orphan(Envelope& envelope);
-  [[nodiscard]] bool sender_has_left(const Envelope& envelope) const {
-    return envelope.orphaned || directory_.find(envelope.source)->state == wire::MemberState::left;
+  // These two look at what the matchers have freed only if they would otherwise say no.
+  bool has_room(Endpoint& endpoint) { return room_for(endpoint) > 0 || finds_room(endpoint); }
+  bool fits(Endpoint& endpoint, std::uint64_t payload_length) {
+    if (!is_in_budget(endpoint, payload_length)) refresh(endpoint);
+    return is_in_budget(endpoint, payload_length);
   }
 
-  /// Lets each machine that is held start over.
-  void invite_envelopes(Endpoint& endpoint);
-  /// At each tick. The same for as many as will fit, in turn. Other ranks may have made the room.
-  void offer_room(Endpoint& endpoint);
-  /// The source's envelopes could not match so far, so none may overtake those that went back.
-  void note_resumption(Endpoint& endpoint, wire::PeerId source);
-  /// The same if receives have come to name an endpoint of that machine, or have been blocked.
-  void search_again(Endpoint& endpoint, wire::MachineId machine);
-  /// An envelope has gone back though a blocked receive waits for it. Until `search_again`, no
-  /// later one of that machine may be taken.
-  void suspend_search(Endpoint& endpoint, wire::MachineId machine);
+  bool is_at_cap(Endpoint& endpoint) {
+    refresh_all();
+    return room_under_cap(endpoint) == 0;
+  }
+
+  void charge_envelope(Endpoint& endpoint) {
+    ++endpoint.credit.envelopes_charged;
+    ++endpoint.credit.unread;
+    set_envelopes(endpoint, endpoint.credit.envelopes + 1);
+  }
+  static void charge_payload(Endpoint& endpoint, std::uint64_t length) {
+    endpoint.credit.bytes_charged += wire::charge_for(length);
+    endpoint.credit.bytes += wire::charge_for(length);
+  }
+  /// The answer to a payload that doesn't fit.
+  wire::Nack decline(Endpoint& endpoint, const Machine& machine);
+
+  /// Reads the endpoint's MatcherStatus.
+  void refresh(Endpoint& endpoint);
+  void refresh_all();
+  /// Invites the senders for which there is ample room. If others wait on, it asks the matcher to
+  /// say when there will be.
+  void review(Endpoint& endpoint);
+  /// Invites as many as will fit, in turn. Other ranks may have made the room.
+  void tick();
+  /// The endpoint has died or left.
+  void forget(Endpoint& endpoint) { set_envelopes(endpoint, 0); }
 
  private:
-  void invite(const Endpoint& endpoint, wire::MachineId machine, Backpressure& hold);
-  void count(Endpoint& endpoint);
-  void uncount(Endpoint& endpoint);
-  std::uint64_t& in_reserves_of_its_kind(const Endpoint& endpoint);
-  void send(const Endpoint& endpoint, wire::MachineId machine, wire::Resume resume);
-  [[nodiscard]] bool has_ample_room(const Endpoint& endpoint) const {
-    return room_for(endpoint) > endpoint.envelopes / 8;
+  [[nodiscard]] bool is_in_budget(const Endpoint& endpoint, std::uint64_t length) const {
+    return endpoint.credit.bytes + wire::charge_for(length) <=
+           environment_.settings.unexpected_bytes;
   }
-  [[nodiscard]] std::uint64_t room_for(const Endpoint& endpoint) const;
-  void pronounce(Machine& machine, wire::Nack nack);
+  [[nodiscard]] bool is_half_free(const Endpoint& endpoint) const {
+    return endpoint.credit.bytes < environment_.settings.unexpected_bytes / 2;
+  }
+  [[nodiscard]] bool has_ample_room(const Endpoint& endpoint) const {
+    return room_under_cap(endpoint) > endpoint.credit.envelopes / 8 &&
+           endpoint.credit.unread <= unread_limit / 2;
+  }
+  [[nodiscard]] std::uint64_t room_for(const Endpoint& endpoint) const {
+    return std::min(room_under_cap(endpoint), unread_limit - endpoint.credit.unread);
+  }
+  [[nodiscard]] std::uint64_t room_under_cap(const Endpoint& endpoint) const;
+  bool finds_room(Endpoint& endpoint);
+  void set_envelopes(Endpoint& endpoint, std::uint64_t count);
+  void invite_if_ample(Endpoint& endpoint);
+  void ask_for_credit(Endpoint& endpoint);
 
   Environment& environment_;
   Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
-  Searcher& searcher_;
+  Backpressure& backpressure_;
   std::uint64_t reserve_;  ///< Envelopes that each rank may have, whatever the others do.
   std::uint64_t in_ranks_reserves_ = 0;
   std::uint64_t in_other_reserves_ = 0;
+  Instant all_refreshed_at_;
 };
 
 }  // namespace orrery::core

@@ -1,30 +1,44 @@
 #include "core/message/collector.hpp"
 
-#include <algorithm>
-
 namespace orrery::core {
 namespace {
 
-/// A message moves up when one before it is dropped. Those that lack their payloads have come since
-/// the loss, so they follow all that have lower sequence numbers.
-Envelope* find_set_aside(std::vector<Kept>& messages, std::size_t index,
-                         wire::SequenceNumber sequence) {
-  const auto sequence_of = [](const Kept& message) {
-    return message.envelope.orphaned ? wire::SequenceNumber{} : message.envelope.sequence;
-  };
-  if (index < messages.size() && sequence_of(messages[index]) == sequence)
-    return &messages[index].envelope;
-  const auto found = std::ranges::lower_bound(messages, sequence, {}, sequence_of);
-  return found != messages.end() ? &found->envelope : nullptr;
-}
+using wire::Collection;
+
+/// The budget may be full only of payloads that are on their way to receives. So a payload waits
+/// this long for room, before it waits for its own receive like one that was declined.
+constexpr Duration patience_with_budget = 200ms;
+/// The queue is cleared of notes that have ended once it is this much over twice their number.
+constexpr std::size_t spare_entries = 4096;
 
 }  // namespace
 
-void Collector::note(const Endpoint& endpoint, const Kept& message, PoolIndex index) {
-  const Envelope& envelope = message.envelope;
-  if (!envelope.collectable || !envelope.at_sender || envelope.orphaned) return;
-  add({envelope.sequence, envelope.source, endpoint.id.slot, message.context, index,
-       message.claim});
+bool Collector::add(Endpoint& endpoint, const Machine& machine, Context context,
+                    const wire::Ticket& ticket, std::uint64_t length) {
+  Route& route = routes_.try_emplace(machine.id, directory_.is_self(machine)).first->second;
+  const Note note{&endpoint, ticket, context, static_cast<std::uint32_t>(length), environment_.now};
+  if (!route.notes.try_emplace(ticket.sequence, note).second) return false;
+  endpoint.collecting_bytes += wire::charge_for(length);
+  queue(machine.id, route, ticket.sequence);
+  if (route.unasked.size() > 2 * route.notes.size() + spare_entries) {
+    route.unasked.clear();
+    for (const auto& [sequence, kept] : route.notes) {
+      if (!kept.is_asked) route.unasked.push_back(sequence);
+    }
+  }
+  return true;
+}
+
+bool Collector::give_way(const Machine& machine, wire::SequenceNumber sequence,
+                         wire::FetchCondition condition) {
+  const auto route = routes_.find(machine.id);
+  if (route == routes_.end()) return false;
+  const auto note = route->second.notes.find(sequence);
+  if (note == route->second.notes.end()) return false;
+  note->second.is_matched = true;
+  if (note->second.is_asked && condition == wire::FetchCondition::unless_asked_for) return false;
+  end(route->second, note, Collection::fetching);
+  return true;
 }
 
 bool Collector::receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
@@ -36,18 +50,29 @@ bool Collector::receive(Machine& machine, const wire::DataFrame& frame, ByteView
   const Question question = *asked;
   const bool served = frame.cause == Cause::none && frame.comes_late == 0;
   if (served && payload.size() != question.length) return false;
-  if (frame.comes_late != 0) {
-    asked->comes_late = true;
-  } else {
-    route.questions.erase(asked);
-  }
+
   if (served && !question.comes_late) {
     ingress_.note_overload(route.source, environment_.host_load.overloaded());
     ingress_.landed(route.source, question.length, question.asked_at, environment_.now);
   }
-  if (served) store(machine, question.note, payload);
-  if (frame.cause == Cause::try_again && frame.comes_late == 0) put_off_.push_back(question.note);
   if (!question.comes_late) ingress_.settled(route.source, question.length);
+  if (frame.comes_late != 0) {
+    asked->comes_late = true;
+    return true;
+  }
+  route.questions.erase(asked);
+
+  const auto note = route.notes.find(question.sequence);
+  const bool is_wanted = note != route.notes.end() && note->second.is_asked;
+  if (served) {
+    if (is_wanted && store(machine, route, note, payload)) return true;
+    links_.reply(machine,
+                 wire::NackFrame{.nack = wire::Nack::uncollected, .sequence = question.sequence});
+  } else if (is_wanted && frame.cause == Cause::try_again) {
+    put_off(route, note);
+  } else if (is_wanted) {
+    end(route, note, Collection::uncollected);
+  }
   return true;
 }
 
@@ -64,102 +89,131 @@ void Collector::flush() {
     } else {
       ++passed;
     }
-    if (!route.notes.empty()) turns_.push_back(machine.id);
+    if (!route.unasked.empty()) turns_.push_back(machine.id);
   }
 }
 
-void Collector::tick() {
-  for (const Note& note : std::exchange(put_off_, {})) add(note);
+void Collector::ask_again() {
+  if (!std::exchange(has_put_off_, false)) return;
+  for (auto& [machine, route] : routes_) {
+    for (const wire::SequenceNumber sequence : std::exchange(route.put_off, {}))
+      queue(machine, route, sequence);
+  }
 }
 
 void Collector::abort(const Machine& machine) {
   const auto found = routes_.find(machine.id);
   if (found == routes_.end()) return;
-  for (const Question& question : found->second.questions) {
-    if (!question.comes_late) ingress_.settled(found->second.source, question.length);
+  Route& route = found->second;
+  for (const Question& question : route.questions) {
+    if (!question.comes_late) ingress_.settled(route.source, question.length);
   }
+  while (!route.notes.empty()) end(route, route.notes.begin(), Collection::uncollected);
   std::erase(turns_, machine.id);
-  std::erase_if(put_off_, [&](const Note& note) { return note.source.machine == machine.id; });
   routes_.erase(found);
 }
 
-void Collector::add(const Note& note) {
-  const wire::MachineId id = note.source.machine;
-  if (!directory_[id].link.wanted()) return;
-  Route& route = routes_.try_emplace(id, id == directory_.self().id).first->second;
-  if (route.notes.empty()) turns_.push_back(id);
-  if (route.notes.size() >= route.next_weeding) {
-    std::erase_if(route.notes, [&](const Note& old) { return find(old).envelope == nullptr; });
-    route.next_weeding = std::max(first_weeding, 2 * route.notes.size());
+void Collector::abort(const Endpoint& target) {
+  for (Route& route : routes_ | std::views::values) {
+    for (auto note = route.notes.begin(); note != route.notes.end() && target.collecting_bytes > 0;)
+      note = note->second.target == &target ? end(route, note, Collection::uncollected)
+                                            : std::next(note);
   }
-  route.notes.push_back(note);
 }
 
-Collector::Found Collector::find(const Note& note) {
-  Endpoint* endpoint = endpoints_.seats()[note.target.value].endpoint.get();
-  // A sender that has left may have a new agent, to which the sequence number would name another
-  // operation.
-  const Member* source = directory_.find(note.source);
-  if (endpoint == nullptr || source == nullptr || source->state == wire::MemberState::left)
-    return {};
-  Envelope* envelope = nullptr;
-  if (Quarantine* quarantine = endpoint->quarantine(note.source)) {
-    envelope = find_set_aside(quarantine->set_aside, note.index, note.sequence);
-  } else if (note.claim) {
-    const auto claim = endpoint->claims.find(*note.claim);
-    if (claim != endpoint->claims.end() && claim->second.voided == Cause::none)
-      envelope = &claim->second.message.envelope;
-  } else if (const auto queues = endpoint->contexts.find(note.context);
-             queues != endpoint->contexts.end()) {
-    envelope = queues->second.unexpected.lacking_payload_at(note.index);
+void Collector::abort(const Endpoint& target, wire::PeerId source, wire::SequenceNumber first,
+                      wire::SequenceNumber last) {
+  const auto found = target.collecting_bytes > 0 ? routes_.find(source.machine) : routes_.end();
+  if (found == routes_.end()) return;
+  Route& route = found->second;
+  for (auto note = route.notes.lower_bound(first);
+       note != route.notes.end() && note->first <= last;) {
+    const bool is_meant =
+        note->second.target == &target && note->second.ticket.source.slot == source.slot;
+    note = is_meant ? end(route, note, Collection::uncollected) : std::next(note);
   }
-  const bool is_it = envelope != nullptr && envelope->at_sender && !envelope->orphaned &&
-                     envelope->source == note.source && envelope->sequence == note.sequence;
-  return is_it ? Found{endpoint, envelope} : Found{};
 }
 
-/// A payload that finds no room waits for its receive, like one that was declined.
-bool Collector::has_room_for(const Found& found) {
-  if (found.envelope == nullptr) return false;
-  if (found.endpoint->payloads.fits(found.envelope->length)) return true;
+void Collector::queue(wire::MachineId machine, Route& route, wire::SequenceNumber sequence) {
+  if (route.unasked.empty()) turns_.push_back(machine);
+  route.unasked.push_back(sequence);
+}
+
+/// Returns the next note.
+Collector::Notes::iterator Collector::end(Route& route, Notes::iterator note, Collection outcome,
+                                          ByteView payload) {
+  const Note& ended = note->second;
+  ended.target->collecting_bytes -= wire::charge_for(ended.length);
+  Admission::charge_payload(*ended.target, payload.size());
+  endpoints_.notify(
+      *ended.target,
+      wire::PayloadNotice{.outcome = outcome, .context = ended.context, .ticket = ended.ticket},
+      payload, outcome == Collection::uncollected);
+  return route.notes.erase(note);
+}
+
+/// A receive that waits for the payload is better off with a fetch of its own.
+void Collector::put_off(Route& route, Notes::iterator note) {
+  if (note->second.is_matched) {
+    end(route, note, Collection::uncollected);
+    return;
+  }
+  note->second.is_asked = false;
+  route.put_off.push_back(note->first);
+  has_put_off_ = true;
+}
+
+void Collector::do_without_room(Route& route, Notes::iterator note) {
+  if (environment_.now - note->second.noted_at < patience_with_budget) return put_off(route, note);
   ++environment_.statistics.declined_messages;
-  return false;
+  end(route, note, Collection::uncollected);
 }
 
 void Collector::ask(Machine& machine, Route& route) {
-  const Note note = route.notes.front();
-  route.notes.pop_front();
-  const Found found = find(note);
-  if (!has_room_for(found)) return;
-  const std::uint64_t length = found.envelope->length;
+  const auto found = route.notes.find(route.unasked.front());
+  route.unasked.pop_front();
+  if (found == route.notes.end() || found->second.is_asked) return;
+  Note& note = found->second;
+  if (!admission_.fits(*note.target, note.length)) return do_without_room(route, found);
+  note.is_asked = true;
   ingress_.wake(route.source, environment_.now, machine.lease.round_trip());
-  ingress_.asked(route.source, length, 1, environment_.now);
-  route.questions.push_back({note, next_slice_, length, environment_.now});
+  ingress_.asked(route.source, note.length, 1, environment_.now);
+  route.questions.push_back({found->first, next_slice_, note.length, environment_.now});
   links_.reply(machine, wire::FetchFrame{.protocol = Protocol::eager,
                                          .slice = {next_slice_.value++},
-                                         .source = note.sequence.value,
-                                         .length = static_cast<std::uint32_t>(length),
+                                         .source = found->first.value,
+                                         .length = note.length,
                                          .transfers = wire::collecting,
-                                         .reach = length});
+                                         .reach = note.length});
 }
 
-void Collector::store(Machine& machine, const Note& note, ByteView payload) {
-  const Found found = find(note);
+/// Ends the note. False if the payload has come in vain.
+bool Collector::store(Machine& machine, Route& route, Notes::iterator note, ByteView payload) {
+  Endpoint& target = *note->second.target;
+  const wire::Ticket ticket = note->second.ticket;
   // No send may succeed for a rank that has died, and the host may know of that first.
-  const wire::Life life = endpoints_.seats()[note.target.value].member.life;
-  if (!has_room_for(found) || !endpoints_.addressed(note.target, life)) {
-    return links_.reply(
-        machine, wire::NackFrame{.nack = wire::Nack::uncollected, .sequence = note.sequence});
+  const bool is_welcome =
+      endpoints_.addressed(target.id.slot, endpoints_.seat_of(target).member.life) &&
+      target.receiving && !target.closed.find(note->second.context);
+  if (!is_welcome) {
+    end(route, note, Collection::uncollected);
+    return false;
   }
-  found.envelope->payload = found.endpoint->payloads.store(payload);
-  found.envelope->at_sender = false;
+  if (!admission_.fits(target, payload.size())) {
+    do_without_room(route, note);
+    return false;
+  }
+  end(route, note, Collection::collected, payload);
+  environment_.count_received(Protocol::eager, payload.size(), true);
   const Link& link = machine.link;
   links_.reply(machine, wire::FinishFrame{.protocol = Protocol::eager,
                                           .collected = 1,
-                                          .sequence = note.sequence,
+                                          .sequence = ticket.sequence,
                                           .value = link.received});
   machine.collections.forget_heard(link.stream.acknowledged());
-  machine.collections.note(note.sequence, link.received, link.stream.end());
+  machine.collections.note(ticket.sequence,
+                           {ticket.source.slot, target.id.slot, link.received, link.stream.end()});
+  return true;
 }
 
 }  // namespace orrery::core

@@ -1,31 +1,42 @@
 // Fetches the payloads that would have come with their envelopes, had they not been in the way of
-// others. So their sends need no receive, while the budget has room.
+// others. So their sends need no receive, and no running rank, while the budget has room.
 //
 //            room in the windows          the payload has come, and fits
-//   noted --------------------> asked --------------------------------> kept, like an eager one
-//     +--- matched, dropped, or no room in the budget ---+--> forgotten
+//   noted --------------------> asked --------------------------------> collected
+//     +--------------------------+--> given way to the fetch of a receive
+//     +--------------------------+--> uncollected: dropped, recalled, or no room in the budget
 //
-// The envelope is an ordinary request to send until its payload is stored, so nothing here has to
-// hear of its fate. The sender doesn't end a send whose payload is on its way, so each is answered.
+// Each of the three ends sends the matcher its one PayloadNotice. The sender doesn't end a send
+// whose payload is on its way, so each payload is answered, even if its note has ended.
 #pragma once
 
-#include <deque>
-#include <map>
+#include <absl/container/btree_map.h>
 
-#include "core/endpoint/endpoints.hpp"
-#include "core/link/links.hpp"
+#include "core/message/admission.hpp"
 #include "core/pacing/ingress_scheduler.hpp"
 
 namespace orrery::core {
 
 class Collector {
  public:
-  Collector(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints)
-      : environment_(environment), directory_(directory), links_(links), endpoints_(endpoints) {}
+  Collector(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
+            Admission& admission)
+      : environment_(environment),
+        directory_(directory),
+        links_(links),
+        endpoints_(endpoints),
+        admission_(admission) {}
 
-  /// Each time that a message is put somewhere: at `index` of its context's queue or of what is set
-  /// aside, or else with its claim.
-  void note(const Endpoint& endpoint, const Kept& message, PoolIndex index);
+  /// Whether the budget would hold such a payload beside those that are being collected.
+  bool has_room_for(Endpoint& endpoint, std::uint64_t length) {
+    return admission_.fits(endpoint, endpoint.collecting_bytes + length);
+  }
+  /// False if that payload is being collected already.
+  bool add(Endpoint& endpoint, const Machine& machine, Context context, const wire::Ticket& ticket,
+           std::uint64_t length);
+  /// False, with nothing changed, unless the payload is being collected and the condition holds.
+  bool give_way(const Machine& machine, wire::SequenceNumber sequence,
+                wire::FetchCondition condition);
 
   [[nodiscard]] static bool is_own(wire::SliceId slice) { return slice >= first_slice; }
   /// False if the peer has broken the protocol.
@@ -33,57 +44,61 @@ class Collector {
 
   /// Asks for what the windows now have room for.
   void flush();
-  void tick();
+  /// For those that have been put off.
+  void ask_again();
   /// No answer will come from this machine.
   void abort(const Machine& machine);
+  void abort(const Endpoint& target);
+  void abort(const Endpoint& target, wire::PeerId source, wire::SequenceNumber first,
+             wire::SequenceNumber last);
 
  private:
   static constexpr wire::SliceId first_slice{std::uint64_t{1} << 63};
-  /// Past this many from one machine, notes of messages that have gone are weeded out.
-  static constexpr std::size_t first_weeding = 4096;
 
   struct Note {
-    wire::SequenceNumber sequence;
-    wire::PeerId source;
-    wire::Slot target;
+    Endpoint* target;
+    wire::Ticket ticket;
     Context context;
-    PoolIndex index;
-    std::optional<wire::RequestId> claim;
+    std::uint32_t length;
+    Instant noted_at;
+    bool is_asked = false;
+    bool is_matched = false;  ///< A receive has matched it since it was asked for.
   };
   struct Question {
-    Note note;
+    wire::SequenceNumber sequence;
     wire::SliceId slice;
     std::uint64_t length;
     Instant asked_at;
     bool comes_late = false;  ///< If so, it has no share of the window any more.
   };
+  using Notes = absl::btree_map<wire::SequenceNumber, Note>;
   struct Route {
     explicit Route(bool local) : source(local) {}
 
-    std::deque<Note> notes;  ///< The cap on envelopes bounds those that are left by a weeding.
-    std::size_t next_weeding = first_weeding;
+    Notes notes;                               ///< The budgets of their targets bound them.
+    std::deque<wire::SequenceNumber> unasked;  ///< Some of their notes may have ended.
+    std::vector<wire::SequenceNumber> put_off;
     std::deque<Question> questions;  ///< Most answers come in order.
     IngressScheduler::Source source;
   };
-  struct Found {
-    Endpoint* endpoint = nullptr;
-    Envelope* envelope = nullptr;  ///< Null unless it is still there, and still lacks its payload.
-  };
 
-  void add(const Note& note);
-  Found find(const Note& note);
-  bool has_room_for(const Found& found);
+  void queue(wire::MachineId machine, Route& route, wire::SequenceNumber sequence);
+  Notes::iterator end(Route& route, Notes::iterator note, wire::Collection outcome,
+                      ByteView payload = {});
+  void put_off(Route& route, Notes::iterator note);
+  void do_without_room(Route& route, Notes::iterator note);
   void ask(Machine& machine, Route& route);
-  void store(Machine& machine, const Note& note, ByteView payload);
+  bool store(Machine& machine, Route& route, Notes::iterator note, ByteView payload);
 
   Environment& environment_;
   Directory& directory_;
   Links& links_;
   Endpoints& endpoints_;
+  Admission& admission_;
   IngressScheduler ingress_;
   std::map<wire::MachineId, Route> routes_;
-  std::deque<wire::MachineId> turns_;  ///< Those with notes.
-  std::vector<Note> put_off_;          ///< By their senders, until the next tick.
+  std::deque<wire::MachineId> turns_;  ///< Those with notes that have not been asked for.
+  bool has_put_off_ = false;
   wire::SliceId next_slice_ = first_slice;
 };
 

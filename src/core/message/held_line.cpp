@@ -40,8 +40,9 @@ bool HeldLine::receive(const wire::SearchFrame& frame) {
   return true;
 }
 
-bool HeldLine::has_to_look(std::uint64_t under_way) const {
-  return is_looking_ || (awaits_pass() && under_way == 0 && !may_send_pick());
+bool HeldLine::has_to_look(const UnderWay& under_way) const {
+  return is_looking_ ||
+         (awaits_pass() && under_way.sent + under_way.undecided == 0 && !may_send_pick());
 }
 
 std::optional<wire::PassFrame> HeldLine::look(DropIfEnded drop_if_ended, Effort& effort) {
@@ -128,13 +129,16 @@ bool HeldLine::may_send_pick() const {
          (!awaits_pass() || picks_.begin()->first < pass_end_);
 }
 
-HeldLine::Next HeldLine::next(std::uint64_t under_way) const {
+HeldLine::Next HeldLine::next(const UnderWay& under_way) const {
   if (may_send_pick()) {
     const auto& [place, pick] = *picks_.begin();
-    return {pick.message.operation, {is_shut() || backlog_.oldest() < place, pick.with_payload}};
+    const bool overtakes = is_shut() || backlog_.oldest() < place || under_way.undecided > 0;
+    return {pick.message.operation,
+            {overtakes ? wire::Pick::overtaking : wire::Pick::in_order, pick.with_payload}};
   }
-  const bool is_in_order = !is_looking_ && picks_.empty() && !backlog_.empty();
-  if (!is_in_order || !gate_.may_send(under_way) || (awaits_pass() && !has_grace_)) return {};
+  const bool is_in_order =
+      !is_looking_ && picks_.empty() && backlog_.oldest() < under_way.first_undecided;
+  if (!is_in_order || !gate_.may_send(under_way.sent) || (awaits_pass() && !has_grace_)) return {};
   return {backlog_.oldest_operation()};
 }
 

@@ -11,16 +11,18 @@
 // given it, even if others have ended meanwhile: with fewer receives, the rest take only messages
 // that were picked before. A pick that none wants comes back, so a pass waits for every answer.
 //
-// Behind the picks, the oldest messages follow for as long as the receiver keeps them.
+// Behind the picks, the oldest messages follow for as long as the receiver keeps them. Only
+// the receiving rank can tell whether it wants a pick, so none of those passes one that is
+// undecided.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <deque>
 
-#include "core/match/backlog.hpp"
-#include "core/match/standing_searches.hpp"
+#include "core/message/backlog.hpp"
 #include "core/message/backpressure_gate.hpp"
+#include "core/message/standing_searches.hpp"
 
 namespace orrery::core {
 
@@ -28,12 +30,18 @@ class HeldLine {
  public:
   /// How an envelope goes.
   struct Manner {
-    bool overtakes = false;
+    wire::Pick pick{};
     bool with_payload = true;
   };
   struct Next {
     PoolIndex operation = no_index;
     Manner manner;
+  };
+  /// The line's envelopes that have had no answer.
+  struct UnderWay {
+    std::uint32_t sent = 0;            ///< Those that the receiver's agent has yet to read.
+    std::uint32_t undecided = 0;       ///< The picks that may yet come back, read or not.
+    Place first_undecided = no_place;  ///< None of those lies before it.
   };
   /// Disposes of an operation if that has ended, and says so.
   using DropIfEnded = absl::FunctionRef<bool(PoolIndex)>;
@@ -50,13 +58,12 @@ class HeldLine {
   bool receive(const wire::SearchFrame& frame);
   void note_answer() { has_grace_ = false; }
 
-  /// `under_way` counts the line's envelopes that have had no answer.
-  [[nodiscard]] bool has_to_look(std::uint64_t under_way) const;
+  [[nodiscard]] bool has_to_look(const UnderWay& under_way) const;
   /// Gives the frame that begins the pass, unless the effort is spent first.
   std::optional<wire::PassFrame> look(DropIfEnded drop_if_ended, Effort& effort);
 
   /// What may go now. It has no operation if nothing may.
-  [[nodiscard]] Next next(std::uint64_t under_way) const;
+  [[nodiscard]] Next next(const UnderWay& under_way) const;
   /// Takes that out of the line. False if it was a pick that has ended, as its receive would take
   /// the next that it accepts, which need not be the oldest. That calls for a new series.
   [[nodiscard]] bool take_next(bool has_ended);

@@ -1,299 +1,195 @@
-// Posts receives, and gives them the messages that are kept.
 #include "core/message/receiver.hpp"
 
-#include "wire/sighting.hpp"
+#include "core/endpoint/lasting_loss.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::core {
 namespace {
 
-/// An endpoint with more contexts than this has its unused ones forgotten.
-constexpr std::size_t idle_contexts_kept = 64;
-constexpr std::size_t contexts_in_a_sweep = 1024;
+/// Only the library knows which groups a loss has broken, and it may not say so until it
+/// acknowledges the return. So such a part of a collective is not confirmed before it is received.
+bool may_be_of_broken_group(Endpoint& endpoint, Context context, wire::PeerId source) {
+  return context.value >= wire::private_contexts && endpoint.quarantine(source) != nullptr;
+}
 
-/// Looks at a few in turn, and at more while new ones come, so that those can't outrun it.
-void forget_idle_contexts(Endpoint& endpoint) {
-  auto& contexts = endpoint.contexts;
-  const std::size_t added = contexts.size() - std::min(contexts.size(), endpoint.contexts_swept);
-  endpoint.recent_queues = nullptr;
-  auto next = contexts.upper_bound(endpoint.last_swept);
-  for (auto left = std::min(contexts.size(), contexts_in_a_sweep + 2 * added); left > 0; --left) {
-    if (next == contexts.end()) next = contexts.begin();
-    auto& [context, queues] = *next;
-    endpoint.last_swept = context;
-    const bool is_idle =
-        queues.posted.empty() && queues.unexpected.empty() && !endpoint.is_blocked(context);
-    if (is_idle) endpoint.context_index.remove(context, queues);
-    next = is_idle ? contexts.erase(next) : std::next(next);
-  }
-  endpoint.contexts_swept = contexts.size();
+/// The end of a send that no receive may get, if the frame just read is one.
+std::optional<wire::FinishFrame> refusal_of(const tl::expected<Endpoint*, Cause>& target,
+                                            const Machine& machine,
+                                            const wire::EnvelopeFrame& frame) {
+  const wire::SequenceNumber sequence{machine.link.received};
+  const Member& source = machine.members[frame.source.value];
+  if (source.stream_is_behind || source.evicted)
+    return {{.cause = Cause::peer_died, .sequence = sequence}};
+  if (!target) return {{.cause = target.error(), .sequence = sequence}};
+  if (!(*target)->receiving) return {{.cause = Cause::peer_left, .sequence = sequence}};
+  if (keeps_lost(**target, {machine.id, frame.source}))
+    return {{.cause = Cause::peer_unreachable, .sequence = sequence}};
+  const auto closed = (*target)->breakage(frame.context, {frame.tag.value >> wire::round_bits});
+  if (!closed) return std::nullopt;
+  return {{.cause = Cause::group_broken, .sequence = sequence, .value = *closed}};
+}
+
+/// Whether a payload of that machine has found no receive since this was last asked.
+bool has_had_unawaited(Endpoint& endpoint, wire::MachineId machine) {
+  if (endpoint.matcher.status == nullptr) return true;
+  const std::size_t place = wire::MatcherStatus::class_of(machine);
+  const auto count = endpoint.matcher.status->unawaited[place].load(std::memory_order_relaxed);
+  return std::exchange(endpoint.credit.unawaited_seen[place], count) != count;
 }
 
 }  // namespace
 
-Receiver::Receiver(Environment& environment, Directory& directory, Links& links,
-                   Endpoints& endpoints, Admission& admission, Searcher& searcher, Puller& puller,
-                   Collector& collector)
-    : environment_(environment),
-      directory_(directory),
-      links_(links),
-      endpoints_(endpoints),
-      admission_(admission),
-      searcher_(searcher),
-      puller_(puller),
-      collector_(collector) {}
-
-void Receiver::post(Endpoint& endpoint, const wire::ReceiveCommand& command) {
-  const Context context = command.context;
-  const PostedReceive receive{.pattern = {command.source, command.tag, command.ignore},
-                              .buffer = command.buffer,
-                              .request = command.request,
-                              .mode = command.mode,
-                              .waits = command.waits != 0,
-                              .order = endpoint.next_order++};
-  if (is_refused(endpoint, context, receive)) return;
-  ContextQueues& queues = endpoint.queues(context);
-  // A lost source's messages are set aside, so only those of a predecessor that left are found.
-  const PoolIndex found = queues.unexpected.find(receive.pattern);
-  if (found == no_index) {
-    if (const auto obstacle = obstacle_to_waiting(endpoint, context, receive))
-      return endpoints_.fail(endpoint, receive.request, obstacle->cause, obstacle->peer);
-    begin_to_wait(endpoint, context, receive);
-    return;
-  }
-  const Kept message{queues.unexpected[found], context};
-  const Envelope& envelope = message.envelope;
-  if (endpoint.is_blocked(context) &&
-      queues.posted.find(envelope.source, envelope.tag) != no_index) {
-    begin_to_wait(endpoint, context, receive);
-    note_blocked(endpoint, context, {receive});
-  } else if (receive.mode == wire::ReceiveMode::peek) {
-    show(endpoint, receive, envelope);
-  } else if (needs_copy(endpoint, receive, envelope)) {
-    begin_trial(endpoint, receive, message, begin_to_wait(endpoint, context, receive));
-  } else {
-    hand_over(endpoint, receive, message);
-    queues.unexpected.take(found);
-  }
-}
-
-/// For a receive that has found no message: why it can't wait for one, if there is a reason.
-std::optional<Receiver::Obstacle> Receiver::obstacle_to_waiting(Endpoint& endpoint, Context context,
-                                                                const PostedReceive& receive) {
-  const Pattern& pattern = receive.pattern;
-  const Cause cause =
-      pattern.any_source() ? Cause::none : endpoints_.obstacle(endpoint, pattern.source);
-  if (cause != Cause::none) return Obstacle{cause, pattern.source};
-  if (const auto sender = neglected_sender(endpoint, context, pattern))
-    return Obstacle{Cause::peer_returned, *sender};
-  watch_sources(endpoint, context, pattern);
-  if (receive.waits) return std::nullopt;
-  const bool at_cap = !endpoint.held.empty() && !admission_.has_room(endpoint);
-  return Obstacle{at_cap ? Cause::envelope_limit : Cause::no_message, pattern.source};
-}
-
-PoolIndex Receiver::begin_to_wait(Endpoint& endpoint, Context context,
-                                  const PostedReceive& receive) {
-  const PoolIndex index = endpoint.queues(context).posted.push(receive);
-  endpoint.requests[receive.request.value] = {RequestRecord::Place::posted, index, context};
-  endpoint.list(context, receive);
-  searcher_.look_for(endpoint, receive);
-  return index;
-}
-
-void Receiver::post(Endpoint& endpoint, const wire::ReceiveClaimedCommand& command) {
-  if (const auto tried = endpoint.claims_on_trial.find(command.claim);
-      tried != endpoint.claims_on_trial.end()) {
-    return tried->second.push_back(command);
-  }
-  Claimed& claimed = endpoint.claims.at(command.claim);
-  const PostedReceive receive{.buffer = command.buffer, .request = command.request};
-  const Kept message{claimed.message.envelope, claimed.message.context, command.claim};
-  if (!is_possible(command.buffer)) {
-    endpoints_.fail(endpoint, command.request, Cause::bad_buffer);
-  } else if (claimed.voided != Cause::none) {
-    endpoints_.complete(endpoint, failure_without_message(endpoint, receive, claimed));
-  } else if (needs_copy(endpoint, receive, message.envelope)) {
-    endpoint.claims_on_trial.try_emplace(command.claim);
-    return begin_trial(endpoint, receive, message, no_index);
-  } else {
-    hand_over(endpoint, receive, message);
-    note_receipt(endpoint, command.claim, command.request);
-  }
-  if (command.request == command.claim) end_claim(endpoint, command.claim);
-}
-
-wire::CompletionReport Receiver::failure_without_message(Endpoint& endpoint,
-                                                         const PostedReceive& receive,
-                                                         Claimed& claimed) {
-  if (claimed.voided == Cause::message_withdrawn) {
-    wire::CompletionReport report = describe(receive, claimed.message.envelope);
-    report.cause = std::exchange(claimed.voided, Cause::bad_argument);
-    return report;
-  }
-  const wire::PeerId source = claimed.message.envelope.source;
-  // No loss was reported of a sender that had left, so no return would ever follow this one.
-  if (claimed.voided == Cause::peer_unreachable && endpoint.quarantine(source) == nullptr &&
-      admission_.sender_has_left(claimed.message.envelope)) {
-    claimed.voided = Cause::peer_left;
-  }
-  return {.cause = claimed.voided, .request = receive.request, .peer = source};
-}
-
-/// Once a receive has had the message, another is the caller's mistake.
-void Receiver::note_receipt(Endpoint& endpoint, wire::RequestId claim, wire::RequestId receive) {
-  Claimed& claimed = endpoint.claims.at(claim);
-  claimed.voided = Cause::bad_argument;
-  if (endpoint.requests[receive.value].place == RequestRecord::Place::none) return;
-  claimed.fetch = receive;
-  endpoint.fetched_claims[receive] = claim;
-}
-
-void Receiver::end_claim(Endpoint& endpoint, wire::RequestId claim) {
-  const Claimed claimed = endpoint.claims.extract(claim).mapped();
-  if (claimed.fetch) endpoint.fetched_claims.erase(*claimed.fetch);
-  const Envelope& envelope = claimed.message.envelope;
-  if (claimed.voided == Cause::none) return admission_.drop(endpoint, envelope, Cause::cancelled);
-  Quarantine* quarantine = endpoint.quarantine(envelope.source);
-  if (quarantine == nullptr) return;
-  // Claimed messages are the last to be set aside.
-  std::vector<Kept>& set_aside = quarantine->set_aside;
-  const auto found = std::ranges::find(set_aside.rbegin(), set_aside.rend(), claim, &Kept::claim);
-  if (found == set_aside.rend()) return;
-  admission_.drop(endpoint, found->envelope, Cause::cancelled);
-  set_aside.erase(std::prev(found.base()));
-}
-
-void Receiver::present(Endpoint& endpoint, const Kept& message) {
-  const Envelope& envelope = message.envelope;
-  Quarantine* quarantine = endpoint.quarantine(envelope.source);
-  if (quarantine != nullptr && !envelope.orphaned) {
-    const auto index = static_cast<PoolIndex>(quarantine->set_aside.size());
-    quarantine->set_aside.push_back(message);
-    return collector_.note(endpoint, message, index);
-  }
-  if (message.claim) {
-    endpoint.claims.at(*message.claim) = {.message = {envelope, message.context}};
-    return collector_.note(endpoint, message, no_index);
-  }
-  searcher_.finish_cancels_before(endpoint, message.context, envelope);
-  ContextQueues& queues = endpoint.queues(message.context);
-  for (PoolIndex found = queues.posted.find(envelope.source, envelope.tag); found != no_index;
-       found = queues.posted.find(envelope.source, envelope.tag)) {
-    if (is_blocked(endpoint, message.context, queues.posted[found])) {
-      note_blocked(endpoint, message.context, {.source = envelope.source, .tag = envelope.tag});
-      break;
-    }
-    const bool is_peek = queues.posted[found].mode == wire::ReceiveMode::peek;
-    if (offer(endpoint, found, message)) return;
-    if (!is_peek) break;
-  }
-  const PoolIndex index = queues.unexpected.push(envelope, Stamp(environment_.now));
-  endpoint.list(message.context, envelope.source);
-  collector_.note(endpoint, message, index);
-}
-
-/// Gives a kept message to the receive that waits at that index. False if it must stay kept, as the
-/// receive was a probe, or is now on trial.
-bool Receiver::offer(Endpoint& endpoint, PoolIndex receive, const Kept& message) {
-  PostedQueue& posted = endpoint.queues(message.context).posted;
-  if (posted[receive].mode == wire::ReceiveMode::peek) {
-    show(endpoint, posted.take(receive), message.envelope);
+bool Receiver::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload) {
+  const wire::PeerId source{machine.id, frame.source};
+  if (frame.length >= address_limit || frame.proposal > Protocol::pipeline ||
+      frame.pick > wire::Pick::overtaking || directory_.find(source) == nullptr) {
     return false;
   }
-  if (needs_copy(endpoint, posted[receive], message.envelope)) {
-    begin_trial(endpoint, posted[receive], message, receive);
-    return false;
+  const auto target = endpoints_.addressed(frame.target, frame.life);
+  if (const auto refusal = refusal_of(target, machine, frame)) {
+    links_.reply(machine, *refusal);
+    if (refusal->cause == Cause::group_broken && !directory_.is_rank(source))
+      (*target)->heard_from.insert(source);
+    // A frame that its sender has made void may have answered a search of the present life.
+    Endpoint* present = endpoints_.in(frame.target);
+    if (present != nullptr && frame.pick != wire::Pick::none)
+      parts_.backpressure.note_stray_pick(*present, machine.id);
+    return true;
   }
-  hand_over(endpoint, posted.take(receive), message);
+
+  Endpoint& endpoint = **target;
+  const wire::SequenceNumber sequence{machine.link.received};
+  if (frame.pick == wire::Pick::overtaking) {
+    offer_pick(endpoint, machine, frame, payload);
+  } else if (!Backpressure::refuses(endpoint, machine.id) && parts_.admission.has_room(endpoint)) {
+    admit(endpoint, machine, frame, payload);
+  } else if (frame.pick == wire::Pick::in_order) {
+    hold_back(endpoint, machine, {.nack = wire::Nack::undecided, .sequence = sequence}, false);
+    offer_pick(endpoint, machine, frame, payload);
+  } else {
+    hold_back(endpoint, machine, {.nack = wire::Nack::held, .sequence = sequence},
+              frame.repeats == 0);
+  }
   return true;
 }
 
-void Receiver::tick() {
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    if (!endpoint.held.empty()) admission_.offer_room(endpoint);
-    searcher_.tick(endpoint);
-    endpoint.payloads.trim();
-    if (endpoint.may_neglect_return) watch_returns(endpoint);
-    endpoint.forget_dismissed();
-    if (endpoint.contexts.size() > idle_contexts_kept) forget_idle_contexts(endpoint);
-  });
-}
-
-wire::CompletionReport Receiver::describe(const PostedReceive& receive, const Envelope& envelope) {
-  return {.matched = 1,
-          .request = receive.request,
-          .peer = envelope.source,
-          .address = receive.buffer.address,
-          .incarnation = envelope.orphaned ? envelope.sender_of_orphan()
-                                           : directory_.find(envelope.source)->incarnation,
-          .tag = envelope.tag,
-          .length = envelope.length,
-          .value = envelope.immediate};
-}
-
-void Receiver::show(Endpoint& endpoint, const PostedReceive& peek, const Envelope& envelope) {
-  if (!peek.is_dropped) return endpoints_.complete(endpoint, describe(peek, envelope));
-  const wire::Sighting sighting{endpoint.requests[peek.request.value].context, envelope.source,
-                                envelope.tag};
-  endpoints_.complete(endpoint, sighting.as_end_of(peek.request));
-}
-
-/// Whether the agent itself must write that message into the receive's buffer.
-bool Receiver::needs_copy(Endpoint& endpoint, const PostedReceive& receive,
-                          const Envelope& envelope) {
-  return !envelope.at_sender && receive.mode == wire::ReceiveMode::take &&
-         !endpoints_.passes_payload(
-             endpoint, std::min<std::uint64_t>(envelope.length, receive.buffer.length));
-}
-
-/// Gives a kept message to a claim, or to a receive that needs no copy for it.
-void Receiver::hand_over(Endpoint& endpoint, const PostedReceive& receive, const Kept& message) {
-  const Envelope& envelope = message.envelope;
-  if (receive.mode == wire::ReceiveMode::claim) {
-    endpoint.claims.emplace(receive.request, Claimed{message});
-    collector_.note(endpoint, {envelope, message.context, receive.request}, no_index);
-    endpoints_.complete(endpoint, describe(receive, envelope));
-    endpoint.requests[receive.request.value].place = RequestRecord::Place::claimed;
-    return;
+bool Receiver::admit_at_once(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload) {
+  const auto target = endpoints_.addressed(frame.target, frame.life);
+  if (refusal_of(target, machine, frame)) return false;
+  Endpoint& endpoint = **target;
+  if (endpoint.quarantine({machine.id, frame.source}) != nullptr ||
+      Backpressure::refuses(endpoint, machine.id) || !parts_.admission.has_room(endpoint) ||
+      !parts_.admission.fits(endpoint, payload.size())) {
+    return false;
   }
-  gathered_.clear();
-  const ByteSpan gathered = gathered_.extend(
-      envelope.at_sender ? 0 : std::min<std::uint64_t>(envelope.length, receive.buffer.length));
-  endpoint.payloads.copy(envelope.payload, gathered);
-  deliver_kept(endpoint, receive, envelope, gathered);
+  admit(endpoint, machine, frame, payload);
+  return true;
 }
 
-void Receiver::deliver_kept(Endpoint& endpoint, const PostedReceive& receive,
-                            const Envelope& envelope, ByteView payload) {
-  deliver(endpoint, receive, envelope, payload);
-  admission_.release(endpoint, envelope);
+bool Receiver::execute(Endpoint& endpoint, const wire::VerdictCommand& command) {
+  Machine* machine = parts_.tickets.machine_of(endpoint, command.ticket);
+  if (machine == nullptr) return true;
+  const wire::NackFrame nack{
+      .nack = command.is_taken != 0 ? wire::Nack::taken : wire::Nack::returned,
+      .sequence = command.ticket.sequence};
+  command.is_taken != 0 ? links_.reply(*machine, nack) : hold_back(endpoint, *machine, nack, false);
+  return true;
 }
 
-void Receiver::deliver(Endpoint& endpoint, const PostedReceive& receive, const Envelope& envelope,
+void Receiver::close_contexts(Endpoint& endpoint, const wire::ClosedContexts::Run& run) {
+  if (run.first == run.last && endpoint.closed.find(run.first)) return;
+  endpoint.closed.close(run);
+  parts_.backpressure.invite_all(endpoint);
+}
+
+void Receiver::close_context_for_peer(Endpoint& endpoint, Context context, std::uint64_t value) {
+  if (endpoint.closed.find(context)) return;
+  close_contexts(endpoint, {context, context, value});
+  endpoints_.notify(endpoint, wire::ClosedNotice{.context = context, .value = value});
+}
+
+void Receiver::abort(Endpoint& endpoint) {
+  parts_.backpressure.forget_all(endpoint);
+  parts_.collector.abort(endpoint);
+}
+
+/// For the frame just read.
+wire::Arrival Receiver::arrival_of(const Machine& machine, const wire::EnvelopeFrame& frame) {
+  return {.proposal = frame.proposal,
+          .repeats = frame.repeats,
+          .sender_waits = frame.proposal != Protocol::eager,
+          .is_charged = 1,
+          .context = frame.context,
+          .stamp = Stamp(environment_.host_now()).units(),
+          .ticket = {.source = directory_.name_of({machine.id, frame.source}),
+                     .sequence = {machine.link.received}},
+          .incarnation = machine.members[frame.source.value].incarnation,
+          .tag = frame.tag,
+          .immediate = frame.immediate,
+          .length = frame.length};
+}
+
+void Receiver::admit(Endpoint& endpoint, Machine& machine, const wire::EnvelopeFrame& frame,
+                     ByteView payload) {
+  wire::Arrival arrival = arrival_of(machine, frame);
+  const bool needs_receive =
+      frame.synchronous != 0 ||
+      may_be_of_broken_group(endpoint, frame.context, {machine.id, frame.source});
+  bool collectable = frame.collectable != 0;
+  if (frame.proposal == Protocol::eager) {
+    const bool fits = payload.empty() || parts_.admission.fits(endpoint, payload.size());
+    if (!fits || needs_receive) {
+      const wire::Nack nack =
+          needs_receive ? wire::Nack::deferred : parts_.admission.decline(endpoint, machine);
+      links_.reply(machine, wire::NackFrame{.nack = nack, .sequence = arrival.ticket.sequence});
+      arrival.sender_waits = 1;
+    }
+    if (!fits) payload = {};
+    collectable = !fits;
+  }
+  if (collectable && !needs_receive && frame.length > 0 && frame.length <= wire::payload_limit) {
+    arrival.collectable = 1;
+    arrival.collecting = parts_.collector.has_room_for(endpoint, frame.length) ? 1 : 0;
+  }
+  if (arrival.sender_waits == 0) environment_.count_received(Protocol::eager, frame.length, true);
+  machine.link.unawaited |= has_had_unawaited(endpoint, machine.id);
+  parts_.admission.charge_envelope(endpoint);
+  pass_on(endpoint, machine, arrival, payload);
+  if (arrival.collecting != 0)
+    parts_.collector.add(endpoint, machine, arrival.context, arrival.ticket, frame.length);
+}
+
+void Receiver::offer_pick(Endpoint& endpoint, Machine& machine, const wire::EnvelopeFrame& frame,
+                          ByteView payload) {
+  wire::Arrival arrival = arrival_of(machine, frame);
+  arrival.sender_waits = arrival.is_pick = 1;
+  pass_on(endpoint, machine, arrival,
+          parts_.admission.fits(endpoint, payload.size()) ? payload : ByteView{});
+}
+
+void Receiver::hold_back(Endpoint& endpoint, Machine& machine, const wire::NackFrame& nack,
+                         bool is_new) {
+  if (parts_.backpressure.refuse(endpoint, machine, nack, is_new))
+    parts_.admission.review(endpoint);
+}
+
+void Receiver::pass_on(Endpoint& endpoint, Machine& machine, wire::Arrival& arrival,
                        ByteView payload) {
-  const std::uint64_t length = std::min(envelope.length, receive.buffer.length);
-  wire::CompletionReport report = describe(receive, envelope);
-  environment_.tracer.reached(wire::Milestone::matched, endpoint.id, report, envelope.proposal,
-                              envelope.sequence);
-  if (length < envelope.length) report.cause = Cause::truncated;
-  if (!envelope.at_sender) {
-    report.protocol = Protocol::eager;
-    environment_.count_received(Protocol::eager, length, true);
-    return endpoints_.complete(endpoint, report, payload.first(payload.empty() ? 0 : length));
+  const wire::PeerId name = arrival.ticket.source;
+  const wire::PeerId source{machine.id, name.slot};
+  if (!endpoint.matcher.is_briefed) parts_.standings.brief(endpoint);
+  if (!directory_.is_rank(source) && endpoint.matcher.undrained.insert(name).second) {
+    endpoint.heard_from.insert(source);
+    endpoint.matcher.known.insert(name.packed());
+    if (name != source) parts_.standings.tell(endpoint, source);
   }
-  // Only a sender that has left can have an envelope here, and no link to fetch the payload over.
-  if (admission_.sender_has_left(envelope)) {
-    report.cause = Cause::message_withdrawn;
-    return endpoints_.complete(endpoint, report);
+  bool is_urgent = false;
+  if (arrival.sender_waits != 0) {
+    arrival.ticket.proof = parts_.tickets.proof_of(endpoint, source, arrival.ticket.sequence);
+    is_urgent = arrival.is_pick != 0 || (arrival.collecting == 0 && endpoint.may_await(machine));
   }
-  puller_.start({.purpose = Pull::Purpose::receive,
-                 .proposal = envelope.proposal,
-                 .endpoint = &endpoint,
-                 .target = receive.buffer.part(0, length),
-                 .report = report,
-                 .sequence = envelope.sequence,
-                 .left_behind = envelope.collectable && envelope.length <= wire::inline_limit},
-                payload.first(payload.empty() ? 0 : length));
+  Admission::charge_payload(endpoint, payload.size());
+  endpoints_.notify(endpoint, arrival, payload, is_urgent);
 }
 
 }  // namespace orrery::core

@@ -97,7 +97,7 @@ void Sender::access(Endpoint& endpoint, const wire::AccessCommand& command, Prot
 bool Sender::is_clear(wire::PeerId peer) {
   if (operations_.empty()) return true;
   const Line& line = line_to(route_to(peer.machine), peer.slot);
-  return line.sent == 0 && line.waiting.empty() && !line.held;
+  return line.under_way.sent == 0 && line.waiting.empty() && !line.held;
 }
 
 void Sender::flush() {
@@ -339,7 +339,8 @@ void Sender::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   route.window.wake(environment_.now, route.window.round_trip());
   route.window.take(operation.window_share);
   route.sent.push(operations_, index);
-  ++line.sent;
+  ++line.under_way.sent;
+  if (manner.pick == wire::Pick::overtaking) expect_verdict(line, operation);
   trace(wire::Milestone::sent, operation);
 }
 
@@ -364,11 +365,12 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
   }
   operation.chosen = envelope.proposal;
   const bool unwanted = line.declined || !manner.with_payload;
-  envelope.collectable = collectable && !unwanted && envelope.synchronous == 0 ? 1 : 0;
   if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
+    collectable = true;
   }
-  envelope.overtakes = manner.overtakes ? 1 : 0;
+  envelope.collectable = collectable && envelope.synchronous == 0 ? 1 : 0;
+  envelope.pick = manner.pick;
   const bool is_eager = envelope.proposal == Protocol::eager;
   const ByteView bytes = is_eager ? bytes_in_hand(operation, copy) : ByteView{};
   if (is_eager && bytes.size() != envelope.length) {

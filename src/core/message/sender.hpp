@@ -6,6 +6,9 @@
 //     +-------------------------+ +---------> parked ---------> draining --------+
 //                                                     finished     slices let go
 //
+// A message that a search has picked may be `undecided` between `sent` and `parked`, until the
+// receiving rank has said whether a receive takes it. If none does, it is queued again.
+//
 // Aborting a queued or parked operation ends it here. A sent one is only doomed: the peer's
 // answer, or the loss of the link, is on its way, and decides whether the bytes arrived.
 // If a stop has doomed it and the stream is slow, a new connection shows whether its frame has
@@ -23,7 +26,7 @@
 // with no request and no payload. Any other abort, of which the receiver does hear, ends that too.
 //
 // A send that is recalled leaves no such trace, as its sender learns the outcome. It ends here if
-// it is queued, or comes back. Once it is parked, the receiver's agent is asked to drop it.
+// it is queued, or comes back. Once it is parked, the receiver is asked to drop it.
 #pragma once
 
 #include <deque>
@@ -57,7 +60,7 @@ class Sender {
   /// For a read or write of at least one byte.
   [[nodiscard]] Protocol propose_access(wire::PeerId peer, std::uint64_t length) const;
   void access(Endpoint& endpoint, const wire::AccessCommand& command, Protocol proposal);
-  /// Whether every message sent to the peer so far has been through its matching.
+  /// Whether every message sent to the peer so far has reached its matcher.
   bool is_clear(wire::PeerId peer);
   /// Stops a send from waiting for its receive.
   void abandon(PoolIndex index);
@@ -147,7 +150,7 @@ class Sender {
  private:
   friend class SnapshotTaker;
 
-  enum class Stage : std::uint8_t { queued, sent, parked, draining, ended };
+  enum class Stage : std::uint8_t { queued, sent, undecided, parked, draining, ended };
 
   struct Outgoing {
     std::variant<wire::EnvelopeFrame, wire::AccessFrame> frame;
@@ -169,11 +172,12 @@ class Sender {
     bool is_at_target = false;  ///< Whether it is a small access that counts in its AccessWindow.
     bool abandoned = false;     ///< And not aborted otherwise.
     bool recalled = false;
-    bool voidable = false;   ///< A stop has doomed it while `sent`, since the last connection.
-    bool lent = false;       ///< Until finished.
-    bool automatic = false;  ///< Whether the choice of protocol was left to Orrery.
-    bool timed = false;      ///< For the selector.
-    Protocol chosen{};       ///< For a message that has been sent, before the receiver had its say.
+    bool awaits_verdict = false;  ///< Whether it counts among its line's undecided picks.
+    bool voidable = false;        ///< A stop has doomed it while `sent`, since the last connection.
+    bool lent = false;            ///< Until finished.
+    bool automatic = false;       ///< Whether the choice of protocol was left to Orrery.
+    bool timed = false;           ///< For the selector.
+    Protocol chosen{};  ///< For a message that has been sent, before the receiver had its say.
     Cause doom = Cause::none;
 
     [[nodiscard]] bool is_read() const {
@@ -196,13 +200,14 @@ class Sender {
   struct Line {
     std::unique_ptr<HeldLine> held;  ///< Null, unless messages have come back.
     PoolQueue waiting;               ///< Behind those, and yet to be filed there.
-    std::uint32_t sent = 0;
+    HeldLine::UnderWay under_way;
     std::int64_t credit = 0;  ///< The bytes that are left of its turn, or that it has overdrawn.
     bool has_turn = false;    ///< Whether it is in the route's `turns`.
     bool declined = false;
 
     [[nodiscard]] HeldLine::Next next() const {
-      return held ? held->next(sent) : HeldLine::Next{waiting.empty() ? no_index : waiting.front()};
+      return held ? held->next(under_way)
+                  : HeldLine::Next{waiting.empty() ? no_index : waiting.front()};
     }
     [[nodiscard]] bool is_ready() const { return next().operation != no_index; }
   };
@@ -293,7 +298,12 @@ class Sender {
   bool waits_for_window(Route& route, PoolIndex index);
   static void enter_window(Route& route, Outgoing& access);
   void leave_window(const Outgoing& access);
+  void shut(wire::PeerId target, Line& line);
   void hold(Line& line, PoolIndex index);
+  static void expect_verdict(Line& line, Outgoing& pick);
+  void await_verdict(Route& route, PoolIndex index);
+  bool receive_verdict(Machine& machine, const wire::NackFrame& frame);
+  void end_doubt(Outgoing& operation);
   [[nodiscard]] HeldMessage as_held(PoolIndex index) const;
   bool drop_from_hold(PoolIndex index);
   void list_held(wire::PeerId target, Line& line);

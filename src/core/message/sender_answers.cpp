@@ -24,6 +24,8 @@ bool Sender::receive(Machine& machine, const wire::NackFrame& frame) {
     take_back(route, frame.sequence);
     return true;
   }
+  if (frame.nack == wire::Nack::taken || frame.nack == wire::Nack::returned)
+    return receive_verdict(machine, frame);
   const PoolIndex index = take_answered(machine, route, frame.sequence);
   if (index == no_index) return false;
   Outgoing& operation = operations_[index];
@@ -33,11 +35,18 @@ bool Sender::receive(Machine& machine, const wire::NackFrame& frame) {
     park(route, index);
     return true;
   }
-  if (frame.nack != wire::Nack::held || &line == &route.lines.front()) {
+  const bool is_undecided = frame.nack == wire::Nack::undecided;
+  if ((frame.nack != wire::Nack::held && !is_undecided) || &line == &route.lines.front()) {
     finish(index, Cause::peer_unreachable);
     return false;
   }
-  hold(line, index);
+  if (is_undecided) {
+    shut(operation.report.peer, line);
+    expect_verdict(line, operation);
+    await_verdict(route, index);
+  } else {
+    hold(line, index);
+  }
   return true;
 }
 
@@ -48,7 +57,8 @@ bool Sender::receive(Machine& machine, const wire::ResumeFrame& frame) {
   switch (frame.resume) {
     case wire::Resume::payloads: line.declined = false; break;
     case wire::Resume::envelopes:
-      if (!line.held) break;
+      // The receiver may have returned a pick that had ended here, and refuses all that follows.
+      if (!line.held) shut({machine.id, frame.target}, line);
       line.held->invited();
       list_held({machine.id, frame.target}, line);
       break;
@@ -110,7 +120,7 @@ std::optional<Sender::Loan> Sender::lend(Machine& machine, wire::SequenceNumber 
   // The buffer of a read or an atomic was never offered.
   const auto* access = std::get_if<wire::AccessFrame>(&operation.frame);
   if (access != nullptr && access->mode != wire::AccessMode::write) return std::nullopt;
-  if (operation.doom != Cause::none) return std::nullopt;
+  if (!is_on_offer(parked->second)) return std::nullopt;
   operation.lent |= until_finished;
   if (operation.timed && operation.fetched_at == Instant{}) operation.fetched_at = environment_.now;
   ++operation.loans;
@@ -134,10 +144,10 @@ void Sender::abandon(PoolIndex index) {
   Outgoing& operation = operations_[index];
   if (!std::holds_alternative<wire::EnvelopeFrame>(operation.frame)) return;
   if (operation.doom != Cause::none) return;
-  if (operation.stage > Stage::sent) return abort_one(index, Cause::cancelled);
+  if (operation.stage > Stage::undecided) return abort_one(index, Cause::cancelled);
   set_abandoned(operation, true);
   operation.doom = Cause::cancelled;
-  if (operation.stage == Stage::queued) end_request(operation, operation.doom);
+  if (operation.stage != Stage::sent) end_request(operation, operation.doom);
 }
 
 void Sender::recall(PoolIndex index) {
@@ -278,7 +288,9 @@ bool Sender::acknowledge(Machine& machine, Route& route, std::uint64_t position)
   if (!machine.link.stream.acknowledge(position)) return false;
   while (!route.sent.empty() && operations_[route.sent.front()].sequence.value <= position) {
     const PoolIndex index = take_oldest_sent(machine, route);
-    if (Outgoing& operation = operations_[index]; operation.carried) {
+    if (Outgoing& operation = operations_[index]; operation.awaits_verdict) {
+      await_verdict(route, index);
+    } else if (operation.carried) {
       if (operation.endpoint != nullptr) operation.endpoint->message_holders.insert(machine.id);
       operation.report.protocol = Protocol::eager;
       finish(index, Cause::none);
@@ -324,7 +336,7 @@ PoolIndex Sender::take_oldest_sent(Machine& machine, Route& route) {
                         left_reserve ? Route::reserved_bytes : 0);
   route.window.give_back(operation.window_share);
   Line& line = line_of(route, operation);
-  --line.sent;
+  --line.under_way.sent;
   if (line.held) {
     line.held->note_answer();
     list_held(operation.report.peer, line);
@@ -336,6 +348,7 @@ PoolIndex Sender::take_oldest_sent(Machine& machine, Route& route) {
 
 void Sender::park(Route& route, PoolIndex index) {
   Outgoing& operation = operations_[index];
+  end_doubt(operation);
   if (operation.doom != Cause::none) return finish(index, operation.doom);
   operation.stage = Stage::parked;
   operation.is_small_access() ? enter_window(route, operation)
@@ -395,6 +408,7 @@ void Sender::abort_one(PoolIndex index, Cause cause) {
       if (operation.doom == Cause::none) operation.doom = cause;
       operation.voidable |= is_stop(cause) && !operation.is_read();
       return;
+    case Stage::undecided:
     case Stage::parked:
       route_to(operation.report.peer.machine).parked.erase(operation.sequence.value);
       return finish(index, cause);
@@ -421,6 +435,7 @@ std::vector<PoolIndex> Sender::operations_with(wire::PeerId peer) const {
 void Sender::finish(PoolIndex index, Cause cause, ByteView payload) {
   Outgoing& operation = operations_[index];
   set_abandoned(operation, false);
+  end_doubt(operation);
   operation.report.cause = cause;
   operation.stage = operation.loans > 0 ? Stage::draining : Stage::ended;
   if (operation.stage == Stage::draining) return;

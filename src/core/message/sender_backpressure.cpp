@@ -58,12 +58,17 @@ bool Sender::receive(Machine& machine, const wire::SearchFrame& frame) {
   return line.held->receive(frame);
 }
 
-/// For the NACK `held`.
-void Sender::hold(Line& line, PoolIndex index) {
-  Outgoing& operation = operations_[index];
+void Sender::shut(wire::PeerId target, Line& line) {
   if (!line.held) line.held = std::make_unique<HeldLine>();
   line.held->refused();
-  list_held(operation.report.peer, line);
+  list_held(target, line);
+}
+
+/// For a message that has come back.
+void Sender::hold(Line& line, PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  shut(operation.report.peer, line);
+  end_doubt(operation);
   if (operation.doom != Cause::none && !operation.abandoned) return finish(index, operation.doom);
   // No receive that its pass had looked for wanted it, so no search is lost with it.
   if (operation.recalled && !operation.abandoned) return finish(index, Cause::cancelled);
@@ -72,6 +77,41 @@ void Sender::hold(Line& line, PoolIndex index) {
   std::get<wire::EnvelopeFrame>(operation.frame).repeats = 1;
   route_to(operation.report.peer.machine).lengths.add(operation.buffer.length);
   line.held->put_back(operation.place, as_held(index));
+}
+
+void Sender::expect_verdict(Line& line, Outgoing& pick) {
+  if (std::exchange(pick.awaits_verdict, true)) return;
+  ++line.under_way.undecided;
+  line.under_way.first_undecided = std::min(line.under_way.first_undecided, pick.place);
+}
+
+/// The verdict needs the receiving rank to run, so no request that has been aborted waits for it.
+void Sender::await_verdict(Route& route, PoolIndex index) {
+  Outgoing& operation = operations_[index];
+  if (operation.doom != Cause::none && !operation.abandoned) return finish(index, operation.doom);
+  if (operation.abandoned) end_request(operation, operation.doom);
+  operation.stage = Stage::undecided;
+  route.parked.emplace(operation.sequence.value, index);
+}
+
+bool Sender::receive_verdict(Machine& machine, const wire::NackFrame& frame) {
+  Route& route = route_to(machine.id);
+  if (!acknowledge(machine, route, frame.sequence.value)) return false;
+  const bool is_returned = frame.nack == wire::Nack::returned;
+  const auto found = route.parked.find(frame.sequence.value);
+  if (found == route.parked.end() || operations_[found->second].stage != Stage::undecided)
+    return true;
+  const PoolIndex index = route.parked.extract(found).mapped();
+  is_returned ? hold(line_of(route, operations_[index]), index) : park(route, index);
+  return true;
+}
+
+/// For each operation that is parked, comes back or ends.
+void Sender::end_doubt(Outgoing& operation) {
+  if (!std::exchange(operation.awaits_verdict, false)) return;
+  Line& line = line_of(route_to(operation.report.peer.machine), operation);
+  if (--line.under_way.undecided == 0) line.under_way.first_undecided = no_place;
+  if (line.held) list_held(operation.report.peer, line);
 }
 
 HeldMessage Sender::as_held(PoolIndex index) const {
@@ -107,8 +147,8 @@ void Sender::tend_held_lines() {
     line.held->listed = false;
     for (std::size_t left = filed_in_a_turn; left > 0 && !line.waiting.empty(); --left)
       file_next(route, line, effort_);
-    if (line.held->has_to_look(line.sent)) look(machine, route, line, target.slot);
-    if (!line.waiting.empty() || line.held->has_to_look(line.sent)) list_held(target, line);
+    if (line.held->has_to_look(line.under_way)) look(machine, route, line, target.slot);
+    if (!line.waiting.empty() || line.held->has_to_look(line.under_way)) list_held(target, line);
     end_hold_if_over(machine, line, target.slot);
     give_turn(machine, route, line);
   }
@@ -150,12 +190,12 @@ void Sender::send_held(Machine& machine, Route& route, Line& line, const HeldLin
     line.held->count_envelope(operation.carried ? operation.buffer.length : 0);
   }
   if (const auto pass = line.held->complete_pass(target.slot)) links_.reply(machine, *pass);
-  if (line.held->has_to_look(line.sent)) list_held(target, line);
+  if (line.held->has_to_look(line.under_way)) list_held(target, line);
   end_hold_if_over(machine, line, target.slot);
 }
 
 void Sender::end_hold_if_over(Machine& machine, Line& line, wire::Slot target) {
-  if (!line.waiting.empty() || !line.held->is_over()) return;
+  if (!line.waiting.empty() || line.under_way.undecided > 0 || !line.held->is_over()) return;
   line.held.reset();
   links_.reply(machine, wire::PassFrame{.ends = 1, .target = target});
 }

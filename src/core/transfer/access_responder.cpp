@@ -129,7 +129,7 @@ std::optional<Cause> AccessResponder::touch_context(Machine& machine, Endpoint& 
   const Context context{static_cast<std::uint32_t>(frame.key.value)};
   if (context.value < wire::private_contexts) return Cause::bad_argument;
   if (frame.mode == wire::AccessMode::close_context) {
-    receiver_.close_contexts(owner, {context, context, frame.operand});
+    receiver_.close_context_for_peer(owner, context, frame.operand);
     return Cause::none;
   }
   const auto closed = owner.breakage(context, {frame.operand});

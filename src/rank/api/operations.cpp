@@ -58,18 +58,23 @@ Request post_unless(Refusal refusal, Session& session, const Intent& intent, Com
   return Handles::request(session.refuse(intent, refusal ? refusal : unreadable_data));
 }
 
+Request post_probe(GroupState& group, wire::ReceiveMode mode, Rank from, TagFilter filter,
+                   bool waits) {
+  Intent intent = group.intent(Operation::probe, from);
+  intent.claims = mode == wire::ReceiveMode::claim;
+  return post_unless(check_source(group, from), group.session(), intent,
+                     wire::ReceiveCommand{.mode = mode,
+                                          .waits = waits,
+                                          .context = group.context(),
+                                          .tag = filter.tag,
+                                          .ignore = filter.ignore});
+}
+
 /// Leaves `probe` finished, and holding the message if it claims one.
 Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, TagFilter filter,
                         Timeout timeout, Request& probe) {
   const bool waits = timeout > Timeout::zero();
-  Intent intent = group.intent(Operation::probe, from);
-  intent.claims = mode == wire::ReceiveMode::claim;
-  probe = post_unless(check_source(group, from), group.session(), intent,
-                      wire::ReceiveCommand{.mode = mode,
-                                           .waits = waits,
-                                           .context = group.context(),
-                                           .tag = filter.tag,
-                                           .ignore = filter.ignore});
+  probe = post_probe(group, mode, from, filter, waits);
   RequestState& state = *Handles::state(probe);
   const bool gave_up = waits && !group.session().wait(state, Deadline(timeout));
   if (gave_up) group.session().cancel(state);
@@ -188,6 +193,10 @@ Request Group::receive(Rank from, TagFilter filter, Bytes buffer) const {
 Result<Completion> Group::probe(Rank from, TagFilter filter, Timeout timeout) const {
   Request probe;
   return rank::look(*state_, wire::ReceiveMode::peek, from, filter, timeout, probe);
+}
+
+Request Group::start_probe(Rank from, TagFilter filter) const {
+  return rank::post_probe(*state_, wire::ReceiveMode::peek, from, filter, true);
 }
 
 Result<Claim> Group::claim(Rank from, TagFilter filter, Timeout timeout) const {

@@ -35,7 +35,8 @@ Result<Completion> Request::wait(Timeout timeout) {
 void Request::cancel() {
   if (!valid() || state_->finished()) return;
   // The agent ignores this for any send but one of MPI's.
-  if (state_->operation == Operation::receive || state_->operation == Operation::send)
+  const Operation kind = state_->operation;
+  if (kind == Operation::receive || kind == Operation::probe || kind == Operation::send)
     state_->session->cancel(*state_);
 }
 

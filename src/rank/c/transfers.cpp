@@ -71,6 +71,11 @@ orrery_cause orrery_probe(const orrery_group* group, int32_t from, uint64_t tag,
                            error);
 }
 
+orrery_request* orrery_start_probe(const orrery_group* group, int32_t from, uint64_t tag,
+                                   uint64_t ignore) {
+  return to_c(group->group.start_probe({from}, {{tag}, ignore}));
+}
+
 orrery_cause orrery_probe_and_claim(const orrery_group* group, int32_t from, uint64_t tag,
                                     uint64_t ignore, int64_t timeout, orrery_claim** claim,
                                     orrery_completion* message, orrery_error* error) {

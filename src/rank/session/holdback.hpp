@@ -1,34 +1,65 @@
-// Which reports may overtake a payload that the progress thread is still copying.
+// The payloads that wait for the progress thread, and the reports that must not overtake them.
 //
-// Operations complete in no promised order, and peers are lost in none. What must stay in order is
-// each peer's messages, then its loss, then the errors of that, then its return.
+// That thread copies without the session's lock, for as long as a page takes to come in, and other
+// threads go on taking reports. Operations complete in no promised order, and peers are lost in
+// none. What must stay in order is each peer's messages, then its loss, then the errors of that,
+// then its return.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <list>
 #include <set>
+#include <variant>
+#include <vector>
 
 #include "wire/reports.hpp"
 
 namespace orrery::rank {
 
-/// It is shown the reports that follow that payload, in their order.
+/// It is used under the session's lock.
 class Holdback {
  public:
-  explicit Holdback(const wire::CompletionReport& placing)
-      : buffer_{placing.address, placing.unplaced}, source_(placing.peer) {}
+  struct Payload {
+    wire::CompletionReport report;
+    std::size_t length = 0;  ///< How many of the bytes go to `report.address`.
+    bool is_matchers = false;
+    bool holds_news = true;  ///< Of its sender.
+    std::vector<std::byte> bytes;
+  };
+  using Entry = std::variant<Payload, wire::CompletionReport, wire::PeerReport>;
 
-  /// The payload's receive is going to fail, so news of its source need not wait for it.
-  void forget_source() { *this = Holdback(buffer_); }
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] bool has_reports() const { return reports_ > 0; }
 
-  /// Whether the report must wait. If so, later ones may have to wait behind it.
+  /// False if there is no memory for it.
+  bool add_payload(const wire::CompletionReport& report, ByteView bytes, std::size_t length,
+                   bool is_matchers);
+  /// After `release`, the oldest entry is a payload. It stays where it is until it is removed.
+  Payload& oldest_payload() { return std::get<Payload>(entries_.front()); }
+  Payload& newest_payload() { return std::get<Payload>(entries_.back()); }
+  void remove_oldest_payload();
+
+  /// Keeps the report if it must wait behind those that `release` has kept.
   bool holds(const wire::CompletionReport& report);
-  bool holds(const wire::PeerReport& report);
+  /// Keeps a report in any case, for `release` to judge.
+  void add_report(const Entry& report);
+  /// Hands over, in their order, the reports that need wait no longer.
+  void release(absl::FunctionRef<void(const Entry&)> take);
+  /// Drops all but so many of the oldest entries, which are payloads.
+  void truncate(std::size_t payloads);
 
  private:
-  explicit Holdback(wire::Extent buffer) : buffer_(buffer) {}
+  bool must_wait(const Payload& payload);
+  bool must_wait(const wire::CompletionReport& report);
+  bool must_wait(const wire::PeerReport& report);
   void note(std::set<wire::PeerId>& peers, wire::PeerId peer);
 
-  wire::Extent buffer_;
-  wire::PeerId source_ = wire::any_peer;
+  std::list<Entry> entries_;
+  std::size_t reports_ = 0;
+  std::list<Entry> spare_;  ///< The last payload's memory, for the next.
+
+  // What the entries imply for later reports. It is kept up only while some report is held.
   std::set<wire::PeerId> told_of_;    ///< News of these is held, so all else about them is too.
   std::set<wire::PeerId> unsettled_;  ///< A completion with these is held, so news of them is too.
   bool holds_matches_ = false;

@@ -5,9 +5,9 @@
 
 namespace orrery::rank {
 
-/// Takes in a session's reports while the application makes no call, so that payloads reach their
-/// buffers, tasks advance and a full ring gets room. It sleeps until the agent calls it. A slow
-/// page can keep it for any time, which is why it is not the watchdog.
+/// Runs a session's matcher and takes in its reports while the application makes no call, so that
+/// payloads reach their buffers, tasks advance and a full ring gets room. It sleeps until the agent
+/// calls it. A slow page can keep it for any time, which is why it is not the watchdog.
 class ProgressThread {
  public:
   explicit ProgressThread(ipc::Channel& channel) : channel_(channel) {}

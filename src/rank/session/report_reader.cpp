@@ -1,57 +1,119 @@
 #include "rank/session/report_reader.hpp"
 
-#include "rank/api/errors.hpp"
+#include <sys/socket.h>
+
+#include "base/invariant.hpp"
 
 namespace orrery::rank {
 
-std::uint32_t* ReportReader::word_to_poll() const {
-  static std::uint32_t always_ready = 1;
-  return resumed_.empty() ? &ring_->word_at(reader_.position()) : &always_ready;
+ReportReader::ReportReader(ipc::Channel& channel, const Descriptor& socket, CommandWriter& commands,
+                           ReportSink& sink)
+    : channel_(channel),
+      socket_(socket),
+      commands_(commands),
+      ring_(channel.reports),
+      placer_(sink),
+      status_(channel.status) {
+  publish_position();
 }
 
-std::uint64_t ReportReader::release() {
-  reader_.release();
-  return reader_.position() - std::exchange(released_, reader_.position());
+void ReportReader::start(const wire::AttachReply& agent) {
+  ring_ = ipc::RingReader(channel_.reports);
+  status_.start_over();
+  core::MatcherHost& host = *this;
+  if (!found_memory_for([&] { matcher_.emplace(host, channel_.matcher, agent.unexpected_bytes); }))
+    return give_up();
+  if (agent.traces != 0) matcher_->tracer().start(*this);
+  publish_position();
 }
 
-void ReportReader::end_placing() {
-  holdback_.reset();
-  resumed_.splice(resumed_.begin(), held_);
+void ReportReader::stop() {
+  placer_.abandon();
+  matcher_.reset();
+  publish_position();
 }
 
-void ReportReader::drop_held() {
-  held_.clear();
-  if (holdback_) holdback_->forget_source();
+/// A matcher that has run out of memory is unsound. The agent takes the hang-up for this endpoint's
+/// death, and closes its own end, whereupon the watchdog fails all requests with `agent_lost`.
+void ReportReader::give_up() {
+  matcher_.reset();
+  publish_position();
+  ::shutdown(socket_.get(), SHUT_WR);
 }
 
-void ReportReader::start_over() {
-  reader_ = ipc::RingReader(*ring_);
-  released_ = 0;
+void ReportReader::read(Caller caller) {
+  placer_.set_caller(caller);
+  run_matcher([&] {
+    for (std::size_t count = 0; count < batch_records; ++count) {
+      if (caller == Caller::progress_thread && count > 0 && placer_.has_work()) return;
+      const ByteView record = ring_.read();
+      if (record.empty()) return;
+      take_record(record);
+    }
+  });
+  placer_.set_caller(Caller::application);
+  ring_.release();
+  if (channel_.reports_wait.load(std::memory_order_relaxed) != 0) commands_.wake_agent();
+  if (placer_.has_work()) settle(caller);
+  publish_position();
 }
 
-ByteView ReportReader::next_unusual() {
-  while (!resumed_.empty() && must_wait(resumed_.front()))
-    held_.splice(held_.end(), resumed_, resumed_.begin());
-  if (!resumed_.empty()) {
-    taken_ = std::move(resumed_.front());
-    resumed_.pop_front();
-    return taken_;
-  }
-  for (;;) {
-    const ipc::RingReader before = reader_;
-    const ByteView record = reader_.read();
-    if (record.empty() || !must_wait(record)) return record;
-    if (found_memory_for([&] { held_.emplace_back(record.begin(), record.end()); })) continue;
-    // It then waits in the ring, with all that follows it.
-    reader_ = before;
-    return {};
-  }
+void ReportReader::take_record(ByteView record) {
+  if (wire::is_notice(record)) return matcher_->apply(record);
+  if (static_cast<wire::ReportKind>(record.front()) != wire::ReportKind::completion)
+    return placer_.pass_on(take<wire::PeerReport>(record).value());
+  const auto report = take<wire::CompletionReport>(record);
+  ORRERY_INVARIANT(report && report->unplaced == record.size());
+  if (report->cause != Cause::none) matcher_->note_failure(*report);
+  record.empty() ? placer_.pass_on(*report) : placer_.pass_on(*report, record);
 }
 
-bool ReportReader::must_wait(ByteView record) {
-  if (!holdback_) return false;
-  return is_completion(record) ? holdback_->holds(take<wire::CompletionReport>(record).value())
-                               : holdback_->holds(take<wire::PeerReport>(record).value());
+void ReportReader::settle(Caller caller) {
+  if (caller != Caller::watchdog && placer_.has_unjudged_reports()) placer_.release();
+  if (caller != Caller::progress_thread && placer_.has_work() && !placer_.placing())
+    channel_.call_progress_thread();
+}
+
+void ReportReader::place_next(std::unique_lock<SpinLock>& held) {
+  placer_.place_next(held, [this](wire::RequestId request, bool succeeded, ByteView payload) {
+    placer_.set_caller(Caller::progress_thread);
+    run_matcher([&] { matcher_->copied(request, succeeded, payload); });
+    placer_.set_caller(Caller::application);
+  });
+}
+
+void ReportReader::publish_position() {
+  static std::uint32_t never = 0;
+  static std::uint32_t always = 1;
+  std::uint32_t* word = matcher_ ? &channel_.reports.word_at(ring_.position()) : &never;
+  polled_word_.store(placer_.has_unjudged_reports() ? &always : word, std::memory_order_release);
+}
+
+void ReportReader::list_messages() {
+  if (has_run_.exchange(false) && matcher_)
+    found_memory_for([&] { status_.list_messages(*matcher_); });
+}
+
+ReportReader::Copy ReportReader::copy_out(const wire::CompletionReport& report, ByteView payload,
+                                          std::size_t length) {
+  return placer_.place(report, payload, length);
+}
+
+void ReportReader::complete(const wire::CompletionReport& report) {
+  placer_.pass_on(report);
+}
+
+void ReportReader::submit(ByteView command) {
+  commands_.write(command);
+}
+
+void ReportReader::fetch(const wire::FetchCommand& command) {
+  status_.note_gone(command.request);
+  submit(bytes_of(command));
+}
+
+void ReportReader::record(wire::TraceEvent event) {
+  submit(bytes_of(wire::TraceCommand{.event = event}));
 }
 
 }  // namespace orrery::rank

@@ -1,59 +1,97 @@
-// The order in which a session takes its agent's reports.
+// Reads the agent's report ring, and hosts the matcher that its notices are for.
 //
-// It is the ring's order, except while the progress thread copies a payload without the session's
-// lock. That may take as long as a page takes to come in, so other threads go on taking reports.
-// Those that must not overtake the payload are held, and come first once it is in place.
+//                  notices                 commands
+//   report ring --+-------> core::Matcher ----------> CommandWriter
+//                 |               | payloads and completions
+//                 |  reports      v
+//                 +----------> Placer --> ReportSink
 #pragma once
 
-#include <list>
-#include <optional>
-#include <vector>
-
-#include "ipc/ring.hpp"
-#include "rank/session/holdback.hpp"
+#include "rank/api/errors.hpp"
+#include "rank/session/command_writer.hpp"
+#include "rank/session/placer.hpp"
+#include "rank/session/status_writer.hpp"
+#include "wire/attach.hpp"
 
 namespace orrery::rank {
 
-inline bool is_completion(ByteView record) {
-  return static_cast<wire::ReportKind>(record.front()) == wire::ReportKind::completion;
-}
+/// The application's commands that go to the matcher, and not straight to the agent.
+template <typename Command>
+concept ForMatcher = requires(core::Matcher matcher, Command command) { matcher.execute(command); };
 
-/// It is used under the session's lock.
-class ReportReader {
+/// It is used under the session's lock, except for `has_input`.
+class ReportReader final : core::MatcherHost, core::Recorder {
  public:
-  explicit ReportReader(ipc::Ring& ring) : ring_(&ring), reader_(ring) {}
+  /// `read` takes at most so many records.
+  static constexpr std::size_t batch_records = 32;
 
-  /// The next report, or nothing. It stays where it is until the next call of any function here.
-  ByteView next() { return !holdback_ && resumed_.empty() ? reader_.read() : next_unusual(); }
-  [[nodiscard]] bool ready() const { return reader_.ready() || !resumed_.empty(); }
-  /// A word that is not 0 once `ready` holds. Any thread may poll it, without the lock.
-  [[nodiscard]] std::uint32_t* word_to_poll() const;
-  /// Gives the agent back the room of all that has been read. Returns how much that was.
-  std::uint64_t release();
-  [[nodiscard]] std::uint64_t unreleased_bytes() const { return reader_.position() - released_; }
+  /// `socket` is the one to the present agent.
+  ReportReader(ipc::Channel& channel, const Descriptor& socket, CommandWriter& commands,
+               ReportSink& sink);
+
+  /// For each agent in turn. Their rings are at the same address.
+  void start(const wire::AttachReply& agent);
+  /// The agent is lost or has been left, and the matcher's messages go with it.
+  void stop();
+
+  /// Whether `read` has anything to do. Any thread may poll this.
+  [[nodiscard]] bool has_input() const {
+    return ipc::Ring::poll(*polled_word_.load(std::memory_order_acquire));
+  }
+  /// The progress thread's batch ends at the first payload, which it is to place next.
+  void read(Caller caller);
   /// For looking at what is yet to be read.
-  [[nodiscard]] const ipc::RingReader& ring_reader() const { return reader_; }
+  [[nodiscard]] ipc::RingReader ring_reader() const { return ring_; }
 
-  void begin_placing(const wire::CompletionReport& report) { holdback_.emplace(report); }
-  void end_placing();
-  /// For an agent that is lost. What is held is dropped, as if it had never been written.
-  void drop_held();
-  /// For its successor, whose ring is at the same address.
-  void start_over();
+  template <ForMatcher Command>
+  void execute(const Command& command) {
+    run_matcher([&] { matcher_->execute(command); });
+    if (placer_.has_work()) [[unlikely]] {
+      settle(Caller::application);
+    }
+  }
+
+  [[nodiscard]] const Placer& placer() const { return placer_; }
+  /// For the progress thread. It puts the lock down meanwhile.
+  void place_next(std::unique_lock<SpinLock>& held);
+
+  StatusWriter& status() { return status_; }
+  /// Whether the matcher has run since `list_messages`. Any thread may ask.
+  [[nodiscard]] bool has_stale_list() const { return has_run_.load(std::memory_order_relaxed); }
+  void list_messages();
 
  private:
-  using Records = std::list<std::vector<std::byte>>;
+  template <typename Step>
+  void run_matcher(Step step) {
+    has_run_.store(true, std::memory_order_relaxed);
+    if (matcher_ && !found_memory_for(step)) [[unlikely]] {
+      give_up();
+    }
+  }
+  void give_up();
+  void take_record(ByteView record);
+  /// Ends a call that may have left work to the placer.
+  void settle(Caller caller);
+  void publish_position();
 
-  ByteView next_unusual();
-  bool must_wait(ByteView record);
+  Copy copy_out(const wire::CompletionReport& report, ByteView payload,
+                std::size_t length) override;
+  void note_tentative(wire::RequestId /*request*/) override { placer_.note_tentative(); }
+  void complete(const wire::CompletionReport& report) override;
+  void submit(ByteView command) override;
+  void fetch(const wire::FetchCommand& command) override;
+  void record(wire::TraceEvent event) override;
 
-  ipc::Ring* ring_;
-  ipc::RingReader reader_;
-  std::uint64_t released_ = 0;
-  std::optional<Holdback> holdback_;  ///< While a payload is being placed.
-  Records held_;
-  Records resumed_;               ///< These were held, and come before the ring's.
-  std::vector<std::byte> taken_;  ///< The last of those.
+  alignas(cache_line_bytes) std::atomic<std::uint32_t*> polled_word_;
+
+  alignas(cache_line_bytes) ipc::Channel& channel_;
+  const Descriptor& socket_;
+  CommandWriter& commands_;
+  ipc::RingReader ring_;
+  std::atomic<bool> has_run_ = false;
+  Placer placer_;
+  StatusWriter status_;
+  std::optional<core::Matcher> matcher_;  ///< Without it, nothing is read.
 };
 
 }  // namespace orrery::rank

@@ -9,7 +9,7 @@ namespace orrery::rank {
 namespace {
 
 /// Asks again for a while if the agent is on its way out or being replaced.
-Outcome<Attachment> attach_first(const Session::Placer& place, SharedMemory memory,
+Outcome<Attachment> attach_first(const Session::Locator& place, SharedMemory memory,
                                  SharedSettings settings, bootstrap::Placement& placement) {
   std::optional<Deadline> deadline;
   for (bool placed = false;; placed = placement.slot != wire::no_slot) {
@@ -30,7 +30,7 @@ Outcome<Attachment> attach_first(const Session::Placer& place, SharedMemory memo
 
 }  // namespace
 
-Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
+Result<std::shared_ptr<Session>> Session::open(const Locator& place) {
   occupy_closed_streams();
   install_fault_guard();
   const auto settings = Settings::from_environment();
@@ -62,8 +62,6 @@ Result<std::shared_ptr<Session>> Session::open(const Placer& place) {
 Session::Session(bootstrap::Placement placement, Arena& arena, SendPool send_pool, Attachment first,
                  ChannelView channel, const Settings& settings)
     : channel_(std::move(channel)),
-      commands_(channel_->commands),
-      reports_(channel_->reports),
       copy_budget_(settings.buffered_bytes),
       copies_(settings.buffered_bytes),
       send_pool_(std::move(send_pool)),
@@ -104,9 +102,8 @@ void Session::unlock_or_destroy(Lock held) {
 
 void Session::use(Attachment& attachment) {
   std::swap(attachment_, attachment);
-  commands_ = ipc::RingWriter(channel_->commands);
-  reports_.start_over();
-  next_report_ = reports_.word_to_poll();
+  commands_.start_over();
+  reports_.start(attachment_.reply);
   layout_ = attachment_.reply.cores;
   attachment_.table = {};
   attachment_.channel_file = {};
@@ -129,8 +126,6 @@ bool Session::lose_agent() {
   if (phase() == Phase::closed) return false;
   drain();
   attachment_.retire();
-  reports_.drop_held();
-  placing_in_vain_ = placing_ != nullptr;
   fail_unfinished(Cause::agent_lost);
   sent_in_vain_ |= std::exchange(has_sent_, false);
   phase_ = phase() == Phase::attached ? Phase::orphaned : Phase::closed;
@@ -155,38 +150,42 @@ const Attachment* Session::adopt(Attachment attachment) {
     peers_.acquaint(reply.self, wire::incarnation_of(former.agent, former.slot, former.generation));
   }
   has_events_ = false;
-  untold_from_ = Context{};
   groups_.note_new_agent();
-  looked_ahead_to_ = 0;
   epoch_ = Epoch{epoch().value + 1};
   channel_->has_tasks.store(!tasks_.empty());
   note_disturbance();
-  // The call may have come after the request to attach. The ring is new, so this has room.
+  for (auto run = closed_.first_from({}); run;) {
+    write(wire::CloseContextsCommand{.first = run->first, .last = run->last, .value = run->value});
+    const Context next{run->last.value + 1};
+    run = next != Context{} ? closed_.first_from(next) : std::nullopt;
+  }
   if (!receiving_) write(wire::StopReceivingCommand{});
   phase_ = Phase::attached;
   return &attachment_;
 }
 
 void Session::fail_unfinished(Cause cause) {
+  commands_.abandon();
+  reports_.stop();
   for (std::uint32_t id = 0; id < requests_.capacity(); ++id) {
     RequestState& request = requests_[{id}];
     request.claims = false;
-    if (!request.finished() && &request != placing_ && request.owner != Owner::task)
-      fail_unmatched(request, cause);
+    if (request.finished() || request.owner == Owner::task ||
+        request.id == reports_.placer().placing())
+      continue;
+    request.matched = false;
+    request.completion = {};
+    finish(request, cause);
   }
   tasks_.wake_all();
   delegate_due_tasks();
   publish_news();
 }
 
-void Session::fail_unmatched(RequestState& request, Cause cause) {
-  request.matched = false;
-  request.completion = {};
-  finish(request, cause);
-}
-
 void Session::stop_receiving() {
   const Lock held = lock_with_room(sizeof(wire::StopReceivingCommand));
+  // A message that has arrived still goes to a receive that waits for it.
+  drain();
   receiving_ = false;
   if (phase() == Phase::attached) write(wire::StopReceivingCommand{});
 }
@@ -233,6 +232,7 @@ Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {
   }
   // An error may name any rank of the job.
   RequestState& request = submit({Operation::leave, world_, any_source}, command, {});
+  commands_.close();
   phase_ = Phase::leaving;
   const bool sent_in_vain = sent_in_vain_;
   held.unlock();

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/invariant.hpp"
+#include "base/reserve.hpp"
 #include "base/settings.hpp"
 #include "ipc/memory_map.hpp"
 #include "rank/api/deadline.hpp"
@@ -17,7 +18,7 @@
 #include "rank/memory/copy_pool.hpp"
 #include "rank/memory/courier_buffers.hpp"
 #include "rank/session/attachment.hpp"
-#include "rank/session/flush_ledger.hpp"
+#include "rank/session/buffered_sends.hpp"
 #include "rank/session/peer_log.hpp"
 #include "rank/session/progress_thread.hpp"
 #include "rank/session/report_reader.hpp"
@@ -48,10 +49,10 @@ struct Intent {
   const wire::Fingerprint* fingerprint = nullptr;
 };
 
-class Session {
+class Session final : ReportSink {
  public:
   using Lock = std::unique_lock<SpinLock>;
-  using Placer = std::function<Outcome<bootstrap::Placement>()>;
+  using Locator = std::function<Outcome<bootstrap::Placement>()>;
 
   /// Sleepers are woken, so this only limits the harm of an agent that forgets to.
   static constexpr Duration longest_nap = 100ms;
@@ -62,7 +63,7 @@ class Session {
   // Its life (session.cpp).
 
   /// The session outlives the last of these pointers for as long as any Request refers to it.
-  static Result<std::shared_ptr<Session>> open(const Placer& place);
+  static Result<std::shared_ptr<Session>> open(const Locator& place);
   /// For good, under this agent and all later ones.
   void stop_receiving();
   bool has_stopped_receiving();
@@ -74,6 +75,11 @@ class Session {
   bool lose_agent();
   /// For the watchdog. Null if the endpoint has left meanwhile.
   const Attachment* adopt(Attachment attachment);
+
+  /// For the watchdog, which must never wait. It tells the agent of the groups that losses have
+  /// broken, lists the unexpected messages, and runs the matcher while the progress thread waits
+  /// for a page. False if it should be called again soon.
+  bool try_to_tend();
 
   /// In a forked child, nothing else may be called.
   [[nodiscard]] bool inherited() const { return fork_guard_.inherited(); }
@@ -91,8 +97,10 @@ class Session {
   /// The request takes over `copy`, which is from `copy_to_pool`.
   template <Plain Command>
   RequestState& post(const Intent& intent, Command command, ByteSpan copy = {}) {
-    const Lock held = lock_with_room(sizeof(Command));
+    const Lock held = is_receive<Command> ? lock_for_receive() : lock_with_room(sizeof(Command));
     Refusal refusal = admit(intent);
+    if (is_receive<Command> && !refusal && !intent.urgent && reserve::is_low())
+      refusal = out_of_memory;
     // Another thread may just have acknowledged a successor, for whom the step is not meant.
     if constexpr (requires { command.context; }) {
       if (!refusal && intent.fingerprint != nullptr &&
@@ -148,8 +156,9 @@ class Session {
 
   /// Takes in whatever the agent has reported.
   void progress() {
-    if (ipc::Ring::poll(*next_report_.load(std::memory_order_acquire)) || tasks_.has_due())
-      drain_and_advance();
+    if (channel_->has_looked.load(std::memory_order_relaxed) == 0)
+      channel_->has_looked.store(1, std::memory_order_relaxed);
+    if (reports_.has_input() || tasks_.has_due()) drain_and_advance();
   }
   /// Makes progress until `condition`, which may read only what is atomic. Returns whether it held.
   /// One that depends on more than this session is looked at again at least every `nap`.
@@ -193,10 +202,6 @@ class Session {
   GroupLog& groups() { return groups_; }
   /// Under the lock. The peer is not of this job, and a blame would call it by that digest.
   void note_digest(wire::PeerId peer, wire::Digest digest) { peers_.note_digest(peer, digest); }
-  /// For the watchdog, which must never wait: tells the agent of the groups that losses have
-  /// broken, and a new one of the closed contexts, as far as it can. False if it should be called
-  /// again soon.
-  bool try_to_tell_of_breakage();
   /// Changes whenever `peers`, `closed_contexts` or the epoch does.
   [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }
   /// Held, and before the lock, while any group's members change.
@@ -208,6 +213,9 @@ class Session {
   ///        |             |
   ///     leaving  -->   closed
   enum class Phase : std::uint8_t { attached, orphaned, leaving, closed };
+
+  template <typename Command>
+  static constexpr bool is_receive = std::is_same_v<Command, wire::ReceiveCommand>;
 
   /// The numbers past this are kept for what must not be refused: withdrawing, leaving, and the
   /// steps of a collective, for which others wait.
@@ -233,7 +241,6 @@ class Session {
   void meet_itself();
   Result<> say_farewell(Duration flush_time, bool flush_failed);
   void fail_unfinished(Cause cause);
-  void fail_unmatched(RequestState& request, Cause cause);
 
   /// Waits, without the lock, while the command ring is full.
   Lock lock_with_room(std::size_t length) {
@@ -241,6 +248,12 @@ class Session {
     if (!commands_.has_room(length)) [[unlikely]] {
       await_room(held, length);
     }
+    return held;
+  }
+  /// The matcher must know all that has arrived before it is given a receive.
+  Lock lock_for_receive() {
+    Lock held(lock_);
+    if (reports_.has_input()) drain();
     return held;
   }
   void await_room(Lock& held, std::size_t length);
@@ -285,27 +298,35 @@ class Session {
     } else if constexpr (requires { command.peer; }) {
       if (intent.members != nullptr) command.peer = intent.members->table.peer_of(intent.peer);
     }
-    if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) sightings_.note_posted(command);
-    const bool rides_along = std::is_same_v<Command, wire::SendCommand> &&
-                             copy.size() <= tiny_bytes &&
-                             commands_.backlog_below(inline_backlog_limit);
-    write(command, rides_along ? copy : ByteView{});
+    if constexpr (std::is_same_v<Command, wire::SendCommand>) {
+      const bool rides_along =
+          copy.size() <= tiny_bytes && commands_.backlog_below(inline_backlog_limit);
+      commands_.write(bytes_of(command), rides_along ? copy : ByteView{});
+    } else if constexpr (is_receive<Command>) {
+      if (!sightings_.empty()) sightings_.note_posted(command);
+      reports_.execute(command);
+      if (!request.finished() && command.waits != 0) reports_.status().note_posted(command);
+    } else {
+      write(command);
+    }
     return request;
   }
   template <Plain Command>
-  void write(const Command& command, ByteView payload = {}) {
-    const bool written = commands_.write(command, payload);
-    ORRERY_INVARIANT(written);
-    wake_agent();
+  void write(const Command& command) {
+    if constexpr (ForMatcher<Command>) {
+      reports_.execute(command);
+      // The matcher may have finished requests that other threads wait for.
+      publish_news();
+      wake_sleepers();
+      delegate_due_tasks();
+    } else {
+      commands_.write(bytes_of(command));
+    }
   }
-  /// Rings if the agent is in that state.
-  void wake_agent(ipc::AgentState from = ipc::AgentState::asleep);
   void end_claim(RequestState& claim);
   void release(RequestState& request);
   void take_back_cookie(RequestState& request);
-  // These three are false if the command ring has filled up.
-  bool tell_of_breakage() { return tell_of_closed_contexts() && tell_of_broken_groups(); }
-  bool tell_of_closed_contexts();
+  /// False if the command ring has filled up.
   bool tell_of_broken_groups();
 
   void advance(Lock& held, Task& task);
@@ -322,20 +343,15 @@ class Session {
   /// For the progress thread, without the lock. Returns how long that may sleep.
   Duration work_in_background();
   void drain_in_background(Lock& held);
-  void place_without_lock(Lock& held, const wire::CompletionReport& report, ByteView payload);
-  void take_report(ByteView record);
-  /// Shows the agent and all other threads how far the reports have been taken.
-  void release_reports();
   void prefetch_requests();
-  void look_ahead_for_losses();
-  void take_completion(const wire::CompletionReport& report, Cause cause);
+  void take_completion(const wire::CompletionReport& report) override;
   [[nodiscard]] bool is_rank(wire::PeerId peer) const {
     return world_->table.rank_of(peer) != no_rank;
   }
-  void take_peer_report(const wire::PeerReport& report);
+  void take_peer_report(const wire::PeerReport& report) override;
+  void foresee(const wire::PeerReport& report) override;
   /// Every posted request ends here, once.
   void finish(RequestState& request, Cause cause);
-  void finish_buffered(RequestState& request);
   void list_finished(RequestState& request);
   void publish_news();
   void wake_sleepers();
@@ -357,13 +373,15 @@ class Session {
   void end_batching();
   void sleep_unless(const std::function<bool()>& holds, Duration nap, bool may_yield);
 
-  const ForkGuard fork_guard_;
-  SpinLock lock_;
+  Attachment attachment_;
+  // These seldom change, so they stay in the cache of every thread.
+  alignas(cache_line_bytes) const ForkGuard fork_guard_;
   std::atomic<Phase> phase_ = Phase::attached;
   std::atomic<Epoch> epoch_;
   ChannelView channel_;
-  ipc::RingWriter commands_;
-  ReportReader reports_;
+
+  alignas(cache_line_bytes) SpinLock lock_;
+  CommandWriter commands_{*channel_, attachment_.doorbell};
   RequestTable requests_;
   std::size_t handle_count_ = 0;
   std::atomic<std::size_t> awaited_by_leave_ = 0;
@@ -371,22 +389,17 @@ class Session {
   bool disowned_ = false;
 
   // What waiting threads poll, apart from what every post writes.
-  alignas(cache_line_bytes) std::atomic<std::uint32_t*> next_report_;
-  std::atomic<std::uint64_t> news_ = 0;
+  alignas(cache_line_bytes) std::atomic<std::uint64_t> news_ = 0;
   std::atomic<std::uint64_t> disturbances_ = 0;
-  std::atomic<std::uint64_t> buffered_settled_ = 0;  ///< How many from the first have finished.
   std::atomic<bool> has_finished_ = false;
   std::atomic<bool> has_events_ = false;
   std::atomic<wire::CoreLayout> layout_;
 
   alignas(cache_line_bytes) RequestList finished_;  ///< Announced, and not yet taken.
-  RequestList buffered_;                            ///< Unfinished, oldest first.
-  std::uint64_t buffered_count_ = 0;
+  BufferedSends buffered_;
   /// Until a leave begins. Its flush would not cover a later send, and its farewell would cancel
   /// it.
   std::atomic<bool> takes_copies_ = true;
-  FlushLedger flushes_;
-  std::vector<FlushLedger::Thread> senders_;  ///< Of buffer-only sends, by request number.
   CopyBudget copy_budget_;
   CopyPool copies_;
   SendPool send_pool_;
@@ -396,19 +409,15 @@ class Session {
   CourierBuffers courier_buffers_;
   const ipc::MemoryMap memory_map_ = ipc::MemoryMap::of_this_process();
 
-  /// The request whose payload the progress thread is copying. Only that thread may finish it.
-  RequestState* placing_ = nullptr;
-  bool placing_in_vain_ = false;  ///< Its agent has been lost since.
   std::uint32_t sleep_ticket_ = 0;
   TaskQueue tasks_;
   Instant next_task_tick_;  ///< The progress thread's own.
   Sightings sightings_;
   PeerLog peers_;
   wire::ClosedContexts closed_;
-  std::optional<Context> untold_from_;  ///< The watchdog has yet to tell those from here up.
   GroupLog groups_;
-  std::uint64_t looked_ahead_to_ = 0;    ///< In the report ring.
-  std::uint64_t disturbances_told_ = 0;  ///< The watchdog's own.
+  std::uint64_t disturbances_told_ = 0;  ///< The watchdog's own, like the next.
+  std::uint64_t copies_seen_ = 0;
   /// For each operation, what all posts share that find no memory even for their refusal.
   std::array<RequestState, static_cast<std::size_t>(Operation::sparse_exchange) + 1> last_resorts_;
   std::atomic<Epoch> names_date_from_;
@@ -423,7 +432,7 @@ class Session {
   Enrolled enrolled_;
   std::mutex leave_mutex_;
   Result<> leave_result_;  ///< Under that mutex.
-  Attachment attachment_;
+  ReportReader reports_{*channel_, attachment_.socket, commands_, *this};
   ProgressThread progress_thread_{*channel_};
   Watchdog watchdog_;
 };

@@ -1,6 +1,4 @@
 // The way from the application to the agent.
-#include <sys/eventfd.h>
-
 #include "rank/memory/page_check.hpp"
 #include "rank/session/session.hpp"
 #include "rank/session/wait_policy.hpp"
@@ -20,7 +18,7 @@ constexpr Refusal beyond_budget{Cause::try_again,
 void Session::await_room(Lock& held, std::size_t length) {
   const Instant spin_end = Clock::now() + WaitPolicy::times_for(layout_).sleep_after;
   while (phase() == Phase::attached && !commands_.has_room(length)) {
-    wake_agent();
+    commands_.wake_agent();
     drain();
     held.unlock();
     if (Clock::now() < spin_end) {
@@ -29,14 +27,6 @@ void Session::await_room(Lock& held, std::size_t length) {
       std::this_thread::sleep_for(50us);
     }
     held.lock();
-  }
-}
-
-void Session::wake_agent(ipc::AgentState from) {
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (channel_->agent_state.load(std::memory_order_relaxed) == from &&
-      channel_->agent_state.compare_exchange_strong(from, ipc::AgentState::awake)) [[unlikely]] {
-    ::eventfd_write(attachment_.doorbell.get(), 1);
   }
 }
 
@@ -56,9 +46,11 @@ Refusal Session::admit_unusual(const Intent& intent) {
 void Session::make_spare_requests() {
   if (requests_.spare() > spare_requests || requests_.capacity() == wire::request_limit) return;
   found_memory_for([&] {
-    holds_.reserve(requests_.capacity() + RequestTable::chunk_length);
-    senders_.resize(requests_.capacity() + RequestTable::chunk_length);
-    tasks_.reserve(requests_.capacity() + RequestTable::chunk_length);
+    const std::uint32_t count = requests_.capacity() + RequestTable::chunk_length;
+    holds_.reserve(count);
+    buffered_.reserve(count);
+    tasks_.reserve(count);
+    reports_.status().reserve(count);
     requests_.grow();
   });
 }
@@ -176,11 +168,8 @@ Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteVi
   }
 
   RequestState& request = submit(intent, command, copy);
-  request.owner = Owner::flush;
   request.charged = peer;
-  senders_[request.id.value] = FlushLedger::this_thread();
-  request.mark = buffered_count_++;
-  buffered_.push_back(request);
+  buffered_.add(request);
   return {};
 }
 
@@ -188,7 +177,7 @@ RequestState& Session::receive_claimed(const RequestState& claim, ByteSpan buffe
                                        Refusal refusal) {
   const Intent intent{.operation = Operation::receive, .peer = claim.completion.peer};
   wire::ReceiveClaimedCommand command{.claim = claim.id, .buffer = extent_of(buffer)};
-  const Lock held = lock_with_room(sizeof(command));
+  const Lock held = lock_for_receive();
   if (const Refusal unusual = admit(intent)) {
     refusal = unusual;
   } else if (!claim.claims) {
@@ -208,6 +197,8 @@ void Session::end_claim(RequestState& claim) {
 
 void Session::cancel(RequestState& request, bool abandon) {
   const Lock held = lock_with_room(sizeof(wire::CancelCommand));
+  // A receive whose message has arrived is past cancelling.
+  drain();
   if (request.finished()) return;
   if (request.owner == Owner::task) {
     tasks_.cancel(tasks_.task_of(request.id), abandon);
@@ -246,9 +237,8 @@ void Session::take_back_cookie(RequestState& request) {
 
 void Session::detach(RequestState& request, Owner heir) {
   Lock held(lock_);
-  if (request.claims) [[unlikely]] {
-    await_room(held, sizeof(wire::ReceiveClaimedCommand));
-    if (request.claims && phase() == Phase::attached) end_claim(request);
+  if (request.claims && phase() == Phase::attached) [[unlikely]] {
+    end_claim(request);
   }
   request.owner = heir;
   if (heir == Owner::leave && !request.finished()) ++awaited_by_leave_;
@@ -271,7 +261,8 @@ void Session::acknowledge(const PeerEvent& event, bool give_up) {
   Lock held(lock_);
   // Once it has this command, the agent confirms the peer's parts of any collective that it does
   // not know to be broken.
-  while (phase() == Phase::attached && !(tell_of_breakage() && commands_.has_room(sizeof(command))))
+  while (phase() == Phase::attached &&
+         !(tell_of_broken_groups() && commands_.has_room(sizeof(command))))
     await_room(held, sizeof(wire::BreakGroupsCommand));
   if (phase() != Phase::attached || event.epoch != epoch().value) return;
   if (!peers_.knows(event)) return;
@@ -287,31 +278,6 @@ void Session::close_context(Context context, std::uint64_t value) {
   found_memory_for([&] { closed_.close({context, context, value}); });
   note_disturbance();
   if (phase() == Phase::attached) write(command);
-}
-
-bool Session::try_to_tell_of_breakage() {
-  const bool has_reports = ipc::Ring::poll(*next_report_.load(std::memory_order_acquire));
-  if (!has_reports && disturbances() == disturbances_told_) return true;
-  const Lock held(lock_, std::try_to_lock);
-  if (!held) return false;
-  if (phase() != Phase::attached) return true;
-  look_ahead_for_losses();
-  const bool told = tell_of_breakage();
-  if (told) disturbances_told_ = disturbances();
-  return told;
-}
-
-bool Session::tell_of_closed_contexts() {
-  while (untold_from_) {
-    const auto run = closed_.first_from(*untold_from_);
-    if (!run) break;
-    if (!commands_.has_room(sizeof(wire::CloseContextsCommand))) return false;
-    write(wire::CloseContextsCommand{.first = run->first, .last = run->last, .value = run->value});
-    untold_from_ = Context{run->last.value + 1};
-    if (*untold_from_ == Context{}) break;
-  }
-  untold_from_.reset();
-  return true;
 }
 
 bool Session::tell_of_broken_groups() {

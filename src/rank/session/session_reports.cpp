@@ -1,19 +1,12 @@
 // The way from the agent to the application.
-#include "rank/memory/fault_guard.hpp"
 #include "rank/session/session.hpp"
 
 namespace orrery::rank {
 namespace {
 
-constexpr std::size_t reports_ahead = 32;
+constexpr std::size_t ring_records = ipc::Ring::capacity / cache_line_bytes;
 constexpr const char* black_hole_detail =
     "small packets pass but large ones are lost, so check the MTU along the path";
-
-/// Returns the outcome of the report's request, whose buffer may have gone bad since its post.
-Cause place(const wire::CompletionReport& report, ByteView payload) {
-  auto* buffer = reinterpret_cast<std::byte*>(report.address);
-  return guarded_copy(buffer, payload) ? report.cause : Cause::bad_buffer;
-}
 
 }  // namespace
 
@@ -28,20 +21,20 @@ void Session::drain() {
   delegate_due_tasks();
 }
 
+/// It reads no more than the ring can have held when it began.
 void Session::take_reports() {
-  if (phase() == Phase::orphaned || phase() == Phase::closed || !reports_.ready()) return;
-  const bool deep = requests_.in_use() >= RequestTable::cached_count;
-  for (std::size_t count = 0;; ++count) {
-    if (deep && count % reports_ahead == 0) prefetch_requests();
-    const ByteView record = reports_.next();
-    if (record.empty()) break;
-    take_report(record);
-  }
-  release_reports();
+  if (!reports_.has_input()) return;
+  const std::uint64_t end = reports_.ring_reader().position() + ipc::Ring::capacity;
+  do {
+    if (requests_.in_use() >= RequestTable::cached_count) prefetch_requests();
+    reports_.read(Caller::application);
+  } while (reports_.has_input() && reports_.ring_reader().position() < end);
+  publish_news();
 }
 
 Duration Session::work_in_background() {
   constexpr Duration task_tick = 50ms;
+  constexpr Duration full_ring_pause = 500us;
   Lock held(lock_);
   drain_in_background(held);
   if (!tasks_.empty() && Clock::now() >= next_task_tick_) {
@@ -49,73 +42,56 @@ Duration Session::work_in_background() {
     tasks_.wake_all();
   }
   advance_due_tasks(held);
+  const bool has_flushed = commands_.flush();
+  if (reports_.has_input() || reports_.placer().has_work()) return {};
+  if (!has_flushed) return full_ring_pause;
   return tasks_.empty() ? Duration(1h) : task_tick;
 }
 
+/// It stops after a while, so that a flood starves neither the tasks nor the application's threads.
 void Session::drain_in_background(Lock& held) {
-  while (phase() == Phase::attached || phase() == Phase::leaving) {
-    const ByteView record = reports_.next();
-    if (record.empty()) break;
-    if (record.size() > sizeof(wire::CompletionReport)) {
-      ByteView payload = record;
-      const auto report = take<wire::CompletionReport>(payload).value();
-      place_without_lock(held, report, payload);
-    } else {
-      take_report(record);
+  constexpr int most_batches = 256;
+  for (int batch = 0; batch < most_batches; ++batch) {
+    if (reports_.has_input()) {
+      reports_.read(Caller::progress_thread);
+      publish_news();
+    } else if (!reports_.placer().has_work()) {
+      return;
     }
-    if (reports_.unreleased_bytes() >= ipc::Ring::capacity / 4) release_reports();
-  }
-  release_reports();
-}
-
-/// The payload leaves the ring first, so that the ring can go round while its page is awaited.
-void Session::place_without_lock(Lock& held, const wire::CompletionReport& report,
-                                 ByteView payload) {
-  std::array<std::byte, wire::inline_limit> copy;  // NOLINT(*-member-init)
-  ORRERY_INVARIANT(payload.size() <= copy.size() && report.request.value < requests_.capacity());
-  copy_bytes(copy.data(), payload);
-  placing_ = &requests_[report.request];
-  reports_.begin_placing(report);
-  publish_news();
-  next_report_.store(reports_.word_to_poll(), std::memory_order_release);
-
-  held.unlock();
-  const Cause cause = place(report, std::span{copy}.first(payload.size()));
-  held.lock();
-
-  reports_.end_placing();
-  RequestState& request = *std::exchange(placing_, nullptr);
-  if (std::exchange(placing_in_vain_, false)) {
-    fail_unmatched(request, Cause::agent_lost);
-  } else {
-    take_completion(report, cause);
-  }
-  // A thread may have found the ring empty meanwhile, and gone to sleep.
-  publish_news();
-  wake_sleepers();
-}
-
-void Session::take_report(ByteView record) {
-  if (is_completion(record)) [[likely]] {
-    const auto report = take<wire::CompletionReport>(record);
-    ORRERY_INVARIANT(report && report->unplaced == record.size());
-    take_completion(*report, place(*report, record));
-  } else {
-    take_peer_report(take<wire::PeerReport>(record).value());
+    if (!reports_.placer().has_work()) continue;
+    reports_.place_next(held);
+    // A thread may have found the ring empty meanwhile, and gone to sleep.
+    publish_news();
+    wake_sleepers();
   }
 }
 
-void Session::release_reports() {
-  // The agent may have found the ring full, and gone to sleep on the rest.
-  if (reports_.release() >= ipc::Ring::capacity / 4) wake_agent();
-  next_report_.store(reports_.word_to_poll(), std::memory_order_release);
-  publish_news();
+bool Session::try_to_tend() {
+  if (!reports_.has_input() && !reports_.has_stale_list() && disturbances() == disturbances_told_ &&
+      copies_seen_ == 0) {
+    return true;
+  }
+  const Lock held(lock_, std::try_to_lock);
+  if (!held) return false;
+  if (phase() != Phase::attached) return true;
+  const std::uint64_t copy = reports_.placer().placing() ? reports_.placer().copies() : 0;
+  if (std::exchange(copies_seen_, copy) == copy && copy != 0) {
+    for (std::size_t count = 0; count < ring_records && reports_.ring_reader().ready();
+         count += ReportReader::batch_records) {
+      reports_.read(Caller::watchdog);
+    }
+    commands_.flush();
+  }
+  reports_.list_messages();
+  const bool told = tell_of_broken_groups();
+  if (told) disturbances_told_ = disturbances();
+  return told && copy == 0;
 }
 
 /// So that the next reports miss the cache together, and not one after another.
 void Session::prefetch_requests() {
   ipc::RingReader reader = reports_.ring_reader();
-  for (std::size_t count = 0; count < reports_ahead; ++count) {
+  for (std::size_t count = 0; count < ReportReader::batch_records; ++count) {
     ByteView record = reader.read();
     const auto report = take<wire::CompletionReport>(record);
     if (!report || report->kind != wire::ReportKind::completion) return;
@@ -124,24 +100,17 @@ void Session::prefetch_requests() {
   }
 }
 
-/// For an application that computes, while a member waits for it in a group that is broken. The
-/// reports stay where they are, since placing a payload could hold the watchdog up.
-void Session::look_ahead_for_losses() {
-  ipc::RingReader reader(channel_->reports,
-                         std::max(looked_ahead_to_, reports_.ring_reader().position()));
-  for (ByteView record = reader.read(); !record.empty(); record = reader.read()) {
-    if (static_cast<wire::ReportKind>(record[0]) != wire::ReportKind::peer) continue;
-    const auto report = take<wire::PeerReport>(record);
-    if (!report) continue;
-    const bool while_away = report->change == PeerChange::lost
-                                ? report->own_absence != 0
-                                : peers_.was_lost_while_away(report->peer);
-    groups_.note_loss(report->peer, while_away);
-  }
-  looked_ahead_to_ = reader.position();
+/// A member may be waiting for this one in a group that is broken.
+void Session::foresee(const wire::PeerReport& report) {
+  if (report.kind != wire::ReportKind::peer) return;
+  const bool while_away = report.change == PeerChange::lost
+                              ? report.own_absence != 0
+                              : peers_.was_lost_while_away(report.peer);
+  groups_.note_loss(report.peer, while_away);
 }
 
-void Session::take_completion(const wire::CompletionReport& report, Cause cause) {
+void Session::take_completion(const wire::CompletionReport& report) {
+  const Cause cause = report.cause;
   ORRERY_INVARIANT(report.request.value < requests_.capacity());
   RequestState& request = requests_[report.request];
   ORRERY_INVARIANT(!request.finished());
@@ -204,6 +173,7 @@ void Session::finish(RequestState& request, Cause cause) {
   if (cause != Cause::none) request.claims = false;
   courier_buffers_.end(request.id, cause, attachment_.couriers);
   holds_.end(request.id);
+  reports_.status().note_gone(request.id);
   if (!sightings_.empty()) sightings_.take(request.id);
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
   give_back(request.copy);
@@ -214,23 +184,13 @@ void Session::finish(RequestState& request, Cause cause) {
     case Owner::task:
       if (request.announced) list_finished(request);
       return;
-    case Owner::flush: finish_buffered(request); return release(request);
+    case Owner::flush:
+      copy_budget_.give_back(request.charged, request.copy.size());
+      buffered_.note_finished(request);
+      return release(request);
     case Owner::leave: --awaited_by_leave_; return release(request);
     case Owner::nobody: return release(request);
   }
-}
-
-void Session::finish_buffered(RequestState& request) {
-  if (request.cause != Cause::none) [[unlikely]] {
-    Error loss = request.error();
-    loss.operation = Operation::flush;
-    flushes_.note_loss(request.mark, loss, senders_[request.id.value]);
-  }
-  copy_budget_.give_back(request.charged, request.copy.size());
-  buffered_.remove(request);
-  const RequestState* oldest = buffered_.front();
-  buffered_settled_.store(oldest != nullptr ? oldest->mark : buffered_count_,
-                          std::memory_order_release);
 }
 
 void Session::list_finished(RequestState& request) {

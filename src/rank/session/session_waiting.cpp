@@ -93,12 +93,12 @@ bool Session::test(const std::function<bool()>& holds) {
 
 bool Session::has_unread_commands() {
   const Lock held(lock_);
-  return commands_.position() != channel_->commands.released.load(std::memory_order_relaxed);
+  return commands_.has_unread();
 }
 
 void Session::end_batching() {
   const Lock held(lock_);
-  wake_agent(ipc::AgentState::batching);
+  commands_.wake_agent(ipc::AgentState::batching);
 }
 
 /// Every report is either drained here, or written after the word was set, and then the agent
@@ -117,18 +117,16 @@ void Session::sleep_unless(const std::function<bool()>& holds, Duration nap, boo
 
 Result<> Session::flush(const Deadline& deadline, Timeout patience, FlushLedger::Thread thread) {
   Lock held(lock_);
-  FlushLedger::Flush flush{.count = buffered_count_, .thread = thread};
-  flushes_.begin(flush);
+  FlushLedger::Flush flush{.thread = thread};
+  buffered_.begin(flush);
   held.unlock();
-  const auto settled = [&] {
-    return buffered_settled_.load(std::memory_order_acquire) >= flush.count;
-  };
+  const auto settled = [&] { return buffered_.have_settled(flush); };
   const auto decided = [&] { return settled() || flush.failed.load(std::memory_order_acquire); };
   if (wait_until(decided, deadline) && !settled())
     wait_until(settled, Deadline(std::min<Timeout>(patience, deadline.left())));
 
   held.lock();
-  flushes_.end(flush);
+  buffered_.end(flush);
   if (flush.loss) return tl::unexpected(std::move(*flush.loss));
   if (!settled()) return error(Operation::flush, Cause::timed_out);
   return {};

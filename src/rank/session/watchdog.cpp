@@ -54,8 +54,9 @@ bool Watchdog::watch(const Attachment& attachment) {
     attachment.pager->start_if_asked();
     // A task starts without waking the progress thread, which must yet keep its time.
     if (channel.has_tasks.load() != 0) channel.call_progress_thread();
-    const bool told = session_.try_to_tell_of_breakage();
-    if (poll_for(watched, told ? heartbeat : retry_interval)) return watched.front().revents == 0;
+    const bool is_tended = session_.try_to_tend();
+    if (poll_for(watched, is_tended ? heartbeat : retry_interval))
+      return watched.front().revents == 0;
     const Duration silence = agent.feel(channel.agent_pulse, Clock::now()).length();
     if (silence > ipc::pulse_interval && is_suspended(attachment.agent)) {
       agent = ipc::PulseWatch(ipc::pulse_interval);

@@ -112,7 +112,7 @@ TEST(PeerFailures, APeerThatResumesLeavesNoPartOfAnOldCollectiveBehind) {
   for (const Context context : {fresh, Context{}})
     EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.context = context})), Cause::none);
   EXPECT_EQ(world.outcome(part), Cause::none);
-  EXPECT_EQ(world.agent(0).engine().statistics().waiting_envelopes, 0);
+  EXPECT_EQ(world.statistics_of(receiver).waiting_envelopes, 0);
 }
 
 TEST(PeerFailures, ASuccessorsPartOfACollectiveIsNotTakenForADeadPeers) {
@@ -331,7 +331,7 @@ TEST(PeerFailures, AWildcardThatOutlivesItsGroupMissesNoMemberOfALaterOne) {
   world.run_for(1ms);
   const wire::EnrollCommand dismissal{
       .change = wire::Enrolment::dismiss, .peer = receiver.id(), .context = context};
-  world.agent(0).execute(receiver, bytes_of(dismissal));
+  receiver.library().matcher().execute(dismissal);
   receiver.enroll(receiver.resolve(world.rank(1)).report->peer, context);
   world.run_for(1s);
   world.kill(world.rank(1));
@@ -393,7 +393,7 @@ TEST(PeerFailures, ARankThatWasStoppedMustAcknowledgeItselfBeforeItSkipsAMessage
   const Operation& first = rank.send(rank.id(), {.protocol = Protocol::pipeline});
   world.run_for(10ms);
   world.stop(rank);
-  EXPECT_EQ(world.outcome(first), Cause::self_stopped);
+  EXPECT_EQ(world.unread_outcome(first), Cause::self_stopped);
   world.resume(rank);
   EXPECT_EQ(world.outcome(rank.send(rank.id(), {})), Cause::peer_returned);
   EXPECT_EQ(world.outcome(rank.receive(rank.id(), {})), Cause::peer_returned);

@@ -392,7 +392,7 @@ void strand_a_slice(std::size_t stopped, Cause expected) {
   Outage& cut = world.cut({0});
   world.run_for(210ms);
   world.heal(cut);
-  ASSERT_EQ(world.outcome(write), expected);
+  ASSERT_EQ(world.unread_outcome(write), expected);
 
   world.resume(world.rank(stopped));
   ASSERT_TRUE(world.run_until([&] { return world.rank(1 - stopped).reports.size() == 2; }, 200ms));

@@ -87,7 +87,8 @@ TEST_F(LastName, IsKeptFromItsAddressUntilItsGroupIsDropped) {
   world.run_for(2s);
   EXPECT_FALSE(name_is_free());
   EXPECT_EQ(world.outcome(server.send(name, {})), Cause::peer_left);
-  server.endpoint().dismiss({1}, name);
+  server.library().matcher().execute(
+      wire::EnrollCommand{.change = wire::Enrolment::dismiss, .peer = name, .context = {1}});
   world.run_for(2s);
   EXPECT_TRUE(name_is_free());
 }

@@ -13,6 +13,15 @@ wire::Snapshot snapshot_of(World& world, Site site) {
   return wire::Snapshot::decode(world.agent(site).engine().snapshot().encode()).value();
 }
 
+/// The matcher lists these itself.
+std::vector<wire::Pending> messages_at(Process& process, std::size_t most = 100) {
+  std::vector<wire::Pending> messages;
+  process.library().matcher().list_messages(
+      most, process.agent().clock(),
+      [&](const wire::Pending& message) { messages.push_back(message); });
+  return messages;
+}
+
 TEST(Snapshot, FollowsASendFromItsQueueToItsReceive) {
   Simulated world({.machines = 2});
   const auto wait_of_send = [&] { return snapshot_of(world, 0).operations.at(0).wait; };
@@ -22,7 +31,7 @@ TEST(Snapshot, FollowsASendFromItsQueueToItsReceive) {
 
   world.run_for(2s);
   const wire::Pending sent = snapshot_of(world, 0).operations.at(0);
-  const wire::Pending unmatched = snapshot_of(world, 1).messages.at(0);
+  const wire::Pending unmatched = messages_at(world.rank(1)).at(0);
   EXPECT_EQ(sent.wait, Wait::receive);
   EXPECT_EQ(sent.peer, world.rank(1).id());
   EXPECT_EQ(unmatched.peer, world.rank(0).id());
@@ -53,23 +62,23 @@ TEST(Snapshot, AFloodAtOneRankIsCutShortAndHidesNothingElse) {
   Simulated world({.ranks_per_machine = 2});
   for (std::uint64_t tag = 0; tag < flood; ++tag) {
     world.rank(2).send(world.rank(0).id(), {.tag = {tag}});
-    world.rank(0).receive(world.rank(3).id(), {.tag = {tag}});
+    world.rank(0).send(world.rank(3).id(), {.tag = {tag}, .synchronous = true});
   }
   world.rank(2).send(world.rank(0).id(), {.context = {1}});
   world.rank(2).send(world.rank(1).id(), {});
-  world.rank(1).receive(world.rank(3).id(), {});
+  world.rank(1).send(world.rank(3).id(), {.synchronous = true});
   world.run_for(200ms);
 
   const wire::Snapshot snapshot = snapshot_of(world, 0);
   EXPECT_EQ(snapshot.endpoints.at(0).messages, flood + 1);
   EXPECT_EQ(snapshot.endpoints.at(0).operations, flood);
-  for (const auto& list : {snapshot.messages, snapshot.operations}) {
-    EXPECT_LE(list.size(), core::SnapshotTaker::machine_list_limit);
-    EXPECT_EQ(list.front().tag, Tag{0});
-    EXPECT_EQ(list.back().slot, wire::Slot{1});
-  }
-  EXPECT_THAT(snapshot.messages,
-              testing::Contains(testing::Field(&wire::Pending::context, Context{1})));
+  EXPECT_LE(snapshot.operations.size(), core::SnapshotTaker::machine_list_limit);
+  EXPECT_EQ(snapshot.operations.front().tag, Tag{0});
+  EXPECT_EQ(snapshot.operations.back().slot, wire::Slot{1});
+  const std::vector<wire::Pending> messages = messages_at(world.rank(0), 100);
+  EXPECT_LE(messages.size(), 100);
+  EXPECT_EQ(messages.front().tag, Tag{0});
+  EXPECT_THAT(messages, testing::Contains(testing::Field(&wire::Pending::context, Context{1})));
 }
 
 TEST(Snapshot, NamesALostMachineAndWhatWasSetAside) {
@@ -80,7 +89,10 @@ TEST(Snapshot, NamesALostMachineAndWhatWasSetAside) {
   const wire::Snapshot snapshot = snapshot_of(world, 0);
   EXPECT_EQ(snapshot.links.at(0).lost, 1);
   EXPECT_EQ(snapshot.losses.at(0).cause, Cause::peer_unreachable);
-  EXPECT_EQ(snapshot.losses.at(0).messages_set_aside, 1);
+  std::map<wire::PeerId, std::size_t> set_aside;
+  world.rank(0).library().matcher().list_set_aside(
+      [&](wire::PeerId peer, std::size_t count) { set_aside[peer] = count; });
+  EXPECT_EQ(set_aside[snapshot.losses.at(0).peer], 1);
 }
 
 TEST(Snapshot, ADamagedOneIsRefused) {

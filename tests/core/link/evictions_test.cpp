@@ -313,7 +313,7 @@ void expect_a_stopped_ranks_read_to_end_after_a_pause(bool reset) {
     world.pause(0);
     world.run_for(6050ms - start);
     world.wake(world.agent(0));
-    EXPECT_EQ(world.outcome(read, 500ms), Cause::self_stopped) << start / 1ms;
+    EXPECT_EQ(world.unread_outcome(read, 500ms), Cause::self_stopped) << start / 1ms;
     world.network.drops = {};
   }
 }

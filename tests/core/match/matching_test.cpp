@@ -96,7 +96,7 @@ TEST_P(Matching, ADeepQueueFindsTheSameWhateverHappensBetweenItsSteps) {
     if (choice < 35) {
       push(some_tag(), some_source());
     } else if (choice < 65) {
-      queue.prepare_for(awaited);
+      queue.step_towards(awaited);
     } else if (choice < 85) {
       receive(std::exchange(awaited, some_pattern()));
     } else if (choice < 99) {
@@ -108,10 +108,10 @@ TEST_P(Matching, ADeepQueueFindsTheSameWhateverHappensBetweenItsSteps) {
   }
 }
 
-/// How many steps it takes to prepare for the pattern.
+/// How many steps it takes to find the pattern's message.
 std::size_t steps_for(UnexpectedQueue& queue, const Pattern& pattern) {
   std::size_t steps = 1;
-  while (!queue.prepare_for(pattern)) ++steps;
+  while (!queue.step_towards(pattern)) ++steps;
   return steps;
 }
 
@@ -157,7 +157,7 @@ TEST(ManyReceives, CostNewsOfAnotherPeerTwoLooks) {
   for (std::uint64_t order = 0; order < 1000; ++order)
     queue.push({.pattern = {order == 500 ? lost : wire::PeerId{}, {order}}, .order = order});
   std::size_t looks = 0;
-  const std::vector<PoolIndex> found = queue.all_of_sources([&](const PostedReceive& receive) {
+  const auto found = queue.all_of_sources([&](const PostedReceive& receive) {
     ++looks;
     return receive.pattern.source == lost;
   });

@@ -51,7 +51,7 @@ TEST_P(Abandoning, InALineThatIsHeld) {
 
 TEST_P(Abandoning, IsCountedUntilItHasArrivedOrItsReceiverIsGone) {
   const auto count = [&] {
-    return sender.agent().engine().dropped_sends(core::Endpoint(sender.id(), 0));
+    return sender.agent().engine().dropped_sends(core::Endpoint(sender.id()));
   };
   flood();
   world.run_for(200ms);

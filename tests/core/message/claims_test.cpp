@@ -32,7 +32,7 @@ class ClaimAcrossACut : public testing::Test {
     catch_up(receiver);
   }
   Cause look() { return world.outcome(receiver.receive(sender.id(), {.waits = false})); }
-  std::uint64_t envelopes() { return receiver.agent().engine().statistics().waiting_envelopes; }
+  std::uint64_t envelopes() { return world.statistics_of(receiver).waiting_envelopes; }
 
   Simulated world{{.machines = 2}};
   Process& receiver = world.rank(0);

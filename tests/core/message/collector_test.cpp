@@ -67,13 +67,12 @@ TEST(Collector, NorDoThoseThatAreSetAsideBehindOneThatIsDropped) {
   world.run_for(10ms);
   sender.cancel(dropped, true);
   ASSERT_EQ(world.outcome(dropped), Cause::cancelled);
-  ASSERT_EQ(receiver.endpoint().quarantine(sender.id())->set_aside.size(), 1);
+  ASSERT_EQ(receiver.library().matcher().contexts().at(broken).set_aside->size(), 1);
   std::vector<Operation*> sends(count);
   for (Operation*& send : sends) send = &sender.send(receiver.id(), {.length = length});
   ASSERT_EQ(world.outcome(sender.send(receiver.id(), {.length = 0})), Cause::none);
   ASSERT_FALSE(sends.back()->done());
-  receiver.agent().execute(receiver,
-                           bytes_of(wire::CloseContextsCommand{.first = broken, .last = broken}));
+  receiver.library().matcher().execute(wire::CloseContextsCommand{.first = broken, .last = broken});
   world.run_for(200ms);
   EXPECT_EQ(std::ranges::count_if(sends, &Operation::succeeded), count);
 }

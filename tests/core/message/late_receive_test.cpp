@@ -23,7 +23,7 @@ class LateReceive : public Simulated {
     wanted.tag = {1};
     return rank(0).receive(rank(1).id(), wanted);
   }
-  std::uint64_t kept_bytes() { return rank(0).endpoint().payloads.used_bytes(); }
+  std::uint64_t kept_bytes() { return rank(0).library().status.kept_bytes; }
 
   Operation* send;
 };

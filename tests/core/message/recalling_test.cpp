@@ -29,7 +29,7 @@ class Recalling : public testing::TestWithParam<std::size_t> {
     EXPECT_EQ(world.outcome(send), Cause::none);
   }
   std::uint32_t dropped_sends() {
-    return sender.agent().engine().dropped_sends(core::Endpoint(sender.id(), 0));
+    return sender.agent().engine().dropped_sends(core::Endpoint(sender.id()));
   }
   void flood() {
     for (std::uint64_t count = 0; count < 2 * cap; ++count)
@@ -78,7 +78,7 @@ TEST(ManyRecalls, FewAreInTheStreamAtOnceAndEachTakesItsOwnMessage) {
   EXPECT_EQ(world.outcome(*sends[0]), Cause::none);
 }
 
-TEST(ManyRecalls, OneFromTheMiddleTakesManyRoundsAndNothingWaitsForIt) {
+TEST(ManyRecalls, OneFromTheMiddleCostsTheAgentNothingAndNothingWaitsForIt) {
   constexpr std::size_t count = 20000;
   Simulated world{{.machines = 2, .loop_time = core::BatchLimit::length}};
   Process& receiver = world.rank(0);
@@ -90,9 +90,11 @@ TEST(ManyRecalls, OneFromTheMiddleTakesManyRoundsAndNothingWaitsForIt) {
   world.run_for(2s);
   world.work_between_looks = core::BatchLimit::length;
   Operation& middle = *sends[count / 2];
+  world.stop(receiver);
   sender.cancel(middle);
   ASSERT_EQ(world.outcome(sender.send(receiver.id(), {})), Cause::none);
   EXPECT_FALSE(middle.done());
+  world.resume(receiver);
   EXPECT_EQ(world.outcome(middle), Cause::cancelled);
 }
 

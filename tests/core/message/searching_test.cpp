@@ -91,13 +91,17 @@ TEST_F(Searching, ALineIsTakenFromItsFarEndAtTheCostOfEachMessage) {
   EXPECT_LT(bytes_of(1) - before, 100 * 200);
 }
 
+/// Searches that reach a machine in two pieces need two passes.
 TEST_F(Searching, WildcardsTakeOneMessageFromEachMachineInOneRoundTrip) {
-  for (std::size_t site = 0; site < machines; ++site) send(world.rank(2 * site + 1), {1});
-  world.run_for(100ms);
-  const Operation* last = nullptr;
-  for (std::size_t site = 0; site < machines; ++site)
-    last = &receiver.receive(wire::any_peer, {.tag = {1}});
-  EXPECT_EQ(world.outcome(*last, one_trip), Cause::none);
+  world.network.shape.splits_writes = false;
+  for (int round = 0; round < 20; ++round) {
+    for (std::size_t site = 0; site < machines; ++site) send(world.rank(2 * site + 1), {1});
+    world.run_for(100ms);
+    const Operation* last = nullptr;
+    for (std::size_t site = 0; site < machines; ++site)
+      last = &receiver.receive(wire::any_peer, {.tag = {1}});
+    EXPECT_EQ(world.outcome(*last, one_trip), Cause::none);
+  }
 }
 
 TEST_F(Searching, ThePickOfAReceiveThatIsCancelledGoesToTheNextThatWantsIt) {

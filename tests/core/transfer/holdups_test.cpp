@@ -24,6 +24,8 @@ class HeldUp : public testing::TestWithParam<std::size_t> {
     return *exposing.region;
   }
   void hold_up(std::size_t spared = 0) { rank.agent().hold_up(rank, slow, spared); }
+  /// The same for an eager payload, which the rank's progress thread copies.
+  void hold_up_library() { rank.library().hold_up(slow); }
 
   /// Lets it run while every copy of the rank's memory takes 20 ms.
   Cause outcome_while_always_slow(const Operation& operation) {
@@ -64,6 +66,15 @@ TEST_P(HeldUp, AccessesToItWaitAndApplyOnce) {
   }
 }
 
+TEST_P(HeldUp, EagerMessagesToItDoNotWaitForAStuckAccess) {
+  Region& region = expose(rank);
+  hold_up();
+  peer.access(rank.id(), &region, {});
+  world.run_for(10ms);
+  peer.send(rank.id(), {.length = 12 * kibibyte, .protocol = Protocol::eager});
+  EXPECT_EQ(world.outcome(rank.receive(peer.id(), {.length = 12 * kibibyte}), 10ms), Cause::none);
+}
+
 TEST_P(HeldUp, ItsWritesWait) {
   Region& region = expose(peer);
   hold_up();
@@ -79,7 +90,9 @@ TEST_P(HeldUp, MessagesToAndFromItWaitAndKeepTheirOrder) {
     for (const bool inward : {true, false}) {
       Process& sender = inward ? peer : rank;
       Process& receiver = inward ? rank : peer;
+      // A payload that the agent collects goes through the ring, and one that it fetches does not.
       hold_up();
+      if (inward) hold_up_library();
       std::vector<const Operation*> receives;
       for (const std::uint64_t length : {12 * kibibyte, 8UL, 20 * kibibyte}) {
         receives.push_back(&receiver.receive(sender.id(), {.length = length}));
@@ -169,7 +182,7 @@ constexpr Wanted bad_buffer{.length = long_message.length, .unmapped = true};
 
 TEST_P(HeldUp, ABadBufferLeavesAKeptMessageToTheNextReceive) {
   ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
-  hold_up();
+  hold_up_library();
   const std::array bad{&rank.receive(peer.id(), bad_buffer), &rank.receive(peer.id(), bad_buffer)};
   expect_late_success({&rank.receive(peer.id(), good_buffer)});
   for (const Operation* receive : bad) EXPECT_EQ(world.outcome(*receive), Cause::bad_buffer);
@@ -179,10 +192,10 @@ TEST_P(HeldUp, ABadBufferLeavesAClaimItsMessage) {
   ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
   Operation& claim = rank.receive(peer.id(), {.mode = wire::ReceiveMode::claim});
   ASSERT_EQ(world.outcome(claim), Cause::none);
-  hold_up();
+  hold_up_library();
   EXPECT_EQ(world.outcome(rank.try_claimed(claim, long_message.length, true), 2 * slow),
             Cause::bad_buffer);
-  hold_up();
+  hold_up_library();
   expect_late_success({&rank.try_claimed(claim, long_message.length)});
 }
 
@@ -195,10 +208,10 @@ TEST_P(HeldUp, ABadBufferLeavesAnArrivingMessageToTheNextReceive) {
   EXPECT_EQ(world.outcome(rank.receive(peer.id(), good_buffer)), Cause::none);
 }
 
-/// Such a message can't be kept for a trial.
+/// Such a message is used up at its match.
 TEST_P(HeldUp, NoSynchronousSendSucceedsIntoABadBuffer) {
   const Operation& receive = rank.receive(peer.id(), bad_buffer);
-  hold_up();
+  hold_up_library();
   Message message = long_message;
   message.synchronous = true;
   EXPECT_EQ(world.outcome(peer.send(rank.id(), message), 2 * slow), Cause::cancelled);
@@ -216,14 +229,14 @@ TEST_P(HeldUp, WhatItHasPooledGoesOutMeanwhile) {
   expect_late_success({&read});
 }
 
-TEST_P(HeldUp, ATrialBlocksOnlyWhatItsReceiveAccepts) {
+TEST_P(HeldUp, ALongCopyStallsOnlyItsOwnContext) {
   const Operation& tried = rank.receive(peer.id(), good_buffer);
-  hold_up();
+  hold_up_library();
   peer.send(rank.id(), long_message);
   const Operation& second = peer.send(rank.id(), {});
-  peer.send(rank.id(), {.tag = {1}});
+  peer.send(rank.id(), {.context = {1}});
   world.run_for(10ms);
-  EXPECT_EQ(world.outcome(rank.receive(peer.id(), {.tag = {1}}), 10ms), Cause::none);
+  EXPECT_EQ(world.outcome(rank.receive(peer.id(), {.context = {1}}), 10ms), Cause::none);
   const Operation& probe =
       rank.receive(peer.id(), {.mode = wire::ReceiveMode::peek, .waits = false});
   const Operation& next = rank.receive(wire::any_peer, {});
@@ -320,7 +333,7 @@ TEST_P(HeldUp, AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage) {
   rank.enroll(bystander.id(), {});
   ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
   ASSERT_EQ(world.outcome(bystander.send(rank.id(), {})), Cause::none);
-  hold_up();
+  hold_up_library();
   const Operation& wildcard = rank.receive(wire::any_peer, good_buffer);
   world.kill(peer);
   EXPECT_EQ(world.outcome(wildcard, 2 * slow), Cause::peer_died);
@@ -329,10 +342,10 @@ TEST_P(HeldUp, AReceiveWhoseSenderIsLostMeanwhileTakesNoOtherMessage) {
 
 TEST_P(HeldUp, ASlowCopyOfAKeptMessageIsNotMadeAgain) {
   ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
-  const std::uint64_t writes = rank.agent().writes();
-  hold_up();
+  const std::uint64_t writes = rank.library().copies_begun();
+  hold_up_library();
   expect_late_success({&rank.receive(peer.id(), good_buffer)});
-  EXPECT_EQ(rank.agent().writes(), writes + 1);
+  EXPECT_EQ(rank.library().copies_begun(), writes + 1);
 }
 
 TEST_P(HeldUp, AccessesToItEndThoughEveryCopyIsSlow) {
@@ -403,7 +416,7 @@ TEST_P(HeldUp, OnlyTheOperationWhoseBufferIsStuckOutlastsItsPeer) {
   world.meets.insert(late_errors_in_holdups);
   const Operation& stuck = rank.receive(peer.id(), good_buffer);
   const Operation& other = rank.receive(peer.id(), {.tag = {1}});
-  hold_up();
+  hold_up_library();
   peer.send(rank.id(), long_message);
   world.run_for(10ms);
   world.kill(peer);
@@ -482,10 +495,8 @@ class SetAside : public testing::Test {
   }
 
   const Operation& post(Wanted wanted) { return receiver.receive(wire::any_peer, wanted); }
-  /// The short message needs a copy too, so that there is one to spare.
   void resume_slowly(std::size_t spared) {
-    receiver.takes_payloads = false;
-    receiver.agent().hold_up(receiver, slow, spared);
+    receiver.library().hold_up(slow, spared);
     catch_up(receiver);
     world.run_for(10ms);
     ASSERT_EQ(receiver.holdups.size(), 1U);

@@ -16,6 +16,8 @@ constexpr wire::Extent chunks(std::uint64_t first, std::uint64_t count = 1) {
 class NoHost final : public Host {
   void complete(SessionId, const wire::CompletionReport&, ByteView) override {}
   void announce(SessionId, const wire::PeerReport&) override {}
+  void notify(SessionId, ByteView, ByteView, bool) override {}
+  const wire::MatcherStatus* status_of(SessionId) override { return nullptr; }
   ByteView pooled(SessionId, wire::Extent) override { return {}; }
   void release(SessionId) override {}
   void send_datagram(const wire::NetworkAddress&, ByteView) override {}

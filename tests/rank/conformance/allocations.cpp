@@ -40,11 +40,18 @@ TEST_F(Allocations, NoneOnTheSmallMessagePath) {
     double sum = 1;
     must(group.allreduce(one(sum), Reduction::sum));
   };
-  step();
-  const std::size_t before = allocation_count;
-  for (int round = 0; round < 300; ++round) step();
-  EXPECT_EQ(allocation_count - before, 0);
+  // The matcher's queues grow when messages first come early, or in a new order. No fixed warm-up
+  // can bring about every order, so it lasts until a whole series has gone by without growth.
+  std::uint64_t most = 1;
+  for (int series = 0; series < 20 && most > 0; ++series) {
+    const std::size_t at_start = allocation_count;
+    for (int round = 0; round < 300; ++round) step();
+    most = allocation_count - at_start;
+    must(group.allreduce(one(most), Reduction::maximum));
+  }
+  EXPECT_EQ(most, 0);
 
+  const std::size_t before = allocation_count;
   // The library's allocations are seen here.
   must(group.with_context(fresh_context()));
   EXPECT_GT(allocation_count, before);

@@ -173,8 +173,9 @@ TEST_F(BadInput, ALargeSendWithAHoleNeverPassesForAMessage) {
       });
 }
 
-/// The library copies the payload if its thread is waiting, and the agent does if not.
-TEST_F(BadInput, ASmallReceiveWhoseBufferHasGoneBadSaysWhichMessageIsLost) {
+/// The application's thread copies the payload if it is waiting, and the progress thread does if
+/// not.
+TEST_F(BadInput, ASmallReceiveWhoseBufferHasGoneBadLeavesItsMessageOrSaysThatItIsLost) {
   for (const auto absence : {0ms, 50ms}) {
     play(
         [&] {
@@ -192,6 +193,11 @@ TEST_F(BadInput, ASmallReceiveWhoseBufferHasGoneBadSaysWhichMessageIsLost) {
           std::this_thread::sleep_for(absence);
           const auto outcome = receive.wait();
           ASSERT_EQ(cause_of(outcome), Cause::bad_buffer);
+          if (outcome.error().matched.length == 0) {
+            Buffer mended(64);
+            EXPECT_EQ(must(group.receive(sender, Tag{1}, std::span{mended}).wait()).length, 64);
+            return;
+          }
           EXPECT_EQ(outcome.error().matched.length, 64);
           EXPECT_THAT(outcome.error().message(), testing::HasSubstr("is lost"));
         });

@@ -226,6 +226,27 @@ TEST_F(Messages, ABufferOnlySendMayBeAsLongAsTheBudget) {
       });
 }
 
+TEST_F(Messages, AProbeIsWaitedForAndCancelledLikeAReceive) {
+  play(
+      [&] {
+        const Buffer data(40);
+        meet();
+        must(group.send(receiver, Tag{2}, std::span{data}).wait());
+      },
+      [&] {
+        std::array probes{group.start_probe(sender, Tag{1}), group.start_probe(any_source, Tag{2})};
+        EXPECT_FALSE(probes[1].test());
+        meet();
+        ASSERT_EQ(must(wait_any(probes)), 1);
+        const Completion found = must(probes[1].wait());
+        EXPECT_EQ(found.peer, sender);
+        Buffer buffer(found.length);
+        EXPECT_EQ(must(group.receive(sender, Tag{2}, std::span{buffer}).wait()).length, 40);
+        probes[0].cancel();
+        EXPECT_EQ(cause_of(probes[0].wait()), Cause::cancelled);
+      });
+}
+
 TEST_F(Messages, AProbeDescribesAMessageAndLeavesIt) {
   play(
       [&] {

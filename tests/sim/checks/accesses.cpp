@@ -101,14 +101,15 @@ void AccessCheck::posted(Operation& operation) {
 }
 
 void AccessCheck::announced(Process& process, const wire::PeerReport& report) {
-  if (report.change != PeerChange::resumed) news_[{&process, report.peer}] = world_.moment().step;
+  if (report.change != PeerChange::resumed)
+    news_[{&process, report.peer}] = process.report_published.value_or(world_.moment()).step;
 }
 
 void AccessCheck::note_news(const Operation& operation) {
   const Cause cause = operation.report->cause;
   if (cause < Cause::peer_left || cause > Cause::self_stopped || cause == Cause::peer_returned)
     return;
-  const Step now = world_.moment().step;
+  const Step now = operation.owner->report_published.value_or(world_.moment()).step;
   if (operation.kind == Operation::Kind::resolve) {
     // An address is of one incarnation, whose end says nothing of its successors.
     refuted_[{operation.owner, &world_.processes[operation.operand]}] = now;
@@ -250,7 +251,8 @@ void AccessCheck::check_origin_is_not_lost(const Operation& operation) {
     const Standing& standing = target.standings[report.peer];
     world_.timeline.require(
         standing.state != Standing::State::lost || standing.lost_serial != report.serial ||
-            standing.lost_at <= operation.posted.time,
+            standing.lost_at <= operation.posted.time ||
+            target.library().has_unread_news_of(report.peer),
         "promise 3: {} took effect after the news of its origin's loss", operation);
   }
 }

@@ -158,7 +158,7 @@ void FailureCheck::time_operation(const Operation& operation) {
   update(wait, operation);
   if (!wait.for_machine && !wait.for_rank) return void(waits_.erase(entry));
 
-  const Instant due = due_for(wait, operation);
+  const Instant due = operation.owner->reads_by(due_for(wait, operation));
   if (due == Instant::max()) return;
   slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
   if (world_.now() > due)
@@ -296,7 +296,9 @@ void FailureCheck::check_told(Agent& listener, Agent& lost, Instant since, const
       if (succeeded && std::max(standing.returned_at, process->attached_at) >= since) continue;
       // A peer that was reported lost and then back has failed that wildcard. The next is timed.
       const Instant posted = std::max({since, process->attached_at, standing.returned_at});
-      const Instant due = error_due(world_, listener, posted, only != nullptr ? &lost : nullptr);
+      const Instant due =
+          process->reads_by(error_due(world_, listener, posted, only != nullptr ? &lost : nullptr));
+      if (due == Instant::max()) continue;
       if (due > world_.now()) {
         check_everybody_told_at(due);
         continue;
@@ -400,7 +402,7 @@ void FailureCheck::check_wildcard(const Operation& receive) {
   const auto entry = doomed_.extract(&receive);
   if (!entry) return;
   const Moment doom = entry.mapped();
-  const Instant due = doom.time + deadline;
+  const Instant due = receive.owner->reads_by(error_due(world_, receive.owner->agent(), doom.time));
   if (receive.report->matched != 0) {
     world_.timeline.require(world_.history[receive.report->value].posted.step < doom.step,
                             "promise 4: {} ignored the loss of a member", receive);
@@ -456,7 +458,7 @@ bool FailureCheck::is_explained(const Operation& operation) {
              }) ||
              (operation.kind == Kind::send && met_bad_buffer(operation));
     case Cause::message_withdrawn:
-      return message != nullptr && (message->done() || message->cancelled || message->unmapped ||
+      return message != nullptr && (message->outcome || message->cancelled || message->unmapped ||
                                     !message->owner->present());
     case Cause::bad_buffer: return operation.unmapped;
     case Cause::bad_argument: return operation.claim != nullptr && comes_second(operation);
@@ -469,7 +471,7 @@ bool FailureCheck::is_explained(const Operation& operation) {
 /// message.
 bool FailureCheck::met_bad_buffer(const Operation& send) {
   const auto is_untold = [&](const Operation& receive) {
-    return receive.unmapped && receive.posted.step != 0 && !receive.done() &&
+    return receive.unmapped && receive.posted.step != 0 && !receive.outcome &&
            (receive.owner->state == State::dead ||
             receive.owner->was_held_up(world_.now(), world_.now())) &&
            could_take(world_, receive, send);
@@ -482,8 +484,8 @@ bool FailureCheck::met_bad_buffer(const Operation& send) {
 /// Whether a receive has failed for its bad buffer, and named this message.
 bool FailureCheck::has_spoilt(const Operation& send) const {
   return std::ranges::any_of(world_.history, [&](const Operation& receive) {
-    return receive.unmapped && receive.ended_with(Cause::bad_buffer) &&
-           receive.report->matched != 0 && receive.report->value == send.number;
+    return receive.unmapped && receive.outcome && receive.outcome->cause == Cause::bad_buffer &&
+           receive.outcome->matched != 0 && receive.outcome->value == send.number;
   });
 }
 
@@ -491,7 +493,7 @@ void FailureCheck::conclude(bool /*drained*/) {
   std::set<const Operation*> used;
   for (const Operation* send : spoilt_sends_) {
     const auto explains_it = [&](const Operation& receive) {
-      return receive.unmapped && receive.posted.step != 0 && !receive.done() &&
+      return receive.unmapped && receive.posted.step != 0 && !receive.outcome &&
              could_take(world_, receive, *send) && used.insert(&receive).second;
     };
     world_.timeline.require(has_spoilt(*send) || std::ranges::any_of(world_.history, explains_it),

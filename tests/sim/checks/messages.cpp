@@ -24,17 +24,14 @@ bool was_taken_back(const Operation& send) {
   return send.recalled && !send.abandoned && send.ended_with(Cause::cancelled);
 }
 
-/// The numbers of MPI's messages that wait for a receive at the agent, in order.
-std::vector<std::uint64_t> recallable_at(Agent& agent) {
+/// The numbers of MPI's messages that wait for a receive at the process, in order.
+std::vector<std::uint64_t> recallable_at(const Process& process) {
   std::vector<std::uint64_t> numbers;
-  for (const core::SlotState& seat : agent.engine().endpoints().seats()) {
-    if (!seat.endpoint) continue;
-    for (const auto& [context, queues] : seat.endpoint->contexts) {
-      if (!wire::is_of_mpi(context)) continue;
-      queues.unexpected.for_oldest(SIZE_MAX, [&](const core::Envelope& envelope, auto) {
-        numbers.push_back(envelope.immediate);
-      });
-    }
+  for (const core::ContextQueues& queues : process.library().matcher().contexts().all()) {
+    if (!wire::is_of_mpi(queues.context)) continue;
+    queues.unexpected.for_oldest(SIZE_MAX, [&](const core::Envelope& envelope, auto) {
+      numbers.push_back(envelope.immediate);
+    });
   }
   if (!std::ranges::is_sorted(numbers)) std::ranges::sort(numbers);
   return numbers;
@@ -51,29 +48,20 @@ void MessageCheck::posted(Operation& operation) {
   has_recallable_sends_ |= wire::is_of_mpi(operation.context);
 }
 
-/// A sender may never learn how its recall has ended, so this watches the receiver's agent.
-void MessageCheck::stepped(Agent& agent) {
+/// A sender may never learn how its recall has ended, so this watches the receiver's matcher.
+void MessageCheck::noticed(Process& process, ByteView notice) {
   if (!has_recallable_sends_) return;
-  Sighting now{recallable_at(agent), world_.timeline.step()};
-  Sighting& last = sightings_[&agent];
+  Sighting now{recallable_at(process), world_.timeline.step()};
+  Sighting& last = sightings_[&process];
   std::vector<std::uint64_t> gone;
-  std::ranges::set_difference(last.messages, now.messages, std::back_inserter(gone));
+  // After any other notice, a loss of the sender has to answer for the message.
+  const auto kind = static_cast<wire::ReportKind>(notice.front());
+  if (kind == wire::ReportKind::recall || kind == wire::ReportKind::payload)
+    std::ranges::set_difference(last.messages, now.messages, std::back_inserter(gone));
   for (const std::uint64_t number : gone) {
-    const Operation& message = world_.history[number];
-    if (message.recalled && !has_lost_sender(agent, message))
-      fates_[number].recalled_after = last.step;
+    if (world_.history[number].recalled) fates_[number].recalled_after = last.step;
   }
   last = std::move(now);
-}
-
-/// Whether the message's receiver is gone, or has a loss of the sender to answer for the message.
-bool MessageCheck::has_lost_sender(Agent& agent, const Operation& message) {
-  const auto& endpoint = agent.engine().endpoints().seats()[message.peer.slot.value].endpoint;
-  return !endpoint ||
-         std::ranges::any_of(endpoint->quarantined | std::views::keys, [&](wire::PeerId peer) {
-           return peer.slot == message.owner->id().slot &&
-                  world_.agent_named(agent, peer.machine).site() == message.owner->agent().site();
-         });
 }
 
 void MessageCheck::completed(Operation& operation) {
@@ -165,7 +153,7 @@ void MessageCheck::check_match(Operation& receive) {
   if (receive.receive_mode != wire::ReceiveMode::peek && !fate.taker) fate.taker = &receive;
   if (receive.receive_mode == wire::ReceiveMode::take) fate.consumer = &receive;
   timeline.require(!receive.ended_with(Cause::bad_buffer) || report.protocol != Protocol::eager ||
-                       std::min(report.length, receive.buffer.length) <= wire::inline_limit,
+                       receive.may_use_up_message,
                    "contract: the bad buffer of {} destroyed {}", receive, message);
   if (receive.kind == Kind::receive) matches_[&receiver].push_back(&receive);
   if (!has_bytes(receive)) return;
@@ -225,6 +213,10 @@ void MessageCheck::check_claim_in_vain(const Operation& receive) {
   Process& receiver = *receive.owner;
   const Standing& standing = receiver.standings[receive.peer];
   if (!message.succeeded() || fates_[message.number].consumer || receive.unmapped) return;
+  // The sender was not in good standing when the receive was posted.
+  if (standing.resumed_between(receive.posted.step, receive.completed.step) &&
+      standing.acknowledged_at > receive.posted.step)
+    return;
   world_.timeline.require(standing.state != Standing::State::good || !receiver.receiving ||
                               standing.gave_up > message.posted.step ||
                               counts_as_dead(*message.owner, receiver.agent()),

@@ -12,7 +12,7 @@ class MessageCheck final : public Observer {
   void posted(Operation& operation) override;
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
-  void stepped(Agent& agent) override;
+  void noticed(Process& process, ByteView notice) override;
   void conclude(bool drained) override;
 
  private:
@@ -41,7 +41,6 @@ class MessageCheck final : public Observer {
   void check_claim_in_vain(const Operation& receive);
   void check_order(const Operation& receive);
   void check_kept(const Operation& message, bool drained);
-  bool has_lost_sender(Agent& agent, const Operation& message);
   bool has_successor(const Process& sender);
   bool left_within_earshot(const Process& sender, const Agent& listener);
   bool counts_as_dead(const Process& sender, const Agent& listener);
@@ -57,7 +56,7 @@ class MessageCheck final : public Observer {
   std::unordered_map<const Process*, Step> last_stops_;
   std::map<Way, std::vector<const Operation*>> ways_;
   std::unordered_map<const Process*, std::vector<const Operation*>> matches_;  ///< As they ended.
-  std::unordered_map<const Agent*, Sighting> sightings_;
+  std::unordered_map<const Process*, Sighting> sightings_;
   bool has_recallable_sends_ = false;
 };
 

@@ -83,7 +83,7 @@ ProgressCheck::Transfer ProgressCheck::transfer_of_match(const Operation& receiv
                                        receivable_from(receive, *send.owner)})};
   if (!has_bytes(receive)) return transfer;
   const bool ends_send = receive.receive_mode == wire::ReceiveMode::take && send.succeeded();
-  transfer.end = std::max(receive.completed.time, ends_send ? send.completed.time : Instant::min());
+  transfer.end = std::max(receive.completed.time, ends_send ? send.ready_at : Instant::min());
   return transfer;
 }
 
@@ -94,7 +94,8 @@ ProgressCheck::Transfer ProgressCheck::transfer_of_access(const Operation& acces
                     .length = access.buffer.length,
                     .start = access.posted.time};
   if (access.access_mode == wire::AccessMode::read) std::swap(transfer.source, transfer.target);
-  if (access.succeeded()) transfer.end = access.completed.time;
+  const bool is_read = access.access_mode == wire::AccessMode::read;
+  if (access.succeeded()) transfer.end = is_read ? access.completed.time : access.ready_at;
   return transfer;
 }
 
@@ -109,7 +110,7 @@ void ProgressCheck::note_first_contacts(std::vector<Transfer>& transfers) const 
     const Operation& operation = *transfer.operation;
     const Operation& answered =
         operation.kind == Kind::access ? operation : world_.history[operation.report->value];
-    if (answered.succeeded()) answers[pair_of(transfer)].insert(answered.completed.time);
+    if (answered.succeeded()) answers[pair_of(transfer)].insert(answered.ready_at);
   }
   for (Transfer& transfer : transfers) {
     const std::set<Instant>& times = answers[pair_of(transfer)];
@@ -240,6 +241,11 @@ bool ProgressCheck::is_disturbed(const Transfer& transfer, Instant until) const 
     return ended(transfer.source) || ended(transfer.target);
   };
   const Instant since = transfer.start - (transfer.first_contact ? aftermath : aftermath_of_loss);
+  // A rank that is stopped matches nothing, and places no small read.
+  const Operation& operation = *transfer.operation;
+  const bool needs_owner =
+      operation.kind != Kind::access || operation.access_mode == wire::AccessMode::read;
+  if (needs_owner && operation.owner->was_stopped(transfer.start, until)) return true;
   return std::ranges::any_of(world_.outages.all(), overlaps) ||
          (one != other && world_.network.lost_a_datagram(one, other, since, until));
 }

@@ -5,14 +5,23 @@ namespace {
 
 using Kind = Operation::Kind;
 
-/// Counts them where they lie, whatever the agent's accounts say.
-std::uint64_t envelopes_kept_by(const core::Endpoint& endpoint) {
-  std::uint64_t kept = 0;
-  for (const auto& [context, queues] : endpoint.contexts)
-    queues.unexpected.for_oldest(SIZE_MAX, [&](const core::Envelope&, auto) { ++kept; });
-  for (const auto& [peer, quarantine] : endpoint.quarantined) kept += quarantine.set_aside.size();
-  for (const auto& [request, claimed] : endpoint.claims)
-    kept += claimed.voided == Cause::none ? 1 : 0;
+/// A matcher's envelopes, counted where they lie, whatever the agent's accounts say.
+struct Kept {
+  std::uint64_t envelopes = 0;
+  std::uint64_t claimed = 0;  ///< Of those, and of the next.
+  std::uint64_t past_cap = 0;
+};
+
+Kept kept_by(const Process& process) {
+  const core::Matcher& matcher = process.library().matcher();
+  Kept kept;
+  for (const core::ContextQueues& queues : matcher.contexts().all())
+    kept.envelopes += queues.size() - queues.posted.size();
+  matcher.claims().for_each([&](const core::Claims::Claim& claim) {
+    if (!claim.has_message()) return;
+    ++kept.claimed;
+    ++(claim.envelope.is_past_cap ? kept.past_cap : kept.envelopes);
+  });
   return kept;
 }
 
@@ -37,9 +46,9 @@ void ResourceCheck::completed(Operation& operation) {
 }
 
 void ResourceCheck::releasing(Process& process) {
-  const core::Endpoint& endpoint = process.endpoint();
-  const std::uint64_t left =
-      endpoint.envelopes + endpoint.claims_past_cap + envelopes_kept_by(endpoint);
+  // Those of a process that has died have gone with its memory.
+  const Kept kept = process.state == Process::State::dead ? Kept{} : kept_by(process);
+  const std::uint64_t left = process.endpoint().credit.envelopes + kept.envelopes + kept.past_cap;
   world_.timeline.require(left == 0, "limits: {} has ended, and still has envelopes", process);
 }
 
@@ -60,25 +69,34 @@ void ResourceCheck::check_budgets(Agent& agent) {
                           "limits: site {} passed its pin budget", agent.site());
   world_.timeline.require(statistics.waiting_envelopes <= settings.envelope_limit,
                           "limits: site {} passed its cap on envelopes", agent.site());
+  std::uint64_t envelopes = 0;
   for (const Process* process : agent.processes()) {
-    if (process->released) continue;
-    world_.timeline.require(process->endpoint().payloads.peak_bytes() <= settings.unexpected_bytes,
+    if (process->released || !process->present()) continue;
+    world_.timeline.require(process->library().status.peak_bytes <= settings.unexpected_bytes,
                             "limits: {} passed its budget of unexpected bytes", *process);
-    check_claims_past_cap(*process);
-    reached_cap_ |= !process->endpoint().held.empty();
+    envelopes += check_accounts(*process);
+    reached_cap_ |= !process->endpoint().holds.empty();
   }
+  world_.timeline.require(envelopes <= settings.envelope_limit,
+                          "limits: the ranks of site {} passed its cap on envelopes", agent.site());
 }
 
-/// A message that a claim has matched is no longer unexpected, though its envelope is still kept.
-void ResourceCheck::check_claims_past_cap(const Process& process) {
-  const core::Endpoint& endpoint = process.endpoint();
-  if (endpoint.claims_past_cap == 0) return;
-  world_.timeline.require(endpoint.claims_past_cap <= claims_[&process].size(),
+/// Returns the number of the process's envelopes that count towards the cap. A message that a claim
+/// has matched is no longer unexpected, though its envelope is still kept.
+std::uint64_t ResourceCheck::check_accounts(const Process& process) {
+  const Kept kept = kept_by(process);
+  world_.timeline.require(kept.claimed == 0 || kept.claimed <= claims_[&process].size(),
                           "limits: {} keeps more envelopes past the cap than it has claims",
                           process);
-  world_.timeline.require(
-      envelopes_kept_by(endpoint) == endpoint.envelopes + endpoint.claims_past_cap,
-      "limits: {} keeps other envelopes than it accounts for", process);
+  if (!process.library().is_idle()) return kept.envelopes;
+  const core::Credit& credit = process.endpoint().credit;
+  const wire::MatcherStatus& status = process.library().status;
+  world_.timeline.require(kept.envelopes == credit.envelopes_charged - status.envelopes_freed &&
+                              status.envelopes_read == credit.envelopes_charged,
+                          "limits: {} keeps other envelopes than it accounts for", process);
+  world_.timeline.require(status.kept_bytes == credit.bytes_charged - status.bytes_freed,
+                          "limits: {} keeps other payloads than it accounts for", process);
+  return kept.envelopes;
 }
 
 }  // namespace orrery::sim

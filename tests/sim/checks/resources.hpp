@@ -22,7 +22,7 @@ class ResourceCheck final : public Observer {
 
  private:
   void check_budgets(Agent& agent);
-  void check_claims_past_cap(const Process& process);
+  std::uint64_t check_accounts(const Process& process);
 
   World& world_;
   /// Those that are posted, and not yet received.

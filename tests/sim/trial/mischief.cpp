@@ -197,7 +197,11 @@ void Mischief::hold_up(Site site) {
                            random_.one_in(3)
                                ? random_.one_of({Agent::Slow::lane, Agent::Slow::sending_lane})
                                : Agent::Slow::queue);
-  remedies_.emplace_back([process] { process->agent().end_holdup(*process); });
+  if (random_.one_in(3)) process->library().hold_up(length, random_.below(4));
+  remedies_.emplace_back([process] {
+    process->agent().end_holdup(*process);
+    process->library().end_holdup();
+  });
   workload_.burst(process);
   world_.timeline.after(random_.between(0s, length), [=, this] {
     if (!relented_) workload_.burst(process);

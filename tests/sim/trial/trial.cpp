@@ -77,6 +77,7 @@ Layout some_layout(const TrialPlan& plan) {
                 .seed = plan.seed,
                 .verbose = plan.verbose};
   if (plan.piles) layout.settings.envelope_limit = 16 + random.up_to(64);
+  layout.rank_delay = random.one_of<Duration>({0us, 20us, 4ms, 4ms});
   return layout;
 }
 
@@ -96,6 +97,14 @@ class Trial {
       : world_(some_layout(plan)), mischief_(world_, workload_, some_temper(plan, random_)) {
     world_.observers.push_back(&workload_);
     workload_.makes_piles = plan.piles;
+    if (plan.tamper_with_report)
+      world_.tamper_with_report = [&plan](Process&, Record& record) {
+        plan.tamper_with_report(record);
+      };
+    if (plan.tamper_with_command)
+      world_.tamper_with_command = [&plan](Process&, Record& record) {
+        plan.tamper_with_command(record);
+      };
     if (plan.stints) world_.work_between_looks = core::BatchLimit::length;
   }
 

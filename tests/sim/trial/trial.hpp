@@ -3,7 +3,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "base/time.hpp"
 #include "sim/checks/timings.hpp"
@@ -21,6 +23,9 @@ struct TrialPlan {
   bool piles = false;        ///< Favours long lines at a small cap on envelopes.
   bool addresses = false;    ///< Favours addresses that tell of a restart before the stream does.
   bool verbose = false;
+  /// For planting a bug, as in a World.
+  std::function<void(std::vector<std::byte>&)> tamper_with_report;
+  std::function<void(std::vector<std::byte>&)> tamper_with_command;
 };
 
 struct TrialResult {

@@ -95,9 +95,15 @@ bool Workload::drain(Process& process, Context context) {
       .context = context, .ignore = ~0ULL, .mode = ReceiveMode::peek, .waits = false};
   bool found = false;
   while (process.present() && process.receiving && world_.timeline.violation().empty()) {
-    const Operation& peek = process.receive(wire::any_peer, anything);
-    if (!peek.succeeded()) break;
-    process.receive(wire::any_peer, {peek.report->length, {}, context, ~0ULL});
+    // A peek may have to wait for the agent. Its answer then counts at the next visit.
+    const Operation*& peek = peeks_[{&process, context}];
+    const bool has_missed = peek != nullptr && peek->done() && !peek->succeeded();
+    if (peek == nullptr || has_missed) peek = &process.receive(wire::any_peer, anything);
+    if (!peek->done()) return found || !has_missed;
+    const wire::CompletionReport seen = *std::exchange(peek, nullptr)->report;
+    if (seen.cause != Cause::none) break;
+    process.receive(wire::any_peer,
+                    {.length = seen.length, .context = context, .ignore = ~0ULL, .waits = false});
     found = true;
   }
   return found;

@@ -54,6 +54,7 @@ class Workload final : public Observer {
   std::uint64_t longest_;
   std::uint64_t tags_;
   Duration acknowledging_time_;
+  std::map<std::pair<const Process*, Context>, const Operation*> peeks_;
   bool calm_ = false;
   std::map<std::pair<std::size_t, std::size_t>, wire::PeerId> names_;  ///< By namer and named.
   std::unordered_map<const Process*, std::vector<Region*>> regions_;

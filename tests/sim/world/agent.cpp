@@ -48,6 +48,7 @@ Process* Agent::attach(wire::Slot slot, bool survivor, bool receiving) {
     world_.processes.pop_back();
     return nullptr;
   }
+  process.library().read();
   process.attached(*attached);
   world_.timeline.trace("{} attached{}", process, survivor ? " again" : "");
   handle([] {});
@@ -92,6 +93,10 @@ wire::JobTable Agent::current_table() {
 
 Duration Agent::job_age_at_launcher() const {
   return world_.now() + clock_offset_ - job_began_at_;
+}
+
+Instant Agent::clock() const {
+  return world_.now() + clock_offset_;
 }
 
 void Agent::pause(bool clock_runs) {
@@ -176,18 +181,24 @@ void Agent::complete(core::SessionId session, const wire::CompletionReport& repo
   world_.timeline.require(payload.size() <= wire::inline_limit,
                           "contract: a report for {} has a long payload", process);
   process.note_outcome(report);
-  if (const auto made = process.withheld_completions.extract(report.request))
-    process.late_report_made = made.mapped();
-  process.on_completion(report, payload);
-  process.late_report_made.reset();
+  const auto made = process.withheld_completions.extract(report.request);
+  process.library().deliver(bytes_of(report), payload, true,
+                            made ? std::optional{made.mapped()} : std::nullopt);
 }
 
 void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
   Process& process = process_of(session);
-  if (const auto made = process.withheld_news.extract(report.serial))
-    process.late_report_made = made.mapped();
-  process.on_report(report);
-  process.late_report_made.reset();
+  const auto made = process.withheld_news.extract(report.serial);
+  process.library().deliver(bytes_of(report), {}, true,
+                            made ? std::optional{made.mapped()} : std::nullopt);
+}
+
+void Agent::notify(core::SessionId session, ByteView notice, ByteView payload, bool is_urgent) {
+  process_of(session).library().deliver(notice, payload, is_urgent);
+}
+
+const wire::MatcherStatus* Agent::status_of(core::SessionId session) {
+  return &process_of(session).library().status;
 }
 
 void Agent::acquaint(core::SessionId session, const wire::PeerReport& report) {
@@ -277,6 +288,17 @@ void Agent::watch_ranks() {
   }
 }
 
+/// Without a delay, the matchers' answers belong to the round of their notices. False if none came.
+bool Agent::take_prompt_commands() {
+  if (world_.rank_delay > 0ns) return false;
+  bool took_some = false;
+  for (Process* process : sessions_) {
+    if (!process->library().is_idle() && !mourned_.contains(process))
+      took_some |= process->library().give_commands();
+  }
+  return took_some;
+}
+
 void Agent::keep_ticking() {
   when_awake([this] {
     advance();
@@ -297,7 +319,9 @@ void Agent::keep_ticking() {
 }
 
 void Agent::flush(bool bare_acknowledgements) {
-  make_copies();
+  do {
+    make_copies();
+  } while (take_prompt_commands());
   engine_->flush(bare_acknowledgements);
   note_withheld_reports();
   for (Observer* observer : world_.observers) observer->stepped(*this);
@@ -312,6 +336,7 @@ void Agent::flush(bool bare_acknowledgements) {
 void Agent::handle(const Action& event) {
   advance();
   event();
+  take_prompt_commands();
   note_withheld_reports();
   for (Observer* observer : world_.observers) observer->stepped(*this);
   if (world_.after_step) world_.after_step(*this);

@@ -72,6 +72,8 @@ class Agent final : core::Host, Station {
   [[nodiscard]] bool clock_has_stood_still() const {
     return !std::ranges::all_of(pauses_, &Pause::clock_runs);
   }
+  /// The time on its machine.
+  [[nodiscard]] Instant clock() const;
   [[nodiscard]] Instant started_at() const { return started_at_; }
   [[nodiscard]] std::uint64_t datagrams_woken_for() const { return datagrams_woken_for_; }
   [[nodiscard]] const std::vector<Pause>& pauses() const { return pauses_; }
@@ -126,12 +128,15 @@ class Agent final : core::Host, Station {
     std::size_t spared = 0;
     Slow slow{};
     std::size_t repeats = 0;
+    std::size_t number = 0;  ///< Among its process's, from 1, once it has begun.
     Action rest;  ///< What is left to do when its page has come. Null until it has begun.
   };
 
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override;
   void announce(core::SessionId session, const wire::PeerReport& report) override;
+  void notify(core::SessionId session, ByteView notice, ByteView payload, bool is_urgent) override;
+  const wire::MatcherStatus* status_of(core::SessionId session) override;
   void acquaint(core::SessionId session, const wire::PeerReport& report) override;
   bool takes_payload(core::SessionId session) override;
   ByteView pooled(core::SessionId session, wire::Extent memory) override;
@@ -148,6 +153,7 @@ class Agent final : core::Host, Station {
   Process& process_of(core::SessionId session);
   void advance();
   void watch_ranks();
+  bool take_prompt_commands();
   void keep_ticking();
   void flush(bool bare_acknowledgements);
   /// An event of the protocols, as opposed to a timer or a heartbeat.

@@ -49,7 +49,7 @@ void Agent::slow_down(Process& process, Duration time, std::size_t count) {
 void Agent::end_holdup(Process& process) {
   const auto found = holdups_.find(&process);
   if (found == holdups_.end()) return;
-  if (found->second.rest) return end_holdup(process, process.holdups.size());
+  if (found->second.rest) return end_holdup(process, found->second.number);
   holdups_.erase(found);
   process.stuck_at.reset();
 }
@@ -131,6 +131,7 @@ void Agent::begin_holdup(Process& process, Action rest) {
   holdup.rest = std::move(rest);
   if (!process.stuck_at) process.stuck_at = world_.moment();
   process.holdups.emplace_back(world_.now(), Instant::max());
+  holdup.number = process.holdups.size();
   world_.timeline.after(holdup.time, [this, &process, number = process.holdups.size()] {
     end_holdup(process, number);
   });

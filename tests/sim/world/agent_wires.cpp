@@ -47,8 +47,10 @@ std::size_t Agent::transmit(wire::MachineId machine, ByteView bytes) {
   const std::size_t taken = std::min(bytes.size(), world_.network.room(*socket));
   for (ByteView rest = bytes.first(taken); !rest.empty();) {
     const std::size_t most = world_.network.shape.segment_bytes;
-    const ByteView part = rest.first(std::min(
-        rest.size(), world_.random().one_in(4) ? 1 + world_.random().up_to(most - 1) : most));
+    const ByteView part = rest.first(
+        std::min(rest.size(), world_.network.shape.splits_writes && world_.random().one_in(4)
+                                  ? 1 + world_.random().up_to(most - 1)
+                                  : most));
     world_.network.send(socket, {Segment::Kind::frames, {part.begin(), part.end()}});
     rest = rest.subspan(part.size());
   }

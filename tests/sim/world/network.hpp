@@ -18,6 +18,7 @@ struct NetworkShape {
   std::uint64_t inward_bytes_per_microsecond = 0;  ///< What it can receive. 0 for no limit.
   std::size_t socket_bytes = 256 * kibibyte;  ///< What a connection takes before it pushes back.
   std::size_t segment_bytes = 64 * kibibyte;  ///< The most that arrives at once.
+  bool splits_writes = true;  ///< Whether some segments of a control stream are shorter than that.
   /// Of datagrams, in percent.
   std::uint64_t loss = 0;
   std::uint64_t duplication = 0;

@@ -75,10 +75,15 @@ struct Operation {
 
   ByteView content;   ///< What a send or write carries.
   Instant called_at;  ///< When the rank made the call.
-  Moment posted;      ///< When the agent took it.
+  Moment posted;      ///< When the agent took it, or for a receive, the matcher.
   Moment completed;
   bool at_once = false;  ///< Whether it completed within its own command.
   std::optional<wire::CompletionReport> report;
+  /// The same from the moment that it is made, though its process may never get to read it.
+  std::optional<wire::CompletionReport> outcome;
+  Instant ready_at;  ///< When that reached the process's side.
+  /// Its send was still waiting at the match, or its payload was short and its copy pending.
+  bool may_use_up_message = false;
 
   [[nodiscard]] bool done() const { return report.has_value(); }
   [[nodiscard]] bool ended_with(Cause cause) const { return report && report->cause == cause; }
@@ -108,6 +113,7 @@ struct Standing {
   Instant returned_at = Instant::min();
   std::map<std::uint64_t, Step> returns;  ///< When each incarnation was last said to be back.
   Step gave_up = 0;
+  Step acknowledged_at = 0;         ///< When the process last made that call.
   std::vector<Moment> resumptions;  ///< Acknowledgements of a return.
   std::vector<Moment> loss_acknowledgements;
   std::vector<Moment> overtaken_resumptions;  ///< Of a return that a later one had followed.
@@ -137,6 +143,8 @@ class Observer {
   virtual void storing(Region&, std::uint64_t /*offset*/, ByteView, bool /*by_agent*/) {}
   /// The agent has handled an event, or has flushed.
   virtual void stepped(Agent&) {}
+  /// The process's matcher has acted on a notice.
+  virtual void noticed(Process&, ByteView /*notice*/) {}
   /// The agent is about to forget the process's endpoint.
   virtual void releasing(Process&) {}
   virtual void exiting(Agent&) {}

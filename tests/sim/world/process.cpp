@@ -29,13 +29,21 @@ Operation& Process::post(Operation& operation, Command command, ByteView copy) {
   std::vector<std::byte> record(sizeof(command) + copy.size());
   std::memcpy(record.data(), &command, sizeof(command));
   copy_bytes(record.data() + sizeof(command), copy);
-  agent_.take_command(*this, [this, &operation, record] {
+  agent_.take_command(*this, [this, &operation, command, record] {
+    constexpr bool is_for_matcher = requires { library_.matcher().execute(command); };
+    is_for_matcher ? library_.read() : void(library_.give_commands());
     operation.posted = world_.moment();
     pending.emplace(operation.request, &operation);
     world_.timeline.trace("{} posted", operation);
     for (Observer* observer : world_.observers) observer->posted(operation);
     operation.at_once = true;
-    agent_.execute(*this, record);
+    if constexpr (is_for_matcher) {
+      library_.matcher().execute(command);
+    } else {
+      library_.submit(record);
+    }
+    if (!is_for_matcher || operation.kind == Kind::leave || world_.rank_delay == 0ns)
+      library_.give_commands();
     operation.at_once = operation.done();
   });
   return operation;
@@ -113,7 +121,8 @@ void Process::cancel(Operation& operation, bool abandon) {
       operation.recalled |= !operation.abandoned && wire::is_of_mpi(operation.context);
     }
     world_.timeline.trace("{} {}", operation, abandon ? "abandoned" : "cancelled");
-    agent_.execute(*this, bytes_of(command));
+    library_.matcher().execute(command);
+    if (operation.kind == Kind::send) library_.give_commands();
   });
 }
 
@@ -168,7 +177,7 @@ void Process::enroll(wire::PeerId peer, Context context) {
   agent_.take_command(*this, [=, this] {
     world_.timeline.trace("{} enrolls {} in context {}", *this, peer, context.value);
     members_[context].insert(peer);
-    agent_.execute(*this, bytes_of(command));
+    library_.matcher().execute(command);
   });
 }
 
@@ -181,19 +190,29 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
     Standing& standing = standings[report.peer];
     if (standing.state != Standing::State::good && report.serial >= standing.lost_serial) {
       standing.loss_acknowledged = true;
-      if (standing.lost_serial != 0) standing.loss_acknowledgements.push_back(world_.moment());
+      standing.acknowledged_at = world_.timeline.step();
+      if (standing.lost_serial != 0) {
+        library_.before_next_command(
+            [this, &standing] { standing.loss_acknowledgements.push_back(world_.moment()); });
+      }
       if (give_up) standing.gave_up = world_.timeline.step();
     }
-    if (standing.state == Standing::State::returned && report.serial >= standing.returned_serial &&
-        !has_withheld_news_of(report.peer)) {
-      standing.state = Standing::State::good;
-      standing.known = standing.returned_as;
-      standing.resumptions.push_back(world_.moment());
-    } else if (standing.state != Standing::State::good && report.change == PeerChange::restarted) {
-      standing.overtaken_resumptions.push_back(world_.moment());
-    }
-    agent_.execute(*this, bytes_of(command));
+    library_.before_next_command([=, this] { note_resumption(report); });
+    library_.matcher().execute(command);
   });
+}
+
+/// The agent is about to take the acknowledgement of that report.
+void Process::note_resumption(const wire::PeerReport& report) {
+  Standing& standing = standings[report.peer];
+  if (standing.state == Standing::State::returned && report.serial >= standing.returned_serial &&
+      !has_withheld_news_of(report.peer) && !library_.has_unread_news_of(report.peer)) {
+    standing.state = Standing::State::good;
+    standing.known = standing.returned_as;
+    standing.resumptions.push_back(world_.moment());
+  } else if (standing.state != Standing::State::good && report.change == PeerChange::restarted) {
+    standing.overtaken_resumptions.push_back(world_.moment());
+  }
 }
 
 Operation& Process::ask_statistics() {
@@ -206,7 +225,7 @@ void Process::stop_receiving() {
   world_.timeline.trace("{} stops receiving", *this);
   receiving = false;
   const wire::StopReceivingCommand command;
-  agent_.take_command(*this, [=, this] { agent_.execute(*this, bytes_of(command)); });
+  agent_.take_command(*this, [=, this] { library_.matcher().execute(command); });
 }
 
 Operation& Process::leave(Duration flush_time, bool flush_failed) {
@@ -233,6 +252,8 @@ void Process::note_outcome(const wire::CompletionReport& report) {
   const auto found = pending.find(report.request);
   if (found == pending.end()) return;
   Operation& operation = *found->second;
+  operation.outcome = report;
+  operation.ready_at = world_.now();
   operation.taken_back =
       operation.recalled && !operation.abandoned && report.cause == Cause::cancelled;
 }
@@ -282,7 +303,7 @@ void Process::on_report(const wire::PeerReport& report) {
   if (lost) {
     standing.state = Standing::State::lost;
     standing.lost_serial = report.serial;
-    standing.lost_at = world_.now();
+    standing.lost_at = report_published.value_or(world_.moment()).time;
     standing.loss_acknowledged = false;
   } else {
     // The successor of a peer that left comes with no loss to acknowledge.
@@ -343,10 +364,31 @@ bool Process::is_member(wire::PeerId peer, Context context) const {
 }
 
 Instant Process::hears_by(Instant made) const {
+  made = reads_by(made);
   for (const auto& [start, end] : holdups) {
-    if (start <= made && made < end) return end == Instant::max() ? end : end + 1ms;
+    if (start <= made && made < end) return end == Instant::max() ? end : hears_by(end + 1ms);
   }
   return made;
+}
+
+Instant Process::reads_by(Instant made) const {
+  for (const auto& [start, end] : stops) {
+    if (start <= made && made < end + 1ms) made = end + 1ms;
+    // The machine may be paused by then.
+    for (const Agent::Pause& pause : agent_.pauses()) {
+      if (made != end + 1ms || pause.start > made || pause.end < end) continue;
+      if (pause.end == Instant::max()) return pause.end;
+      made = pause.end + 1ms;
+    }
+  }
+  return state == State::stopped && changed_at <= made ? Instant::max() : made;
+}
+
+bool Process::was_stopped(Instant from, Instant until) const {
+  return (state == State::stopped && changed_at <= until) ||
+         std::ranges::any_of(stops, [&](const std::pair<Instant, Instant>& stop) {
+           return stop.first <= until && stop.second >= from;
+         });
 }
 
 bool Process::was_held_up(Instant from, Instant until) const {
@@ -361,7 +403,9 @@ void Process::become(State next) {
     halted_at = world_.now();
     has_run = true;
   }
+  const bool resumes = state == State::stopped && next != State::stopped;
   state = next;
+  if (resumes) library_.read_soon();
   changed_at = world_.now();
 }
 

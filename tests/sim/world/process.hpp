@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/engine.hpp"
+#include "sim/world/library.hpp"
 #include "sim/world/memory.hpp"
 
 namespace orrery::sim {
@@ -83,6 +84,8 @@ class Process {
   bool write(std::uint64_t address, ByteView bytes);
 
   [[nodiscard]] Agent& agent() const { return agent_; }
+  Library& library() { return library_; }
+  [[nodiscard]] const Library& library() const { return library_; }
   [[nodiscard]] std::size_t number() const { return number_; }
   [[nodiscard]] wire::PeerId id() const { return attachment_.id; }
   [[nodiscard]] Incarnation incarnation() const;
@@ -96,6 +99,9 @@ class Process {
   [[nodiscard]] bool is_member(wire::PeerId peer, Context context) const;
   /// When a report that is made by then reaches the process: in the round after any holdup.
   [[nodiscard]] Instant hears_by(Instant made) const;
+  /// When a report that is in its ring by then is read: soon after any stop.
+  [[nodiscard]] Instant reads_by(Instant made) const;
+  [[nodiscard]] bool was_stopped(Instant from, Instant until) const;
   [[nodiscard]] bool was_held_up(Instant from, Instant until) const;
   void become(State next);
 
@@ -111,8 +117,11 @@ class Process {
   /// When the reports were made that it has yet to get, by their requests and their serials.
   std::map<wire::RequestId, Moment> withheld_completions;
   std::map<std::uint32_t, Moment> withheld_news;
-  /// While it is given a report that was withheld.
+  /// While it is given a report that was withheld, or has lain in its ring.
   std::optional<Moment> late_report_made;
+  /// Since when it could have had the report that it is given. News that it reads later may be out
+  /// of date, as its peer may have returned meanwhile.
+  std::optional<Moment> report_published;
   /// When the copy got stuck that has yet to end, and the same while it ends.
   std::optional<Moment> stuck_at;
   std::optional<Moment> late_copy_began;
@@ -147,6 +156,7 @@ class Process {
   Operation& post(Operation& operation, Command command, ByteView copy = {});
   Operation& post_claimed(Operation& claim, std::uint64_t length, bool keeps_claim, bool unmapped);
   [[nodiscard]] bool has_withheld_news_of(wire::PeerId peer) const;
+  void note_resumption(const wire::PeerReport& report);
   void take_effect(Operation& operation);
   Memory::Place touch(wire::Extent extent, std::string_view action);
 
@@ -155,6 +165,7 @@ class Process {
   std::size_t number_;
   bool survivor_;
   core::Engine::Attached attachment_{};
+  Library library_{world_, *this};
   std::vector<wire::RequestId> free_requests_;
   std::uint32_t request_count_ = 0;
   std::map<Context, std::set<wire::PeerId>> members_;

@@ -20,6 +20,7 @@ World::World(const Layout& layout)
       network(timeline, outages, layout.network, layout.machines + layout.strangers),
       settings(layout.settings),
       loop_time(layout.loop_time),
+      rank_delay(layout.rank_delay),
       ranks_per_machine(layout.ranks_per_machine),
       sites_(layout.machines + layout.strangers) {
   timeline.trace("WORLD {}+{} machines, latency {} us, {}% loss, {}% late, {}% repeated",

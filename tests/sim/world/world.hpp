@@ -17,7 +17,9 @@ struct Layout {
   Settings settings;
   NetworkShape network;
   Duration loop_time = 4us;  ///< The longest that an agent takes to act on an event.
-  bool attached = true;      ///< Whether the ranks are there from the start.
+  Duration
+      rank_delay{};      ///< The longest that a record lies in a ring between a rank and its agent.
+  bool attached = true;  ///< Whether the ranks are there from the start.
   std::uint64_t seed = 0;
   bool verbose = false;  ///< Whether to print every event.
 };
@@ -92,6 +94,7 @@ class World {
   Network network;
   const Settings settings;
   const Duration loop_time;
+  const Duration rank_delay;
   /// How far an agent's work clock moves at each look. With none, no batch ever ends.
   Duration work_between_looks{};
   const std::uint16_t ranks_per_machine;
@@ -104,6 +107,9 @@ class World {
   std::vector<Observer*> observers;
   std::function<void(Agent&)> after_step;
   std::function<void(Agent&)> after_flush;
+  /// For planting bugs. They may change a record that is being written, or empty it to lose it.
+  std::function<void(Process&, Record&)> tamper_with_report;
+  std::function<void(Process&, Record&)> tamper_with_command;
   /// Gives new ranks to the agent that `seat_again` has started. If empty, they attach at once.
   std::function<void(Agent& successor, const Agent& predecessor)> populate;
   Action after_fault;  ///< Whenever one begins or ends, resets aside.

@@ -2,7 +2,7 @@
 # Bug: A rank at its cap on envelopes posts 10,000 receives that all have different tag masks, and another then sends their empty messages.
 #   That takes seconds, and grows with the square of the count. Below the cap, or with one mask, it takes milliseconds.
 # Promise: docs/contract.md 5. docs/memory.md: "A receive ... that waits is never blocked by the cap". docs/api.md sets no limit on masks.
-# Cause: StandingSearches::end_oldest_for (src/core/match/standing_searches.hpp) spends three lookups on each mask in use, for each message.
+# Cause: StandingSearches::end_oldest_for (src/core/message/standing_searches.hpp) spends three lookups on each mask in use, for each message.
 #   It is the walk that many-posted-masks-kill-the-agent removed from the posted queue.
 # Fix: The standing searches have the index that the posted queue has.
 . "$(dirname "$0")/../../lib.sh"

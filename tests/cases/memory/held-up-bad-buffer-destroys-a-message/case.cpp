@@ -23,7 +23,7 @@ int main(int count, char**) {
   receiver.acknowledge(receiver.reports.front());
   receiver.receive(wire::any_peer, {.length = length, .unmapped = true});
   const Operation& mended = receiver.receive(wire::any_peer, {.length = length});
-  if (count == 1) receiver.agent().hold_up(receiver, 1s);
+  if (count == 1) receiver.library().hold_up(1s);
   receiver.acknowledge(receiver.reports.back());
   world.run_for(3s);
   std::puts(mended.succeeded() ? "held: the next receive got the message"

@@ -15,9 +15,11 @@ int main(int count, char**) {
   if (count == 1) rank.agent().hold_up(rank, 2s);
   world.rank(1).access(rank.id(), exposing.region, {});
   world.run_for(10ms);
-  const Operation& send = world.rank(2).send(rank.id(), {.length = 12 * kibibyte});
+  const Operation& send =
+      world.rank(2).send(rank.id(), {.length = 12 * kibibyte, .protocol = Protocol::pipeline});
   world.run_for(5s);
   if (!receive.succeeded()) return 2;
   const Duration took = receive.completed.time - send.called_at;
-  fmt::print("{}: a message of 12 KB took {} ms\n", took <= 50ms ? "held" : "broken", took / 1ms);
+  fmt::print("{}: a fetched message of 12 KB took {} ms\n", took <= 50ms ? "held" : "broken",
+             took / 1ms);
 }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: A peer reads a page of a rank that takes 2 s to come in. A message to that rank, whose buffer is elsewhere, takes as long: one of
-#   8 B if the rank makes no call, and one of 12 KB in any case. The simulation's ranks always look, so it shows only the second.
+#   12 KB that the agent fetches. An eager one goes through the rank's ring, as the real job shows with 8 B.
 # Promise: docs/contract.md 5: "a posted transfer finishes within twice its wire time plus 50 ms". Only its own pages add to that.
 # Cause: A stuck copy holds up all of its rank's memory. In the control the page is quick.
 # Fix: See journal/bugs/memory/slow-page-delays-its-ranks-other-transfers.md.

@@ -3,7 +3,7 @@
 #   outcome `bad_argument`, which the program never posted. (2) The real receive is shown in context 0, though it was in context 5. (3) A receive for
 #   any tag that hangs, which is what the trace of a hung job is for, is shown as waiting for tag 0.
 # Promise: docs/inspecting.md: "A slice's details give its size, tag, outcome", and a job that hangs leaves a trace of "what it waited for". (I3)
-# Cause: src/core/insight/tracer.hpp, event_of: a ReceiveClaimedCommand is recorded as a receive even if it only drops a spent claim, and without its
+# Cause: src/core/match/tracer.hpp, event_of: a ReceiveClaimedCommand is recorded as a receive even if it only drops a spent claim, and without its
 #   context. A ReceiveCommand's `ignore` is not recorded. With CONTROL=1 the program uses a plain receive, and waits for tag 9.
 . "$(dirname "$0")/../../lib.sh"
 native ranks.cpp

@@ -1,0 +1,72 @@
+// What the loss and return of a peer mean for one endpoint here. Only the agent keeps this state
+// machine. The endpoint's matcher is told what follows from it, by Standings.
+//
+//                lost                      returned                     acknowledged
+//   in standing -----> quarantined, away ------------> quarantined, back ------------> in standing
+//                             ^------------- lost again -------+
+//
+// While a peer is quarantined, its messages are set aside. Those whose senders were never told of
+// their arrival, or whose senders have a successor, are dropped before they can match again. One
+// that a claim held goes back to that claim instead.
+//
+// A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
+// standing to "quarantined, back", and the leaver's messages stay receivable as orphans. A
+// successor that has been announced is lost with its machine, even if it has not joined yet.
+#pragma once
+
+#include "core/endpoint/standings.hpp"
+#include "core/transfer/access_responder.hpp"
+
+namespace orrery::core {
+
+class Quarantines {
+ public:
+  Quarantines(Environment& environment, Directory& directory, Endpoints& endpoints,
+              Standings& standings, AccessResponder& accesses)
+      : environment_(environment),
+        directory_(directory),
+        endpoints_(endpoints),
+        standings_(standings),
+        accesses_(accesses) {}
+
+  /// Tells a newly attached endpoint of the losses so far.
+  void brief(Endpoint& endpoint);
+  /// Tells it which incarnations of the job's ranks it starts with.
+  void acquaint(Endpoint& endpoint);
+
+  void quarantine(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
+  /// The leaver's slot is about to pass to a successor, whose return is reported next.
+  void await_successor(Endpoint& endpoint, wire::PeerId leaver, bool has_failed);
+  /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
+  /// reports those that are there.
+  void quarantine_from_all(Endpoint& endpoint, Cause cause);
+  void report_return(Endpoint& endpoint, wire::PeerId peer, Quarantine& quarantine,
+                     bool follows_leave = false);
+  void reconcile(Endpoint& endpoint);
+  void acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
+
+  /// Drops what the machine sent past the last acknowledgement that it saw. It has failed those
+  /// sends, so they must not take effect once the two sides resume.
+  void fence(const Machine& machine, std::uint64_t acknowledged);
+  /// The same for one endpoint that the machine has forsaken, which may have resumed by itself.
+  void fence(Endpoint& endpoint, const Machine& machine, std::uint64_t acknowledged);
+  /// Finds the returns that applications neglect.
+  void tick();
+
+ private:
+  void fence(Endpoint& endpoint, std::span<const wire::PeerId> peers, std::uint64_t acknowledged,
+             wire::Discarded which);
+  void note_bygone_leavers(Endpoint& survivor);
+  bool awaits_word_of(wire::PeerId peer);
+  Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
+  void announce_loss(Endpoint& endpoint, wire::PeerId peer, const Quarantine& quarantine);
+  void announce(Endpoint& endpoint, wire::PeerReport report);
+
+  Environment& environment_;
+  Directory& directory_;
+  Endpoints& endpoints_;
+  Standings& standings_;
+  AccessResponder& accesses_;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,30 @@
+// The peers that an endpoint's receives wait for. The agent sees no receives, so the matcher names
+// each peer once, and each context in which it posts wildcards.
+#pragma once
+
+#include "core/endpoint/standings.hpp"
+
+namespace orrery::core {
+
+class Watches {
+ public:
+  Watches(Directory& directory, Links& links, Endpoints& endpoints, Standings& standings)
+      : directory_(directory), links_(links), endpoints_(endpoints), standings_(standings) {}
+
+  // Each that returns a value gives false for a peer, or a number of them, that no library would.
+
+  /// As wire::WatchCommand says.
+  bool watch(Endpoint& endpoint, wire::PeerId peer);
+  /// As wire::Enrolment says.
+  bool enroll(Endpoint& endpoint, Context context, wire::PeerId peer);
+  static void dismiss(Endpoint& endpoint, Context context, wire::PeerId peer);
+  void watch_members(Endpoint& endpoint, Context context);
+
+ private:
+  Directory& directory_;
+  Links& links_;
+  Endpoints& endpoints_;
+  Standings& standings_;
+};
+
+}  // namespace orrery::core

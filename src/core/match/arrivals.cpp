@@ -1,0 +1,154 @@
+#include "core/match/arrivals.hpp"
+
+namespace orrery::core {
+
+using wire::ReceiveMode;
+
+void Arrivals::arrive(const wire::Arrival& arrival, ByteView payload) {
+  latest_ = Stamp(arrival.stamp);
+  if (!is_receiving_) return refuse(arrival, payload, Cause::closed, 0);
+  if (const auto blame = parts_.contexts.closure(arrival.context))
+    return refuse(arrival, payload, Cause::group_broken, *blame);
+
+  const wire::PeerId source = arrival.ticket.source;
+  ContextQueues& queues = parts_.contexts[arrival.context];
+  if (arrival.repeats == 0) parts_.searcher.finish_cancels_before(arrival);
+  const bool is_quarantined = parts_.peers.is_quarantined(source);
+  if (is_quarantined) parts_.searcher.note_bypass(queues, source, arrival.tag);
+  if (!is_quarantined && !queues.is_stalled() && meet_receive(queues, arrival, payload)) return;
+
+  if (arrival.is_pick != 0) {
+    decide(arrival, false);
+    if (queues.is_stalled()) queues.stall->bypassed.insert(parts_.searcher.distrust(source));
+    parts_.messages.pass(arrival, payload);
+  } else if (is_quarantined) {
+    const Envelope envelope = parts_.messages.keep(arrival, payload);
+    set_aside(queues, envelope);
+    if (parts_.peers[source].standing.is_neglected != 0) fail_receives_for(queues, envelope);
+  } else {
+    keep(queues, parts_.messages.keep(arrival, payload));
+  }
+}
+
+void Arrivals::present(ContextQueues& queues, const Envelope& envelope) {
+  --parts_.peers[envelope.source].set_aside;
+  while (!queues.is_stalled()) {
+    const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
+    if (found == no_index) break;
+    const PostedReceive receive = parts_.receives.take({&queues, found});
+    const Delivery outcome = offer(receive, queues.context, envelope);
+    if (outcome == Delivery::tentative) keep_marked(receive.request, queues, envelope);
+    if (outcome != Delivery::refused) return;
+  }
+  keep(queues, envelope);
+}
+
+void Arrivals::hand_over(const PostedReceive& receive, ContextQueues& queues,
+                         UnexpectedQueue& queue, PoolIndex message) {
+  const Delivery outcome = offer(receive, queues.context, queue[message]);
+  if (outcome == Delivery::taken) queue.take(message);
+  if (outcome == Delivery::tentative) mark(receive.request, queues, queue, message);
+}
+
+void Arrivals::set_aside(ContextQueues& queues, const Envelope& envelope) {
+  if (!queues.set_aside) queues.set_aside = reserve::make_unique<UnexpectedQueue>();
+  queues.set_aside->push(envelope);
+  ++parts_.peers[envelope.source].set_aside;
+  parts_.contexts.list(queues, envelope.source);
+}
+
+void Arrivals::fail_receives_for(ContextQueues& queues, const Envelope& envelope) {
+  for (PoolIndex found = queues.posted.find(envelope.source, envelope.tag); found != no_index;
+       found = queues.posted.find(envelope.source, envelope.tag)) {
+    parts_.output.fail(parts_.receives.take({&queues, found}).request, Cause::peer_returned,
+                       envelope.source);
+  }
+}
+
+/// False unless a receive or a claim takes the message.
+bool Arrivals::meet_receive(ContextQueues& queues, const wire::Arrival& arrival, ByteView payload) {
+  const wire::PeerId source = arrival.ticket.source;
+  while (true) {
+    const PoolIndex found = queues.posted.find(source, arrival.tag);
+    if (found == no_index) return false;
+    if (arrival.is_pick != 0 && !parts_.searcher.covers(source, queues.posted[found])) return false;
+    const PostedReceive receive = parts_.receives.take({&queues, found});
+    const Envelope envelope = envelope_of(arrival);
+    if (receive.mode == ReceiveMode::peek) {
+      parts_.deliveries.show(receive, queues.context, envelope, arrival.incarnation);
+      continue;
+    }
+    if (receive.mode == ReceiveMode::claim) {
+      decide(arrival, true);
+      parts_.claims.add(receive, queues.context, parts_.messages.keep(arrival, payload));
+      return true;
+    }
+    if (arrival.proposal != Protocol::eager || payload.size() != arrival.length) {
+      decide(arrival, true);
+      parts_.deliveries.fetch(receive, queues.context, envelope, arrival.incarnation);
+    } else {
+      // For a pick, the release that follows the copy stands for the verdict.
+      const Delivery outcome =
+          parts_.deliveries.copy(receive, envelope, arrival.incarnation, payload);
+      if (outcome == Delivery::refused) continue;
+      if (outcome == Delivery::tentative) [[unlikely]] {
+        SharedBytes& room = begin_stall(queues).unfilled;
+        keep_marked(receive.request, queues, parts_.messages.keep(arrival, payload, &room));
+        return true;
+      }
+      if (arrival.is_pick != 0 && parts_.deliveries.is_pending(receive.request))
+        decide(arrival, true);
+    }
+    parts_.messages.pass(arrival, payload);
+    return true;
+  }
+}
+
+/// The agent refuses such messages itself, once it has heard the reason.
+void Arrivals::refuse(const wire::Arrival& arrival, ByteView payload, Cause cause,
+                      std::uint64_t value) {
+  if (arrival.sender_waits != 0)
+    parts_.output.submit(
+        wire::ReleaseCommand{.cause = cause, .ticket = arrival.ticket, .value = value});
+  parts_.messages.pass(arrival, payload);
+}
+
+void Arrivals::decide(const wire::Arrival& arrival, bool is_taken) {
+  if (arrival.is_pick != 0)
+    parts_.output.submit(wire::VerdictCommand{.is_taken = is_taken, .ticket = arrival.ticket});
+}
+
+Delivery Arrivals::offer(const PostedReceive& receive, Context context, const Envelope& envelope) {
+  if (receive.mode == ReceiveMode::take)
+    return parts_.deliveries.deliver(receive, context, envelope);
+  if (receive.mode == ReceiveMode::claim) {
+    parts_.claims.add(receive, context, envelope);
+    return Delivery::taken;
+  }
+  parts_.deliveries.show(receive, context, envelope, parts_.messages.sender_of(envelope));
+  return Delivery::refused;
+}
+
+ContextStall& Arrivals::begin_stall(ContextQueues& queues) {
+  if (!queues.stall) queues.stall = reserve::make_unique<ContextStall>();
+  queues.stall->is_copying = true;
+  return *queues.stall;
+}
+
+void Arrivals::keep_marked(wire::RequestId request, ContextQueues& queues,
+                           const Envelope& envelope) {
+  UnexpectedQueue& backlog = begin_stall(queues).backlog;
+  mark(request, queues, backlog, backlog.push(envelope, latest_));
+  parts_.contexts.list(queues, envelope.source);
+}
+
+void Arrivals::mark(wire::RequestId request, ContextQueues& queues, UnexpectedQueue& queue,
+                    PoolIndex message) {
+  begin_stall(queues);
+  queue.mark(message);
+  PendingCopy& copy = parts_.deliveries.pending(request);
+  copy.queues = &queues;
+  copy.queue = &queue;
+}
+
+}  // namespace orrery::core

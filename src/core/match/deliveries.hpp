@@ -1,0 +1,108 @@
+// Gets a message's bytes to the receive that has matched it.
+//
+//                 bytes here                        pending
+//   matched --+----------------> copied by the host -------> Matcher::copied
+//             |                          ^
+//             |  being collected         | collected
+//             +----------------> awaits its PayloadNotice
+//             |                          | otherwise
+//             |  with the sender         v
+//             +----------------> fetched by the agent, which completes the receive
+#pragma once
+
+#include "core/match/context_queues.hpp"
+#include "core/match/hash_tables.hpp"
+#include "core/match/kept_messages.hpp"
+
+namespace orrery::core {
+
+/// Names a message that lacks its payload.
+using MessageKey = std::pair<std::uint32_t, std::uint64_t>;
+inline MessageKey key_of(const wire::Ticket& ticket) {
+  return {ticket.source.packed(), ticket.sequence.value};
+}
+
+/// A copy that the host has yet to make.
+struct PendingCopy {
+  wire::CompletionReport report;
+  Envelope envelope;
+  std::uint64_t room = 0;  ///< The length of the buffer.
+  // For a tentative one, where its message is: with a claim, or marked in a queue of a context.
+  std::optional<wire::RequestId> claim;
+  ContextQueues* queues = nullptr;
+  UnexpectedQueue* queue = nullptr;
+};
+
+enum class Delivery : std::uint8_t {
+  taken,      ///< The receive has used the message up.
+  refused,    ///< It has ended without the message.
+  tentative,  ///< Its copy is pending, and will decide between those two. See Stalls.
+};
+
+class Deliveries {
+ public:
+  Deliveries(MatcherOutput& output, KeptMessages& messages)
+      : output_(output), messages_(messages) {}
+
+  static wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope,
+                                         Incarnation sender) {
+    return {.matched = 1,
+            .request = receive.request,
+            .peer = envelope.source,
+            .address = receive.buffer.address,
+            .incarnation = sender,
+            .tag = envelope.tag,
+            .length = envelope.length,
+            .value = envelope.immediate};
+  }
+  /// Completes a probe, or a dropped receive that stands in for one.
+  void show(const PostedReceive& peek, Context context, const Envelope& envelope,
+            Incarnation sender);
+
+  /// For a payload that is in hand.
+  Delivery copy(const PostedReceive& receive, const Envelope& envelope, Incarnation sender,
+                ByteView payload);
+  void fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
+             Incarnation sender);
+  /// Either of those for a kept message, which is released if it is taken.
+  Delivery deliver(const PostedReceive& receive, Context context, const Envelope& envelope);
+
+  [[nodiscard]] bool is_pending(wire::RequestId request) const {
+    return pending_.contains(request.value);
+  }
+  PendingCopy& pending(wire::RequestId request) { return pending_.at(request.value); }
+  PendingCopy take_pending(wire::RequestId request) {
+    return pending_.extract(request.value).mapped();
+  }
+  /// Completes a receive that has used up its message, and ends a send that waits for that.
+  void conclude(const wire::CompletionReport& report, const Envelope& envelope);
+
+  /// False unless a receive has matched that message.
+  bool apply(const wire::PayloadNotice& notice, ByteView payload);
+  /// Comes before the agent is told that the request is abandoned.
+  void abandon(wire::RequestId request);
+  /// The agent takes no more commands.
+  void note_leave() { has_left_ = true; }
+
+ private:
+  using Copy = MatcherHost::Copy;
+
+  struct Awaited {
+    wire::FetchCommand fetch;
+    bool is_abandoned = false;
+  };
+
+  Copy begin_copy(wire::CompletionReport& report, std::uint64_t room, const Envelope& envelope,
+                  ByteView payload);
+  void hand_over(const wire::FetchCommand& fetch);
+
+  MatcherOutput& output_;
+
+  KeptMessages& messages_;
+  reserve::HashMap<std::uint32_t, PendingCopy> pending_;  ///< By request, like the next.
+  reserve::HashMap<std::uint32_t, Awaited> awaited_;
+  reserve::HashMap<MessageKey, wire::RequestId> awaiting_;
+  bool has_left_ = false;
+};
+
+}  // namespace orrery::core

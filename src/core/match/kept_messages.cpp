@@ -1,0 +1,84 @@
+#include "core/match/kept_messages.hpp"
+
+namespace orrery::core {
+
+Envelope KeptMessages::keep(const wire::Arrival& arrival, ByteView payload, SharedBytes* unfilled) {
+  Envelope envelope = envelope_of(arrival);
+  if (unfilled == nullptr)
+    output_.tracer.reached(wire::Milestone::arrived, {}, {.peer = envelope.source},
+                           envelope.proposal, envelope.sequence);
+  if (arrival.is_charged == 0) credits_.charge(1, payload.size());
+  Peer& peer = peers_[envelope.source];
+  peer.incarnation = arrival.incarnation;
+  ++peer.messages;
+  if (unfilled == nullptr && (!envelope.at_sender || envelope.collectable)) {
+    auto& count = status_.unawaited[wire::MatcherStatus::class_of(peer.standing.machine)];
+    count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+  if (envelope.at_sender) {
+    credits_.give_back(0, payload.size());
+    if (envelope.collectable && !envelope.collecting) collect_if_room(envelope, arrival.context);
+    if (envelope.collecting) due_bytes_ += wire::charge_for(envelope.length);
+  } else {
+    envelope.payload = unfilled != nullptr ? payloads_.make_room(payload.size(), *unfilled)
+                                           : payloads_.store(payload);
+    publish_bytes();
+  }
+  return envelope;
+}
+
+void KeptMessages::end_collection(Envelope& envelope, ByteView payload) {
+  if (envelope.collecting) due_bytes_ -= wire::charge_for(envelope.length);
+  envelope.collecting = false;
+  if (payload.empty()) return;
+  envelope.payload = payloads_.store(payload);
+  envelope.at_sender = false;
+  publish_bytes();
+}
+
+void KeptMessages::orphan(Envelope& envelope) {
+  if (envelope.orphaned) return;
+  end_collection(envelope, {});
+  envelope.orphan(peers_[envelope.source].incarnation);
+}
+
+void KeptMessages::release(const Envelope& envelope) {
+  if (envelope.collecting) due_bytes_ -= wire::charge_for(envelope.length);
+  if (!envelope.at_sender) {
+    payloads_.remove(envelope.payload);
+    publish_bytes();
+  }
+  credits_.give_back(envelope.is_past_cap ? 0 : 1, envelope.at_sender ? 0 : envelope.length);
+  Peer& peer = peers_[envelope.source];
+  --peer.messages;
+  report_if_drained(peer);
+}
+
+void KeptMessages::drop(const Envelope& envelope, Cause cause, std::uint64_t value) {
+  release(envelope);
+  if (envelope.at_sender && !envelope.orphaned)
+    output_.submit(
+        wire::ReleaseCommand{.cause = cause, .ticket = envelope.ticket(), .value = value});
+}
+
+void KeptMessages::report_if_drained(const Peer& peer) {
+  if (peer.standing.has_left != 0 && peer.standing.is_rank == 0 && peer.messages == 0)
+    output_.submit(wire::DrainedCommand{.peer = peer.standing.peer});
+}
+
+void KeptMessages::publish_bytes() {
+  status_.kept_bytes.store(payloads_.used_bytes(), std::memory_order_relaxed);
+  status_.peak_bytes.store(payloads_.peak_bytes(), std::memory_order_relaxed);
+}
+
+/// The agent also charges the payloads that are on their way to receives. So it may have left this
+/// one with its sender though the budget has room, and that send would need a receive to end.
+void KeptMessages::collect_if_room(Envelope& envelope, Context context) {
+  const std::uint64_t charge = wire::charge_for(envelope.length);
+  if (payloads_.used_bytes() + due_bytes_ + charge > budget_bytes_) return;
+  envelope.collecting = true;
+  output_.submit(wire::CollectCommand{
+      .context = context, .ticket = envelope.ticket(), .length = envelope.length});
+}
+
+}  // namespace orrery::core

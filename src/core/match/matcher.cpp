@@ -1,0 +1,313 @@
+#include "core/match/matcher.hpp"
+
+#include "base/invariant.hpp"
+
+namespace orrery::core {
+namespace {
+
+template <typename Notice>
+Notice read(ByteView& record) {
+  const std::optional<Notice> notice = take<Notice>(record);
+  ORRERY_INVARIANT(notice.has_value());
+  return *notice;
+}
+
+}  // namespace
+
+Matcher::Matcher(MatcherHost& host, wire::MatcherStatus& status, std::uint64_t unexpected_bytes)
+    : output_{host},
+      credits_(output_, status),
+      receives_(output_, status, contexts_),
+      messages_(output_, status, credits_, peers_, unexpected_bytes) {}
+
+template <typename Command>
+void Matcher::defer(const Command& command) {
+  std::uint64_t echo = echo_awaited_;
+  if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
+    // If the probe asked only once it had missed, later acknowledgements would overtake it.
+    if (command.waits == 0) {
+      watch_sources(command);
+      echo = ask_for_echo();
+    }
+  }
+  deferred_.push_back({command, echo});
+  if constexpr (requires { command.request; }) deferred_requests_[command.request.value];
+  start_deferred();
+}
+
+void Matcher::execute(const wire::ReceiveCommand& command) {
+  output_.tracer.posted({}, command);
+  if (defers() || !start(command, std::nullopt)) defer(command);
+}
+
+void Matcher::execute(const wire::ReceiveClaimedCommand& command) {
+  output_.tracer.posted({}, command);
+  defers() ? defer(command) : start(command);
+}
+
+void Matcher::execute(const wire::CancelCommand& command) {
+  // Any other request might end meanwhile, and the cancel would then hit its next user.
+  if (!deferred_requests_.contains(command.request.value)) return start(command);
+  std::optional<wire::CancelCommand>& cancel = deferred_requests_.at(command.request.value);
+  if (!cancel || command.abandon != 0) cancel = command;
+}
+
+void Matcher::execute(const wire::EnrollCommand& command) {
+  if (command.change != wire::Enrolment::watch) output_.submit(command);
+  defers() ? defer(command) : start(command);
+}
+
+void Matcher::execute(const wire::CloseContextsCommand& command) {
+  output_.submit(command);
+  close_contexts({command.first, command.last, command.value});
+}
+
+void Matcher::execute(const wire::AcknowledgeCommand& command) {
+  output_.submit(command);
+  echo_awaited_ = ask_for_echo();
+}
+
+void Matcher::execute(const wire::StopReceivingCommand& command) {
+  output_.submit(command);
+  close();
+}
+
+void Matcher::execute(const wire::LeaveCommand& command) {
+  close();
+  deliveries_.note_leave();
+  output_.submit(command);
+}
+
+void Matcher::apply(ByteView record) {
+  if (static_cast<wire::ReportKind>(record.front()) != wire::ReportKind::arrival)
+    return apply_rare(record);
+  const auto arrival = read<wire::Arrival>(record);
+  if (arrival.is_pick == 0) credits_.note_read();
+  arrive(arrival, record);
+}
+
+void Matcher::list_messages(std::size_t most, Instant now,
+                            absl::FunctionRef<void(const wire::Pending&)> visit) const {
+  const auto has_messages = [](const ContextQueues& queues) { return !queues.unexpected.empty(); };
+  const auto in_use =
+      static_cast<std::size_t>(std::ranges::count_if(contexts_.all(), has_messages));
+  std::size_t listed = 0;
+  for (const ContextQueues& queues : contexts_.all()) {
+    if (!has_messages(queues) || listed >= most) continue;
+    const std::size_t share = std::max<std::size_t>(1, most / in_use);
+    queues.unexpected.for_oldest(share, [&](const Envelope& envelope, Stamp arrived) {
+      ++listed;
+      visit({.activity = wire::Activity::send,
+             .wait = wire::Wait::receive,
+             .protocol = envelope.proposal,
+             .at_sender = envelope.at_sender,
+             .peer = envelope.source,
+             .context = queues.context,
+             .tag = envelope.tag,
+             .length = envelope.length,
+             .age_milliseconds = arrived.milliseconds_before(now),
+             .sequence = envelope.sequence.value});
+    });
+  }
+}
+
+void Matcher::list_set_aside(absl::FunctionRef<void(wire::PeerId, std::size_t)> visit) const {
+  if (!peers_.has_quarantined()) return;
+  for (const Peer& peer : peers_.all()) {
+    if (peer.set_aside > 0) visit(peer.standing.peer, peer.set_aside);
+  }
+}
+
+void Matcher::start_deferred(Cause miss) {
+  const auto begin = [&]<typename Command>(const Command& command) {
+    if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
+      start(command, miss);
+    } else {
+      start(command);
+    }
+    if constexpr (requires { command.request; }) {
+      const auto cancel = deferred_requests_.extract(command.request.value).mapped();
+      if (cancel) start(*cancel);
+    }
+  };
+  for (; !deferred_.empty(); deferred_.pop_front()) {
+    const Deferred& next = deferred_.front();
+    // Once the endpoint has stopped receiving, nothing that the agent could say matters.
+    if (arrivals_.is_receiving() && (is_amid_news_ || next.echo > echoes_heard_)) return;
+    std::visit(begin, next.command);
+  }
+}
+
+bool Matcher::start(const wire::ReceiveCommand& command, std::optional<Cause> miss) {
+  const PostedReceive receive{.pattern = {command.source, command.tag, command.ignore},
+                              .buffer = command.buffer,
+                              .request = command.request,
+                              .mode = command.mode,
+                              .order = receives_.take_order()};
+  if (is_refused(command.context, receive)) return true;
+  // A lost source's messages are set aside, so only those of a predecessor that left are found.
+  ContextQueues& queues = contexts_[command.context];
+  if (queues.spares(receive.pattern)) [[unlikely]] {
+    begin_to_wait(queues, receive);
+    queues.stall->receives.push_back({receive.request, receive.order});
+    if (command.waits == 0) queues.stall->probes.push_back({receive.request, receive.order});
+    if (!obstacle_to_waiting(queues, receive)) watch_sources(command);
+  } else if (const PoolIndex found = queues.unexpected.find(receive.pattern); found != no_index) {
+    arrivals_.hand_over(receive, queues, queues.unexpected, found);
+  } else if (const auto obstacle = obstacle_to_waiting(queues, receive)) {
+    output_.fail(command.request, obstacle->cause, obstacle->peer);
+  } else if (const bool may_have_left = watch_sources(command); command.waits != 0) {
+    begin_to_wait(queues, receive);
+  } else if (miss || (!may_have_left && !searcher_.is_searching())) {
+    output_.fail(command.request, miss.value_or(Cause::no_message), command.source);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Matcher::begin_to_wait(ContextQueues& queues, const PostedReceive& receive) {
+  receives_.push(queues, receive);
+  if (searcher_.is_searching()) searcher_.look_for(receive);
+}
+
+/// Fails a receive that may not even look at what has arrived.
+bool Matcher::is_refused(Context context, const PostedReceive& receive) {
+  if (!arrivals_.is_receiving()) {
+    output_.fail(receive.request, Cause::closed, wire::any_peer);
+    return true;
+  }
+  if (const auto blame = contexts_.closure(context)) {
+    output_.fail(receive.request, Cause::group_broken, receive.pattern.source, *blame);
+    return true;
+  }
+  if (!receive.pattern.any_source() || peers_.lost().empty()) return false;
+  const auto loss = news_.loss_of_member(context, receive.order);
+  if (loss) output_.fail(receive.request, loss->cause, loss->peer);
+  return loss.has_value();
+}
+
+void Matcher::start(const wire::CancelCommand& command) {
+  const WaitingReceives::Position position = receives_.find(command.request);
+  if (position.queues != nullptr)
+    return command.abandon != 0 ? searcher_.drop(position) : searcher_.cancel(position);
+  if (command.abandon != 0) deliveries_.abandon(command.request);
+  output_.submit(command);
+}
+
+void Matcher::start(const wire::EnrollCommand& command) {
+  if (command.change == wire::Enrolment::watch) return watch_members(command.context);
+  if (command.change == wire::Enrolment::dismiss)
+    return contexts_.dismiss(command.context, command.peer, receives_.next_order());
+  // The agent forgets that it watches a context once all its members are dismissed.
+  ContextMembers* members = contexts_.members(command.context);
+  if (members != nullptr && members->is_vacant() && std::exchange(members->watched, false))
+    watch_members(command.context);
+  contexts_.enroll(command.context, command.peer);
+  const bool brings_loss = command.peer == wire::any_peer ? !peers_.lost().empty()
+                                                          : peers_.lost().contains(command.peer);
+  if (brings_loss) news_.fail_hopeless_receives(contexts_[command.context]);
+}
+
+/// For a receive that has found no message: why it can't wait for one, if there is a reason.
+std::optional<Obstacle> Matcher::obstacle_to_waiting(ContextQueues& queues,
+                                                     const PostedReceive& receive) {
+  const wire::PeerId source = receive.pattern.source;
+  if (receive.pattern.any_source())
+    return peers_.neglected().empty() ? std::nullopt : news_.neglected_sender(queues, receive);
+  const Cause cause = peers_[source].standing.obstacle;
+  return cause != Cause::none ? std::optional{Obstacle{cause, source}} : std::nullopt;
+}
+
+bool Matcher::watch_sources(const wire::ReceiveCommand& command) {
+  if (command.source == wire::any_peer) {
+    watch_members(command.context);
+    return false;
+  }
+  if (std::exchange(peers_[command.source].is_watched, true)) return false;
+  output_.submit(wire::WatchCommand{.peer = command.source});
+  return true;
+}
+
+void Matcher::watch_members(Context context) {
+  ContextMembers* members = contexts_.members(context);
+  if (members == nullptr || std::exchange(members->watched, true)) return;
+  output_.submit(wire::EnrollCommand{
+      .change = wire::Enrolment::watch, .peer = wire::any_peer, .context = context});
+}
+
+std::uint64_t Matcher::ask_for_echo() {
+  output_.submit(wire::EchoCommand{});
+  return ++echoes_asked_;
+}
+
+void Matcher::apply_rare(ByteView record) {
+  using namespace wire;
+  switch (static_cast<ReportKind>(record.front())) {
+    case ReportKind::payload: {
+      const auto notice = read<PayloadNotice>(record);
+      return sends_.apply(notice, record);
+    }
+    case ReportKind::recall: return sends_.apply(read<RecallNotice>(record));
+    case ReportKind::news: return apply(read<NewsNotice>(record));
+    case ReportKind::standing: return news_.apply(read<StandingNotice>(record));
+    case ReportKind::discard: return news_.apply(read<DiscardNotice>(record));
+    case ReportKind::orphan: return news_.apply(read<OrphanNotice>(record));
+    case ReportKind::interruption: {
+      const auto notice = read<InterruptionNotice>(record);
+      for (const Context context : news_.interrupted_by(notice))
+        execute(CloseContextsCommand{.first = context, .last = context, .value = notice.blame});
+      return;
+    }
+    case ReportKind::closed: {
+      const auto notice = read<ClosedNotice>(record);
+      return close_contexts({notice.context, notice.context, notice.value});
+    }
+    case ReportKind::search: return apply(read<SearchNotice>(record));
+    case ReportKind::echo: return apply(read<EchoNotice>(record));
+    case ReportKind::credit: return credits_.apply(read<CreditNotice>(record));
+    default: ORRERY_INVARIANT(false);
+  }
+}
+
+void Matcher::apply(const wire::NewsNotice& notice) {
+  is_amid_news_ = notice.begins != 0;
+  if (is_amid_news_) return;
+  news_.settle();
+  claims_.retry_stalled();
+  stalls_.retry();
+  start_deferred();
+}
+
+void Matcher::apply(const wire::SearchNotice& notice) {
+  searcher_.apply(notice);
+  if (notice.event != wire::SearchEvent::begin) return;
+  for (const wire::PeerId peer : peers_.neglected()) {
+    if (peers_[peer].standing.machine == notice.machine) news_.fail_for_neglect(peer);
+  }
+}
+
+void Matcher::apply(const wire::EchoNotice& notice) {
+  if (notice.at_tick != 0) return searcher_.tick();
+  ++echoes_heard_;
+  // The agent has counted the messages that were on their way here, which receives may have taken.
+  const bool at_cap = notice.at_cap != 0 && notice.envelopes_freed == credits_.envelopes_freed();
+  start_deferred(at_cap ? Cause::envelope_limit : Cause::no_message);
+}
+
+void Matcher::close_contexts(const wire::ClosedContexts::Run& run) {
+  contexts_.close(run);
+  for (const Context context : contexts_.between(run.first, run.last))
+    news_.empty_out(contexts_[context], Cause::group_broken, run.value);
+}
+
+void Matcher::close() {
+  searcher_.close();
+  arrivals_.stop_receiving();
+  for (ContextQueues& queues : contexts_.all()) news_.empty_out(queues, Cause::closed, 0);
+  claims_.close();
+  stalls_.retry();
+  start_deferred();
+}
+
+}  // namespace orrery::core

@@ -1,0 +1,230 @@
+#include "core/match/peer_news.hpp"
+
+namespace orrery::core {
+
+using Claim = Claims::Claim;
+
+/// Visits at least the contexts that hold a message of the peer.
+template <typename Visit>
+void PeerNews::for_contexts_of(wire::PeerId peer, Visit visit) {
+  if (parts_.peers[peer].messages == 0) return;
+  for (const Context context : parts_.contexts.concerning({&peer, 1}))
+    visit(parts_.contexts[context]);
+}
+
+/// What is an obstacle to any receive of one source must be one to its oldest or its newest.
+template <typename ObstacleTo>
+void PeerNews::fail_receives(ContextQueues& queues, ObstacleTo obstacle_to) {
+  const reserve::Vector<PoolIndex> affected = queues.posted.all_of_sources(
+      [&](const PostedReceive& receive) { return obstacle_to(receive).has_value(); });
+  for (const PoolIndex index : affected) {
+    const Pattern& pattern = queues.posted[index].pattern;
+    if (!pattern.any_source() && queues.spares(pattern)) continue;
+    if (const std::optional<Obstacle> obstacle = obstacle_to(queues.posted[index]))
+      parts_.output.fail(parts_.receives.take({&queues, index}).request, obstacle->cause,
+                         obstacle->peer);
+  }
+  if (!affected.empty()) parts_.contexts.tidy(queues);
+}
+
+void PeerNews::apply(wire::StandingNotice notice) {
+  const wire::PeerId peer = notice.peer;
+  const bool is_quarantined = notice.quarantine != Cause::none;
+  if (is_quarantined || notice.obstacle != Cause::none) parts_.output.host.seal(peer);
+  if (notice.is_withheld == 0 && notice.loss == Cause::none) settle();
+
+  const Peer before = parts_.peers[peer];
+  if (notice.is_withheld != 0) {
+    notice.obstacle = Cause::none;
+    notice.is_neglected = 0;
+    if (notice.loss != Cause::none) notice.loss = before.standing.loss;
+  }
+  parts_.peers.set(notice);
+  if (notice.obstacle != Cause::none || notice.loss != Cause::none) to_fail_.push_back(peer);
+  if (notice.machine != before.standing.machine) {
+    // The slot that it had there may have a new tenant.
+    parts_.searcher.stop_shunning({before.standing.machine, peer.slot});
+    parts_.searcher.look_again(notice.machine);
+  }
+
+  if (is_quarantined && !before.is_quarantined()) {
+    parts_.peers[peer].last_removal = notice.quarantine;
+    if (before.messages > 0) to_set_aside_.push_back(peer);
+    parts_.claims.for_each_from(peer, [&](Claim& claim) {
+      if (claim.envelope.orphaned) return;
+      claim.state = Claim::State::set_aside;
+      claim.cause = notice.quarantine;
+    });
+  } else if (!is_quarantined && before.is_quarantined()) {
+    parts_.searcher.stop_shunning({notice.machine, peer.slot});
+    bring_back(peer, false);
+  } else if (notice.frees_orphans != 0) {
+    bring_back(peer, true);
+  }
+  if (notice.is_neglected != 0) fail_for_neglect(peer);
+  parts_.messages.report_if_drained(parts_.peers[peer]);
+}
+
+void PeerNews::apply(const wire::DiscardNotice& notice) {
+  set_messages_aside();
+  if (!parts_.peers.is_quarantined(notice.peer))
+    parts_.peers[notice.peer].last_removal = Cause::message_withdrawn;
+  const bool everywhere = notice.which == wire::Discarded::all;
+  const auto is_meant = [&](const Envelope& envelope) {
+    return envelope.source == notice.peer && !envelope.orphaned &&
+           notice.first <= envelope.sequence && envelope.sequence <= notice.last &&
+           (envelope.at_sender || notice.which != wire::Discarded::waiting);
+  };
+  for_contexts_of(notice.peer, [&](ContextQueues& queues) {
+    queues.for_all_messages([&](UnexpectedQueue& queue) {
+      if (!everywhere && &queue != queues.set_aside.get()) return;
+      for (const Envelope& envelope : queue.take_from({&notice.peer, 1}, is_meant))
+        drop(queues, queue, envelope, notice.cause);
+    });
+  });
+  parts_.claims.for_each_from(notice.peer, [&](Claim& claim) {
+    if (is_meant(claim.envelope) && (everywhere || claim.state == Claim::State::set_aside))
+      parts_.claims.drop(claim, notice.cause, Cause::message_withdrawn);
+  });
+}
+
+void PeerNews::apply(const wire::OrphanNotice& notice) {
+  parts_.output.host.seal(notice.peer);
+  set_messages_aside();
+  const auto orphan = [&](Envelope& envelope) { parts_.messages.orphan(envelope); };
+  for_contexts_of(notice.peer, [&](ContextQueues& queues) {
+    queues.for_all_messages(
+        [&](UnexpectedQueue& queue) { queue.for_each_from(notice.peer, orphan); });
+  });
+  parts_.claims.for_each_from(notice.peer, [&](Claim& claim) { orphan(claim.envelope); });
+}
+
+reserve::Vector<Context> PeerNews::interrupted_by(const wire::InterruptionNotice& notice) {
+  set_messages_aside();
+  reserve::Vector<Context> broken;
+  for_contexts_of(notice.peer, [&](ContextQueues& queues) {
+    if (queues.context.value < wire::private_contexts) return;
+    bool is_broken = false;
+    queues.for_all_messages([&](UnexpectedQueue& queue) {
+      queue.for_each_from(notice.peer, [&](const Envelope& envelope) {
+        is_broken |=
+            notice.by_leave != 0 || (!envelope.orphaned && envelope.sequence <= notice.last);
+      });
+    });
+    if (is_broken) broken.push_back(queues.context);
+  });
+  return broken;
+}
+
+void PeerNews::settle() {
+  set_messages_aside();
+  if (to_fail_.empty()) return;
+  for (const Context context : contexts_awaiting(std::exchange(to_fail_, {})))
+    fail_hopeless_receives(parts_.contexts[context]);
+}
+
+void PeerNews::set_messages_aside() {
+  if (to_set_aside_.empty()) return;
+  const reserve::Vector<wire::PeerId> peers = std::exchange(to_set_aside_, {});
+  const auto is_quarantined = [&](const Envelope& envelope) {
+    return !envelope.orphaned && parts_.peers.is_quarantined(envelope.source);
+  };
+  for (const Context context : parts_.contexts.concerning(peers)) {
+    ContextQueues& queues = parts_.contexts[context];
+    queues.for_receivable([&](UnexpectedQueue& queue) {
+      for (const Envelope& envelope : queue.take_from(peers, is_quarantined))
+        arrivals_.set_aside(queues, envelope);
+    });
+  }
+}
+
+void PeerNews::empty_out(ContextQueues& queues, Cause cause, std::uint64_t value) {
+  for (const PoolIndex index : queues.posted.all())
+    parts_.receives.fail({&queues, index}, cause, value);
+  queues.for_all_messages([&](UnexpectedQueue& queue) {
+    for (const Envelope& envelope : queue.take_if([](const Envelope&) { return true; }))
+      drop(queues, queue, envelope, cause, value);
+  });
+}
+
+/// For a message that has been taken from that queue.
+void PeerNews::drop(const ContextQueues& queues, const UnexpectedQueue& queue,
+                    const Envelope& envelope, Cause cause, std::uint64_t value) {
+  if (&queue == queues.set_aside.get()) --parts_.peers[envelope.source].set_aside;
+  parts_.messages.drop(envelope, cause, value);
+}
+
+std::optional<Obstacle> PeerNews::loss_of_member(Context context, std::uint64_t order) {
+  for (const wire::PeerId peer : parts_.peers.lost()) {
+    const wire::StandingNotice& standing = parts_.peers[peer].standing;
+    if (parts_.contexts.is_member(context, order, standing)) return Obstacle{standing.loss, peer};
+  }
+  return std::nullopt;
+}
+
+std::optional<Obstacle> PeerNews::neglected_sender(ContextQueues& queues,
+                                                   const PostedReceive& receive) {
+  for (const wire::PeerId peer : parts_.peers.neglected()) {
+    const Pattern pattern{peer, receive.pattern.tag, receive.pattern.ignore};
+    if (may_be_held_back(peer, queues.context, receive) ||
+        (queues.set_aside && queues.set_aside->find(pattern) != no_index)) {
+      return Obstacle{Cause::peer_returned, peer};
+    }
+  }
+  return std::nullopt;
+}
+
+void PeerNews::fail_hopeless_receives(ContextQueues& queues) {
+  fail_receives(queues, [&](const PostedReceive& receive) {
+    const Pattern& pattern = receive.pattern;
+    if (pattern.any_source()) return loss_of_member(queues.context, receive.order);
+    const Cause cause = parts_.peers[pattern.source].standing.obstacle;
+    return cause != Cause::none ? std::optional{Obstacle{cause, pattern.source}} : std::nullopt;
+  });
+}
+
+void PeerNews::fail_for_neglect(wire::PeerId peer) {
+  settle();
+  for (const Context context : contexts_awaiting({peer})) {
+    ContextQueues& queues = parts_.contexts[context];
+    if (queues.set_aside) {
+      queues.set_aside->for_each_from(
+          peer, [&](const Envelope& envelope) { arrivals_.fail_receives_for(queues, envelope); });
+    }
+    fail_receives(queues, [&](const PostedReceive& receive) {
+      const bool fails = receive.pattern.any_source() && may_be_held_back(peer, context, receive);
+      return fails ? std::optional{Obstacle{Cause::peer_returned, peer}} : std::nullopt;
+    });
+  }
+}
+
+/// Whether the peer's machine may hold back a message of it for that wildcard.
+bool PeerNews::may_be_held_back(wire::PeerId peer, Context context, const PostedReceive& receive) {
+  const wire::StandingNotice& standing = parts_.peers[peer].standing;
+  return parts_.searcher.is_searching(standing.machine) &&
+         parts_.contexts.is_member(context, receive.order, standing);
+}
+
+reserve::Vector<Context> PeerNews::contexts_awaiting(reserve::Vector<wire::PeerId> peers) {
+  const auto is_rank = [&](wire::PeerId peer) { return parts_.peers[peer].standing.is_rank != 0; };
+  if (std::ranges::any_of(peers, is_rank)) peers.push_back(wire::any_peer);
+  return parts_.contexts.concerning(peers);
+}
+
+/// Puts the messages that were set aside through matching again, in their order.
+void PeerNews::bring_back(wire::PeerId peer, bool only_orphans) {
+  const auto is_meant = [&](const Envelope& envelope) {
+    return envelope.source == peer && (envelope.orphaned || !only_orphans);
+  };
+  for_contexts_of(peer, [&](ContextQueues& queues) {
+    if (!queues.set_aside) return;
+    for (const Envelope& envelope : queues.set_aside->take_from({&peer, 1}, is_meant))
+      arrivals_.present(queues, envelope);
+    if (queues.set_aside->empty()) queues.set_aside.reset();
+  });
+  parts_.claims.for_each_from(peer, [&](Claim& claim) {
+    if (is_meant(claim.envelope)) claim.state = Claim::State::held;
+  });
+}
+
+}  // namespace orrery::core

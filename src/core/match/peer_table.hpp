@@ -1,0 +1,77 @@
+// What a matcher knows of the peers that it has had to do with.
+#pragma once
+
+#include <ranges>
+
+#include "base/pool.hpp"
+#include "core/match/hash_tables.hpp"
+#include "wire/rank_protocol.hpp"
+
+namespace orrery::core {
+
+struct Peer {
+  [[nodiscard]] bool is_quarantined() const { return standing.quarantine != Cause::none; }
+
+  wire::StandingNotice standing;  ///< As the agent has last told it.
+  Incarnation incarnation;        ///< Of its messages that are kept, other than orphans.
+  std::uint32_t messages = 0;     ///< Those that are kept.
+  std::uint32_t set_aside = 0;    ///< Of those, but without the claimed ones.
+  PoolIndex claims = no_index;    ///< The oldest of those that have had one of its messages.
+  Cause last_removal{};     ///< Why news has last taken its messages from the receivable ones.
+  bool is_watched = false;  ///< Whether a WatchCommand for it is still in force.
+};
+
+class PeerTable {
+ public:
+  /// The reference lasts until a peer is added.
+  Peer& operator[](wire::PeerId peer) {
+    if (peer != recent_name_ || recent_ == nullptr) {
+      const auto [entry, is_new] = peers_.try_emplace(peer.packed());
+      if (is_new) entry->second.standing = {.peer = peer, .machine = peer.machine};
+      recent_ = &entry->second;
+      recent_name_ = peer;
+    }
+    return *recent_;
+  }
+  bool is_quarantined(wire::PeerId peer) {
+    return quarantined_ > 0 && (*this)[peer].is_quarantined();
+  }
+
+  void set(const wire::StandingNotice& standing) {
+    Peer& peer = (*this)[standing.peer];
+    quarantined_ -= peer.is_quarantined() ? 1 : 0;
+    // The agent takes no lease for a peer that no receive may wait for.
+    if (peer.is_quarantined() || peer.standing.obstacle != Cause::none) peer.is_watched = false;
+    peer.standing = standing;
+    quarantined_ += peer.is_quarantined() ? 1 : 0;
+    mark(lost_, standing.peer, standing.loss != Cause::none);
+    mark(neglected_, standing.peer, standing.is_neglected != 0);
+    if (standing.is_forgotten == 0 || peer.messages > 0) return;
+    peers_.erase(standing.peer.packed());
+    recent_ = nullptr;
+  }
+
+  [[nodiscard]] auto all() const { return peers_ | std::views::values; }
+  [[nodiscard]] bool has_quarantined() const { return quarantined_ > 0; }
+  /// Those whose loss fails wildcard receives.
+  [[nodiscard]] const reserve::Set<wire::PeerId>& lost() const { return lost_; }
+  [[nodiscard]] const reserve::Set<wire::PeerId>& neglected() const { return neglected_; }
+
+ private:
+  static void mark(reserve::Set<wire::PeerId>& peers, wire::PeerId peer, bool is_in) {
+    if (is_in) {
+      peers.insert(peer);
+    } else {
+      peers.erase(peer);
+    }
+  }
+
+  reserve::HashMap<std::uint32_t, Peer> peers_;
+  Peer* recent_ = nullptr;
+  wire::PeerId recent_name_;
+  std::size_t quarantined_ = 0;
+  reserve::Set<wire::PeerId> lost_;
+  reserve::Set<wire::PeerId> neglected_;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,79 @@
+#include "core/match/stalls.hpp"
+
+namespace orrery::core {
+
+void Stalls::copied(wire::RequestId request, bool succeeded, ByteView payload) {
+  PendingCopy copy = parts_.deliveries.take_pending(request);
+  if (copy.claim) return parts_.claims.end_copy(copy, succeeded);
+  if (copy.queues == nullptr) {
+    if (!succeeded) copy.report.cause = Cause::bad_buffer;
+    return parts_.deliveries.conclude(copy.report, copy.envelope);
+  }
+  const SharedBytes room = std::exchange(copy.queues->stall->unfilled, nullptr);
+  if (room && (!succeeded || copy.queue->marked() == no_index)) copy_bytes(room.get(), payload);
+  end(copy, succeeded);
+}
+
+void Stalls::retry() {
+  for (const PendingCopy& copy : std::exchange(withheld_, {})) end(copy, false);
+}
+
+void Stalls::end(const PendingCopy& copy, bool succeeded) {
+  const PoolIndex message = copy.queue->marked();
+  if (message != no_index && succeeded) {
+    parts_.messages.release(copy.queue->take(message));
+    parts_.deliveries.conclude(copy.report, copy.envelope);
+  } else if (message != no_index) {
+    parts_.output.fail(copy.report.request, Cause::bad_buffer, copy.report.peer);
+  } else if (arrivals_.is_receiving() && parts_.peers[copy.report.peer].standing.is_withheld != 0) {
+    return withheld_.push_back(copy);
+  } else {
+    fail_without_message(copy);
+  }
+  copy.queues->stall->is_copying = false;
+  catch_up(*copy.queues);
+}
+
+void Stalls::fail_without_message(const PendingCopy& copy) {
+  const std::optional<std::uint64_t> blame = parts_.contexts.closure(copy.queues->context);
+  Cause cause = parts_.peers[copy.report.peer].last_removal;
+  if (blame) cause = Cause::group_broken;
+  if (!arrivals_.is_receiving()) cause = Cause::closed;
+  parts_.output.fail(copy.report.request, cause, copy.report.peer, blame.value_or(0));
+}
+
+void Stalls::catch_up(ContextQueues& queues) {
+  ContextStall& stall = *queues.stall;
+  WaitingReceives& receives = parts_.receives;
+  // The unexpected messages are older than the backlog, and only the new receives accept any.
+  for (; !stall.is_copying && !stall.receives.empty(); stall.receives.pop_front()) {
+    const auto position =
+        receives.find(stall.receives.front().request, stall.receives.front().order);
+    if (position.queues == nullptr) continue;
+    if (const PoolIndex found = queues.unexpected.find(position.receive().pattern);
+        found != no_index)
+      arrivals_.hand_over(receives.take(position), queues, queues.unexpected, found);
+  }
+  while (!stall.is_copying && !stall.backlog.empty()) {
+    const PoolIndex oldest = stall.backlog.oldest();
+    const Envelope& envelope = stall.backlog[oldest];
+    if (const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
+        found != no_index) {
+      arrivals_.hand_over(receives.take({&queues, found}), queues, stall.backlog, oldest);
+    } else {
+      arrivals_.keep(queues, stall.backlog.take(oldest));
+    }
+  }
+  if (stall.is_copying) return;
+
+  const reserve::Unique<ContextStall> ended = std::move(queues.stall);
+  // A leaver's last messages may have kept receives from failing, and have gone to others.
+  if (ended->has_spared_receives) news_.fail_hopeless_receives(queues);
+  for (const ContextStall::Receive& probe : ended->probes) {
+    const auto position = receives.find(probe.request, probe.order);
+    if (position.queues != nullptr) receives.fail(position, Cause::no_message);
+  }
+  for (const wire::MachineId machine : ended->bypassed) parts_.searcher.look_again(machine);
+}
+
+}  // namespace orrery::core

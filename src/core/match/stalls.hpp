@@ -1,0 +1,38 @@
+// Ends the copies that the host has left pending, and matches what had to wait for them.
+//
+// A buffer may have gone bad since its post, and must then take no long message whose send has
+// succeeded. So such a copy is tentative: the message stays in its queue, and nothing else matches
+// in that context until the outcome is known. Losses, leaves and cancels do not wait.
+//
+//             a long copy is pending              Matcher::copied
+//   matching ------------------------> stalled ------------------> catching up --> matching
+//                                         ^---- another is pending ----+
+#pragma once
+
+#include "core/match/peer_news.hpp"
+
+namespace orrery::core {
+
+class Stalls {
+ public:
+  Stalls(MatcherParts parts, Arrivals& arrivals, PeerNews& news)
+      : parts_(parts), arrivals_(arrivals), news_(news) {}
+
+  /// As `Matcher::copied`.
+  void copied(wire::RequestId request, bool succeeded, ByteView payload);
+  /// For the receives that had to wait for news which was withheld.
+  void retry();
+
+ private:
+  void end(const PendingCopy& copy, bool succeeded);
+  /// The receive takes no other message, as that might not cover what the copy has left behind.
+  void fail_without_message(const PendingCopy& copy);
+  void catch_up(ContextQueues& queues);
+
+  MatcherParts parts_;
+  Arrivals& arrivals_;
+  PeerNews& news_;
+  reserve::Vector<PendingCopy> withheld_;
+};
+
+}  // namespace orrery::core

@@ -1,0 +1,30 @@
+// The records that wait for room in a ring, in their writer's own memory.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "ipc/ring.hpp"
+
+namespace orrery::ipc {
+
+/// They lie in blocks, so that a long backlog is never copied, and its memory goes as it shrinks.
+class RingBacklog {
+ public:
+  [[nodiscard]] bool empty() const { return bytes_ == 0; }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+  /// The two parts make one record.
+  void append(ByteView head, ByteView tail);
+  /// Writes as many as fit, and publishes them. False if that was none.
+  bool move_into(RingWriter& ring);
+
+ private:
+  static constexpr std::size_t block_bytes = 64 * kibibyte;
+
+  std::size_t bytes_ = 0;
+  std::list<std::vector<std::byte>> blocks_;  ///< Each record follows its length.
+  std::size_t moved_bytes_ = 0;               ///< Of the first block.
+};
+
+}  // namespace orrery::ipc

@@ -1,0 +1,51 @@
+// The buffer-only sends of a session that have yet to finish, and the flushes that wait for them.
+#pragma once
+
+#include "rank/session/flush_ledger.hpp"
+#include "rank/session/request_table.hpp"
+
+namespace orrery::rank {
+
+/// It is used under the session's lock, except for `have_settled`.
+class BufferedSends {
+ public:
+  /// Then `add` allocates nothing for those requests.
+  void reserve(std::uint32_t requests) { senders_.resize(requests); }
+
+  /// For a send of the calling thread.
+  void add(RequestState& send) {
+    send.owner = Owner::flush;
+    send.mark = count_++;
+    senders_[send.id.value] = FlushLedger::this_thread();
+    unfinished_.push_back(send);
+  }
+  void note_finished(RequestState& send) {
+    if (send.cause != Cause::none) [[unlikely]] {
+      Error loss = send.error();
+      loss.operation = Operation::flush;
+      flushes_.note_loss(send.mark, loss, senders_[send.id.value]);
+    }
+    unfinished_.remove(send);
+    const RequestState* oldest = unfinished_.front();
+    settled_.store(oldest != nullptr ? oldest->mark : count_, std::memory_order_release);
+  }
+
+  /// The flush covers the sends so far.
+  void begin(FlushLedger::Flush& flush) {
+    flush.count = count_;
+    flushes_.begin(flush);
+  }
+  [[nodiscard]] bool have_settled(const FlushLedger::Flush& flush) const {
+    return settled_.load(std::memory_order_acquire) >= flush.count;
+  }
+  void end(const FlushLedger::Flush& flush) { flushes_.end(flush); }
+
+ private:
+  RequestList unfinished_;  ///< Oldest first.
+  std::uint64_t count_ = 0;
+  std::atomic<std::uint64_t> settled_ = 0;    ///< How many from the first have finished.
+  std::vector<FlushLedger::Thread> senders_;  ///< By request.
+  FlushLedger flushes_;
+};
+
+}  // namespace orrery::rank

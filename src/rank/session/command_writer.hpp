@@ -1,0 +1,57 @@
+// The way into the agent's command ring.
+#pragma once
+
+#include "base/descriptor.hpp"
+#include "ipc/channel.hpp"
+#include "ipc/ring_backlog.hpp"
+
+namespace orrery::rank {
+
+/// The application's commands wait until the ring has room. The matcher's can't, so they queue
+/// here. There are a few at most for each request and each message that the matcher holds.
+/// It is used under the session's lock.
+class CommandWriter {
+ public:
+  CommandWriter(ipc::Channel& channel, const Descriptor& doorbell)
+      : channel_(channel), doorbell_(doorbell), ring_(channel.commands) {}
+
+  /// Whether a command of that length would go straight into the ring.
+  bool has_room(std::size_t length) {
+    return (queued_.empty() || flush()) && ring_.has_room(length);
+  }
+  [[nodiscard]] bool has_unread() const {
+    return ring_.position() != channel_.commands.released.load(std::memory_order_relaxed);
+  }
+  bool backlog_below(std::size_t bytes) { return ring_.backlog_below(bytes); }
+
+  /// It allocates only if there is no room.
+  void write(ByteView command, ByteView payload = {}) {
+    if (is_closed_) return;
+    if (!queued_.empty() || !ring_.write_bytes(command, payload)) [[unlikely]] {
+      queue(command, payload);
+    }
+    wake_agent();
+  }
+  /// Moves queued commands into the ring. False if some are left.
+  bool flush();
+  /// Rings if the agent is in that state.
+  void wake_agent(ipc::AgentState from = ipc::AgentState::asleep);
+
+  /// The agent takes no command after a leave, so later ones are dropped.
+  void close() { is_closed_ = true; }
+  /// The same for an agent that is lost, which won't take the queued ones either.
+  void abandon();
+  /// For its successor, whose ring is at the same address.
+  void start_over();
+
+ private:
+  void queue(ByteView command, ByteView payload);
+
+  ipc::Channel& channel_;
+  const Descriptor& doorbell_;
+  ipc::RingWriter ring_;
+  bool is_closed_ = false;
+  ipc::RingBacklog queued_;
+};
+
+}  // namespace orrery::rank

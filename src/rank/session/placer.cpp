@@ -1,0 +1,120 @@
+#include "rank/session/placer.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "rank/memory/fault_guard.hpp"
+
+namespace orrery::rank {
+namespace {
+
+bool share_a_page(wire::Extent one, wire::Extent other) {
+  const auto begins_after = [](wire::Extent later, wire::Extent earlier) {
+    return later.address / page_bytes > (earlier.address + earlier.length - 1) / page_bytes;
+  };
+  return !begins_after(one, other) && !begins_after(other, one);
+}
+
+/// For a buffer within `wire::payload_limit`. One that is not mapped fails at once, so it has none.
+bool has_absent_page(wire::Extent buffer) {
+  const std::uint64_t lead = buffer.address % static_cast<std::uint64_t>(::getpagesize());
+  std::array<unsigned char, wire::payload_limit / page_bytes + 1> resident{};
+  resident.fill(1);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return ::mincore(reinterpret_cast<void*>(buffer.address - lead),
+                   lead + std::min<std::uint64_t>(buffer.length, wire::payload_limit),
+                   resident.data()) == 0 &&
+         std::ranges::any_of(resident, [](unsigned char page) { return (page & 1) == 0; });
+}
+
+bool copy_to(std::uint64_t address, ByteView bytes) {
+  return guarded_copy(reinterpret_cast<std::byte*>(address), bytes);
+}
+
+}  // namespace
+
+/// Without memory to keep the payload in, any thread copies it at once.
+Placer::Copy Placer::place(const wire::CompletionReport& report, ByteView payload,
+                           std::size_t length, bool is_matchers) {
+  if ((caller_ != Caller::application || may_be_slow({report.address, length})) &&
+      holdback_.add_payload(report, payload, length, is_matchers)) {
+    return Copy::pending;
+  }
+  return copy_to(report.address, payload.first(length)) ? Copy::done : Copy::bad_buffer;
+}
+
+/// A post touches the first `wire::inline_limit` of its buffer. So the kernel is asked about a
+/// short one only while another page may be proving slow.
+bool Placer::may_be_slow(wire::Extent buffer) {
+  if (!placing_) return buffer.length > wire::inline_limit && has_absent_page(buffer);
+  const Holdback::Payload& other = holdback_.oldest_payload();
+  return share_a_page({other.report.address, other.length}, buffer) || has_absent_page(buffer);
+}
+
+void Placer::pass_on(wire::CompletionReport report, ByteView payload) {
+  const Copy outcome = place(report, payload, payload.size(), false);
+  if (outcome == Copy::bad_buffer) report.cause = Cause::bad_buffer;
+  if (outcome != Copy::pending) pass_on(report);
+}
+
+void Placer::pass_on(const wire::PeerReport& report) {
+  if (holdback_.empty() && caller_ != Caller::watchdog) return sink_.take_peer_report(report);
+  sink_.foresee(report);
+  holdback_.add_report(report);
+  has_unjudged_ = true;
+}
+
+bool Placer::holds(const wire::CompletionReport& report) {
+  // Its place in the order is that of its payload, which is the oldest.
+  if (report.request == placing_ && holdback_.oldest_payload().holds_news) return false;
+  if (!has_unjudged_ && caller_ != Caller::watchdog) return holdback_.holds(report);
+  holdback_.add_report(report);
+  has_unjudged_ = true;
+  return true;
+}
+
+void Placer::release() {
+  has_unjudged_ = false;
+  holdback_.release([this](const Holdback::Entry& entry) {
+    if (const auto* news = std::get_if<wire::PeerReport>(&entry))
+      return sink_.take_peer_report(*news);
+    sink_.take_completion(std::get<wire::CompletionReport>(entry));
+  });
+}
+
+void Placer::place_next(std::unique_lock<SpinLock>& held, Copied copied) {
+  if (has_unjudged_) release();
+  if (holdback_.empty()) return;
+  const Holdback::Payload& payload = holdback_.oldest_payload();
+  wire::CompletionReport report = payload.report;
+  placing_ = report.request;
+  ++copies_;
+
+  held.unlock();
+  const bool succeeded = copy_to(report.address, ByteView{payload.bytes}.first(payload.length));
+  held.lock();
+
+  if (std::exchange(places_in_vain_, false)) {
+    sink_.take_completion({.cause = Cause::agent_lost, .request = report.request});
+  } else if (payload.is_matchers) {
+    copied(report.request, succeeded, payload.bytes);
+  } else {
+    if (!succeeded) report.cause = Cause::bad_buffer;
+    sink_.take_completion(report);
+  }
+  placing_.reset();
+  holdback_.remove_oldest_payload();
+  release();
+}
+
+void Placer::abandon() {
+  places_in_vain_ = placing_.has_value();
+  has_unjudged_ = false;
+  holdback_.truncate(placing_ ? 1 : 0);
+  // The request is going to fail, so the next agent's news of its source need not wait for it.
+  if (placing_) holdback_.oldest_payload().holds_news = false;
+}
+
+}  // namespace orrery::rank
