@@ -55,4 +55,7 @@ Waiting ranks lent their cores only in the second.
 The reference step has lost 3.5 ms of 415. The guess was that the progress thread's wake-ups cost that, but calling it after 16 ms instead of 4 gave 11.8, 14.0 and 43.
 What is left to blame, without a measurement, is that the rank now does the matching and copying which the agent did on a spare core.
 
+On a host that other work kept fully busy, a loop of 64 operations at a time gave these medians, over seven runs: 66 to 125 ns to post a receive, 14 to 27 ns to wait for a finished one and drop it,
+93 to 206 ns for the whole receive of an unexpected message, and 86 to 160 ns for a probe that finds nothing. A profile blamed three stalled loads in copying the completion. Filling it in place gained nothing that alternating runs could show.
+
 All threads of an endpoint share its one lock and its one matcher. Their total rate is therefore about one thread's, and a thread that needs more opens an endpoint of its own.

@@ -4,6 +4,8 @@
 # Cause: That thread copies without the session's lock, so other threads take later reports meanwhile.
 . "$(dirname "$0")/../../lib.sh"
 native ranks.cpp
+native block.cpp
+timeout 60 "$orrery" run --machines 2 -- "$work/block" < /dev/null > "$work/passing" 2>&1 &
 for victim in sender bystander agent nobody; do
   timeout 60 "$orrery" run --machines 3 --on-failure continue -- "$work/ranks" $victim < /dev/null > "$work/$victim" 2>&1 &
 done
@@ -13,4 +15,5 @@ for victim in sender bystander agent nobody; do
   grep -q '^unexpected: no userfaultfd' "$work/$victim" && cannot "there is no userfaultfd"
   grep -q '^finished' "$work/$victim" || broken "when the $victim died, rank 0 did not finish: $(tail -1 "$work/$victim")"
 done
+grep -q '^passed' "$work/passing" || broken "a block did not pass a stuck payload: $(tail -1 "$work/passing")"
 held "only the sender's own loss waited for a stuck payload"
