@@ -56,7 +56,8 @@ class PlacerTest : public testing::Test, ReportSink {
   std::array<std::uint32_t, 10> buffers{};
   std::vector<std::uint32_t> taken;
   std::vector<std::uint32_t> foreseen;
-  SpinLock lock;
+  std::atomic<std::uint32_t> progress_wanted = 0;
+  SessionLock lock{progress_wanted};
   Placer placer{*this};
 };
 

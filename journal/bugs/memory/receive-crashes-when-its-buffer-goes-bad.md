@@ -12,6 +12,6 @@ about 8 us for each small message, where promise 5 allows 1.
 
 **Cost.** One system call for each page of a payload that the library copies.
 
-**Test.** `BadInput.ASmallReceiveWhoseBufferHasGoneBadSaysWhichMessageIsLost`.
+**Test.** `BadInput.ASmallReceiveWhoseBufferHasGoneBadLeavesItsMessageOrSaysThatItIsLost`.
 
 **Found by.** The developer, while trying to break the fix for bad buffers.

@@ -84,7 +84,7 @@ void Placer::release() {
   });
 }
 
-void Placer::place_next(std::unique_lock<SpinLock>& held, Copied copied) {
+void Placer::place_next(std::unique_lock<SessionLock>& held, Copied copied) {
   if (has_unjudged_) release();
   if (holdback_.empty()) return;
   const Holdback::Payload& payload = holdback_.oldest_payload();

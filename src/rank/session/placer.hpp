@@ -8,7 +8,7 @@
 
 #include "core/match/matcher_host.hpp"
 #include "rank/session/holdback.hpp"
-#include "rank/session/spin_lock.hpp"
+#include "rank/session/session_lock.hpp"
 
 namespace orrery::rank {
 
@@ -66,7 +66,7 @@ class Placer {
   /// Whether the progress thread has work here.
   [[nodiscard]] bool has_work() const { return !holdback_.empty(); }
   /// For that thread. It puts the lock down while it copies the oldest payload.
-  void place_next(std::unique_lock<SpinLock>& held, Copied copied);
+  void place_next(std::unique_lock<SessionLock>& held, Copied copied);
   /// The request whose payload it is copying. Nothing else may finish that.
   [[nodiscard]] std::optional<wire::RequestId> placing() const { return placing_; }
   /// Counts the copies that it has begun.

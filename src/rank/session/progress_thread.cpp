@@ -10,7 +10,7 @@ Outcome<> ProgressThread::start(std::function<Duration()> work) {
   const auto body = [this, work = std::move(work)] {
     ask_for_short_time_slices(copying_time_slice);
     for (Duration pause = 1h; !stopping_; pause = work()) {
-      ipc::sleep_on(channel_.progress_wanted, 0, pause);
+      if (pause > 0ns) ipc::sleep_on(channel_.progress_wanted, 0, pause);
       channel_.progress_wanted.exchange(0);
     }
   };

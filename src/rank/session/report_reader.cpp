@@ -6,9 +6,10 @@
 
 namespace orrery::rank {
 
-ReportReader::ReportReader(ipc::Channel& channel, const Descriptor& socket, CommandWriter& commands,
-                           ReportSink& sink)
+ReportReader::ReportReader(ipc::Channel& channel, SessionLock& lock, const Descriptor& socket,
+                           CommandWriter& commands, ReportSink& sink)
     : channel_(channel),
+      lock_(lock),
       socket_(socket),
       commands_(commands),
       ring_(channel.reports),
@@ -71,10 +72,10 @@ void ReportReader::take_record(ByteView record) {
 void ReportReader::settle(Caller caller) {
   if (caller != Caller::watchdog && placer_.has_unjudged_reports()) placer_.release();
   if (caller != Caller::progress_thread && placer_.has_work() && !placer_.placing())
-    channel_.call_progress_thread();
+    lock_.call_progress_thread();
 }
 
-void ReportReader::place_next(std::unique_lock<SpinLock>& held) {
+void ReportReader::place_next(std::unique_lock<SessionLock>& held) {
   placer_.place_next(held, [this](wire::RequestId request, bool succeeded, ByteView payload) {
     placer_.set_caller(Caller::progress_thread);
     run_matcher([&] { matcher_->copied(request, succeeded, payload); });

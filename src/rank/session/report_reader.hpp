@@ -26,8 +26,8 @@ class ReportReader final : core::MatcherHost, core::Recorder {
   static constexpr std::size_t batch_records = 32;
 
   /// `socket` is the one to the present agent.
-  ReportReader(ipc::Channel& channel, const Descriptor& socket, CommandWriter& commands,
-               ReportSink& sink);
+  ReportReader(ipc::Channel& channel, SessionLock& lock, const Descriptor& socket,
+               CommandWriter& commands, ReportSink& sink);
 
   /// For each agent in turn. Their rings are at the same address.
   void start(const wire::AttachReply& agent);
@@ -53,7 +53,7 @@ class ReportReader final : core::MatcherHost, core::Recorder {
 
   [[nodiscard]] const Placer& placer() const { return placer_; }
   /// For the progress thread. It puts the lock down meanwhile.
-  void place_next(std::unique_lock<SpinLock>& held);
+  void place_next(std::unique_lock<SessionLock>& held);
 
   StatusWriter& status() { return status_; }
   /// Whether the matcher has run since `list_messages`. Any thread may ask.
@@ -85,6 +85,7 @@ class ReportReader final : core::MatcherHost, core::Recorder {
   alignas(cache_line_bytes) std::atomic<std::uint32_t*> polled_word_;
 
   alignas(cache_line_bytes) ipc::Channel& channel_;
+  SessionLock& lock_;
   const Descriptor& socket_;
   CommandWriter& commands_;
   ipc::RingReader ring_;

@@ -23,8 +23,8 @@
 #include "rank/session/progress_thread.hpp"
 #include "rank/session/report_reader.hpp"
 #include "rank/session/request_table.hpp"
+#include "rank/session/session_lock.hpp"
 #include "rank/session/sightings.hpp"
-#include "rank/session/spin_lock.hpp"
 #include "rank/session/task_queue.hpp"
 #include "rank/session/watchdog.hpp"
 #include "wire/closed_contexts.hpp"
@@ -51,7 +51,7 @@ struct Intent {
 
 class Session final : ReportSink {
  public:
-  using Lock = std::unique_lock<SpinLock>;
+  using Lock = std::unique_lock<SessionLock>;
   using Locator = std::function<Outcome<bootstrap::Placement>()>;
 
   /// Sleepers are woken, so this only limits the harm of an agent that forgets to.
@@ -380,7 +380,7 @@ class Session final : ReportSink {
   std::atomic<Epoch> epoch_;
   ChannelView channel_;
 
-  alignas(cache_line_bytes) SpinLock lock_;
+  alignas(cache_line_bytes) SessionLock lock_{channel_->progress_wanted};
   CommandWriter commands_{*channel_, attachment_.doorbell};
   RequestTable requests_;
   std::size_t handle_count_ = 0;
@@ -432,7 +432,7 @@ class Session final : ReportSink {
   Enrolled enrolled_;
   std::mutex leave_mutex_;
   Result<> leave_result_;  ///< Under that mutex.
-  ReportReader reports_{*channel_, attachment_.socket, commands_, *this};
+  ReportReader reports_{*channel_, lock_, attachment_.socket, commands_, *this};
   ProgressThread progress_thread_{*channel_};
   Watchdog watchdog_;
 };

@@ -50,7 +50,7 @@ void Session::advance_due_tasks(Lock& held) {
 }
 
 void Session::delegate_due_tasks() {
-  if (tasks_.has_due() && !tasks_.is_advancing()) channel_->call_progress_thread();
+  if (tasks_.has_due() && !tasks_.is_advancing()) lock_.call_progress_thread();
 }
 
 void Session::finish_tasks(Lock& held) {
