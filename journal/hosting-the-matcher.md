@@ -23,6 +23,9 @@ A thread that tests in a loop sets no such word. So each look sets a flag, and t
 The progress thread copies every payload without the lock. An application's thread copies under it, as a second round of locking would be paid by every message. The post has touched the first 8 KB.
 For a longer payload it asks `mincore`, and leaves the copy to the progress thread if a page is absent. A single-threaded program therefore still gets its errors while a page is stuck.
 
+That hand-over first woke the progress thread under the lock. It took the caller's core and spun, so 16 KB into untouched memory took 148 and 162 us one way, on two cores of a busy host. Waking it after the unlock gave 35 and 36 us.
+With the matcher in the agent it was 31 to 35. Touched memory takes 15 us instead of 24.
+
 While the progress thread is stuck, the watchdog runs the matcher, so that blocks are still fetched. It copies nothing and finishes no request. A second progress thread would have done more, at the price of a thread for every endpoint.
 
 ## Status
