@@ -97,6 +97,7 @@ void Network::give_up_lanes(Instant now) {
 /// Only a new connection gets past a slice in a socket, so that waits until it has paid.
 void Network::watch_lanes(Instant now) {
   constexpr int round_trips_to_reconnect = 8;
+  bulk_lanes_.workers().pass_by_late_workers(now);
   for (const auto& [lane, time] : bulk_lanes_.watch().look(now)) {
     const core::Machine& machine = engine_.directory()[lane->machine()];
     if (engine_.directory().is_self(machine)) {

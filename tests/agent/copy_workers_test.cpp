@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <map>
 
 namespace orrery::agent {
@@ -43,6 +44,46 @@ TEST_F(CopyWorkersOnFourCores, AWaitingRanksCoreTakesItAll) {
   cores.set_waiting(CoreSet().set(first_core + 2));
   EXPECT_EQ(take_turns(300).size(), 1);
   for (const Cores::Index core : {0, 1, 3}) EXPECT_EQ(cores.cost_of(core), 0ns);
+}
+
+/// Six ready lanes, none of whose turns ends before all have begun.
+class CopyWorkersOnEightCores : public testing::Test {
+ protected:
+  static constexpr std::size_t lane_count = 6;
+
+  CopyWorkersOnEightCores() {
+    for (Descriptor& lane : lanes) {
+      lane = make_doorbell();
+      board.poller.watch(lane, EPOLLOUT | EPOLLONESHOT, {Source::lane});
+    }
+  }
+
+  const CoreSet all = CoreSet(0xff) << (CPU_SETSIZE - 8);
+  Cores cores{wire::CoreLayout::full, all};
+  LaneBoard board;
+  std::array<Descriptor, lane_count> lanes;
+  std::latch begun{lane_count};
+  CopyWorkers workers{cores, board, [this](std::uint64_t, ByteSpan, int) {
+                        begun.arrive_and_wait();
+                        return Lane::Turn{};
+                      }};
+};
+
+TEST_F(CopyWorkersOnEightCores, OnlyAFewInterruptComputingRanksUnlessThoseAreHeldUp) {
+  workers.dispatch();
+  EXPECT_TRUE(workers.has_backlog());
+  while (!begun.try_wait()) {
+    workers.pass_by_late_workers(Clock::now());
+    std::this_thread::yield();
+  }
+  EXPECT_FALSE(workers.has_backlog());
+}
+
+TEST_F(CopyWorkersOnEightCores, AnyNumberUseTheCoresOfWaitingRanks) {
+  cores.set_waiting(all);
+  workers.dispatch();
+  EXPECT_FALSE(workers.has_backlog());
+  begun.wait();
 }
 
 TEST(CopyWorkers, TheControlThreadTakesAStalledLaneButNeverWaitsForItsOwnLicence) {

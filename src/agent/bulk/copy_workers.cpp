@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include "base/threads.hpp"
+#include "ipc/channel.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -13,6 +14,11 @@ constexpr std::size_t worker_piece_bytes = 256 * kibibyte;
 constexpr int pieces_per_turn = 4;
 /// A turn that has taken this long is waiting for a rank's memory, and may go on doing so.
 constexpr Duration longest_turn = 40ms;
+/// One each for sending, receiving and copying within the machine, and more on a larger machine.
+constexpr std::size_t least_at_once = 3;
+constexpr std::size_t cores_per_worker_at_once = 4;
+/// A worker that has had its lane for this long is waiting for a page or a core, and not copying.
+constexpr Duration late_after = 3ms;
 
 }  // namespace
 
@@ -22,7 +28,7 @@ CopyWorkers::~CopyWorkers() {
     stopping_ = true;
     for (Worker& worker : workers_) worker.state = Worker::State::stopped;
   }
-  for (Worker& worker : workers_) worker.state.notify_one();
+  for (Worker& worker : workers_) ipc::wake_all_on(worker.state);
   for (Worker& worker : workers_) worker.thread.join();
 }
 
@@ -79,7 +85,8 @@ void CopyWorkers::run(Worker& worker) {
   ask_for_short_time_slices(copying_time_slice);
   std::vector<std::byte> scratch;
   for (Duration used = thread_cpu_time();;) {
-    worker.state.wait(Worker::State::free);
+    while (worker.state == Worker::State::free)
+      ipc::sleep_on(worker.state, Worker::State::free, 1h);
     if (worker.state == Worker::State::stopped) return;
     while (!board_.is_licensed()) std::this_thread::sleep_for(1ms);
     scratch.resize(worker_piece_bytes);
@@ -104,17 +111,33 @@ void CopyWorkers::hand_out(Worker* finished, std::optional<std::uint64_t> still_
       finished->state = Worker::State::free;
       cores_.set_copying(finished->core, false);
     }
+    const Instant now = Clock::now();
+    limited_until_.store(Instant::max(), std::memory_order_relaxed);
     for (Worker* next = nullptr; !ready_.empty() && (next = cheapest_free(finished)) != nullptr;) {
+      if (!cores_.is_idle(next->core) && has_enough_at_work(now)) {
+        limited_until_.store(now + late_after, std::memory_order_relaxed);
+        break;
+      }
       next->lane = ready_.front();
       ready_.pop_front();
-      next->assigned_at = Clock::now();
+      next->assigned_at = now;
       next->state = Worker::State::assigned;
       cores_.set_copying(next->core, true);
       assigned.push_back(next);
     }
     has_backlog_.store(!ready_.empty(), std::memory_order_relaxed);
   }
-  for (Worker* worker : assigned) worker->state.notify_one();
+  for (Worker* worker : assigned) {
+    if (worker != finished) ipc::wake_all_on(worker->state);
+  }
+}
+
+bool CopyWorkers::has_enough_at_work(Instant now) const {
+  const auto at_work = std::ranges::count_if(workers_, [&](const Worker& worker) {
+    return worker.state == Worker::State::assigned && now - worker.assigned_at.load() < late_after;
+  });
+  return std::cmp_greater_equal(at_work,
+                                std::max(least_at_once, cores_.size() / cores_per_worker_at_once));
 }
 
 /// Null if there is none. The worker that is `awake` needs no wake-up, and so is preferred a

@@ -3,6 +3,9 @@
 // A lane that is ready waits in one queue, and its next turn goes to the free worker whose core
 // costs the ranks least. Workers never wait on sockets themselves. The control thread finds ready
 // lanes in its rounds, and so does a worker that has finished a turn.
+//
+// Copies are bound by memory, so many at once each take longer, and the ranks lose more in all.
+// Only a few workers are therefore taken from computing ranks at a time.
 #pragma once
 
 #include <deque>
@@ -31,6 +34,10 @@ class CopyWorkers {
   bool start();
   /// Hands the lanes that are ready to the workers that are free, after a `start`.
   void dispatch();
+  /// Hands out the lanes that wait only for workers which have since turned out to be held up.
+  void pass_by_late_workers(Instant now) {
+    if (now >= limited_until_.load(std::memory_order_relaxed)) hand_out(nullptr, std::nullopt);
+  }
 
   /// Whether a lane is ready that no worker was free for.
   [[nodiscard]] bool has_backlog() const { return has_backlog_.load(std::memory_order_relaxed); }
@@ -44,11 +51,13 @@ class CopyWorkers {
 
  private:
   struct Worker {
-    enum class State : std::uint32_t { free, assigned, stopped };
+    enum State : std::uint32_t { free, assigned, stopped };
 
     Cores::Index core = 0;
     std::uint64_t lane = 0;
-    std::atomic<State> state = State::free;
+    /// A futex. `std::atomic::wait` would yield first, and a worker that has yielded to a computing
+    /// rank can't be woken until that has used up its time slice.
+    std::atomic<std::uint32_t> state = State::free;
     std::atomic<Instant> assigned_at{};
     std::jthread thread;
   };
@@ -56,12 +65,15 @@ class CopyWorkers {
   bool start_another();
   void run(Worker& worker);
   void hand_out(Worker* finished, std::optional<std::uint64_t> still_ready);
+  [[nodiscard]] bool has_enough_at_work(Instant now) const;
   Worker* cheapest_free(const Worker* awake);
 
   Cores& cores_;
   const LaneBoard& board_;
   const Work work_;
   std::atomic<bool> has_backlog_ = false;
+  /// If a lane waits only because enough workers are at work: by when all of those are late.
+  std::atomic<Instant> limited_until_ = Instant::max();
 
   std::mutex mutex_;                 ///< Held in no system call but a thread's start.
   std::deque<std::uint64_t> ready_;  ///< Holds each lane at most once.
