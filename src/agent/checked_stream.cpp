@@ -29,7 +29,9 @@ std::size_t CheckedWriter::send(const Descriptor& socket, ByteView bytes) {
         bytes.subspan(taken, std::min(bytes.size() - taken, longest_record(count_)));
     const auto header = RecordHeader::of(content, static_cast<std::uint32_t>(count_++));
     const std::array parts{bytes_of(header), content};
-    std::size_t sent = os::send_parts(socket, parts).value_or(0);
+    // Otherwise the end of each record would leave as a short segment of its own.
+    const int flags = taken + content.size() < bytes.size() ? MSG_MORE : 0;
+    std::size_t sent = os::send_parts(socket, parts, flags).value_or(0);
     for (const ByteView part : parts) {
       if (sent < part.size()) unsent_.append(part.subspan(sent));
       sent -= std::min(sent, part.size());

@@ -277,9 +277,11 @@ std::optional<std::size_t> receive_some(const Descriptor& socket, ByteSpan bytes
   return moved(::recv(socket.get(), bytes.data(), bytes.size(), 0));
 }
 
-std::optional<std::size_t> send_parts(const Descriptor& socket, std::span<const ByteView> parts) {
-  return move_parts(
-      parts, [&](msghdr* message) { return ::sendmsg(socket.get(), message, MSG_NOSIGNAL); });
+std::optional<std::size_t> send_parts(const Descriptor& socket, std::span<const ByteView> parts,
+                                      int flags) {
+  return move_parts(parts, [&](msghdr* message) {
+    return ::sendmsg(socket.get(), message, MSG_NOSIGNAL | flags);
+  });
 }
 
 std::optional<std::size_t> receive_parts(const Descriptor& socket,
