@@ -113,6 +113,13 @@ Endpoint& CopyQueue::end_batch(CopyBatch& batch, Instant now) {
   return endpoint;
 }
 
+SharedBytes CopyQueue::share_bytes_of(const Copy& ended) const {
+  const auto found = std::ranges::find(ended_, ended.bytes.data(), [&](PoolIndex index) {
+    return entries_[index].long_bytes.get();
+  });
+  return found != ended_.end() ? entries_[*found].long_bytes : nullptr;
+}
+
 void CopyQueue::trim() {
   long_buffers_.trim();
   if (!entries_.empty() || buffers_.size() <= idle_buffers_kept) return;

@@ -104,6 +104,9 @@ class CopyQueue {
   CopyBatch* begin_batch(Instant now);
   /// Tells the clients, and returns the batch's endpoint.
   Endpoint& end_batch(CopyBatch& batch, Instant now);
+  /// For a client that is being told of this read: its buffer, to be given to `write` as it is.
+  /// Null if the read is short.
+  [[nodiscard]] SharedBytes share_bytes_of(const Copy& ended) const;
   /// Gives back the memory that a burst took.
   void trim();
 

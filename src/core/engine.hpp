@@ -279,8 +279,8 @@ class Engine final : LinkObserver {
                      {tickets_, admission_, backpressure_, collector_, standings_}};
   Rendezvous rendezvous_{environment_, directory_, links_, endpoints_,
                          tickets_,     collector_, puller_};
-  Responder responder_{environment_, directory_, links_,  endpoints_,
-                       pins_,        regions_,   sender_, egress_};
+  Responder responder_{environment_, directory_, links_,  endpoints_, pins_,
+                       regions_,     sender_,    egress_, puller_};
   AccessResponder accesses_{environment_, directory_, links_,   endpoints_,
                             regions_,     puller_,    receiver_};
   Quarantines quarantines_{environment_, directory_, endpoints_, standings_, accesses_};

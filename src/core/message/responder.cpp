@@ -13,7 +13,7 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
 
 Responder::Responder(Environment& environment, Directory& directory, Links& links,
                      Endpoints& endpoints, PinCache& pins, Regions& regions, Sender& sender,
-                     EgressScheduler& egress)
+                     EgressScheduler& egress, Puller& puller)
     : environment_(environment),
       directory_(directory),
       links_(links),
@@ -21,7 +21,8 @@ Responder::Responder(Environment& environment, Directory& directory, Links& link
       pins_(pins),
       regions_(regions),
       sender_(sender),
-      egress_(egress) {}
+      egress_(egress),
+      puller_(puller) {}
 
 bool Responder::receive(Machine& machine, const wire::FetchFrame& frame) {
   const bool in_stream = frame.protocol == Protocol::eager;

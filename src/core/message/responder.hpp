@@ -12,6 +12,7 @@
 #include "core/message/answer_queue.hpp"
 #include "core/message/collection_window.hpp"
 #include "core/pacing/egress_scheduler.hpp"
+#include "core/transfer/puller.hpp"
 #include "core/transfer/regions.hpp"
 
 namespace orrery::core {
@@ -23,7 +24,8 @@ class Responder final : CopyClient {
   static constexpr std::size_t slice_limit = std::size_t{1} << 20;
 
   Responder(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-            PinCache& pins, Regions& regions, Sender& sender, EgressScheduler& egress);
+            PinCache& pins, Regions& regions, Sender& sender, EgressScheduler& egress,
+            Puller& puller);
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::FetchFrame& frame);
@@ -81,7 +83,7 @@ class Responder final : CopyClient {
   void review_reads();
   void declare_late(Read& read);
   [[nodiscard]] Cause obstacle_to(const Read& read);
-  void answer(Read& read, Cause cause, ByteView bytes = {});
+  void answer(Read& read, Cause cause, ByteView bytes = {}, SharedBytes shared = nullptr);
   void end_read(PoolIndex token);
 
   Environment& environment_;
@@ -92,6 +94,7 @@ class Responder final : CopyClient {
   Regions& regions_;
   Sender& sender_;
   EgressScheduler& egress_;
+  Puller& puller_;
   std::map<wire::MachineId, std::map<std::uint64_t, Source>> on_lanes_;  ///< By slice ACK.
   /// Those that a closed lane may still be reading, by slice ACK.
   std::map<std::uint64_t, Source> stranded_;

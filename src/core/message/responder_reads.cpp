@@ -24,7 +24,7 @@ void Responder::copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) {
       sender_.fail_unreadable(read.source.operation);
     }
   }
-  answer(read, cause, copy.bytes);
+  answer(read, cause, copy.bytes, endpoints_.copies().share_bytes_of(copy));
   end_read(token);
 }
 
@@ -70,8 +70,9 @@ Cause Responder::obstacle_to(const Read& read) {
   return regions_.is_open(source.key) ? Cause::none : Cause::bad_key;
 }
 
-/// Unless it has had its answer, or can get none.
-void Responder::answer(Read& read, Cause cause, ByteView bytes) {
+/// Unless it has had its answer, or can get none. Within this machine, bytes in a `shared` buffer
+/// go straight to the puller, which saves their copies into the stream and out of it.
+void Responder::answer(Read& read, Cause cause, ByteView bytes, SharedBytes shared) {
   if (read.machine == nullptr) return;
   if (read.is_late) {
     const auto late = late_reads_.find({read.source.owner, read.machine->id});
@@ -82,9 +83,14 @@ void Responder::answer(Read& read, Cause cause, ByteView bytes) {
   } else if (read.is_paced) {
     answers_.at(read.machine->id).give_back(read.source.memory.length);
   }
-  cause == Cause::none
-      ? send_in_stream(read, bytes)
-      : links_.reply(*read.machine, wire::DataFrame{.cause = cause, .slice = read.frame.slice});
+  if (cause != Cause::none) {
+    links_.reply(*read.machine, wire::DataFrame{.cause = cause, .slice = read.frame.slice});
+  } else if (shared && directory_.is_self(*read.machine) &&
+             read.frame.transfers != wire::collecting) {
+    puller_.receive_shared(*read.machine, {.slice = read.frame.slice}, bytes, std::move(shared));
+  } else {
+    send_in_stream(read, bytes);
+  }
   read.machine = nullptr;
 }
 

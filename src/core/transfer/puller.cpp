@@ -84,7 +84,8 @@ void Puller::drop(PoolIndex index) {
   abort(std::vector{index}, Cause::cancelled);
 }
 
-bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
+bool Puller::receive_shared(Machine& machine, const wire::DataFrame& frame, ByteView payload,
+                            SharedBytes shared) {
   Route& route = route_from(machine.id);
   const auto found = route.slices.find(frame.slice);
   if (found == route.slices.end()) return true;  // It was interrupted, and asked for again.
@@ -101,7 +102,7 @@ bool Puller::receive(Machine& machine, const wire::DataFrame& frame, ByteView pa
   }
   if (frame.cause == Cause::none) {
     if (!slice.in_stream || payload.size() != slice.range.length) return false;
-    place(route, frame.slice, payload);
+    place(route, frame.slice, payload, std::move(shared));
     return true;
   }
   if (route.awaited == slice.transfer) route.end_stall();

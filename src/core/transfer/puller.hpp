@@ -50,7 +50,12 @@ class Puller final : CopyClient {
   void drop(PoolIndex index);
 
   /// False if the peer has broken the protocol.
-  bool receive(Machine& machine, const wire::DataFrame& frame, ByteView payload);
+  bool receive(Machine& machine, const wire::DataFrame& frame, ByteView payload) {
+    return receive_shared(machine, frame, payload, nullptr);
+  }
+  /// The same, but a payload that lies in the buffer `shared` is stored from there.
+  bool receive_shared(Machine& machine, const wire::DataFrame& frame, ByteView payload,
+                      SharedBytes shared);
   void landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered);
 
   /// The slice, from this machine, gives up its share of the window. Until it has landed, no other
@@ -240,8 +245,8 @@ class Puller final : CopyClient {
   void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
 
   // In puller_landing.cpp.
-  void place(Route& route, wire::SliceId id, ByteView payload);
-  void land(PoolIndex index, std::uint64_t offset, ByteView payload);
+  void place(Route& route, wire::SliceId id, ByteView payload, SharedBytes shared);
+  void land(PoolIndex index, std::uint64_t offset, ByteView payload, SharedBytes shared = nullptr);
   void copied(Endpoint& endpoint, PoolIndex token, const Copy& copy) override;
   void cancel_landings(const std::vector<PoolIndex>& aborted);
   void end_landing(PoolIndex token, Cause cause);

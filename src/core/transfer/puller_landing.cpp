@@ -4,7 +4,7 @@
 namespace orrery::core {
 
 /// For a slice that has come in the control stream.
-void Puller::place(Route& route, wire::SliceId id, ByteView payload) {
+void Puller::place(Route& route, wire::SliceId id, ByteView payload, SharedBytes shared) {
   const Slice slice = route.slices.extract(id).mapped();
   retire(route, id, slice);
   const Transfer& transfer = transfers_[slice.transfer];
@@ -16,10 +16,10 @@ void Puller::place(Route& route, wire::SliceId id, ByteView payload) {
       endpoints_.passes_payload(*pull.endpoint, payload.size())) {
     return finish(slice.transfer, payload);
   }
-  land(slice.transfer, slice.range.offset, payload);
+  land(slice.transfer, slice.range.offset, payload, std::move(shared));
 }
 
-void Puller::land(PoolIndex index, std::uint64_t offset, ByteView payload) {
+void Puller::land(PoolIndex index, std::uint64_t offset, ByteView payload, SharedBytes shared) {
   Transfer& transfer = transfers_[index];
   const Pull& pull = transfer.pull;
   ++transfer.landing;
@@ -27,6 +27,7 @@ void Puller::land(PoolIndex index, std::uint64_t offset, ByteView payload) {
   const CopyOrder order{this, landings_.add({index, payload.size()}), pull.report.peer,
                         pull.purpose == Pull::Purpose::write};
   const wire::Extent memory = pull.target.part(offset, payload.size());
+  if (shared) return endpoints_.copies().write(*pull.endpoint, order, memory, std::move(shared));
   copy_bytes(endpoints_.copies().write(*pull.endpoint, order, memory).data(), payload);
 }
 
