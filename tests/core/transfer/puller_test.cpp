@@ -250,6 +250,44 @@ TEST(FetchesInTheStream, ASmallOneDoesNotWaitForAllTheAnswersToOthers) {
   }
 }
 
+/// Whether such a message takes a round trip longer than one that is pipelined, and so never lent.
+bool is_confirmed(std::uint64_t length, Duration latency) {
+  const auto end_with = [&](Protocol protocol) {
+    Simulated world({.network = {.latency = latency}});
+    Process& sender = world.rank(0);
+    Process& receiver = world.rank(1);
+    world.talk(sender, receiver);
+    world.run_for(1s);
+    const Operation& receive = receiver.receive(sender.id(), {.length = length});
+    sender.send(receiver.id(), {.length = length, .protocol = protocol});
+    EXPECT_EQ(world.outcome(receive), Cause::none);
+    return world.timeline.now();
+  };
+  return end_with(Protocol::pull) - end_with(Protocol::pipeline) > latency;
+}
+
+TEST(Confirmation, AShorterMessageIsLentOnlyOnAShorterLink) {
+  EXPECT_FALSE(is_confirmed(96 * kibibyte, 200us));
+  EXPECT_TRUE(is_confirmed(512 * kibibyte, 200us));
+  EXPECT_FALSE(is_confirmed(512 * kibibyte, 800us));
+  EXPECT_TRUE(is_confirmed(mebibyte, 800us));
+}
+
+TEST(LocalAccesses, TheirBytesDoNotPassThroughTheStream) {
+  Simulated world({.machines = 1, .ranks_per_machine = 2});
+  Process& origin = world.rank(0);
+  Process& owner = world.rank(1);
+  Operation& exposing = owner.expose(32 * kibibyte);
+  ASSERT_EQ(world.outcome(exposing), Cause::none);
+  const core::Stream& stream = origin.agent().engine().directory().self().link.stream;
+  for (const auto mode : {wire::AccessMode::write, wire::AccessMode::read}) {
+    const std::uint64_t before = stream.end();
+    EXPECT_EQ(world.outcome(origin.access(owner.id(), exposing.region, {mode, 0, 32 * kibibyte})),
+              Cause::none);
+    EXPECT_LT(stream.end() - before, kibibyte);
+  }
+}
+
 /// The machines are no neighbours, so the ping that is lost is their first.
 TEST(Confirmation, IsNotOwedOnALongLinkWhoseRoundTripIsUnknown) {
   Simulated world({.machines = 24, .network = {.latency = 5ms}});
