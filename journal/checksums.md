@@ -134,6 +134,6 @@ The sender's sum is the larger part, and hardly depends on the algorithm. Lent p
 | That, and one line 32 KB ahead | 117, 114, 103 | 0.173 | 0.199 + 0.060 |
 | It prefetches 16 pages side by side | 122, 115, 110 | 0.127 | 0.218 + 0.061 |
 
-So the checksum costs the step 21 to 27 ms there. The sums themselves explain about 13, and the rest was not traced. The step does not show CRC-32C's gain, which is 3 ms by the clocks in the couriers and so within the noise. It was kept for the
+So the checksum costs the step 21 to 27 ms there. The sums themselves explain about 13, and the rest was [traced later](the-cost-of-a-block.md), to too many copies at once. The step does not show CRC-32C's gain, which is 3 ms by the clocks in the couriers and so within the noise. It was kept for the
 receiver's CPU time. Every kind of prefetching made the sum slower, yet the step was shorter, even with the kind that changed least. That may be the order of the runs, so none was kept, and it deserves a run in another order.
 On Zen 5 the sum from memory is already as quick as loading one byte of each line, and no prefetching helped. In a loaded run there, the sums took 0.060 and 0.039 s/GB, which would be 7 ms a step; that step was not timed on a quiet host.

@@ -63,6 +63,20 @@ Other tenants took 10 s from the first run.
 With a limit, workers also sleep on a futex. `std::atomic::wait` yields first, and a worker that has yielded to a computing rank can't be woken.
 Two at once is slightly cheaper than three. But promise 5 holds a machine to half of raw TCP's rate each way and half of a raw copy's, all at once, and by the first table two workers would have little to spare.
 
+A worker that has had its lane for 3 ms no longer counts, so neither a slow page nor a busy core keeps the other lanes waiting. That form ran on a second Zen 3, whose other tenants took 20 to 87 s from each run.
+
+| 3 x 8 ranks, second host | Added | Lost | Couriers |
+|---|---|---|---|
+| No limit | 114, 127, 159 | 89, 98, 103 | 274, 307, 293 |
+| **A** | 106, 110, 108 | 77, 87, 83 | 216, 233, 213 |
+| A, with turns of 4 MB | 111, 165, 127 | 83, 100, 90 | 224, 238, 211 |
+| A, with those, and slices of 1 to 4 MB | 128, 116, 122 | 84, 88, 85 | 222, 224, 217 |
+| A, with the checksum off | 127, 113, 89 | 79, 79, 67 | 144, 150, 134 |
+
+**Turns and slices of 4 MB were not taken.** The 7 ms that they had once gained did not come back on either host. A pipe holds 1 MB, so they save turns, but few errands.
+
+The cost falls evenly: on the quiet host, the worst rank lost at most 2 ms more than the mean rank of the busiest machine.
+
 | Short step | Added | Lost | Workers and couriers |
 |---|---|---|---|
 | Before | 5.2, 5.3, 4.9 | 2.6, 2.6, 2.3 | 14.4, 14.8, 13.5 |
@@ -70,3 +84,26 @@ Two at once is slightly cheaper than three. But promise 5 holds a machine to hal
 | A, **lending from 128 KB** | 5.4, 5.1, 4.9 | 2.1, 2.2, 1.9 | 11.6, 11.9, 10.5 |
 
 Lending adds the round trip of a confirmation. So the least length grows with the round trip, from 128 KB at 250 us to 1 MB at 2 ms.
+
+## Why 2 x 16 is so much worse
+
+It is not the blocks. With the limit, a rank there lost 72, 73 and 67 ms while it computed, as in 3 x 8, and without it 79, 82 and 71. But 130, 115 and 94 ms of reads were left when the compute had ended.
+The one control thread used 426 to 488 ms of CPU time in each step, so it is saturated. Shorter pauses between its rounds, longer time slices and more frequent moves gave nothing that the second host's noise let through.
+
+## What is left
+
+For each machine and step of 3 x 8, in the quietest run:
+
+| Part | CPU time, ms | Floor, ms |
+|---|---:|---:|
+| Couriers: lending and the one copy | 126 | about 150 |
+| Couriers: the two sums | 64 | about 80 |
+| Copy workers: splices, TCP and hand-overs | 121 | about 75 |
+| The control thread | 222 | |
+
+The floors are the first table's first column for 576 MB, of which 480 cross machines. So blocks as a whole now cost what the bare design does, and only the workers' hand-overs are clearly above it.
+
+## Wrong guesses
+
+- That the windows collapse in the step, and so make slices small. Allowing more delay left their number as it was.
+- That some 900 slices of under 4 KB in each step were halos on the lanes. They are the collector's fetches, which share the windows but come in the control stream.
