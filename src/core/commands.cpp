@@ -158,8 +158,13 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   if (!Endpoints::begin(endpoint, command.request)) return false;
   const std::uint64_t length = command.buffer.length;
   const bool moves_bytes = command.mode <= wire::AccessMode::write && length > 0;
-  const Protocol proposal =
-      moves_bytes ? sender_.propose_access(command.peer, length) : Protocol::eager;
+  Protocol proposal = moves_bytes ? sender_.propose_access(command.peer, length) : Protocol::eager;
+  // Within a machine, a fetch costs no round trip, and its bytes need not pass through the stream.
+  if (command.mode == wire::AccessMode::read && proposal == Protocol::eager &&
+      length > always_eager_limit && command.peer.machine == directory_.self().id &&
+      environment_.settings.protocol == Protocol::automatic) {
+    proposal = Protocol::pipeline;
+  }
   Cause cause = endpoints_.obstacle(endpoint, command.peer);
   if (!is_possible(command.buffer)) cause = Cause::bad_buffer;
   if (command.offset >= address_limit) cause = Cause::out_of_bounds;

@@ -63,13 +63,10 @@ void Sender::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView
 }
 
 Protocol Sender::propose_access(wire::PeerId peer, std::uint64_t length) const {
-  const Protocol usual = propose(environment_.settings, Protocol::automatic, length);
-  if (environment_.settings.protocol != Protocol::automatic || usual != Protocol::eager)
-    return usual;
-  // Within a machine, a fetch costs no round trip, and its bytes need not pass through the stream.
-  if (peer.machine == directory_.self().id)
-    return length > always_eager_limit ? Protocol::pipeline : usual;
-  return length > unasked_share(directory_.job_size()) ? Protocol::pull : usual;
+  const bool too_long = environment_.settings.protocol == Protocol::automatic &&
+                        peer.machine != directory_.self().id &&
+                        length > unasked_share(directory_.job_size());
+  return propose(environment_.settings, too_long ? Protocol::pull : Protocol::automatic, length);
 }
 
 void Sender::access(Endpoint& endpoint, const wire::AccessCommand& command, Protocol proposal) {

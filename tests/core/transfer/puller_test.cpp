@@ -273,7 +273,8 @@ TEST(Confirmation, AShorterMessageIsLentOnlyOnAShorterLink) {
   EXPECT_TRUE(is_confirmed(mebibyte, 800us));
 }
 
-TEST(LocalAccesses, TheirBytesDoNotPassThroughTheStream) {
+/// A write from the send pool still goes eagerly, as it needs no copy from the rank.
+TEST(LocalAccesses, BytesCopiedFromARankDoNotPassThroughTheStream) {
   Simulated world({.machines = 1, .ranks_per_machine = 2});
   Process& origin = world.rank(0);
   Process& owner = world.rank(1);
@@ -282,8 +283,10 @@ TEST(LocalAccesses, TheirBytesDoNotPassThroughTheStream) {
   const core::Stream& stream = origin.agent().engine().directory().self().link.stream;
   for (const auto mode : {wire::AccessMode::write, wire::AccessMode::read}) {
     const std::uint64_t before = stream.end();
-    EXPECT_EQ(world.outcome(origin.access(owner.id(), exposing.region, {mode, 0, 32 * kibibyte})),
-              Cause::none);
+    EXPECT_EQ(
+        world.outcome(origin.access(owner.id(), exposing.region,
+                                    {.mode = mode, .length = 32 * kibibyte, .pooled = false})),
+        Cause::none);
     EXPECT_LT(stream.end() - before, kibibyte);
   }
 }
