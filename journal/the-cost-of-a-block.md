@@ -1,6 +1,6 @@
 # The cost of a block
 
-**Decision.** At most three copy workers, or one for every four cores, are taken from computing ranks at a time. Messages are lent from 128 KB on short links.
+**Decision.** At most three copy workers, or one for every four cores, are taken from computing ranks at a time. Lending from 128 KB was committed and taken back: the short step gained nothing beyond the noise, and it would widen [an open bug](bugs/memory/lent-pages-are-read-after-a-failed-send.md).
 The way that the bytes take stays: no other was clearly cheaper.
 
 ## The problem

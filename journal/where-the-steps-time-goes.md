@@ -95,6 +95,6 @@ So blocks are about two thirds of what a rank loses, and most of that is the ker
 ## What is left
 
 **Turns and slices of 4 MB** gained 7 or 8 ms in each of three runs, which fits the table above. They are not in the product, as a longer turn may cost the short step and the deadline, and that was not timed.
-The constants are `pieces_per_turn` (16 in place of 4) and `largest_slice`. [Later runs](the-cost-of-a-block.md) did not confirm that gain. That page also has the present parts and floors of the blocks, and the case for lending from 128 KB after all.
+The constants are `pieces_per_turn` (16 in place of 4) and `largest_slice`. [Later runs](the-cost-of-a-block.md) did not confirm that gain. That page also has the present parts and floors of the blocks.
 
 The short step adds 4.7 ms, and the prototype 3.0. Its blocks are mostly below 1 MB and so are staged, and its burst of halos is one long round on one rank's core. Neither has a cure yet.

@@ -4,7 +4,7 @@
 
 **Found by.** The audit of 99c9612, which saw that the contract had been given an exception for it.
 
-**Cause.** The pages of a message of 128 KB or more are [lent to the kernel](../../moving-blocks-unstaged.md), which reads them as they land.
+**Cause.** The pages of a message of 1 MB or more are [lent to the kernel](../../moving-blocks-unstaged.md), which reads them as they land.
 
 **Fix.** None. No operation succeeds with such bytes, so there is no wrong answer. A system could keep the rule without its exception, by copying every block. That was not built.
 

@@ -15,17 +15,13 @@ constexpr Duration stall_limit = 15s;
 /// harmless pause, those go with their connection.
 constexpr Duration patience_after_drop = 2500ms;
 
-/// Confirming costs a round trip, which must be little beside the copies that it saves. So a
-/// shorter message needs a shorter link.
-constexpr std::uint64_t least_confirmed_bytes = 128 * kibibyte;
-constexpr std::uint64_t bytes_worth_longest_confirmation = mebibyte;
+/// Confirming costs a round trip, which must be little beside the copies that it saves.
+constexpr std::uint64_t least_confirmed_bytes = mebibyte;
 constexpr Duration longest_confirmation = 2ms;
 
 /// A link whose first pings were lost has no round trip yet, and may be a long one.
-constexpr bool is_worth_confirming(std::uint64_t length, Duration round_trip) {
-  return length >= least_confirmed_bytes && round_trip > 0ns &&
-         round_trip <= longest_confirmation &&
-         length >= bytes_worth_longest_confirmation * round_trip / longest_confirmation;
+constexpr bool is_worth_confirming(Duration round_trip) {
+  return round_trip > 0ns && round_trip <= longest_confirmation;
 }
 
 }  // namespace
@@ -55,8 +51,8 @@ void Puller::start(const Pull& pull, ByteView payload) {
   transfers_[index].small = pull.proposal != Protocol::pull &&
                             pull.target.length <= std::min(eager_limit, unasked_share(sharers));
   if (pull.purpose == Pull::Purpose::receive && pull.proposal == Protocol::pull &&
-      !directory_.is_self(source) &&
-      is_worth_confirming(pull.target.length, source.lease.round_trip())) {
+      pull.target.length >= least_confirmed_bytes && !directory_.is_self(source) &&
+      is_worth_confirming(source.lease.round_trip())) {
     transfers_[index].confirmation = Confirmation::owed;
   }
   links_.want(source);

@@ -266,10 +266,8 @@ bool is_confirmed(std::uint64_t length, Duration latency) {
   return end_with(Protocol::pull) - end_with(Protocol::pipeline) > latency;
 }
 
-TEST(Confirmation, AShorterMessageIsLentOnlyOnAShorterLink) {
-  EXPECT_FALSE(is_confirmed(96 * kibibyte, 200us));
-  EXPECT_TRUE(is_confirmed(512 * kibibyte, 200us));
-  EXPECT_FALSE(is_confirmed(512 * kibibyte, 800us));
+TEST(Confirmation, OnlyLongMessagesAreLent) {
+  EXPECT_FALSE(is_confirmed(512 * kibibyte, 200us));
   EXPECT_TRUE(is_confirmed(mebibyte, 800us));
 }
 
