@@ -15,7 +15,7 @@ from mpi_rules import MpiRules
 from rank_rules import RankRules
 from record import ACK, ADD, CANCELLED, CLAIMED, COLLECTIVE, DROPPED, EXCHANGE, FLUSH, GROWN, KIND
 from record import LEFT, LOSSES, MS, PROBE, PROMISES, READ, RECEIVE, S, SEND, SWAP, TRUNCATED
-from record import ATTEMPT, BAD_BUFFER, SAVED, STARTED, SUCCESSOR, WITHDRAW, describe, load
+from record import AGREED, ATTEMPT, BAD_BUFFER, SAVED, STARTED, SUCCESSOR, WITHDRAW, describe, load
 
 CHECKS = dict(
     ranks=(RankRules, rank_plants.selftest),
@@ -69,6 +69,7 @@ def report(folder, only=None):
             BAD_BUFFER,
             STARTED,
             SAVED,
+            AGREED,
         )
         if check.of[kind]
     }
@@ -85,6 +86,7 @@ def report(folder, only=None):
             "give-ups": sum(bool(op.flags & DROPPED) for op in check.of[ACK]),
             "drains": len(run["drains"]),
             "drains that needed over 1.2 s": run["long_drains"],
+            "seconds of polling on lent cores": round(sum(run["polled"].values())),
             "changes of address": sum(f.get("moved", 0) for f in run["faults"]),
             "slow pages": sum(f.get("slow_pages", 0) for f in run["faults"]),
             "damaged packets": sum(f.get("damaged", 0) for f in run["faults"]),

@@ -1,5 +1,6 @@
 """A job with one network namespace for each machine, and the faults that befall it."""
 import contextlib
+import glob
 import itertools
 import mmap
 import os
@@ -56,7 +57,7 @@ KINDS = (
 SLOW = ["slow_page", "slow_pages", "behind_slow_pages"]  # Only for `ranks`, and only by name.
 QUICK = "kill_rank kill_rank kill_agent leave_and_return leave_abruptly leave_and_be_killed exit reset cut stop_rank stop_agent".split()
 REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut mass_failure".split()  # These may need `--rejoin`.
-PARTS = "buffered probe collective withdraw hoard cancel truncate give_up windows twin remake race successor bad_buffer".split()
+PARTS = "buffered probe collective started withdraw hoard cancel truncate give_up windows twin remake race successor bad_buffer".split()
 BUDGETS = dict(
     unexpected="unexpected-bytes",
     envelopes="envelope-limit",
@@ -84,7 +85,7 @@ class Job:
         self.prefix, self.tables = f"fck{os.getpid()}", itertools.count()
         self.launchers, self.ports, self.secret = {}, {}, os.urandom(16).hex()
         self.drains, self.starts, self.trap, self.moved = [], [], threading.Lock(), set()
-        self.long_drains = 0
+        self.long_drains, self.polled = 0, {}
         with open(f"{folder}/board", "w+b") as file:
             file.truncate(4 << 20)
             self.board = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
@@ -645,6 +646,15 @@ class Job:
             self.notes.append(f"a drain found no end at the ranks {self.undrained(begin)}")
         self.long_drains += not empty_at or empty_at > since + 1.2e9
         self.drains.append((begin, now()))
+        self.note_lending()
+
+    def note_lending(self):
+        """The seconds that each polling thread has run show that ranks have lent their cores."""
+        for agent in itertools.chain(*map(self.agents, self.machines)):
+            for path in glob.glob(f"/proc/{agent}/task/*/stat"):
+                with contextlib.suppress(OSError):
+                    if fields := open(path).read().partition("(orrery-poll)")[2].split():
+                        self.polled[path] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
     def episode(self, dice, kinds):
         """Faults that overlap, and then calm until the errors stop and every message is taken. One machine is left alone."""

@@ -19,10 +19,7 @@ def compiled(name, options):
     elif name != "canary":
         command += f" -I{options.checkout}/include -L{options.build}/lib -lorrery -Wl,-rpath,{options.build}/lib"
         command += f" -g -fsanitize={options.sanitize}" * bool(options.sanitize)
-        sources += [
-            f"{options.checkout}/include/orrery/{header}"
-            for header in ("orrery.h", "orrery.hpp", "types.hpp", *["team.hpp"] * (name == "team"))
-        ]
+        sources += sorted(glob.glob(f"{options.checkout}/include/orrery/*"))
     digest = hashlib.sha256(
         repr([command] + [open(path).read() for path in sources]).encode()
     ).hexdigest()

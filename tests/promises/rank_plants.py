@@ -3,6 +3,7 @@ from record import ACK, ADD, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, COLLEC
 from record import DROPPED, EVENT, LEFT, LOST, MS, NEVER, OLD_KEY, PROBE, PROBED, Planter, READ
 from record import RECEIVE, RESTARTED, RESUMED, S, SEND, STALE, SYNC, TOUCHED, WINDOW, WITHDRAW
 from record import ATTEMPT, BAD_BUFFER, LOSSES, REMADE, SUCCESSOR, TWIN, WAITS, is_leave, table
+from request_rules import plant_in_requests
 
 
 def selftest(run, ops, stalls, before):
@@ -476,4 +477,5 @@ def selftest(run, ops, stalls, before):
             cause=0,
             theirs=old.theirs,
         )
+    plant_in_requests(planter, pick, before)
     return planter.outcome(before, ops, stalls)

@@ -5,10 +5,14 @@ from record import ACK, ADD, BORN, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, 
 from record import DROPPED, EAGER, ENDED, EVENT, EXITED, FLUSH, KIND, LEFT, LOSSES, LOST, MS
 from record import NETWORKS, NEVER, OLD_KEY, PROBE, PROBED, READ, RECEIVE, RESTARTED, RESUMED, S
 from record import SEND, SENTINEL, STALE, SYNC, TOUCHED, Timeline, UNSEEN, WAITS, WINDOW, WITHDRAW
-from record import ATTEMPT, BAD_BUFFER, REMADE, SUCCESSOR, TWIN, is_leave, table
+from record import ATTEMPT, BAD_BUFFER, REMADE, SUCCESSOR, TWIN, CALL, is_leave, table
+from request_rules import RequestRules
+
+# None of these can succeed before all have entered. The others show that by their results.
+NEED_ALL = ("barrier", "allgather", "allreduce", "start_barrier", "start_allreduce", "start_sparse_exchange", "split", "duplicate")
 
 
-class RankRules(Timeline):
+class RankRules(RequestRules, Timeline):
     def __init__(self, run, ops, stalls):
         super().__init__(run, ops)
         self.stalls, self.tight = stalls, bool(run["unexpected"] or run["envelopes"])
@@ -49,6 +53,7 @@ class RankRules(Timeline):
         self.vouch(
             ops
         ), self.delivery(), self.kept(), self.order(), self.probes(), self.one_sided(), self.failure(), self.events()
+        self.started_collectives(), self.started_probes()
         self.blocking(), self.collectives(), self.after_losses(), self.budgets(), self.progress()
         self.attempts(), self.successors(), self.bad_buffers()
 
@@ -809,7 +814,7 @@ class RankRules(Timeline):
             if (
                 good
                 and not revived
-                and ops[0].tag != 1
+                and CALL[good[0].tag] in NEED_ALL
                 and (
                     len(ops) < len(members)
                     or max(op.post for op in ops) > min(op.done for op in good)
@@ -822,7 +827,7 @@ class RankRules(Timeline):
                 if op.flags & CORRUPT:
                     self.flag("delivery", "wrong result of a collective", op)
                 if op.flags & TOUCHED:
-                    self.flag("buffers", "written after a failed collective", op)
+                    self.flag("buffers", f"written after a {'dropped' if op.flags & DROPPED else 'failed' if op.cause else 'finished'} collective", op)
                 if not op.cause and op.pending - op.post < 5 * S:
                     continue
                 faults = [
@@ -832,7 +837,7 @@ class RankRules(Timeline):
                     and op.length < max(f["settled"], f["healed"] + 5 * S)
                     and any(self.touches(f, a, b) for a in members for b in members)
                 ]
-                if op.cause and not self.over(op) and not op.flags & OLD_KEY:
+                if op.cause and not self.over(op) and not op.flags & OLD_KEY and not self.broken_on_purpose(op):
                     named = [
                         f
                         for f in faults

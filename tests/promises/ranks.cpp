@@ -10,6 +10,7 @@
 #include "late_stores.hpp"
 #include "record.hpp"
 #include "slow_pages.hpp"
+#include "started_round.hpp"
 
 using namespace orrery;
 constexpr u64 region_words = MB / 8, window_half = 2 * MB, twin_steps = 0x4000;
@@ -142,6 +143,8 @@ class Player {
   }
 
  private:
+  friend struct StartedRound<Player>;
+
   bool has(const char* part) const { return without.find(part) == std::string::npos; }
   bool quiet() const { return board.quiet_at && now() > board.quiet_at; }
   bool draining() const { return board.drain || quiet(); }
@@ -201,6 +204,23 @@ class Player {
     record.theirs = got.incarnation.value, record.id = got.immediate, record.length = got.length,
     record.got_tag = got.tag.value;
     record.flags |= short(got.protocol) << 8;
+  }
+
+  // A probe as a request has the flag `Sync`. It is cancelled once it has waited `long_enough`.
+  Result<Completion> start_probe(Record& record, TagFilter filter, auto long_enough) {
+    record.flags |= Sync;
+    Request request = groups[record.context].start_probe(Rank{record.peer}, filter);
+    for (i64 before = now(); !request.test(); before = now()) {
+      record.pending = before;
+      if (!(record.flags & Cancelled) && long_enough(before - record.post))
+        record.flags |= Cancelled, record.aux = now(), request.cancel();
+      (void)request.wait(std::chrono::milliseconds(4));
+    }
+    const auto result = request.wait();
+    if (!result)
+      record.cause = short(result.error().cause), record.from = result.error().peer.value;
+    if (job.incarnation().value != record.mine) record.mine = 0;
+    return result;
   }
 
   // The only taker of context 5. A claim is recorded as a receive, with the time of
@@ -278,8 +298,14 @@ class Player {
             {now() + i64(chance(.03) ? dice() % (8000 * ms) : 0), &record, std::move(*claim)});
         continue;
       }
+      const i64 patience = chance(.02) ? 2000 * ms : 0;
+      const auto long_enough = [&](i64 waited) {
+        return waited > timeout.count() && (waited > patience || draining());
+      };
       const auto seen =
-          watched(record, [&] { return groups[5].probe(Rank{peer}, filter, timeout); });
+          waits && chance(.4)
+              ? start_probe(record, filter, long_enough)
+              : watched(record, [&] { return groups[5].probe(Rank{peer}, filter, timeout); });
       if (seen) describe(record, *seen), record.from = seen->peer.value;
       record.done = now();
       if (!seen || chance(.1)) continue;
@@ -297,7 +323,9 @@ class Player {
       const Rank peer{chance(.5) ? -1 : int(dice() % world.size())};
       Record& record = note(Probe, peer.value);
       record.context = 4, record.tag = -1, record.flags = Waits;
-      if (chance(.5))
+      if (chance(.33))
+        (void)start_probe(record, any_tag, [](i64 waited) { return waited > 15'000 * ms; });
+      else if (chance(.5))
         (void)watched(record,
                       [&] { return groups[4].probe(peer, any_tag, std::chrono::seconds(15)); });
       else
@@ -439,12 +467,12 @@ class Player {
 
   // A round is a subgroup in a fresh context. It starts only if all its members, with no loss
   // unacknowledged, have made the group within 60 ms, which is less than a restart takes.
+  // Two lanes of rounds make blocking calls, and two start requests.
   void join_rounds() {
-    constexpr i64 abandoned = i64{1} << 62;
-    for (i64 joined[2] = {-1, -1}; !leaving && !quiet(); usleep(3000)) {
-      for (int lane : {0, 1}) {
+    for (i64 joined[4] = {-1, -1, -1, -1}; !leaving && !quiet(); usleep(3000)) {
+      for (int lane = 0; lane < (has("started") ? 4 : 2); ++lane) {
         i64 turn = board.lane[lane], none = 0;
-        const i64 number = 2 * turn + lane;
+        const i64 number = 4 * turn + lane;
         auto& round = board.round[number % max_rounds];
         std::mt19937_64 shape(seed * max_rounds + number);
         std::vector<Rank> members;
@@ -478,12 +506,22 @@ class Player {
           if (!first && has("twin") && start / 3 % 3 == 0)
             twin = *world.subgroup(Context(100 + number), turned);
           if (now() > round.opened + 60 * ms) return;
-          i64 ready = round.ready;
-          while (!(ready & abandoned) &&
-                 !round.ready.compare_exchange_weak(ready, ready | i64{1} << self)) {
-          }
+          arrive(round.ready, self);
           while (round.ready != all && !(round.ready & abandoned)) usleep(500);
           if (round.ready != all || !grow(growing, members, number, made, mine)) return;
+          if (lane >= 2) {
+            using Round = StartedRound<Player>;
+            const u64 id = number << 16;
+            if (twin)
+              beside([=, this] {
+                Round{*this, *twin, turned, id | twin_steps, made, mine, std::mt19937_64(~start)}
+                    .play();
+              });
+            Round{*this, std::move(growing.group), members, id, made, mine, std::mt19937_64(start)}
+                .play_to_the_end(round);
+            round.ended = now();
+            return;
+          }
           if (twin)
             beside([=, this, &round] {
               play_round(*twin, turned, number << 16 | twin_steps, all, made, mine,
@@ -520,7 +558,7 @@ class Player {
   bool grow(const Growing& growing, const std::vector<Rank>& members, u64 number, i64 made,
             u64 mine) {
     if (growing.rest.empty()) return true;
-    if (number % 4 < 2) {
+    if (number % 8 < 4) {
       Record& record = note(Collective);
       for (Rank member : std::span{members}.first(growing.group.size()))
         record.aux |= u64{1} << member.value;

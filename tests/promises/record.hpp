@@ -21,7 +21,7 @@
 using u64 = std::uint64_t;
 using i64 = std::int64_t;
 constexpr i64 ms = 1'000'000;
-constexpr u64 KB = 1024, MB = KB * KB, max_lives = 4096, max_rounds = 1 << 17;
+constexpr u64 KB = 1024, MB = KB * KB, max_lives = 4096, max_rounds = 1 << 16;
 constexpr unsigned char guard = 0xA5, poison = 0xDD;
 constexpr u64 guard_word = guard * (~u64{0} / 255);
 
@@ -53,7 +53,8 @@ enum Kind : short {
   Successor,
   BadBuffer,
   Started,
-  Saved
+  Saved,
+  Agreed
 };
 enum Flag : short {  // Bits 8 and 9 hold the protocol.
   Corrupt = 1,
@@ -101,8 +102,8 @@ struct Board {  // Shared by all ranks and the runner, behind the product's back
     std::atomic<u64> version;
     std::array<std::byte, 64> address;
   } exposure[max_lives];
-  struct {
-    std::atomic<i64> opened, ready, ended;
+  struct Round {
+    std::atomic<i64> opened, ready, ended, dropped, divided;
   } round[max_rounds];
 };
 

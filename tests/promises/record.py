@@ -24,7 +24,7 @@ import struct
     WITHDRAW,
     BUDGET,
 ) = range(1, 17)
-SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER, STARTED, SAVED = range(19, 28)
+SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER, STARTED, SAVED, AGREED = range(19, 29)
 (
     CORRUPT,
     TOUCHED,
@@ -42,8 +42,13 @@ SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER, STARTED, SAVED = 
     TRUNCATED,
 ) = (1 << n for n in range(14))
 LOST, RESUMED, RESTARTED = range(3)
-TWIN, REMADE = 1, 2  # In the `context` of a collective.
-KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown attempt successor bad-buffer started saved".split()
+TWIN, REMADE, REQUESTED, DIVIDED = range(1, 5)  # In the `context` of a collective.
+CALL = """barrier broadcast allgather allreduce allreduce . . . start_barrier start_broadcast start_reduce start_allreduce start_scan
+          start_exclusive_scan start_reduce_scatter start_gather start_scatter start_allgather start_alltoall start_sparse_exchange
+          split duplicate""".split()  # By the `tag` of a collective.
+# Flags that mean something else for a collective or a probe.
+DISAGREES, OVERTAKEN, NOT_REFUSED, USED_CONTEXT, AS_REQUEST = STALE, UNSEEN, TRUNCATED, CLAIMED, SYNC
+KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown attempt successor bad-buffer started saved agreed".split()
 CAUSE = """ok bad_argument bad_setting bad_rank bad_buffer bad_key out_of_bounds access_denied truncated cancelled timed_out
            no_message try_again pin_limit envelope_limit message_withdrawn peer_left peer_died peer_stopped peer_unreachable
            peer_returned self_stopped agent_lost group_broken closed system""".split()
@@ -85,7 +90,7 @@ class Op:
         ), self.place = (fields, place)
         if not self.done and self.kind not in (EVENT, ACK):
             self.cause = 0  # Killed while it wrote this record.
-        if self.flags & CLAIMED and self.cause and not self.theirs:
+        if self.kind == RECEIVE and self.flags & CLAIMED and self.cause and not self.theirs:
             self.kind = PROBE  # It found nothing.
         if self.flags & BUFFERED and not self.cause:
             self.aux, self.done = self.done, 0  # Only a flush makes it a success.

@@ -20,6 +20,8 @@
 #include <thread>
 #include <vector>
 
+#include "collective_step.hpp"
+
 namespace {
 
 using namespace orrery;
@@ -590,6 +592,13 @@ void stop(pid_t process) {
   kill(process, SIGSTOP);
   while (!is_stopped(process)) std::this_thread::sleep_for(1ms);
 }
+void stop_every_thread(pid_t process) {
+  stop(process);
+  for (const auto& thread :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task"))
+    while (marked(thread.path()) && !is_stopped(std::stoi(thread.path().filename())))
+      std::this_thread::sleep_for(1ms);
+}
 
 // Each rank of the first machine uses the memory of one of the second, which is stopped meanwhile.
 void emulated_card() {
@@ -626,6 +635,69 @@ void emulated_card() {
     good(read.wait());
   }
   good(world.barrier());
+}
+
+// Rank 0 is stopped with its receives posted, while a neighbour and two distant ranks send to it.
+void stopped_receiver() {
+  constexpr int count = 3000;
+  Block block(4 * mb, char(self));
+  std::vector<Request> waiting;
+  for (int warm = 0; warm < 50; ++warm) good(world.barrier());
+  if (self == 0) {
+    std::vector<Block> blocks(world.size(), block);
+    std::vector<int> numbers(world.size() * count, -1);
+    for (int from = 1; from < world.size(); ++from) {
+      waiting.push_back(world.receive(Rank{from}, Tag{1}, std::span{blocks[from]}));
+      waiting.push_back(world.receive(Rank{from}, Tag{2}, {}));
+      for (int n = 0; n < count / 2; ++n)
+        waiting.push_back(world.receive(Rank{from}, Tag{99}, bytes_of(numbers[from * count + n])));
+    }
+    tell(1, getpid());
+    good(wait_all(waiting));
+    for (int from = 1; from < world.size(); ++from) {
+      must(blocks[from] == Block(4 * mb, char(from)), "wrong bytes");
+      for (int n = 0; n < count; ++n)
+        must((n < count / 2 ? numbers[from * count + n] : hear<int>(from)) == n, "wrong order");
+    }
+    return;
+  }
+  const Group senders = good(world.subgroup(Context{1}, std::array{Rank{1}, Rank{2}, Rank{3}}));
+  const pid_t receiver = self == 1 ? hear<pid_t>(0) : 0;
+  if (receiver && !planted()) stop_every_thread(receiver);
+  good(senders.barrier());
+  waiting.push_back(world.send(Rank{0}, Tag{1}, std::span{block}));
+  waiting.push_back(world.send_synchronous(Rank{0}, Tag{2}, {}));
+  std::vector<int> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::vector<Request> small;
+  for (int& number : numbers) small.push_back(world.send(Rank{0}, Tag{99}, std::span{&number, 1}));
+  good(wait_all(small));
+  for (Request& send : waiting) fails(send.wait(planted() ? forever : 100ms), Cause::timed_out);
+  good(senders.barrier());
+  if (receiver) kill(receiver, SIGCONT);
+  good(wait_all(waiting));
+}
+
+// No rank makes a call until all have seen the result of every collective in their buffers.
+void silent_collectives() {
+  std::mt19937_64 plan(world.size());
+  std::list<CollectiveStep> steps;
+  std::vector<Request> requests;
+  for (u64 id = 0; id < 48; ++id) {
+    Shape shape = Shape::draw(plan, world.size());
+    shape.call = Call(short(Call::sparse_exchange) - id % 12), shape.words = id < 24 ? 3 : 20 * kb;
+    requests.push_back(steps.emplace_back(world, id, shape).start());
+  }
+  const Shape last{.call = Call::allreduce, .words = 1};
+  CollectiveStep& step = steps.emplace_back(world, 48, last);
+  if (!planted()) requests.push_back(step.start());
+  for (const double limit = seconds() + (planted() ? 0 : 80); !step.has_its_result(); usleep(5000))
+    must(seconds() < limit, "a collective waits for a call");
+  mark("silent" + std::to_string(world.size()) + std::to_string(self));
+  for (int rank = 0; rank < world.size(); ++rank)
+    await("silent" + std::to_string(world.size()) + std::to_string(rank));
+  good(wait_all(requests));
+  must(std::ranges::all_of(steps, &CollectiveStep::is_right), "a wrong result");
 }
 
 // One step of the brief's traffic, with a block from every 500th rank, and the longest from rank 0.
@@ -731,7 +803,7 @@ int main(int, char** arguments) {
       TRIAL(long_haul),          TRIAL(gigabit),           TRIAL(one_round_trip),
       TRIAL(word_of_a_leave),    TRIAL(exchange),          TRIAL(scribble),
       TRIAL(atomics_in_a_storm), TRIAL(emulated_card),     TRIAL(one_step),
-      TRIAL(garbled_peer)};
+      TRIAL(garbled_peer),       TRIAL(stopped_receiver),  TRIAL(silent_collectives)};
   Job joined = good(Job::join());
   job = &joined;
   world = joined.world();

@@ -411,6 +411,22 @@ def emulated_card(b):
     job("native").finds("a read took")
 
 
+@trial("C46")
+def stopped_receiver(b):
+    def job(**more):
+        return b.native("stopped_receiver", 2, 2, "--grace 0", ORRERY_ALLOW_STOPPED="on", **more)
+
+    job().holds()
+    job(PLANT="1").finds("success instead of")
+
+
+@trial("K1")
+def silent_collectives(b):
+    b.native("silent_collectives", 2, 2).holds()
+    b.native("silent_collectives", 1, 3).holds()
+    b.native("silent_collectives", 1, 2, PLANT="1").finds("waits for a call")
+
+
 @trial("B2", by_name_only=True)
 def full_size(b):
     """The full 500 machines need 32 cores. Fewer cores get fewer machines."""

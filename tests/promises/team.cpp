@@ -103,6 +103,15 @@ class Member {
     return result;
   }
 
+  // Records the turn in `tag`, this rank's bits in `theirs`, and the result in `length`.
+  Result<> agree(Generation& generation, u64 step, short turn) {
+    Record& record = note(Agreed, generation.number(), step);
+    record.tag = turn, record.theirs = dice() | dice() | dice() | dice();
+    return watched(record, [&] {
+      return generation.agree(record.theirs).map([&](u64 bits) { record.length = bits; });
+    });
+  }
+
   Result<> attempt(Generation& generation) {
     note_start(generation);
     const Group group = generation.group();
@@ -117,6 +126,8 @@ class Member {
       if (auto done = watched(record, sum); !done) return done;
       if (sums[0] != expected) record.flags |= Corrupt;
       if (sums[1] != 0) return generation.finish();
+      for (short turn = 0; step % 5 == 2 && turn < 20; ++turn)
+        if (auto agreed = agree(generation, step, turn); !agreed) return agreed;
       if (step % 5 != 0) continue;
       if (auto saved = save(generation, step); !saved) return saved;
     }

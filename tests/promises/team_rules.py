@@ -1,5 +1,8 @@
 """The rules for a record of team.cpp, and the violations that show that each can fail."""
-from record import COLLECTIVE, CORRUPT, ENDED, MS, Planter, S, SAVED, STARTED, Timeline, table
+import functools
+import operator
+
+from record import AGREED, CAUSE, COLLECTIVE, CORRUPT, ENDED, MS, Planter, S, SAVED, STARTED, Timeline, table
 
 ALL_PIECES, FINISHED = (1 << 24) - 1, 1
 # The documents give no time for a recovery. A loss may take 5 s to show, and this allows two and the restore.
@@ -21,6 +24,7 @@ class TeamRules(Timeline):
             starts[0].tag != len(self.ranks) - run["spares"] for starts in self.generations.values()
         )
         self.views(), self.restores(), self.confirmations(), self.deadlines(), self.recoveries(), self.endings()
+        self.slots(), self.agreements()
 
     def views(self):
         for starts in self.generations.values():
@@ -89,6 +93,46 @@ class TeamRules(Timeline):
                 starts = [op for op in self.of[STARTED] if op.post < f["healing"]]
                 self.flag("progress", f"no work during a lasting fault ({f['kind']})", max(starts, key=lambda op: op.post))
 
+    def slots(self):
+        """Only the generation with the very next number is surely the next, as one may end before it starts anywhere."""
+        self.start_of = {(op.life, op.id): op for starts in self.generations.values() for op in starts}
+        for (life, number), op in self.start_of.items():
+            earlier = self.start_of.get((life, number - 1))
+            if earlier and earlier.tag == op.tag and earlier.peer != op.peer:
+                self.flag("delivery", "a survivor got another rank", op, earlier)
+        for _, end in self.run["drains"]:
+            starts = self.latest_generation(end)
+            if starts[0].tag < len(self.ranks) - self.run["spares"]:
+                self.flag("progress", "a gap stayed after its fault", *starts)
+
+    def latest_generation(self, time):
+        return self.generations[max(op.id for op in self.start_of.values() if op.post < time)]
+
+    def agreements(self):
+        self.turns = table()
+        for op in self.of[AGREED]:
+            self.turns[op.id, op.aux, op.tag].append(op)
+            if op.cause and CAUSE[op.cause] != "group_broken":
+                self.flag("failure", f"strange error of an agreement ({CAUSE[op.cause]})", op)
+            if op.pending - op.post > RECOVERY and not any(
+                f["begin"] < op.pending < f["healed"] + RECOVERY for f in self.faults
+            ):
+                self.flag("failure", "an agreement hangs", op)
+        for (number, *_), ops in self.turns.items():
+            good = [op for op in ops if op.ok]
+            self.judged["agreements that failed everywhere"] += not good
+            if not good:
+                continue
+            self.judged["agreements that a fault cut short, and that succeeded"] += len(good) < len(ops)
+            bits = functools.reduce(operator.and_, (op.theirs for op in ops))
+            if len(ops) < self.generations[number][0].tag:
+                self.flag("failure", "an agreement succeeded without a rank", *ops)
+            elif any(op.length != bits for op in good):
+                self.flag("delivery", "wrong bits from an agreement", *good)
+            for op in ops:
+                if op.cause and (op.life, number + 1) in self.start_of:
+                    self.flag("failure", "an agreement ended in two ways", op, good[0])
+
     def endings(self):
         """The faults stay within what a team outlives, and are shorter than its patience."""
         for op in self.of[ENDED]:
@@ -126,6 +170,27 @@ def selftest(run, ops, stalls, before):
         change(op, post=op.post - 5 * S - MS, pending=op.post)
     with plant("a team stopped"):
         change(next(iter(before.of[ENDED])), tag=FINISHED + 2)
+    agreed = (ops for ops in before.turns.values() if len(ops) > 1 and all(op.ok for op in ops))
+    with plant("an agreement hangs"):
+        op = next(ops[0] for ops in agreed if all(ops[0].post < f["begin"] for f in before.faults))
+        change(op, post=op.post - RECOVERY - MS, pending=op.post)
+    with plant("wrong bits from an agreement"):
+        op = next(agreed)[0]
+        change(op, length=op.length ^ 1)
+    with plant("an agreement succeeded without"):
+        planter.remove(next(agreed)[0])
+    with plant("strange error of an agreement"):
+        change(next(agreed)[0], cause=CAUSE.index("peer_died"))
+    with plant("an agreement ended in two ways"):
+        op = next(op for ops in agreed for op in ops if (op.life, op.id + 1) in before.start_of)
+        change(op, cause=CAUSE.index("group_broken"))
+    with plant("a survivor got another rank"):
+        earlier = lambda op: before.start_of.get((op.life, op.id - 1))
+        op = next(op for op in reversed(before.start_of.values()) if earlier(op) and earlier(op).tag == op.tag)
+        change(op, peer=op.tag)
+    with plant("a gap stayed"):
+        for op in before.latest_generation(next(reversed(run["drains"]))[1]):
+            change(op, tag=op.tag - 1)
     with plant("no work during"):
         f = next(f for f in before.lasting if before.last_progress(f))
         for op in before.of[SAVED]:
