@@ -28,7 +28,9 @@ void plan_reduction(Builder& builder) {
   const Call& call = builder.call;
   const std::size_t size = builder.topology.size();
   const std::size_t total = result_for(call, builder.topology, {0, size}).size();
-  const bool is_long = total > builder.tuning.short_reduction && size > 1;
+  const std::size_t limit =
+      builder.tuning.short_reduction * (builder.topology.machine_count() > 1 ? 4 : 1);
+  const bool is_long = total > limit && size > 1;
   const bool scatters = call.kind == Kind::reduce_scatter;
   const Ordering order(builder.topology, !call.commutative || (is_long && scatters));
   if (is_long || order.is_flat()) builder.check_by_barrier();

@@ -15,6 +15,14 @@ namespace {
 /// More lanes would only make the messages shorter.
 constexpr std::size_t most_lanes = 16;
 
+/// One lane's share of a segment.
+std::size_t piece_for(const Tuning& tuning, const Topology& topology, std::size_t length) {
+  std::size_t piece = tuning.large_piece;
+  if (topology.machine_count() == 1)
+    piece = length <= 8 * tuning.piece ? tuning.small_piece : tuning.piece;
+  return std::min(piece, tuning.segment / topology.most_on_a_machine());
+}
+
 /// The values go through in segments, each one phase behind the one before. A phase is a level on
 /// the way up or down. All members post a phase in the same tick, and await it in the next.
 class Pipeline {
@@ -27,12 +35,8 @@ class Pipeline {
         values_(result_for(call_, topology, {0, topology.size()})),
         phases_(2 * stages_.levels),
         in_flight_(phases_) {
-    const std::size_t piece =
-        std::min(builder.tuning.piece, builder.tuning.segment / topology.most_on_a_machine());
-    // Without a stage within the machines, it is the first team that divides a segment.
-    const std::size_t shares =
-        topology.most_on_a_machine() > 1 ? lanes : std::min(topology.size(), Topology::widest_team);
-    const std::size_t units = std::max<std::size_t>(piece / call_.width, 1) * shares;
+    const std::size_t piece = piece_for(builder.tuning, topology, values_.size());
+    const std::size_t units = std::max<std::size_t>(piece / call_.width, 1) * lanes;
     segments_ = count_pieces(values_.size() / call_.width, units);
     take_scratch();
   }

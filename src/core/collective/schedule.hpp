@@ -61,15 +61,19 @@ struct Schedule {
 /// The lengths at which one algorithm gives way to another. All members must have the same.
 /// journal/collective-algorithms.md has the measurements. The simulation makes them small.
 struct Tuning {
-  std::size_t short_reduction = 8 << 10;
+  std::size_t short_reduction = 8 << 10;  ///< Between machines, four times this.
   std::size_t short_broadcast = 64 << 10;
   /// Up to this, the blocks of a machine's members cross the network in one message.
   std::size_t short_block = 4 << 10;
   std::size_t short_alltoall_block = 256;
-  /// Long values are pipelined in segments, of which each message carries at most this much.
+  /// Long values are pipelined in segments, of which each message usually carries this much.
   std::size_t piece = 512 << 10;
+  /// For a reduction of a few pieces on one machine, where such messages need no rendezvous.
+  std::size_t small_piece = 64 << 10;
+  /// For a reduction between machines, whose teams divide it further, and a very long broadcast.
+  std::size_t large_piece = 2 << 20;
   /// The most bytes of a segment that all the members of a machine send to one of them.
-  std::size_t segment = 4 << 20;
+  std::size_t segment = 32 << 20;
   /// How many peers a member deals with at once, where it has a message for each.
   std::size_t window = 32;
 };

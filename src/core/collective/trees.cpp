@@ -98,7 +98,9 @@ void broadcast_short(Builder& builder) {
 /// A chain uses each link once, but takes a hop for each machine to fill.
 void broadcast_long(Builder& builder) {
   const Range values{0, builder.call.length};
-  const std::size_t segments = count_pieces(values.size(), builder.tuning.piece);
+  const std::size_t piece =
+      std::max(builder.tuning.piece, std::min(values.size() / 8, builder.tuning.large_piece));
+  const std::size_t segments = count_pieces(values.size(), piece);
   const bool is_chain = segments >= 2 * builder.topology.machine_count();
   builder.name(is_chain ? "pipelined chain" : "pipelined binary tree");
   const Route route = route_by_gateways(builder, is_chain ? 1 : 2);

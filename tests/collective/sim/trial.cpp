@@ -37,6 +37,8 @@ Tuning draw_tuning(Random& random) {
           .short_block = random.below(64),
           .short_alltoall_block = random.below(80),
           .piece = 1 + random.below(random.one_in(2) ? 60 : 2000),
+          .small_piece = 1 + random.below(60),
+          .large_piece = 1 + random.below(random.one_in(2) ? 60 : 2000),
           .segment = 100 + random.below(4000),
           .window = 1 + random.below(12)};
 }
