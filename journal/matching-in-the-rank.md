@@ -34,7 +34,7 @@ The deep queues lost their prefetching, which depended on the agent's seeing the
 - **Letting later receives pass a probe that asks the agent why it has missed.** The probe looked again after the answer, and took a message out of order, in about 200 of 12,000 seeds. It now keeps its place.
 - **Asking only once a deferred probe had missed.** An acknowledgement that was made meanwhile then overtook the wildcards behind the probe, and they never failed. A probe that is deferred now asks at once.
 - **A verdict that didn't acknowledge its pick.** The rank often answers before the agent's acknowledgement has left, and the sender then ignored the verdict. About 450 of 12,000 seeds failed.
-- **Shutting a line for a pick that had ended at its sender.** A pass could cross that verdict, and each side then waited for the other. One seed of 3,000 with `--piles` hung. The sender now ignores such a verdict, and answers every invitation with a pass.
+- **Shutting a line for a pick that had ended at its sender.** A pass could cross that verdict, and each side then waited for the other. One seed of 3,000 with `--piles` hung. The sender now ignores such a verdict, and answers every invitation with a pass. One seed of 100,000 then showed that a line could still end just before that pass.
 
 ## What it costs
 

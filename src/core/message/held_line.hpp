@@ -72,7 +72,9 @@ class HeldLine {
   void count_envelope(std::uint64_t payload_bytes) { gate_.count_envelope(payload_bytes); }
 
   [[nodiscard]] bool is_shut() const { return gate_.is_shut(); }
-  [[nodiscard]] bool is_over() const { return !is_shut() && backlog_.empty() && picks_.empty(); }
+  [[nodiscard]] bool is_over() const {
+    return !is_shut() && !invited_ && backlog_.empty() && picks_.empty();
+  }
   template <typename Visit>
   void for_each_operation(Visit visit) const {
     backlog_.for_each([&](const HeldMessage& message) { visit(message.operation); });

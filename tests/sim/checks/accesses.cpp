@@ -71,6 +71,13 @@ bool repeats_old_loss(const Operation& operation) {
 
 /// A send or access that a loss has doomed ends only with its answer, which may follow the return.
 bool ends_after_return(const Operation& operation) {
+  // A claim keeps the cause of a loss after the return has been acknowledged.
+  if (operation.claim != nullptr && operation.report->matched == 0) {
+    const Standing& standing = operation.owner->standings[operation.peer];
+    return operation.ended_with(Cause::peer_died) && standing.state == Standing::State::good &&
+           standing.known != operation.claim->report->incarnation &&
+           standing.resumed_between(operation.claim->posted.step, operation.posted.step);
+  }
   if (operation.kind != Operation::Kind::send && operation.kind != Operation::Kind::access)
     return false;
   const wire::CompletionReport& report = *operation.report;
@@ -311,8 +318,7 @@ void AccessCheck::check_refusal(const Operation& operation) {
   if (operation.ended_with(Cause::bad_key)) {
     deserved = region == nullptr || region->closing != 0 || !region->owner->present() ||
                world_.superseded(region->owner->agent()) ||
-               world_.superseded(operation.owner->agent()) ||
-               world_.deals_with_zombie(operation.owner->agent(), operation.peer.machine);
+               world_.superseded(operation.owner->agent()) || operation.was_refused_by_zombie;
   } else if (operation.ended_with(Cause::out_of_bounds)) {
     deserved = region != nullptr && !in_bounds(operation);
   } else if (operation.ended_with(Cause::access_denied)) {

@@ -54,6 +54,7 @@ void Library::read() {
       continue;
     }
     notice_made_ = report.published;
+    last_read_ = report.published.value_or(world_.moment());
     ByteView notice = report.record;
     const auto arrival = as<wire::Arrival>(notice);
     has_no_way_back_ =
@@ -140,8 +141,12 @@ void Library::note_tentative(wire::RequestId /*request*/) {
 
 void Library::complete(const wire::CompletionReport& report) {
   process_.note_outcome(report);
-  if (ending_copy_ != report.request)
-    return show({record_of(bytes_of(report)), notice_made_, notice_made_});
+  if (ending_copy_ != report.request) {
+    // What matches at the end of a copy does so by the news that had been read until then.
+    const bool is_late =
+        !notice_made_ && !copies_.empty() && is_in_background_ && report.matched != 0;
+    return show({record_of(bytes_of(report)), is_late ? last_read_ : notice_made_, notice_made_});
+  }
   const auto is_its_place = [&](const Report& held) {
     ByteView record = held.record;
     const auto completion = as<wire::CompletionReport>(record);

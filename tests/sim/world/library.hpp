@@ -91,6 +91,7 @@ class Library final : core::MatcherHost {
   std::deque<Command> commands_;
   std::optional<Moment> notice_made_;  ///< Of the one that the matcher is being given.
   bool has_no_way_back_ = false;       ///< Of that notice's payload.
+  std::optional<Moment> last_read_;    ///< When the last notice that it has had was made.
   Instant reads_at_ = Instant::max();
   bool gives_commands_soon_ = false;
   bool is_in_background_ = false;

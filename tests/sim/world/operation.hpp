@@ -81,7 +81,8 @@ struct Operation {
   std::optional<wire::CompletionReport> report;
   /// The same from the moment that it is made, though its process may never get to read it.
   std::optional<wire::CompletionReport> outcome;
-  Instant ready_at;  ///< When that reached the process's side.
+  Instant ready_at;                    ///< When that reached the process's side.
+  bool was_refused_by_zombie = false;  ///< With `bad_key`, as things stood then.
   /// Its send was still waiting at the match, or its payload was short and its copy pending.
   bool may_use_up_message = false;
 

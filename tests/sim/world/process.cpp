@@ -254,6 +254,9 @@ void Process::note_outcome(const wire::CompletionReport& report) {
   Operation& operation = *found->second;
   operation.outcome = report;
   operation.ready_at = world_.now();
+  operation.was_refused_by_zombie = operation.kind == Kind::access &&
+                                    report.cause == Cause::bad_key &&
+                                    world_.deals_with_zombie(agent_, operation.peer.machine);
   operation.taken_back =
       operation.recalled && !operation.abandoned && report.cause == Cause::cancelled;
 }
