@@ -34,9 +34,20 @@ The deep queues lost their prefetching, which depended on the agent's seeing the
 - **Letting later receives pass a probe that asks the agent why it has missed.** The probe looked again after the answer, and took a message out of order, in about 200 of 12,000 seeds. It now keeps its place.
 - **Asking only once a deferred probe had missed.** An acknowledgement that was made meanwhile then overtook the wildcards behind the probe, and they never failed. A probe that is deferred now asks at once.
 - **A verdict that didn't acknowledge its pick.** The rank often answers before the agent's acknowledgement has left, and the sender then ignored the verdict. About 450 of 12,000 seeds failed.
-- **Shutting a line for a pick that had ended at its sender.** A pass could cross that verdict, and each side then waited for the other. One seed of 3,000 with `--piles` hung. The sender now ignores such a verdict, and answers every invitation with a pass. One seed of 100,000 then showed that a line could still end just before that pass.
+- **Shutting a line for a pick that had ended at its sender.** A pass could cross that verdict, and each side then waited for the other. One seed of 3,000 with `--piles` hung. The sender now ignores such a verdict, and answers every invitation with a pass. One seed of 100,000 then showed that a line could still end just before that pass. Another showed that the next line of that machine was never told the searches, so the receiver now repeats them if that can be so.
+- **Ignoring an acknowledgement that a withheld loss had overtaken.** Wildcards went on failing for the earlier loss, which gave the later one away before its writer's store had landed. Two seeds of 12,000 with `--holdups` showed errors of that kind.
 
 ## What it costs
+
+A matcher alone, with a host that only copies 16 B, took these times on a busy EPYC host. Each is the best of 200 loops of 6,400, in one run. None allocated, or wrote a record.
+
+| | ns |
+|---|---:|
+| A post, and the arrival that meets it | 79 |
+| The same with a wildcard, or with a mask | 81, 107 |
+| The same for 64 at a time, in order or in reverse, each | 98, 157 |
+| An unexpected arrival, and the post that finds it | 121 |
+| A probe that finds nothing | 26 |
 
 `src/core` did not shrink. Without the collectives it went from 19,600 lines to 21,200, of which 4,100 are the matcher with its queues. So the agent's part is smaller, and `core::Endpoint` has no queue, claim or trial, but two processes need a protocol where one had a call.
 

@@ -47,9 +47,10 @@ struct Quarantine {
   Cause cause{};
   Incarnation incarnation;
   std::uint32_t lost_serial = 0;  ///< 0 for the successor of a peer that left, which was no loss.
-  std::uint32_t returned_serial = 0;  ///< 0 until it has.
-  bool acknowledged = false;          ///< The loss.
-  bool own_absence = false;           ///< The loss came of this endpoint's stop or pause.
+  std::uint32_t earlier_lost_serial = 0;  ///< Of the loss before that one.
+  std::uint32_t returned_serial = 0;      ///< 0 until it has.
+  bool acknowledged = false;              ///< The loss.
+  bool own_absence = false;               ///< The loss came of this endpoint's stop or pause.
   bool returned_as_stranger =
       false;  ///< So the provider resumes, even if it enrols the peer first.
   /// Messages past this were sent after the return, so giving up on the loss leaves them alone.

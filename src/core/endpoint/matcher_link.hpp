@@ -55,7 +55,10 @@ struct Hold {
 
   State state = State::admitting;
   bool has_refused_new = false;  ///< Since the last pass, a message that came for the first time.
-  std::uint32_t number = 0;      ///< Of the matcher's search.
+  /// The machine may have held nothing back when it was last told the searches, and so ignored
+  /// them. That happens if a pick goes back after it has ended there.
+  bool may_lack_series = false;
+  std::uint32_t number = 0;  ///< Of the matcher's search.
   std::uint32_t window = wire::search_window;
   std::uint64_t searches_in_series = 0;
   std::vector<std::uint64_t> burst_ends;  ///< Where in the stream each half of the window ends.

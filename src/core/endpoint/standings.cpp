@@ -24,6 +24,8 @@ void Standings::tell(Endpoint& endpoint, wire::PeerId peer, Occasion occasion) {
                            endpoints_.would_withhold(endpoint, peer, standing.obstacle);
   if (is_withheld) matcher.withheld.insert(standing.peer);
   standing.is_withheld = is_withheld || occasion == Occasion::before_event ? 1 : 0;
+  // A wildcard that went on failing would give the withheld loss away.
+  if (is_withheld && occasion == Occasion::overtaken_acknowledgement) standing.loss = Cause::none;
   standing.frees_orphans = occasion == Occasion::acknowledgement ? 1 : 0;
   matcher.known.insert(standing.peer.packed());
   send(endpoint, standing);

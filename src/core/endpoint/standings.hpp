@@ -10,7 +10,12 @@ namespace orrery::core {
 
 class Standings {
  public:
-  enum class Occasion : std::uint8_t { change, before_event, acknowledgement };
+  enum class Occasion : std::uint8_t {
+    change,
+    before_event,
+    acknowledgement,
+    overtaken_acknowledgement
+  };
 
   Standings(Directory& directory, Endpoints& endpoints, Collector& collector)
       : directory_(directory), endpoints_(endpoints), collector_(collector) {}

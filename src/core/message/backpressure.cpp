@@ -38,6 +38,11 @@ bool Backpressure::refuse(Endpoint& endpoint, Machine& machine, const wire::Nack
         endpoint, wire::SearchNotice{
                       .event = SearchEvent::begin, .machine = machine.id, .number = hold.number});
   }
+  if (nack.nack == wire::Nack::returned) {
+    hold.may_lack_series |= begins;
+  } else if (std::exchange(hold.may_lack_series, false)) {
+    tell(endpoint, machine.id, SearchEvent::again);
+  }
   hold.has_refused_new |= is_new;
   if (hold.state != Hold::State::admitting) return false;
   hold.state = Hold::State::refusing;
@@ -101,11 +106,13 @@ bool Backpressure::receive(Machine& machine, const wire::PassFrame& frame) {
   // What has gone back comes again only behind a pass, so the matcher needs to hear no sooner.
   if (std::exchange(hold->has_refused_new, false))
     tell(*endpoint, machine.id, SearchEvent::refusal);
+  const bool lacks_series =
+      std::exchange(hold->may_lack_series, frame.ends != 0) && frame.series == 0;
   if (frame.resumes != 0) hold->state = Hold::State::admitting;
   if (frame.ends != 0 && hold->state == Hold::State::admitting) {
     endpoint->holds.erase(machine.id);
     tell(*endpoint, machine.id, SearchEvent::end);
-  } else if (frame.ends != 0 || frame.asks_for_series != 0) {
+  } else if (frame.ends != 0 || frame.asks_for_series != 0 || lacks_series) {
     tell(*endpoint, machine.id, SearchEvent::again);
   } else {
     endpoints_.notify(*endpoint, wire::SearchNotice{.event = SearchEvent::pass,

@@ -132,6 +132,50 @@ TEST_F(SmallBudgets, APickThatComesBackAfterItsSenderHasGoneStrandsNoOther) {
   EXPECT_EQ(world.outcome(*last, 200ms), Cause::none);
 }
 
+/// The pick has ended with its sender, and its line with it, by the time that the verdict comes.
+TEST(LateVerdict, LeavesTheNextLineOfThatMachineItsSearches) {
+  Simulated world({.machines = 2,
+                   .ranks_per_machine = 2,
+                   .settings = {.envelope_limit = 16},
+                   .network = {.latency = 5ms}});
+  Process& receiver = world.rank(0);
+  wire::VerdictCommand verdict;
+  world.tamper_with_report = [&](Process&, const Record& record) {
+    ByteView bytes = record;
+    if (const auto arrival = take<wire::Arrival>(bytes)) verdict.ticket = arrival->ticket;
+  };
+  Operation& ended = world.rank(2).send(receiver.id(), block);
+  world.run_for(200ms);
+  world.tamper_with_report = nullptr;
+  world.rank(2).cancel(ended, true);
+  for (int count = 0; count < 20; ++count) world.rank(1).send(receiver.id(), {});
+  const Operation& receive = receiver.receive(world.rank(3).id(), {});
+  world.run_for(100ms);
+  receiver.library().submit(bytes_of(verdict));
+  world.run_for(100ms);
+  world.rank(3).send(receiver.id(), {});
+  EXPECT_EQ(world.outcome(receive, 30ms), Cause::none);
+}
+
+TEST(WithheldLoss, FailsNoWildcardOnceTheLossBeforeItIsAcknowledged) {
+  Simulated world({.machines = 2});
+  Process& target = world.rank(0);
+  const Operation& exposing = target.expose(page_bytes);
+  world.kill(world.rank(1));
+  world.run_for(1s);
+  Process& writer = *world.agent(1).attach({0});
+  world.run_for(1s);
+  target.agent().hold_up(target, 1s);
+  writer.access(target.id(), exposing.region, {wire::AccessMode::write});
+  world.run_for(100ms);
+  world.kill(writer);
+  world.run_for(100ms);
+  catch_up(target);
+  const Operation& wildcard = target.receive(wire::any_peer, {});
+  EXPECT_EQ(world.outcome(wildcard, 500ms), Cause::timed_out);
+  EXPECT_EQ(world.outcome(wildcard), Cause::peer_died);
+}
+
 TEST(LyingMatcher, GetsNoMoreOfTheCapThanAFloodWould) {
   World world({.machines = 2, .ranks_per_machine = 2, .settings = {.envelope_limit = 1024}});
   world.rank(0).library().status.envelopes_freed = -std::uint64_t{1'000'000};

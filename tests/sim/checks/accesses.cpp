@@ -74,8 +74,9 @@ bool ends_after_return(const Operation& operation) {
   // A claim keeps the cause of a loss after the return has been acknowledged.
   if (operation.claim != nullptr && operation.report->matched == 0) {
     const Standing& standing = operation.owner->standings[operation.peer];
-    return operation.ended_with(Cause::peer_died) && standing.state == Standing::State::good &&
-           standing.known != operation.claim->report->incarnation &&
+    return standing.state == Standing::State::good && !operation.owner->released &&
+           operation.owner->endpoint().quarantine(operation.peer) == nullptr &&
+           !operation.ended_with(Cause::peer_left) &&
            standing.resumed_between(operation.claim->posted.step, operation.posted.step);
   }
   if (operation.kind != Operation::Kind::send && operation.kind != Operation::Kind::access)
