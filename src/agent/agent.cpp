@@ -22,9 +22,9 @@ constexpr Duration quiet_poll_interval = 4us;
 constexpr Duration quiet_after = 1ms;
 /// A bare acknowledgement takes as long to send as a rank takes to reply. Going round the loop
 /// for this long first lets the reply carry it.
-constexpr Duration reply_time = 2us;
+constexpr Duration reply_time = 4us;
 /// However busy the loop is, acknowledgements go out this often.
-constexpr Duration acknowledgement_interval = 20us;
+constexpr Duration acknowledgement_interval = 50us;
 /// An idle loop still has payloads to place and backlogs to write, but need not look every round.
 constexpr Duration idle_flush_interval = 50us;
 /// Copy workers go on for this long after the control thread last looked at the leases.
@@ -224,13 +224,13 @@ std::optional<PollingThreads::RoundEnd> Agent::run_on_lent_core(std::span<const 
   bool worked = handle(events);
   worked |= take_local_work();
   if (worked && !make_copies()) return std::nullopt;
-  flush(is_last || !worked);
+  flush((is_last || !worked) && engine_.owes_awaited_acknowledgement());
   if (network_.take_news_of_slices()) dispatch_lanes();
   if (!is_last && has_stalled_lanes() && !copy_a_piece()) return std::nullopt;
 
   const bool work_is_left = !network_.prepare_to_sleep() || engine_.has_more_to_flush() ||
                             has_copies() || has_stalled_lanes();
-  const bool owes = engine_.owes_acknowledgements();
+  const bool owes = engine_.owes_awaited_acknowledgement();
   const Duration pause = owes ? reply_time : idle_flush_interval;
   return PollingThreads::RoundEnd{.next_due = work_is_left ? now_ : Clock::now() + pause,
                                   .had_operations = std::exchange(operations_, 0) > 0,

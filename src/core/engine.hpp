@@ -67,6 +67,10 @@ class Engine final : LinkObserver {
   /// acknowledgements for a moment lets a rank's reply carry them.
   void flush(bool bare_acknowledgements = true);
   [[nodiscard]] bool owes_acknowledgements() const { return links_.owes_acknowledgements(); }
+  /// After a `flush`: whether one of those is for more than buffer-only sends.
+  [[nodiscard]] bool owes_awaited_acknowledgement() const {
+    return links_.keeps_somebody_waiting();
+  }
   /// If so, the host must `flush` again soon, with or without an event.
   [[nodiscard]] bool has_more_to_flush() const {
     return !own_frames_.empty() || sender_.waits_for_next_round() ||

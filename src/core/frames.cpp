@@ -76,6 +76,9 @@ Engine::Reading Engine::read(Machine& machine, ByteView& bytes, Urgency urgency,
   Link& link = machine.link;
   link.received += sizeof(Frame) + length;
   const std::uint64_t unreported = link.received - link.reported;
+  if constexpr (std::is_same_v<Frame, wire::EnvelopeFrame>) {
+    if (frame->buffered != 0) urgency = Urgency::soon;
+  }
   if (unreported > idle_acknowledgement_bytes) urgency = std::max(urgency, Urgency::idle);
   if (unreported > prompt_acknowledgement_bytes) urgency = Urgency::awaited;
   links_.owe_acknowledgement(machine, urgency);

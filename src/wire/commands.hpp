@@ -50,7 +50,8 @@ enum class CommandKind : std::uint8_t {
 struct SendCommand {
   CommandKind kind = CommandKind::send;
   Protocol protocol{};
-  std::uint16_t synchronous = 0;
+  std::uint8_t synchronous = 0;
+  std::uint8_t buffered = 0;  ///< Only a flush would wait for its completion.
   RequestId request;
   PeerId peer;
   Context context;

@@ -59,7 +59,8 @@ enum class Pick : std::uint8_t {
 struct EnvelopeFrame {
   FrameKind kind = FrameKind::envelope;
   Protocol proposal{};
-  std::uint8_t synchronous = 0;
+  std::uint8_t synchronous : 1 = 0;
+  std::uint8_t buffered : 7 = 0;  ///< If so, the acknowledgement may wait for a reply.
   Pick pick{};
   Slot source;
   Slot target;

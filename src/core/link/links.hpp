@@ -123,7 +123,7 @@ class Links {
   }
   void owe_acknowledgement(Machine& machine, Urgency urgency) {
     machine.link.acknowledgement = std::max(machine.link.acknowledgement, urgency);
-    if (urgency == Urgency::awaited) list(machine);
+    if (urgency >= Urgency::soon) list(machine);
   }
   void list(Machine& machine) {
     if (!std::exchange(machine.link.listed, true)) listed_.push_back(&machine);
@@ -132,6 +132,12 @@ class Links {
   /// Sends what has been written. An acknowledgement goes alone only if `bare_acknowledgements`.
   void flush(bool bare_acknowledgements);
   [[nodiscard]] bool owes_acknowledgements() const { return !listed_.empty(); }
+  /// Whether anything is left for `flush` but acknowledgements of buffer-only sends.
+  [[nodiscard]] bool keeps_somebody_waiting() const {
+    return std::ranges::any_of(listed_, [](const Machine* machine) {
+      return machine->link.acknowledgement != Urgency::soon;
+    });
+  }
   /// Appends the acknowledgement that is owed, if any.
   static void write_acknowledgement(Link& link);
 

@@ -63,7 +63,8 @@ enum class ConnectionState : std::uint8_t { none, dialling, up };
 
 enum class Urgency : std::uint8_t {
   none,
-  idle,     ///< Nobody waits for it, so it rides with the next frame, or the next tick.
+  idle,  ///< Nobody waits for it, so it rides with the next frame, or the next tick.
+  soon,  ///< It frees a buffer-only send's copy. The host may give a reply more time to carry it.
   awaited,  ///< A sender waits for it.
 };
 

@@ -44,6 +44,7 @@ void Sender::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView
   start({.frame = wire::EnvelopeFrame{.proposal =
                                           propose(environment_.settings, command.protocol, length),
                                       .synchronous = command.synchronous != 0,
+                                      .buffered = command.buffered != 0,
                                       .source = endpoint.id.slot,
                                       .target = command.peer.slot,
                                       .context = command.context,

@@ -140,6 +140,7 @@ RequestState& Session::create_refused(const Intent& intent, Refusal refusal) {
 
 Result<> Session::send_buffered(Intent intent, wire::SendCommand command, ByteView data) {
   intent.buffered = true;
+  command.buffered = 1;
   const auto refused = [&](Refusal refusal) {
     return error(Operation::send, refusal, intent.peer);
   };
