@@ -1,7 +1,6 @@
 // The step of a code that waits for its messages: compute, six halos and two allreduces.
 #include <array>
 
-#include "base/experiment.hpp"
 #include "bench/harness/compute.hpp"
 #include "bench/micro/pair.hpp"
 #include "bench/scenarios.hpp"
@@ -65,11 +64,6 @@ class Stencil {
  private:
   static constexpr std::size_t slots = std::size_t{2} * directions;
 
-  bool is_left_out(int side) {
-    return EXPERIMENT("X_REMOTE", 1) &&
-           run_.layout.machine_of(neighbours_[side]) == run_.layout.machine_of(run_.rank);
-  }
-
   /// Returns whether no rank has had an error.
   bool take_step(SendMode mode) {
     Backend& backend = run_.backend;
@@ -79,18 +73,15 @@ class Stencil {
     work(static_cast<std::uint64_t>(rounds_ * (0.9 + static_cast<double>(jitter) / 5000)));
 
     for (int side = 0; side < directions; ++side) {
-      if (is_left_out(side)) continue;
       backend.receive(side, neighbours_[side], side ^ 1, piece(incoming_, side, length_));
     }
     for (int side = 0; side < directions; ++side) {
       const ByteSpan halo = piece(outgoing_, side, length_);
       run_.pattern(step_, run_.rank, side).fill(halo);
-      if (is_left_out(side)) continue;
       backend.send_as(mode, directions + side, neighbours_[side], side, halo);
     }
     backend.wait_all({0, slots});
     for (int side = 0; side < directions; ++side) {
-      if (is_left_out(side)) continue;
       run_.verify(piece(incoming_, side, length_), run_.pattern(step_, neighbours_[side], side ^ 1),
                   "a halo");
     }

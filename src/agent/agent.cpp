@@ -94,7 +94,6 @@ int Agent::run() {
 /// What a thread does from taking the engine lock until it has lost it, or the agent ends.
 void Agent::control() {
   polling_threads_.note_takeover();
-  network_.set_makes_jobs(false);
   placement_.begin();
   if (!(plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks())) return;
   if (owner_ && finished_ && engine_.may_exit()) {
@@ -190,8 +189,7 @@ bool Agent::run_among_ranks() {
       commands += sessions_.take_commands();
       if (!make_copies()) return false;
     }
-    if (!run_socket_job()) return false;
-    const bool work_is_left = end_round(commands) || network_.has_jobs();
+    const bool work_is_left = end_round(commands);
     if (has_stalled_lanes() && !copy_a_piece()) return false;
     if (operations_ > 0) polling_threads_.note_traffic(Clock::now());
     if (!over_ && polling_threads_.want_lock(Clock::now())) {
@@ -223,36 +221,20 @@ std::optional<PollingThreads::RoundEnd> Agent::run_on_lent_core(std::span<const 
     ring(dismissal_);
   }
   advance_clock();
-  network_.set_makes_jobs(true);
   bool worked = handle(events);
   worked |= take_local_work();
   if (worked && !make_copies()) return std::nullopt;
   flush((is_last || !worked) && engine_.owes_awaited_acknowledgement());
   if (network_.take_news_of_slices()) dispatch_lanes();
   if (!is_last && has_stalled_lanes() && !copy_a_piece()) return std::nullopt;
-  const bool has_jobs = network_.has_jobs();
-  if (has_jobs) {
-    polling_threads_.step_aside();
-    if (!run_socket_job()) return std::nullopt;
-    flush(false);
-  }
 
-  const bool work_is_left = network_.has_jobs() || !network_.prepare_to_sleep() ||
-                            engine_.has_more_to_flush() || has_copies() || has_stalled_lanes();
+  const bool work_is_left = !network_.prepare_to_sleep() || engine_.has_more_to_flush() ||
+                            has_copies() || has_stalled_lanes();
   const bool owes = engine_.owes_awaited_acknowledgement();
   const Duration pause = owes ? reply_time : idle_flush_interval;
   return PollingThreads::RoundEnd{.next_due = work_is_left ? now_ : Clock::now() + pause,
                                   .had_operations = std::exchange(operations_, 0) > 0,
                                   .is_unfinished = work_is_left || owes};
-}
-
-bool Agent::run_socket_job() {
-  const auto job = threads_.may_call() ? network_.take_job() : nullptr;
-  const auto finish = [this, job] {
-    advance_clock();
-    network_.finish(*job);
-  };
-  return !job || threads_.call([&] { job->run(); }, finish);
 }
 
 /// True if work is left for another round.

@@ -48,7 +48,6 @@ class Agent final : core::Host {
   [[nodiscard]] bool await_batch(Instant round_start, bool& has_waited);
   [[nodiscard]] bool sleep();
   [[nodiscard]] bool rest(absl::FunctionRef<void()> wait);
-  [[nodiscard]] bool run_socket_job();
   [[nodiscard]] bool make_copies();
   [[nodiscard]] bool make_batch(core::CopyBatch& batch);
   [[nodiscard]] bool copy_a_piece();

@@ -5,7 +5,6 @@
 #include <atomic>
 
 #include "agent/warnings.hpp"
-#include "base/experiment.hpp"
 #include "os/socket.hpp"
 
 namespace orrery::agent {
@@ -66,7 +65,7 @@ bool CheckedReader::unwrap(ByteQueue& buffer, std::size_t checked) {
   }
   unfinished_.clear();
   if (!damaged_) unfinished_.append(all.subspan(next));
-  unfinished_.trim(EXPERIMENT("X_TUNE", 0) ? mebibyte : 32 * kibibyte);
+  unfinished_.trim(32 * kibibyte);
   buffer.drop_back(all.size() - start - checked);
   buffer.drop_front(start);
   return !damaged_;

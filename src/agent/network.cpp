@@ -153,18 +153,12 @@ std::size_t Network::transmit(wire::MachineId machine, ByteView bytes) {
     bytes = bytes.first(card_->admit(machine, bytes.size(), retry));
     if (bytes.empty()) return 0;
   }
-  if (control.is_sending || (makes_jobs_ && bytes.size() >= least_job_bytes())) {
-    control.outbox.append(bytes);
-    control.awaits_room = control.outbox.size() > 4 * mebibyte;
-    queue_job(SocketJob::Kind::send, machine);
-    return bytes.size();
-  }
   // A broken connection is found out by reading, which keeps this from calling the engine.
-  const std::size_t sent = control.socket->send(bytes);
+  const std::size_t sent = control.send(bytes);
   if (card_) card_->count_sent(sent);
   if (sent < bytes.size() || control.backed_up()) {
     control.awaits_room = true;
-    watch(machine);
+    poller_.watch(control.socket, EPOLLIN | EPOLLOUT, {Source::control, machine.value});
   }
   return sent;
 }
@@ -179,13 +173,13 @@ void Network::disconnect(wire::MachineId machine) {
 
 bool Network::large_packets_are_stuck(wire::MachineId machine) {
   os::SendProgress control;
-  control.add(control_of(machine).socket->file);
+  control.add(control_of(machine).socket);
   return control.large_packets_are_stuck() ||
          bulk_lanes_.send_progress(machine).large_packets_are_stuck();
 }
 
 core::Carried Network::carried_in_stream(wire::MachineId machine) {
-  const os::Flow flow = os::Flow::of(control_of(machine).socket->file);
+  const os::Flow flow = os::Flow::of(control_of(machine).socket);
   return {flow.delivered, flow.received, flow.has_undelivered};
 }
 
@@ -301,8 +295,8 @@ Network::Control& Network::control_of(wire::MachineId machine) {
 
 void Network::install(wire::MachineId machine, Descriptor socket, bool awaits_hello) {
   poller_.watch(socket, EPOLLIN, {Source::control, machine.value});
-  control_of(machine) = {.socket = std::make_shared<ControlSocket>(
-                             ControlSocket{std::move(socket), settings_.checksum != 0}),
+  control_of(machine) = {.socket = std::move(socket),
+                         .checks = settings_.checksum != 0 ? std::make_unique<Checks>() : nullptr,
                          .awaits_hello = awaits_hello,
                          .serial = ++last_serial_};
 }
@@ -337,8 +331,7 @@ void Network::on_caller(Descriptor socket, const wire::Greeting& greeting) {
 
   install(accepted->machine, std::move(socket), false);
   Control& control = control_of(accepted->machine);
-  if (control.socket->send(bytes_of(accepted->answer)) < sizeof(wire::Hello) ||
-      control.backed_up()) {
+  if (control.send(bytes_of(accepted->answer)) < sizeof(wire::Hello) || control.backed_up()) {
     engine_.connection_broke(accepted->machine);
   }
 }
@@ -356,33 +349,29 @@ bool Network::has_equal_settings(const wire::Greeting& greeting) {
 
 void Network::on_control(wire::MachineId machine, std::uint32_t events) {
   Control& control = control_of(machine);
-  if (!control.socket->file) return;
-  if (!control.is_sending && control.backed_up())
-    control.outbox.drop_front(control.socket->send(control.outbox.bytes()));
-  if ((events & EPOLLOUT) != 0 && !control.is_sending && !control.backed_up() &&
+  if (!control.socket) return;
+  if (control.backed_up()) control.checks->writer.drain(control.socket);
+  if ((events & EPOLLOUT) != 0 && !control.backed_up() &&
       std::exchange(control.awaits_room, false)) {
-    watch(machine);
+    poller_.watch(control.socket, EPOLLIN, {Source::control, machine.value});
     engine_.writable(machine);
   }
-  if (events == EPOLLOUT || control.has_unread_frames || control.is_receiving) return;
-  if (makes_jobs_ && control.is_in_burst) return queue_job(SocketJob::Kind::receive, machine);
+  if (events == EPOLLOUT || control.has_unread_frames) return;
   if (card_) return read_control_through_card(machine);
   read_control(machine);
 }
 
 void Network::read_control(wire::MachineId machine) {
   begin_reading(machine);
-  const std::size_t limit = makes_jobs_ ? least_job_bytes() : read_bytes;
-  const auto count = os::receive_some(control_of(machine).socket->file, reading_.extend(limit));
+  const auto count = os::receive_some(control_of(machine).socket, reading_.extend(read_bytes));
   if (!count) return engine_.connection_broke(machine);
-  reading_.drop_back(limit - *count);
-  read_to_limit_ |= *count == limit;
-  control_of(machine).is_in_burst = *count == limit;
+  reading_.drop_back(read_bytes - *count);
+  read_to_limit_ |= *count == read_bytes;
   take_arrival(machine);
 }
 
 void Network::read_control_through_card(wire::MachineId machine) {
-  const Descriptor& socket = control_of(machine).socket->file;
+  const Descriptor& socket = control_of(machine).socket;
   reading_.clear();
   const auto count = os::receive_some(socket, reading_.extend(read_bytes));
   if (!count) {
@@ -403,23 +392,19 @@ void Network::begin_reading(wire::MachineId machine) {
   const Control& control = control_of(machine);
   reading_.clear();
   reading_.append(control.partial.bytes());
-  reading_.append(control.socket->reader.unfinished());
+  if (control.checks) reading_.append(control.checks->reader.unfinished());
 }
 
 void Network::take_arrival(wire::MachineId machine) {
   Control& control = control_of(machine);
-  if (control.socket->is_checked &&
-      !control.socket->reader.unwrap(reading_, control.partial.size()))
-    note_damage(machine);
+  if (control.checks && !control.checks->reader.unwrap(reading_, control.partial.size()) &&
+      !std::exchange(control.checks->found_damage, true)) {
+    // What came before the damage counts, or a noisy link might never get anywhere.
+    warn_of_damage(machine);
+    engine_.stream_was_damaged(machine);
+    broken_.push_back(machine);
+  }
   take_frames(machine);
-}
-
-/// What came before the damage counts, or a noisy link might never get anywhere.
-void Network::note_damage(wire::MachineId machine) {
-  if (std::exchange(control_of(machine).found_damage, true)) return;
-  warn_of_damage(machine);
-  engine_.stream_was_damaged(machine);
-  broken_.push_back(machine);
 }
 
 void Network::take_frames(wire::MachineId machine) {
@@ -437,7 +422,7 @@ void Network::take_frames(wire::MachineId machine) {
   ByteQueue& partial = control_of(machine).partial;
   partial.clear();
   partial.append(bytes);
-  partial.trim(EXPERIMENT("X_TUNE", 0) ? mebibyte : 32 * kibibyte);
+  partial.trim(32 * kibibyte);
   if (engine_.left_frames_unread() && !std::exchange(control_of(machine).has_unread_frames, true))
     unread_.push_back(machine);
 }

@@ -5,11 +5,10 @@
 
 #include "agent/acceptor.hpp"
 #include "agent/bulk/bulk_lanes.hpp"
-#include "agent/control_socket.hpp"
+#include "agent/checked_stream.hpp"
 #include "agent/discovery.hpp"
 #include "agent/emulation/emulated_card.hpp"
 #include "agent/replies.hpp"
-#include "base/experiment.hpp"
 #include "core/engine.hpp"
 #include "os/datagrams.hpp"
 
@@ -38,15 +37,6 @@ class Network {
   /// Whether a read has stopped at its limit since the last call, and so may have left bytes
   /// behind.
   bool take_news_of_full_read() { return std::exchange(read_to_limit_, false); }
-
-  /// While this is set, long sends and receives become jobs.
-  void set_makes_jobs(bool makes_jobs) {
-    makes_jobs_ = makes_jobs && !card_ && least_job_bytes() > 0;
-  }
-  [[nodiscard]] bool has_jobs() const { return !jobs_.empty(); }
-  /// The caller runs it without the engine lock, and then passes it to `finish`. It may be null.
-  std::shared_ptr<SocketJob> take_job();
-  void finish(SocketJob& job);
 
   // As in core::Host.
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) {
@@ -77,15 +67,21 @@ class Network {
   }
 
  private:
+  struct Checks {
+    CheckedWriter writer;
+    CheckedReader reader;
+    bool found_damage = false;  ///< The engine may keep the connection until its next tick.
+  };
   struct Control {
-    [[nodiscard]] bool backed_up() const { return socket->writer.backed_up() || !outbox.empty(); }
+    /// How much was taken. A broken connection takes nothing.
+    std::size_t send(ByteView bytes) {
+      if (checks) return checks->writer.send(socket, bytes);
+      return os::send_some(socket, bytes).value_or(0);
+    }
+    [[nodiscard]] bool backed_up() const { return checks && checks->writer.backed_up(); }
 
-    std::shared_ptr<ControlSocket> socket = std::make_shared<ControlSocket>();
-    ByteQueue outbox;  ///< For the next job.
-    bool is_sending = false;
-    bool is_receiving = false;
-    bool is_in_burst = false;
-    bool found_damage = false;       ///< The engine may keep the connection until its next tick.
+    Descriptor socket;
+    std::unique_ptr<Checks> checks;  ///< Null unless the connection has checksums.
     ByteQueue partial;               ///< The start of a frame, or what is unread.
     bool has_unread_frames = false;  ///< If so, the socket is left alone.
     bool awaits_hello = false;
@@ -96,11 +92,6 @@ class Network {
   [[nodiscard]] bool has_results() const {
     return bulk_lanes_.board().has_events() || !broken_.empty();
   }
-  static std::size_t least_job_bytes() { return EXPERIMENT("X_JOB", 0); }
-  void queue_job(SocketJob::Kind kind, wire::MachineId machine);
-  ByteQueue take_buffer();
-  void watch(wire::MachineId machine);
-  void note_damage(wire::MachineId machine);
   void take_datagrams(const os::Datagrams& from, Instant round);
   void on_datagram(ByteView bytes, Instant round);
   void on_landed(const LaneEvent& event);
@@ -150,9 +141,6 @@ class Network {
   std::deque<wire::MachineId> unread_;  ///< Some may have been disconnected since.
   std::vector<LaneEvent> lane_events_;
   ByteQueue reading_;
-  bool makes_jobs_ = false;
-  std::deque<std::shared_ptr<SocketJob>> jobs_;
-  std::vector<ByteQueue> buffers_;
 };
 
 }  // namespace orrery::agent

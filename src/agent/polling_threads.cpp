@@ -72,15 +72,6 @@ void PollingThreads::note_traffic(Instant now) {
   pass_claim(lenders, now);
 }
 
-void PollingThreads::step_aside() {
-  const Instant now = Clock::now();
-  const unsigned own = board_.claimant.load(relaxed);
-  next_due_.store(now, relaxed);
-  Lenders::View lenders;
-  lenders_.refresh(lenders);
-  if (!pass_claim(lenders, now)) board_.claimant.store(own, relaxed);
-}
-
 bool PollingThreads::want_lock(Instant now) const {
   const unsigned core = board_.claimant.load(relaxed);
   return now < board_.claim_ends_at.load(relaxed) &&

@@ -49,9 +49,6 @@ class PollingThreads {
   /// For good. They leave the lock to a control thread.
   void stop() { stopping_ = true; }
 
-  /// For a round that is about to make a long call. Another waiting core polls meanwhile.
-  void step_aside();
-
   // For the control thread.
 
   /// It has taken the lock.

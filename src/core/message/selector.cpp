@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.hpp"
-
 namespace orrery::core {
 namespace {
 
@@ -52,9 +50,6 @@ void RateGauge::sample(std::uint64_t bytes, Duration turnaround, Duration round_
 
 Choice Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts& link,
                         StreamLoad load) {
-  if (EXPERIMENT("X_LANE", 0) && !link.local)
-    return {.protocol = Protocol::pull, .collectable = EXPERIMENT("X_COLLECT", 0) != 0};
-  if (EXPERIMENT("X_EAGER", 0) && buffer.length <= eager_limit) return {Protocol::eager};
   if (buffer.length <= always_eager_limit) return {Protocol::eager};
   const bool fits_stream = link.local || buffer.length <= unasked_share(link.machines);
   if (buffer.length <= eager_limit) {

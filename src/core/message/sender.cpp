@@ -3,8 +3,6 @@
 
 #include <ranges>
 
-#include "base/experiment.hpp"
-
 namespace orrery::core {
 namespace {
 
@@ -354,9 +352,7 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
   bool collectable = false;
   if (operation.abandoned) {
     envelope.proposal = Protocol::pipeline;
-  } else if (operation.automatic &&
-             envelope.length >
-                 (EXPERIMENT("X_LANE", 0) ? EXPERIMENT("X_LANE", 0) : always_eager_limit)) {
+  } else if (operation.automatic && envelope.length > always_eager_limit) {
     const Choice choice = choose(machine, route, operation);
     envelope.proposal = choice.protocol;
     operation.timed = choice.timed;

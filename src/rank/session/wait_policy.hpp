@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <utility>
 
-#include "base/experiment.hpp"
 #include "base/time.hpp"
 #include "wire/core_layout.hpp"
 
@@ -32,7 +31,7 @@ class WaitPolicy {
       case wire::CoreLayout::spare: return {20us, 20ms, 1ms};
       // The answer may need this very core, which is slow to wake once it has been idle.
       // A neighbour's answer comes sooner than the core could be lent and had back.
-      case wire::CoreLayout::full: return {EXPERIMENT("X_YIELD", 100) * 1us, 20ms, 2us};
+      case wire::CoreLayout::full: return {100us, 20ms, 2us};
       default: return {2us, 2us, 0us};
     }
   }
