@@ -65,7 +65,6 @@ bool CheckedReader::unwrap(ByteQueue& buffer, std::size_t checked) {
   }
   unfinished_.clear();
   if (!damaged_) unfinished_.append(all.subspan(next));
-  unfinished_.trim(32 * kibibyte);
   buffer.drop_back(all.size() - start - checked);
   buffer.drop_front(start);
   return !damaged_;

@@ -33,6 +33,7 @@ class CheckedReader {
   /// since. It is left with only content that has passed. False if a record is damaged, and from
   /// then on.
   [[nodiscard]] bool unwrap(ByteQueue& buffer, std::size_t checked);
+  void trim(std::size_t bytes_kept) { unfinished_.trim(bytes_kept); }
 
  private:
   std::optional<std::size_t> check_record(ByteView bytes);

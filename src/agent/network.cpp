@@ -10,6 +10,8 @@ namespace {
 
 /// From one machine in one round, so that a flood from one delays no other.
 constexpr std::size_t read_bytes = 128 * kibibyte;
+/// What a connection keeps of each buffer for the start of a frame or record.
+constexpr std::size_t idle_buffer_bytes = 32 * kibibyte;
 /// For so many ticks of a shortage of descriptors, closing one machine's idle lanes may end it.
 constexpr int ticks_to_close_idle_lanes = 2;
 /// From the last shortage. Each new try that fails costs all transfers a few ticks.
@@ -66,6 +68,11 @@ void Network::tick(Instant now) {
     if (lacks_lanes() && now >= *lanes_return_at_) lanes_return_at_.reset();
   }
   acceptor_.tick(now);
+  // Trimming after each read would have a burst allocate, and fault in, a buffer for every payload.
+  for (Control& control : controls_) {
+    control.partial.trim(idle_buffer_bytes);
+    if (control.checks) control.checks->reader.trim(idle_buffer_bytes);
+  }
   if (const auto& deaf = engine_.deaf_to_datagrams();
       deaf && !std::exchange(warned_of_firewall_, true)) {
     warn(fmt::format(
@@ -422,7 +429,6 @@ void Network::take_frames(wire::MachineId machine) {
   ByteQueue& partial = control_of(machine).partial;
   partial.clear();
   partial.append(bytes);
-  partial.trim(32 * kibibyte);
   if (engine_.left_frames_unread() && !std::exchange(control_of(machine).has_unread_frames, true))
     unread_.push_back(machine);
 }

@@ -68,7 +68,8 @@ void abort_on_close(const Descriptor& socket);
 std::optional<std::size_t> send_some(const Descriptor& socket, ByteView bytes, int flags = 0);
 std::optional<std::size_t> receive_some(const Descriptor& socket, ByteSpan bytes);
 /// The same for up to four parts in a row, which must not all be empty.
-std::optional<std::size_t> send_parts(const Descriptor& socket, std::span<const ByteView> parts);
+std::optional<std::size_t> send_parts(const Descriptor& socket, std::span<const ByteView> parts,
+                                      int flags = 0);
 std::optional<std::size_t> receive_parts(const Descriptor& socket, std::span<const ByteSpan> parts);
 
 /// For set-up code and tools, which can afford to wait. `events` are those of poll.
