@@ -94,6 +94,7 @@ int Agent::run() {
 /// What a thread does from taking the engine lock until it has lost it, or the agent ends.
 void Agent::control() {
   polling_threads_.note_takeover();
+  engine_.set_has_many_lenders(false);
   placement_.begin();
   if (!(plan_.cores == wire::CoreLayout::spare ? run_on_own_core() : run_among_ranks())) return;
   if (owner_ && finished_ && engine_.may_exit()) {
@@ -216,6 +217,7 @@ std::optional<PollingThreads::RoundEnd> Agent::run_on_lent_core(std::span<const 
     return PollingThreads::RoundEnd{.next_due = now_};
   }
   threads_.set_patience(PollingThreads::patience);
+  engine_.set_has_many_lenders(cores_.has_many_to_borrow());
   if (is_resting_) {
     end_rest();
     ring(dismissal_);

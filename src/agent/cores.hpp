@@ -39,6 +39,12 @@ class Cores {
   /// Whether there are enough spare cores that the agent never takes one from a computing rank.
   [[nodiscard]] bool are_enough() const { return enough_.load(std::memory_order_relaxed); }
 
+  /// Whether so many ranks may wait at once that even short slices are worth spreading over their
+  /// cores. That gained with eight, and lost with two.
+  [[nodiscard]] bool has_many_to_borrow() const {
+    return layout_ == wire::CoreLayout::full && size() >= 8;
+  }
+
   /// Adds the cores of a rank that has attached, where the agent was started on others.
   void add_rank(const ipc::CoreSet& cores);
   /// Takes the cores on which a rank is waiting in the library.

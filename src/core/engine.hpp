@@ -82,6 +82,9 @@ class Engine final : LinkObserver {
     return std::min(next_tick(), environment_.now - environment_.clock.skipped() + look_interval);
   }
 
+  /// While this is set, bursts of long payloads take the lanes, so that several cores move them.
+  void set_has_many_lenders(bool has) { environment_.has_many_lenders = has; }
+
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
                                                      bool survivor, wire::Owner owner = {},

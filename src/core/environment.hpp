@@ -23,6 +23,7 @@ struct Environment {
   Instant accessed_at;
   AgentClock clock;
   HostLoad host_load;
+  bool has_many_lenders = false;  ///< Ranks are waiting, on a machine with many cores to lend.
 
   /// The time by the host's clock, which never skips.
   [[nodiscard]] Instant host_now() const { return now - clock.skipped(); }

@@ -54,8 +54,8 @@ std::optional<std::uint64_t> BulkLanes::send(wire::MachineId machine, const Slic
 std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
                                                  const core::SliceJob& job) {
   std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
-  const bool fast =
-      cores_.layout() != wire::CoreLayout::unknown && job.memory.length >= fast_slice_bytes;
+  const bool fast = cores_.has_many_to_borrow() || (cores_.layout() != wire::CoreLayout::unknown &&
+                                                    job.memory.length >= fast_slice_bytes);
   const std::size_t useful =
       fast ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
   if (lanes.size() >= useful + std::ranges::count_if(lanes, &SourceLane::is_stuck))

@@ -16,6 +16,8 @@ constexpr Duration clogged_after = 3ms;
 constexpr int clogged_after_round_trips = 8;
 /// Of envelopes and halos, what may follow a payload that has filled a narrow window by itself.
 constexpr std::uint64_t trailing_bytes = kibibyte;
+/// From here, the engine's own copies of a payload take longer than handing it to a lane does.
+constexpr std::uint64_t least_spread_bytes = 32 * kibibyte;
 constexpr std::int64_t turn_bytes = 8 * kibibyte;
 /// How long the word lasts that messages find no receives.
 constexpr Duration unawaited_for = 50ms;
@@ -297,6 +299,11 @@ Choice Sender::choose(const Machine& machine, const Route& route, const Outgoing
       route.window.used_bytes() >= clogging_bytes &&
       queueing_in(route) > clogged_after + clogged_after_round_trips * route.window.round_trip();
   if (clogged || route.is_backed_up(environment_.now)) load = StreamLoad::backed_up;
+  const std::uint64_t length = operation.buffer.length;
+  if (environment_.has_many_lenders && load == StreamLoad::busy && !directory_.is_self(machine) &&
+      length >= least_spread_bytes && length <= eager_limit) {
+    return {.protocol = Protocol::pull, .collectable = true};
+  }
   return selector_.choose(*operation.endpoint->session, operation.buffer,
                           {directory_.is_self(machine), machine.lease.round_trip(),
                            route.rate.bytes_per_second(environment_.now), directory_.job_size()},
