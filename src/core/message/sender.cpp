@@ -302,7 +302,7 @@ Choice Sender::choose(const Machine& machine, const Route& route, const Outgoing
   const std::uint64_t length = operation.buffer.length;
   if (environment_.has_many_lenders && load == StreamLoad::busy && !directory_.is_self(machine) &&
       length >= least_spread_bytes && length <= eager_limit) {
-    return {.protocol = Protocol::pull, .collectable = true};
+    return {Protocol::pull};
   }
   return selector_.choose(*operation.endpoint->session, operation.buffer,
                           {directory_.is_self(machine), machine.lease.round_trip(),

@@ -1,0 +1,36 @@
+#include "core/simulated.hpp"
+
+namespace orrery::sim {
+namespace {
+
+void send_burst(Simulated& world, std::size_t count, std::uint64_t length) {
+  std::vector<const Operation*> operations;
+  for (; count > 0; --count) {
+    operations.push_back(&world.rank(1).receive(world.rank(0).id(), {.length = length}));
+    operations.push_back(&world.rank(0).send(world.rank(1).id(), {.length = length}));
+  }
+  for (const Operation* operation : operations) EXPECT_EQ(world.outcome(*operation), Cause::none);
+}
+
+/// How many of a burst of four payloads go through the control stream.
+std::uint64_t payloads_in_stream(std::uint64_t length, bool has_many_lenders) {
+  Simulated world({.machines = 2});
+  world.talk(world.rank(0), world.rank(1));
+  // A first window is too short to hold the burst.
+  send_burst(world, 64, 8 * kibibyte);
+  core::Engine& engine = world.agent(0).engine();
+  engine.set_has_many_lenders(has_many_lenders);
+  const core::Stream& stream = engine.directory()[{1}].link.stream;
+  const std::uint64_t start = stream.end();
+  send_burst(world, 4, length);
+  return (stream.end() - start) / length;
+}
+
+TEST(Spreading, OnlyTheStartOfABurstOfLongPayloadsTakesTheStream) {
+  EXPECT_EQ(payloads_in_stream(32 * kibibyte, true), 2);
+  EXPECT_GT(payloads_in_stream(32 * kibibyte, false), 2);
+  EXPECT_EQ(payloads_in_stream(8 * kibibyte, true), 4);
+}
+
+}  // namespace
+}  // namespace orrery::sim
