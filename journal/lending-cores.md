@@ -48,7 +48,7 @@ Asking for it would not help, as the question would be read in that same round. 
 
 ## Past the one lock
 
-Two designs were built side by side, in the commit "agent: try two ways past the one engine lock", which the next one reverts. They were timed with the matcher in the rank, pair rings and the new collectives.
+Two designs were built side by side, in adf085b6, which the next commit reverts. They were timed with the matcher in the rank and the new collectives, and with rings between the ranks of a machine, which are not in the product.
 
 - **Socket calls by peer machine.** A thread that has 16 KB or more to send or receive passes on its claim, and makes the call and the checksum without the lock. Each stream has one sender and one receiver at a time.
 - **Lanes.** Payloads from 4 KB go as requests to send, and copy workers on the waiting cores move them on up to eight lanes.
@@ -68,7 +68,7 @@ Moving the socket calls leaves the copies into the stream and the rings under th
 Lanes cost a round trip and wake-ups for each message, which pays only for long ones. By interpolation the two cross at 15 to 30 KB. At 2x2 on the busy host, lanes lost at 64 KB too, with 925 us against 654.
 So the product takes them for 32 to 64 KB, once 64 KB are in the stream, while a rank lends on a machine of eight cores or more. The price is that such a send waits for its receive.
 
-The three later changes together, against lent cores alone, on a third host and without pair rings:
+The three later changes together, against lent cores alone, on a third host and without those rings:
 
 | | Before | After |
 |---|---|---|
