@@ -202,7 +202,7 @@ TEST_P(HeldUp, ABadBufferLeavesAClaimItsMessage) {
 TEST_P(HeldUp, ABadBufferLeavesAnArrivingMessageToTheNextReceive) {
   rank.receive(peer.id(), {.mode = wire::ReceiveMode::peek});
   const Operation& receive = rank.receive(peer.id(), bad_buffer);
-  hold_up();
+  hold_up_library();
   EXPECT_EQ(world.outcome(peer.send(rank.id(), long_message), 10ms), Cause::none);
   EXPECT_EQ(world.outcome(receive, 2 * slow), Cause::bad_buffer);
   EXPECT_EQ(world.outcome(rank.receive(peer.id(), good_buffer)), Cause::none);
