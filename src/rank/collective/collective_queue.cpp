@@ -44,4 +44,18 @@ std::byte* CollectiveQueue::scratch(std::size_t length) {
   return reinterpret_cast<std::byte*>(scratch_.get());
 }
 
+std::unique_ptr<CollectiveQueue::Line[]> CollectiveQueue::take_scratch() {
+  scratch_bytes_ = 0;
+  return std::move(scratch_);
+}
+
+bool CollectiveQueue::is_in_doubt() const {
+  return std::ranges::any_of(detached(), [](const Detached& check) {
+    const RequestState& receive = *check.receive;
+    if (!receive.finished() || receive.cause == Cause::truncated) return true;
+    return receive.cause == Cause::none &&
+           !collective::have_same_kind_and_root({receive.completion.immediate}, check.expected);
+  });
+}
+
 }  // namespace orrery::rank

@@ -34,6 +34,8 @@ class CollectiveQueue {
     collective::Signature expected;
   };
 
+  CollectiveQueue(wire::Fingerprint of, Context in) : fingerprint(of), context(in) {}
+
   void push(Entry& entry);
   /// Wakes the entry that is first because of it.
   void remove(Entry& entry, Session& session);
@@ -54,11 +56,19 @@ class CollectiveQueue {
   /// It is aligned to a cache line, and kept for later ones.
   std::byte* scratch(std::size_t length);
 
- private:
+  // These are for a queue that no group has.
+
   struct alignas(cache_line_bytes) Line {
     std::array<std::byte, cache_line_bytes> bytes;
   };
+  std::unique_ptr<Line[]> take_scratch();
+  /// Whether a detached receive shows that a member disagrees, or may yet do so.
+  [[nodiscard]] bool is_in_doubt() const;
 
+  const wire::Fingerprint fingerprint;
+  const Context context;
+
+ private:
   SpinLock lock_;
   Entry* last_ = nullptr;
   std::atomic<bool> has_gap_ = false;

@@ -39,13 +39,26 @@ std::shared_ptr<CollectiveQueue> GroupLog::queue_of(wire::Fingerprint fingerprin
                                                     Context context) {
   std::weak_ptr<CollectiveQueue>& known = queues_[{fingerprint, context}];
   std::shared_ptr<CollectiveQueue> queue = known.lock();
-  if (!queue) known = queue = std::make_shared<CollectiveQueue>();
+  if (!queue) known = queue = std::make_shared<CollectiveQueue>(fingerprint, context);
   return queue;
 }
 
-void GroupLog::forget_unused_queue(wire::Fingerprint fingerprint, Context context) {
-  const auto found = queues_.find({fingerprint, context});
-  if (found != queues_.end() && found->second.expired()) queues_.erase(found);
+/// It looks at a few for each that is retired, which keeps the list short at a fixed cost.
+GroupLog::Queues GroupLog::take_unused_queues() {
+  constexpr int most_looks = 3;
+  Queues unused;
+  for (int look = 0; look < most_looks && !retired_queues_.empty(); ++look) {
+    const std::shared_ptr<CollectiveQueue>& queue = retired_queues_.front();
+    if (queue.use_count() > 1) {
+      retired_queues_.pop_front();
+    } else if (queue->is_in_doubt()) {
+      retired_queues_.splice(retired_queues_.end(), retired_queues_, retired_queues_.begin());
+    } else {
+      queues_.erase({queue->fingerprint, queue->context});
+      unused.splice(unused.end(), retired_queues_, retired_queues_.begin());
+    }
+  }
+  return unused;
 }
 
 void GroupLog::break_groups(Intact& intact, Rank culprit) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
+#include <utility>
 
 #include "rank/collective/fresh_contexts.hpp"
 #include "rank/session/members.hpp"
@@ -36,8 +38,19 @@ class GroupLog {
   FreshContexts& fresh_contexts() { return fresh_contexts_; }
   /// The queue that all equal groups share.
   std::shared_ptr<CollectiveQueue> queue_of(wire::Fingerprint fingerprint, Context context);
-  /// For a group that has let go of that queue.
-  void forget_unused_queue(wire::Fingerprint fingerprint, Context context);
+
+  using Queues = std::list<std::shared_ptr<CollectiveQueue>>;
+  /// Takes a queue that a group lets go of, and keeps it until its detached receives have shown no
+  /// disagreement, since the group may be made again. After a leave, it takes none.
+  void retire(std::shared_ptr<CollectiveQueue>& queue) {
+    if (!has_left_) retired_queues_.push_front(std::move(queue));
+  }
+  /// These two give retired queues. Freeing one takes the session's lock.
+  Queues take_unused_queues();
+  Queues note_leave() {
+    has_left_ = true;
+    return std::exchange(retired_queues_, {});
+  }
 
   /// Broken groups of which the agent has yet to be told, or null.
   [[nodiscard]] const wire::BrokenGroups::Block* next_to_tell() const {
@@ -62,6 +75,8 @@ class GroupLog {
   std::set<Context> in_doubt_;
   FreshContexts fresh_contexts_;
   std::map<std::pair<wire::Fingerprint, Context>, std::weak_ptr<CollectiveQueue>> queues_;
+  Queues retired_queues_;
+  bool has_left_ = false;
 };
 
 }  // namespace orrery::rank

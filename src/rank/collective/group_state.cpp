@@ -391,11 +391,17 @@ bool GroupState::find_topology() {
   return true;
 }
 
-/// The old one is freed without the lock, as its scratch may be large.
+/// A queue gains and loses its holders under the lock, so their count is exact there. What is no
+/// longer needed is freed without the lock.
 void GroupState::change_queue(std::shared_ptr<CollectiveQueue> queue) {
-  queue_ = std::move(queue);
+  queue_.swap(queue);
+  if (!queue) return;
+  std::unique_ptr<CollectiveQueue::Line[]> scratch;
+  GroupLog::Queues unused;
   const Session::Lock held = session_->lock();
-  session_->groups().forget_unused_queue(history_.fingerprint, context_);
+  if (queue.use_count() == 1) scratch = queue->take_scratch();
+  found_memory_for([&] { session_->groups().retire(queue); });
+  unused = session_->groups().take_unused_queues();
 }
 
 void GroupState::abandon_collectives() {

@@ -211,10 +211,12 @@ Result<> Session::leave() {
   watchdog_.stop();
   progress_thread_.stop();
 
+  GroupLog::Queues freed_without_the_lock;
   Lock held(lock_);
   attachment_.retire();
   fail_unfinished(Cause::closed);
   phase_ = Phase::closed;
+  freed_without_the_lock = groups_.note_leave();
   finish_tasks(held);
   wake_sleepers();
   leave_result_ = std::move(flushed ? left : flushed);
