@@ -24,9 +24,12 @@ void Reporter::announce(const wire::PeerReport& report) {
   write(bytes_of(report), {}, true);
 }
 
+/// It goes out at once. A neighbour may hear of its send's success before the round ends, and a
+/// probe must then find the message.
 void Reporter::notify(ByteView notice, ByteView payload, bool is_urgent) {
   is_urgent_ |= is_urgent;
   write(notice, payload, true);
+  writer_.publish();
 }
 
 std::optional<Instant> Reporter::next_visit(Instant now) const {

@@ -51,6 +51,13 @@ TEST_F(ReporterTest, TheProgressThreadIsCalledForPayloadsThatTheRankLeavesLying)
   EXPECT_EQ(reporter.next_visit(now), std::nullopt);
 }
 
+TEST_F(ReporterTest, EveryNoticeCanBeReadBeforeTheRoundEnds) {
+  for (int count = 0; count < 4; ++count) {
+    reporter.notify(bytes_of(wire::EchoNotice{}), {}, false);
+    EXPECT_FALSE(reader.read().empty()) << count;
+  }
+}
+
 TEST_F(ReporterTest, AnUrgentNoticeCallsTheProgressThreadOnlyIfNobodyLooks) {
   const auto notify = [&] {
     reporter.notify(bytes_of(wire::EchoNotice{}), {}, true);

@@ -185,7 +185,10 @@ def selftest(run, ops, stalls, before):
         op = next(op for ops in agreed for op in ops if (op.life, op.id + 1) in before.start_of)
         change(op, cause=CAUSE.index("group_broken"))
     with plant("a survivor got another rank"):
-        earlier = lambda op: before.start_of.get((op.life, op.id - 1))
+
+        def earlier(op):
+            return before.start_of.get((op.life, op.id - 1))
+
         op = next(op for op in reversed(before.start_of.values()) if earlier(op) and earlier(op).tag == op.tag)
         change(op, peer=op.tag)
     with plant("a gap stayed"):

@@ -6,6 +6,7 @@ gcc -O1 -shared -fPIC -Dmain=work $(pkg-config --cflags-only-I mpich) "$source" 
 mpicc.openmpi -O1 -shared -fPIC -Dmain=work "$source" -o "$work/open-mpi-plugin.so" || cannot "the plugin does not compile"
 hosts 1
 unset ORRERY_SECRET
+# shellcheck disable=SC2034 # The cases that source this file use it.
 clear="env -i PATH=$PATH"
 reason="has removed"
 job() {
@@ -25,6 +26,7 @@ accepted() {
 
 # Like an ordinary user's launcher whose wrapper is sudo, it then can't read the memory of a process behind $other_user.
 restrict=
+# shellcheck disable=SC2034 # The cases that source this file use it.
 other_user="setpriv --reuid 65534 --regid 65534 --clear-groups"
 without_the_right_to_trace() {
   restrict="setpriv --bounding-set -sys_ptrace"
