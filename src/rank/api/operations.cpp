@@ -82,6 +82,8 @@ Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, Ta
   if (gave_up && !found && found.error().cause == Cause::cancelled) {
     found.error().cause = Cause::no_message;
   }
+  // It counts as a test, so that a thread which probes in a loop gives up its core.
+  if (!waits) group.session().wait_until([&] { return found.has_value(); }, Deadline({}));
   return found;
 }
 
