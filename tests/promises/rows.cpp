@@ -678,6 +678,27 @@ void stopped_receiver() {
   good(wait_all(waiting));
 }
 
+// A send's success means that the message is there, also at the end of a burst to a neighbour.
+void probe_after_a_send() {
+  const Endpoint other = good(Endpoint::open());
+  const Address both[] = {job->address(), other.address()};
+  const Group groups[] = {good(job->group(Context{1}, both)), good(other.group(Context{1}, both))};
+  Block data(8 * kb), incoming(data.size());
+  std::mt19937 lengths(1);
+  for (int round = 0; round < 400; ++round) {
+    const int to = round / 200;
+    const Group &sender = groups[1 - to], &receiver = groups[to];
+    std::array<Request, 7> sends;
+    for (std::size_t n = 0; n < sends.size(); ++n)
+      sends[n] =
+          sender.send(Rank{to}, Tag{n}, {data.data(), n < 3 ? lengths() % data.size() : 256});
+    good(sends[3].wait());
+    good(receiver.probe(any_source, Tag{3}));
+    for (Request& send : sends)
+      good(receiver.receive(any_source, any_tag, std::span{incoming}).wait()), good(send.wait());
+  }
+}
+
 // No rank makes a call until all have seen the result of every collective in their buffers.
 void silent_collectives() {
   std::mt19937_64 plan(world.size());
@@ -803,7 +824,8 @@ int main(int, char** arguments) {
       TRIAL(long_haul),          TRIAL(gigabit),           TRIAL(one_round_trip),
       TRIAL(word_of_a_leave),    TRIAL(exchange),          TRIAL(scribble),
       TRIAL(atomics_in_a_storm), TRIAL(emulated_card),     TRIAL(one_step),
-      TRIAL(garbled_peer),       TRIAL(stopped_receiver),  TRIAL(silent_collectives)};
+      TRIAL(garbled_peer),       TRIAL(stopped_receiver),  TRIAL(silent_collectives),
+      TRIAL(probe_after_a_send)};
   Job joined = good(Job::join());
   job = &joined;
   world = joined.world();
