@@ -138,7 +138,7 @@ def plain(rows, name, *shape, by_name_only=False, **environment):
     trial(rows, by_name_only)(lambda b: b.native(name, *shape, **environment).holds())
 
 
-plain("A11", "probe_after_a_send", 1, 1, by_name_only=True)
+plain("A11", "probe_after_a_send", 1, 1)
 plain("A34", "refusals", 2, 1)
 plain("A35", "joining", 2, 2, "--on-failure restart")
 plain("A37 A65", "events", 3, 1, "--on-failure restart")

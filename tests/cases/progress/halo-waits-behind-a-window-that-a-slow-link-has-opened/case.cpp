@@ -3,7 +3,7 @@
 
 #include "common.hpp"
 
-int main(int, char** arguments) {
+int main(int count, char** arguments) {
   Job job = must(Job::join());
   const Group world = job.world();
   std::vector<char> memory(std::atoi(arguments[1]));
@@ -14,7 +14,7 @@ int main(int, char** arguments) {
   sleep_for(100ms);
   // On a busy host a ping can be slow, and an idle link is then taken for a long one until it has
   // shown a quick round trip.
-  for (int trip = 0; trip < 200; ++trip) must(world.barrier());
+  for (int trip = 0; count < 3 && trip < 200; ++trip) must(world.barrier());
   constexpr int halos = 20;
   double sent_at[halos];
   std::vector<Request> requests;

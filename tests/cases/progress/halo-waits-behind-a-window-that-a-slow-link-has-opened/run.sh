@@ -8,12 +8,13 @@ native case.cpp
 [ -n "${CONTROL:-}" ] && size=20000 || size=${SIZE:-60000}
 hosts 2
 export STAGE=$work
+[ -z "${BUSY:-}" ] || for _ in $(seq 12); do timeout 5 sh -c "while :; do :; done" & done
 on hub tc qdisc add dev port1 root tbf rate ${RATE:-1mbit} burst 4kb latency 100ms || cannot "no traffic control"
 for m in 0 1; do
   # Packets as on a wire, since the shaper's queue is too short for larger ones.
   ip -n "$net-$m" link set eth0 gso_max_segs 1
   on $m timeout 80 "$orrery" run --pmix off --machines 2 --machine-index $m --meet "$(address 0):7000" --on-failure continue \
-    -- "$work/case" $size >> "$work/log" 2>&1 < /dev/null &
+    -- "$work/case" $size ${BUSY:+cold} >> "$work/log" 2>&1 < /dev/null &
 done
 wait
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || { cat "$work/log"; cannot "the program gave no verdict"; }
