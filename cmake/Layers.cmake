@@ -28,6 +28,12 @@ function(orrery_tests folder)
   if(count GREATER 6)
     target_precompile_headers(${folder}_test PRIVATE <gmock/gmock.h>)
   endif()
+  # The time-out only ends a test that hangs. The largest simulations compute for minutes under a
+  # sanitizer, and for several times as long on a busy host.
+  set(seconds 300)
+  if(folder MATCHES "^(core|sim)$")
+    set(seconds 1200)
+  endif()
   gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder}
-                                                                         TIMEOUT 300)
+                                                                         TIMEOUT ${seconds})
 endfunction()
