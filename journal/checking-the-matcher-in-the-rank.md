@@ -16,6 +16,8 @@ That did no harm while probes went through the agent. After a burst it showed in
 
 **A later collective's request was seen to end 1.3 ms before an earlier one's,** once. `Collective::end` lets the next one go before it finishes its own request, so another thread can probably overtake it. This is open.
 
+Six more runs on a3a2acac, with 89 faults, missed no probe. They showed the last bug once more, and **a new one:** with `--seed 5200104 --seconds 45 --largest 8`, two members waited 8 s in a collective amid restarts and packet loss, and then blamed a member without a fault. It has not been traced.
+
 ## The step, before and after
 
 These are three alternating runs on a quiet 32-core host, with the seeds 101 to 103, in ms added to the compute.
