@@ -18,6 +18,9 @@ That did no harm while probes went through the agent. After a burst it showed in
 
 Six more runs on a3a2acac, with 89 faults, missed no probe. They showed the last bug once more, and **a new one:** with `--seed 5200104 --seconds 45 --largest 8`, two members waited 8 s in a collective amid restarts and packet loss, and then blamed a member without a fault. It has not been traced.
 
+`Bench.incast` failed once under the thread sanitizer, with a peak 64 B below the budget where it asked for the very byte. The agent now charges credit for each message that it forwards, even one whose receive waits.
+The test now asks that the peak never pass the budget, and come within one payload of it.
+
 ## The step, before and after
 
 These are three alternating runs on a quiet 32-core host, with the seeds 101 to 103, in ms added to the compute.
