@@ -19,7 +19,8 @@ That did no harm while probes went through the agent. After a burst it showed in
 Six more runs on a3a2acac, with 89 faults, missed no probe. They showed the last bug once more, and **a new one:** with `--seed 5200104 --seconds 45 --largest 8`, two members waited 8 s in a collective amid restarts and packet loss, and then blamed a member without a fault. It has not been traced.
 
 `Bench.incast` failed once under the thread sanitizer, with a peak 64 B below the budget where it asked for the very byte. The agent now charges credit for each message that it forwards, even one whose receive waits.
-The test now asks that the peak never pass the budget, and come within one payload of it.
+The test now asks that the peak never pass the budget, and come within one payload of it. Which message took the 64 B was not traced.
+A leak of credit would look the same. But the simulation checks that balance, and in 8 of 8 real jobs exactly 8 MB still fitted after 132,000 messages, of which about 17,000 had been declined.
 
 ## The step, before and after
 

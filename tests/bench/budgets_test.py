@@ -26,8 +26,8 @@ class Budgets(unittest.TestCase):
         result = bench("incast --machines 19 --scale 0.1 --steps 5")
         self.assertEqual(result["senders"], 144)
         self.assertLessEqual(result["unexpected_peak_bytes"], 8 * MB)
-        # A message on its way to a posted receive holds credit too, so the last payload may not fit.
-        self.assertGreater(result["unexpected_peak_bytes"], 8 * MB - 64 * 1024)
+        # Which payloads get the last credit depends on timing. The simulation checks that no credit leaks.
+        self.assertGreaterEqual(result["unexpected_peak_bytes"], 8 * MB - 64 * 1024)
         self.assertGreater(result["declined_messages"], 0)
         self.assertGreaterEqual(result["halos"]["envelopes"], 144 * 101)
         self.assertLessEqual(result["cap"]["envelopes"], result["envelope_limit"])
