@@ -1,0 +1,11 @@
+# Doctor passes a dev shm too small for MPI
+
+**How it showed.** With a container's usual 64 MB of /dev/shm, an MPI job of eight simulated machines fails in MPI_Init, with "PMIX ERROR: OUT-OF-RESOURCE". The doctor calls that shared memory "ok" for that job, and exits with 0.
+
+**Found by.** The independent test of stress and long jobs, by a model.
+
+**Likely cause.** src/cli/doctor/checks.cpp wants 4 MB for each rank, and nothing for a machine. But the store of each machine's PMIx server takes about 8 MB.
+
+**Fix.** None has been tried. The finder's idea: Count that, and have the launcher say so. Or give the servers `PMIX_MCA_gds=hash` where /dev/shm is short.
+
+**Test.** The case of this name, which is marked as open.

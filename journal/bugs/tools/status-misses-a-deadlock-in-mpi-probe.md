@@ -1,0 +1,11 @@
+# Status misses a deadlock in MPI probe
+
+**How it showed.** `orrery status` finds no deadlock and no tag mismatch if a rank waits in MPI_Probe or MPI_Mprobe. However long the job has hung, that wait is shown as some milliseconds old, and there is no finding at all. A look between two turns says that the rank has nothing posted.
+
+**Found by.** The independent test of the operator's tools, by a model.
+
+**Likely cause.** src/mpi/pml/probes.cpp, look_until_found, posts a new probe for each turn of 1 ms, so is_old (src/cli/status/diagnosis.cpp) never holds.
+
+**Fix.** None has been tried. The finder's idea: Keep one start_probe request for the whole call, and wait for it in turns. Stragglers and standstills behind such a rank are missed too.
+
+**Test.** The case of this name, which is marked as open.
