@@ -4,7 +4,7 @@
 # Cause: suspend_children (src/launch/descendants.cpp:52) leaves a traced process running, and its keeper kills the stopped agent after 3.5 s.
 #   With CONTROL=1 there is no Ctrl-Z.
 . "$(dirname "$0")/../../lib.sh"
-command -v gdb > /dev/null || cannot "no gdb"
+command -v gdb > /dev/null || lacks "gdb"
 native ranks.cpp
 "$orrery" run --ranks-per-machine 2 -- gdb -q -batch -return-child-result -ex run --args "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1 &
 launcher=$!

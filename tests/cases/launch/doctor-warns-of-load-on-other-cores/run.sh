@@ -5,7 +5,7 @@
 # ticks.c stands in for /proc/stat, so that the host's real load doesn't matter.
 . "$(dirname "$0")/../../lib.sh"
 cores=$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:4], sep=",")')
-[[ $cores == *,*,*,* ]] || cannot "it needs four cores"
+[[ $cores == *,*,*,* ]] || lacks "four cores"
 gcc -O1 -shared -fPIC "$here/ticks.c" -o "$work/ticks.so" || cannot "ticks.c does not compile"
 printf '#!/bin/sh\n[ "$1" = bench ] || exec "%s" "$@"\n' "$orrery" > "$work/without-bench"
 chmod +x "$work/without-bench"

@@ -4,7 +4,7 @@
 # Promise: docs/running.md: native programs run under Open MPI's mpirun. (R15)
 # Cause: meet (src/bootstrap/pmix_client.cpp) takes PMI_SIZE for the inner launcher's whenever PMIx has one rank, though here it is the outer one's.
 . "$(dirname "$0")/../../lib.sh"
-command -v mpiexec.hydra > /dev/null || cannot "this needs MPICH"
+command -v mpiexec.hydra > /dev/null || lacks "MPICH"
 native ranks.cpp
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 size=1; [ -z "${CONTROL:-}" ] || size=2

@@ -3,7 +3,7 @@
 # Promise: docs/contract.md, promise 4: an operation that involves a crashed peer "never hangs".
 # Cause: The ranks meet in a PMIx fence, and Slurm tells its PMIx server nothing of a task that never connected.
 . "$(dirname "$0")/../../lib.sh"
-command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
+command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
 native ranks.cpp
 # step NAME COMMAND: task 3 runs the command first. One that is only late must fail nobody.
 cat > "$work/steps" << END

@@ -9,7 +9,7 @@
 #   PMIx_Abort, once the reason has been printed, passes too. Neither was tried. With CONTROL=1 the node differs in `checksum`, which is
 #   found after the fence, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
+command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
 native ranks.cpp
 odd=$([ -n "${CONTROL:-}" ] && echo ORRERY_CHECKSUM=off || echo ORRERY_LISTEN=ib0)
 timeout 90 "$checkout/tests/bootstrap/with_slurm.sh" timeout 20 srun --mpi=pmix -N 2 -n 4 \

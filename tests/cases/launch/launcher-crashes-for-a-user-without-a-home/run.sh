@@ -3,6 +3,7 @@
 # Promise: tests/promises/promises.md, R1: "`orrery run` starts any program without root".
 # Cause: PMIx crashes if it finds no home folder, and the launcher starts its server for any program that may turn out to need it.
 . "$(dirname "$0")/../../lib.sh"
+needs_another_user
 for ((user = 60123; ; ++user)); do getent passwd $user > /dev/null || break; done
 stranger() { setpriv --reuid $user --regid $user --clear-groups env -u HOME ${CONTROL:+HOME=/} "$@"; }
 stranger "$orrery" --version > /dev/null || cannot "another user can't run the launcher"

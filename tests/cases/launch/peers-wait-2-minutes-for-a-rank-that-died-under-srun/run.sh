@@ -8,7 +8,7 @@
 # Fix: Have each rank publish its process id before the fence, and let the agent watch those. Not tried. With CONTROL=1 the rank exits just
 #   after it has attached, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
+command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
 native ranks.cpp
 odd=$([ -n "${CONTROL:-}" ] && echo on || echo off)
 timeout 90 "$checkout/tests/bootstrap/with_slurm.sh" timeout 30 srun --label --mpi=pmix -N 2 -n 4 \

@@ -5,7 +5,7 @@
 # Cause: src/agent/main.cpp ignores INT, TERM, HUP and QUIT only if it has an owner. The test cluster tracks processes by their parents, so a rank that
 #   adopts orphans keeps the agent in the step, as a control group does on a real cluster. With CONTROL=1 it adopts none, and Slurm misses the agent.
 . "$(dirname "$0")/../../lib.sh"
-command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
+command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
 native ranks.cpp
 cat > "$work/script" << END
 srun --mpi=pmix -N 2 -n 2 $work/ranks ${CONTROL:+plain} > $work/job 2>&1 &

@@ -4,7 +4,7 @@
 # Promise: docs/running.md: "one signal may go to every process of the job", and "USR1 and USR2 are just passed on". (R3)
 # Cause: src/agent/main.cpp ignores INT, TERM, HUP and QUIT, but not USR1 and USR2. With CONTROL=1 the signal goes to `orrery` alone.
 . "$(dirname "$0")/../../lib.sh"
-command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
+command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
 native ranks.cpp
 export ORRERY_SECRET=$(head -c 16 /dev/urandom | base64)
 cat > "$work/script" << END

@@ -15,7 +15,7 @@
 . "$(dirname "$0")/../../lib.sh"
 native stale.cpp
 hosts 1
-on 0 nft -f - <<< 'table inet loss { chain out { type filter hook input priority 0; }; }' || cannot "no nftables"
+on 0 nft -f - <<< 'table inet loss { chain out { type filter hook input priority 0; }; }' || lacks "nftables"
 for round in 1 2 3; do
   on 0 nft flush chain inet loss out
   on 0 timeout 30 "$orrery" run --machines 2 --on-failure restart -- "$work/stale" "${2:-}" > "$work/out" 2>&1

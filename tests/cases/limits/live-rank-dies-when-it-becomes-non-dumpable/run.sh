@@ -8,6 +8,7 @@
 # Fix: Keep that descriptor, and fall back on it after EPERM. It is the fix of live-rank-dies-when-its-main-thread-exits with one more error number. Not tried,
 #   but the run with ORRERY_CROSS_MEMORY=off shows that the descriptor works. With CONTROL=1 there is no prctl, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
+((EUID != 0)) || needs_another_user
 native private.cpp
 chmod 755 "$work"
 user=()

@@ -24,7 +24,7 @@ trial() {
   before=$(dials)
   on hub nft -f - <<< "table bridge faults {
     chain c { type filter hook forward priority 0; meta l4proto tcp meta length > 1400 @th,4000,16 set 0xffff; }
-  }" || cannot "no nftables"
+  }" || lacks "nftables"
   if [ "$3" = error ]; then await "$stage/sent" && await "$stage/received"; else sleep "$2"; fi
   heal
   touch "$stage/end"

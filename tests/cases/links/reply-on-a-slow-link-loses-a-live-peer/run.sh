@@ -17,7 +17,7 @@ for m in 0 1; do
 done
 await ready
 for port in port0 port1; do
-  on hub tc qdisc add dev $port root tbf rate ${kbit}kbit burst 4kb latency 200ms || cannot "no traffic control"
+  on hub tc qdisc add dev $port root tbf rate ${kbit}kbit burst 4kb latency 200ms || lacks "traffic control"
 done
 touch "$work/shaped"
 await done 60

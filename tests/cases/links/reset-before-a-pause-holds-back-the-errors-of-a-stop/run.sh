@@ -14,7 +14,7 @@ at() {
   local left=$((stopped_at + $1 * 1000 - ${EPOCHREALTIME//[.,]/}))
   ((left <= 0)) || sleep "${left}e-6"
 }
-on hub tc qdisc add dev port1 root tbf rate 200kbit burst 4kb latency 100ms || cannot "no traffic control"
+on hub tc qdisc add dev port1 root tbf rate 200kbit burst 4kb latency 100ms || lacks "traffic control"
 for m in 0 1; do
   # Packets as on a wire, since the shaper's queue is too short for larger ones.
   ip -n "$net-$m" link set eth0 gso_max_segs 1

@@ -18,7 +18,7 @@ for m in 0 1; do
 done
 await ready
 rate=${RATE:-1mbit}
-on hub tc qdisc add dev port1 root tbf rate $rate burst 4kb latency 20ms || cannot "no traffic control"
+on hub tc qdisc add dev port1 root tbf rate $rate burst 4kb latency 20ms || lacks "traffic control"
 touch "$work/shaped"
 await done 70
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || cannot "the program gave no verdict"

@@ -22,7 +22,7 @@ await ready
 rate=1mbit
 [ -z "${CONTROL:-}" ] || rate=8mbit
 for port in port0 port1; do
-  on hub tc qdisc add dev $port root tbf rate $rate burst 4kb latency 200ms || cannot "no traffic control"
+  on hub tc qdisc add dev $port root tbf rate $rate burst 4kb latency 200ms || lacks "traffic control"
 done
 touch "$work/shaped"
 await done 80

@@ -14,7 +14,7 @@ native case.cpp
 hosts 2
 export STAGE=$work
 await() { timeout ${2:-30} sh -c "until [ -e '$work/$1' ]; do sleep 0.02; done" || { cat "$work/log"; cannot "the job never reached '$1'"; }; }
-shape() { on hub tc qdisc add dev port1 root tbf rate ${RATE:-1mbit} burst 4kb latency ${QUEUE:-100ms} || cannot "no traffic control"; }
+shape() { on hub tc qdisc add dev port1 root tbf rate ${RATE:-1mbit} burst 4kb latency ${QUEUE:-100ms} || lacks "traffic control"; }
 [ -n "${SHAPE_LATE:-}" ] || shape
 for m in 0 1; do
   # Packets as on a wire, since the shaper's queue is too short for larger ones.

@@ -15,7 +15,7 @@ timeout 20 sh -c "until [ -e '$work/ready' ]; do sleep 0.01; done" || cannot "th
 rate=32kbit
 [ -z "${CONTROL:-}" ] || rate=1mbit
 for port in port0 port1; do
-  on hub tc qdisc add dev $port root tbf rate $rate burst 4kb latency 2s || cannot "no traffic control"
+  on hub tc qdisc add dev $port root tbf rate $rate burst 4kb latency 2s || lacks "traffic control"
 done
 touch "$work/shaped"
 timeout 25 sh -c "until grep -qE '^(held|broken): ' '$work/log'; do sleep 0.1; done" || cannot "the program gave no verdict"

@@ -12,7 +12,7 @@
 native busy.cpp
 # The agents get the other cores. One that shares the rank's core is the subject of busy-rank-starves-its-agent.
 cores=$(/usr/bin/python3 -c 'import os; print(*os.sched_getaffinity(0), sep=",")')
-[[ $cores == *,* ]] || cannot "it needs two cores"
+[[ $cores == *,* ]] || lacks "two cores"
 BUSY_CORE=${cores%%,*} STAGE=$work taskset -c "${cores#*,}" timeout 90 \
   "$orrery" run --machines 2 -- "$work/busy" ${CONTROL:+control} > "$work/log" 2>&1 < /dev/null
 cat "$work/log"

@@ -10,7 +10,7 @@ native case.cpp
 hosts 2
 export STAGE=$work
 await() { timeout 30 sh -c "until [ -e '$work/$1' ]; do sleep 0.02; done" || { cat "$work/log"; cannot "the job never reached '$1'"; }; }
-on hub tc qdisc add dev port1 root tbf rate ${RATE:-100kbit} burst 4kb latency 100ms || cannot "no traffic control"
+on hub tc qdisc add dev port1 root tbf rate ${RATE:-100kbit} burst 4kb latency 100ms || lacks "traffic control"
 for m in 0 1; do
   # Packets as on a wire, since the shaper's queue is too short for larger ones.
   ip -n "$net-$m" link set eth0 gso_max_segs 1

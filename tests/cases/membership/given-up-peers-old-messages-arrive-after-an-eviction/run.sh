@@ -11,7 +11,7 @@ native case.cpp
 hosts 2
 export STAGE=$work
 await() { timeout 30 sh -c "until [ -e '$work/$1' ]; do sleep 0.02; done" || { cat "$work/log"; cannot "the job never reached '$1'"; }; }
-on hub tc qdisc add dev port1 root tbf rate ${RATE:-100mbit} burst 128kb latency 20ms || cannot "no traffic control"
+on hub tc qdisc add dev port1 root tbf rate ${RATE:-100mbit} burst 128kb latency 20ms || lacks "traffic control"
 for m in 0 1; do
   on $m timeout 40 "$orrery" run --pmix off --machines 2 --machine-index $m --meet "$(address 0):7000" --on-failure continue \
     -- "$work/case" "${COUNT:-20000}" >> "$work/log" 2>&1 < /dev/null &

@@ -20,7 +20,7 @@ for ((m = 0; m < machines; ++m)); do
 done
 await ready
 sleep 0.2
-on hub tc qdisc add dev port0 root tbf rate ${kbit}kbit burst "${BURST:-4kb}" latency "${QUEUE:-200ms}" || cannot "no traffic control"
+on hub tc qdisc add dev port0 root tbf rate ${kbit}kbit burst "${BURST:-4kb}" latency "${QUEUE:-200ms}" || lacks "traffic control"
 touch "$work/shaped"
 await done 60
 read -r sent dropped < <(on hub tc -s qdisc show dev port0 | sed -n 's/.* \([0-9]*\) pkt (dropped \([0-9]*\).*/\1 \2/p')

@@ -5,7 +5,8 @@
 # Promise: docs/api.md: "Making a group is local". docs/contract.md 4: "A pause or cut of up to 2 s ... causes no error". types.hpp: an
 #   address is "All that is needed, beside the job's secret, to reach one incarnation of an endpoint".
 cannot() { echo "cannot run: $1"; exit 2; }
-[ -n "${INSIDE:-}" ] || { unshare -npf true 2> /dev/null || cannot "it needs root"; INSIDE=1 exec unshare -npf --mount-proc --kill-child "$0" "$@"; }
+lacks() { echo "the host lacks: $1"; exit 77; }
+[ -n "${INSIDE:-}" ] || { unshare -npf true 2> /dev/null || lacks "root"; INSIDE=1 exec unshare -npf --mount-proc --kill-child "$0" "$@"; }
 here=$(dirname "$(realpath "$0")") tree=$(realpath "$1")
 build=$tree/build/release work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT  # What was started ends with this PID namespace.
@@ -28,7 +29,7 @@ await joined-0; await joined-1; await joined-2
 sleep 1
 disown $doomed; kill -9 $doomed
 sleep 0.5
-nft -f - <<< 'table inet cut { chain in { type filter hook input priority 0; iif near drop; }; chain out { type filter hook output priority 0; oif near drop; }; }' || cannot "no nftables"
+nft -f - <<< 'table inet cut { chain in { type filter hook input priority 0; iif near drop; }; chain out { type filter hook output priority 0; oif near drop; }; }' || lacks "nftables"
 $run --machine-index 2 --rejoin 10.9.0.1:7101 --listen 10.9.0.1:7103 -- ./case >> log 2>&1 &
 sleep 1.5
 nft delete table inet cut

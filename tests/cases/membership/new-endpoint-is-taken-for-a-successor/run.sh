@@ -5,7 +5,8 @@
 # Promise: docs/api.md: `Endpoint::open` gives "A further endpoint, with its own address". types.hpp: an address is "All that is needed, beside
 #   the job's secret, to reach one incarnation of an endpoint", and `peer_returned` means that "The peer is back".
 cannot() { echo "cannot run: $1"; exit 2; }
-[ -n "${INSIDE:-}" ] || { unshare -npf true 2> /dev/null || cannot "it needs root"; INSIDE=1 exec unshare -npf --mount-proc --kill-child "$0" "$@"; }
+lacks() { echo "the host lacks: $1"; exit 77; }
+[ -n "${INSIDE:-}" ] || { unshare -npf true 2> /dev/null || lacks "root"; INSIDE=1 exec unshare -npf --mount-proc --kill-child "$0" "$@"; }
 here=$(dirname "$(realpath "$0")") tree=$(realpath "$1")
 build=$tree/build/release work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT  # What was started ends with this PID namespace.

@@ -18,7 +18,7 @@ sever 0 1
 kill -KILL "$(cat agent-1)"
 for _ in {1..200}; do grep -q ^posted log && break; sleep 0.02; done
 sleep "${WAIT:-3.3}"
-[ -n "${CONTROL:-}" ] || on hub nft insert rule bridge faults c meta l4proto udp accept || cannot "no nftables"
+[ -n "${CONTROL:-}" ] || on hub nft insert rule bridge faults c meta l4proto udp accept || lacks "nftables"
 for _ in {1..150}; do grep -q ^ended log && break; sleep 0.1; done
 cat log
 took=$(sed -n 's/^ended after \([0-9]*\) ms: [pt].*/\1/p' log)

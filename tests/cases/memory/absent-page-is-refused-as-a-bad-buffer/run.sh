@@ -6,7 +6,7 @@
 native case.cpp
 timeout -k 2 20 "$orrery" run --bind none --machines 1 --ranks-per-machine 1 -- "$work/case" > "$work/out" 2>&1
 cat "$work/out"
-grep -q 'no userfaultfd' "$work/out" && cannot "there is no userfaultfd"
+grep -q 'no userfaultfd' "$work/out" && lacks "userfaultfd"
 refused=$(grep -c 'not mapped with the rights' "$work/out")
 ((refused > 0)) && broken "$refused of 2 sound buffers were refused"
 (($(grep -c success "$work/out") == 2)) || cannot "the job did not run to its end"

@@ -13,7 +13,7 @@
 #   process that the rank clones with CLONE_VM and that exits when the agent closes its socket. Neither was tried.
 # Control: `run.sh CHECKOUT control` has the same crash with no write under way, and passes.
 . "$(dirname "$0")/../../lib.sh"
-grep -qsE '\[(always|madvise)\]' /sys/kernel/mm/transparent_hugepage/enabled || cannot "the race is too rare without huge pages"
+grep -qsE '\[(always|madvise)\]' /sys/kernel/mm/transparent_hugepage/enabled || lacks "huge pages, without which the race is too rare"
 native case.cpp
 mode=writes
 [ "${2:-}" = control ] && mode=quiet

@@ -5,7 +5,7 @@
 # Cause: The agent knew nothing of the stuck word but its address.
 . "$(dirname "$0")/../../lib.sh"
 IFS=. read -r major minor _ < <(uname -r)
-((major * 100 + minor >= 611)) || cannot "this needs Linux 6.11"
+((major * 100 + minor >= 611)) || lacks "Linux 6.11"
 native case.cpp
 for kinds in "shared allocation" "private shared"; do
   output=$(timeout 12 "$orrery" run --machines 2 --ranks-per-machine 2 -- "$work/case" $kinds 2>&1 < /dev/null)

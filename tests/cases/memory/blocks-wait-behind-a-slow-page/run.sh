@@ -11,7 +11,7 @@ for layout in "2 0" "1 0" "2 2" "1 2"; do
   read -r machines slow_rank <<< "$layout"
   timeout -k 2 60 "$orrery" run --bind none --machines $machines --ranks-per-machine $((4 / machines)) --on-failure continue -- "$work/case" $delay $slow_rank > "$work/out" 2>&1
   cat "$work/out"
-  grep -q 'no userfaultfd' "$work/out" && cannot "there is no userfaultfd"
+  grep -q 'no userfaultfd' "$work/out" && lacks "userfaultfd"
   grep -q FAILED "$work/out" && broken "beside another rank's slow page, $(grep FAILED "$work/out" | head -1)"
   worst=$(sed -n 's/.*worst round trip took \([0-9]*\) ms/\1/p' "$work/out")
   [ -n "$worst" ] || cannot "the job did not run to its end"

@@ -10,7 +10,7 @@ delay=$([ -n "${CONTROL:-}" ] && echo 0 || echo 1500)
 for machines in 2 1; do
   timeout -k 2 30 "$orrery" run --bind none --machines $machines --ranks-per-machine $((2 / machines)) --on-failure restart -- "$work/case" $delay > "$work/out" 2>&1
   cat "$work/out"
-  grep -q 'no userfaultfd' "$work/out" && cannot "there is no userfaultfd"
+  grep -q 'no userfaultfd' "$work/out" && lacks "userfaultfd"
   grep -q OVERWRITTEN "$work/out" && broken "on $machines machine(s), a dead rank's write replaced 1 completed write of its successor"
   grep -q ': kept' "$work/out" || cannot "the job did not run to its end"
 done

@@ -3,7 +3,7 @@
 # Promise: docs/api.md: a bad buffer gives `bad_buffer`, and every other fault goes to the handler that was there before.
 # Cause: Valgrind reports a fault in a routine's first instruction at the caller's address.
 . "$(dirname "$0")/../../lib.sh"
-for tool in valgrind gfortran mpicc.openmpi; do command -v $tool > /dev/null || cannot "$tool is not installed"; done
+for tool in valgrind gfortran mpicc.openmpi; do command -v $tool > /dev/null || lacks "$tool"; done
 library=(-g -O1 -fno-omit-frame-pointer -I"$checkout/include" -L"$build/lib" -lorrery "-Wl,-rpath,$build/lib")
 cd "$work" || cannot "no folder"
 {

@@ -12,7 +12,7 @@ for sender in 0 1; do
 done
 wait
 cat "$work"/out?
-grep -q 'no userfaultfd' "$work"/out? && cannot "there is no userfaultfd"
+grep -q 'no userfaultfd' "$work"/out? && lacks "userfaultfd"
 hung=$(cat "$work"/out? | grep -c 'timed out')
 ((hung > 0)) && broken "$hung of 2 operations with a stopped rank had no error after 9 s"
 (($(cat "$work"/out? | grep -c 'whole lease') == 2)) || cannot "the block was not stuck"

@@ -5,11 +5,11 @@
 . "$(dirname "$0")/../../lib.sh"
 native ranks.cpp
 # The pages of only a file in memory can be evicted like this.
-counters=$(mktemp -d -p /dev/shm) || cannot "there is no /dev/shm"
+counters=$(mktemp -d -p /dev/shm) || lacks "/dev/shm"
 trap 'rm -rf "$counters"; clean_up' EXIT
 for machines in 1 2; do
   timeout -k 5 100 "$orrery" run --machines $machines --ranks-per-machine $((4 / machines)) -- "$work/ranks" "$counters/$machines-" < /dev/null > "$work/log" 2>&1
-  grep -q '^unexpected: no userfaultfd' "$work/log" && cannot "userfaultfd has no minor faults"
+  grep -q '^unexpected: no userfaultfd' "$work/log" && lacks "minor faults in userfaultfd"
   grep -q '^finished' "$work/log" || broken "on $machines machines: $(head -3 "$work/log")"
 done
 held "every answer was right"

@@ -20,7 +20,7 @@ delay=12
 # --poll gives the eight couriers of a pinned job, without pinning.
 timeout -k 2 60 "$orrery" run --poll --machines 2 --ranks-per-machine 2 --on-failure continue -- "$work/case" $delay > "$work/out" 2>&1
 cat "$work/out"
-grep -q 'no userfaultfd' "$work/out" && cannot "there is no userfaultfd"
+grep -q 'no userfaultfd' "$work/out" && lacks "userfaultfd"
 grep -q FAILED "$work/out" && broken "beside another rank's slow page, $(grep FAILED "$work/out" | sort | head -1)"
 worst=$(sed -n 's/.*worst round trip took \([0-9]*\) ms/\1/p' "$work/out")
 [ -n "$worst" ] || cannot "the job did not run to its end"

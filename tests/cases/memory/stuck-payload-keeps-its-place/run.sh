@@ -12,7 +12,7 @@ done
 wait
 for victim in sender bystander agent nobody; do
   grep -q '^wrong' "$work/$victim" && broken "when the $victim died, $(sed -n 's/^wrong: //p' "$work/$victim" | head -1)"
-  grep -q '^unexpected: no userfaultfd' "$work/$victim" && cannot "there is no userfaultfd"
+  grep -q '^unexpected: no userfaultfd' "$work/$victim" && lacks "userfaultfd"
   grep -q '^finished' "$work/$victim" || broken "when the $victim died, rank 0 did not finish: $(tail -1 "$work/$victim")"
 done
 grep -q '^passed' "$work/passing" || broken "a block did not pass a stuck payload: $(tail -1 "$work/passing")"

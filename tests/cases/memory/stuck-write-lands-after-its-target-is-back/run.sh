@@ -10,7 +10,7 @@ native case.cpp
 for length in 8 500000; do
   timeout -k 2 40 "$orrery" run --bind none --machines 2 --ranks-per-machine 1 --on-failure continue -- "$work/case" $length > "$work/out" 2>&1
   cat "$work/out"
-  grep -q 'no userfaultfd' "$work/out" && cannot "there is no userfaultfd"
+  grep -q 'no userfaultfd' "$work/out" && lacks "userfaultfd"
   came=$(sed -n 's/.*the page came at //p' "$work/out")
   back=$(sed -n 's/.*the target was back at //p' "$work/out")
   grep -q 'ended with peer_stopped' "$work/out" && [ -n "$came" ] || cannot "the write of $length B was not stuck through a stop"

@@ -4,7 +4,7 @@
 # Cause: The search for leaks reads every page that may be read, and reading a hole in the arena allocates it (src/rank/memory/arena.cpp).
 # The arena is small here, so that the bug costs 1 GB at most.
 . "$(dirname "$0")/../../lib.sh"
-command -v valgrind > /dev/null || cannot "valgrind is not installed"
+command -v valgrind > /dev/null || lacks "valgrind"
 native pages.cpp
 ORRERY_ALLOCATOR_BYTES=1G timeout -k 2 120 "$orrery" run --machines 1 --ranks-per-machine 1 \
   -- valgrind --vgdb=no --leak-check=full "$work/pages" < /dev/null > "$work/said" 2>&1

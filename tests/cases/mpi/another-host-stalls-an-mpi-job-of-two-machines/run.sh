@@ -6,7 +6,7 @@
 # Fix: src/mpi/coll/ports.cpp has the kernel drop what comes to those ports from any address but those of the job's hosts.
 . "$(dirname "$0")/../../lib.sh"
 on_both_transports
-mpicc.openmpi "$here/../another-host-stalls-an-mpi-job/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
+mpicc.openmpi "$here/../another-host-stalls-an-mpi-job/ranks.c" -o "$work/ranks" || cannot "ranks.c does not compile"
 hosts 3
 launchers=()
 for m in 0 1; do

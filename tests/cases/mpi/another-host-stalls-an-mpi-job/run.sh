@@ -9,7 +9,7 @@
 #   listeners bound or guarded.
 . "$(dirname "$0")/../../lib.sh"
 on_both_transports
-mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
+mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "ranks.c does not compile"
 hosts 2
 [ -z "${CONTROL:-}" ] || export OMPI_MCA_btl=self,vader
 on 0 timeout 20 "$orrery" run --mpi-transport "$TRANSPORT" --ranks-per-machine 2 -- "$work/ranks" > "$work/job" 2>&1 &

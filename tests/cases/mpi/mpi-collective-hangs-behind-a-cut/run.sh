@@ -5,7 +5,7 @@
 # Cause: A cut is seen only at its two ends.
 # Fix: A rank tells the others of each loss that they might not see (src/mpi/pml/peers.cpp).
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
+mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "ranks.c does not compile"
 hosts 4
 export OMPI_MCA_mpi_yield_when_idle=1
 for m in 0 1 2 3; do

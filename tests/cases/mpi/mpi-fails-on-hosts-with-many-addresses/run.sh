@@ -20,7 +20,7 @@ try() {
 for m in 0 1; do
   ip -n "$net-$m" link add docker0 up type veth peer name guest && ip -n "$net-$m" link set guest up &&
     ip -n "$net-$m" addr add 172.17.0.1/16 dev docker0 &&
-    ip -n "$net-$m" addr add "fd78::$((m + 1))/64" dev eth0 nodad || cannot "no IPv6"
+    ip -n "$net-$m" addr add "fd78::$((m + 1))/64" dev eth0 nodad || lacks "IPv6"
 done
 try "a bridge and both families" "$(address 0)"
 try "a meeting over IPv6" "[fd78::1]"

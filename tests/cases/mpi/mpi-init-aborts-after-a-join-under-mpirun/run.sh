@@ -6,7 +6,7 @@
 # Fix: Keep the PMIx session until the process exits. Finalizing from `atexit` was tried, and makes the case pass. So does CONTROL=1, with
 #   which the program holds a PMIx session of its own across the join.
 . "$(dirname "$0")/../../lib.sh"
-command -v mpirun.openmpi > /dev/null || cannot "no Open MPI"
+command -v mpirun.openmpi > /dev/null || lacks "Open MPI"
 native ranks.cpp -DOMPI_SKIP_MPICXX $(mpicxx.openmpi --showme:compile) $(mpicc.openmpi --showme:link) $(pkg-config --cflags --libs pmix)
 hosts 1  # Open MPI listens on every interface.
 unset ORRERY_SECRET

@@ -9,7 +9,7 @@
 # Fix: Fail the job when one rank has connected to PMIx and another is over without having done so, in either order. Not tried. With
 #   CONTROL=1 each machine has one rank, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
+mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "ranks.c does not compile"
 ranks=$([ -n "${CONTROL:-}" ] && echo 1 || echo 2)
 hosts 1  # Open MPI listens on every interface.
 unset ORRERY_SECRET

@@ -6,7 +6,7 @@
 #   nothing tells a component which communicator it is.
 # Fix: The call is redirected to one of our own, in src/mpi/pml/creation.cpp.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "no Open MPI"
+mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "ranks.c does not compile"
 hosts 1
 unset ORRERY_SECRET
 OMPI_MCA_mpi_yield_when_idle=1 on 0 timeout -k 5 9 "$orrery" run --mpi-transport orrery --on-failure continue --machines 2 --ranks-per-machine 2 \

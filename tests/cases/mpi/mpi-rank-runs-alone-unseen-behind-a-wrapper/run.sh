@@ -4,6 +4,7 @@
 # Happens: Each rank runs as a world of one, and the job ends with 0.
 # Cause: The launcher itself searched for such a process, and needed its symbols and the right to read its memory.
 . "$(dirname "$0")/../../lib.sh"
+needs_another_user
 mpi_program ../mpi-ranks-run-alone-behind-a-wrapper-that-clears-the-environment/work.c
 . "$here/../mpi-ranks-run-alone-behind-a-wrapper-that-clears-the-environment/jobs.sh"
 strip -o "$work/stripped" "$work/static"

@@ -1,7 +1,7 @@
 # For the cases about singletons: work.c in each form, and jobs that must be refused or accepted.
 source=$(dirname "${BASH_SOURCE[0]}")/work.c
-mpicc.mpich -O1 "$source" -o "$work/mpich" || cannot "MPICH is not installed"
-gcc -O1 $(pkg-config --cflags-only-I mpich) "$source" -l:libmpich.a -lhwloc -lucp -lucs -lm -o "$work/static" || cannot "MPICH has no static library"
+mpicc.mpich -O1 "$source" -o "$work/mpich" || lacks "MPICH"
+gcc -O1 $(pkg-config --cflags-only-I mpich) "$source" -l:libmpich.a -lhwloc -lucp -lucs -lm -o "$work/static" || lacks "a static MPICH"
 gcc -O1 -shared -fPIC -Dmain=work $(pkg-config --cflags-only-I mpich) "$source" -lmpich -o "$work/plugin.so" || cannot "the plugin does not compile"
 mpicc.openmpi -O1 -shared -fPIC -Dmain=work "$source" -o "$work/open-mpi-plugin.so" || cannot "the plugin does not compile"
 hosts 1

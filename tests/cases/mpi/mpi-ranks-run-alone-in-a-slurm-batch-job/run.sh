@@ -6,7 +6,7 @@
 #   and overwrites the launcher's `ess=pmi` with `singleton`. With CONTROL=1 the same command runs outside the batch job.
 . "$(dirname "$0")/../../lib.sh"
 on_both_transports
-command -v slurmd > /dev/null && [ "$EUID" = 0 ] || cannot "this needs Slurm and root"
+command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
 mpicc.openmpi "$here/ranks.c" -o "$work/ranks" || cannot "ranks.c does not compile"
 job="$orrery run --mpi-transport $TRANSPORT --machines 2 --ranks-per-machine 2 -- $work/ranks"
 # Without an interface, a rank that takes itself for alone fails, where on any real node it goes on.

@@ -3,8 +3,8 @@
 # Happens: Each rank runs as a world of one. The job ends with 0, and nothing is said.
 # Cause: MPICH looks for its own process manager (PMI_FD or PMI_PORT), finds none, and runs alone.
 . "$(dirname "$0")/../../lib.sh"
-mpicc.mpich -O1 "$here/world.c" -o "$work/world" || cannot "MPICH is not installed"
-gcc -O1 $(pkg-config --cflags-only-I mpich) "$here/world.c" -l:libmpich.a -lhwloc -lucp -lucs -lm -o "$work/static" || cannot "MPICH has no static library"
+mpicc.mpich -O1 "$here/world.c" -o "$work/world" || lacks "MPICH"
+gcc -O1 $(pkg-config --cflags-only-I mpich) "$here/world.c" -l:libmpich.a -lhwloc -lucp -lucs -lm -o "$work/static" || lacks "a static MPICH"
 for start in "$work/world" "sh -c $work/world" "$work/static"; do
   timeout -k 5 60 "$orrery" run --machines 2 --ranks-per-machine 2 -- $start > "$work/said" 2>&1 < /dev/null
   status=$?

@@ -9,7 +9,7 @@ native case.cpp
 hosts 2
 export STAGE=$work
 [ -z "${BUSY:-}" ] || for _ in $(seq 12); do timeout 5 sh -c "while :; do :; done" & done
-on hub tc qdisc add dev port1 root tbf rate ${RATE:-1mbit} burst 4kb latency 100ms || cannot "no traffic control"
+on hub tc qdisc add dev port1 root tbf rate ${RATE:-1mbit} burst 4kb latency 100ms || lacks "traffic control"
 for m in 0 1; do
   # Packets as on a wire, since the shaper's queue is too short for larger ones.
   ip -n "$net-$m" link set eth0 gso_max_segs 1

@@ -8,7 +8,7 @@
 # Fix: Climb exactly as far as this file lies under its prefix, and skip a candidate that belongs to neither root, this user nor the owner of
 #   the library. The first half was tried, and makes the case pass. With CONTROL=1 nothing is planted, and it passes too.
 . "$(dirname "$0")/../../lib.sh"
-[ "$EUID" = 0 ] || cannot "this needs root, to act as two users"
+[ "$EUID" = 0 ] || lacks "root, to act as two users"
 chmod 755 "$work"
 mkdir -m 1777 "$work/tmp"
 mkdir -p "$work/usr/bin" "$work/tmp/job/lib"

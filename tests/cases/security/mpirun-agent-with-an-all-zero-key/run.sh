@@ -9,7 +9,7 @@
 # Fix: Say in the notice that the user gave the secret, with a proof of it, and fail the join at every rank if one lacks it or differs. Or
 #   always publish it, which was tried and makes the case pass. With CONTROL=1 mpirun gets `-x ORRERY_SECRET`, and it passes too.
 . "$(dirname "$0")/../../lib.sh"
-command -v mpirun.openmpi > /dev/null || cannot "no mpirun"
+command -v mpirun.openmpi > /dev/null || lacks "mpirun"
 native ranks.cpp
 hosts 3
 

@@ -4,7 +4,7 @@
 # Promise: docs/inspecting.md: "The exit status is 1 if a job would fail, and 0 if there are only warnings." (I5)
 # Cause: check_tasks in src/cli/doctor/checks.cpp counts too few threads, and `needs_trial` ignores this limit. With CONTROL=1 the limit is twice the need.
 . "$(dirname "$0")/../../lib.sh"
-[ "$EUID" = 0 ] || cannot "this needs root"
+needs_another_user
 native ranks.cpp
 chmod 755 "$work"
 user=$((60000 + $$ % 5000))

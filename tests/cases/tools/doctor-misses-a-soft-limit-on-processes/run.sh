@@ -4,7 +4,7 @@
 # Promise: docs/inspecting.md: "The exit status is 1 if a job would fail, and 0 if there are only warnings." (I5)
 # Cause: src/cli/doctor/probes.cpp reads the hard RLIMIT_NPROC, but nothing raises the soft one, as is done for open files. With CONTROL=1 both are low.
 . "$(dirname "$0")/../../lib.sh"
-[ "$EUID" = 0 ] || cannot "this needs root"
+needs_another_user
 native ranks.cpp
 chmod 755 "$work"
 user=$((60000 + $$ % 5000))

@@ -6,6 +6,7 @@
 # Cause: src/agent/insight/trace_file.cpp, write_until_closed, just returns, and src/cli/trace/recording.cpp can't tell such a file from a whole one.
 #   With CONTROL=1 the disk is large enough.
 . "$(dirname "$0")/../../lib.sh"
+unshare --mount true || lacks "mount namespaces"
 native ranks.cpp
 mkdir "$work/disk"
 unshare --mount sh -c "mount -t tmpfs -o size=$([ -n "${CONTROL:-}" ] && echo 64m || echo 256k) disk $work/disk &&

@@ -1,0 +1,60 @@
+"""tests/cases/run-all, with a case in the usual style and a stand-in for the launcher."""
+import pathlib
+import shutil
+import subprocess
+import sys
+import tempfile
+import unittest
+
+CASES = pathlib.Path(__file__).resolve().parents[1] / "cases"
+USUAL_CASE = """
+said=$("$orrery" run) || cannot "the job failed"
+[ "$said" = right ] || broken "it said $said"
+held "it was right"
+"""
+CRASH, HANG = "kill -SEGV $$", "exec sleep 600"
+
+
+def run_all(launcher, case=USUAL_CASE, is_open=False):
+    """The status, and the closing line."""
+    with tempfile.TemporaryDirectory() as name:
+        cases, checkout = pathlib.Path(name, "project/tests/cases"), pathlib.Path(name, "checkout")
+        (cases / "area/name").mkdir(parents=True)
+        for file in ("run-all", "lib.sh"):
+            shutil.copy(CASES / file, cases)
+        (cases / "area/name/run.sh").write_text('. "$(dirname "$0")/../../lib.sh"\n' + case)
+        if is_open:
+            (cases / "area/name/open").touch()
+        command = checkout / "build/release/bin/orrery"
+        command.parent.mkdir(parents=True)
+        command.write_text(f"#!/bin/sh\n{launcher}\n")
+        command.chmod(0o755)
+        limit = ["--seconds", "1"] if launcher == HANG else []
+        ran = subprocess.run(["env", f"TMPDIR={name}", sys.executable, cases / "run-all", checkout, *limit], capture_output=True, text=True)
+        return ran.returncode, ran.stdout.splitlines()[-1]
+
+
+PASSED = (0, "cases: 1 passed, 0 failed, 0 skipped")
+FAILED = (1, "cases: 0 passed, 1 failed, 0 skipped")
+
+
+class RunAll(unittest.TestCase):
+    def test_a_right_answer_passes_and_a_wrong_one_fails(self):
+        self.assertEqual(run_all("echo right"), PASSED)
+        self.assertEqual(run_all("echo wrong"), FAILED)
+
+    def test_an_open_case_may_show_its_bug(self):
+        self.assertEqual(run_all("echo wrong", is_open=True), (0, "cases: 0 passed, 0 failed, 0 skipped"))
+
+    def test_a_crash_or_a_hang_fails_even_an_open_case(self):
+        for launcher in (CRASH, HANG):
+            for is_open in (False, True):
+                with self.subTest(launcher=launcher, is_open=is_open):
+                    self.assertEqual(run_all(launcher, is_open=is_open), FAILED)
+
+    def test_only_a_named_lack_is_a_skip(self):
+        self.assertEqual(run_all("true", 'lacks "a tool"'), (0, "cases: 0 passed, 0 failed, 1 skipped"))
+        self.assertEqual(run_all("true", "exit 77"), FAILED)
+
+
+unittest.main()
