@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <thread>
 
 namespace orrery::agent {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 using core::Copy;
 
 constexpr std::size_t usual_batch = 64;
+/// Nothing tells the engine that another agent has freed a word, so it would ask again only at its
+/// next tick. Such a word is usually free within microseconds.
+constexpr int retries_per_batch = 3;
+constexpr Duration retry_interval = 5us;
 
 /// The copies are all reads, or all writes.
 void transfer(std::span<Copy> copies, const ipc::RankMemory& memory) {
@@ -34,6 +39,27 @@ wire::Extent hull_of(std::span<const Copy> copies) {
   return {start, end - start};
 }
 
+Copy::Outcome read_and_write(Copy& copy, const ipc::RankMemory& memory) {
+  const std::uint64_t address = copy.atomic.word.address;
+  const auto read = [&](ByteSpan into) { return memory.read(address, into); };
+  const auto write = [&](ByteView bytes) { return memory.write(address, bytes); };
+  return copy.atomic.apply(copy.found, read, write) ? Copy::Outcome::done : Copy::Outcome::failed;
+}
+
+/// The processor's own atomics need no lock among agents.
+template <typename Number>
+void update_in_place(Copy& copy, Number& word) {
+  Number old = std::atomic_ref(word).load();
+  const auto read = [&](ByteSpan into) {
+    copy_bytes(into.data(), bytes_of(old));
+    return true;
+  };
+  const auto write = [&](ByteView bytes) {
+    return std::atomic_ref(word).compare_exchange_strong(old, *take<Number>(bytes));
+  };
+  while (!copy.atomic.apply(copy.found, read, write)) continue;
+}
+
 }  // namespace
 
 void CopyExecutor::execute(std::span<Copy> copies, const ipc::RankMemory& memory) {
@@ -43,9 +69,10 @@ void CopyExecutor::execute(std::span<Copy> copies, const ipc::RankMemory& memory
       copy.outcome = copy_directly(copy, memory, view + (copy.address - hull.address));
     return;
   }
+  int retries = retries_per_batch;
   for (auto next = copies.begin(); next != copies.end();) {
     if (next->kind == Copy::Kind::update) {
-      next->outcome = update(*next, memory, nullptr);
+      next->outcome = update_patiently(*next, memory, retries);
       ++next;
       continue;
     }
@@ -68,25 +95,29 @@ Copy::Outcome CopyExecutor::copy_directly(Copy& copy, const ipc::RankMemory& mem
   return Copy::Outcome::done;
 }
 
+Copy::Outcome CopyExecutor::update_patiently(Copy& copy, const ipc::RankMemory& memory,
+                                             int& retries) {
+  for (;; --retries, std::this_thread::sleep_for(retry_interval)) {
+    const Copy::Outcome outcome = update(copy, memory, memory.shared_by_query(copy.atomic.word));
+    if (outcome != Copy::Outcome::busy || retries == 0) return outcome;
+  }
+}
+
 Copy::Outcome CopyExecutor::update(Copy& copy, const ipc::RankMemory& memory, std::byte* view) {
-  const std::uint64_t address = copy.atomic.word.address;
-  const auto read = [&](ByteSpan into) {
-    if (view == nullptr) return memory.read(address, into);
-    copy_bytes(into.data(), {view, into.size()});
-    return true;
-  };
-  const auto write = [&](ByteView bytes) {
-    if (view == nullptr) return memory.write(address, bytes);
-    copy_bytes(view, bytes);
-    return true;
-  };
   // An atomic of four bytes overlaps one of eight.
-  const std::uint64_t word = address / sizeof(std::uint64_t) * sizeof(std::uint64_t);
-  const std::uint64_t file = view != nullptr ? memory.arena_file() : memory.file_at(address);
-  Copy::Outcome outcome = Copy::Outcome::busy;
-  if (begin_update({&memory, word, file, memory.process()})) {
-    outcome =
-        copy.atomic.apply(copy.found, read, write) ? Copy::Outcome::done : Copy::Outcome::failed;
+  const std::uint64_t word =
+      copy.atomic.word.address / sizeof(std::uint64_t) * sizeof(std::uint64_t);
+  const ipc::FilePlace place =
+      view != nullptr ? ipc::FilePlace{memory.arena_file()} : memory.ask_for_place(word);
+  Copy::Outcome outcome = Copy::Outcome::done;
+  if (!begin_update({&memory, word, place.inode, memory.process()})) {
+    outcome = Copy::Outcome::busy;
+  } else if (view == nullptr) {
+    outcome = locks_.with_lock(memory, word, place, [&] { return read_and_write(copy, memory); });
+  } else if (copy.atomic.word.length == sizeof(std::uint32_t)) {
+    update_in_place(copy, *reinterpret_cast<std::uint32_t*>(view));
+  } else {
+    update_in_place(copy, *reinterpret_cast<std::uint64_t*>(view));
   }
   end_update(memory);
   return outcome;

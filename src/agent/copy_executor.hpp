@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "agent/word_locks.hpp"
 #include "core/copy.hpp"
 #include "ipc/rank_memory.hpp"
 
@@ -21,12 +22,12 @@ class CopyExecutor {
   void execute(std::span<core::Copy> copies, const ipc::RankMemory& memory);
 
  private:
-  /// An atomic is a read and then a write. So it must not overlap another on the same memory, which
-  /// two ranks may both have mapped.
+  /// Outside the arena an atomic is a read and then a write. So it must not overlap another on the
+  /// same memory, which two ranks may both have mapped.
   struct Word {
     const ipc::RankMemory* memory;
     std::uint64_t address;
-    std::uint64_t file;  ///< As `RankMemory::file_at` gives it.
+    std::uint64_t file;  ///< The inode of its `ipc::FilePlace`.
     pid_t process;
   };
 
@@ -35,12 +36,16 @@ class CopyExecutor {
                                     std::byte* view);
   /// The same, but `view` may be null.
   core::Copy::Outcome update(core::Copy& copy, const ipc::RankMemory& memory, std::byte* view);
+  /// Tries again while the word is busy, and counts that off `retries`.
+  core::Copy::Outcome update_patiently(core::Copy& copy, const ipc::RankMemory& memory,
+                                       int& retries);
   /// False if an atomic that is under way may be on the same memory. `end_update` follows anyway.
   bool begin_update(const Word& word);
   void end_update(const ipc::RankMemory& memory);
 
   std::mutex mutex_;  ///< Never held in a system call.
   std::vector<Word> updating_;
+  WordLocks locks_;  ///< For the atomics of other agents, which `updating_` doesn't list.
 };
 
 }  // namespace orrery::agent

@@ -51,6 +51,11 @@ bool shows(const Query& mapping, const std::optional<SharedFile>& file) {
   return !file || (mapping.inode == file->inode && mapping.start - mapping.offset == file->address);
 }
 
+FilePlace place_in(const Query& mapping, std::uint64_t address) {
+  if ((mapping.rights & bit_of(Use::share)) == 0) return {MemoryMap::no_file, address};
+  return {mapping.inode, mapping.offset + (address - mapping.start)};
+}
+
 /// Takes the first field off the line, with the character that ends it.
 std::string_view take_field(std::string_view& line, char end = ' ') {
   const std::string_view field = line.substr(0, line.find(end));
@@ -146,10 +151,25 @@ std::optional<bool> MemoryMap::look_up_file(wire::Extent memory, SharedFile file
   return look_for(memory, {all_rights, file});
 }
 
-std::uint64_t MemoryMap::file_at(std::uint64_t address) const {
+FilePlace MemoryMap::ask_for_place(std::uint64_t address) const {
   Query query{.address = address};
-  if (::ioctl(file_.get(), query_request, &query) != 0) return unknown_file;
-  return (query.rights & bit_of(Use::share)) != 0 ? query.inode : no_file;
+  if (::ioctl(file_.get(), query_request, &query) != 0) return {unknown_file, address};
+  return place_in(query, address);
+}
+
+FilePlace MemoryMap::look_up_place(std::uint64_t address) const {
+  const std::string text = read_text();
+  for (std::string_view rest = text; const auto listed = parse(take_field(rest, '\n'));) {
+    if (listed->start <= address && address < listed->end) return place_in(*listed, address);
+  }
+  return {unknown_file, address};
+}
+
+std::string MemoryMap::read_text() const {
+  const std::lock_guard only_one(reading_->mutex);
+  std::string text = text_of(file_);
+  if (!text.empty()) reading_->found_long = text.size() > long_text_bytes;
+  return text;
 }
 
 std::optional<bool> MemoryMap::ask_for(wire::Extent memory, const Wanted& wanted) const {
@@ -164,10 +184,8 @@ std::optional<bool> MemoryMap::ask_for(wire::Extent memory, const Wanted& wanted
 }
 
 std::optional<bool> MemoryMap::look_for(wire::Extent memory, const Wanted& wanted) const {
-  const std::lock_guard only_one(reading_->mutex);
-  const std::string text = text_of(file_);
+  const std::string text = read_text();
   if (text.empty()) return std::nullopt;
-  reading_->found_long = text.size() > long_text_bytes;
   std::uint64_t next = memory.address;
   for (std::string_view rest = text; next - memory.address < memory.length;) {
     const auto listed = parse(take_field(rest, '\n'));

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <string>
 
 #include "base/descriptor.hpp"
 #include "wire/identity.hpp"
@@ -19,6 +20,12 @@ struct SharedFile {
 
   std::uint64_t address = 0;
   std::uint64_t inode = 0;
+};
+
+/// Where a byte of a shared mapping lies in its file.
+struct FilePlace {
+  std::uint64_t inode = 0;
+  std::uint64_t offset = 0;
 };
 
 /// A look touches no page, so it is as cheap for a gigabyte as for a byte. Any thread may call.
@@ -46,8 +53,10 @@ class MemoryMap {
   [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
   /// Whether the text has been found too long to be read for the sake of speed.
   [[nodiscard]] bool is_long() const { return reading_->found_long; }
-  /// The inode of the file that is shared at that address, or one of the two values below.
-  [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const;
+  /// What is shared at that address, in either of those ways. The inode may be one of the two
+  /// values below, and the offset is then the address.
+  [[nodiscard]] FilePlace ask_for_place(std::uint64_t address) const;
+  [[nodiscard]] FilePlace look_up_place(std::uint64_t address) const;
   static constexpr std::uint64_t no_file = UINT64_MAX;
   static constexpr std::uint64_t unknown_file = UINT64_MAX - 1;
 
@@ -63,6 +72,7 @@ class MemoryMap {
     std::atomic<bool> found_long = false;
   };
 
+  [[nodiscard]] std::string read_text() const;
   [[nodiscard]] std::optional<bool> ask_for(wire::Extent memory, const Wanted& wanted) const;
   [[nodiscard]] std::optional<bool> look_for(wire::Extent memory, const Wanted& wanted) const;
 

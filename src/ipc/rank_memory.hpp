@@ -79,12 +79,17 @@ class RankMemory {
            parts_.send_pool.bytes().size();
   }
 
-  [[nodiscard]] std::uint64_t file_at(std::uint64_t address) const {
-    return parts_.map.file_at(address);
+  /// This session's own opening of /proc/PID/mem, if the rank could make one.
+  [[nodiscard]] const Descriptor& memory_file() const { return parts_.memory_file; }
+  [[nodiscard]] FilePlace ask_for_place(std::uint64_t address) const {
+    return parts_.map.ask_for_place(address);
   }
-  /// What `file_at` gives for memory that is `shared`.
+  [[nodiscard]] FilePlace look_up_place(std::uint64_t address) const {
+    return parts_.map.look_up_place(address);
+  }
+  /// The inode of memory that is `shared`.
   [[nodiscard]] std::uint64_t arena_file() const { return parts_.arena_file.inode; }
-  /// False only if that byte can't be one for which another process's `file_at` has given `file`.
+  /// False only if that byte can't be one whose place in another process has the inode `file`.
   [[nodiscard]] bool may_share(std::uint64_t address, std::uint64_t file) const;
 
   /// Before any other thread uses this memory. Without one, short blocks are slow to copy.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <thread>
 
 #include "ipc/own_memory.hpp"
@@ -52,7 +53,7 @@ TEST(CopyExecutor, AFailedCopyFindsOutThatItsRankIsGone) {
 TEST(CopyExecutor, ABatchInTheArenaNeedsNoCopyByTheKernel) {
   const test::OwnMemory own;
   const ipc::RankMemory memory = own.open().value();
-  if (memory.file_at(address_of(&own)) == ipc::MemoryMap::unknown_file)
+  if (memory.ask_for_place(address_of(&own)).inode == ipc::MemoryMap::unknown_file)
     GTEST_SKIP() << "this needs Linux 6.11";
   ::mprotect(own.guard.bytes().data(), page_bytes, PROT_NONE);
   const std::byte* word = &own.arena.bytes()[3 * page_bytes];
@@ -105,6 +106,58 @@ TEST(CopyExecutor, AtomicsOfSeveralThreadsOnTheSameMemoryLoseNoUpdate) {
   }
   ByteView bytes = own.arena.bytes();
   EXPECT_EQ(take<std::uint64_t>(bytes), 3 * count);
+}
+
+constexpr int additions = 5'000;
+
+/// Adds to the word as an agent of its own would.
+void add_through_another_agent(const ipc::RankMemory& memory, const void* word) {
+  CopyExecutor executor;
+  for (int done = 0; done < additions;) {
+    Copy copy = add_one_to(word);
+    executor.execute({&copy, 1}, memory);
+    ASSERT_NE(copy.outcome, Copy::Outcome::failed);
+    if (copy.outcome == Copy::Outcome::done) ++done;
+  }
+}
+
+TEST(CopyExecutor, TwoAgentsOfOneProcessLoseNoUpdate) {
+  const test::OwnMemory own;
+  const Mapping ordinary = test::map_pages(1);
+  for (const Mapping* mapping : {&ordinary, &own.arena}) {
+    const auto add = [&] {
+      ipc::RankMemory::Parts parts = own.parts();
+      parts.death_mark = nullptr;
+      add_through_another_agent({std::move(parts), true}, mapping->bytes().data());
+    };
+    { const std::array threads{std::jthread(add), std::jthread(add)}; }
+    ByteView bytes = mapping->bytes();
+    EXPECT_EQ(take<std::uint64_t>(bytes), 2 * additions);
+  }
+}
+
+/// A copy of the text answers no query, like the map of a kernel before Linux 6.11.
+ipc::MemoryMap map_without_queries() {
+  std::ifstream file("/proc/self/maps");
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  return ipc::MemoryMap(create_memory_file("maps", std::as_bytes(std::span{text})).value());
+}
+
+TEST(CopyExecutor, TwoAgentsLoseNoUpdateOfAWordThatIsMappedTwice) {
+  for (const bool has_queries : {true, false}) {
+    const Descriptor file = create_shared_memory("shared", 2 * page_bytes).value();
+    const std::array views{Mapping::of_shared_memory(file).value(),
+                           Mapping::of_shared_memory(file).value()};
+    const auto add = [&](std::size_t index) {
+      const test::OwnMemory own;
+      ipc::RankMemory::Parts parts = own.parts();
+      if (!has_queries) parts.map = map_without_queries();
+      add_through_another_agent({std::move(parts), true}, &views.at(index).bytes()[page_bytes + 8]);
+    };
+    { const std::array threads{std::jthread(add, 0), std::jthread(add, 1)}; }
+    ByteView bytes = views[0].bytes().subspan(page_bytes + 8);
+    EXPECT_EQ(take<std::uint64_t>(bytes), 2 * additions) << "with queries: " << has_queries;
+  }
 }
 
 }  // namespace

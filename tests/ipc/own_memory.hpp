@@ -21,16 +21,18 @@ inline Mapping map_pages(std::size_t count) {
 struct OwnMemory {
   [[nodiscard]] std::optional<ipc::RankMemory> open(bool cross_memory = true,
                                                     std::uint64_t layout_directory = 0) const {
-    return ipc::RankMemory::open(
-        {.process = ::getpid(),
-         .guard_address = address_of(guard.bytes().data()),
-         .arena = std::make_shared<Mapping>(Mapping::of_shared_memory(arena_file).value()),
-         .arena_file = ipc::SharedFile::at(address_of(arena.bytes().data()), arena_file),
-         .layout_directory = layout_directory,
-         .memory_file = Descriptor(::open("/proc/self/mem", O_RDWR)),
-         .map = ipc::MemoryMap::of_this_process(),
-         .death_mark = &death_mark},
-        cross_memory);
+    return ipc::RankMemory::open(parts(layout_directory), cross_memory);
+  }
+
+  [[nodiscard]] ipc::RankMemory::Parts parts(std::uint64_t layout_directory = 0) const {
+    return {.process = ::getpid(),
+            .guard_address = address_of(guard.bytes().data()),
+            .arena = std::make_shared<Mapping>(Mapping::of_shared_memory(arena_file).value()),
+            .arena_file = ipc::SharedFile::at(address_of(arena.bytes().data()), arena_file),
+            .layout_directory = layout_directory,
+            .memory_file = Descriptor(::open("/proc/self/mem", O_RDWR)),
+            .map = ipc::MemoryMap::of_this_process(),
+            .death_mark = &death_mark};
   }
 
   mutable ipc::Fuses death_mark{};

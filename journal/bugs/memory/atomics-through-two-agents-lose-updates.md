@@ -1,11 +1,32 @@
-# Atomics through two agents lose updates
+# Atomics through two agents lost updates
 
-**How it showed.** Atomics on one word lose updates if they come through two agents of one host, though each has succeeded. A single process has two agents if it runs without a launcher, and opens an endpoint before it joins.
+**How it showed.** A process that ran without a launcher opened an endpoint and then joined, and so had two agents. It exposed one counter through both. All of 200,000 additions succeeded, and the counter was lower.
+Ranks of two simulated machines that exposed one `MAP_SHARED` word lost updates too.
 
 **Found by.** The independent test of transfers between machines, by a model.
 
-**Likely cause.** CopyExecutor::update (src/agent/copy_executor.cpp) makes an atomic of a read and a write, and keeps others off the word only by a list within its own process. place_rank (src/bootstrap/placement.cpp) starts an agent of its own beside the endpoint's.
+**Cause.** An atomic was a read and then a write, and only a list within the agent kept others off the word.
 
-**Fix.** None has been tried. The finder's idea: Use the processor's atomics wherever the agent maps the word. For other memory, let the agents of one host and user share a lock, or give a process one agent only. Ranks of two simulated machines that expose one MAP_SHARED word lost updates too, in 1 run of 1. By the code, so would two jobs. What is not mended should be excepted in the contract.
+**Why the checks missed it.** In the simulation and the fault tests each word belongs to one endpoint, and the executor's test had one executor for all its threads.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** There are three kinds of memory.
+
+| Memory | What keeps two agents apart |
+|---|---|
+| An `Allocation`, from Linux 6.11 | The processor's own atomics, on the agent's mapping. |
+| A process's private memory, and an `Allocation` before that | A lock on the word's address in `/proc/PID/mem`, of which each session has an opening of its own. |
+| Any other shared mapping | Also a lock on one byte of an empty file of the user's in `/dev/shm`, chosen by a hash of the word's inode and offset. The file is made at the first such atomic. |
+
+| Other options, all argued | Why not |
+|---|---|
+| One agent for each process | It does nothing for shared mappings. |
+| A thread of the rank makes the atomic | It is right for all memory, but a stopped rank's regions must stay usable. |
+| A robust mutex in the arena | It needs no system call, but the C library follows pointers in it, which the rank could overwrite. |
+| A lock by the word's place in its page alone, as within an agent | A paused machine, or another job under Ctrl-Z, would hold up atomics that have nothing to do with it. |
+| Locks on `/dev/zero`, which needs no file | Any user could take them all. |
+
+Agents of different users, or with different `/dev/shm`, still share no lock. Nor do two agents that know one file by two inodes, or of which only one sees the word as part of an `Allocation`.
+
+**Cost.** Two more system calls for an atomic on ordinary memory, and four on a shared mapping. None on an `Allocation`. An atomic on a shared mapping fails if the file can't be opened.
+
+**Test.** The case of this name, `CopyExecutor.TwoAgentsOfOneProcessLoseNoUpdate` and `CopyExecutor.TwoAgentsLoseNoUpdateOfAWordThatIsMappedTwice`.

@@ -1,0 +1,118 @@
+#include "agent/word_locks.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <bit>
+#include <cerrno>
+
+namespace orrery::agent {
+namespace {
+
+using enum WordLocks::Outcome;
+
+constexpr off_t word_bytes = sizeof(std::uint64_t);
+
+struct Range {
+  off_t start;
+  off_t length;
+};
+
+WordLocks::Outcome with_range(const Descriptor& file, Range range,
+                              absl::FunctionRef<WordLocks::Outcome()> update) {
+  struct flock lock = {
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return errno == EAGAIN ? busy : failed;
+  const WordLocks::Outcome outcome = update();
+  lock.l_type = F_UNLCK;
+  ::fcntl(file.get(), F_OFD_SETLK, &lock);
+  return outcome;
+}
+
+/// The file for shared words has a band for each place in a page. A word gets one byte of its band,
+/// by a hash that is the same in every agent, or all of it if its own file is not known.
+Range range_for(ipc::FilePlace place) {
+  constexpr off_t band_bytes = off_t{1} << 52;
+  const auto band = static_cast<off_t>(place.offset % page_bytes) / word_bytes * band_bytes;
+  if (place.inode == ipc::MemoryMap::unknown_file) return {band, band_bytes};
+  const std::array<unsigned char, crypto_shorthash_KEYBYTES> key{};
+  std::array<unsigned char, crypto_shorthash_BYTES> hash{};
+  ::crypto_shorthash(hash.data(), reinterpret_cast<const unsigned char*>(&place), sizeof(place),
+                     key.data());
+  return {band + static_cast<off_t>(std::bit_cast<std::uint64_t>(hash) % band_bytes), 1};
+}
+
+/// The first name that no other user has taken.
+std::string choose_path() {
+  for (int number = 0;; ++number) {
+    std::string path = fmt::format("/dev/shm/orrery-atomics-{}-{}", ::geteuid(), number);
+    struct stat status {};
+    if (::lstat(path.c_str(), &status) != 0 || status.st_uid == ::geteuid()) return path;
+  }
+}
+
+/// The shared lock on the whole file keeps other agents from removing it.
+Descriptor open_for_locks(const std::string& path) {
+  while (true) {
+    Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+    struct stat status {};
+    if (::fstat(file.get(), &status) != 0 || status.st_uid != ::geteuid()) return {};
+    if (TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_SH)) != 0) return {};
+    if (::fstat(file.get(), &status) != 0 || status.st_nlink > 0) return file;
+  }
+}
+
+}  // namespace
+
+WordLocks::~WordLocks() {
+  if (openings_.empty()) return;
+  openings_.resize(1);
+  if (::flock(openings_.front().get(), LOCK_EX | LOCK_NB) == 0) ::unlink(path_.c_str());
+}
+
+/// All agents of one process have an opening of its /proc/PID/mem, whose offsets are addresses.
+WordLocks::Outcome WordLocks::with_lock(const ipc::RankMemory& memory, std::uint64_t word,
+                                        ipc::FilePlace place, absl::FunctionRef<Outcome()> update) {
+  const auto among_processes = [&] {
+    if (place.inode == ipc::MemoryMap::unknown_file) {
+      // The whole band is nearly always free, and is far quicker to lock than the word to look up.
+      std::optional<Outcome> outcome;
+      with_lock_of_file(place, [&] { return *(outcome = update()); });
+      if (outcome) return *outcome;
+      place = memory.look_up_place(word);
+    }
+    const bool is_own =
+        place.inode == ipc::MemoryMap::no_file || memory.shared({word, word_bytes}) != nullptr;
+    return is_own ? update() : with_lock_of_file(place, update);
+  };
+  if (!memory.memory_file()) return among_processes();
+  return with_range(memory.memory_file(), {static_cast<off_t>(word), word_bytes}, among_processes);
+}
+
+WordLocks::Outcome WordLocks::with_lock_of_file(ipc::FilePlace place,
+                                                absl::FunctionRef<Outcome()> update) {
+  Descriptor file = borrow_file();
+  if (!file) return failed;
+  const Outcome outcome = with_range(file, range_for(place), update);
+  const std::lock_guard lock(mutex_);
+  openings_.push_back(std::move(file));
+  return outcome;
+}
+
+Descriptor WordLocks::borrow_file() {
+  const std::lock_guard lock(mutex_);
+  if (!openings_.empty()) {
+    Descriptor file = std::move(openings_.back());
+    openings_.pop_back();
+    return file;
+  }
+  std::string path = path_.empty() ? choose_path() : path_;
+  Descriptor file = open_for_locks(path);
+  if (file) path_ = std::move(path);
+  return file;
+}
+
+}  // namespace orrery::agent

@@ -1,0 +1,45 @@
+// Keeps the atomics of different agents off one word.
+#pragma once
+
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "core/copy.hpp"
+#include "ipc/rank_memory.hpp"
+
+namespace orrery::agent {
+
+/// An atomic on memory that the agent doesn't map is a read and then a write. Another agent of the
+/// host may reach the same word, if one process has two agents or processes share a mapping.
+///
+/// The locks are the kernel's, on ranges of files, so they end with their agent. Each stands for
+/// one word, so a paused agent holds up only the atomics that would race with its own.
+///
+/// Any thread may call.
+class WordLocks {
+ public:
+  using Outcome = core::Copy::Outcome;
+
+  WordLocks() = default;
+  WordLocks(const WordLocks&) = delete;
+  WordLocks& operator=(const WordLocks&) = delete;
+  /// The last agent that uses the file for shared words removes it.
+  ~WordLocks();
+
+  /// Calls `update` under the locks of the eight bytes at `word`, which lie at `place`. Without
+  /// calling it, gives `busy` if they are taken, and `failed` if a shared word can't be locked.
+  Outcome with_lock(const ipc::RankMemory& memory, std::uint64_t word, ipc::FilePlace place,
+                    absl::FunctionRef<Outcome()> update);
+
+ private:
+  Outcome with_lock_of_file(ipc::FilePlace place, absl::FunctionRef<Outcome()> update);
+  Descriptor borrow_file();
+
+  std::mutex mutex_;
+  std::string path_;  ///< Of the file for shared words, once that has been needed.
+  /// A lock belongs to one opening of its file, so each thread needs its own.
+  std::vector<Descriptor> openings_;
+};
+
+}  // namespace orrery::agent
