@@ -1,11 +1,18 @@
-# MPI: external32 misplaces longs in a file
+# A view in external32 misplaced longs
 
-**How it showed.** Through a view of MPI_LONG in external32, each number takes 4 B of the file, but offsets count 8 B for each. Ranks that write their parts of one array leave holes between them, and reading it back gives zeros and misplaced numbers, with no error. MPI_Get_count gives half of what was written. Open MPI 4.1.4 does the same under a plain mpirun.
+**How it showed.** Four ranks wrote their parts of an array of `MPI_LONG` through a view in `external32`. Reading it back gave zeros and misplaced numbers, with no error. Open MPI 4.1.4 does the same under `mpirun`.
 
 **Found by.** The independent test of other runtimes' bug reports, by a model.
 
-**Likely cause.** Open MPI's mca_common_ompio_set_view takes f_etype_size, f_view_size and f_view_extent from the types as they are in memory. `length_of` in src/mpi/sharedfp/component.cpp does the same for the shared pointer. MPI_File_get_type_extent and MPI_Pack_external_size say 8 too.
+**Cause.** Open MPI converts each long to 4 B, but lays out the view by the 8 B that it has in memory.
 
-**Fix.** None has been tried. The finder's idea: Wrap set_view, and either refuse external32 for a view with a type whose size differs there, or give Open MPI types of the file's sizes.
+**Why the checks missed it.** `external32` had been tested only with types that keep their size.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Open MPI gets twins of the view's types, which are made by the same constructors from 32-bit integers. So displacements in elements shrink, and those in bytes stay, as MPI asks.
+`MPI_File_get_view` still gives the program's own types.
+
+Refusing such a view would have been shorter. But one rank that only writes its longs in order had a right file before, and [counts and the shared pointer](mpi-external32-miscounts-longs.md) were wrong through a view of bytes too.
+
+**Cost.** A file that an earlier version wrote at offsets through such a view has holes, and has to be read with twice those offsets.
+
+**Test.** The case of this name.

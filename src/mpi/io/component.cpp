@@ -8,6 +8,7 @@
 #include "mpi/io/data_access.hpp"
 #include "mpi/io/displacement.hpp"
 #include "mpi/io/repairs.hpp"
+#include "mpi/io/representation.hpp"
 #include "mpi/io/requests.hpp"
 #include "mpi/version.hpp"
 
@@ -32,10 +33,12 @@ int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*
               MPI_File file) {
   if (const int error = unless_harmed(comm, [&] { return open_by_second_choice(file); }))
     return error;
-  take_over_current_displacement(file);
   take_over_data_access(file);
   take_over_requests(file);
   repair_calls(file);
+  take_over_representation(file);
+  // Only some files get this one, so no call that all files share may be put around it.
+  take_over_current_displacement(file);
   check_calls(file);
   return OMPI_SUCCESS;
 }

@@ -34,6 +34,12 @@ int seek(MPI_File file, MPI_Offset offset, int whence) {
   return error != OMPI_SUCCESS ? error : own_seek.load()(file, end + offset, MPI_SEEK_SET);
 }
 
+/// Open MPI's own counts in 32 bits.
+int get_byte_offset(MPI_File file, MPI_Offset position, MPI_Offset* byte) {
+  return under_mutex(
+      file, [&](ompio_file_t& state) { return find_byte_of_position(state, position, *byte); });
+}
+
 int set_space_aside(int descriptor, MPI_Offset size) {
   int error = size > 0 ? EINTR : 0;
   while (error == EINTR) error = ::posix_fallocate(descriptor, 0, size);
@@ -67,6 +73,7 @@ void repair_calls(MPI_File file) {
   if (!is_ompio(file)) return;
   mca_io_base_module_2_0_0_t& table = file->f_io_selected_module.v2_0_0;
   table.io_module_file_read_all = read_all;
+  table.io_module_file_get_byte_offset = get_byte_offset;
   own_seek = std::exchange(table.io_module_file_seek, seek);
   if (has_orrerys_pointer(state_of(file)))
     own_close = std::exchange(table.io_module_file_close, close);

@@ -23,4 +23,21 @@ int find_end_of_view(ompio_file_t& state, MPI_Offset& end) {
   return OMPI_SUCCESS;
 }
 
+int find_byte_of_position(const ompio_file_t& state, MPI_Offset position, MPI_Offset& byte) {
+  byte = state.f_disp;
+  if (state.f_view_size == 0) return OMPI_SUCCESS;
+  const auto size = static_cast<MPI_Offset>(state.f_view_size);
+  const MPI_Offset before = position * static_cast<MPI_Offset>(state.f_etype_size);
+  MPI_Offset rest = before % size;
+  for (const iovec& piece : std::span(state.f_decoded_iov, state.f_iov_count)) {
+    if (rest < static_cast<MPI_Offset>(piece.iov_len)) {
+      byte +=
+          before / size * state.f_view_extent + reinterpret_cast<MPI_Offset>(piece.iov_base) + rest;
+      return OMPI_SUCCESS;
+    }
+    rest -= static_cast<MPI_Offset>(piece.iov_len);
+  }
+  return MPI_ERR_INTERN;
+}
+
 }  // namespace orrery::mpi::io

@@ -9,6 +9,7 @@
 
 #include "mpi/io/agreement.hpp"
 #include "mpi/io/ompio.hpp"
+#include "mpi/io/representation.hpp"
 #include "mpi/io/view.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 #include "mpi/version.hpp"
@@ -21,10 +22,6 @@ constexpr int first_priority = 100;
 
 SharedPointer& pointer_of(const ompio_file_t* state) {
   return *static_cast<SharedPointer*>(state->f_sharedfp_data);
-}
-
-MPI_Offset length_of(int count, MPI_Datatype type) {
-  return count * static_cast<MPI_Offset>(type->super.size);
 }
 
 MPI_Offset unit_of(const ompio_file_t* state) {
@@ -66,7 +63,7 @@ Position place_in_order(ompio_file_t* state, MPI_Offset bytes) {
 
 template <auto place, auto access_at, typename Buffer, typename Outcome>
 int access(ompio_file_t* state, Buffer buffer, int count, MPI_Datatype type, Outcome outcome) {
-  const Position position = place(state, length_of(count, type));
+  const Position position = place(state, count * io::size_in_file(*state, type));
   if (!position) return position.error();
   return access_at(state, *position / unit_of(state), buffer, count, type, outcome);
 }

@@ -1,0 +1,100 @@
+#include "mpi/io/representation.hpp"
+
+#include <utility>
+
+#include "mpi/io/external_types.hpp"
+
+namespace orrery::mpi::io {
+namespace {
+
+using Table = mca_io_base_module_2_0_0_t;
+
+/// The call that this file has put its own around.
+template <auto entry>
+std::atomic<std::remove_reference_t<decltype(std::declval<Table>().*entry)>> inner = nullptr;
+
+bool is_external32(std::string_view representation) {
+  return representation == "external32" || representation == "EXTERNAL32";
+}
+
+bool shrinks(const char* representation, MPI_Datatype type) {
+  return shrinks_in_external32(type) && is_external32(representation);
+}
+
+/// Open MPI keeps the types that it was given, only for MPI_File_get_view.
+void remember(MPI_Datatype& kept, MPI_Datatype type) {
+  FreeType{}(kept);
+  kept = type;
+  if (ompi_datatype_is_predefined(type) == 0) OBJ_RETAIN(type);
+}
+
+int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pattern,
+             const char* representation, opal_info_t* hints) {
+  std::vector<OwnedType> twins;
+  const auto in_file = [&](MPI_Datatype type) {
+    return shrinks(representation, type) ? twins.emplace_back(external32_twin(type)).get() : type;
+  };
+  MPI_Datatype unit_in_file = in_file(unit);
+  MPI_Datatype pattern_in_file = in_file(pattern);
+  if (unit_in_file == nullptr || pattern_in_file == nullptr) return MPI_ERR_TYPE;
+  const int error = inner<&Table::io_module_file_set_view>.load()(
+      file, start, unit_in_file, pattern_in_file, representation, hints);
+  if (error != OMPI_SUCCESS || twins.empty()) return error;
+  remember(state_of(file).f_etype, unit);
+  remember(state_of(file).f_orig_filetype, pattern);
+  return OMPI_SUCCESS;
+}
+
+int get_type_extent(MPI_File file, MPI_Datatype type, MPI_Aint* extent) {
+  const auto call = inner<&Table::io_module_file_get_type_extent>.load();
+  if (!shrinks(state_of(file).f_datarep, type)) return call(file, type, extent);
+  const OwnedType twin = external32_twin(type);
+  return twin ? call(file, twin.get(), extent) : MPI_ERR_TYPE;
+}
+
+/// A status must count bytes in memory.
+template <auto entry, typename... Arguments>
+int access(MPI_File file, Arguments... arguments) {
+  if (const int error = inner<entry>.load()(file, arguments...)) return error;
+  MPI_Datatype type = std::get<MPI_Datatype>(std::tuple(arguments...));
+  MPI_Status* status = std::get<MPI_Status*>(std::tuple(arguments...));
+  if (status == MPI_STATUS_IGNORE || !shrinks(state_of(file).f_datarep, type)) return OMPI_SUCCESS;
+  if (const std::size_t size = external32_size(type); size > 0)
+    status->_ucount =
+        static_cast<std::size_t>(__uint128_t{status->_ucount} * type->super.size / size);
+  return OMPI_SUCCESS;
+}
+
+template <auto entry, typename... Arguments>
+void wrap_access(int (*&call)(MPI_File, Arguments...)) {
+  inner<entry> = std::exchange(call, access<entry, Arguments...>);
+}
+
+template <auto... entries>
+void wrap_accesses(Table& table) {
+  (wrap_access<entries>(table.*entries), ...);
+}
+
+}  // namespace
+
+MPI_Offset size_in_file(const ompio_file_t& state, MPI_Datatype type) {
+  return static_cast<MPI_Offset>(shrinks(state.f_datarep, type) ? external32_size(type)
+                                                                : type->super.size);
+}
+
+/// The nonblocking and split calls are made of the blocking ones.
+void take_over_representation(MPI_File file) {
+  if (!is_ompio(file)) return;
+  Table& table = file->f_io_selected_module.v2_0_0;
+  inner<& Table::io_module_file_set_view> = std::exchange(table.io_module_file_set_view, set_view);
+  inner<& Table::io_module_file_get_type_extent> =
+      std::exchange(table.io_module_file_get_type_extent, get_type_extent);
+  wrap_accesses<&Table::io_module_file_read, &Table::io_module_file_write,
+                &Table::io_module_file_read_at, &Table::io_module_file_write_at,
+                &Table::io_module_file_read_all, &Table::io_module_file_write_all,
+                &Table::io_module_file_read_at_all, &Table::io_module_file_write_at_all,
+                &Table::io_module_file_read_shared, &Table::io_module_file_write_shared,
+                &Table::io_module_file_read_ordered, &Table::io_module_file_write_ordered>(table);
+}
+
+}  // namespace orrery::mpi::io
