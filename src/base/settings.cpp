@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <vector>
 
+#include "base/lasting.hpp"
 #include "base/spelling.hpp"
 
 namespace orrery {
@@ -99,7 +100,7 @@ std::vector<std::string_view> network_names() {
 
 std::span<const SettingDescription> setting_descriptions() {
   constexpr std::uint64_t tebibyte = 1024 * gibibyte;
-  static const std::vector<SettingDescription> all = {
+  static const Lasting all(std::vector<SettingDescription>{
       count("unexpected_bytes", &Settings::unexpected_bytes, 0, 64 * gibibyte,
             "payload kept for each rank before its receives are posted"),
       count("envelope_limit", &Settings::envelope_limit, 16, gibibyte,
@@ -132,8 +133,8 @@ std::span<const SettingDescription> setting_descriptions() {
                     "where agents record their transfers, for `orrery trace`"),
       choice("checksum", &Settings::checksum, {"off", "on"},
              "whether all bytes between machines are checked, and sent again if damaged"),
-  };
-  return all;
+  });
+  return *all;
 }
 
 std::string SettingDescription::variable() const {

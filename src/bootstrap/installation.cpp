@@ -4,6 +4,7 @@
 #include <link.h>
 #include <sys/stat.h>
 
+#include "base/lasting.hpp"
 #include "bootstrap/process.hpp"
 
 namespace orrery::bootstrap {
@@ -52,8 +53,8 @@ bool is_trusted(std::filesystem::path path, const std::filesystem::path& relativ
 }  // namespace
 
 std::optional<std::filesystem::path> find_installed(const std::filesystem::path& relative) {
-  static const std::filesystem::path own_file = locate_own_file();
-  return find_installed(relative, own_file);
+  static const Lasting own_file(locate_own_file());
+  return find_installed(relative, *own_file);
 }
 
 std::optional<std::filesystem::path> find_installed(const std::filesystem::path& relative,

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/lasting.hpp"
 #include "base/settings.hpp"
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/outside_job.hpp"
@@ -26,8 +27,8 @@ struct History {
 };
 
 History& history() {
-  static History instance;
-  return instance;
+  static Lasting<History> instance;
+  return *instance;
 }
 
 Outcome<Placement> place_under_launcher(std::string agent_name) {
@@ -71,12 +72,12 @@ Outcome<Placement> place_alone(wire::Slot slot) {
   if (!given) return tl::unexpected(given.error());
   const std::optional<std::string>& phrase = *given;
   // A process that opens an endpoint before it joins has two agents, and they must be able to talk.
-  static const std::string own_phrase = random_phrase();
+  static const Lasting own_phrase(random_phrase());
   const int errors = ::fcntl(STDERR_FILENO, F_GETFD) == 0 ? STDERR_FILENO : null_device;
   return choose_listen_address(phrase ? Reach::network : Reach::this_host)
       .and_then(AgentPost::open)
       .and_then([&](const AgentPost& post) {
-        return start_sole_agent(post, Secret(phrase.value_or(own_phrase)), slot, {}, errors,
+        return start_sole_agent(post, Secret(phrase.value_or(*own_phrase)), slot, {}, errors,
                                 {::getpid()});
       });
 }

@@ -2,6 +2,8 @@
 
 #include <dlfcn.h>
 
+#include "base/lasting.hpp"
+
 namespace orrery::bootstrap {
 namespace {
 
@@ -39,8 +41,8 @@ Outcome<PmixLibrary> open_library() {
 }  // namespace
 
 Outcome<const PmixLibrary*> PmixLibrary::load() {
-  static const Outcome<PmixLibrary> library = open_library();
-  return library.map([](const PmixLibrary& loaded) { return &loaded; });
+  static const Lasting library(open_library());
+  return library->map([](const PmixLibrary& loaded) { return &loaded; });
 }
 
 Outcome<> PmixLibrary::check(std::string_view action, pmix_status_t status) const {

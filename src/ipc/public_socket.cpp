@@ -1,11 +1,11 @@
 #include "ipc/public_socket.hpp"
 
-#include <pthread.h>
 #include <sched.h>
 #include <semaphore.h>
 
 #include <algorithm>
-#include <csignal>
+
+#include "base/quiet_thread.hpp"
 
 namespace orrery::ipc {
 namespace {
@@ -22,31 +22,16 @@ class LastHolder {
   }
 
   void run() {
-    pthread_t thread{};
-    if (!start(thread)) return;
+    // It must take no signal, since a handler would find the process's descriptors gone.
+    QuietThread thread;
+    if (thread.try_start("orrery-closer", [this] { hold(); }) != 0) return;
     TEMP_FAILURE_RETRY(::sem_wait(&held_));
     sockets_.clear();
     ::sem_post(&released_);
-    ::pthread_join(thread, nullptr);
+    thread.join();
   }
 
  private:
-  /// With no signal, since a handler would find the process's descriptors gone.
-  bool start(pthread_t& thread) {
-    sigset_t signals;
-    ::sigfillset(&signals);
-    pthread_attr_t attributes;
-    ::pthread_attr_init(&attributes);
-    ::pthread_attr_setsigmask_np(&attributes, &signals);
-    const auto enter = [](void* self) -> void* {
-      static_cast<LastHolder*>(self)->hold();
-      return nullptr;
-    };
-    const int error = ::pthread_create(&thread, &attributes, enter, this);
-    ::pthread_attr_destroy(&attributes);
-    return error == 0;
-  }
-
   void hold() {
     if (::close_range(static_cast<unsigned>(sockets_.back().get()) + 1, ~0U, CLOSE_RANGE_UNSHARE) !=
         0) {

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/lasting.hpp"
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi {
@@ -22,7 +23,7 @@ struct Rewrite {
   void* original;
 };
 
-std::vector<Rewrite> rewrites;
+Lasting<std::vector<Rewrite>> rewrites;
 
 /// The dynamic linker has already relocated the values that are addresses.
 ElfW(Addr) dynamic_value(const link_map& library, ElfW(Sxword) tag) {
@@ -65,7 +66,7 @@ void* interpose(const void* caller, const char* name, void* wrapper) {
   if (handle == nullptr) return nullptr;
   // The entry may still lead to the lazy binder, which would overwrite the wrapper if it ran.
   void* original = ::dlsym(handle, name);
-  rewrites.push_back({handle, entry, original});
+  rewrites->push_back({handle, entry, original});
   *entry = wrapper;
   return original;
 }
@@ -75,7 +76,7 @@ const void* within_libmpi() {
 }
 
 void end_interpositions() {
-  for (const Rewrite& rewrite : std::exchange(rewrites, {})) {
+  for (const Rewrite& rewrite : std::exchange(*rewrites, {})) {
     *rewrite.entry = rewrite.original;
     ::dlclose(rewrite.library);
   }

@@ -55,8 +55,9 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 void tune(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, least_retransmission_option, least_retransmission_time / 1us);
-  static const Settings settings = Settings::from_environment().value_or(Settings{});
-  if (settings.host_congestion_control) return;
+  static const bool keeps_the_hosts =
+      Settings::from_environment().value_or(Settings{}).host_congestion_control;
+  if (keeps_the_hosts) return;
   for (const std::string_view control : {"cubic", "reno"}) {
     const auto length = static_cast<socklen_t>(control.size());
     if (::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, control.data(), length) == 0)

@@ -65,7 +65,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   std::mutex mutex_;
   std::condition_variable progress_;  ///< For the application.
   std::condition_variable work_;      ///< For the thread.
-  rank::QuietThread thread_;
+  QuietThread thread_;
   TeamPlan plan_;
   Rank self_;
   JobHost host_;

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <list>
 
-#include "rank/session/quiet_thread.hpp"
+#include "base/quiet_thread.hpp"
 #include "team/mailbox.hpp"
 #include "team/protocol/member.hpp"
 #include "team/view_endpoint.hpp"
@@ -41,7 +41,7 @@ class JobHost final : public Host {
  private:
   /// A thread that leaves one endpoint, which may take seconds that the protocol can't wait.
   struct Leaver {
-    rank::QuietThread thread;
+    QuietThread thread;
     std::atomic<bool> done = false;
   };
 

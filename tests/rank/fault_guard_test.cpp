@@ -9,7 +9,7 @@
 #include <csignal>
 #include <thread>
 
-#include "rank/session/quiet_thread.hpp"
+#include "base/quiet_thread.hpp"
 
 namespace orrery::rank {
 namespace {

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "base/lasting.hpp"
 #include "mpi/completion.hpp"
 
 namespace orrery::mpi::coll {
@@ -13,10 +14,10 @@ namespace {
 /// The requests that have started and not ended. They are in one of the two lists.
 std::atomic<std::size_t> unfinished = 0;
 std::mutex arrivals_mutex;
-std::vector<CollectiveRequest*> arrivals;
+Lasting<std::vector<CollectiveRequest*>> arrivals;
 /// Only the call that has set `advancing` uses this list. That keeps out the other threads, and a
 /// progress loop that runs within a send.
-std::vector<CollectiveRequest*> active;
+Lasting<std::vector<CollectiveRequest*>> active;
 std::atomic_flag advancing;
 
 std::once_flag joined_progress_loop;
@@ -57,7 +58,7 @@ void CollectiveRequest::start() {
   if (advance()) return;
   std::call_once(joined_progress_loop, opal_progress_register, progress);
   const std::scoped_lock held(arrivals_mutex);
-  arrivals.push_back(this);
+  arrivals->push_back(this);
   ++unfinished;
 }
 
@@ -91,13 +92,13 @@ void CollectiveRequest::complete(int error) {
 
 int CollectiveRequest::progress() {
   if (unfinished == 0 || advancing.test_and_set(std::memory_order_acquire)) return 0;
-  if (unfinished != active.size()) {
+  if (unfinished != active->size()) {
     const std::scoped_lock held(arrivals_mutex);
-    active.insert(active.end(), arrivals.begin(), arrivals.end());
-    arrivals.clear();
+    active->insert(active->end(), arrivals->begin(), arrivals->end());
+    arrivals->clear();
   }
   const std::size_t ended =
-      std::erase_if(active, [](CollectiveRequest* request) { return request->advance(); });
+      std::erase_if(*active, [](CollectiveRequest* request) { return request->advance(); });
   if (ended > 0) unfinished -= ended;
   advancing.clear(std::memory_order_release);
   return static_cast<int>(ended);

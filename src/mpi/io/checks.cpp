@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/lasting.hpp"
 #include "mpi/io/data_access.hpp"
 
 namespace orrery::mpi::io {
@@ -11,14 +12,14 @@ namespace {
 using Table = mca_io_base_module_2_0_0_t;
 
 /// The calls of each open file, as Open MPI has chosen them.
-std::map<MPI_File, Table> unchecked;
+Lasting<std::map<MPI_File, Table>> unchecked;
 std::mutex unchecked_mutex;
 
 /// A call fails if one of its reads or writes has.
 template <auto entry, typename... Arguments>
 int checked_alone(MPI_File file, Arguments... arguments) {
   std::unique_lock held(unchecked_mutex);
-  const auto function = unchecked.at(file).*entry;
+  const auto function = unchecked->at(file).*entry;
   held.unlock();
   const int error = function(file, arguments...);
   const int refusal = take_error_of_data_access();
@@ -38,7 +39,7 @@ int checked(MPI_File file, Arguments... arguments) {
 
 int forget_and_close(MPI_File file) {
   std::unique_lock held(unchecked_mutex);
-  const auto close = unchecked.extract(file).mapped().io_module_file_close;
+  const auto close = unchecked->extract(file).mapped().io_module_file_close;
   held.unlock();
   const int error = close(file);
   const int refusal = take_error_of_data_access();
@@ -65,7 +66,7 @@ void check_alone(Table& table) {
 void check_calls(MPI_File file) {
   Table& table = file->f_io_selected_module.v2_0_0;
   const std::scoped_lock held(unchecked_mutex);
-  unchecked[file] = table;
+  (*unchecked)[file] = table;
   check<&Table::io_module_file_set_size, &Table::io_module_file_preallocate,
         &Table::io_module_file_set_atomicity, &Table::io_module_file_sync,
         &Table::io_module_file_set_view, &Table::io_module_file_seek_shared,

@@ -13,11 +13,13 @@
 #include <sstream>
 #include <string>
 
+#include "base/lasting.hpp"
+
 namespace orrery::mpi::io {
 namespace {
 
 std::mutex use_mutex;
-std::multiset<int> in_use;
+Lasting<std::multiset<int>> in_use;
 
 bool is_same_file(int one, int other) {
   struct stat first {};
@@ -71,12 +73,12 @@ std::vector<FileLock> locks_of(int descriptor) {
 
 void begin_use_of(int descriptor) {
   const std::lock_guard held(use_mutex);
-  in_use.insert(descriptor);
+  in_use->insert(descriptor);
 }
 
 void end_use_of(int descriptor) {
   const std::lock_guard held(use_mutex);
-  in_use.extract(descriptor);
+  in_use->extract(descriptor);
 }
 
 std::vector<FileLock> OpenFileLocks::in_the_way_of(const FileLock& lock) {
@@ -85,7 +87,7 @@ std::vector<FileLock> OpenFileLocks::in_the_way_of(const FileLock& lock) {
   const std::lock_guard held(use_mutex);
   for (const int descriptor : *descriptors_) {
     // The number may have gone to another file meanwhile.
-    if (in_use.contains(descriptor) || !is_same_file(descriptor, lock.descriptor)) continue;
+    if (in_use->contains(descriptor) || !is_same_file(descriptor, lock.descriptor)) continue;
     for (FileLock part : locks_of(descriptor)) {
       part.start = std::max(part.start, lock.start);
       part.end = std::min(part.end, lock.end);

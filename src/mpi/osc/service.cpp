@@ -3,10 +3,8 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <cstring>
 #include <thread>
 
-#include "base/signal_sets.hpp"
 #include "mpi/osc/lookout.hpp"
 #include "mpi/osc/window.hpp"
 
@@ -23,6 +21,8 @@ constexpr auto longest_wait = 20ms;
 constexpr Timeout shortest_nap = 1ms;
 constexpr Timeout longest_nap = 16ms;
 constexpr int most_steps_skipped = 16;
+/// The thread runs Open MPI's code for datatypes, which expects a stack of the usual size.
+constexpr std::size_t stack_bytes = 8 * mebibyte;
 
 }  // namespace
 
@@ -35,37 +35,19 @@ Result<std::unique_ptr<Service>> Service::start(bool patient, Lookout* lookout) 
   auto exchange = Exchange::open(patient);
   if (!exchange) return tl::unexpected(exchange.error());
   std::unique_ptr<Service> service(new Service(std::move(*exchange), lookout));
-  if (const int error = service->start_thread()) {
+  const auto started = service->thread_.start(
+      "orrery-windows", [&self = *service] { self.serve(); }, stack_bytes);
+  if (!started) {
     return tl::unexpected(
-        Error{.operation = Operation::join,
-              .cause = Cause::system,
-              .detail = std::string("cannot start a thread: ") + std::strerror(error)});
+        Error{.operation = Operation::join, .cause = Cause::system, .detail = started.error()});
   }
   return service;
 }
 
 Service::~Service() {
   stopping_ = true;
-  if (thread_) ::pthread_join(*thread_, nullptr);
+  thread_.join();
   for (advance(); exchange_.is_sending(); advance()) std::this_thread::sleep_for(100us);
-}
-
-/// The thread takes none of the program's signals.
-int Service::start_thread() {
-  const sigset_t signals = all_signals_but_faults();
-  pthread_attr_t attributes;
-  ::pthread_attr_init(&attributes);
-  ::pthread_attr_setsigmask_np(&attributes, &signals);
-  const auto enter = [](void* service) -> void* {
-    ::pthread_setname_np(::pthread_self(), "orrery-windows");
-    static_cast<Service*>(service)->serve();
-    return nullptr;
-  };
-  pthread_t thread{};
-  const int error = ::pthread_create(&thread, &attributes, enter, this);
-  ::pthread_attr_destroy(&attributes);
-  if (error == 0) thread_ = thread;
-  return error;
 }
 
 void Service::serve() {

@@ -4,13 +4,12 @@
 // may make progress.
 #pragma once
 
-#include <pthread.h>
-
 #include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 
+#include "base/quiet_thread.hpp"
 #include "mpi/osc/beacon.hpp"
 #include "mpi/osc/exchange.hpp"
 #include "mpi/osc/record.hpp"
@@ -77,7 +76,6 @@ class Service final : public pml::Companion, private Exchange::Listener {
   Service(Exchange exchange, Lookout* lookout)
       : exchange_(std::move(exchange)), lookout_(lookout) {}
 
-  int start_thread();
   static bool has_one_core();
   void serve();
   bool advance();
@@ -99,7 +97,7 @@ class Service final : public pml::Companion, private Exchange::Listener {
   std::set<ProcessName> lost_;
   WindowNumber latest_number_ = 0;
   WindowRequests finished_;
-  std::optional<pthread_t> thread_;
+  QuietThread thread_;
   std::atomic<bool> stopping_ = false;
   std::atomic<std::uint64_t> activity_ = 0;
   /// Whether the application has done the thread's work since that last looked.

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/descriptor.hpp"
+#include "base/quiet_thread.hpp"
 #include "ipc/channel.hpp"
 #include "ipc/memory_map.hpp"
-#include "rank/session/quiet_thread.hpp"
 #include "wire/commands.hpp"
 
 namespace orrery::rank {

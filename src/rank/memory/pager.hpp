@@ -3,8 +3,8 @@
 #include <atomic>
 #include <memory>
 
+#include "base/quiet_thread.hpp"
 #include "ipc/pager_line.hpp"
-#include "rank/session/quiet_thread.hpp"
 
 namespace orrery::rank {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/quiet_thread.hpp"
 #include "ipc/channel.hpp"
-#include "rank/session/quiet_thread.hpp"
 
 namespace orrery::rank {
 

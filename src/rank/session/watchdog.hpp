@@ -2,9 +2,9 @@
 
 #include <future>
 
+#include "base/quiet_thread.hpp"
 #include "ipc/death_mark.hpp"
 #include "rank/session/attachment.hpp"
-#include "rank/session/quiet_thread.hpp"
 
 namespace orrery::rank {
 

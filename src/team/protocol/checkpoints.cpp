@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.hpp"
+#include "base/lasting.hpp"
 
 namespace orrery::team {
 
@@ -116,8 +117,8 @@ void Checkpoints::tick() {
 }
 
 const View::Duties& Checkpoints::duties() const {
-  static const View::Duties none;
-  return environment_.is_member() ? view().duties[environment_.self.rank.value] : none;
+  static const Lasting<View::Duties> none;
+  return environment_.is_member() ? view().duties[environment_.self.rank.value] : *none;
 }
 
 std::span<const Rank> Checkpoints::children() const {

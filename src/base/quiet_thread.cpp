@@ -1,17 +1,25 @@
-#include "rank/session/quiet_thread.hpp"
+#include "base/quiet_thread.hpp"
 
+#include <dlfcn.h>
 #include <link.h>
 
+#include <algorithm>
+#include <cfenv>
+#include <csignal>
 #include <utility>
 
 #include "base/bytes.hpp"
-#include "base/signal_sets.hpp"
 
-namespace orrery::rank {
+namespace orrery {
 namespace {
 
+/// This counts what the C library has been told to keep for libraries yet to be loaded. No header
+/// declares it. It is looked up at once, since a later look-up would wait for any `dlopen`.
+const auto least_stack = reinterpret_cast<std::size_t (*)(const pthread_attr_t*)>(
+    ::dlsym(RTLD_DEFAULT, "__pthread_get_minstack"));
+
 /// The C library takes the program's thread-local variables out of every stack.
-std::size_t thread_local_bytes() {
+std::size_t thread_local_bytes(const pthread_attr_t& attributes) {
   const auto add = [](dl_phdr_info* module, std::size_t, void* sum) {
     for (const auto& segment : std::span{module->dlpi_phdr, module->dlpi_phnum}) {
       if (segment.p_type == PT_TLS)
@@ -21,18 +29,24 @@ std::size_t thread_local_bytes() {
   };
   std::size_t sum = 0;
   ::dl_iterate_phdr(add, &sum);
-  return sum;
+  return least_stack == nullptr ? sum : std::max(sum, least_stack(&attributes));
+}
+
+/// The library's fault guard needs SIGSEGV and SIGBUS, since the kernel kills a process that faults
+/// while it blocks them.
+sigset_t all_signals_but_faults() {
+  sigset_t signals;
+  ::sigfillset(&signals);
+  ::sigdelset(&signals, SIGSEGV);
+  ::sigdelset(&signals, SIGBUS);
+  return signals;
 }
 
 }  // namespace
 
 Outcome<> QuietThread::start(const char* name, std::function<void()> body,
                              std::size_t stack_bytes) {
-  name_ = name;
-  body_ = std::move(body);
-  int error = create(stack_bytes + round_up(thread_local_bytes(), page_bytes));
-  // The C library may have been told to keep more room than that for libraries yet to be loaded.
-  if (error == EINVAL) error = create(0);
+  const int error = try_start(name, std::move(body), stack_bytes);
   if (error != 0) return system_failure("start a thread", error);
   return {};
 }
@@ -45,16 +59,19 @@ void QuietThread::detach() {
   if (thread_) ::pthread_detach(*std::exchange(thread_, std::nullopt));
 }
 
-/// A `stack_bytes` of 0 is the default.
-int QuietThread::create(std::size_t stack_bytes) {
+int QuietThread::try_start(const char* name, std::function<void()> body, std::size_t stack_bytes) {
+  name_ = name;
+  body_ = std::move(body);
   const sigset_t signals = all_signals_but_faults();
   pthread_attr_t attributes;
   ::pthread_attr_init(&attributes);
   ::pthread_attr_setsigmask_np(&attributes, &signals);
-  if (stack_bytes != 0) ::pthread_attr_setstacksize(&attributes, stack_bytes);
+  ::pthread_attr_setstacksize(&attributes,
+                              stack_bytes + round_up(thread_local_bytes(attributes), page_bytes));
   const auto enter = [](void* argument) -> void* {
     const auto& self = *static_cast<QuietThread*>(argument);
     ::pthread_setname_np(::pthread_self(), self.name_);
+    std::fesetenv(FE_DFL_ENV);
     self.body_();
     return nullptr;
   };
@@ -65,4 +82,4 @@ int QuietThread::create(std::size_t stack_bytes) {
   return error;
 }
 
-}  // namespace orrery::rank
+}  // namespace orrery
