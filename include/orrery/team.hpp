@@ -81,7 +81,8 @@ class Generation {
   /// returns. The copies for other machines are made in the background. Fails with `group_broken`
   /// once the generation is revoked, and with `try_again` if `checkpoint_bytes` is too small.
   Result<> save(std::uint64_t step, ConstBytes state);
-  /// A step before which no later generation starts.
+  /// A step before which no later generation starts. It is `step()`, or one that this generation
+  /// has saved, however far the team has come without it.
   [[nodiscard]] std::uint64_t confirmed() const;
 
   /// Every rank calls it, and gets the AND of all their `bits`. Unlike a collective, it ends alike
@@ -92,7 +93,8 @@ class Generation {
 
   /// Ends the generation at every rank. Losing one of its members does the same.
   void revoke();
-  /// Waits until every rank has called it, which ends the team. If it fails, call `Team::next`.
+  /// Waits until every rank has called it, which ends the team. It succeeds in that one generation
+  /// only. If it fails, call `Team::next`.
   Result<> finish();
 
  private:

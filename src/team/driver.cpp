@@ -43,7 +43,8 @@ Driver::Driver(Job job, Group all_ranks, const TeamPlan& plan)
       reporter_(host_.job()) {}
 
 Result<> Driver::start() {
-  const auto started = thread_.start("orrery-team", [this] { run(); });
+  const auto started = thread_.start(
+      "orrery-team", [this] { run(); }, thread_stack_bytes);
   if (!started) return error(Operation::join, Cause::system, started.error());
   return {};
 }
@@ -71,9 +72,10 @@ Result<std::unique_ptr<Attempt>> Driver::next() {
   if (has_ended()) return ended();
 
   const SharedView& view = member_.view();
+  confirmed_step_ = std::make_shared<std::atomic<std::uint64_t>>(view->base.label.step);
   last_given_ = view->number;
-  auto attempt =
-      std::make_unique<Attempt>(Attempt{shared_from_this(), view, host_.view_endpoint()});
+  auto attempt = std::make_unique<Attempt>(
+      Attempt{shared_from_this(), view, host_.view_endpoint(), confirmed_step_});
   attempt->last_step = view->base.label.step;
   for (const ShardId id : view->inherited_by(view->duties[self_.value].slot)) {
     const SharedShard& shard = attempt->restored.emplace_back(host_.store().find(id));
@@ -104,13 +106,16 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
 
   lock.unlock();
   streaming_copy(state, (*shard)->bytes());
-  attempt.shards.clear();
-  attempt.restored.clear();
+  if (!label.last) {
+    attempt.shards.clear();
+    attempt.restored.clear();
+  }
   lock.lock();
   if (!is_current(view)) return revoked(view);
   host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
   attempt.endpoint->spread_saves_over(spread);
   member_.save(label);
+  publish_confirmed_step();
   attempt.last_step = label.step;
   poll_soon();
   return {};
@@ -153,7 +158,7 @@ Result<> Driver::finish(Attempt& attempt) {
   // After a revocation, the next view tells whether all had finished before it.
   progress_.wait(
       lock, [&] { return !saved || has_ended() || member_.view()->number > attempt.view->number; });
-  if (member_.outcome() == Ending::finished) return {};
+  if (member_.finished_in() == attempt.view->number) return {};
   return saved ? revoked(*attempt.view) : saved;
 }
 
@@ -162,11 +167,6 @@ void Driver::revoke(const View& view) {
   if (!is_current(view)) return;
   member_.revoke();
   poll_soon();
-}
-
-std::uint64_t Driver::confirmed() {
-  const Lock lock(mutex_);
-  return member_.checkpoints().confirmed().label.step;
 }
 
 Ending Driver::outcome() {
@@ -195,6 +195,7 @@ bool Driver::poll() {
   member_.set_time(now_);
   const bool is_busy = host_.poll(member_);
   member_.tick();
+  publish_confirmed_step();
   if (member_.checkpoints().mislabelled()) {
     host_.trouble = "the ranks gave different steps to one save, or not all called finish";
   }
@@ -205,6 +206,11 @@ bool Driver::poll() {
 void Driver::poll_soon() {
   busy_until_ = now_ + busy_time;
   work_.notify_one();
+}
+
+void Driver::publish_confirmed_step() {
+  const Checkpoint& confirmed = member_.checkpoints().confirmed();
+  if (confirmed_step_ && confirmed.id.view == last_given_) *confirmed_step_ = confirmed.label.step;
 }
 
 bool Driver::is_current(const View& view) const {

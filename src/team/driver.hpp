@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "orrery/team.hpp"
+#include "rank/session/fork_guard.hpp"
 #include "team/job_host.hpp"
 #include "team/reports.hpp"
 #include "team/save_cadence.hpp"
@@ -17,11 +18,13 @@ namespace orrery::team {
 
 class Driver;
 
-/// What a `Generation` holds.
+/// What a `Generation` holds. The member may be views ahead of it, so nothing that the member knows
+/// is an answer for the generation unless it names this view.
 struct Attempt {
   std::shared_ptr<Driver> driver;
   SharedView view;
   std::shared_ptr<ViewEndpoint> endpoint;
+  std::shared_ptr<std::atomic<std::uint64_t>> confirmed_step;
   std::vector<SharedShard> restored;
   std::vector<Shard> shards;  ///< The bytes of `restored`.
   std::uint64_t last_step = 0;
@@ -35,6 +38,10 @@ class Driver : public std::enable_shared_from_this<Driver> {
   /// The plan has no defaults left in it.
   Driver(Job job, Group all_ranks, const TeamPlan& plan);
 
+  /// Whether this is a forked child, which lacks the thread, and must neither call nor destroy
+  /// this.
+  [[nodiscard]] bool inherited() const { return fork_guard_.inherited(); }
+
   Result<> start();
   /// Every call fails afterwards.
   void stop();
@@ -44,7 +51,6 @@ class Driver : public std::enable_shared_from_this<Driver> {
   Result<std::uint64_t> agree(Attempt& attempt, std::uint64_t bits);
   Result<> finish(Attempt& attempt);
   void revoke(const View& view);
-  [[nodiscard]] std::uint64_t confirmed();
   [[nodiscard]] Ending outcome();
 
  private:
@@ -56,12 +62,14 @@ class Driver : public std::enable_shared_from_this<Driver> {
   /// One round of the protocol. Returns whether more work is likely to follow soon.
   bool poll();
   void poll_soon();
+  void publish_confirmed_step();
   [[nodiscard]] bool is_current(const View& view) const;
   [[nodiscard]] bool has_ended() const { return stopping_ || member_.outcome() != Ending::running; }
   [[nodiscard]] Result<> check_budget(const View& view, std::size_t length) const;
   [[nodiscard]] tl::unexpected<Error> revoked(const View& view) const;
   [[nodiscard]] tl::unexpected<Error> ended() const;
 
+  rank::ForkGuard fork_guard_;
   std::mutex mutex_;
   std::condition_variable progress_;  ///< For the application.
   std::condition_variable work_;      ///< For the thread.
@@ -73,6 +81,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   Reporter reporter_;
   bool stopping_ = false;
   std::uint32_t last_given_ = 0;  ///< The number of the last view that the application got.
+  std::shared_ptr<std::atomic<std::uint64_t>> confirmed_step_;  ///< In that view.
 
   /// The protocol's clock leaves out long pauses of this process, which are nobody else's silence.
   Instant now_;

@@ -131,7 +131,7 @@ void JobHost::retire(std::shared_ptr<ViewEndpoint> endpoint) {
     endpoint->leave();
     leaver.done = true;
   };
-  if (!leaver.thread.start("orrery-leaver", leave)) leave();
+  if (!leaver.thread.start("orrery-leaver", leave, thread_stack_bytes)) leave();
 }
 
 void JobHost::note(const Error& error) {

@@ -11,6 +11,10 @@
 
 namespace orrery::team {
 
+/// For the threads that call on a generation's endpoint. They may run the operators of the
+/// application's reductions, which can count on 1 MB.
+inline constexpr std::size_t thread_stack_bytes = mebibyte + 256 * kibibyte;
+
 class JobHost final : public Host {
  public:
   JobHost(Job job, Group all_ranks, std::size_t checkpoint_bytes)

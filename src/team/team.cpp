@@ -69,7 +69,12 @@ Generation& Generation::operator=(Generation&& other) noexcept {
 }
 
 Generation::~Generation() {
-  if (attempt_) revoke();
+  if (!attempt_) return;
+  if (attempt_->driver->inherited()) {
+    std::ignore = attempt_.release();
+  } else {
+    revoke();
+  }
 }
 
 std::uint32_t Generation::number() const {
@@ -104,7 +109,7 @@ Result<> Generation::save(std::uint64_t step, ConstBytes state) {
 }
 
 std::uint64_t Generation::confirmed() const {
-  return attempt_->driver->confirmed();
+  return *attempt_->confirmed_step;
 }
 
 Result<std::uint64_t> Generation::agree(std::uint64_t bits) {
@@ -128,7 +133,10 @@ Result<Team> Team::join(const TeamPlan& plan) {
       return job->world().with_context(wire::team_control_context);
     });
     if (!all_ranks) return tl::unexpected(all_ranks.error());
-    auto driver = std::make_shared<team::Driver>(std::move(*job), std::move(*all_ranks), whole);
+    const std::shared_ptr<team::Driver> driver(
+        new team::Driver(std::move(*job), std::move(*all_ranks), whole), [](team::Driver* unused) {
+          if (!unused->inherited()) delete unused;
+        });
     return driver->start().map([&] { return Team(driver); });
   });
 }
@@ -143,7 +151,7 @@ Team& Team::operator=(Team&& other) noexcept {
 }
 
 Team::~Team() {
-  if (driver_) driver_->stop();
+  if (driver_ && !driver_->inherited()) driver_->stop();
 }
 
 Result<Generation> Team::next() {

@@ -54,7 +54,7 @@ auto fields(Ready& it) {
   return std::tie(it.sequence, it.label, it.wants_repair);
 }
 auto fields(Ended& it) {
-  return std::tie(it.outcome, it.is_answer);
+  return std::tie(it.outcome, it.finished_in, it.is_answer);
 }
 
 template <typename Value>

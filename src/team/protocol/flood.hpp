@@ -14,9 +14,9 @@ namespace orrery::team {
 
 class Flood {
  public:
-  Flood(Environment& environment, Ending outcome)
+  Flood(Environment& environment, Ended news)
       : environment_(environment),
-        outcome_(outcome),
+        news_(news),
         repeat_at_(environment.now),
         until_(environment.now + phase_limit) {
     const std::vector<Rank> ring = environment.reachable(environment.all_ranks());
@@ -30,7 +30,8 @@ class Flood {
   void hear(Rank from, const Message& message) {
     const auto* ended = std::get_if<Ended>(&message.body);
     if (ended != nullptr) untold_.erase(from);
-    if (ended == nullptr || !ended->is_answer) environment_.send(from, Ended{outcome_, true});
+    if (ended != nullptr && ended->is_answer) return;
+    environment_.send(from, Ended{news_.outcome, news_.finished_in, true});
   }
 
   void tick() {
@@ -39,7 +40,7 @@ class Flood {
     });
     if (environment_.now < repeat_at_) return;
     repeat_at_ = environment_.now + repeat_interval;
-    for (const Rank rank : untold_) environment_.send(rank, Ended{outcome_});
+    for (const Rank rank : untold_) environment_.send(rank, news_);
   }
 
   [[nodiscard]] bool done() const { return untold_.empty(); }
@@ -47,7 +48,7 @@ class Flood {
 
  private:
   Environment& environment_;
-  Ending outcome_;
+  Ended news_;
   std::set<Rank> untold_;
   Instant repeat_at_;
   Instant until_;

@@ -144,7 +144,7 @@ void Member::hear(Rank from, Confirmed confirmed) {
 }
 
 void Member::hear(Rank /*from*/, Ended ended) {
-  if (outcome_ == Ending::running) end(ended.outcome);
+  if (outcome_ == Ending::running) end(ended.outcome, ended.finished_in);
 }
 
 /// The acceptor of Paxos.
@@ -249,10 +249,15 @@ void Member::freeze() {
 }
 
 void Member::end(Ending outcome) {
+  end(outcome, outcome == Ending::finished ? checkpoints_.confirmed().id.view : 0);
+}
+
+void Member::end(Ending outcome, std::uint32_t finished_in) {
   freeze();
   outcome_ = outcome;
+  finished_in_ = finished_in;
   if (outcome == Ending::finished || outcome == Ending::no_progress) {
-    flood_.emplace(environment_, outcome);
+    flood_.emplace(environment_, Ended{outcome, finished_in});
   }
 }
 

@@ -48,6 +48,9 @@ class Member {
   [[nodiscard]] const Checkpoints& checkpoints() const { return checkpoints_; }
   [[nodiscard]] bool revoked() const { return checkpoints_.frozen(); }
   [[nodiscard]] Ending outcome() const { return outcome_; }
+  /// The number of the view whose slots have all finished, or 0. It may be one that this process
+  /// has never entered.
+  [[nodiscard]] std::uint32_t finished_in() const { return finished_in_; }
   /// Whether the team has ended here, and no peer needs this process any more.
   [[nodiscard]] bool may_leave() const;
 
@@ -69,6 +72,7 @@ class Member {
   void adopt(SharedView view);
   void freeze();
   void end(Ending outcome);
+  void end(Ending outcome, std::uint32_t finished_in);
   void drive_proposer();
   [[nodiscard]] bool is_bystander() const;
   [[nodiscard]] Instant out_of_patience_at() const;
@@ -84,6 +88,7 @@ class Member {
   FlapDamper flaps_{environment_};
   std::optional<Flood> flood_;
   Ending outcome_ = Ending::running;
+  std::uint32_t finished_in_ = 0;
   std::size_t suspect_count_ = 0;
 
   // The state of the Paxos acceptor, and all else that lasts for one view.

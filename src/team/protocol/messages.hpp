@@ -96,6 +96,7 @@ struct Confirmed {
 /// Flooded to all ranks: the team has ended.
 struct Ended {
   Ending outcome{};
+  std::uint32_t finished_in = 0;  ///< The view whose slots have all finished, if any.
   bool is_answer = false;
 };
 
