@@ -123,24 +123,29 @@ void Machine::start_ranks() {
   for (RankProcess& rank : ranks_) start_rank(rank);
 }
 
+void Machine::start_rank_soon(RankProcess& rank) {
+  loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
+}
+
 void Machine::start_rank(RankProcess& rank) {
   if (state_ != State::running) return;
-  if (printer_.backlog() > backlog_limit) {
-    return loop_.after(restart_pause, [this, &rank] {
-      start_rank(rank);
-      if (has_withdrawn_from_team_) signal_ranks(SIGKILL);
-    });
-  }
+  if (has_withdrawn_from_team_) return retire(rank, {rank.slot});
+  if (printer_.backlog() > backlog_limit) return start_rank_soon(rank);
+  if (const auto failure = spawn(rank))
+    recovers() ? lose_unstarted(rank, *failure) : fail(*failure);
+}
+
+std::optional<Failure> Machine::spawn(RankProcess& rank) {
   agent_.forget_departure(rank.slot, rank.rank);
   const auto output = rank.output.open();
   const auto errors = rank.errors.open();
-  if (!output || !errors) return fail({.reason = output ? errors.error() : output.error()});
+  if (!output || !errors) return Failure{.reason = output ? errors.error() : output.error()};
   auto environment = rank_environment(plan_, place_, seat_, rank.rank);
   environment.set(bootstrap::variable::restarted, rank.last_group != 0 ? "1" : "0");
   introduce_team(environment);
   if (mpi_) {
     const auto introduced = mpi_->introduce(rank.rank, environment);
-    if (!introduced) return fail({.reason = introduced.error()});
+    if (!introduced) return Failure{.reason = introduced.error()};
   }
   const int input = rank.rank.value == 0 ? STDIN_FILENO : bootstrap::null_device;
   const auto process = bootstrap::spawn({.program = plan_.program,
@@ -148,12 +153,13 @@ void Machine::start_rank(RankProcess& rank) {
                                          .environment = std::move(environment),
                                          .descriptors = {input, output->get(), errors->get()},
                                          .cores = place_.cores.of_rank(rank.slot.value)});
-  if (!process) return fail({exit_status::cannot_execute, process.error()});
+  if (!process) return Failure{exit_status::cannot_execute, process.error()};
   alive_[*process] = &rank;
   rank.process = rank.last_group = *process;
   if (clock_.is_suspended()) rank.signal(SIGSTOP);
   if (plan_.options.verbose)
     report(fmt::format("rank {} is process {}", rank.rank.value, *process));
+  return std::nullopt;
 }
 
 void Machine::on_signal(int number) {
@@ -301,6 +307,8 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   }
   if (!stops_at_failure()) rank.group = 0;
   if (!failed) return retire(rank, exit);
+  // MPICH aborts a communicator of one by a plain exit, and never tells the other ranks.
+  if (in_mpi && rank.speaks_pmi && ending.signal == 0 && !rank.asked) return fail(failure);
 
   switch (plan_.options.on_failure) {
     case FailurePolicy::stop: return fail(failure);
@@ -318,7 +326,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
       return retire(rank, exit);
   }
   report(failure.reason + "; restarting it");
-  loop_.after(restart_pause, [this, &rank] { start_rank(rank); });
+  start_rank_soon(rank);
 }
 
 std::optional<Failure> Machine::spend_restart(RankProcess& rank, Failure failure) {
@@ -361,18 +369,21 @@ void Machine::on_agent_ending(const Ending& ending) {
   if (rejoins) {
     // Another start may have taken over from these ranks, so they must never reach the job again.
     signal_ranks(SIGKILL);
-    if (state_ == State::running)
-      return fail({failure.status, failure.reason + "; start this machine again with --rejoin"});
+    if (state_ == State::running) {
+      failure.reason += "; start this machine again with --rejoin";
+      return recovers() ? withdraw_from_team(failure.reason) : fail(failure);
+    }
   }
   // Other launchers may have exited with the hub's verdict already.
   const bool job_is_over = stops_at_failure() && verdict_.hub_has_decided();
   if (stops_at_failure() && !rejoins && !job_is_over) return fail(failure);
   if (rejoins || job_ending || job_is_over) return report(failure.reason + " after its last rank");
   if (!agent_restarts_.spend(Clock::now())) {
-    if (recovers()) return withdraw_from_team(failure);
+    failure.reason += ", and has used up its restarts";
+    if (recovers()) return withdraw_from_team(failure.reason);
     // Nothing else may be able to carry the order to stop.
     if (gives_orders_through_agent()) replace_agent();
-    return fail({failure.status, failure.reason + ", and has used up its restarts"});
+    return fail(failure);
   }
   report(failure.reason + "; replacing it");
   replace_agent();
@@ -385,7 +396,10 @@ void Machine::replace_agent() {
     if (rank.over) over.push_back(*rank.over);
   }
   if (output_is_lost_) over.push_back(lost_output);
-  if (const auto replaced = agent_.replace(over); !replaced) fail({.reason = replaced.error()});
+  const auto replaced = agent_.replace(over);
+  if (replaced) return;
+  if (!recovers() || state_ == State::stopping) return fail({.reason = replaced.error()});
+  withdraw_from_team(fmt::format("machine {} has no agent: {}", place_.id.value, replaced.error()));
 }
 
 void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
@@ -407,6 +421,7 @@ void Machine::on_mpi_beginning(MpiProtocol protocol, Rank rank) {
   const auto process = std::ranges::find(ranks_, rank, &RankProcess::rank);
   if (process != ranks_.end()) {
     process->began_mpi = true;
+    process->speaks_pmi = protocol == MpiProtocol::pmi;
     if (singletons_) singletons_->exempt(process->last_group);
   }
   finish_watch_if_needless();

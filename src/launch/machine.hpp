@@ -56,6 +56,7 @@ class Machine {
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
     std::optional<wire::TeamNote::Kind> team_ending;
     bool began_mpi = false;
+    bool speaks_pmi = false;
     bool has_last_words = false;  ///< While a stop waits for its filter.
     Instant ended_at;
     pid_t process = 0;  ///< Until it is reaped.
@@ -72,7 +73,9 @@ class Machine {
   Outcome<> start_mpi_servers();
   void finish_watch_if_needless();
   void start_ranks();
+  void start_rank_soon(RankProcess& rank);
   void start_rank(RankProcess& rank);
+  [[nodiscard]] std::optional<Failure> spawn(RankProcess& rank);
 
   void on_signal(int number);
   void suspend();
@@ -111,9 +114,10 @@ class Machine {
   [[nodiscard]] bool is_expendable(const RankProcess& rank) const;
   /// Whether the failed rank is to be started again for its team. That spends one of its restarts.
   bool replaces_for_team(RankProcess& rank);
-  /// Ends this machine's ranks for good, since its agent keeps dying. The team goes on without
-  /// them.
-  void withdraw_from_team(const Failure& failure);
+  /// A start that fails is one more death of the rank.
+  void lose_unstarted(RankProcess& rank, const Failure& failure);
+  /// Ends this machine's ranks for good, since it can have no agent. The team goes on without them.
+  void withdraw_from_team(const std::string& reason);
   [[nodiscard]] std::optional<Failure> team_failure() const;
 
   // machine_stop.cpp

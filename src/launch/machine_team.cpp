@@ -72,8 +72,18 @@ bool Machine::replaces_for_team(RankProcess& rank) {
          !rank.began_mpi && rank.restarts.spend(Clock::now());
 }
 
-void Machine::withdraw_from_team(const Failure& failure) {
-  report(failure.reason + ", and has used up its restarts; carrying on without that machine");
+void Machine::lose_unstarted(RankProcess& rank, const Failure& failure) {
+  if (rank.last_group != 0 && replaces_for_team(rank)) return start_rank_soon(rank);
+  report(fmt::format("{}; carrying on without rank {} on machine {}", failure.reason,
+                     rank.rank.value, place_.id.value));
+  status_of_last_loss_ = failure.status;
+  const wire::RankExit exit{rank.slot};
+  agent_.tell(exit);
+  retire(rank, exit);
+}
+
+void Machine::withdraw_from_team(const std::string& reason) {
+  report(reason + "; carrying on without that machine");
   has_withdrawn_from_team_ = true;
   signal_ranks(SIGKILL);
 }
