@@ -4,6 +4,7 @@
 
 #include "base/secret.hpp"
 #include "rank/api/errors.hpp"
+#include "rank/memory/page_check.hpp"
 #include "team/streaming_copy.hpp"
 
 namespace orrery::team {
@@ -25,7 +26,7 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
       host.job().restarted() ? Token{random_value<std::uint64_t>() | 2} : first_start;
   const int rack = plan.rack >= 0 ? plan.rack : -1 - host.machine_of(world.rank());
   return {.host = host,
-          .self = {world.rank(), token, rack},
+          .self = {world.rank(), token, rack, plan.checkpoint_bytes},
           .shape = {static_cast<std::uint32_t>(plan.slots),
                     static_cast<std::uint32_t>(plan.fewest_slots),
                     static_cast<std::uint32_t>(plan.copies)},
@@ -36,8 +37,7 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
 }  // namespace
 
 Driver::Driver(Job job, Group all_ranks, const TeamPlan& plan)
-    : plan_(plan),
-      self_(all_ranks.rank()),
+    : self_(all_ranks.rank()),
       host_(std::move(job), std::move(all_ranks), plan.checkpoint_bytes),
       member_(environment_for(host_, plan)),
       reporter_(host_.job()) {}
@@ -86,11 +86,8 @@ Result<std::unique_ptr<Attempt>> Driver::next() {
 
 Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   const View& view = *attempt.view;
+  const bool is_readable = rank::is_usable(state, rank::Use::read);
   Lock lock(mutex_);
-  if (auto fits = check_budget(view, state.size()); !fits) {
-    host_.trouble = fits.error().detail;
-    return fits;
-  }
   const Duration spread = attempt.cadence.spread_for_save_at(Clock::now());
   while (is_current(view) && !member_.checkpoints().can_save()) {
     attempt.endpoint->spread_saves_over({});
@@ -98,6 +95,17 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
     progress_.wait(lock);
   }
   if (!is_current(view)) return revoked(view);
+  // A save that has failed may be tried again, so the others are told only once it won't be.
+  if (attempt.last_tried_step > attempt.last_step && label.step > attempt.last_tried_step) {
+    member_.skip(attempt.last_tried_step);
+    poll_soon();
+  }
+  attempt.last_tried_step = label.step;
+  if (!is_readable) return error(Operation::group, Cause::bad_buffer);
+  if (auto fits = check_budget(view, state.size()); !fits) {
+    host_.trouble = fits.error().detail;
+    return fits;
+  }
   auto shard = host_.store().make({label.step, label.last, state.size()});
   if (!shard) {
     host_.trouble = shard.error().message();
@@ -198,6 +206,8 @@ bool Driver::poll() {
   publish_confirmed_step();
   if (member_.checkpoints().mislabelled()) {
     host_.trouble = "the ranks gave different steps to one save, or not all called finish";
+  } else if (member_.checkpoints().incomplete() && host_.trouble.empty()) {
+    host_.trouble = "a rank went on after its save had failed, while others had saved that step";
   }
   reporter_.observe(member_, polled_at_, host_.trouble);
   return is_busy || host_.is_sending();
@@ -218,16 +228,17 @@ bool Driver::is_current(const View& view) const {
 }
 
 /// A holder keeps two checkpoints of each slot that it serves. Each slot stays within its share of
-/// the budget of its busiest holder, so no holder ever has to refuse a shard.
+/// the budget of each of its holders, so no holder ever has to refuse a shard.
 Result<> Driver::check_budget(const View& view, std::size_t length) const {
-  std::size_t shares = 0;
-  for (const Rank holder : view.holders[view.duties[self_.value].slot]) {
-    shares = std::max(shares, 2 * view.duties[holder.value].holds.size());
-  }
-  if (length <= plan_.checkpoint_bytes / shares) return {};
+  const auto shares = [&](Rank holder) { return 2 * view.duties[holder.value].holds.size(); };
+  const auto budget = [&](Rank holder) { return view.entries[holder.value].checkpoint_bytes; };
+  const auto room = [&](Rank holder) { return budget(holder) / shares(holder); };
+  const Rank tightest = std::ranges::min(view.holders[view.duties[self_.value].slot], {}, room);
+  if (length <= room(tightest)) return {};
   return error(Operation::group, Cause::try_again,
-               fmt::format("saving {} bytes needs a checkpoint_bytes of {}, and the plan has {}",
-                           length, length * shares, plan_.checkpoint_bytes));
+               fmt::format("saving {} bytes needs a checkpoint_bytes of {}, and the plan has {} at "
+                           "rank {} of the job",
+                           length, length * shares(tightest), budget(tightest), tightest.value));
 }
 
 tl::unexpected<Error> Driver::revoked(const View& view) const {

@@ -28,6 +28,7 @@ struct Attempt {
   std::vector<SharedShard> restored;
   std::vector<Shard> shards;  ///< The bytes of `restored`.
   std::uint64_t last_step = 0;
+  std::uint64_t last_tried_step = 0;  ///< Later than `last_step` after a save that has failed.
   SaveCadence cadence;
   std::optional<Group> agreeing;  ///< The slots again, in the context for `agree`.
   std::uint64_t agreements = 0;
@@ -74,7 +75,6 @@ class Driver : public std::enable_shared_from_this<Driver> {
   std::condition_variable progress_;  ///< For the application.
   std::condition_variable work_;      ///< For the thread.
   QuietThread thread_;
-  TeamPlan plan_;
   Rank self_;
   JobHost host_;
   Member member_;

@@ -32,6 +32,9 @@ std::string explain(const Member& member, const std::string& trouble) {
       text = fmt::format("{} generations in a row have ended with no fault and no new checkpoint",
                          futile_view_limit);
       break;
+    case Ending::keeps_crashing:
+      text = fmt::format("ranks have died at work {} times with no new checkpoint", crash_limit);
+      break;
     case Ending::no_quorum:
       text = fmt::format("no quorum of the team's {} members can be reached",
                          member.view()->members.size());

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "rank/api/errors.hpp"
-#include "rank/memory/page_check.hpp"
 #include "team/driver.hpp"
 
 namespace orrery {
@@ -103,7 +102,6 @@ Result<> Generation::save(std::uint64_t step, ConstBytes state) {
       return error(Operation::group, Cause::bad_argument,
                    fmt::format("step {} is not after step {}", step, attempt_->last_step));
     }
-    if (!rank::is_usable(state, rank::Use::read)) return error(Operation::group, Cause::bad_buffer);
     return attempt_->driver->save(*attempt_, {step}, state);
   });
 }
@@ -162,7 +160,9 @@ Result<Generation> Team::next() {
 }
 
 TeamOutcome Team::outcome() const {
-  return static_cast<TeamOutcome>(driver_->outcome());
+  const team::Ending ending = driver_->outcome();
+  if (ending == team::Ending::keeps_crashing) return TeamOutcome::no_progress;
+  return static_cast<TeamOutcome>(ending);
 }
 
 }  // namespace orrery

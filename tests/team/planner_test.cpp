@@ -45,6 +45,30 @@ TEST(Planner, WantsAMachineBackIfACopyIsMissingWithoutIt) {
   EXPECT_THAT(plan(promises, {2, 2, 2})->needed, ElementsAre());
 }
 
+TEST(Planner, GivesUpNoCopyToAvoidAPathThatPassesProbes) {
+  Promises promises = promises_on({0, 1, 2});
+  promises[{0}].unreliable = {{{1}, 50, true}, {{2}, 50, true}};
+  promises[{1}].unreliable = {{{2}, 50, true}};
+  EXPECT_EQ(plan(promises, {3, 1, 3})->participants.size(), 3);
+  EXPECT_EQ(plan(promises, {3, 1, 1})->participants.size(), 1);
+  promises[{1}].unreliable = {{{2}, 50, false}};
+  EXPECT_EQ(plan(promises, {3, 1, 3})->participants.size(), 2);
+}
+
+TEST(Planner, PrefersCopiesToSlots) {
+  Promises promises = promises_on({0, 0, 0, 1, 2});
+  promises[{0}].suspects = {{3}, {4}};
+  EXPECT_THAT(plan(promises, {5, 1, 2})->participants, ElementsAre(Rank{3}, Rank{4}));
+}
+
+TEST(Planner, HoldsUpRepairsOnlyAfterARepairThatChangedNothing) {
+  Promises promises = promises_on({0, 1, 2});
+  const SharedView view = plan(promises, {2, 2, 2});
+  EXPECT_EQ(plan_successor(*view, promises, view->shape).value()->repair_after, 1);
+  promises[{0}].repairs = true;
+  EXPECT_EQ(plan_successor(*view, promises, view->shape).value()->repair_after, 2);
+}
+
 /// Rank 0's damper, in a team of two machines.
 class Flaps : public testing::Test, Host {
  protected:

@@ -1,6 +1,7 @@
 #include "team/protocol/checkpoints.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/invariant.hpp"
 #include "base/lasting.hpp"
@@ -23,8 +24,10 @@ void Checkpoints::reset() {
   ready_ = confirmed_ = view().base;
   ready_sequence_ = confirmed_sequence_ = 0;
   ready_children_.clear();
-  repeat_at_ = never;
-  mislabelled_ = wants_repair_ = repair_is_due_ = false;
+  repeat_at_ = tell_of_skip_at_ = never;
+  skipped_step_ = 0;
+  wanted_repair_ = Repair::none;
+  mislabelled_ = repair_is_due_ = false;
 }
 
 void Checkpoints::start() {
@@ -69,7 +72,15 @@ bool Checkpoints::awaits(Rank source) const {
          });
 }
 
+bool Checkpoints::incomplete() const {
+  return skipped_step_ != 0 && std::ranges::any_of(held_, [&](const auto& entry) {
+           const auto& [shard, label] = entry;
+           return shard.checkpoint > confirmed_.id && !label.last && label.step <= skipped_step_;
+         });
+}
+
 void Checkpoints::describe(Promise& promise) const {
+  promise.repairs = repair_is_due_;
   promise.ready = ready_;
   promise.confirmed = confirmed_;
   for (const auto& [shard, label] : held_) promise.held.push_back(shard);
@@ -97,7 +108,7 @@ void Checkpoints::hear(Rank from, const Ready& ready) {
     environment_.send(from, Confirmed{confirmed_sequence_});
   } else if (ready.sequence == confirmed_sequence_ + 1) {
     ready_children_[from] = ready.label;
-    wants_repair_ |= ready.wants_repair;
+    ask_for(ready.repair);
     advance();
   }
 }
@@ -112,8 +123,17 @@ void Checkpoints::hear(const Confirmed& confirmed) {
   }
 }
 
+void Checkpoints::hear(Skipped skipped) {
+  if (!environment_.is_participant() || skipped.sequence != confirmed_sequence_ + 1) return;
+  if (skipped.step <= skipped_step_) return;
+  skipped_step_ = skipped.step;
+  tell_of_skip_at_ = environment_.now;
+}
+
 void Checkpoints::tick() {
-  if (environment_.now >= deadline()) report();
+  if (frozen_) return;
+  if (environment_.now >= repeat_at_) report();
+  if (environment_.now >= tell_of_skip_at_) tell_of_skip();
 }
 
 const View::Duties& Checkpoints::duties() const {
@@ -149,8 +169,9 @@ void Checkpoints::advance() {
   if (mislabelled_) return;
   if (position_ > 0) return report();
 
-  repair_is_due_ = wants_repair_ && ready_sequence_ > view().repair_after;
-  confirm();
+  repair_is_due_ = wanted_repair_ != Repair::none && !ready_.label.last &&
+                   ready_sequence_ > (wanted_repair_ == Repair::urgent ? 1 : view().repair_after);
+  if (!repair_is_due_ || !view().lacks_copies) confirm();
 }
 
 void Checkpoints::become_ready() {
@@ -167,17 +188,41 @@ void Checkpoints::become_ready() {
 }
 
 void Checkpoints::report() {
-  environment_.send(view().participants[(position_ - 1) / fan_out],
-                    Ready{ready_sequence_, ready_.label, wants_repair_});
+  environment_.send(parent(), Ready{ready_sequence_, ready_.label, wanted_repair_});
   repeat_at_ = environment_.now + repeat_interval;
 }
 
+void Checkpoints::tell_of_skip() {
+  const Skipped skipped{confirmed_sequence_ + 1, skipped_step_};
+  if (position_ > 0) environment_.send(parent(), skipped);
+  for (const Rank child : children()) environment_.send(child, skipped);
+  tell_of_skip_at_ = environment_.now + repeat_interval;
+}
+
+/// Whether this process's slot has as many copies, on as many machines, as the members allow.
+bool Checkpoints::has_all_copies() const {
+  if (duties().slot == no_slot) return true;
+  const auto spread = [&, copies = std::size_t{view().shape.copies}](std::span<const Rank> ranks) {
+    std::set<int> machines;
+    for (const Rank rank : ranks) {
+      machines.insert(environment_.host.machine_of(rank));
+      if (machines.size() == copies) break;
+    }
+    return std::pair(machines.size(), std::min(ranks.size(), copies));
+  };
+  return spread(view().holders[duties().slot]) == spread(view().members);
+}
+
 void Checkpoints::confirm() {
+  // Only a cut excuses a missing copy, and then those behind it ask for a repair once it heals.
+  ORRERY_INVARIANT(has_all_copies() || (view().lacks_copies && !view().needed.empty()));
   confirmed_ = ready_;
   confirmed_sequence_ = ready_sequence_;
   ready_children_.clear();
-  repeat_at_ = never;
-  wants_repair_ = false;
+  repeat_at_ = tell_of_skip_at_ = never;
+  skipped_step_ = 0;
+  // No view is repaired before it has a checkpoint of its own.
+  if (confirmed_sequence_ > 1) wanted_repair_ = Repair::none;
   const std::vector<ShardId> kept = shards_of(confirmed_sequence_);
   drop_unless([&](ShardId shard) { return std::ranges::binary_search(kept, shard); });
   if (confirmed_.label.last) return;

@@ -40,29 +40,40 @@ class Checkpoints {
   [[nodiscard]] bool awaits(Rank source) const;
   /// Whether slots have given one checkpoint different labels, so that it can't be confirmed.
   [[nodiscard]] bool mislabelled() const { return mislabelled_; }
-  /// Whether a checkpoint has just been confirmed here, at the root, while a better view is to be
-  /// had. That is the moment at which a change of view loses the least work.
+  /// Whether one slot has saved a step that another has skipped, with the same result.
+  [[nodiscard]] bool incomplete() const;
+  /// Whether a checkpoint has just become whole, as the root knows, while a better view is to be
+  /// had. That is the moment at which a change of view loses the least work. A view that lacks
+  /// copies then leaves it to its successor to confirm the checkpoint, with all of them.
   [[nodiscard]] bool repair_is_due() const { return repair_is_due_; }
   void describe(Promise& promise) const;
 
   /// The host holds `next_shard`.
   void save(Label label);
   void shard_arrived(ShardId shard, Label label);
-  void ask_for_repair() { wants_repair_ = true; }
+  /// This slot will never save that step. It can save.
+  void skip(std::uint64_t step) { hear(Skipped{confirmed_sequence_ + 1, step}); }
+  void ask_for(Repair repair) { wanted_repair_ = std::max(wanted_repair_, repair); }
   void hear(Rank from, const Ready& ready);
   void hear(const Confirmed& confirmed);
+  void hear(Skipped skipped);
 
   void tick();
-  [[nodiscard]] Instant deadline() const { return frozen_ ? never : repeat_at_; }
+  [[nodiscard]] Instant deadline() const {
+    return frozen_ ? never : std::min(repeat_at_, tell_of_skip_at_);
+  }
 
  private:
   [[nodiscard]] const View& view() const { return *environment_.view; }
   [[nodiscard]] const View::Duties& duties() const;
+  [[nodiscard]] Rank parent() const { return view().participants[(position_ - 1) / fan_out]; }
   [[nodiscard]] std::span<const Rank> children() const;
   [[nodiscard]] std::vector<ShardId> shards_of(std::uint32_t sequence) const;
   void advance();
   void become_ready();
   void report();
+  void tell_of_skip();
+  [[nodiscard]] bool has_all_copies() const;
   void confirm();
   void drop_unless(const auto& keep);
 
@@ -76,10 +87,12 @@ class Checkpoints {
   std::uint32_t ready_sequence_ = 0;
   std::uint32_t confirmed_sequence_ = 0;
   std::map<Rank, Label> ready_children_;
-  Instant repeat_at_ = never;  ///< Set while it has reported, and waits for the confirmation.
+  Instant repeat_at_ = never;       ///< Set while it has reported, and waits for the confirmation.
+  std::uint64_t skipped_step_ = 0;  ///< The latest of any slot since the last confirmation.
+  Instant tell_of_skip_at_ = never;
 
   bool mislabelled_ = false;
-  bool wants_repair_ = false;
+  Repair wanted_repair_{};
   bool repair_is_due_ = false;
 };
 

@@ -21,19 +21,20 @@ auto fields(Ballot& it) {
   return std::tie(it.round, it.leader);
 }
 auto fields(Doubt& it) {
-  return std::tie(it.peer, it.age_milliseconds);
+  return std::tie(it.peer, it.age_milliseconds, it.passes_probes);
 }
 auto fields(Hop& it) {
   return std::tie(it.rank, it.cookie);
 }
 auto fields(View& it) {
   return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.entries, it.holders,
-                  it.transfers, it.lost, it.needed, it.futile_views, it.repair_after);
+                  it.transfers, it.lost, it.needed, it.lacks_copies, it.futile_views, it.crashes,
+                  it.repair_after);
 }
 auto fields(Promise& it) {
-  return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.accepted_in, it.accepted,
-                  it.ready, it.confirmed, it.agreed, it.held, it.suspects, it.unreliable,
-                  it.saw_fault);
+  return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.checkpoint_bytes,
+                  it.accepted_in, it.accepted, it.ready, it.confirmed, it.agreed, it.held,
+                  it.suspects, it.unreliable, it.saw_fault, it.repairs, it.is_newcomer);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);
@@ -48,10 +49,13 @@ auto fields(CatchUp& it) {
   return std::tie(it.view);
 }
 auto fields(Hello& it) {
-  return std::tie(it.token, it.wants_repair);
+  return std::tie(it.token, it.repair);
 }
 auto fields(Ready& it) {
-  return std::tie(it.sequence, it.label, it.wants_repair);
+  return std::tie(it.sequence, it.label, it.repair);
+}
+auto fields(Probe& it) {
+  return std::tie(it.failed_in, it.is_answer, it.padding);
 }
 auto fields(Ended& it) {
   return std::tie(it.outcome, it.finished_in, it.is_answer);
@@ -146,7 +150,8 @@ class Reader {
            shape.slots <= static_cast<std::uint32_t>(rank_count_);
   }
   static bool is_sound(const Phase& phase) { return phase <= Phase::decide; }
-  static bool is_sound(const Ending& outcome) { return outcome <= Ending::too_few_members; }
+  static bool is_sound(const Ending& outcome) { return outcome <= Ending::keeps_crashing; }
+  static bool is_sound(const Repair& repair) { return repair <= Repair::urgent; }
   static bool is_sound(const SweepReply& reply) { return !reply.path.empty(); }
   static bool is_sound(const Ended& ended) { return ended.outcome != Ending::running; }
   static bool is_sound(const SweepRequest& request) {

@@ -36,6 +36,7 @@ struct Identity {
   Rank rank;
   Token token;
   std::int32_t rack = 0;
+  std::uint64_t checkpoint_bytes = 0;
 };
 
 struct Environment {

@@ -1,6 +1,7 @@
 #include "team/protocol/flap_damper.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace orrery::team {
 
@@ -14,6 +15,7 @@ void FlapDamper::note_loss(Rank rank, CheckpointId confirmed) {
     return is_replaced || now >= std::max(flap.lost_at, flap.held_until) + flap_memory;
   });
   const int machine = environment_.host.machine_of(rank);
+  if (machine == environment_.host.machine_of(environment_.self.rank)) return;
   if (!flaps_.contains(machine) && flaps_.size() == suspect_limit) return;
   const auto [entry, is_new] = flaps_.try_emplace(machine);
   Flap& flap = entry->second;
@@ -35,7 +37,9 @@ void FlapDamper::note_loss(Rank rank, CheckpointId confirmed) {
   flap.token = view.entries[rank.value].token;
   flap.view = view.number;
   flap.lost_at = now;
-  flap.has_worked_since = false;
+  flap.has_worked_since = flap.passes_probes = false;
+  flap.probe_at = now;
+  flap.probe_interval = first_probe_interval;
 }
 
 void FlapDamper::note_progress() {
@@ -49,20 +53,59 @@ void FlapDamper::note_progress() {
 
 bool FlapDamper::distrusts(Rank rank) const {
   const auto flap = flaps_.find(environment_.host.machine_of(rank));
-  return flap != flaps_.end() && environment_.now < flap->second.held_until;
+  if (flap == flaps_.end() || environment_.now >= flap->second.held_until) return false;
+  return !flap->second.passes_probes || !environment_.view->lacks_copies;
 }
 
 void FlapDamper::describe(Promise& promise) const {
   for (const auto& [machine, flap] : flaps_) {
     if (environment_.now >= flap.held_until) continue;
-    if (flap.losses >= hopeless_flap_count &&
+    if (flap.losses >= (flap.passes_probes ? hopeless_outage_count : hopeless_flap_count) &&
         flap.lost_at - flap.stalled_since >= environment_.patience) {
       promise.suspects.push_back(flap.rank);
     } else {
       const auto age = static_cast<std::uint32_t>((environment_.now - flap.lost_at) / 1ms);
-      promise.unreliable.push_back({flap.rank, age});
+      promise.unreliable.push_back({flap.rank, age, flap.passes_probes});
     }
   }
+}
+
+void FlapDamper::send_due_probes() {
+  for (auto& [machine, flap] : flaps_) {
+    if (environment_.now < probe_due_at(flap)) continue;
+    // The rank that was lost may be dead, and any other on its machine is behind the same path.
+    std::vector<Rank> ends = environment_.reachable(environment_.all_ranks());
+    std::erase_if(ends, [&, wanted = machine](Rank rank) {
+      return environment_.host.machine_of(rank) != wanted;
+    });
+    flap.probe_at = environment_.now + (ends.empty() ? first_probe_interval : flap.probe_interval);
+    if (ends.empty()) continue;
+    flap.probe_interval = std::min(2 * flap.probe_interval, longest_probe_interval);
+    environment_.send(
+        ends.front(),
+        Probe{.failed_in = flap.view,
+              .padding = std::vector<std::uint64_t>(probe_bytes / sizeof(std::uint64_t))});
+  }
+}
+
+Instant FlapDamper::next_probe_at() const {
+  Instant first = never;
+  for (const auto& [machine, flap] : flaps_) first = std::min(first, probe_due_at(flap));
+  return first;
+}
+
+bool FlapDamper::hear(Rank from, Probe probe) {
+  if (!std::exchange(probe.is_answer, true)) {
+    environment_.send(from, std::move(probe));
+    return false;
+  }
+  const auto flap = flaps_.find(environment_.host.machine_of(from));
+  return flap != flaps_.end() && flap->second.view == probe.failed_in &&
+         !std::exchange(flap->second.passes_probes, true);
+}
+
+Instant FlapDamper::probe_due_at(const Flap& flap) const {
+  return flap.passes_probes || environment_.now >= flap.held_until ? never : flap.probe_at;
 }
 
 }  // namespace orrery::team

@@ -14,10 +14,12 @@ SharedView decision_in(const Message& message) {
 
 Member::Member(Environment environment) : environment_(std::move(environment)) {
   term_.waiting_since = term_.hello_at = environment_.now;
+  has_been_member_ = environment_.is_member();
   election_.open();
 }
 
 void Member::receive(Rank from, Message message) {
+  if (auto* probe = std::get_if<Probe>(&message.body)) return hear(from, std::move(*probe));
   if (SharedView decided = decision_in(message); decided && outcome_ == Ending::running) {
     if (decided->number > view()->number) adopt(std::move(decided));
   }
@@ -41,9 +43,9 @@ void Member::suspect(Rank rank) {
     ++suspect_count_;
     note_lost_bystander(rank);
     // Until the base is in place, any member may be the source of a shard.
-    const bool is_needed = view()->has_participant(rank) ||
-                           (view()->has_member(rank) && checkpoints_.confirmed_sequence() == 0);
-    if (is_needed && environment_.is_participant()) {
+    const bool matters = view()->has_participant(rank) ||
+                         (view()->has_member(rank) && checkpoints_.confirmed_sequence() == 0);
+    if (matters && environment_.is_participant()) {
       flaps_.note_loss(rank, checkpoints_.confirmed().id);
     }
     election_.reconsider();
@@ -59,12 +61,18 @@ void Member::trust(Rank rank) {
   --suspect_count_;
   term_.newly_lost.erase(rank);
   election_.reconsider();
+  if (view()->has_participant(rank)) note_mended_path();
+}
+
+void Member::note_mended_path() {
+  asked_for_repair_in_ = 0;
+  if (is_bystander() && wants_repair()) term_.hello_at = environment_.now;
 }
 
 void Member::note_lost_bystander(Rank rank) {
   if (view()->has_member(rank) && !view()->has_participant(rank) &&
       term_.newly_lost.size() < suspect_limit) {
-    term_.newly_lost.insert(rank);
+    term_.newly_lost.emplace(rank, environment_.now);
   }
 }
 
@@ -77,8 +85,14 @@ void Member::tick() {
   if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
   if (outcome_ == Ending::running) {
     if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
-    if (!term_.newly_lost.empty()) checkpoints_.ask_for_repair();
-    if (checkpoints_.mislabelled() || checkpoints_.repair_is_due()) revoke();
+    for (const auto& [rank, lost_at] : term_.newly_lost) {
+      // A path that flaps is lost for only a moment each time.
+      const bool stays_lost = environment_.now - lost_at >= hello_interval;
+      checkpoints_.ask_for(stays_lost ? Repair::urgent : Repair::routine);
+    }
+    if (checkpoints_.mislabelled() || checkpoints_.incomplete() || checkpoints_.repair_is_due()) {
+      revoke();
+    }
     checkpoints_.tick();
     relay_.tick();
     drive_proposer();
@@ -86,13 +100,15 @@ void Member::tick() {
   if (outcome_ == Ending::running && environment_.now >= hello_due_at()) {
     revoked() || is_bystander() ? say_hello() : greet_outsiders();
   }
+  if (outcome_ == Ending::running && probes()) flaps_.send_due_probes();
   if (flood_) flood_->tick();
 }
 
 Instant Member::deadline() const {
   if (outcome_ != Ending::running) return flood_ ? flood_->deadline() : never;
   return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
-                   proposer_.deadline(), out_of_patience_at(), hello_due_at()});
+                   proposer_.deadline(), out_of_patience_at(), hello_due_at(),
+                   probes() ? flaps_.next_probe_at() : never});
 }
 
 bool Member::may_leave() const {
@@ -127,7 +143,7 @@ void Member::hear(Rank from, Hello hello) {
     term_.saw_fault = true;
     if (view()->has_participant(from) || checkpoints_.confirmed_sequence() == 0) return revoke();
   }
-  if (hello.wants_repair) checkpoints_.ask_for_repair();
+  checkpoints_.ask_for(hello.repair);
   environment_.send(from, Confirmed{checkpoints_.confirmed_sequence()});
 }
 
@@ -145,6 +161,14 @@ void Member::hear(Rank from, Confirmed confirmed) {
 
 void Member::hear(Rank /*from*/, Ended ended) {
   if (outcome_ == Ending::running) end(ended.outcome, ended.finished_in);
+}
+
+void Member::hear(Rank /*from*/, Skipped skipped) {
+  checkpoints_.hear(skipped);
+}
+
+void Member::hear(Rank from, Probe probe) {
+  if (flaps_.hear(from, std::move(probe))) note_mended_path();
 }
 
 /// The acceptor of Paxos.
@@ -177,17 +201,19 @@ SweepReply Member::answer(const SweepRequest& request) {
 std::optional<Promise> Member::promise() {
   const std::optional<Address> address = environment_.host.next_address();
   if (!address) return std::nullopt;
-  const auto& [rank, token, rack] = environment_.self;
+  const auto& [rank, token, rack, checkpoint_bytes] = environment_.self;
   Promise promise{.rank = rank,
                   .token = token,
                   .address = *address,
                   .machine = environment_.host.machine_of(rank),
                   .rack = rack,
+                  .checkpoint_bytes = checkpoint_bytes,
                   .accepted_in = term_.accepted_in,
                   .accepted = term_.accepted,
                   .agreed = term_.agreed,
                   .suspects = main_suspects(),
-                  .saw_fault = term_.saw_fault};
+                  .saw_fault = term_.saw_fault,
+                  .is_newcomer = !has_been_member_};
   checkpoints_.describe(promise);
   flaps_.describe(promise);
   term_.suspected_at_promise = environment_.suspected;
@@ -215,6 +241,8 @@ std::vector<Rank> Member::main_suspects() const {
 void Member::adopt(SharedView view) {
   freeze();
   environment_.view = std::move(view);
+  has_been_member_ |= environment_.is_member();
+  if (environment_.is_member() && !is_needed()) asked_for_repair_in_ = 0;
   std::vector<bool> was_suspected = std::move(term_.suspected_at_promise);
   was_suspected.resize(environment_.suspected.size());
   term_ = {.agreed = environment_.view->agreed,
@@ -256,9 +284,7 @@ void Member::end(Ending outcome, std::uint32_t finished_in) {
   freeze();
   outcome_ = outcome;
   finished_in_ = finished_in;
-  if (outcome == Ending::finished || outcome == Ending::no_progress) {
-    flood_.emplace(environment_, Ended{outcome, finished_in});
-  }
+  if (is_agreed(outcome)) flood_.emplace(environment_, Ended{outcome, finished_in});
 }
 
 void Member::drive_proposer() {
@@ -271,7 +297,8 @@ void Member::drive_proposer() {
     proposer_.tick();
     if (const auto obstacle = proposer_.take_failure()) {
       // Members that give up take the quorum with them, which must not hide why they did.
-      if (*obstacle != Ending::no_quorum) term_.obstacle = *obstacle;
+      if (*obstacle != Ending::no_quorum && *obstacle != Ending::running)
+        term_.obstacle = *obstacle;
       election_.back_off(*obstacle);
     } else if (SharedView chosen = proposer_.take_chosen()) {
       adopt(std::move(chosen));
@@ -319,13 +346,25 @@ void Member::say_hello() {
     if (others.empty()) return;
     contact = others[environment_.random_below(others.size())];
   }
+  Repair repair = Repair::none;
+  if (wants_repair()) {
+    if (asked_for_repair_in_ == 0) asked_for_repair_in_ = view()->number;
+    repair =
+        view()->number - asked_for_repair_in_ < urgent_repairs ? Repair::urgent : Repair::routine;
+  }
+  environment_.send(*contact, Hello{environment_.self.token, repair});
+}
+
+bool Member::wants_repair() const {
+  if (!environment_.is_member()) return true;
   const auto suspected = [&](Rank rank) {
     return environment_.suspects(rank) || flaps_.distrusts(rank);
   };
-  const bool could_work = std::ranges::binary_search(view()->needed, environment_.self.rank) &&
-                          std::ranges::none_of(participants, suspected);
-  environment_.send(*contact,
-                    Hello{environment_.self.token, !environment_.is_member() || could_work});
+  return is_needed() && std::ranges::none_of(view()->participants, suspected);
+}
+
+bool Member::is_needed() const {
+  return std::ranges::binary_search(view()->needed, environment_.self.rank);
 }
 
 }  // namespace orrery::team

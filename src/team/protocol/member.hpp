@@ -37,6 +37,7 @@ class Member {
   /// Ends the present view.
   void revoke();
   void save(Label label) { checkpoints_.save(label); }
+  void skip(std::uint64_t step) { checkpoints_.skip(step); }
   void shard_arrived(ShardId shard, Label label) { checkpoints_.shard_arrived(shard, label); }
   /// The view is not revoked. The agreement stands for good once every slot has recorded it, and
   /// otherwise the next view says whether it does.
@@ -63,18 +64,25 @@ class Member {
   void hear(Rank from, const Ready& ready);
   void hear(Rank from, Confirmed confirmed);
   void hear(Rank from, Ended ended);
+  void hear(Rank from, Skipped skipped);
+  void hear(Rank from, Probe probe);
 
   SweepReply answer(const SweepRequest& request);
   std::optional<Promise> promise();
   [[nodiscard]] std::vector<Rank> main_suspects() const;
 
   void note_lost_bystander(Rank rank);
+  void note_mended_path();
   void adopt(SharedView view);
   void freeze();
   void end(Ending outcome);
   void end(Ending outcome, std::uint32_t finished_in);
   void drive_proposer();
   [[nodiscard]] bool is_bystander() const;
+  [[nodiscard]] bool is_needed() const;
+  [[nodiscard]] bool wants_repair() const;
+  /// Whether the copies of this view or the next may depend on a path that is avoided.
+  [[nodiscard]] bool probes() const { return revoked() || view()->lacks_copies; }
   [[nodiscard]] Instant out_of_patience_at() const;
   [[nodiscard]] Instant hello_due_at() const;
   void say_hello();
@@ -90,6 +98,9 @@ class Member {
   Ending outcome_ = Ending::running;
   std::uint32_t finished_in_ = 0;
   std::size_t suspect_count_ = 0;
+  bool has_been_member_ = false;
+  /// The view in which it first asked for the place that it still lacks, or 0.
+  std::uint32_t asked_for_repair_in_ = 0;
 
   // The state of the Paxos acceptor, and all else that lasts for one view.
   struct Term {
@@ -97,9 +108,9 @@ class Member {
     Ballot accepted_in;
     SharedView accepted;
     Agreement agreed;
-    /// The bystanders that it has lost since its last promise. One that it had lost before has
-    /// answered all the same, and would be in the next view too.
-    std::set<Rank> newly_lost;
+    /// The bystanders that it has lost since its last promise, and when. One that it had lost
+    /// before has answered all the same, and would be in the next view too.
+    std::map<Rank, Instant> newly_lost;
     std::vector<bool> suspected_at_promise;
     bool saw_fault = false;
     Ending obstacle = Ending::no_quorum;

@@ -19,7 +19,12 @@ enum class Phase : std::uint8_t { prepare, accept, decide };
 struct Doubt {
   Rank peer;
   std::uint32_t age_milliseconds = 0;  ///< Of its last failure.
+  bool passes_probes = false;          ///< Whether a `Probe` has got there and back since.
 };
+
+/// A wish for a new view with better members. One that no view has had the chance to grant is
+/// urgent. One that may never be granted, as under a lasting cut, is routine.
+enum class Repair : std::uint8_t { none, routine, urgent };
 
 /// A process's answer to a prepare. It counts as a vote only if the view names the process.
 struct Promise {
@@ -28,6 +33,7 @@ struct Promise {
   Address address;  ///< Of the endpoint that it will use in the next view.
   std::int32_t machine = 0;
   std::int32_t rack = 0;
+  std::uint64_t checkpoint_bytes = 0;
   Ballot accepted_in;
   SharedView accepted;
   Checkpoint ready;      ///< The last of which it has held all the shards that it should.
@@ -37,6 +43,8 @@ struct Promise {
   std::vector<Rank> suspects;     ///< Ranks that it can't reach, at most one of each machine.
   std::vector<Doubt> unreliable;  ///< Likewise one for each machine.
   bool saw_fault = false;         ///< Whether it has lost touch with any process during this view.
+  bool repairs = false;           ///< Whether it has revoked this view for a repair.
+  bool is_newcomer = false;       ///< Whether no view has ever named it, as after a restart.
 };
 
 /// A process that a request has passed through, and that process's own number for the request.
@@ -76,14 +84,28 @@ struct CatchUp {
 /// From a process that has no part in the view's work, or has heard of a later view.
 struct Hello {
   Token token;
-  bool wants_repair = false;  ///< The next view would give it a vote or a slot that it lacks.
+  Repair repair{};  ///< If the next view would give it a vote or work that it lacks.
 };
 
 /// To the parent in the participants' tree: the sender's whole subtree holds its shards.
 struct Ready {
   std::uint32_t sequence = 0;
   Label label;
-  bool wants_repair = false;
+  Repair repair{};
+};
+
+/// Both ways along that tree: a slot has gone past that step without saving it. So if the
+/// checkpoint of that sequence is of that step or an earlier one, it will never be whole.
+struct Skipped {
+  std::uint64_t sequence = 0;
+  std::uint64_t step = 0;
+};
+
+/// Tries out a path that has kept failing, whatever the views at its ends. The receiver returns it.
+struct Probe {
+  std::uint32_t failed_in = 0;  ///< The view of the path's last failure, to tell a stale answer.
+  bool is_answer = false;
+  std::vector<std::uint64_t> padding;  ///< Longer than any packet, as some paths drop only those.
 };
 
 /// To the children in that tree, and as the answer to a `Hello`: all participants were ready.
@@ -102,7 +124,9 @@ struct Ended {
 
 struct Message {
   std::uint32_t view = 0;  ///< The number of the sender's.
-  std::variant<SweepRequest, SweepReply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended> body;
+  std::variant<SweepRequest, SweepReply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended, Skipped,
+               Probe>
+      body;
 };
 
 }  // namespace orrery::team

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
+
+#include "team/protocol/balancer.hpp"
 
 namespace orrery::team {
 namespace {
@@ -59,7 +62,27 @@ std::vector<Machine*> keepers_of(std::size_t index, std::span<Machine> set,
   return keepers;
 }
 
+/// A machine whose processes name different racks is in that of the first.
+std::vector<Location> processes_of(std::span<const Machine> machines) {
+  std::vector<Location> processes;
+  for (std::int32_t index = 0; const Machine& machine : machines) {
+    for (const Rank rank : machine.ranks) processes.push_back({rank, index, machine.rack});
+    ++index;
+  }
+  return processes;
+}
+
 }  // namespace
+
+Spread spread_among(std::span<const Location> processes, std::uint32_t copies) {
+  std::set<std::int32_t> racks;
+  std::set<std::int32_t> machines;
+  for (const Location& process : processes) {
+    if (machines.insert(process.machine).second) racks.insert(process.rack);
+  }
+  const auto limited = [&](std::size_t count) { return std::min<std::size_t>(count, copies); };
+  return {limited(racks.size()), limited(machines.size()), limited(processes.size())};
+}
 
 std::vector<std::vector<Rank>> place_copies(std::span<const Location> owners,
                                             std::span<const Location> spares,
@@ -83,6 +106,9 @@ std::vector<std::vector<Rank>> place_copies(std::span<const Location> owners,
       }
     }
   }
+  Balancer balancer(processes_of(machines), holders);
+  balancer.fill(std::min<std::size_t>(copies, owners.size() + spares.size()));
+  balancer.level(copies);
   return holders;
 }
 

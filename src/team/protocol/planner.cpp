@@ -10,11 +10,20 @@ namespace {
 
 using Machines = std::set<std::int32_t>;
 
+/// An unreliable path counts as cut if the age of its last failure is below the limit for its kind.
+struct AgeLimits {
+  std::uint64_t failing_probes = 0;
+  std::uint64_t passing_probes = 0;
+
+  [[nodiscard]] bool cover(const Doubt& doubt) const {
+    return doubt.age_milliseconds < (doubt.passes_probes ? passing_probes : failing_probes);
+  }
+};
+
 /// For each machine, those that it can't reach or that can't reach it. Both ends have answered.
 class Cuts {
  public:
-  /// An unreliable path counts as cut if the age of its last failure is below `age_limit`.
-  Cuts(const Promises& promises, std::uint64_t age_limit) {
+  Cuts(const Promises& promises, AgeLimits limits) {
     for (const auto& entry : promises) {
       const Promise& promise = entry.second;
       ++sizes_[promise.machine];
@@ -24,9 +33,12 @@ class Cuts {
         ends_[promise.machine].insert(other->second.machine);
         ends_[other->second.machine].insert(promise.machine);
       };
-      std::ranges::for_each(promise.suspects, add);
+      for (const Rank suspect : promise.suspects) {
+        // The suspicion may be of a newcomer's predecessor. If it is not, the next view shows that.
+        if (promises.contains(suspect) && !promises.at(suspect).is_newcomer) add(suspect);
+      }
       for (const Doubt& doubt : promise.unreliable) {
-        if (doubt.age_milliseconds < age_limit) add(doubt.peer);
+        if (limits.cover(doubt)) add(doubt.peer);
       }
     }
   }
@@ -147,13 +159,12 @@ std::vector<Machines> covers_of(const Cuts& cuts, const View& view, const Promis
   return {steady, cuts.cover({}), cuts.cover(steady)};
 }
 
-bool is_short(const View& next, const Promises& promises) {
-  const auto lacks_copies = [&](const std::vector<Rank>& holders) {
-    std::set<std::int32_t> racks;
-    for (const Rank holder : holders) racks.insert(promises.at(holder).rack);
-    return racks.size() < next.shape.copies;
-  };
-  return next.holders.size() < next.shape.slots || std::ranges::any_of(next.holders, lacks_copies);
+Spread spread_without(const Machines& barred, const Promises& promises, std::uint32_t copies) {
+  std::vector<Location> usable;
+  for (const auto& [rank, promise] : promises) {
+    if (!barred.contains(promise.machine)) usable.push_back({rank, promise.machine, promise.rack});
+  }
+  return spread_among(usable, copies);
 }
 
 /// Brings each shard of the base to the holders of the slot that inherits it. Returns false if one
@@ -186,15 +197,25 @@ void compare(const View& view, const Promises& promises, View& next) {
     if (!survives || next.duties[owner.value].slot == no_slot) lost.insert(owner);
   }
   next.lost.assign(lost.begin(), lost.end());
+  // Only a successor shows that a process has died, and was not just cut off.
+  const bool has_crashed = std::ranges::any_of(promises, [&](const auto& entry) {
+    return entry.second.is_newcomer && lost.contains(entry.first);
+  });
+  next.crashes = (next.base.id == view.base.id ? view.crashes : 0) + (has_crashed ? 1 : 0);
+  if (next.crashes >= crash_limit) next.outcome = Ending::keeps_crashing;
+
   const bool unchanged =
       next.holders == view.holders &&
       std::ranges::equal(next.entries, view.entries, {}, &View::Entry::token, &View::Entry::token);
   if (!unchanged) return;
+  const auto any_says = [&](bool Promise::*claim) {
+    return std::ranges::any_of(promises, [&](const auto& entry) { return entry.second.*claim; });
+  };
   // A repair that changes nothing, as under a lasting cut, is tried less and less often.
-  next.repair_after = std::min(2 * view.repair_after, 1U << 20);
-  const bool saw_fault =
-      std::ranges::any_of(promises, [](const auto& entry) { return entry.second.saw_fault; });
-  if (!saw_fault && next.base.id == view.base.id) next.futile_views = view.futile_views + 1;
+  next.repair_after = std::min((any_says(&Promise::repairs) ? 2 : 1) * view.repair_after, 1U << 20);
+  if (!any_says(&Promise::saw_fault) && next.base.id == view.base.id) {
+    next.futile_views = view.futile_views + 1;
+  }
   if (next.futile_views >= futile_view_limit) next.outcome = Ending::no_progress;
 }
 
@@ -212,7 +233,7 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
   next->agreed = choose_agreement(view, promises);
   next->entries.resize(view.entries.size());
   for (const auto& [rank, promise] : promises) {
-    next->entries[rank.value] = {promise.token, promise.address};
+    next->entries[rank.value] = {promise.token, promise.address, promise.checkpoint_bytes};
   }
   if (base->label.last) {
     next->outcome = Ending::finished;
@@ -221,15 +242,24 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
   }
 
   std::shared_ptr<View> best;
+  std::pair<Spread, std::size_t> best_worth;
+  const Spread widest = spread_without({}, promises, shape.copies);
   Ending obstacle = Ending::too_few_members;
   for (const Machines& barred : covers_of(cuts, view, promises)) {
     const Assignment assignment = assign(view, promises, barred, shape.slots);
-    if (assignment.owners.size() < (best ? best->holders.size() + 1 : shape.fewest_slots)) continue;
+    const Spread spread = spread_without(barred, promises, shape.copies);
+    const std::pair worth(spread, assignment.owners.size());
+    if (assignment.owners.size() < shape.fewest_slots || worth <= best_worth) continue;
     auto candidate = std::make_shared<View>(*next);
     candidate->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
-    if (!barred.empty() && is_short(*candidate, promises)) candidate->needed = assignment.barred;
-    if (plan_transfers(*candidate, sources, promises, cuts)) best = std::move(candidate);
+    candidate->lacks_copies = spread < widest;
+    if (candidate->lacks_copies || assignment.owners.size() < shape.slots) {
+      candidate->needed = assignment.barred;
+    }
     obstacle = Ending::checkpoint_lost;
+    if (!plan_transfers(*candidate, sources, promises, cuts)) continue;
+    best = std::move(candidate);
+    best_worth = worth;
   }
   if (!best) return tl::unexpected(obstacle);
   best->derive();
@@ -247,12 +277,25 @@ tl::expected<SharedView, Ending> plan_successor(const View& view, const Promises
       age_limit = std::max(age_limit, doubt.age_milliseconds + std::uint64_t{1});
     }
   }
+  const auto plan = [&](AgeLimits limits) {
+    return plan_around(Cuts(promises, limits), view, promises, shape);
+  };
   // An unreliable path may have mended, so it is worth a try if there is no view without it. Those
   // that failed longest ago are tried first.
-  for (;; age_limit /= 2) {
-    auto planned = plan_around(Cuts(promises, age_limit), view, promises, shape);
-    if (planned || age_limit == 0) return planned;
+  auto planned = plan({age_limit, age_limit});
+  while (!planned && age_limit > 0) {
+    age_limit /= 2;
+    planned = plan({age_limit, age_limit});
   }
+  // One that passes probes works for now, so no copy is given up to avoid it.
+  for (std::uint64_t limit = age_limit; planned && (*planned)->lacks_copies && limit > 0;) {
+    limit /= 2;
+    const auto wider = plan({age_limit, limit});
+    if (wider && (!(*wider)->lacks_copies || (*wider)->needed.size() < (*planned)->needed.size())) {
+      planned = wider;
+    }
+  }
+  return planned;
 }
 
 }  // namespace orrery::team

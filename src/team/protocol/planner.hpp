@@ -4,6 +4,7 @@
 // answering participant is ready for: if all are ready for a checkpoint, it may have been confirmed
 // without their hearing of it, and if one is not, it never will be. Survivors keep their slots, and
 // the others fill the gaps. Of two machines that can't reach each other, only one gets slots.
+// The choice goes by the spread of the copies first, and then by the number of slots.
 #pragma once
 
 #include <map>

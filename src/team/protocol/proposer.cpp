@@ -156,11 +156,20 @@ void Proposer::propose() {
     auto planned =
         plan_successor(view, promises_, view.number == 0 ? environment_.shape : view.shape);
     if (!planned) return fail(planned.error());
+    if ((*planned)->lacks_copies && hopes_for_copies()) return fail(Ending::running);
     proposal = std::move(*planned);
   }
   promises_.clear();
   begin({.phase = Phase::accept, .ballot = sweep_->request().ballot, .proposal = proposal},
         std::move(voters));
+}
+
+bool Proposer::hopes_for_copies() {
+  const std::uint32_t view = environment_.view->number;
+  if (std::exchange(hopeful_in_, view) != view) {
+    hopeful_until_ = environment_.now + std::min(wait_for_copies, environment_.patience / 8);
+  }
+  return environment_.now < hopeful_until_;
 }
 
 void Proposer::fail(Ending obstacle) {

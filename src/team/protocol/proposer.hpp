@@ -33,7 +33,8 @@ class Proposer {
   [[nodiscard]] std::optional<Phase> phase() const;
   void hear(SweepReply reply);
 
-  /// Each of these three gives its news once.
+  /// Each of these three gives its news once. The failure `running` is no obstacle: the leader
+  /// hopes for a better view from another ballot.
   std::optional<SweepRequest> take_own_request() { return std::exchange(own_request_, {}); }
   SharedView take_chosen() { return std::exchange(chosen_, {}); }
   std::optional<Ending> take_failure() { return std::exchange(failure_, {}); }
@@ -50,6 +51,7 @@ class Proposer {
   void ask_for_suspects();
   [[nodiscard]] bool has_waited_enough() const;
   void propose();
+  bool hopes_for_copies();
   void fail(Ending obstacle);
 
   Environment& environment_;
@@ -63,6 +65,9 @@ class Proposer {
   Instant last_answer_at_;
   Instant suspects_awaited_until_;
   bool has_asked_for_suspects_ = false;
+  std::optional<std::uint32_t>
+      hopeful_in_;  ///< The last view whose planned successor lacked copies.
+  Instant hopeful_until_;
 
   std::optional<SweepRequest> own_request_;
   SharedView chosen_;

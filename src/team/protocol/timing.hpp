@@ -37,11 +37,24 @@ inline constexpr Duration longest_flap_hold = 1h;
 inline constexpr Duration flap_probation = 10s;
 /// It counts as cut off after this many losses, over the user's patience, with no new checkpoint.
 inline constexpr int hopeless_flap_count = 10;
+/// The same for a path that passes probes between its losses, which may well be separate outages.
+inline constexpr int hopeless_outage_count = 20;
+/// A path that is avoided is probed at intervals that double. A probe may break it for a lease.
+inline constexpr Duration first_probe_interval = 100ms;
+inline constexpr Duration longest_probe_interval = 20s;
+inline constexpr std::size_t probe_bytes = 20'000;
+/// How long a leader keeps asking again before it settles for a view that lacks copies. Just after
+/// an outage, promises still tell of cuts that have healed.
+inline constexpr Duration wait_for_copies = 1500ms;
+/// For the same reason, a process's wish for a repair stays urgent for this many views.
+inline constexpr std::uint32_t urgent_repairs = 3;
 
 /// The most suspects in one promise. Those that the present view depends on come first.
 inline constexpr std::size_t suspect_limit = 32;
 /// The team stops after this many views in a row with neither a fault nor a new checkpoint.
 inline constexpr std::uint32_t futile_view_limit = 5;
+/// It also stops when ranks have died at work this many times with no new checkpoint.
+inline constexpr std::uint32_t crash_limit = 10;
 
 static_assert(relay_wait < shortest_wait_for_suspects);
 static_assert(first_retry + 2 * relay_wait < wait_for_suspects);

@@ -54,7 +54,7 @@ struct Agreement {
   friend auto operator<=>(Agreement, Agreement) = default;
 };
 
-/// How a team has ended for one process. The members agree on `finished` and `no_progress`. Each
+/// How a team has ended for one process. The members agree on those that are `is_agreed`. Each
 /// process arrives at the others by itself, when it has waited too long for a view.
 enum class Ending : std::uint8_t {
   running,
@@ -63,7 +63,13 @@ enum class Ending : std::uint8_t {
   no_quorum,
   checkpoint_lost,
   too_few_members,
+  keeps_crashing,
 };
+
+constexpr bool is_agreed(Ending ending) {
+  return ending == Ending::finished || ending == Ending::no_progress ||
+         ending == Ending::keeps_crashing;
+}
 
 /// What the user wants of every view.
 struct Shape {
@@ -83,6 +89,7 @@ struct View {
   struct Entry {
     Token token;      ///< `no_token` if the rank has no member.
     Address address;  ///< Of the endpoint that the member uses in this view only.
+    std::uint64_t checkpoint_bytes = 0;  ///< The member's budget.
   };
   /// What a rank has to do, derived from `holders`.
   struct Duties {
@@ -104,9 +111,13 @@ struct View {
   /// them. They are in ascending order, and ask for a new view once they can reach the
   /// participants.
   std::vector<Rank> needed;
+  /// Whether the copies would be more, or further apart, with those members.
+  bool lacks_copies = false;
   /// How many views in a row have ended with neither a fault nor a new checkpoint.
   std::uint32_t futile_views = 0;
-  /// How many checkpoints must be confirmed before this view is ended only to mend its membership.
+  /// How many views since the base was saved have admitted the successor of a rank in `lost`.
+  std::uint32_t crashes = 0;
+  /// How many checkpoints must be confirmed before this view is ended for a routine repair.
   std::uint32_t repair_after = 1;
 
   // `derive` computes these from the fields above.

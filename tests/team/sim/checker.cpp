@@ -68,22 +68,27 @@ void Checker::inspect(const Process& process, const std::map<ShardId, Label>& sh
   if (member.checkpoints().confirmed_sequence() > 0) {
     const std::uint64_t step = member.checkpoints().confirmed().label.step;
     const auto [known, is_new] = confirmed_steps_.emplace(member.view()->number, step);
-    if (!is_new && step > known->second) check_is_whole(*member.view());
+    if (!is_new && step > known->second) {
+      check_copies(*member.view());
+      check_is_whole(*member.view());
+    }
     if (is_new || step > known->second) note_confirmed(known->first, known->second = step);
   }
   std::set<CheckpointId> checkpoints;
   for (const auto& [shard, label] : shards) checkpoints.insert(shard.checkpoint);
   world_.timeline.require(checkpoints.size() <= 2, "a process holds three checkpoints");
 
-  if (member.outcome() != Ending::finished || finished_at_) return;
+  if (member.outcome() != Ending::finished) return;
+  const auto last = views_.find(member.finished_in());
+  world_.timeline.require(
+      last != views_.end() && finished_slots_[last->first] == last->second->holders.size(),
+      "the team finishes before one of its slots");
+  if (finished_at_) {
+    return world_.timeline.require(member.finished_in() == finished_in_, "two views finish");
+  }
+  finished_in_ = member.finished_in();
   finished_at_ = world_.timeline.now();
   world_.timeline.trace("the team has finished");
-  world_.timeline.require(std::ranges::any_of(finished_slots_,
-                                              [&](const auto& entry) {
-                                                const auto& [view, count] = entry;
-                                                return count == views_[view]->holders.size();
-                                              }),
-                          "the team finishes before one of its slots");
 }
 
 void Checker::note_confirmed(std::uint32_t view, std::uint64_t step) {
@@ -99,20 +104,43 @@ void Checker::check_is_whole(const View& view) {
   const Faults& faults = world_.faults;
   const Instant due = faults.calm_from() + time_to_return + faults.time_spent_flapping();
   if (!faults.lasting_ends().empty() || world_.timeline.now() < due) return;
-  if (++calm_checkpoints_ <= view.repair_after + 2) return;
+  if (++calm_checkpoints_ <= 3) return;
   std::size_t alive = 0;
-  std::set<int> machines;
   for (Rank rank; rank.value < world_.size(); ++rank.value) {
     if (world_.process(rank).killed()) continue;
     ++alive;
-    machines.insert(world_.places[rank.value].machine);
     world_.timeline.require(is_there(view, rank, -1), "rank {} is not taken back", rank.value);
   }
+  if (faults.has_run_of_outages()) return;
   world_.timeline.require(view.holders.size() == std::min<std::size_t>(alive, world_.shape.slots),
                           "the team stays shrunk");
-  world_.timeline.require(
-      view.holders.front().size() == std::min<std::size_t>(machines.size(), world_.shape.copies),
-      "the team stays short of copies");
+}
+
+/// The view has just confirmed a checkpoint. Only a cut that may not have healed excuses a member
+/// from holding copies.
+void Checker::check_copies(const View& view) {
+  const Faults& faults = world_.faults;
+  const auto spread = [&](const std::vector<Rank>& ranks) {
+    std::set<int> machines;
+    std::set<int> racks;
+    for (const Rank rank : ranks) {
+      machines.insert(world_.places[rank.value].machine);
+      racks.insert(world_.places[rank.value].rack);
+    }
+    const std::size_t copies = world_.shape.copies;
+    return std::array{std::min(racks.size(), copies), std::min(machines.size(), copies),
+                      std::min(std::set(ranks.begin(), ranks.end()).size(), copies)};
+  };
+  std::vector<Rank> usable = view.members;
+  const Instant due = faults.calm_from() + time_to_return + faults.time_spent_flapping();
+  if (!faults.lasting_ends().empty() || world_.timeline.now() < due) {
+    std::erase_if(usable, [&](Rank rank) { return std::ranges::binary_search(view.needed, rank); });
+  }
+  const auto widest = spread(usable);
+  for (const std::vector<Rank>& holders : view.holders) {
+    world_.timeline.require(spread(holders) == widest, "view {} confirms with too few copies",
+                            view.number);
+  }
 }
 
 void Checker::judge_the_end() {

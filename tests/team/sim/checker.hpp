@@ -6,7 +6,7 @@
 // losses have taken its quorum, too many of its processes, or as many racks as there are copies.
 // An agreement stands in the next view if all slots have recorded it, and only if all survivors
 // have. If it runs on for long enough, it also takes back every live process, and fills its slots
-// again.
+// again. Each checkpoint is confirmed with as many copies, as far apart, as the members allow.
 #pragma once
 
 #include <set>
@@ -33,6 +33,7 @@ class Checker {
  private:
   void note_confirmed(std::uint32_t view, std::uint64_t step);
   void check_agreements();
+  void check_copies(const View& view);
   void check_is_whole(const View& view);
   /// Whether the contract lets the team stop, if the machine `absent` counts as lost too.
   [[nodiscard]] bool may_stop(int absent) const;
@@ -46,6 +47,7 @@ class Checker {
   std::map<Agreement, std::set<Rank>> recorders_;
   std::uint32_t calm_checkpoints_ = 0;  ///< How many were confirmed when nothing hindered a repair.
   std::optional<Instant> finished_at_;
+  std::uint32_t finished_in_ = 0;
 };
 
 }  // namespace orrery::team::sim

@@ -6,7 +6,8 @@ namespace orrery::team::sim {
 namespace {
 
 constexpr Duration detection_spread = 1s;
-constexpr std::size_t kind_count = std::variant_size_v<decltype(Message::body)> + 3;
+/// No fault is aimed at the last two kinds of message, `Skipped` and `Probe`, which are rare.
+constexpr std::size_t kind_count = std::variant_size_v<decltype(Message::body)> - 2 + 3;
 
 /// The three phases of a request count as kinds of their own.
 std::size_t kind_of(const Message& message) {
@@ -33,6 +34,26 @@ void Faults::plan() {
     const std::size_t kind = random.one_in(2) ? random.between(1, 2) : random.below(kind_count);
     triggers_.push_back({kind, static_cast<int>(random.below(3 * world_.size()))});
   }
+}
+
+void Faults::plan_recurring() {
+  auto& random = world_.random;
+  has_run_of_outages_ = random.one_in(2);
+  const int first = static_cast<int>(random.below(world_.machine_count));
+  const int count = random.one_of({1, 1, 2, world_.machine_count});
+  Duration at = 2s;
+  for (int left = random.between(2, 8); left > 0; --left) {
+    world_.timeline.after(at, [=, this] {
+      if (!has_run_of_outages_) {
+        ++revocations_;
+        return world_.process({0}).revoke();
+      }
+      for (int index = 0; index < count; ++index) pause((first + index) % world_.machine_count, 5s);
+    });
+    at += random.between(Duration{6s}, Duration{8s});
+  }
+  lasts_until(Instant{} + at + 1s);
+  world_.timeline.after(at, [this] { kill({Rank{world_.size() - 1}}); });
 }
 
 bool Faults::are_over() const {
@@ -98,7 +119,7 @@ void Faults::strike(Rank victim) {
     case 2:
     case 3: return kill(on(&Place::machine));
     case 4: return kill(on(&Place::rack));
-    case 5: return pause(place.machine);
+    case 5: return pause(place.machine, world_.random.between(Duration{100ms}, Duration{12s}));
     case 6:
       ++revocations_;
       return world_.timeline.after(0s, [this, victim] { world_.process(victim).revoke(); });
@@ -160,8 +181,7 @@ void Faults::cut_at(int machine, bool lasting) {
       !is_pair || random.one_in(2));
 }
 
-void Faults::pause(int machine) {
-  const Duration length = world_.random.between(Duration{100ms}, Duration{12s});
+void Faults::pause(int machine, Duration length) {
   world_.timeline.trace("machine {} is paused for {} ms", machine, length / 1ms);
   for (const Rank rank :
        ranks_where([&](int at) { return world_.places[at].machine == machine; })) {

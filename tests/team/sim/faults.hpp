@@ -26,6 +26,8 @@ class Faults {
   explicit Faults(World& world) : world_(world) {}
 
   void plan();
+  /// The same harmless thing happens again and again, which must not weaken the team for later.
+  void plan_recurring();
   [[nodiscard]] bool are_over() const;
   /// When the last passing fault has ended, and every failure detector knows that.
   [[nodiscard]] Instant calm_from() const { return calm_from_; }
@@ -33,6 +35,8 @@ class Faults {
   [[nodiscard]] const std::vector<int>& lasting_ends() const { return lasting_ends_; }
   /// The total length of the passing cuts that seem mended each time that they are noticed.
   [[nodiscard]] Duration time_spent_flapping() const { return time_spent_flapping_; }
+  /// Such a run may keep a machine from a slot for long, though not from holding copies.
+  [[nodiscard]] bool has_run_of_outages() const { return has_run_of_outages_; }
   [[nodiscard]] int revocations() const { return revocations_; }
 
   [[nodiscard]] bool passes(Rank from, Rank to);
@@ -53,7 +57,7 @@ class Faults {
   void strike(Rank victim);
   void kill(std::vector<Rank> ranks);
   void cut_at(int machine, bool lasting);
-  void pause(int machine);
+  void pause(int machine, Duration length);
   void add(Cut cut, std::optional<Duration> length, bool is_noticed_at_once);
   void notice(Cut& cut);
   void review_across(const Cut& cut, Duration spread);
@@ -70,6 +74,7 @@ class Faults {
   Instant last_strike_by_;
   Instant calm_from_;
   Duration time_spent_flapping_{};
+  bool has_run_of_outages_ = false;
   int loss_percent_ = 0;
   int delay_percent_ = 0;
   int restart_percent_ = 0;

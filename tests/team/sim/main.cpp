@@ -17,6 +17,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--most-machines", options.most_machines)->check(CLI::Range(2, 100'000));
   app.add_option("--shortcut", shortcut, "For simulate_team_with_shortcuts: which one to take");
   app.add_option("--most-violations", most_violations, "Stop after this many");
+  app.add_flag("--recurring", options.recurring, "Begin with a run of outages or revocations");
   app.add_flag("--verbose", options.verbose, "Print the faults and views");
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -29,6 +29,11 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   founding_ = View::founding(size());
   current_.resize(size());
   for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
+  if (options.recurring) {
+    step_time = std::max<Duration>(step_time, 500ms);
+    last_step += 150s / step_time;
+    faults.plan_recurring();
+  }
   faults.plan();
   // Some teams work on long after their faults, so that they have the time to become whole again.
   if (seed % 4 == 0 && step_time >= 2s) last_step += 70s / step_time;

@@ -14,6 +14,7 @@ struct Options {
   int machines = 0;  ///< 0 leaves it to the seed, which mostly chooses a few.
   int most_machines = 500;
   bool verbose = false;
+  bool recurring = false;  ///< Whether the faults come after a run of outages or of revocations.
 };
 
 struct Place {
