@@ -1,6 +1,7 @@
 // The plain values that describe a collective: what is combined, and where its parts lie.
 #pragma once
 
+#include <concepts>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -50,6 +51,16 @@ struct Located {
   Number value{};
   std::int64_t location = 0;
 };
+
+/// Whether it is a `Located`, or a structure with the same members in the same places.
+template <typename Value>
+inline constexpr bool is_located = false;
+template <typename Value>
+  requires requires { Value::value, Value::location; }
+inline constexpr bool is_located<Value> =
+    std::is_standard_layout_v<Value> && sizeof(Value) == sizeof(Located<decltype(Value::value)>) &&
+    offsetof(Value, value) == 0 && std::signed_integral<decltype(Value::location)> &&
+    sizeof(Value::location) == 8;
 
 /// How a reduction combines two values: in one of the built-in ways, or by a function.
 struct Operator {
@@ -101,6 +112,7 @@ template <typename Value>
 constexpr Element element_of() {
   using enum Element;
   if constexpr (requires { Value::location; }) {
+    static_assert(is_located<Value>, "it needs the layout of orrery::Located, or an Operator");
     return element_of<decltype(Value::value)>();
   } else if constexpr (requires(Value value) { value.imag(); }) {
     static_assert(std::is_floating_point_v<typename Value::value_type> && sizeof(Value) <= 16);
@@ -121,7 +133,7 @@ constexpr Element element_of() {
 template <typename Value>
 constexpr Operator operator_for(Reduction reduction) {
   constexpr Element no_element{0xff};
-  constexpr bool has_location = requires { Value::location; };
+  constexpr bool has_location = is_located<Value>;
   const bool needs_location =
       reduction == Reduction::minimum_location || reduction == Reduction::maximum_location;
   return {has_location == needs_location ? element_of<Value>() : no_element, reduction};
