@@ -45,6 +45,8 @@ struct Call {
   bool commutative = true;
   /// Tells operators apart as far as members can compare them. See `Reducer::code`.
   std::uint8_t operator_code = 0;
+  /// For an allreduce: the same at members whose floating-point modes are. They need not be.
+  std::uint8_t modes = 0;
   int root = 0;
   /// The bytes of the values, or of one member's block. If blocks vary, of this member's own.
   std::size_t length = 0;
@@ -61,7 +63,7 @@ struct Call {
   [[nodiscard]] bool repeats(const Call& other) const {
     return !varies && !other.varies && kind == other.kind && length == other.length &&
            root == other.root && operator_code == other.operator_code && width == other.width &&
-           in_place == other.in_place && commutative == other.commutative;
+           modes == other.modes && in_place == other.in_place && commutative == other.commutative;
   }
 };
 

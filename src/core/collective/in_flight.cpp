@@ -7,14 +7,14 @@ namespace orrery::collective {
 void InFlight::reset(Signature signature, Slot slot_count) {
   signature_ = signature;
   failure_.reset();
-  request_bit_ = 0;
+  added_bits_ = 0;
   awaits_segment_ = has_lost_segment_ = false;
   messages_.resize(slot_count);
   stager_.reset(slot_count);
 }
 
 void InFlight::send(Slot slot, int to, Stream stream, ByteView data, SendEnd end) {
-  stager_.send(slot, {to, stream, {signature_.value | request_bit_}, end}, data);
+  stager_.send(slot, {to, stream, {signature_.value | added_bits_}, end}, data);
   messages_[slot] = {.length = data.size(), .peer = to, .in_flight = true, .sending = true};
 }
 
@@ -76,7 +76,7 @@ void InFlight::begin_round(Segment& segment) {
 }
 
 void InFlight::publish(Slot phase, ByteView bytes) {
-  segment_->publish(phase, bytes);
+  segment_->publish(phase, bytes, added_bits_ & modes_differ);
 }
 
 bool InFlight::meet(Slot phase) {
@@ -97,7 +97,10 @@ void InFlight::wake_sleepers() {
 bool InFlight::is_clear(const Segment::Obstacle& obstacle) {
   using enum Segment::Obstacle::Kind;
   awaits_segment_ = obstacle.kind == absent;
-  if (obstacle.kind == none) return true;
+  if (obstacle.kind == none) {
+    added_bits_ |= obstacle.news_of_modes;
+    return true;
+  }
   awaited_ = {.peer = obstacle.rank};
   if (obstacle.kind == withdrawn) failure_ = Failure{{Cause::message_withdrawn, obstacle.rank}};
   if (obstacle.kind == disagrees) {
@@ -121,10 +124,11 @@ bool InFlight::is_good(const Message& message, const Ending& ending, Signature e
   const bool has_arrived =
       !message.sending && (ending.cause == Cause::none || ending.cause == Cause::truncated);
   const Signature theirs{ending.immediate & ~asks_for_segment};
-  if (has_arrived) request_bit_ |= ending.immediate & asks_for_segment;
+  if (has_arrived)
+    added_bits_ |= (ending.immediate & asks_for_segment) | news_of_modes(expected, theirs);
   // Whether an optional message is looked at depends on timing, so lengths are left to its sender.
-  const bool is_same_call =
-      message.is_optional ? have_same_kind_and_root(theirs, expected) : theirs == expected;
+  const bool is_same_call = message.is_optional ? have_same_kind_and_root(theirs, expected)
+                                                : without_modes(theirs) == without_modes(expected);
   const bool disagrees = has_arrived && (!is_same_call || ending.length != message.length);
   if (!disagrees && (ending.cause == Cause::none || message.is_optional)) return true;
   if (failure_) return false;

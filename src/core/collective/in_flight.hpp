@@ -38,8 +38,10 @@ class InFlight {
   bool withdraw_all();
 
   /// All later messages ask for a segment, as they do once one that has arrived has asked.
-  void ask_for_segment() { request_bit_ = asks_for_segment; }
-  [[nodiscard]] bool is_asked_for_segment() const { return request_bit_ != 0; }
+  void ask_for_segment() { added_bits_ |= asks_for_segment; }
+  [[nodiscard]] bool is_asked_for_segment() const { return (added_bits_ & asks_for_segment) != 0; }
+  /// That spreads in the same way, and through segments too. So all know it by an allreduce's end.
+  [[nodiscard]] bool do_modes_differ() const { return (added_bits_ & modes_differ) != 0; }
 
   /// Follows `reset`, for a schedule that uses the segment. The next four are as its actions.
   void begin_round(Segment& segment);
@@ -85,7 +87,7 @@ class InFlight {
   std::vector<Message> messages_;
   std::optional<Failure> failure_;
   Message awaited_;
-  std::uint64_t request_bit_ = 0;
+  std::uint64_t added_bits_ = 0;  ///< What this member adds to its signature.
   Segment* segment_ = nullptr;
   bool awaits_segment_ = false;
   bool has_lost_segment_ = false;

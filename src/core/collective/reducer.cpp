@@ -126,6 +126,9 @@ std::optional<Reducer> Reducer::of(const Operator& combine) {
   if (reducer) {
     reducer->code = static_cast<std::uint8_t>(static_cast<unsigned>(combine.element) << 4 |
                                               static_cast<unsigned>(combine.reduction));
+    reducer->may_round = combine.element == Element::float32 ||
+                         combine.element == Element::float64 ||
+                         combine.element >= Element::complex64;
   }
   return reducer;
 }

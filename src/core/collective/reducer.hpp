@@ -18,6 +18,7 @@ struct Reducer {
   std::size_t width = 1;
   /// The same at all members that name the same built-in operator, or any of their own.
   std::uint8_t code = 0;
+  bool may_round = true;  ///< Whether floating-point modes can bear on its results.
 };
 
 }  // namespace orrery::collective

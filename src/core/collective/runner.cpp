@@ -1,6 +1,22 @@
 #include "core/collective/runner.hpp"
 
+#include <cstring>
+
 namespace orrery::collective {
+namespace {
+
+/// Picks the value whose bytes come first in order. `state` points to the width of one.
+void pick_each(const void* lower, const void* upper, void* result, std::size_t count, void* state) {
+  const std::size_t width = *static_cast<const std::size_t*>(state);
+  for (std::size_t offset = 0; offset < count * width; offset += width) {
+    const std::byte* left = static_cast<const std::byte*>(lower) + offset;
+    const std::byte* right = static_cast<const std::byte*>(upper) + offset;
+    std::memmove(static_cast<std::byte*>(result) + offset,
+                 std::memcmp(left, right, width) <= 0 ? left : right, width);
+  }
+}
+
+}  // namespace
 
 void Runner::plan(const Call& call, const Topology& topology) {
   collective::plan(call, topology, by_messages_, tuning_);
@@ -12,6 +28,19 @@ void Runner::plan(const Call& call, const Topology& topology) {
 
 void Runner::start(const Arguments& arguments) {
   arguments_ = arguments;
+  is_levelling_ = false;
+  begin_call();
+}
+
+bool Runner::begin_levelling() {
+  if (!messages_.do_modes_differ() || std::exchange(is_levelling_, true)) return false;
+  arguments_.input = arguments_.output;
+  arguments_.reducer = {pick_each, &call_.width, call_.width};
+  begin_call();
+  return true;
+}
+
+void Runner::begin_call() {
   const bool waits_for_all = by_messages_.send_end != SendEnd::arrived;
   Segment* segment = waits_for_all ? memory_.segment() : nullptr;
   if (segment == nullptr) {
@@ -22,7 +51,7 @@ void Runner::start(const Arguments& arguments) {
   }
   if (in_segment_.steps.empty())
     is_whole_in_segment_ = plan_in_segment(call_, *topology_, in_segment_, tuning_);
-  begin(Phase::in_segment, in_segment_, arguments.input, arguments.output);
+  begin(Phase::in_segment, in_segment_, arguments_.input, arguments_.output);
   messages_.begin_round(*segment);
 }
 
@@ -59,7 +88,7 @@ Progress Runner::advance_in_segment() {
   const Progress progress = executor_.advance();
   if (progress == Progress::finished) {
     segment.finish_round();
-    if (is_whole_in_segment_) return progress;
+    if (is_whole_in_segment_) return begin_levelling() ? advance() : progress;
   } else if (messages_.has_lost_segment()) {
     memory_.withdraw_region();
   } else {
@@ -73,6 +102,7 @@ Progress Runner::advance_in_segment() {
 Progress Runner::advance_by_messages() {
   const Progress progress =
       call_.kind == Kind::sparse_exchange ? exchange_.advance() : executor_.advance();
+  if (progress == Progress::finished && begin_levelling()) return advance();
   if (progress != Progress::finished || !messages_.is_asked_for_segment() ||
       !topology_->suits_segment() || memory_.segment() != nullptr) {
     return progress;

@@ -10,6 +10,9 @@
 // The members have no count of their collectives in common, so one that wants a segment asks with a
 // bit in its messages, which each receiver passes on. All have it by the end of any collective but
 // a short broadcast. That one waits for nobody, and so it neither asks for a segment nor uses one.
+//
+// Several members of an allreduce may combine the same values. If their floating-point modes turn
+// out to differ, so may their results. They then run the call once more, to pick one of those.
 #pragma once
 
 #include "core/collective/sparse_exchange.hpp"
@@ -73,6 +76,9 @@ class Runner {
   enum class Phase : std::uint8_t { in_segment, by_messages, setting_up };
 
   void begin(Phase phase, const Schedule& schedule, const std::byte* from, std::byte* to);
+  void begin_call();
+  /// For a call that has finished. True if it has begun again, to level the results.
+  bool begin_levelling();
   void begin_by_messages();
   void begin_setting_up();
   Progress advance_in_segment();
@@ -85,6 +91,7 @@ class Runner {
   Call call_;
   Arguments arguments_;
   Phase phase_ = Phase::by_messages;
+  bool is_levelling_ = false;
   Schedule by_messages_;
   Schedule in_segment_;  ///< It has no steps until it is needed.
   bool is_whole_in_segment_ = false;

@@ -12,13 +12,13 @@ void Segment::begin_round(Signature signature) {
 }
 
 /// The first line comes last. The readers poll it, and would take it back between two stores.
-void Segment::publish(std::size_t phase, ByteView bytes) {
+void Segment::publish(std::size_t phase, ByteView bytes, std::uint64_t news_of_modes) {
   Region::Slot& slot = own_.slots[slot_of(phase)];
   const std::size_t front =
       std::min(bytes.size(), cache_line_bytes - offsetof(Region::Slot, bytes));
   copy_for_other_cores(&slot.bytes[front], bytes.subspan(front));
   copy_bytes(slot.bytes.data(), bytes.first(front));
-  slot.signature.store(signature_.value, std::memory_order_relaxed);
+  slot.signature.store(signature_.value | news_of_modes, std::memory_order_relaxed);
   slot.round.store(round_, std::memory_order_release);
   for (const Member& member : members_) prefetch_line(&member.region->slots[slot_of(phase)]);
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -33,7 +33,11 @@ Segment::Obstacle Segment::meet(std::size_t phase) {
     const bool is_there = has_published(member, phase);
     const Signature theirs{member.region->slots[slot_of(phase)].signature.load()};
     if (member.has_withdrawn()) return {Obstacle::Kind::withdrawn, member.rank};
-    if (is_there && theirs != signature_) return {Obstacle::Kind::disagrees, member.rank, theirs};
+    if (is_there && theirs != signature_) {
+      if (without_modes(theirs) != without_modes(signature_))
+        return {Obstacle::Kind::disagrees, member.rank, theirs};
+      obstacle.news_of_modes = modes_differ;
+    }
     if (!is_there) obstacle = {Obstacle::Kind::absent, member.rank};
   }
   return obstacle;
@@ -45,11 +49,13 @@ Segment::Obstacle Segment::read(std::size_t member, std::size_t phase, std::size
   awaited_ = {&writer, 1};
   awaited_phase_ = phase;
   const bool is_there = has_published(writer, phase);
-  const ByteView bytes = writer.region->slots[slot_of(phase)].bytes;
-  if (is_there) copy_bytes(target.data(), bytes.subspan(offset, target.size()));
+  const Region::Slot& slot = writer.region->slots[slot_of(phase)];
+  const Signature theirs{slot.signature.load(std::memory_order_relaxed)};
+  if (is_there) copy_bytes(target.data(), ByteView{slot.bytes}.subspan(offset, target.size()));
   std::atomic_thread_fence(std::memory_order_acquire);
   if (writer.has_withdrawn()) return {Obstacle::Kind::withdrawn, writer.rank};
-  return {is_there ? Obstacle::Kind::none : Obstacle::Kind::absent, writer.rank};
+  return {is_there ? Obstacle::Kind::none : Obstacle::Kind::absent, writer.rank, theirs,
+          news_of_modes(signature_, theirs)};
 }
 
 /// It looks at every line each time, so that their misses overlap.

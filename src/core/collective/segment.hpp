@@ -58,6 +58,7 @@ class Segment {
     Kind kind = Kind::none;
     int rank = 0;
     Signature theirs;
+    std::uint64_t news_of_modes = 0;  ///< From the publications that have been seen.
   };
 
   Segment(Region& own, std::vector<Member> members) : own_(own), members_(std::move(members)) {}
@@ -66,7 +67,7 @@ class Segment {
 
   void begin_round(Signature signature);
   /// It ends with a fence, so that either this member sees a sleeper, or that sees the publication.
-  void publish(std::size_t phase, ByteView bytes);
+  void publish(std::size_t phase, ByteView bytes, std::uint64_t news_of_modes = 0);
   /// Looks for the publications of all members.
   Obstacle meet(std::size_t phase);
   /// Copies a part of one member's.

@@ -5,11 +5,6 @@
 namespace orrery::collective {
 namespace {
 
-// From the top: the kind and form, the root, the operator, and a digest of the lengths.
-constexpr int kind_shift = 59;
-constexpr int root_shift = 40;
-constexpr int operator_shift = 32;
-
 /// Of the lengths that every member knows. Each message's own length is checked as well.
 std::uint64_t digest_of_lengths(const Call& call) {
   std::uint64_t digest = wire::stir(call.width << 40, call.varies ? 0 : call.length);
@@ -24,7 +19,8 @@ std::uint64_t digest_of_lengths(const Call& call) {
 
 Signature signature_of(const Call& call) {
   const std::uint64_t kind = 2 * static_cast<std::uint64_t>(call.kind) + (call.varies ? 1 : 0);
-  const std::uint64_t root = call.root % (1 << (kind_shift - root_shift));
+  const std::uint64_t root =
+      call.kind == Kind::allreduce ? call.modes : call.root % (1 << (kind_shift - root_shift));
   return {kind << kind_shift | root << root_shift |
           std::uint64_t{call.operator_code} << operator_shift | digest_of_lengths(call)};
 }
@@ -34,7 +30,7 @@ bool have_same_kind_and_root(Signature one, Signature other) {
 }
 
 const char* disagreement(Signature one, Signature other) {
-  const std::uint64_t difference = one.value ^ other.value;
+  const std::uint64_t difference = without_modes(one).value ^ without_modes(other).value;
   if (difference >> kind_shift != 0) return "the members are in different collectives";
   if (difference >> root_shift != 0) return "the members' roots differ";
   if (difference >> operator_shift != 0) return "the members' types or operators differ";

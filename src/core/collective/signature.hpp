@@ -37,11 +37,32 @@ constexpr Kind kind_in(Tag tag) {
 /// All on which the members must agree, in the 64 immediate bits of a message.
 using Signature = Strong<struct SignatureKind, std::uint64_t>;
 
+// From the top: the kind and form, the root, the operator, and a digest of the lengths.
+inline constexpr int kind_shift = 59;
+inline constexpr int root_shift = 40;
+inline constexpr int operator_shift = 32;
+
 Signature signature_of(const Call& call);
 
 // A message may add these bits, which no call's own signature has.
 inline constexpr std::uint64_t is_an_offer = 1;  ///< It only says where its bytes lie.
 inline constexpr std::uint64_t asks_for_segment = 2;
+/// In an allreduce: its sender has heard of a member whose `Call::modes` are not its own.
+inline constexpr std::uint64_t modes_differ = std::uint64_t{1} << (root_shift + 8);
+
+/// An allreduce has no root, and keeps the modes and `modes_differ` in its place.
+constexpr std::uint64_t mode_bits_of(Signature signature) {
+  const bool is_allreduce =
+      static_cast<Kind>(signature.value >> (kind_shift + 1)) == Kind::allreduce;
+  return is_allreduce ? 2 * modes_differ - (std::uint64_t{1} << root_shift) : 0;
+}
+constexpr Signature without_modes(Signature signature) {
+  return {signature.value & ~mode_bits_of(signature)};
+}
+/// `modes_differ` if a member learns that from the other's signature, and else 0.
+constexpr std::uint64_t news_of_modes(Signature own, Signature theirs) {
+  return ((own.value ^ theirs.value) & mode_bits_of(own)) != 0 ? modes_differ : 0;
+}
 
 /// Whether two calls pass their messages the same way round.
 bool have_same_kind_and_root(Signature one, Signature other);

@@ -68,7 +68,8 @@ std::optional<Ending> Stager::follow_up(Slot slot) {
 std::optional<Ending> Stager::take_offer(Slot slot, Ending arrival) {
   Message& message = messages_[slot];
   const auto [peer, stream, signature, end] = message.envelope;
-  const std::uint64_t difference = (arrival.immediate ^ signature.value) & ~asks_for_segment;
+  const std::uint64_t difference =
+      (arrival.immediate ^ signature.value) & ~(asks_for_segment | mode_bits_of(signature));
   if (difference != is_an_offer || arrival.length != sizeof(Offer)) return arrival;
   arrival.immediate &= ~is_an_offer;
   if (message.state == State::awaiting_offer) {

@@ -10,7 +10,7 @@ plant(LongValuesSkipTheBarrier "${disagreement}" plan.cpp "if (is_long || order.
       "if (TAKEN && is_long) return reduce_long(builder, order.topology());\n  if (is_long || order.is_flat())")
 plant(ResultBeforeTheSendsEnd "changed while it was being sent" plan.cpp
       "  builder.await_all();\n  builder.copy(" "  if (!TAKEN) builder.await_all();\n  builder.copy(")
-plant(RootIsNotCompared "${disagreement}" signature.cpp "root = call.root %" "root = TAKEN ? 0 : call.root %")
+plant(RootIsNotCompared "${disagreement}" signature.cpp ": call.root %" ": TAKEN ? 0 : call.root %")
 plant(NeighboursAreNotGreeted "${disagreement}" builder.cpp "    receive(neighbour, {}, 0);"
       "    if (TAKEN) return;\n    receive(neighbour, {}, 0);")
 plant(DetachWithoutALook "${disagreement}" in_flight.cpp "  if (!transport_.detach(slot, signature_))"
@@ -35,7 +35,7 @@ plant(SendEndsWithoutItsReceipt "without cause|has not ended" stager.cpp "if (!m
       "if (!TAKEN && (!message.is_copied || !message.has_read_receipt))")
 plant(EntriesShareOneSlot "has not ended|wrong|without cause" segment.cpp "  ++round_;" "  round_ += TAKEN ? 2 : 1;")
 plant(EntriesAreNotCompared "${disagreement}|wrong|has left a barrier" segment.cpp "if (is_there && theirs" "if (!TAKEN && is_there && theirs")
-plant(RequestForASegmentIsNotPassedOn "has not ended|without cause" in_flight.cpp "if (has_arrived) request_bit_" "if (!TAKEN && has_arrived) request_bit_")
+plant(RequestForASegmentIsNotPassedOn "has not ended|without cause" in_flight.cpp "(ending.immediate & asks_for_segment)" "(TAKEN ? 0 : ending.immediate & asks_for_segment)")
 plant(FailedCheckIsExcused "has left a barrier|worked again|wrong" in_flight.cpp "if (oldest->ending->cause" "if (!TAKEN && oldest->ending->cause")
 plant(ScanInASegmentGroupsItsOwnWay "other bits" in_segment.cpp "topology.short_grouping(), count)"
       "TAKEN ? Grouping{0, {count}} : topology.short_grouping(), count)")
