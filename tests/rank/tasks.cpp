@@ -17,6 +17,7 @@ class Relay final : public Task {
     return Handles::request(Handles::state(any)->session->start(*this, {Operation::receive}));
   }
 
+  void name_buffers(absl::FunctionRef<void(ByteView)> /*visit*/) const override {}
   void advance() override {
     ++advances;
     if (is_cancelled()) return end(Cause::cancelled);

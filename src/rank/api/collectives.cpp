@@ -74,8 +74,9 @@ Request Group::start_alltoall(ConstBlocks outgoing, Blocks incoming) const {
 
 Request Group::start_sparse_exchange(std::span<const Parcel> outgoing,
                                      std::vector<ReceivedParcel>& incoming) const {
-  return start_collective(
-      state_, {.call{.kind = Kind::sparse_exchange}, .outgoing = outgoing, .incoming = &incoming});
+  return start_collective(state_, {.call{.kind = Kind::sparse_exchange},
+                                   .outgoing = outgoing,
+                                   .incoming{std::shared_ptr<void>(), &incoming}});
 }
 
 Result<> Group::barrier() const {

@@ -34,6 +34,9 @@ struct Handles {
     return group;
   }
   static GroupState& group_state(const Group& group) { return *group.state_; }
+  static const std::shared_ptr<GroupState>& shared_state(const Group& group) {
+    return group.state_;
+  }
 };
 
 }  // namespace orrery::rank

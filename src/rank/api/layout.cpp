@@ -65,25 +65,6 @@ Refusal check_access(const Group& group, Operation operation, const ListedAccess
   return operation == Operation::read ? unwritable_buffer : unreadable_data;
 }
 
-/// The first access is an empty one at the end of `remote`, which fails if any other would be out
-/// of bounds. One for each block follows.
-AccessSource blocks_of(Remote place, LayoutState::Pointer remote, ByteSpan bytes) {
-  return [place, remote = std::move(remote), bytes, has_checked = false]() mutable {
-    std::optional<ListedAccess> next;
-    const auto take = [&](std::uint64_t offset, std::uint64_t length) {
-      next = {{place.owner, place.key, place.offset + offset}, bytes.first(length)};
-      bytes = bytes.subspan(length);
-      return false;
-    };
-    if (std::exchange(has_checked, true)) {
-      std::ignore = remote->walk(remote->size() - bytes.size(), bytes.size(), take);
-    } else {
-      take(remote->high(), 0);
-    }
-    return next;
-  };
-}
-
 Request access_blocks(const Group& group, Operation operation, Remote place, const Layout& remote,
                       ByteView array, const Layout& layout) {
   Session& session = session_of(group);
@@ -100,7 +81,7 @@ Request access_blocks(const Group& group, Operation operation, Remote place, con
       return operation == Operation::read ? group.read(place, bytes) : group.write(place, bytes);
     }
     try {
-      AccessPlan plan{operation, blocks_of(place, blocks, bytes), true};
+      AccessPlan plan{operation, {{place, bytes}}, blocks};
       if (is_packed(bytes.data())) plan.hold = BindingHold(extent_of(bytes).address);
       return start_accesses(group, std::move(plan));
     } catch (const std::bad_alloc&) {
@@ -119,10 +100,7 @@ Request access_many(const Group& group, Operation operation, std::span<const Ite
       if (const Refusal refusal = check_access(group, operation, list.back()))
         return refuse(session_of(group), operation, place.owner, refusal);
     }
-    AccessSource source = [list = std::move(list), next = std::size_t{0}]() mutable {
-      return next < list.size() ? std::optional{list[next++]} : std::nullopt;
-    };
-    return start_accesses(group, {operation, std::move(source)});
+    return start_accesses(group, {operation, std::move(list)});
   } catch (const std::bad_alloc&) {
     return refuse(session_of(group), operation, no_rank, out_of_memory);
   }

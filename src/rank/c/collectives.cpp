@@ -1,13 +1,14 @@
 // orrery.h: collectives.
 #include "core/collective/reducer.hpp"
 #include "rank/c/convert.hpp"
-#include "rank/collective/group_state.hpp"
+#include "rank/collective/arguments.hpp"
 
 using namespace orrery;
 using namespace orrery::rank::c;
 
 struct orrery_parcels {
-  std::vector<ReceivedParcel> received;
+  using List = std::vector<ReceivedParcel>;
+  std::shared_ptr<List> received;
 };
 
 namespace {
@@ -49,6 +50,19 @@ BasicBlocks<Byte> blocks_of(const orrery_group* group, Void* start, std::size_t 
                             const orrery_part* parts) {
   const std::size_t count = parts != nullptr ? group->group.size() : 0;
   return {{start, length}, {reinterpret_cast<const Part*>(parts), count}};
+}
+
+/// A member that has no memory even for the handle must not leave the others waiting.
+template <typename Make>
+orrery_cause make_together(const orrery_group* group, orrery_group** made, orrery_error* error,
+                           Make make) {
+  bool has_entered = false;
+  const orrery_cause cause = report_handle(Operation::group, made, error, [&] {
+    has_entered = true;
+    return make();
+  });
+  if (!has_entered) rank::Handles::group_state(group->group).abandon_collectives();
+  return cause;
 }
 
 }  // namespace
@@ -149,17 +163,18 @@ orrery_request* orrery_start_alltoallv(const orrery_group* group, const void* ou
 }
 
 orrery_cause orrery_parcels_create(orrery_parcels** parcels, orrery_error* error) {
-  return report_handle(Operation::sparse_exchange, parcels, error,
-                       [] { return Result<std::vector<ReceivedParcel>>(); });
+  return report_handle(Operation::sparse_exchange, parcels, error, [] {
+    return Result<std::shared_ptr<orrery_parcels::List>>(std::make_shared<orrery_parcels::List>());
+  });
 }
 
 size_t orrery_parcels_count(const orrery_parcels* parcels) {
-  return parcels->received.size();
+  return parcels->received->size();
 }
 
 orrery_parcel orrery_parcels_at(const orrery_parcels* parcels, size_t index) {
-  if (index >= parcels->received.size()) return {.peer = ORRERY_NO_RANK};
-  const auto& [source, data] = parcels->received[index];
+  if (index >= parcels->received->size()) return {.peer = ORRERY_NO_RANK};
+  const auto& [source, data] = (*parcels->received)[index];
   return {source.value, data.data(), data.size()};
 }
 
@@ -184,7 +199,10 @@ orrery_request* orrery_start_sparse_exchange(const orrery_group* group,
   }
   for (const auto& [peer, data, length] : std::span{outgoing, count})
     parcels.push_back({Rank{peer}, ConstBytes{data, length}});
-  return to_c(group->group.start_sparse_exchange(parcels, incoming->received));
+  return to_c(rank::start_collective(rank::Handles::shared_state(group->group),
+                                     {.call{.kind = collective::Kind::sparse_exchange},
+                                      .outgoing = parcels,
+                                      .incoming = incoming->received}));
 }
 
 orrery_cause orrery_barrier(const orrery_group* group, orrery_error* error) {
@@ -211,11 +229,10 @@ orrery_cause orrery_allreduce(const orrery_group* group, void* values, size_t co
 
 orrery_cause orrery_group_duplicate(const orrery_group* group, orrery_group** made,
                                     orrery_error* error) {
-  return report_handle(Operation::group, made, error, [&] { return group->group.duplicate(); });
+  return make_together(group, made, error, [&] { return group->group.duplicate(); });
 }
 
 orrery_cause orrery_group_split(const orrery_group* group, int colour, int key, orrery_group** made,
                                 orrery_error* error) {
-  return report_handle(Operation::group, made, error,
-                       [&] { return group->group.split(colour, key); });
+  return make_together(group, made, error, [&] { return group->group.split(colour, key); });
 }

@@ -58,8 +58,11 @@ class Checker {
   [[nodiscard]] Use use_of_output() const {
     return call_.kind == Kind::broadcast && is_root() ? Use::read : Use::write;
   }
+  /// A collective's own copies have no guard, and the pages past a file's end have all the rights
+  /// of their mapping.
   [[nodiscard]] bool is_good(ByteView buffer, Use use) const {
-    return buffer.empty() || is_mapped(group_.session().memory_map(), buffer, use);
+    return buffer.empty() || (is_mapped(group_.session().memory_map(), buffer, use) &&
+                              is_usable(buffer.last(1), Use::read));
   }
 
   Refusal check_group() {
@@ -93,6 +96,10 @@ class Checker {
     call_.commutative = combine.commutative;
     call_.operator_code = reducer->code;
     call_.width = reducer->width;
+    if (reducer->may_round) {
+      invocation_.modes = FloatModes::of_this_thread();
+      if (call_.kind == Kind::allreduce) call_.modes = invocation_.modes->code();
+    }
     return unless(input_.size() % call_.width == 0, "the length is no whole number of elements");
   }
 

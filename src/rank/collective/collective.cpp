@@ -57,14 +57,19 @@ void Collective::prepare(const Invocation& invocation) {
   }
   slots_.begin(invocation.call.kind);
   has_result_ = false;
-  starter_ = std::this_thread::get_id();
-  ::fegetmode(&starters_modes_);
   phase_ = Phase::started;
+}
+
+void Collective::name_buffers(absl::FunctionRef<void(ByteView)> visit) const {
+  visit(invocation_.input);
+  visit(invocation_.output);
+  for (const Parcel& parcel : invocation_.outgoing) visit(parcel.data);
 }
 
 /// The group may end with this, and then destroys all that it has kept.
 void Collective::released() {
   const std::shared_ptr<GroupState> group = std::move(group_holder_);
+  invocation_.incoming.reset();
   group->schedule_cache().keep(std::unique_ptr<Collective>(this));
 }
 
@@ -74,7 +79,7 @@ void Collective::advance() {
     phase_ = Phase::queued;
   }
   if (!is_first()) {
-    if (!is_dropped()) return;
+    if (!is_dropped()) return wait_for_turn();
     group_.abandon_collectives();
     return end({.cause = Cause::cancelled, .detail = dropped});
   }
@@ -129,19 +134,15 @@ void Collective::go_on_waiting() {
   } else {
     probes_.stop();
   }
+  slots_.await_detached();
   note_awaited(slots_.needs_agent() ? Awaited::agent : Awaited::peers);
   failures_.ask_now_and_then(Rank{messages.awaited_peer()}, messages.awaits_a_send());
 }
 
-/// Members that all round, or flush to zero, in one way must get the same bits on any thread.
 Progress Collective::take_steps() {
-  if (starter_ == std::this_thread::get_id()) return runner_.advance();
-  femode_t own_modes{};
-  ::fegetmode(&own_modes);
-  ::fesetmode(&starters_modes_);
-  const Progress progress = runner_.advance();
-  ::fesetmode(&own_modes);
-  return progress;
+  if (!invocation_.modes) return runner_.advance();
+  const FloatModes::Use starters(*invocation_.modes);
+  return runner_.advance();
 }
 
 ByteSpan Collective::make_room(int from, std::size_t length) {

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <cfenv>
-
 #include "rank/collective/failure_handler.hpp"
+#include "rank/collective/float_modes.hpp"
 #include "rank/collective/group_memory.hpp"
 #include "rank/collective/operation.hpp"
 #include "rank/collective/request_slots.hpp"
@@ -16,8 +15,10 @@ struct Invocation {
   ByteView input;
   ByteSpan output;
   collective::Reducer reducer;
+  std::optional<FloatModes> modes;  ///< Unless the reducer does without them.
   std::span<const Parcel> outgoing;
-  std::vector<ReceivedParcel>* incoming = nullptr;
+  /// It owns the list only where that is behind a handle, which may be freed at any time.
+  std::shared_ptr<std::vector<ReceivedParcel>> incoming;
 };
 
 /// One member's part in one collective.
@@ -44,6 +45,7 @@ class Collective final : public CollectiveQueue::Entry, private collective::Parc
   enum class Phase : std::uint8_t { started, queued, running };
 
   void prepare(const Invocation& invocation);
+  void name_buffers(absl::FunctionRef<void(ByteView)> visit) const override;
   void advance() override;
   Task* make_way() override { return group_.queue().remove(*this); }
   bool has_news() override { return memory_.segment()->has_news(); }
@@ -64,8 +66,6 @@ class Collective final : public CollectiveQueue::Entry, private collective::Parc
   Invocation invocation_;                     ///< Its lists are not kept.
   std::vector<Parcel> outgoing_;
   std::size_t planned_size_ = 0;
-  std::thread::id starter_;
-  femode_t starters_modes_{};
   Phase phase_ = Phase::started;
   bool has_result_ = false;  ///< If so, a failure only breaks the group for later collectives.
   RequestSlots slots_{group_};

@@ -47,11 +47,12 @@ std::unique_ptr<CollectiveQueue::Line[]> CollectiveQueue::take_scratch() {
 }
 
 bool CollectiveQueue::is_in_doubt() const {
-  return std::ranges::any_of(detached(), [](const Detached& check) {
-    const RequestState& receive = *check.receive;
-    return !receive.finished() || receive.cause != Cause::none ||
-           !collective::have_same_kind_and_root({receive.completion.immediate}, check.expected);
-  });
+  return has_gap() || std::ranges::any_of(detached(), [](const Detached& check) {
+           const RequestState& receive = *check.receive;
+           return !receive.finished() || receive.cause != Cause::none ||
+                  !collective::have_same_kind_and_root({receive.completion.immediate},
+                                                       check.expected);
+         });
 }
 
 }  // namespace orrery::rank

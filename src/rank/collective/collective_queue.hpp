@@ -68,7 +68,7 @@ class CollectiveQueue {
     std::array<std::byte, cache_line_bytes> bytes;
   };
   std::unique_ptr<Line[]> take_scratch();
-  /// Whether a detached receive has not shown that its member agrees.
+  /// Whether it has a gap, or a detached receive has not shown that its member agrees.
   [[nodiscard]] bool is_in_doubt() const;
 
   const wire::Fingerprint fingerprint;

@@ -45,8 +45,11 @@ class GroupLog {
   using Queues = std::list<std::shared_ptr<CollectiveQueue>>;
   /// Takes a queue that a group lets go of, and keeps it until its detached receives have shown
   /// agreement or the group is broken, since that may be made again. After a leave, it takes none.
-  void retire(std::shared_ptr<CollectiveQueue>& queue) {
-    if (!has_left_) retired_queues_.push_front(std::move(queue));
+  /// It uses up one of the empty `places`, and so needs no memory.
+  void retire(std::shared_ptr<CollectiveQueue>& queue, Queues& places) {
+    if (has_left_) return;
+    retired_queues_.splice(retired_queues_.begin(), places, places.begin());
+    retired_queues_.front() = std::move(queue);
   }
   /// These two give retired queues. Freeing one takes the session's lock.
   Queues take_unused_queues(const wire::ClosedContexts& closed);

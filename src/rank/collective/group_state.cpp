@@ -381,6 +381,7 @@ bool GroupState::find_topology() {
   const std::vector<Whereabouts> members = whereabouts_of_members();
   collective::Topology topology(machines_of(members), self().value);
   const wire::Fingerprint fingerprint{fingerprint_of(members) >> wire::round_bits};
+  places_to_retire_.resize(queue_ ? 2 : 1);
   Session::Lock held = session_->lock();
   std::shared_ptr<CollectiveQueue> queue = session_->groups().queue_of(fingerprint, context_);
   held.unlock();
@@ -400,7 +401,7 @@ void GroupState::change_queue(std::shared_ptr<CollectiveQueue> queue) {
   GroupLog::Queues unused;
   const Session::Lock held = session_->lock();
   if (queue.use_count() == 1) scratch = queue->take_scratch();
-  found_memory_for([&] { session_->groups().retire(queue); });
+  session_->groups().retire(queue, places_to_retire_);
   unused = session_->groups().take_unused_queues(session_->closed_contexts());
 }
 

@@ -176,6 +176,7 @@ class GroupState {
   bool allows_wildcards_ = false;
   std::optional<collective::Topology> topology_;
   std::shared_ptr<CollectiveQueue> queue_;
+  GroupLog::Queues places_to_retire_;  ///< One for each queue that it holds, as a drop can't fail.
   ScheduleCache schedule_cache_;
 };
 

@@ -72,7 +72,14 @@ std::optional<collective::Detached> RequestSlots::oldest_detached() {
   const collective::Detached oldest{request->peer.value, expected, ending_of(*request),
                                     detached.size() - 1};
   if (oldest.ending) group_.queue().settle_oldest_detached();
+  has_met_detached_ = !oldest.ending;
   return oldest;
+}
+
+void RequestSlots::await_detached() {
+  const auto detached = group_.queue().detached();
+  if (std::exchange(has_met_detached_, false) && !detached.empty())
+    group_.session().wake_task_after(*detached.front().receive);
 }
 
 /// A send that has a copy of its bytes is left to end alone, as its link may be stalled.

@@ -12,7 +12,10 @@ class RequestSlots final : public collective::Transport {
 
   explicit RequestSlots(GroupState& group) : group_(group) {}
 
-  void begin(collective::Kind kind) { kind_ = kind; }
+  void begin(collective::Kind kind) {
+    kind_ = kind;
+    has_met_detached_ = false;
+  }
   [[nodiscard]] Tag tag_of(collective::Stream stream) const {
     return collective::tag_of(group_.history().fingerprint, kind_, stream);
   }
@@ -37,6 +40,8 @@ class RequestSlots final : public collective::Transport {
 
   /// Whether an unfinished message is known to go through the agent.
   [[nodiscard]] bool needs_agent();
+  /// For a collective that has to wait, perhaps for a receive that an earlier one has detached.
+  void await_detached();
 
  private:
   [[nodiscard]] bool is_beside(int peer) const;
@@ -45,6 +50,7 @@ class RequestSlots final : public collective::Transport {
   collective::Kind kind_{};
   std::vector<Request> requests_;  ///< A send that has ended may have none.
   std::vector<bool> is_with_agent_;
+  bool has_met_detached_ = false;  ///< Whether the oldest was unfinished at the last look.
 };
 
 }  // namespace orrery::rank

@@ -1,7 +1,7 @@
 // Many reads, or many writes, behind one request.
 #pragma once
 
-#include <functional>
+#include <vector>
 
 #include "rank/layout/bindings.hpp"
 
@@ -12,14 +12,11 @@ struct ListedAccess {
   ByteSpan bytes;  ///< A write only reads them.
 };
 
-/// Gives the next access, or nothing at the end. It must not throw.
-using AccessSource = std::function<std::optional<ListedAccess>()>;
-
 struct AccessPlan {
   Operation operation{};  ///< A read or a write.
-  AccessSource source;
-  /// Whether the first access has to succeed before any other is posted.
-  bool first_is_check = false;
+  std::vector<ListedAccess> items;
+  /// If there is one, it picks the bytes of the only item in the peer's region.
+  LayoutState::Pointer remote;
   BindingHold hold;  ///< For accesses whose bytes have a packed address.
 };
 

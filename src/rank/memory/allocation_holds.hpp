@@ -1,10 +1,34 @@
 // The allocations that one session's requests and regions keep from being handed out again.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "rank/memory/arena.hpp"
 #include "wire/commands.hpp"
 
 namespace orrery::rank {
+
+/// The allocations of one task's buffers. Its steps hold only what they have posted, which is too
+/// little while it waits for its turn, and between two steps.
+class TaskHolds {
+ public:
+  /// If it throws `std::bad_alloc`, it holds no more than before.
+  void add(Arena& arena, ByteView buffer) {
+    if (!arena.contains(buffer)) return;
+    if (!entries_.empty() && starts_within(entries_.back()->memory, buffer)) return;
+    entries_.emplace_back();
+    entries_.back() = arena.in_use().hold(reinterpret_cast<std::uintptr_t>(buffer.data()),
+                                          AllocationsInUse::User::request);
+    if (entries_.back() == nullptr) entries_.pop_back();
+  }
+  void clear(Arena& arena) {
+    for (auto* entry : entries_) arena.in_use().let_go(*entry, AllocationsInUse::User::request);
+    entries_.clear();
+  }
+
+ private:
+  absl::InlinedVector<AllocationsInUse::Entry*, 2> entries_;
+};
 
 /// Used under the session's lock. Other memory than the arena's is ignored.
 class AllocationHolds {
@@ -40,9 +64,8 @@ class AllocationHolds {
   using User = AllocationsInUse::User;
 
   Entry* hold(wire::Extent memory, User user) {
-    const auto start = reinterpret_cast<std::uintptr_t>(arena_.bytes().data());
-    const bool inside = memory.length > 0 && memory.address - start < arena_.bytes().size();
-    return inside ? arena_.in_use().hold(memory.address, user) : nullptr;
+    const ByteView bytes{reinterpret_cast<const std::byte*>(memory.address), memory.length};
+    return arena_.contains(bytes) ? arena_.in_use().hold(memory.address, user) : nullptr;
   }
 
   Arena& arena_;

@@ -5,7 +5,6 @@
 namespace orrery::rank {
 
 Duration BackgroundWork::run(bool was_called) {
-  constexpr Duration task_tick = 50ms;
   constexpr Duration time_to_begin_waiting = 500us;
   constexpr Duration full_ring_pause = 500us;
   // A thread that is copying chunks hardly lets go of the lock, and reads the rings itself.
@@ -16,11 +15,7 @@ Duration BackgroundWork::run(bool was_called) {
   lock_.lock_in_background();
   Lock held(lock_, std::adopt_lock);
   drain(held);
-  if (!tasks_.empty() && Clock::now() >= next_task_tick_) {
-    next_task_tick_ = Clock::now() + task_tick;
-    tasks_.wake_all();
-  }
-  progress_.advance_due_tasks(held);
+  const Duration until_task_tick = tend_tasks(held);
   // For a task that is left alone, this thread has to be woken by every message and publication.
   // But the thread that has just started one is usually about to wait, and would then lose its core
   // to each wake-up, only to be found outside a wait again.
@@ -32,9 +27,27 @@ Duration BackgroundWork::run(bool was_called) {
                 progress_.tend_polled_tasks(serves_tasks), tend_sockets(serves_tasks),
                 may_be_awaited ? time_to_begin_waiting : Duration{1h}});
   const bool has_flushed = commands_.flush();
-  if (reports_.has_input() || reports_.placer().has_work()) return {};
+  if (reports_.has_input() || reports_.placer().has_work() || tasks_.has_due()) return {};
   if (!has_flushed) return full_ring_pause;
-  return tasks_.empty() ? until_pair_tick : std::min(until_pair_tick, task_tick);
+  return tasks_.empty() ? until_pair_tick : std::min(until_pair_tick, until_task_tick);
+}
+
+/// Each idle task gets a tick now and then. Many get theirs in slices with pauses between them, so
+/// that ticks take a bounded share of the time.
+Duration BackgroundWork::tend_tasks(Lock& held) {
+  constexpr Duration task_tick = 50ms;
+  constexpr Duration pause = 2ms;
+  const bool ticks = !tasks_.empty() && Clock::now() >= next_task_tick_;
+  if (ticks) {
+    if (ticks_owed_ == 0) ticks_owed_ = tasks_.idle_count();
+    const std::size_t slice = std::min(ticks_owed_, ProgressEngine::task_batch);
+    tasks_.wake_idle(slice);
+    ticks_owed_ = std::min(ticks_owed_ - slice, tasks_.idle_count());
+  }
+  progress_.advance_due_tasks(held);
+  const Duration interval = ticks_owed_ > 0 ? pause : task_tick;
+  if (ticks) next_task_tick_ = Clock::now() + interval;
+  return interval;
 }
 
 /// It stops after a while, so that a flood starves neither the tasks nor the application's threads.

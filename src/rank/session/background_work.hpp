@@ -24,7 +24,8 @@ class BackgroundWork {
   using Lock = ProgressEngine::Lock;
 
   void drain(Lock& held);
-  // These two return how long the thread may sleep.
+  // These three return how long the thread may sleep.
+  Duration tend_tasks(Lock& held);
   Duration tend_pair_rings(bool serves_tasks);
   Duration tend_sockets(bool serves_tasks);
 
@@ -35,6 +36,7 @@ class BackgroundWork {
   ProgressEngine& progress_;
   const Waits& waits_;
   bool has_started_task_ = false;  ///< Since the last run.
+  std::size_t ticks_owed_ = 0;
   Instant next_task_tick_;
   Instant next_pair_tick_;
   Instant next_socket_tick_;

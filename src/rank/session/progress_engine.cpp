@@ -37,11 +37,6 @@ void ProgressEngine::take_reports() {
   publish_news();
 }
 
-/// For changes that don't come through the report ring. For those that do, the agent wakes them.
-void ProgressEngine::wake_sleepers() {
-  ipc::wake_rank(channel_.rank_asleep);
-}
-
 bool ProgressEngine::poll_sockets(bool is_test) {
   const Instant now = Clock::now();
   if (is_test && now < next_socket_test_.load(std::memory_order_relaxed)) return false;
@@ -104,18 +99,19 @@ void ProgressEngine::advance(Lock& held, Task& task) {
   if (Task* next = task.make_way()) tasks_.wake(*next);
   if (tasks_.empty()) channel_.has_tasks.store(0, std::memory_order_relaxed);
   sink_.take_ending(finished->request, finished->ending);
-  publish_news();
-  wake_sleepers();
 }
 
 void ProgressEngine::advance_due_tasks(Lock& held) {
   tasks_.poll();
   if (!tasks_.has_due() || tasks_.is_advancing()) return;
-  while (Task* task = tasks_.take_due()) {
+  for (std::size_t count = 0; count < task_batch; ++count) {
+    Task* task = tasks_.take_due();
+    if (task == nullptr) return;
     // The task has waited, so its next sends begin a new burst.
     end_burst();
     advance(held, *task);
   }
+  delegate_due_tasks();
 }
 
 void ProgressEngine::delegate_due_tasks() {
@@ -125,7 +121,9 @@ void ProgressEngine::delegate_due_tasks() {
 void ProgressEngine::finish_tasks(Lock& held) {
   while (!tasks_.empty()) {
     tasks_.wake_all();
-    advance_due_tasks(held);
+    do {
+      advance_due_tasks(held);
+    } while (tasks_.has_due() && !tasks_.is_advancing());
     held.unlock();
     std::this_thread::sleep_for(100us);
     held.lock();

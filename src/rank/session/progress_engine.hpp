@@ -33,6 +33,8 @@ class ProgressEngine {
 
   /// How long a transfer through a pair ring may stand still once both ends have gone to compute.
   static constexpr Duration transfer_tick = 1ms;
+  /// A thread advances no more tasks than this before it looks at its own business again.
+  static constexpr std::size_t task_batch = 256;
 
   ProgressEngine(const SessionParts& parts, TaskSink& sink)
       : channel_(parts.channel),
@@ -76,7 +78,7 @@ class ProgressEngine {
   void publish_news() {
     news_.store(news_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
-  void wake_sleepers();
+  void wake_sleepers() { ipc::wake_rank(channel_.rank_asleep); }
 
   /// Returns whether there was a record.
   bool read_sockets(Caller caller, Instant now);

@@ -194,6 +194,7 @@ void Session::refuse_messages() {
 Result<> Session::stop_receiving() {
   refuse_messages();
   if (!await_echo()) return error(Operation::leave, Cause::agent_lost);
+  await_leaving();
   return {};
 }
 
@@ -206,7 +207,8 @@ bool Session::await_echo() {
   const auto is_decided = [&] {
     const Lock again(lock_);
     has_lost_agent = phase() == Phase::orphaned || epoch() != asked_in;
-    return has_lost_agent || phase() == Phase::closed || reports_.has_heard(echo);
+    // After a farewell the agent takes no command, and the leave may be waiting for this thread.
+    return has_lost_agent || phase() != Phase::attached || reports_.has_heard(echo);
   };
   wait_until(is_decided, Deadline(forever));
   return !has_lost_agent;

@@ -143,6 +143,8 @@ class Session final : ReportSink, TaskSink {
   /// Advances the task for the first time. If it is refused, it is released at once instead. The
   /// request belongs to a handle, which must be dropped and not detached.
   RequestState& start(Task& task, const Intent& intent);
+  /// For a task's `advance`, which waits for a request that another has posted.
+  void wake_task_after(const RequestState& request);
 
   // Regions (session_regions.cpp).
 
@@ -305,9 +307,6 @@ class Session final : ReportSink, TaskSink {
   void write(const Command& command) {
     if constexpr (ForMatcher<Command>) {
       reports_.execute(command);
-      // The matcher may have finished requests that other threads wait for.
-      progress_.publish_news();
-      progress_.wake_sleepers();
       progress_.delegate_due_tasks();
     } else {
       commands_.write(bytes_of(command));
@@ -338,7 +337,7 @@ class Session final : ReportSink, TaskSink {
   }
   void take_peer_report(const wire::PeerReport& report) override;
   void foresee(const wire::PeerReport& report) override;
-  /// Every posted request ends here, once.
+  /// Every posted request ends here, once, and that wakes whoever waits for it.
   void finish(RequestState& request, Cause cause);
   void list_finished(RequestState& request);
 
@@ -353,6 +352,7 @@ class Session final : ReportSink, TaskSink {
   CommandWriter commands_{*channel_, attachment_.doorbell};
   RequestTable requests_;
   std::size_t handle_count_ = 0;
+  const RequestState* being_posted_ = nullptr;  ///< Nobody can be waiting for it yet.
   std::atomic<std::size_t> awaited_by_leave_ = 0;
   std::atomic<std::size_t> unacknowledged_steps_ = 0;
   bool disowned_ = false;

@@ -192,7 +192,8 @@ void Session::close_context(Context context, std::uint64_t value) {
   if (closed_.find(context)) return;
   // Without memory for the record, the present agent at least is told.
   found_memory_for([&] { closed_.close({context, context, value}); });
-  note_disturbance();
+  // The tasks of that context are woken by their failed steps, or else by their next tick.
+  ++disturbances_;
   if (phase() == Phase::attached) write(command);
 }
 

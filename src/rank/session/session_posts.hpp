@@ -83,7 +83,11 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
     if (!has_left) commands_.write(bytes_of(command), rides_along ? copy : ByteView{});
   } else if constexpr (is_receive<Command>) {
     if (!sightings_.empty()) sightings_.note_posted(command);
+    being_posted_ = &request;
     reports_.execute(command);
+    being_posted_ = nullptr;
+    // Only a probe that doesn't wait reads the rings, and so finishes the steps of others.
+    if (command.waits == 0) progress_.delegate_due_tasks();
     if (!request.finished() && command.waits != 0) reports_.status().note_posted(command);
   } else {
     write(command);

@@ -57,8 +57,6 @@ void Session::take_completion(const wire::CompletionReport& report) {
   const Cause cause = report.cause;
   ORRERY_INVARIANT(report.request.value < requests_.capacity());
   RequestState& request = requests_[report.request];
-  ORRERY_INVARIANT(!request.finished());
-
   request.matched = report.matched != 0;
   fill_in(request.completion, report,
           request.members != nullptr ? request.members->table.rank_of(report.peer) : request.peer);
@@ -108,6 +106,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
 }
 
 void Session::finish(RequestState& request, Cause cause) {
+  ORRERY_INVARIANT(!request.finished());
   request.cause = cause;
   if (cause != Cause::none) request.claims = false;
   courier_buffers_.end(request.id, cause, attachment_.couriers);
@@ -119,6 +118,10 @@ void Session::finish(RequestState& request, Cause cause) {
   give_back(request.copy);
   request.pending.store(false, std::memory_order_release);
   tasks_.note_finished(request.id);
+  if (&request != being_posted_) {
+    progress_.publish_news();
+    progress_.wake_sleepers();
+  }
   switch (request.owner) {
     case Owner::handle:
     case Owner::task:

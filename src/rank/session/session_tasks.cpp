@@ -4,8 +4,11 @@
 namespace orrery::rank {
 
 RequestState& Session::start(Task& task, const Intent& intent) {
+  const bool holds_buffers = found_memory_for(
+      [&] { task.name_buffers([&](ByteView buffer) { task.holds_.add(arena_, buffer); }); });
   Lock held(lock_);
-  if (const Refusal refusal = admit(intent)) {
+  if (const Refusal refusal = holds_buffers ? admit(intent) : out_of_memory) {
+    task.holds_.clear(arena_);
     RequestState& refused = create_refused(intent, refusal);
     held.unlock();
     task.released();
@@ -23,11 +26,18 @@ RequestState& Session::start(Task& task, const Intent& intent) {
   return request;
 }
 
+void Session::wake_task_after(const RequestState& request) {
+  const Lock held(lock_);
+  tasks_.adopt(request.id);
+  if (request.finished()) tasks_.note_finished(request.id);
+}
+
 void Session::take_ending(wire::RequestId id, const Task::Ending& ending) {
   RequestState& request = requests_[id];
   request.completion = ending.completion;
   request.matched = ending.matched;
   request.detail = ending.detail;
+  tasks_.task_of(id).holds_.clear(arena_);
   finish(request, ending.cause);
 }
 

@@ -6,10 +6,13 @@
 // advances it, and the progress thread does so while the application makes no call.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <optional>
 
 #include "orrery/orrery.hpp"
+#include "rank/memory/allocation_holds.hpp"
 #include "wire/commands.hpp"
 
 namespace orrery::rank {
@@ -32,12 +35,16 @@ class Task {
   Task(const Task&) = delete;
   Task& operator=(const Task&) = delete;
 
+  /// Calls `visit` with each buffer of the application's that the task may touch. The session
+  /// treats those as it does the buffer of any request, from the start until the task has finished.
+  virtual void name_buffers(absl::FunctionRef<void(ByteView)> visit) const = 0;
+
   /// Does all that can be done without waiting for a request. It must not throw. It runs without
   /// the session's lock, on one thread at a time, and the requests that it posts are its children.
   ///
-  /// It is called at the start, after a child has finished, after `Session::disturbances` has
-  /// changed, after a cancel, a drop or `make_way`, and at least every 125 ms. That goes on
-  /// after a leave or the loss of the agent, until it has called `finish`.
+  /// It is called at the start, after a child has finished, after news of a peer or the agent,
+  /// after a cancel, a drop or `make_way`, and at least every 125 ms unless thousands of tasks
+  /// wait. That goes on after a leave or the loss of the agent, until it has called `finish`.
   virtual void advance() = 0;
   /// These two are called under the session's lock, between an `advance` that has asked to be
   /// polled and the next, which follows once there is news. The second comes before no thread polls
@@ -59,6 +66,9 @@ class Task {
   void finish(const Ending& ending) { ending_ = ending; }
   /// For an `advance` that waits for shared memory to change.
   void ask_to_be_polled() { wants_polling_ = true; }
+  /// For an `advance` that waits only for another task. It is then woken by nothing but that one's
+  /// `make_way` or a cancel, so any number may wait at no cost.
+  void wait_for_turn() { waits_for_turn_ = true; }
   /// For an `advance` that doesn't finish.
   void note_awaited(Awaited awaited) { awaited_ = awaited; }
   /// Whether the request has been cancelled or dropped.
@@ -67,11 +77,13 @@ class Task {
   [[nodiscard]] bool is_dropped() const { return is_dropped_; }
 
  private:
+  friend class Session;
   friend class TaskQueue;
-  enum class State : std::uint8_t { finished, idle, polled, due, running, running_and_due };
+  enum class State : std::uint8_t { finished, queued, idle, polled, due, running, running_and_due };
 
   std::optional<Ending> ending_;
   bool wants_polling_ = false;
+  bool waits_for_turn_ = false;
   Awaited awaited_ = Awaited::unknown;
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<bool> is_dropped_ = false;
@@ -79,10 +91,10 @@ class Task {
   // These change under the session's lock.
   State state_ = State::finished;
   wire::RequestId request_;
-  Task* next_due_ = nullptr;
+  TaskHolds holds_;
+  Task* previous_ = nullptr;  ///< Among the due tasks, or among the idle and polled ones.
+  Task* next_ = nullptr;
   Task* next_polled_ = nullptr;
-  Task* previous_open_ = nullptr;
-  Task* next_open_ = nullptr;
 };
 
 }  // namespace orrery::rank

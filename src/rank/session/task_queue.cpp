@@ -14,6 +14,19 @@ thread_local Advancing advancing;
 
 }  // namespace
 
+void TaskQueue::List::push_back(Task& task) {
+  task.previous_ = std::exchange(last, &task);
+  task.next_ = nullptr;
+  (task.previous_ != nullptr ? task.previous_->next_ : first) = &task;
+  ++size;
+}
+
+void TaskQueue::List::remove(Task& task) {
+  (task.previous_ != nullptr ? task.previous_->next_ : first) = task.next_;
+  (task.next_ != nullptr ? task.next_->previous_ : last) = task.previous_;
+  --size;
+}
+
 bool TaskQueue::is_advancing() const {
   return advancing.queue == this;
 }
@@ -24,9 +37,7 @@ void TaskQueue::open(Task& task, wire::RequestId request) {
   task.is_dropped_.store(false, std::memory_order_relaxed);
   task.state_ = Task::State::running;
   task.request_ = request;
-  task.previous_open_ = nullptr;
-  task.next_open_ = std::exchange(first_open_, &task);
-  if (task.next_open_ != nullptr) task.next_open_->previous_open_ = &task;
+  ++open_count_;
   by_request_[request.value].task = &task;
   by_request_[request.value].is_open = true;
 }
@@ -51,16 +62,22 @@ void TaskQueue::cancel(Task& task, bool is_dropped) {
 void TaskQueue::wake(Task& task) {
   if (task.state_ == Task::State::running) task.state_ = Task::State::running_and_due;
   if (task.state_ == Task::State::polled) stop_polling(task);
-  if (task.state_ != Task::State::idle) return;
+  if (task.state_ == Task::State::idle) {
+    idle_.remove(task);
+  } else if (task.state_ != Task::State::queued) {
+    return;
+  }
   task.state_ = Task::State::due;
-  task.next_due_ = nullptr;
-  (first_due_ == nullptr ? first_due_ : last_due_->next_due_) = &task;
-  last_due_ = &task;
+  due_.push_back(task);
   has_due_.store(true, std::memory_order_relaxed);
 }
 
 void TaskQueue::wake_all() {
-  for (Task* task = first_open_; task != nullptr; task = task->next_open_) wake(*task);
+  wake_idle(idle_.size);
+}
+
+void TaskQueue::wake_idle(std::size_t count) {
+  for (; count > 0 && idle_.first != nullptr; --count) wake(*idle_.first);
 }
 
 void TaskQueue::poll() {
@@ -86,10 +103,10 @@ void TaskQueue::stop_polling(Task& task) {
 }
 
 Task* TaskQueue::take_due() {
-  Task* task = first_due_;
+  Task* task = due_.first;
   if (task == nullptr) return nullptr;
-  first_due_ = task->next_due_;
-  has_due_.store(first_due_ != nullptr, std::memory_order_relaxed);
+  due_.remove(*task);
+  has_due_.store(due_.first != nullptr, std::memory_order_relaxed);
   task->state_ = Task::State::running;
   return task;
 }
@@ -102,9 +119,13 @@ void TaskQueue::advance(Task& task) const {
 
 std::optional<TaskQueue::Finished> TaskQueue::put_down(Task& task) {
   const bool wants_polling = std::exchange(task.wants_polling_, false);
+  const bool waits_for_turn = std::exchange(task.waits_for_turn_, false);
   awaited_.store(std::exchange(task.awaited_, {}), std::memory_order_relaxed);
   if (!task.ending_) {
-    if (std::exchange(task.state_, Task::State::idle) == Task::State::running_and_due) {
+    const bool is_due = task.state_ == Task::State::running_and_due;
+    task.state_ = waits_for_turn ? Task::State::queued : Task::State::idle;
+    if (!waits_for_turn) idle_.push_back(task);
+    if (is_due) {
       wake(task);
     } else if (wants_polling) {
       task.state_ = Task::State::polled;
@@ -115,9 +136,7 @@ std::optional<TaskQueue::Finished> TaskQueue::put_down(Task& task) {
   }
   task.state_ = Task::State::finished;
   by_request_[task.request_.value].is_open = false;
-  (task.previous_open_ != nullptr ? task.previous_open_->next_open_ : first_open_) =
-      task.next_open_;
-  if (task.next_open_ != nullptr) task.next_open_->previous_open_ = task.previous_open_;
+  --open_count_;
   return Finished{task.request_, *task.ending_};
 }
 

@@ -20,7 +20,7 @@ class TaskQueue {
   [[nodiscard]] bool has_due() const { return has_due_.load(std::memory_order_relaxed); }
   /// Whether the calling thread is within `advance` for a task of this queue.
   [[nodiscard]] bool is_advancing() const;
-  [[nodiscard]] bool empty() const { return first_open_ == nullptr; }
+  [[nodiscard]] bool empty() const { return open_count_ == 0; }
 
   /// The task is running, and the caller advances it.
   void open(Task& task, wire::RequestId request);
@@ -34,10 +34,17 @@ class TaskQueue {
   void note_finished(wire::RequestId request) {
     if (!empty()) wake_parent_of(request);
   }
+  /// Makes the request a child of the task that the calling thread advances, if any.
+  void adopt(wire::RequestId child);
+
   void cancel(Task& task, bool is_dropped);
   /// It does nothing to a task that has finished.
   void wake(Task& task);
+  /// Those that wait for their turn sleep on.
   void wake_all();
+  [[nodiscard]] std::size_t idle_count() const { return idle_.size; }
+  /// Wakes as many of those that have been idle for longest.
+  void wake_idle(std::size_t count);
   /// Wakes the polled tasks that have news.
   void poll();
   /// For a thread that is about to sleep. False if it must look again instead.
@@ -64,17 +71,25 @@ class TaskQueue {
     wire::RequestId parent;
   };
 
+  struct List {
+    void push_back(Task& task);
+    void remove(Task& task);
+
+    Task* first = nullptr;
+    Task* last = nullptr;
+    std::size_t size = 0;
+  };
+
   void stop_polling(Task& task);
-  void adopt(wire::RequestId child);
   void wake_parent_of(wire::RequestId child);
 
   std::atomic<bool> has_due_ = false;
   std::atomic<bool> has_polled_ = false;
   std::atomic<Task::Awaited> awaited_{};
   Task* first_polled_ = nullptr;
-  Task* first_open_ = nullptr;
-  Task* first_due_ = nullptr;
-  Task* last_due_ = nullptr;
+  List idle_;  ///< With the polled ones.
+  List due_;
+  std::size_t open_count_ = 0;
   std::vector<Entry> by_request_;
 };
 

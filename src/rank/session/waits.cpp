@@ -146,7 +146,7 @@ void Waits::end_batching() {
 }
 
 /// Every report is either drained here, or written after the word was set, and then the agent
-/// wakes all sleepers. So a call that drains another's completion has nobody to wake. Each
+/// wakes all sleepers, as `Session::finish` does for a request that ends in any other way. Each
 /// sleeper sets a value of its own, or it could sleep through a wake-up that a second sleeper has
 /// hidden by setting the word again.
 void Waits::sleep_unless(const std::function<bool()>& holds, Duration nap, bool may_yield) {
