@@ -163,13 +163,32 @@ foreach(case OfADeadRank BeingFreed ArenaIsMappedOnce)
   set_tests_properties(conformance.large_allocation.${case} PROPERTIES RUN_SERIAL ON)
 endforeach()
 
-add_executable(rank_short_of_memory short_of_memory.cpp)
+add_executable(rank_short_of_memory short_of_memory.cpp scarce_heap.cpp)
+target_include_directories(rank_short_of_memory PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(rank_short_of_memory PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                       ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(rank_short_of_memory PRIVATE orrery)
 add_test(NAME short_of_memory COMMAND orrery_command run --bind none ${network} --on-failure continue --
                                       $<TARGET_FILE:rank_short_of_memory>)
 set_tests_properties(short_of_memory PROPERTIES LABELS rank TIMEOUT 120)
+
+# Every kind of request against every event.
+add_executable(rank_requests requests/events.cpp requests/kinds.cpp conformance/harness.cpp scarce_heap.cpp)
+set_target_properties(rank_requests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_include_directories(rank_requests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(rank_requests PRIVATE orrery GTest::gmock Threads::Threads)
+foreach(machines 1 2)
+  math(EXPR ranks "2 / ${machines}")
+  foreach(part EveryRequest EveryStarvedRequest FaultOfEveryRequest.LostPeer FaultOfEveryRequest.ReplacedAgent)
+    # The launcher goes on after a failure, so the harness's words decide.
+    add_test(NAME requests.${machines}.${part}
+             COMMAND orrery_command run --bind none --machines ${machines} --ranks-per-machine ${ranks}
+                     --on-failure continue -- $<TARGET_FILE:rank_requests> --gtest_filter=${part}*)
+    set_tests_properties(requests.${machines}.${part}
+                         PROPERTIES LABELS rank TIMEOUT 300 PASS_REGULAR_EXPRESSION PASSED
+                                    FAIL_REGULAR_EXPRESSION "rank [01] failed [A-Z]|Sanitizer|runtime error|by SIG[^K]")
+  endforeach()
+endforeach()
 
 # It calls what the library doesn't export. A restart after a failed check must not pass for success.
 add_executable(rank_late_step late_step.cpp)
