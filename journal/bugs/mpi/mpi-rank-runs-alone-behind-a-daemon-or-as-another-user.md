@@ -1,13 +1,20 @@
-# An MPI rank can run alone behind a daemon, or as another user
+# An MPI rank ran alone behind a daemon, or in an interpreter of another user
 
-**Open, with no fix left to try.** It is what the [search for singletons](../../finding-singletons.md) can't see, and was found by its author.
+**How it showed.** If a daemon started the program for a rank, or Python loaded MPICH as another user, each rank ran as a world of one, and the job ended with 0.
 
-| The search misses | Because | What was tried |
-|---|---|---|
-| A process that a daemon starts for the rank, as behind `docker run` or `ssh` | It inherits nothing from the job, and may be on another host. | A wider search killed an unrelated program, and stopped a sound job. |
-| Another user's process, or a setgid one, whose command doesn't lead to a file with MPI in it, as with Python and mpi4py, or a program that only that user can find or read. Open MPI 4 is still found, by its daemon. | The kernel hides its libraries and its memory. | Doing without the file stopped a program that only uses hwloc. seccomp and `ptrace` keep the wrapper from changing the user. Preloaded and audit libraries and `perf_event_open` end at it. |
-| A process that lives and ends while both the launcher and `singleton-watch` are stopped, and the rank is not | Nobody looks. Ctrl-Z and a frozen machine stop the rank too, and are safe. | All evidence that outlasts the process also blamed sound jobs, and each way to hold the process broke some. |
+**Found by.** The author of the search, a model.
 
-A program that itself links MPI or Orrery is not searched, as it has no wrapper. If it clears its own environment before `MPI_Init`, it has asked to be a singleton.
+**Cause.** The [search](../../finding-singletons.md) looked only below the launcher. Of another user's process it judged only the file, which for Python has no MPI.
 
-**Test.** `tests/cases/mpi/mpi-rank-runs-alone-behind-a-daemon-or-as-another-user` shows the first two.
+**Why the checks missed it.** It was an open case. A search of the whole host had stopped an unrelated program, and blaming every use of hwloc had stopped a sound one.
+
+**Fix.** Each of those now has a second sign.
+
+- A process outside the job counts if its output is a pipe that a rank holds, other than the launcher's own three. It is never killed. The job fails only if that rank ends without `MPI_Init`, so a serial tool may still feed an MPI job.
+- Another user's process counts if it has loaded the topology and has UCX's thread `async`. The names of threads are public. `strace` showed both signs in `MPI_Init` of MPICH 4 and 5, neither before it, and only the first for hwloc alone.
+
+Watching MPI's libraries with inotify was argued against, since any other job on the host would set that off. [A daemon that relays the output](mpi-rank-runs-alone-behind-a-daemon-that-relays.md) is still missed.
+
+**Cost.** While a script's ranks have not called `MPI_Init`, the watcher uses up to an eighth of a core for a second after anybody on the host has read the topology. A job without MPI fails if a rank opens a named pipe that a serial MPI program writes its output to. So does another user's program that uses both hwloc and UCX.
+
+**Test.** The case of this name. `mpi-rank-runs-alone-as-another-user-in-another-folder` has the sound pipelines.

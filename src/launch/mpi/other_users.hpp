@@ -1,9 +1,9 @@
 // Finds singletons among the processes that a wrapper such as `sudo` has given to another user.
 //
 // Their memory and environment can't be read. But the launcher serves no other user, so any
-// MPI_Init there is cut off from the job. The public sign of that call is that hwloc opens
-// /proc/PID/cpuset. The kernel makes a file of /proc when it is first named, which shows an
-// earlier opening, and inotify shows a later one.
+// MPI_Init there is cut off from the job. The public sign of that call is that the process
+// loads the topology. Other programs do so too, so either its file must have an MPI, or it must
+// have the threads of one. Those give away an interpreter, and a program whose file can't be read.
 //
 // A setgid program is as unreadable, but keeps the user and may join the job. It is known for a
 // singleton only once it has ended without doing so.
@@ -12,6 +12,7 @@
 #include <map>
 
 #include "launch/mpi/static_mpi.hpp"
+#include "launch/mpi/topology_readers.hpp"
 
 namespace orrery::launch {
 
@@ -27,14 +28,12 @@ class OtherUsers {
     [[nodiscard]] Ancestry with(const ProcessView& process) const;
   };
 
-  OtherUsers(const Descriptor& inotify, StaticMpi& static_mpi)
-      : inotify_(inotify), static_mpi_(static_mpi) {}
+  OtherUsers(TopologyReaders& topology_readers, StaticMpi& static_mpi)
+      : topology_readers_(topology_readers), static_mpi_(static_mpi) {}
 
   /// Says why the process can't reach the launcher, if it is a singleton.
   std::optional<std::string> explain_singleton(const ProcessView& process,
                                                const Ancestry& ancestry);
-  /// Takes an event of inotify.
-  void on_opened(int watch);
 
   /// A process of the job's user that has begun MPI_Init. It ran alone unless its rank has called.
   struct Doubt {
@@ -46,14 +45,15 @@ class OtherUsers {
 
  private:
   struct Suspect {
-    int watch = -1;
-    bool has_opened_cpuset = false;  ///< Since its program was last looked at.
+    int loads = 0;  ///< Of the topology, when its program was last looked at.
+    bool has_mpi = false;
+    bool is_unreadable = false;
     std::optional<Doubt> doubt;
   };
 
   bool has_mpi(const std::filesystem::path& program);
 
-  const Descriptor& inotify_;
+  TopologyReaders& topology_readers_;
   StaticMpi& static_mpi_;
   std::map<pid_t, Suspect> suspects_;
 };

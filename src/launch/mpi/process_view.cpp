@@ -2,9 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <sstream>
+
+#include "base/settings.hpp"
 
 namespace orrery::launch {
 
@@ -37,7 +41,21 @@ std::vector<MapEntry> read_map(const fs::path& path) {
   return entries;
 }
 
+std::vector<int> numbers_in(const fs::path& folder) {
+  std::vector<int> numbers;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    if (const auto number = parse_count(entry->path().filename().native()))
+      numbers.push_back(static_cast<int>(*number));
+  }
+  return numbers;
+}
+
 }  // namespace
+
+std::vector<pid_t> ProcessView::all_on_this_host() {
+  return numbers_in("/proc");
+}
 
 ProcessView::ProcessView(pid_t process) : id_(process), folder_(fmt::format("/proc/{}", process)) {}
 
@@ -52,6 +70,13 @@ std::vector<std::string> ProcessView::command() const {
   std::ifstream file(folder_ / "cmdline");
   for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
   return words;
+}
+
+std::vector<std::string> ProcessView::thread_names() const {
+  std::vector<std::string> names;
+  for (const pid_t thread : numbers_in(folder_ / "task"))
+    names.push_back(ProcessView(thread).name());
+  return names;
 }
 
 bool ProcessView::is_of_another_user() const {
@@ -114,6 +139,22 @@ bool ProcessView::is_in_another_network() const {
   std::error_code error;
   const fs::path its_own = fs::read_symlink(folder_ / "ns/net", error);
   return !error && its_own != fs::read_symlink("/proc/self/ns/net", error);
+}
+
+/// It asks no file server, which might never answer.
+ProcessView::OpenFile ProcessView::open_file(int descriptor) const {
+  const std::string path = fmt::format("{}/fd/{}", folder_.native(), descriptor);
+  struct statx file {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) != 0)
+    return {};
+  return {makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino,
+          static_cast<mode_t>(file.stx_mode & S_IFMT)};
+}
+
+std::vector<ProcessView::OpenFile> ProcessView::open_files() const {
+  std::vector<OpenFile> files;
+  for (const int descriptor : numbers_in(folder_ / "fd")) files.push_back(open_file(descriptor));
+  return files;
 }
 
 std::optional<Environment> ProcessView::first_environment() const {

@@ -18,13 +18,26 @@ class ProcessView {
     std::uint64_t address = 0;   ///< Of the file's first byte.
   };
 
+  /// What a descriptor leads to.
+  struct OpenFile {
+    dev_t device = 0;
+    std::uint64_t inode = 0;
+    mode_t type = 0;  ///< Such as S_IFIFO. It is 0 for a closed descriptor.
+
+    friend auto operator<=>(const OpenFile&, const OpenFile&) = default;
+  };
+
+  static std::vector<pid_t> all_on_this_host();
+
   explicit ProcessView(pid_t process);
 
   // Anybody may read these.
   [[nodiscard]] pid_t id() const { return id_; }
   /// As in process lists, and so cut to 15 characters.
   [[nodiscard]] std::string name() const;
+  [[nodiscard]] bool has_ended() const { return name().empty(); }
   [[nodiscard]] std::vector<std::string> command() const;
+  [[nodiscard]] std::vector<std::string> thread_names() const;
   [[nodiscard]] bool is_of_another_user() const;
   /// Whether this process may read all that follows.
   [[nodiscard]] bool may_be_inspected() const;
@@ -38,6 +51,8 @@ class ProcessView {
   /// Returns fewer bytes, or none, if the rest is not mapped.
   [[nodiscard]] std::string read(std::uint64_t address, std::uint64_t length) const;
   [[nodiscard]] bool is_in_another_network() const;
+  [[nodiscard]] OpenFile open_file(int descriptor) const;
+  [[nodiscard]] std::vector<OpenFile> open_files() const;
 
   /// What the process was started with. Returns nothing if it has overwritten that, as
   /// `setproctitle` does.

@@ -1,11 +1,14 @@
 #include "launch/mpi/singleton_search.hpp"
 
 #include <sys/inotify.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
 
+#include "base/threads.hpp"
 #include "launch/descendants.hpp"
 #include "launch/mpi/singleton.hpp"
 
@@ -15,12 +18,15 @@ namespace {
 constexpr const char* topology_folder = "/sys/devices/system/cpu/cpu0/topology";
 constexpr Duration shortest_pause = 1ms;
 constexpr Duration longest_pause = 4s;
+/// The whole host is searched only for this long after somebody has read the topology, and with
+/// this part of one core.
+constexpr Duration time_to_look_outside = 1s;
+constexpr int share_to_look_outside = 8;
 
-/// What this thread has used.
-Duration processor_time() {
-  timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+/// Open MPI's own tool takes the first steps of MPI_Init, but never joins a job.
+bool is_harmless(const ProcessView& process) {
+  const std::string name = process.name();
+  return name == "orrery-agent" || name == "ompi_info";
 }
 
 }  // namespace
@@ -41,6 +47,13 @@ void SingletonSearch::judge_ended() {
   }
 }
 
+void SingletonSearch::conclude() {
+  judge_ended();
+  for (const auto& [child, reason] : std::exchange(outside_singletons_, {})) {
+    if (!host_.is_exempt(child)) host_.found(reason);
+  }
+}
+
 void SingletonSearch::stop() {
   ++timer_;
   loop_.forget(inotify_);
@@ -53,8 +66,9 @@ void SingletonSearch::on_inotify() {
   inotify_event event{};
   for (std::size_t at = 0; std::cmp_less(at, length); at += sizeof(event) + event.len) {
     std::memcpy(&event, &events[at], sizeof(event));
-    if ((event.mask & IN_OPEN) != 0) other_users_.on_opened(event.wd);
+    if ((event.mask & IN_OPEN) != 0) topology_readers_.on_opened(event.wd);
   }
+  if (length > 0) latest_event_ = Clock::now();
   if (length > 0 && pause_ > least_pause_) search_after(least_pause_);
 }
 
@@ -66,27 +80,31 @@ void SingletonSearch::search_after(Duration pause) {
 }
 
 void SingletonSearch::search() {
-  const Duration used_before = processor_time();
+  const Duration used_before = thread_cpu_time();
   const std::uint64_t timer = timer_;
+  Owners members;
   for (const pid_t child : children_of(host_.launcher)) {
-    if (child != ::getpid() && !host_.is_exempt(child)) search_below(child);
+    if (child != ::getpid() && !host_.is_exempt(child)) search_below(child, members);
   }
+  topology_readers_.forget_ended();
   judge_ended();
   if (timer != timer_) return;  // The host has stopped the search.
-  least_pause_ = std::max(shortest_pause, 2 * (processor_time() - used_before));
+  least_pause_ = std::max(shortest_pause, 2 * (thread_cpu_time() - used_before));
   search_after(std::max(least_pause_, std::min(pause_ + pause_ / 4, longest_pause)));
+  search_outside(members);
 }
 
-void SingletonSearch::search_below(pid_t child) {
-  std::vector<std::pair<pid_t, OtherUsers::Ancestry>> pending{{child, {host_.launcher}}};
+void SingletonSearch::search_below(pid_t child, Owners& members) {
+  std::vector<std::pair<pid_t, OtherUsers::Ancestry>> pending{
+      {child, {.group = child, .last_inspectable = host_.launcher}}};
   while (!pending.empty()) {
     const auto [id, ancestry] = pending.back();
     pending.pop_back();
+    members[id] = child;
     const ProcessView process(id);
-    // Open MPI's own tool takes the first steps of MPI_Init, but never joins a job.
-    if (const auto name = process.name(); name == "orrery-agent" || name == "ompi_info") continue;
+    if (is_harmless(process)) continue;
     const auto reason = process.may_be_inspected()
-                            ? explain_singleton(process, host_.job, static_mpi_)
+                            ? explain(process)
                             : other_users_.explain_singleton(process, ancestry);
     // Its rank may have called MPI_Init since this search began.
     if (reason && !host_.is_exempt(child)) {
@@ -96,6 +114,33 @@ void SingletonSearch::search_below(pid_t child) {
     }
     for (const pid_t next : children_of(id)) pending.emplace_back(next, ancestry.with(process));
   }
+}
+
+/// These processes are not the job's, so none is killed.
+void SingletonSearch::search_outside(const Owners& members) {
+  const Instant now = Clock::now();
+  if (inotify_ && now >= next_look_outside_ &&
+      next_look_outside_ < latest_event_ + time_to_look_outside) {
+    const Duration used_before = thread_cpu_time();
+    outsiders_ = find_outsiders(host_.launcher, members);
+    next_look_outside_ = now + share_to_look_outside * (thread_cpu_time() - used_before);
+  }
+  std::erase_if(outsiders_, [](const auto& entry) { return ProcessView(entry.first).has_ended(); });
+  for (const auto& [id, child] : outsiders_) {
+    const ProcessView process(id);
+    if (outside_singletons_.contains(child) || is_harmless(process)) continue;
+    if (const auto reason = explain(process)) outside_singletons_[child] = *reason;
+  }
+}
+
+/// The tool interface sets MPICH's variables as MPI_Init does, but does none of these things.
+std::optional<std::string> SingletonSearch::explain(const ProcessView& process) {
+  auto reason = explain_singleton(process, host_.job, static_mpi_);
+  const bool is_in_earnest = reason && (topology_readers_.loads_by(process.id()) > 0 ||
+                                        process.thread_names().size() > 1 ||
+                                        std::ranges::count(process.open_files(), mode_t{S_IFSOCK},
+                                                           &ProcessView::OpenFile::type) > 0);
+  return is_in_earnest ? reason : std::nullopt;
 }
 
 }  // namespace orrery::launch

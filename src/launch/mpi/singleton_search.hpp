@@ -7,6 +7,7 @@
 
 #include "launch/event_loop.hpp"
 #include "launch/mpi/other_users.hpp"
+#include "launch/mpi/outsiders.hpp"
 #include "launch/mpi/static_mpi.hpp"
 
 namespace orrery::launch {
@@ -26,21 +27,30 @@ class SingletonSearch {
   SingletonSearch(EventLoop& loop, Host host);
   SingletonSearch(const SingletonSearch&) = delete;
 
-  /// Reports the singletons that only their end gives away. Each search does that too.
-  void judge_ended();
+  /// Reports the singletons that only the end of their rank gives away.
+  void conclude();
   void stop();
 
  private:
   void on_inotify();
   void search_after(Duration pause);
   void search();
-  void search_below(pid_t child);
+  void search_below(pid_t child, Owners& members);
+  void search_outside(const Owners& members);
+  std::optional<std::string> explain(const ProcessView& process);
+  void judge_ended();
 
   EventLoop& loop_;
   Host host_;
   Descriptor inotify_;
   StaticMpi static_mpi_;
-  OtherUsers other_users_{inotify_, static_mpi_};
+  TopologyReaders topology_readers_{inotify_};
+  OtherUsers other_users_{topology_readers_, static_mpi_};
+  Owners outsiders_;
+  /// By the launcher's child. Each was a mere tool if that rank calls MPI_Init after all.
+  std::map<pid_t, std::string> outside_singletons_;
+  Instant latest_event_ = Clock::now();
+  Instant next_look_outside_;
   Duration least_pause_;     ///< It keeps the searches to a third of one core.
   Duration pause_{};         ///< What the timer was last set to.
   std::uint64_t timer_ = 0;  ///< The number of the only timer that counts.

@@ -63,7 +63,7 @@ int watch(pid_t launcher, bool with_inotify, const Descriptor& orders, Descripto
   loop.watch(orders, take_orders);
   SingletonSearch search(loop, {launcher, job.data(), with_inotify, is_exempt, found});
   loop.run_until([&] { return dismissed; });
-  search.judge_ended();
+  search.conclude();
   // The launcher waits for this, and closing an instance of inotify takes milliseconds.
   findings = {};
   search.stop();
@@ -138,7 +138,7 @@ void SingletonWatch::on_pause(const Pause& pause) const {
 void SingletonWatch::finish() {
   if (std::exchange(finished_, true)) return;
   if (own_search_) {
-    own_search_->judge_ended();
+    own_search_->conclude();
     own_search_->stop();
   }
   watcher_.orders = {};
