@@ -31,6 +31,7 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
 ssize_t Endpoint::inject(const Group& group, Rank to, Tag tag, ConstBytes data,
                          SendOptions options) {
   end_hopeless_receives();
+  peers_->check_injections();
   if (peers_->is_in_doubt(to)) [[unlikely]] {
     return -FI_EAGAIN;
   }

@@ -106,6 +106,7 @@ bool Peers::take_answer(Question& question) {
   const Rank rank = question.rank;
   members_[rank.value].in_doubt = false;
   const auto answer = question.request.wait();
+  if (!answer) note_departure(answer.error());
   if (answer || answer.error().cause != Cause::peer_unreachable) return false;
   // A loss that the agent here has seen is told in the usual way.
   if (loss_of(rank) != Cause::none) return false;
@@ -137,7 +138,25 @@ void Peers::remove(fi_addr_t position) {
                         : static_cast<fi_addr_t>(std::ranges::find(ranks_, rank) - ranks_.begin());
 }
 
+void Peers::note_departure(const Error& failure) {
+  if (failure.cause != Cause::peer_left || failure.peer.value < 0 ||
+      failure.peer.value >= std::ssize(members_))
+    return;
+  Cause& loss = members_[failure.peer.value].loss;
+  if (loss == Cause::none) loss = Cause::peer_left;
+}
+
+void Peers::check_injections() {
+  const Instant now = Clock::now();
+  if (now < next_check_) return;
+  next_check_ = now + 1ms;
+  Result<> flushed = endpoint_.flush(0s);
+  for (; !flushed && flushed.error().cause == Cause::peer_left; flushed = endpoint_.flush(0s))
+    note_departure(flushed.error());
+}
+
 void Peers::acknowledge(const Error& failure, bool wildcard) {
+  note_departure(failure);
   if (!is_loss_of_peer(failure.cause)) return;
   take_events();
   std::erase_if(untold_, [&](const Error& loss) { return wildcard || loss.peer == failure.peer; });

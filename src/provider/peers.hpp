@@ -17,6 +17,7 @@
 #include <map>
 #include <vector>
 
+#include "base/time.hpp"
 #include "orrery/orrery.hpp"
 
 namespace orrery::provider {
@@ -55,6 +56,8 @@ class Peers {
   void take_events() {
     while (const auto event = endpoint_.next_event()) take(*event);
   }
+  /// No event tells that a member has left, so this learns it from the fate of earlier injections.
+  void check_injections();
   /// Why the member was lost, by all that the agent has reported so far.
   Cause loss_of(Rank rank) {
     take_events();
@@ -104,6 +107,7 @@ class Peers {
   void ask_resumed_members();
   void ask_remaining_members();
   bool take_answer(Question& question);
+  void note_departure(const Error& failure);
   void take(const PeerEvent& event);
   void take_return(const PeerEvent& event);
   /// False if the loss is not of a member.
@@ -121,6 +125,7 @@ class Peers {
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.
   std::vector<PeerEvent> resumed_strangers_;
   std::vector<Question> questions_;
+  Instant next_check_;  ///< Of injections.
   bool asks_all_ = false;
   Rank next_to_ask_{0};  ///< For `ask_all`.
 };

@@ -2,6 +2,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
 #include "bootstrap/agent_process.hpp"
 #include "provider/party.hpp"
@@ -104,6 +105,24 @@ TEST_F(Loss, CountsForAnAddressInsertedAfterwards) {
   ASSERT_EQ(witness.next().err, FI_ECONNRESET);
   for (int round = 0; round < 2; ++round) expect_wildcards_to_work();
   EXPECT_EQ(fi_tinject(party, nullptr, 0, party.meet(victim.name), 0), -FI_ECONNRESET);
+}
+
+TEST(Departure, IsToldToAPeerThatOnlyInjects) {
+  const Party sender;
+  std::optional<Party> receiver(std::in_place);
+  const fi_addr_t to = sender.meet(receiver->name());
+  must(fi_trecv(*receiver, nullptr, 0, {}, receiver->meet(sender.name()), 0, 0, {}));
+  must(fi_tinject(sender, nullptr, 0, to, 0));
+  ASSERT_EQ(receiver->next().err, 0);
+  receiver.reset();
+
+  ssize_t result = 0;
+  for (int count = 0; result == 0 && count < 2000; ++count) {
+    std::this_thread::sleep_for(10ms);
+    result = fi_tinject(sender, nullptr, 0, to, 0);
+  }
+  EXPECT_EQ(result, -FI_ESHUTDOWN);
+  EXPECT_EQ(fi_inject(sender, nullptr, 0, to), -FI_ESHUTDOWN);
 }
 
 }  // namespace
