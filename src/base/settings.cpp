@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <vector>
 
+#include "base/classic_text.hpp"
 #include "base/lasting.hpp"
 #include "base/spelling.hpp"
 
@@ -31,8 +32,7 @@ std::string respell_count(std::string_view text) {
   const std::size_t digits = text.find_first_not_of("0123456789");
   const std::size_t unit = text.find_first_not_of(' ', digits);
   if (unit == std::string_view::npos) return "";
-  const std::string count =
-      std::string(text.substr(0, digits)) + static_cast<char>(std::toupper(text[unit]));
+  const std::string count = std::string(text.substr(0, digits)) + upper_case(text[unit]);
   return parse_count(count) ? fmt::format("; did you mean {}?", count) : "";
 }
 
@@ -139,7 +139,7 @@ std::span<const SettingDescription> setting_descriptions() {
 
 std::string SettingDescription::variable() const {
   std::string result = "ORRERY_";
-  for (const char letter : name) result += static_cast<char>(std::toupper(letter));
+  for (const char letter : name) result += upper_case(letter);
   return result;
 }
 

@@ -1,7 +1,8 @@
 #include "base/spelling.hpp"
 
 #include <algorithm>
-#include <cctype>
+
+#include "base/classic_text.hpp"
 
 namespace orrery {
 namespace {
@@ -12,7 +13,7 @@ constexpr std::size_t shortest_abbreviation = 4;
 std::string plain(std::string_view word) {
   std::string result(word);
   std::ranges::transform(result, result.begin(), [](unsigned char letter) {
-    return letter == '-' ? '_' : static_cast<char>(std::tolower(letter));
+    return letter == '-' ? '_' : lower_case(letter);
   });
   result.erase(0, result.find_first_not_of('_'));
   const std::string_view prefix = "orrery_";

@@ -1,9 +1,9 @@
 #include "bootstrap/phrase.hpp"
 
 #include <algorithm>
-#include <cctype>
 #include <set>
 
+#include "base/classic_text.hpp"
 #include "base/secret.hpp"
 #include "bootstrap/environment.hpp"
 
@@ -25,8 +25,8 @@ bool spells_a_placeholder(std::string_view phrase) {
                                     "orrerysecret", "password",  "placeholder", "replaceme",
                                     "secret",       "thesecret", "yoursecret",  "yoursecrethere"};
   std::string letters;
-  for (const unsigned char character : phrase) {
-    if (std::isalpha(character) != 0) letters += static_cast<char>(std::tolower(character));
+  for (const char character : phrase) {
+    if (std::isalpha(character, std::locale::classic())) letters += lower_case(character);
   }
   return std::ranges::count(words, letters) > 0;
 }

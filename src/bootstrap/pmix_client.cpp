@@ -7,6 +7,7 @@
 #include <future>
 #include <sstream>
 
+#include "base/classic_text.hpp"
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "bootstrap/outside_job.hpp"
@@ -70,7 +71,7 @@ class Session {
   Outcome<std::vector<pmix_rank_t>> local_ranks() {
     return get(PMIX_RANK_WILDCARD, PMIX_LOCAL_PEERS, PMIX_STRING, [](const pmix_value_t& value) {
       std::vector<pmix_rank_t> ranks;
-      std::istringstream list(value.data.string);
+      std::istringstream list = classic_stream(value.data.string);
       for (pmix_rank_t rank = 0; list >> rank; list.ignore()) ranks.push_back(rank);
       std::ranges::sort(ranks);
       return ranks;

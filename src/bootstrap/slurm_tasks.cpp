@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
-#include <sstream>
 
+#include "base/classic_text.hpp"
 #include "bootstrap/environment.hpp"
 
 namespace orrery::bootstrap {
@@ -20,7 +20,7 @@ std::optional<pid_t> nearest_ancestor_named(std::string_view name) {
     std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
     if (text.starts_with(fmt::format("{} ({}) ", process, name))) return process;
     char state = 0;
-    if (!(std::istringstream(text.substr(text.rfind(')') + 1)) >> state >> process)) break;
+    if (!(classic_stream(text.substr(text.rfind(')') + 1)) >> state >> process)) break;
   }
   return std::nullopt;
 }
@@ -44,6 +44,7 @@ bool SlurmTasks::any_has_ended() const {
        thread != end; thread.increment(error)) {
     std::ifstream list(thread->path() / "children");
     if (!list) return false;
+    list.imbue(std::locale::classic());
     for (pid_t child = 0; list >> child;) ++children;
   }
   return !error && children > 0 && children < count_;

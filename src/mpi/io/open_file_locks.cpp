@@ -13,6 +13,7 @@
 #include <sstream>
 #include <string>
 
+#include "base/classic_text.hpp"
 #include "base/lasting.hpp"
 
 namespace orrery::mpi::io {
@@ -51,7 +52,7 @@ std::vector<FileLock> locks_of(int descriptor) {
   std::vector<FileLock> locks;
   std::ifstream lines("/proc/self/fdinfo/" + std::to_string(descriptor));
   for (std::string line; std::getline(lines, line);) {
-    std::istringstream words(line);
+    std::istringstream words = classic_stream(line);
     std::string unused;
     std::string kind;
     std::string type;
