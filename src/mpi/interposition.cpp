@@ -6,12 +6,14 @@
 #include <unistd.h>
 
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "base/lasting.hpp"
+#include "mpi/machine_code.hpp"
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi {
@@ -19,11 +21,12 @@ namespace {
 
 struct Rewrite {
   void* library;  ///< A handle, which keeps the table mapped.
-  void** entry;
+  void** entry;   ///< Null if the calls themselves were changed.
   void* original;
 };
 
 Lasting<std::vector<Rewrite>> rewrites;
+Lasting<std::vector<CodeChange>> diverted_calls;
 
 /// The dynamic linker has already relocated the values that are addresses.
 ElfW(Addr) dynamic_value(const link_map& library, ElfW(Sxword) tag) {
@@ -52,6 +55,33 @@ bool make_writable(void** entry) {
   return ::mprotect(reinterpret_cast<void*>(start), page, PROT_READ | PROT_WRITE) == 0;
 }
 
+/// In a library that was linked with `-Bsymbolic`, a call of its own function uses no table. It is
+/// one byte for `call` or `jmp`, and the distance from the instruction's end.
+bool divert_direct_calls(const link_map& library, const void* function, const void* wrapper) {
+  constexpr std::size_t length = 1 + sizeof(std::int32_t);
+  const CodeSegment segment = CodeSegment::around(function);
+  if (!is_x86_64 || std::string_view(segment.file) != library.l_name) return false;
+  bool any = false;
+  for (std::size_t at = 0; at + length <= segment.bytes.size(); ++at) {
+    std::uint8_t* instruction = &segment.bytes[at];
+    if (*instruction != 0xe8 && *instruction != 0xe9) continue;
+    const auto end = reinterpret_cast<std::intptr_t>(instruction + length);
+    std::int32_t distance = 0;
+    std::memcpy(&distance, instruction + 1, sizeof(distance));
+    if (end + distance != reinterpret_cast<std::intptr_t>(function)) continue;
+
+    const std::intptr_t to_wrapper = reinterpret_cast<std::intptr_t>(wrapper) - end;
+    if (!std::in_range<std::int32_t>(to_wrapper)) return false;
+    Code operand(sizeof(distance));
+    std::memcpy(operand.data(), &to_wrapper, operand.size());
+    const auto change = CodeChange::make(instruction + 1, operand);
+    if (!change) return false;
+    diverted_calls->push_back(*change);
+    any = true;
+  }
+  return any;
+}
+
 }  // namespace
 
 void* interpose(const void* caller, const char* name, void* wrapper) {
@@ -60,14 +90,15 @@ void* interpose(const void* caller, const char* name, void* wrapper) {
   if (::dladdr1(caller, &unused, reinterpret_cast<void**>(&library), RTLD_DL_LINKMAP) == 0) {
     return nullptr;
   }
-  void** entry = find_entry(*library, name);
-  if (entry == nullptr || !make_writable(entry)) return nullptr;
   void* handle = ::dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD);
   if (handle == nullptr) return nullptr;
   // The entry may still lead to the lazy binder, which would overwrite the wrapper if it ran.
   void* original = ::dlsym(handle, name);
+  void** entry = find_entry(*library, name);
+  if (entry == nullptr ? !divert_direct_calls(*library, original, wrapper) : !make_writable(entry))
+    return nullptr;
   rewrites->push_back({handle, entry, original});
-  *entry = wrapper;
+  if (entry != nullptr) *entry = wrapper;
   return original;
 }
 
@@ -76,8 +107,9 @@ const void* within_libmpi() {
 }
 
 void end_interpositions() {
+  for (const CodeChange& change : std::exchange(*diverted_calls, {})) change.undo();
   for (const Rewrite& rewrite : std::exchange(*rewrites, {})) {
-    *rewrite.entry = rewrite.original;
+    if (rewrite.entry != nullptr) *rewrite.entry = rewrite.original;
     ::dlclose(rewrite.library);
   }
 }

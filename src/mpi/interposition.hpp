@@ -1,5 +1,6 @@
 // Wraps a function of Open MPI's that no component can replace, by rewriting the entry for it in
-// the calling library's global offset table. No code changes, and the original can still be called.
+// the calling library's global offset table, or the calls themselves where they use no table. The
+// original can still be called.
 #pragma once
 
 namespace orrery::mpi {

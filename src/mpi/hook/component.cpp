@@ -27,12 +27,12 @@ void prepare_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*p
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
   mend_external32();
   mend_waiting();
-  const bool mended = mend_datatypes() && mend_communicators() && mend_ob1();
-  if (mended || ompi_comm_rank(MPI_COMM_WORLD) != 0) return;
+  if (mend_datatypes() && mend_communicators() && mend_ob1()) return;
   std::fputs(
-      "orrery: this Open MPI was linked so that Orrery can't wrap its functions, and keeps some "
-      "wrong answers of its own; see docs/mpi.md\n",
+      "orrery: MPI_Init fails, because this Open MPI was linked so that Orrery can't wrap the "
+      "functions that give wrong answers. Build it without -Bsymbolic.\n",
       stderr);
+  PMPI_Abort(MPI_COMM_WORLD, 1);
 }
 
 /// Open MPI 5 opens its transports before it calls any hook, but after it has opened this.
