@@ -10,6 +10,9 @@ struct Parameter {
 };
 
 inline constexpr Parameter for_right_answers[]{
+    // Each of these gives wrong answers. Naming Orrery's instead would fail MPI_Init wherever that
+    // declines, even for a program that has no windows.
+    {"osc", "^sm,rdma,pt2pt,ucx"},
     // Where Open MPI reorders the ranks of a graph, it gives wrong neighbours or ends the job.
     {"topo", "^treematch"},
     // Its vector arithmetic saturates where a sum of small unsigned integers should wrap.
@@ -24,9 +27,6 @@ inline constexpr Parameter for_right_answers[]{
 
 /// These leave out the components that Orrery's replace.
 inline constexpr Parameter for_components[]{
-    // Each of these gives wrong answers. Naming Orrery's instead would fail MPI_Init wherever that
-    // declines, even for a program that has no windows.
-    {"osc", "^sm,rdma,pt2pt,ucx"},
     // Even where it isn't chosen, the first tries out a lock in each opening. It can wait there for
     // a stopped rank, and crashes on a long path. The second would silently stand in for it.
     {"sharedfp", "^lockedfile,individual"}};

@@ -146,7 +146,7 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
     plan.mpi_components = find_components_for(plan.program);
     if (!plan.mpi_components && options.mpi_transport == MpiTransport::orrery) {
       return tl::unexpected(Failure{.reason = "--mpi-transport orrery is not possible: " +
-                                              plan.mpi_components.error()});
+                                              plan.mpi_components.error().reason});
     }
   }
   if (const auto agent = bootstrap::find_agent_program(); !agent) {

@@ -6,6 +6,7 @@
 #include "base/secret.hpp"
 #include "base/time.hpp"
 #include "launch/layout.hpp"
+#include "launch/mpi/components.hpp"
 #include "launch/options.hpp"
 #include "wire/identity.hpp"
 #include "wire/job_table.hpp"
@@ -53,7 +54,7 @@ struct JobPlan {
   /// For the files of PMIx and Open MPI. Empty if the job has no PMIx server.
   std::filesystem::path folder;
   /// The folder of Orrery's components for Open MPI, or why they are of no use to this program.
-  Outcome<std::filesystem::path> mpi_components;
+  tl::expected<std::filesystem::path, NoComponents> mpi_components;
 
   static tl::expected<JobPlan, Failure> from(const Options& options);
 

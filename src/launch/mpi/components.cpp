@@ -33,19 +33,30 @@ std::string describe_mpi(const std::filesystem::path& library) {
   return version == open_mpi_build::version ? "another build of it" : version;
 }
 
+bool is_in_place_of_own(const std::filesystem::path& library) {
+  std::error_code ignored;
+  return !open_mpi_version_in(library).empty() &&
+         std::filesystem::canonical(library, ignored).parent_path() ==
+             std::filesystem::path(open_mpi_build::libmpi_path).parent_path();
+}
+
 }  // namespace
 
-Outcome<std::filesystem::path> find_components_for(const std::filesystem::path& program) {
+tl::expected<std::filesystem::path, NoComponents> find_components_for(
+    const std::filesystem::path& program) {
   const auto components = bootstrap::find_installed("lib/orrery/liborrery-mpi.so");
-  if (!components) return failure("Orrery's components for Open MPI are not installed");
+  if (!components)
+    return tl::unexpected(NoComponents{"Orrery's components for Open MPI are not installed"});
   auto libraries = libraries_of(program);
   // A script or an interpreter will most likely get the library that the components would. If it
   // gets another, they find that out by themselves.
   if (std::ranges::none_of(libraries, is_mpi_library)) libraries = libraries_of(*components);
   const auto mpi = std::ranges::find_if(libraries, is_mpi_library);
   if (mpi != libraries.end() && std::ranges::any_of(libraries, is_of_another_build)) {
-    return failure("Orrery's components were built for Open MPI {}, and this program uses {}",
-                   open_mpi_build::version, describe_mpi(*mpi));
+    return tl::unexpected(NoComponents{
+        fmt::format("Orrery's components were built for Open MPI {}, and this program uses {}",
+                    open_mpi_build::version, describe_mpi(*mpi)),
+        is_in_place_of_own(*mpi)});
   }
   return components->parent_path();
 }

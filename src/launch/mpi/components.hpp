@@ -7,8 +7,15 @@
 
 namespace orrery::launch {
 
+struct NoComponents {
+  std::string reason;
+  /// Whether the very Open MPI that they were built for has been upgraded or rebuilt since.
+  bool are_outdated = false;
+};
+
 /// Their folder, or why the program must do without them. They use Open MPI's internal structures,
 /// so they fit only the very build that they were built for.
-Outcome<std::filesystem::path> find_components_for(const std::filesystem::path& program);
+tl::expected<std::filesystem::path, NoComponents> find_components_for(
+    const std::filesystem::path& program);
 
 }  // namespace orrery::launch

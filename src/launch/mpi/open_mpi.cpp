@@ -182,6 +182,8 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
   if (plan.folder.empty()) return;
 
   describe_start(plan, machine, environment);
+  // hwloc would read the topology with libxml2, which divides by zero as it starts.
+  environment.set_default("HWLOC_LIBXML_IMPORT", "0");
   set_parameter(environment, "hwloc_base_binding_policy", "none");
   // Open MPI never sleeps, so this is how a rank that waits for the agent lets it run. Where each
   // rank has its own core, the library lends that instead.
@@ -249,10 +251,11 @@ std::string describe_mpi_transport(const JobPlan& plan, MpiProtocol protocol) {
   }
   if (!plan.mpi_components) {
     return fmt::format(
-        "{}. So MPI runs on Open MPI's own transports and one-sided components, with none of "
-        "Orrery's promises. Its windows may give wrong answers, or be refused between machines; "
-        "see docs/mpi.md",
-        plan.mpi_components.error());
+        "{}. So MPI runs on Open MPI's own transports, with none of Orrery's promises{}",
+        plan.mpi_components.error().reason,
+        bootstrap::read_variable("OMPI_MCA_osc") ? ""
+                                                 : ". Making a window will fail, because Open "
+                                                   "MPI's own give wrong answers; see docs/mpi.md");
   }
   if (runs_over_orrery(plan)) return "MPI runs over Orrery";
   Environment environment = Environment::of_this_process();

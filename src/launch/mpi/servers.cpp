@@ -6,6 +6,21 @@
 #include "launch/output.hpp"
 
 namespace orrery::launch {
+namespace {
+
+/// The same command has had Orrery's promises and corrections until the upgrade. This waits for
+/// MPI_Init, since a script may have no use for MPI.
+std::optional<Failure> refuse_outdated_components(const JobPlan& plan) {
+  if (plan.mpi_components || !plan.mpi_components.error().are_outdated ||
+      plan.options.mpi_transport != MpiTransport::automatic) {
+    return std::nullopt;
+  }
+  return Failure{
+      .reason = plan.mpi_components.error().reason +
+                ". Build Orrery again, or do without its promises with --mpi-transport open-mpi"};
+}
+
+}  // namespace
 
 void forbid_running_alone(const JobPlan& plan, bootstrap::Environment& environment) {
   for (const char* name : {"PMI_FD", "PMI_ID", "PMI_RANK", "PMI_SIZE", "PMI_SPAWNED", "PMIX_RANK"})
@@ -38,6 +53,9 @@ ServerHost MpiServers::watch_protocols(const ServerHost& host) {
   };
   // Each server would wait for the other's ranks.
   watched.connected = [this, host](MpiProtocol protocol, Rank rank) {
+    if (protocol == MpiProtocol::pmix) {
+      if (const auto refusal = refuse_outdated_components(plan_)) return host.abort(*refusal);
+    }
     host.connected(protocol, rank);
     if (pmix_.has_clients() && pmi_.has_clients()) host.abort({.reason = mixed_libraries});
   };
