@@ -18,6 +18,7 @@ for ((j = 0; j < jobs; ++j)); do
   sleep 0.07
 done
 for _ in {1..200}; do [ "$(cat "$work"/out-* | grep -c '^ready')" = $((2 * jobs)) ] && break; sleep 0.05; done
+[ "$(cat "$work"/out-* | grep -c '^ready')" = $((2 * jobs)) ] || cannot "the jobs did not start"
 sever 0 1
 sleep 1
 touch "$work/go"

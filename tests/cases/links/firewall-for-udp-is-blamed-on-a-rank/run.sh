@@ -14,5 +14,6 @@ status=$?
 wait
 cat "$work"/said?
 ((status == 0)) && held "the job ran"
-grep -qiE 'udp|datagram|firewall' "$work"/said? && held "the job failed, and said why"
+# The shell's own report of a crash has this case's name in it.
+grep -hvF "$0" "$work"/said? | grep -qiE 'udp|datagram|firewall' && held "the job failed, and said why"
 broken "the job ended with $status, and no line names UDP"
