@@ -11,17 +11,29 @@ std::uint32_t hash_of_source(const Pattern& pattern) {
 
 }  // namespace
 
+void PostedQueue::list_oldest() {
+  const PoolIndex index = oldest_unlisted_;
+  PostedReceive& receive = receives_[index];
+  sources_.append(index, hash_of_source(receive.pattern), [&](PoolIndex entry) {
+    return receives_[entry].pattern.source == receive.pattern.source;
+  });
+  receive.is_listed = true;
+  oldest_unlisted_ = unindexed_.after(index);
+}
+
+void PostedQueue::unlist(PoolIndex index) {
+  sources_.remove(index, hash_of_source(receives_[index].pattern));
+}
+
 void PostedQueue::index_oldest() {
   const PoolIndex index = unindexed_.oldest();
+  if (index == oldest_unlisted_) list_oldest();
   unindexed_.remove(index);
   PostedReceive& receive = receives_[index];
   receive.is_indexed = true;
   ++indexed_;
   lists_.append(index, receive.pattern.hash(),
                 [&](PoolIndex entry) { return is_alike(entry, receive.pattern); });
-  sources_.append(index, hash_of_source(receive.pattern), [&](PoolIndex entry) {
-    return receives_[entry].pattern.source == receive.pattern.source;
-  });
   shapes_.add(receive.pattern, receive.order);
 }
 
@@ -44,7 +56,6 @@ PoolIndex PostedQueue::look_up(wire::PeerId source, Tag tag) const {
 void PostedQueue::unindex(PoolIndex index) {
   const Pattern& pattern = receives_[index].pattern;
   lists_.remove(index, pattern.hash());
-  sources_.remove(index, hash_of_source(pattern));
   shapes_.remove(pattern.shape());
   --indexed_;
 }

@@ -14,6 +14,7 @@ struct PostedReceive {
   wire::ReceiveMode mode{};
   bool is_dropped = false;  ///< It only peeks, until the machines that are held have looked for it.
   bool is_indexed = false;
+  bool is_listed = false;   ///< Under its source. Each that is indexed is listed too.
   std::uint64_t order = 0;  ///< Greater for each that is pushed.
 };
 
@@ -25,6 +26,7 @@ class PostedQueue {
   PoolIndex push(const PostedReceive& receive) {
     const PoolIndex index = receives_.add(receive);
     unindexed_.append(index);
+    if (oldest_unlisted_ == no_index) oldest_unlisted_ = index;
     return index;
   }
   /// The oldest receive that accepts such a message, or `no_index`.
@@ -39,6 +41,8 @@ class PostedQueue {
   }
   /// The reference lasts until the next push.
   const PostedReceive& take(PoolIndex index) {
+    if (index == oldest_unlisted_) oldest_unlisted_ = unindexed_.after(index);
+    if (receives_[index].is_listed) unlist(index);
     receives_[index].is_indexed ? unindex(index) : unindexed_.remove(index);
     receives_.remove(index);
     return receives_[index];
@@ -56,7 +60,7 @@ class PostedQueue {
   [[nodiscard]] reserve::Vector<PoolIndex> all_of_sources(Wanted wanted) {
     reserve::Vector<PoolIndex> indexes;
     if (empty()) return indexes;
-    while (unindexed_.oldest() != no_index) index_oldest();
+    while (oldest_unlisted_ != no_index) list_oldest();
     sources_.for_each_key([&](PoolIndex oldest, PoolIndex newest) {
       if (wanted(receives_[oldest]) || wanted(receives_[newest]))
         sources_.for_each_among(oldest, [&](PoolIndex index) { indexes.push_back(index); });
@@ -97,13 +101,16 @@ class PostedQueue {
     }
   }
   [[nodiscard]] PoolIndex look_up(wire::PeerId source, Tag tag) const;
+  void list_oldest();
+  void unlist(PoolIndex index);
   void index_oldest();
   void unindex(PoolIndex index);
   void sort_by_age(reserve::Vector<PoolIndex>& indexes) const;
   [[nodiscard]] bool is_alike(PoolIndex index, const Pattern& pattern) const;
 
   Pool<PostedReceive> receives_;
-  IndexList unindexed_;  ///< These are younger than all the others.
+  IndexList unindexed_;                   ///< These are younger than all the others.
+  PoolIndex oldest_unlisted_ = no_index;  ///< No younger one is listed either.
   std::size_t indexed_ = 0;
   KeyedLists lists_;
   KeyedLists sources_;

@@ -166,6 +166,20 @@ TEST(ManyReceives, CostNewsOfAnotherPeerTwoLooks) {
   EXPECT_EQ(looks, 1 + 2);
 }
 
+TEST(ManyReceives, AreNotIndexedByTheirTagsForNews) {
+  PostedQueue queue;
+  const auto push = [&](std::uint64_t tag) { queue.push({.pattern = {{}, {tag}}, .order = tag}); };
+  for (std::uint64_t tag = 0; tag < 4; ++tag) push(tag);
+  for (const PoolIndex index : queue.all()) EXPECT_FALSE(queue[index].is_indexed);
+
+  // Receives then leave from each state: listed, indexed, and neither.
+  for (std::uint64_t tag = 4; tag < 8; ++tag) push(tag);
+  for (const std::uint64_t tag : {0, 5, 2, 6})
+    EXPECT_EQ(queue.take(queue.find({}, {tag})).order, tag);
+  EXPECT_TRUE(std::ranges::equal(queue.all(), std::array{1U, 3U, 4U, 7U}, {},
+                                 [&](PoolIndex index) { return queue[index].order; }));
+}
+
 TEST_P(Matching, AMessageFindsTheOldestReceiveThatAcceptsIt) {
   PostedQueue queue;
   std::list<PostedReceive> model;
