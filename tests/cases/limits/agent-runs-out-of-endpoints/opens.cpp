@@ -1,6 +1,7 @@
 // Rank 0 opens and closes COUNT endpoints, one at a time. Rank 1, on the same machine, is then
 // killed and restarted.
 #include <signal.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
@@ -22,7 +23,9 @@ int main(int, char** arguments) {
   }
 
   int opened = 0;
-  while (opened < count && Endpoint::open()) ++opened;
+  if (job.restarted()) return 0;
+  for (alarm(10); opened < count && Endpoint::open(); alarm(10)) ++opened;
+  alarm(0);
   std::this_thread::sleep_for(1s);
   const auto last = Endpoint::open();
   std::printf("verdict: after %d were opened and closed, the next %s\n", opened,
