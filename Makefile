@@ -38,6 +38,11 @@ SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target
 LAST_WORDS = { tools/last_words.py build/*/results-*.xml; exit 1; }
 # setarch: the sanitizers of g++ 12 can't cope with the address randomization of recent kernels.
 CTEST = $$(setarch -R true 2> /dev/null && echo setarch -R) ctest --output-on-failure --no-tests=error
+# With these, a fresh clone in another folder finds what ccache has of an earlier one. Precompiled
+# headers need the last, and no source uses the macros for the time.
+test: export CCACHE_BASEDIR = $(CURDIR)
+test: export CCACHE_NOHASHDIR = 1
+test: export CCACHE_SLOPPINESS = pch_defines,time_macros
 MAKEFLAGS += --no-print-directory
 
 .PHONY: all product demo install deb gate test build-cases cases fuzz compare programs faults promises

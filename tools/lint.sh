@@ -6,5 +6,5 @@ set -euo pipefail
 build=$1 pattern=$2 jobs=$3
 
 jq --raw-output '.[].file' "$build/compile_commands.json" | grep -E "$pattern" | sort -u |
-  xargs --delimiter='\n' --max-procs="$jobs" --max-args=1 clang-tidy-16 -p "$build" --quiet 2>&1 |
+  xargs --delimiter='\n' --max-procs="$jobs" --max-args=1 /usr/bin/python3 "$(dirname "$0")/tidy.py" "$build" 2>&1 |
   sed -E '/^[0-9]+ warnings? generated\.$/d'

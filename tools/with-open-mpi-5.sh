@@ -25,13 +25,15 @@ fi
 
 # shellcheck disable=SC2016 # The inner shell expands these.
 exec unshare --mount bash -ec '
-  system=$1 checkout=$2
-  shift 2
-  mkdir -p "$system$checkout" "$system/build"
+  system=$1 checkout=$2 cache=$3
+  shift 3
+  mkdir -p "$system$checkout" "$system/build" "$system/ccache" "$cache"
   cp /etc/hosts "$system/etc/hosts"
   mount --bind "$system" "$system"
   for folder in /dev /proc /sys; do mount --rbind "$folder" "$system$folder"; done
   mount --bind "$checkout" "$system$checkout"
   mount --bind "$system/build" "$system$checkout/build"
-  exec chroot "$system" env -i -C "$checkout" HOME=/root PATH=/usr/bin:/usr/sbin "$@"
-' - "$system" "$checkout" "$@"
+  mount --bind "$cache" "$system/ccache"
+  exec chroot "$system" env -i -C "$checkout" HOME=/root PATH=/usr/bin:/usr/sbin \
+    CCACHE_DIR=/ccache CCACHE_BASEDIR="$checkout" CCACHE_NOHASHDIR=1 "$@"
+' - "$system" "$checkout" "${XDG_CACHE_HOME:-$HOME/.cache}/orrery/ccache-debian-13" "$@"
