@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Rewrites the open bugs in docs/limits.md, the README's wrong answers and the journal's index from tests/cases and journal/.
+"""Rewrites the open bugs in docs/limits.md and the README, and the journal's index from tests/cases and journal/.
 
-A file tests/cases/AREA/NAME/open has one of the KINDS on its first line, and then what a user must know.
+A file tests/cases/AREA/NAME/open has one of the KINDS on its first line, and then what a user must know. The README has the title of its page.
 With --check nothing is written, and the status is 1 if a list is out of date or a case has no page."""
 import re
 import sys
@@ -24,8 +24,12 @@ def open_bugs():
         yield marker.parent.relative_to(CASES), kind, " ".join(text.split())
 
 
-def entries(kind, root):
-    return [f"- {text} Test: [`{case.name}`]({root}tests/cases/{case}/run.sh)." for case, its_kind, text in open_bugs() if its_kind == kind]
+def entries(kind):
+    return [f"- {text} Test: [`{case.name}`](../tests/cases/{case}/run.sh)." for case, its_kind, text in open_bugs() if its_kind == kind]
+
+
+def by_kind(entries_of):
+    return [line for kind in KINDS if entries_of(kind) for line in (f"### {kind}", "", *entries_of(kind), "")]
 
 
 def with_list(path, lines):
@@ -34,22 +38,27 @@ def with_list(path, lines):
 
 
 def readme():
-    wrong = entries(KINDS[0], "")
-    return with_list(ROOT / "README.md", ["These wrong answers are open:", "", *wrong, ""] if wrong else ["No known wrong answer is open.", ""])
+    def short_entries(kind):
+        cases = [case for case, its_kind, _ in open_bugs() if its_kind == kind and page_of(case).exists()]
+        return [f"- [{title_of(page_of(case))}](tests/cases/{case}/run.sh)" for case in cases]
+
+    return with_list(ROOT / "README.md", by_kind(short_entries))
 
 
 def limits():
-    lines = [line for kind in KINDS if entries(kind, "../") for line in (f"### {kind}", "", *entries(kind, "../"), "")]
-    return with_list(LIMITS, lines)
+    return with_list(LIMITS, by_kind(entries))
 
 
 def page_of(case):
     return JOURNAL / "bugs" / case.parent.name / f"{case.name}.md"
 
 
+def title_of(page):
+    return re.match(r"#* *(.*)", page.read_text())[1]
+
+
 def links(pages):
-    titles = (re.match(r"#* *(.*)", page.read_text())[1] for page in pages)
-    return [f"- [{title}]({page.relative_to(JOURNAL)})" for title, page in zip(titles, pages)]
+    return [f"- [{title_of(page)}]({page.relative_to(JOURNAL)})" for page in pages]
 
 
 def index():
